@@ -1,0 +1,66 @@
+//! What a follower tells the leader about a transaction. The leader believes none of it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Key;
+use crate::wire::{DecodeError, Reader, Wire, put_varint};
+
+/// Keys in one hint. A wider transaction travels with a partial hint.
+pub const HINT_KEYS_MAX: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Hint {
+    /// The committed block that the follower speculated on.
+    pub seen_at: u64,
+    /// The keys touched, in order of first use.
+    pub keys: Vec<Key>,
+    /// Whether speculation ran to the transaction's end within its budget.
+    pub complete: bool,
+}
+
+impl Wire for Hint {
+    fn encode(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.seen_at);
+        out.push(self.complete.into());
+        self.keys.encode(out);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            seen_at: reader.varint()?,
+            complete: reader.flag()?,
+            keys: reader.list(HINT_KEYS_MAX)?,
+        })
+    }
+}
+
+/// How the leader gets cold state into its cache.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Warming {
+    /// Warm from the followers' hints, and speculate where one is missing or distrusted.
+    #[default]
+    Hints,
+    /// Ignore hints, and speculate on the leader's spare threads.
+    #[serde(rename = "self")]
+    #[value(name = "self")]
+    Own,
+    /// Run in arrival order, and block on each cold read.
+    Off,
+}
+
+/// A way to spoil a follower's hints, for tests and benchmarks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum HintFault {
+    /// No hint at all.
+    Missing,
+    /// The hint is not ready when the transaction has waited as long as it may.
+    Late,
+    /// From state 100 or more blocks old.
+    Lagging,
+    /// Real but unrelated keys.
+    Wrong,
+    /// As many cold keys as a hint may hold.
+    Flood,
+}

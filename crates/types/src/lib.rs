@@ -1,0 +1,16 @@
+//! The vocabulary that all of Forewarn's crates share. Nothing here does I/O.
+
+mod chain;
+mod entry;
+mod hint;
+mod refusal;
+mod state;
+mod transaction;
+pub mod wire;
+
+pub use chain::{BlockEnv, ChainSpec, Fork};
+pub use entry::{Entry, LogId, Member, Members, NodeId, Payload, Position};
+pub use hint::{HINT_KEYS_MAX, Hint, HintFault, Warming};
+pub use refusal::Refusal;
+pub use state::{Account, Key, Value, Write};
+pub use transaction::{Outcome, TRANSACTION_BYTES_MAX, TRANSACTION_GAS_MAX, Transaction};

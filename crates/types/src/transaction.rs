@@ -1,0 +1,106 @@
+//! Signed transactions, and the checks that hold or fail in any state.
+
+use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
+use alloy_eips::eip2718::Decodable2718;
+use alloy_primitives::{Address, B256, Log, keccak256};
+use bytes::Bytes;
+use secp256k1::Message;
+use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
+
+use crate::Refusal;
+
+/// The largest encoded transaction, as in geth's pool.
+pub const TRANSACTION_BYTES_MAX: usize = 128 << 10;
+/// The gas that one transaction may ask for, on every fork.
+pub const TRANSACTION_GAS_MAX: u64 = 1 << 24;
+
+/// A well-formed transaction. Its signature is checked apart, by [`Self::recover_sender`].
+#[derive(Clone, Debug)]
+pub struct Transaction {
+    /// The EIP-2718 encoding, as the client sent it.
+    pub raw: Bytes,
+    pub hash: B256,
+    pub envelope: TxEnvelope,
+}
+
+/// What running a transaction produced, besides its writes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    pub success: bool,
+    pub gas_used: u64,
+    pub logs: Vec<Log>,
+}
+
+impl Transaction {
+    /// Decodes a transaction of a supported type, whatever chain it is for.
+    pub fn decode(raw: Bytes) -> Result<Self, Refusal> {
+        match raw.first() {
+            None => return Err(invalid("rlp: the transaction is empty")),
+            Some(&kind) if kind == TxType::Eip4844 as u8 => {
+                return Err(invalid("transaction type not supported: blob transactions"));
+            }
+            // Type 0 behind a type byte would give one signed transaction two hashes.
+            Some(kind @ (0 | 5..0xc0)) => {
+                return Err(invalid(format!("transaction type not supported: {kind:#04x}")));
+            }
+            Some(_) => {}
+        }
+        let envelope = TxEnvelope::decode_2718_exact(&raw)
+            .map_err(|error| invalid(format!("rlp: malformed transaction: {error}")))?;
+        Ok(Self { hash: keccak256(&raw), raw, envelope })
+    }
+
+    /// Decodes what a client sent to the chain `chain_id`.
+    pub fn decode_submitted(raw: Bytes, chain_id: u64) -> Result<Self, Refusal> {
+        if raw.len() > TRANSACTION_BYTES_MAX {
+            let size = raw.len();
+            return Err(invalid(format!(
+                "oversized data: transaction size {size}, limit {TRANSACTION_BYTES_MAX}"
+            )));
+        }
+        let transaction = Self::decode(raw)?;
+        match transaction.envelope.chain_id() {
+            None => {
+                return Err(invalid(
+                    "only replay-protected (EIP-155) transactions allowed over RPC",
+                ));
+            }
+            Some(have) if have != chain_id => {
+                return Err(invalid(format!(
+                    "invalid sender: invalid chain id for signer: have {have} want {chain_id}"
+                )));
+            }
+            Some(_) => {}
+        }
+        let gas = transaction.envelope.gas_limit();
+        if gas > TRANSACTION_GAS_MAX {
+            return Err(invalid(format!(
+                "transaction gas limit too high (cap: {TRANSACTION_GAS_MAX}, tx: {gas})"
+            )));
+        }
+        Ok(transaction)
+    }
+
+    pub fn nonce(&self) -> u64 {
+        self.envelope.nonce()
+    }
+
+    pub fn recover_sender(&self) -> Result<Address, Refusal> {
+        let bad_signature = || invalid("invalid sender: invalid transaction v, r, s values");
+        let signature = self.envelope.signature();
+        // EIP-2: the mirrored signature would give one signed transaction two hashes.
+        if signature.normalize_s().is_some() {
+            return Err(bad_signature());
+        }
+        let id = if signature.v() { RecoveryId::One } else { RecoveryId::Zero };
+        let message = Message::from_digest(self.envelope.signature_hash().0);
+        let key = RecoverableSignature::from_compact(&signature.as_bytes()[..64], id)
+            .and_then(|signature| signature.recover(message))
+            .map_err(|_| bad_signature())?;
+        Ok(Address::from_raw_public_key(&key.serialize_uncompressed()[1..]))
+    }
+}
+
+fn invalid(message: impl Into<String>) -> Refusal {
+    Refusal::Invalid(message.into())
+}

@@ -1,0 +1,193 @@
+//! The primitives of every binary format that Forewarn stores or sends.
+//!
+//! ```text
+//! varint   LEB128, at most 10 bytes
+//! word     length (0-32), then a 256-bit number, big-endian, without leading zeros
+//! bytes    varint length, then the bytes
+//! list     varint count, then the items
+//! ```
+//!
+//! Decoding never panics, and allocates no more than the input could hold.
+
+use alloy_primitives::U256;
+use bytes::Bytes;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed data: {0}")]
+pub struct DecodeError(pub &'static str);
+
+/// A type with one binary encoding.
+pub trait Wire: Sized {
+    fn encode(&self, out: &mut Vec<u8>);
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError>;
+
+    fn to_bytes(&self) -> Bytes {
+        let mut out = Vec::new();
+        self.encode(&mut out);
+        out.into()
+    }
+
+    /// Decodes all of `bytes`. Byte strings in the result share their allocation.
+    fn from_bytes(bytes: &Bytes) -> Result<Self, DecodeError> {
+        let mut reader = Reader::shared(bytes);
+        let value = Self::decode(&mut reader)?;
+        reader.finish()?;
+        Ok(value)
+    }
+}
+
+pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+pub fn put_word(out: &mut Vec<u8>, value: &U256) {
+    let length = value.byte_len();
+    out.push(length as u8);
+    out.extend_from_slice(&value.to_be_bytes::<32>()[32 - length..]);
+}
+
+pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_varint(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+/// A cursor over encoded data.
+pub struct Reader<'a> {
+    rest: &'a [u8],
+    source: Option<&'a Bytes>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { rest: bytes, source: None }
+    }
+
+    /// A reader whose [`Self::shared_bytes`] does not copy.
+    pub fn shared(bytes: &'a Bytes) -> Self {
+        Self { rest: bytes, source: Some(bytes) }
+    }
+
+    pub fn remaining(&self) -> usize {
+        self.rest.len()
+    }
+
+    pub fn finish(self) -> Result<(), DecodeError> {
+        if self.rest.is_empty() { Ok(()) } else { Err(DecodeError("bytes after the end")) }
+    }
+
+    #[inline]
+    pub fn take(&mut self, length: usize) -> Result<&'a [u8], DecodeError> {
+        self.rest.split_off(..length).ok_or(DecodeError("cut short"))
+    }
+
+    #[inline]
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], DecodeError> {
+        Ok(self.take(N)?.try_into().expect("took N bytes"))
+    }
+
+    #[inline]
+    pub fn byte(&mut self) -> Result<u8, DecodeError> {
+        Ok(self.take(1)?[0])
+    }
+
+    pub fn flag(&mut self) -> Result<bool, DecodeError> {
+        match self.byte()? {
+            0 => Ok(false),
+            1 => Ok(true),
+            _ => Err(DecodeError("a flag is neither 0 nor 1")),
+        }
+    }
+
+    #[inline]
+    pub fn varint(&mut self) -> Result<u64, DecodeError> {
+        let mut value = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = self.byte()?;
+            if shift == 63 && byte > 1 {
+                break;
+            }
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(DecodeError("a number exceeds 64 bits"))
+    }
+
+    #[inline]
+    pub fn word(&mut self) -> Result<U256, DecodeError> {
+        let length = usize::from(self.byte()?);
+        let start = 32usize.checked_sub(length).ok_or(DecodeError("a word exceeds 256 bits"))?;
+        let mut padded = [0; 32];
+        padded[start..].copy_from_slice(self.take(length)?);
+        Ok(U256::from_be_bytes(padded))
+    }
+
+    /// A count of items that each take at least one of the remaining bytes.
+    #[inline]
+    pub fn count(&mut self) -> Result<usize, DecodeError> {
+        let count = self.varint()?;
+        if count <= self.rest.len() as u64 {
+            Ok(count as usize)
+        } else {
+            Err(DecodeError("cut short"))
+        }
+    }
+
+    pub fn bytes(&mut self) -> Result<&'a [u8], DecodeError> {
+        let length = self.count()?;
+        self.take(length)
+    }
+
+    pub fn shared_bytes(&mut self) -> Result<Bytes, DecodeError> {
+        let bytes = self.bytes()?;
+        Ok(match self.source {
+            Some(source) => source.slice_ref(bytes),
+            None => Bytes::copy_from_slice(bytes),
+        })
+    }
+
+    pub fn read<T: Wire>(&mut self) -> Result<T, DecodeError> {
+        T::decode(self)
+    }
+
+    pub fn list<T: Wire>(&mut self, count_max: usize) -> Result<Vec<T>, DecodeError> {
+        /// An item can be a hundred times larger in memory than encoded, so a count is not
+        /// trusted with more than this many up front.
+        const RESERVED_MAX: usize = 4096;
+        let count = self.count()?;
+        if count > count_max {
+            return Err(DecodeError("a list is too long"));
+        }
+        let mut items = Vec::with_capacity(count.min(RESERVED_MAX));
+        for _ in 0..count {
+            items.push(self.read()?);
+        }
+        Ok(items)
+    }
+}
+
+impl<T: Wire> Wire for Vec<T> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.len() as u64);
+        self.iter().for_each(|item| item.encode(out));
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        reader.list(usize::MAX)
+    }
+}
+
+impl Wire for String {
+    fn encode(&self, out: &mut Vec<u8>) {
+        put_bytes(out, self.as_bytes());
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(str::from_utf8(reader.bytes()?).map_err(|_| DecodeError("text is not UTF-8"))?.into())
+    }
+}
