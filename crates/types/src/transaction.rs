@@ -1,8 +1,10 @@
 //! Signed transactions, and the checks that hold or fail in any state.
 
+use std::sync::OnceLock;
+
 use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
 use alloy_eips::eip2718::Decodable2718;
-use alloy_primitives::{Address, B256, Log, keccak256};
+use alloy_primitives::{Address, B256, Log, Signature, keccak256};
 use bytes::Bytes;
 use secp256k1::Message;
 use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
@@ -21,6 +23,7 @@ pub struct Transaction {
     pub raw: Bytes,
     pub hash: B256,
     pub envelope: TxEnvelope,
+    authorities: OnceLock<Box<[Option<Address>]>>,
 }
 
 /// What running a transaction produced, besides its writes.
@@ -47,7 +50,7 @@ impl Transaction {
         }
         let envelope = TxEnvelope::decode_2718_exact(&raw)
             .map_err(|error| invalid(format!("rlp: malformed transaction: {error}")))?;
-        Ok(Self { hash: keccak256(&raw), raw, envelope })
+        Ok(Self { hash: keccak256(&raw), raw, envelope, authorities: OnceLock::new() })
     }
 
     /// Decodes what a client sent to the chain `chain_id`.
@@ -85,20 +88,34 @@ impl Transaction {
         self.envelope.nonce()
     }
 
+    /// Also recovers the [`Self::authorities`], so that the executor's thread never has to.
     pub fn recover_sender(&self) -> Result<Address, Refusal> {
-        let bad_signature = || invalid("invalid sender: invalid transaction v, r, s values");
-        let signature = self.envelope.signature();
-        // EIP-2: the mirrored signature would give one signed transaction two hashes.
-        if signature.normalize_s().is_some() {
-            return Err(bad_signature());
-        }
-        let id = if signature.v() { RecoveryId::One } else { RecoveryId::Zero };
-        let message = Message::from_digest(self.envelope.signature_hash().0);
-        let key = RecoverableSignature::from_compact(&signature.as_bytes()[..64], id)
-            .and_then(|signature| signature.recover(message))
-            .map_err(|_| bad_signature())?;
-        Ok(Address::from_raw_public_key(&key.serialize_uncompressed()[1..]))
+        let sender = recover(self.envelope.signature(), self.envelope.signature_hash())
+            .ok_or_else(|| invalid("invalid sender: invalid transaction v, r, s values"))?;
+        self.authorities();
+        Ok(sender)
     }
+
+    /// Who signed each EIP-7702 authorization; `None` where the signature is bad.
+    pub fn authorities(&self) -> &[Option<Address>] {
+        let Some(list) = self.envelope.authorization_list() else { return &[] };
+        self.authorities.get_or_init(|| {
+            list.iter()
+                .map(|item| recover(&item.signature().ok()?, item.signature_hash()))
+                .collect()
+        })
+    }
+}
+
+fn recover(signature: &Signature, hash: B256) -> Option<Address> {
+    // EIP-2: the mirrored signature would give one signed transaction two hashes.
+    if signature.normalize_s().is_some() {
+        return None;
+    }
+    let id = if signature.v() { RecoveryId::One } else { RecoveryId::Zero };
+    let signature = RecoverableSignature::from_compact(&signature.as_bytes()[..64], id).ok()?;
+    let key = signature.recover(Message::from_digest(hash.0)).ok()?;
+    Some(Address::from_raw_public_key(&key.serialize_uncompressed()[1..]))
 }
 
 fn invalid(message: impl Into<String>) -> Refusal {

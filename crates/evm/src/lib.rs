@@ -1,0 +1,18 @@
+//! The one execution function, [`Machine::execute`], and speculation on top of it.
+//!
+//! Execution is a pure function of a transaction, a block's environment and the values that it
+//! reads through a [`StateView`]. It changes nothing: it returns the writes, and the caller decides
+//! what becomes of them. The leader, its scouts, the followers, the audit and replay all run this
+//! code, so they can differ only in what they let it read.
+
+mod environment;
+mod machine;
+mod refusal;
+mod speculator;
+mod view;
+mod writes;
+
+pub use machine::{Checks, Executed, Failure, Machine};
+pub use refusal::precheck;
+pub use speculator::{Speculation, Speculator, Step};
+pub use view::{MemoryState, StateView, Unavailable};

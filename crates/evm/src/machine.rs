@@ -1,0 +1,184 @@
+//! Runs one transaction at a time on an EVM that is built once.
+//!
+//! Nothing carries over from one call to the next but allocations, so an attempt that meets
+//! [`Unavailable`] leaves no trace and may be repeated at any time.
+
+use std::ptr::NonNull;
+
+use alloy_primitives::{Address, B256, U256};
+use forewarn_types::{BlockEnv, ChainSpec, Fork, Key, Outcome, Refusal, Transaction, Value, Write};
+use revm::context::result::{EVMError, ExecutionResult};
+use revm::context::{self, JournalTr, Transaction as _, TxEnv};
+use revm::handler::{Handler, MainnetHandler};
+
+use crate::environment::{Evm, new_evm, transaction_env};
+use crate::refusal::{intrinsic_gas, refusal};
+use crate::view::{StateView, Unavailable};
+use crate::writes::net_writes;
+
+/// Accounts that the machine keeps room for. Clearing a table costs its capacity, so one wide
+/// transaction must not leave it large for all that follow.
+const ACCOUNTS_KEPT: usize = 28;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Checks {
+    All,
+    /// Runs as if the sender had the transaction's nonce and could pay. The result is a forecast.
+    Speculative,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Executed {
+    pub outcome: Outcome,
+    /// Net changes, one for each key, sorted by key.
+    pub writes: Vec<Write>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The transaction is invalid in this state.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The view failed a read, or lacked the code of one of its own accounts.
+    #[error("state is unavailable")]
+    Unavailable,
+}
+
+impl From<Unavailable> for Failure {
+    fn from(_: Unavailable) -> Self {
+        Self::Unavailable
+    }
+}
+
+/// Not `Send`: build it on the thread that uses it.
+pub struct Machine {
+    evm: Box<Evm<LentView>>,
+    fork: Fork,
+}
+
+impl Machine {
+    pub fn new(spec: &ChainSpec) -> Self {
+        let evm = new_evm(spec, &BlockEnv::default(), LentView(None), ());
+        Self { evm: Box::new(evm), fork: spec.fork }
+    }
+
+    /// Everything that a contract can ask about its block, for test suites that dictate what our
+    /// chains keep constant. Each execution sets only the number and the timestamp.
+    pub fn block_mut(&mut self) -> &mut context::BlockEnv {
+        &mut self.evm.ctx.block
+    }
+
+    /// Runs `transaction` against `view`, and returns what it would change.
+    pub fn execute(
+        &mut self,
+        view: &mut dyn StateView,
+        env: &BlockEnv,
+        transaction: &Transaction,
+        sender: Address,
+        checks: Checks,
+    ) -> Result<Executed, Failure> {
+        self.run(view, env, transaction_env(transaction, sender), checks)
+    }
+
+    /// Speculates with at most `gas_budget` beyond the intrinsic cost. Also returns whether the
+    /// budget may have cut the run short.
+    pub(crate) fn speculate(
+        &mut self,
+        view: &mut dyn StateView,
+        env: &BlockEnv,
+        transaction: &Transaction,
+        sender: Address,
+        gas_budget: u64,
+    ) -> (Result<Executed, Failure>, bool) {
+        let mut tx = transaction_env(transaction, sender);
+        let asked = tx.gas_limit;
+        if asked > gas_budget
+            && let Ok(intrinsic) = intrinsic_gas(self.fork, &tx)
+        {
+            tx.gas_limit = asked.min(intrinsic.saturating_add(gas_budget));
+        }
+        let allowed = tx.gas_limit;
+        let result = self.run(view, env, tx, Checks::Speculative);
+        // A callee that runs dry leaves each of its callers a 64th, so not all of the gas is used.
+        let ran_dry =
+            matches!(&result, Ok(executed) if executed.outcome.gas_used > allowed - allowed / 4);
+        (result, allowed < asked && ran_dry)
+    }
+
+    fn run(
+        &mut self,
+        view: &mut dyn StateView,
+        env: &BlockEnv,
+        tx: TxEnv,
+        checks: Checks,
+    ) -> Result<Executed, Failure> {
+        let context = &mut self.evm.ctx;
+        context.block.number = U256::from(env.number);
+        context.block.timestamp = U256::from(env.timestamp);
+        context.cfg.disable_balance_check = checks == Checks::Speculative;
+        context.tx = tx;
+        // SAFETY: only the lifetime changes. The pointer is set on every entry before anything is
+        // read, and is followed only within this call, during which `view` stays borrowed.
+        let view: NonNull<dyn StateView> = unsafe { std::mem::transmute(NonNull::from(view)) };
+        context.journaled_state.database.0 = LentView(Some(view));
+
+        let result = self.transact(checks);
+
+        let context = &mut self.evm.ctx;
+        context.error = Ok(());
+        let journal = &mut context.journaled_state;
+        let mut touched = journal.finalize();
+        let executed = result.and_then(|result| {
+            let writes = net_writes(&touched, &mut journal.database.0)?;
+            let (success, gas_used) = (result.is_success(), result.tx_gas_used());
+            let logs = if success { result.into_logs() } else { Vec::new() };
+            Ok(Executed { outcome: Outcome { success, gas_used, logs }, writes })
+        });
+        touched.clear();
+        touched.shrink_to(ACCOUNTS_KEPT);
+        journal.inner.state = touched;
+        journal.database.0 = LentView(None);
+        executed
+    }
+
+    fn transact(&mut self, checks: Checks) -> Result<ExecutionResult, Failure> {
+        let context = &mut self.evm.ctx;
+        let base_fee = context.block.basefee;
+        if checks == Checks::Speculative {
+            // With its balance check off, revm panics on a cost that overflows.
+            let tx = &context.tx;
+            tx.max_balance_spending().map_err(|invalid| refusal(&invalid, tx, base_fee))?;
+            // Setting the nonce, unlike ignoring it, also predicts a new contract's address and the
+            // fate of the sender's own authorizations.
+            context.journaled_state.load_account(tx.caller)?;
+            let sender = context.journaled_state.inner.state.get_mut(&tx.caller);
+            sender.expect("loaded above").info.nonce = tx.nonce;
+        }
+        MainnetHandler::default().run(&mut *self.evm).map_err(|error| match error {
+            EVMError::Database(Unavailable) => Failure::Unavailable,
+            EVMError::Transaction(invalid) => refusal(&invalid, &self.evm.ctx.tx, base_fee).into(),
+            other => Refusal::Invalid(format!("execution failed: {other}")).into(),
+        })
+    }
+}
+
+/// The caller's view, for the length of one execution. revm's context owns its database, so a
+/// plain borrow would mean building a new EVM for every transaction.
+struct LentView(Option<NonNull<dyn StateView>>);
+
+impl LentView {
+    fn view(&mut self) -> &mut dyn StateView {
+        // SAFETY: `Machine::run` sets the pointer from an exclusive borrow that outlives every read.
+        unsafe { self.0.expect("reads happen only during an execution").as_mut() }
+    }
+}
+
+impl StateView for LentView {
+    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        self.view().get(key)
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
+        self.view().block_hash(number)
+    }
+}

@@ -1,0 +1,110 @@
+//! Verdicts on transactions that cannot enter a block, in geth's words.
+
+use std::iter;
+use std::sync::LazyLock;
+
+use alloy_primitives::Address;
+use forewarn_types::{ChainSpec, Fork, Refusal, TRANSACTION_GAS_MAX, Transaction};
+use revm::context::result::InvalidTransaction as Invalid;
+use revm::context::{Transaction as _, TxEnv};
+use revm::context_interface::cfg::GasParams;
+use revm::handler::validation::{
+    validate_initial_tx_gas_with_gas_params, validate_priority_fee_tx,
+};
+use revm::primitives::eip3860::MAX_INITCODE_SIZE;
+
+use crate::environment::{spec_id, transaction_env_with};
+
+/// Refuses a transaction that no state would make valid, without a read or a signature check.
+pub fn precheck(spec: &ChainSpec, transaction: &Transaction) -> Result<(), Refusal> {
+    let tx = transaction_env_with(transaction, Address::ZERO, iter::repeat(None));
+    check_without_state(spec, &tx).map_err(|invalid| refusal(&invalid, &tx, spec.base_fee))
+}
+
+fn check_without_state(spec: &ChainSpec, tx: &TxEnv) -> Result<(), Invalid> {
+    let require = |holds: bool, invalid: Invalid| if holds { Ok(()) } else { Err(invalid) };
+    let (gas_limit, cap) = (tx.gas_limit, TRANSACTION_GAS_MAX);
+    let delegates = tx.tx_type == alloy_consensus::TxType::Eip7702 as u8;
+    require(tx.chain_id.is_none_or(|id| id == spec.chain_id), Invalid::InvalidChainId)?;
+    require(gas_limit <= cap, Invalid::TxGasLimitGreaterThanCap { gas_limit, cap })?;
+    require(!delegates || spec.fork >= Fork::Prague, Invalid::Eip7702NotSupported)?;
+    let tip = tx.gas_priority_fee.unwrap_or_default();
+    validate_priority_fee_tx(tx.gas_price, tip, Some(spec.base_fee.into()), false)?;
+    require(!delegates || !tx.authorization_list.is_empty(), Invalid::EmptyAuthorizationList)?;
+    require(gas_limit <= spec.block_gas_limit, Invalid::CallerGasLimitMoreThanBlock)?;
+    require(
+        tx.kind.is_call() || tx.data.len() <= MAX_INITCODE_SIZE,
+        Invalid::CreateInitCodeSizeLimit,
+    )?;
+    require(tx.nonce < u64::MAX, Invalid::NonceOverflowInTransaction)?;
+    intrinsic_gas(spec.fork, tx)?;
+    tx.max_balance_spending().map(drop)
+}
+
+/// The least gas limit that `tx` may have, or the error if it has less.
+pub(crate) fn intrinsic_gas(fork: Fork, tx: &TxEnv) -> Result<u64, Invalid> {
+    static PRICES: LazyLock<[GasParams; 3]> = LazyLock::new(|| {
+        [Fork::Cancun, Fork::Prague, Fork::Osaka].map(|fork| GasParams::new_spec(spec_id(fork)))
+    });
+    let prices = &PRICES[fork as usize];
+    let gas = validate_initial_tx_gas_with_gas_params(
+        tx,
+        spec_id(fork),
+        prices,
+        false,
+        false,
+        u64::MAX,
+        None,
+    )?;
+    Ok(gas.initial_total_gas().max(gas.floor_gas()))
+}
+
+/// Words revm's verdict as geth would.
+pub(crate) fn refusal(invalid: &Invalid, tx: &TxEnv, base_fee: u64) -> Refusal {
+    let TxEnv { caller: sender, gas_limit, gas_price: fee_max, .. } = *tx;
+    Refusal::Invalid(match *invalid {
+        Invalid::NonceTooLow { tx: nonce, state: expected } => {
+            return Refusal::NonceTooLow { sender, nonce, expected };
+        }
+        Invalid::NonceTooHigh { tx: nonce, state: expected } => {
+            return Refusal::NonceTooHigh { sender, nonce, expected };
+        }
+        Invalid::NonceOverflowInTransaction => "nonce has max value".into(),
+        Invalid::LackOfFundForMaxFee { ref fee, ref balance } => format!(
+            "insufficient funds for gas * price + value: address {sender} have {balance} want {fee}"
+        ),
+        Invalid::OverflowPaymentInTransaction => {
+            "insufficient funds for gas * price + value: the required balance overflows".into()
+        }
+        Invalid::CallGasCostMoreThanGasLimit { initial_gas, .. } => {
+            format!("intrinsic gas too low: have {gas_limit}, want {initial_gas}")
+        }
+        Invalid::GasFloorMoreThanGasLimit { gas_floor, .. } => {
+            format!("insufficient gas for floor data gas cost: have {gas_limit}, want {gas_floor}")
+        }
+        Invalid::GasPriceLessThanBasefee => format!(
+            "max fee per gas less than block base fee: maxFeePerGas: {fee_max}, baseFee: {base_fee}"
+        ),
+        Invalid::PriorityFeeGreaterThanMaxFee => format!(
+            "max priority fee per gas higher than max fee per gas: maxPriorityFeePerGas: {}, maxFeePerGas: {fee_max}",
+            tx.gas_priority_fee.unwrap_or_default()
+        ),
+        Invalid::CallerGasLimitMoreThanBlock => format!("exceeds block gas limit: gas {gas_limit}"),
+        Invalid::TxGasLimitGreaterThanCap { cap, .. } => {
+            format!("transaction gas limit too high (cap: {cap}, tx: {gas_limit})")
+        }
+        Invalid::RejectCallerWithCode => format!("sender not an eoa: address {sender}"),
+        Invalid::CreateInitCodeSizeLimit => format!(
+            "max initcode size exceeded: code size {}, limit {MAX_INITCODE_SIZE}",
+            tx.data.len()
+        ),
+        Invalid::InvalidChainId | Invalid::MissingChainId => {
+            "invalid sender: invalid chain id for signer".into()
+        }
+        Invalid::EmptyAuthorizationList => "EIP-7702 transaction with empty auth list".into(),
+        Invalid::Eip7702NotSupported => {
+            "transaction type not supported: EIP-7702 needs the Prague fork".into()
+        }
+        ref other => other.to_string(),
+    })
+}
