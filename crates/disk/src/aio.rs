@@ -1,0 +1,118 @@
+//! The kernel's native asynchronous reads, which containers allow where they forbid io_uring.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::fd::{AsRawFd, FromRawFd, RawFd};
+
+use libc::{c_long, c_ulong};
+
+const IOCB_FLAG_RESFD: u32 = 1;
+
+/// `struct io_event`.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub(crate) struct Event {
+    pub tag: u64,
+    request: u64,
+    result: i64,
+    unused: i64,
+}
+
+impl Event {
+    pub fn bytes_read(&self) -> io::Result<usize> {
+        usize::try_from(self.result).map_err(|_| io::Error::from_raw_os_error(-self.result as i32))
+    }
+}
+
+/// An eventfd, rung by the kernel when a read ends and by threads that have queued one.
+pub(crate) struct Bell(File);
+
+impl Bell {
+    pub fn new() -> io::Result<Self> {
+        // SAFETY: takes no pointers.
+        let descriptor = checked(unsafe { libc::eventfd(0, libc::EFD_CLOEXEC) }.into())?;
+        // SAFETY: the descriptor is new, and nothing else owns it.
+        Ok(Self(unsafe { File::from_raw_fd(descriptor as RawFd) }))
+    }
+
+    pub fn ring(&self) {
+        (&self.0).write_all(&1u64.to_ne_bytes()).expect("an eventfd takes writes");
+    }
+
+    pub fn wait(&self) {
+        (&self.0).read_exact(&mut [0; 8]).expect("an eventfd gives reads");
+    }
+}
+
+/// A read, ready for [`Context::submit`].
+pub(crate) fn request(
+    tag: u64,
+    file: RawFd,
+    offset: u64,
+    room: &mut [u8],
+    bell: &Bell,
+) -> libc::iocb {
+    // SAFETY: the struct holds only integers. A zero opcode is a read.
+    let mut request: libc::iocb = unsafe { std::mem::zeroed() };
+    request.aio_data = tag;
+    request.aio_fildes = file as u32;
+    request.aio_buf = room.as_mut_ptr() as u64;
+    request.aio_nbytes = room.len() as u64;
+    request.aio_offset = offset as i64;
+    request.aio_flags = IOCB_FLAG_RESFD;
+    request.aio_resfd = bell.0.as_raw_fd() as u32;
+    request
+}
+
+pub(crate) struct Context(c_ulong);
+
+impl Context {
+    pub fn new(depth: usize) -> io::Result<Self> {
+        let mut id: c_ulong = 0;
+        // SAFETY: the kernel writes one word to `id`.
+        checked(unsafe { libc::syscall(libc::SYS_io_setup, depth, &raw mut id) }).map_err(
+            |error| {
+                let message =
+                    format!("cannot set up asynchronous reads (see fs.aio-max-nr): {error}");
+                io::Error::new(error.kind(), message)
+            },
+        )?;
+        Ok(Self(id))
+    }
+
+    /// Starts some of `requests`, from the first, and says how many. An error is the first's.
+    ///
+    /// # Safety
+    ///
+    /// The room of each started request must stay allocated and untouched until its event is
+    /// collected or this context is dropped.
+    pub unsafe fn submit(&self, requests: &[libc::iocb]) -> io::Result<usize> {
+        let pointers: Vec<_> = requests.iter().map(std::ptr::from_ref).collect();
+        // SAFETY: the pointers are valid for the call, and the caller vouches for the rooms.
+        checked(unsafe {
+            libc::syscall(libc::SYS_io_submit, self.0, pointers.len(), pointers.as_ptr())
+        })
+    }
+
+    /// The reads that have ended, without waiting.
+    pub fn collect<'a>(&self, events: &'a mut [Event]) -> &'a [Event] {
+        let no_wait = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        let (room, start) = (events.len(), events.as_mut_ptr());
+        // SAFETY: the kernel writes at most `room` events from `start`.
+        let count = checked(unsafe {
+            libc::syscall(libc::SYS_io_getevents, self.0, 0usize, room, start, &raw const no_wait)
+        });
+        &events[..count.expect("the context is valid, and the call does not sleep")]
+    }
+}
+
+impl Drop for Context {
+    fn drop(&mut self) {
+        // SAFETY: takes no pointers, and waits for the reads in flight.
+        unsafe { libc::syscall(libc::SYS_io_destroy, self.0) };
+    }
+}
+
+fn checked(result: c_long) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}

@@ -1,0 +1,200 @@
+//! A node's disk. All of a node's I/O goes through one [`Disk`], and pays its [`DiskModel`].
+//!
+//! Files, writes and fsyncs are always real. Under a model, reads go through the page cache, and
+//! no operation ends before the modelled device would have finished it. The real work overlaps
+//! the modelled wait, so an operation takes the longer of the two and never their sum. With
+//! [`DiskModel::None`], reads bypass the page cache and nothing is added.
+//!
+//! The queues here hold only what callers have in flight: a blocking call holds one place, and
+//! whoever calls [`Disk::read`] must bound its own unfinished reads.
+
+mod aio;
+mod direct;
+mod file;
+mod load;
+mod modelled;
+mod queues;
+mod schedule;
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use metrics::{Counter, counter};
+use serde::{Deserialize, Serialize};
+
+use crate::direct::Direct;
+use crate::file::Read;
+pub use crate::file::{ReadFile, WriteFile};
+use crate::modelled::Modelled;
+pub use crate::queues::Priority;
+pub use crate::schedule::Limits;
+
+/// A transfer counts as one operation for each piece of this size.
+pub const OPERATION_BYTES_MAX: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskModel {
+    /// The real device, with direct reads.
+    #[default]
+    None,
+    /// 500 µs, 256,000 operations and 4,000 MB a second.
+    Io2,
+    /// 1 ms, 80,000 operations and 2,000 MB a second.
+    Gp3,
+}
+
+impl DiskModel {
+    pub fn limits(self) -> Option<Limits> {
+        let (latency_us, operations_per_second, bytes_per_second) = match self {
+            Self::None => return None,
+            Self::Io2 => (500, 256_000, 4_000_000_000),
+            Self::Gp3 => (1_000, 80_000, 2_000_000_000),
+        };
+        let latency = Duration::from_micros(latency_us);
+        Some(Limits { latency, operations_per_second, bytes_per_second })
+    }
+}
+
+/// Its threads finish the reads in flight and exit when the last clone is dropped.
+#[derive(Clone)]
+pub struct Disk(Arc<Inner>);
+
+struct Inner {
+    model: DiskModel,
+    device: Device,
+    operations: [Counter; Priority::ALL.len()],
+}
+
+enum Device {
+    Modelled(Modelled),
+    Direct(Direct),
+}
+
+impl Disk {
+    /// Install the metrics recorder first.
+    pub fn new(model: DiskModel) -> io::Result<Self> {
+        let device = match model.limits() {
+            Some(limits) => Device::Modelled(Modelled::start(limits)?),
+            None => Device::Direct(Direct::start()?),
+        };
+        let operations = Priority::ALL.map(
+            |priority| counter!("forewarn_disk_operations_total", "priority" => priority.name()),
+        );
+        Ok(Self(Arc::new(Inner { model, device, operations })))
+    }
+
+    pub fn model(&self) -> DiskModel {
+        self.0.model
+    }
+
+    pub fn open(&self, path: impl AsRef<Path>) -> io::Result<ReadFile> {
+        ReadFile::open(path.as_ref(), self.model() == DiskModel::None)
+    }
+
+    /// Reads exactly `length` bytes, without blocking. `done` runs on a disk thread, where it
+    /// delays other reads: it should take microseconds, and must not wait for this disk.
+    pub fn read(
+        &self,
+        file: &ReadFile,
+        offset: u64,
+        length: usize,
+        priority: Priority,
+        done: impl FnOnce(io::Result<&[u8]>) + Send + 'static,
+    ) {
+        self.count(priority, length);
+        let read = Read { file: file.clone(), offset, length, done: Box::new(done) };
+        match &self.0.device {
+            Device::Modelled(device) => device.read(read, priority),
+            Device::Direct(device) => device.read(read, priority),
+        }
+    }
+
+    /// Reads exactly `length` bytes, on the caller's thread.
+    pub fn read_blocking(
+        &self,
+        file: &ReadFile,
+        offset: u64,
+        length: usize,
+        priority: Priority,
+    ) -> io::Result<Vec<u8>> {
+        self.pay(priority, length, || file.read_exact(offset, length))
+    }
+
+    /// Creates a file, or empties the one that is there.
+    pub fn create(&self, path: impl AsRef<Path>, priority: Priority) -> io::Result<WriteFile> {
+        WriteFile::open(self.clone(), path.as_ref(), priority, true)
+    }
+
+    /// Opens a file that exists. [`io::Write`] continues from its end.
+    pub fn open_for_write(
+        &self,
+        path: impl AsRef<Path>,
+        priority: Priority,
+    ) -> io::Result<WriteFile> {
+        WriteFile::open(self.clone(), path.as_ref(), priority, false)
+    }
+
+    /// Replaces a small file, atomically and durably. One writer at a time for each path.
+    pub fn replace(&self, path: impl AsRef<Path>, bytes: &[u8]) -> io::Result<()> {
+        let path = path.as_ref();
+        let draft = path.with_added_extension("tmp");
+        let file = self.create(&draft, Priority::Log)?;
+        file.write_all_at(bytes, 0)?;
+        file.sync()?;
+        fs::rename(&draft, path).map_err(file::naming(path))?;
+        let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+        self.sync_dir(parent.unwrap_or(Path::new(".")))
+    }
+
+    /// Makes the names in the folder `path` durable.
+    pub fn sync_dir(&self, path: impl AsRef<Path>) -> io::Result<()> {
+        let path = path.as_ref();
+        self.pay(Priority::Log, 0, || File::open(path)?.sync_all()).map_err(file::naming(path))
+    }
+
+    /// How long a [`Priority::Needed`] read would now queue before the device starts it.
+    pub fn backlog(&self) -> Duration {
+        match &self.0.device {
+            Device::Modelled(device) => device.backlog(),
+            Device::Direct(device) => device.backlog(),
+        }
+    }
+
+    /// The share of the device's capacity used over the last 100 ms or so, from 0 to 1.
+    pub fn load(&self) -> f32 {
+        match &self.0.device {
+            Device::Modelled(device) => device.load(),
+            Device::Direct(device) => device.load(),
+        }
+    }
+
+    /// For tests: holds each later [`Self::read`] back by a random time of up to `delay_max`, so
+    /// that writes overtake cache fills. Only a modelled disk obeys.
+    pub fn delay_reads(&self, delay_max: Duration) {
+        if let Device::Modelled(device) = &self.0.device {
+            device.delay_reads(delay_max);
+        }
+    }
+
+    /// Does `work`, and returns no earlier than the model would have moved `bytes`.
+    fn pay<T>(&self, priority: Priority, bytes: usize, work: impl FnOnce() -> T) -> T {
+        self.count(priority, bytes);
+        match &self.0.device {
+            Device::Modelled(device) => device.pay(priority, bytes, work),
+            Device::Direct(_) => work(),
+        }
+    }
+
+    fn count(&self, priority: Priority, bytes: usize) {
+        self.0.operations[priority as usize].increment(operations(bytes));
+    }
+}
+
+/// The operations that a transfer counts as. An fsync moves no bytes, and counts as one.
+fn operations(bytes: usize) -> u64 {
+    bytes.div_ceil(OPERATION_BYTES_MAX).max(1) as u64
+}

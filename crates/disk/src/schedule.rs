@@ -1,0 +1,160 @@
+//! The modelled device: decides when each operation ends. It has no clock and does no I/O.
+//!
+//! The device starts one operation every `1 / operations_per_second`, so by Little's law it has
+//! latency × IOPS in flight when saturated, and everything else waits in [`Queues`], where
+//! priority still applies. It earns no credit while idle. Bandwidth is a second, independent cap.
+//! Starts are worked out afterwards, at their exact times, so a late caller loses no capacity.
+
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::f64::consts::TAU;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::OPERATION_BYTES_MAX;
+use crate::load::Load;
+use crate::queues::{Priority, Queues};
+
+/// Solves `exp(2.326σ - σ²/2) = 3`, which puts a log-normal's p99 at three times its mean.
+const SIGMA: f64 = 0.533_394;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// The mean, for each read, write or fsync.
+    pub latency: Duration,
+    pub operations_per_second: u64,
+    pub bytes_per_second: u64,
+}
+
+struct Request<T> {
+    bytes_left: usize,
+    /// When the last of the pieces started so far ends.
+    end_ns: u64,
+    /// Added to the end, by tests.
+    delay_ns: u64,
+    job: T,
+}
+
+pub(crate) struct Schedule<T> {
+    latency_ns: u64,
+    operation_ns: u64,
+    bytes_per_second: u64,
+    waiting: Queues<Request<T>>,
+    started: BinaryHeap<Request<T>>,
+    next_start_ns: u64,
+    /// When every byte started so far will have been moved.
+    moved_ns: u64,
+    operation_load: Load,
+    byte_load: Load,
+    random: SmallRng,
+}
+
+impl<T> Schedule<T> {
+    pub fn new(limits: Limits, seed: u64) -> Self {
+        Self {
+            latency_ns: limits.latency.as_nanos() as u64,
+            operation_ns: 1_000_000_000u64.div_ceil(limits.operations_per_second),
+            bytes_per_second: limits.bytes_per_second,
+            waiting: Queues::new(),
+            started: BinaryHeap::new(),
+            next_start_ns: 0,
+            moved_ns: 0,
+            operation_load: Load::default(),
+            byte_load: Load::default(),
+            random: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn submit(&mut self, now_ns: u64, priority: Priority, bytes: usize, delay_ns: u64, job: T) {
+        // Past turns are given out first, or this request could take one from before it arrived.
+        self.advance(now_ns);
+        self.next_start_ns = self.next_start_ns.max(now_ns);
+        self.waiting.push(priority, Request { bytes_left: bytes, end_ns: 0, delay_ns, job });
+        self.advance(now_ns);
+    }
+
+    pub fn pop_ended(&mut self, now_ns: u64) -> Option<T> {
+        self.advance(now_ns);
+        let ended = self.started.peek()?.end_ns <= now_ns;
+        ended.then(|| self.started.pop().expect("peeked").job)
+    }
+
+    /// When an operation next starts or ends. `None` if the device is idle.
+    pub fn next_event_ns(&self) -> Option<u64> {
+        let start = (!self.waiting.is_empty()).then_some(self.next_start_ns);
+        start.into_iter().chain(self.started.peek().map(|request| request.end_ns)).min()
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.started.len()
+    }
+
+    pub fn backlog(&mut self, now_ns: u64) -> Duration {
+        self.advance(now_ns);
+        let queued_ns = self.waiting.urgent() as u64 * self.operation_ns;
+        Duration::from_nanos(self.next_start_ns.saturating_sub(now_ns) + queued_ns)
+    }
+
+    pub fn load(&mut self, now_ns: u64) -> f32 {
+        self.advance(now_ns);
+        self.operation_load.share(now_ns).max(self.byte_load.share(now_ns))
+    }
+
+    fn advance(&mut self, now_ns: u64) {
+        while self.next_start_ns <= now_ns
+            && let Some((priority, mut request)) = self.waiting.pop()
+        {
+            let bytes = request.bytes_left.min(OPERATION_BYTES_MAX);
+            request.bytes_left -= bytes;
+            request.end_ns = request.end_ns.max(self.start(bytes) + request.delay_ns);
+            if request.bytes_left == 0 {
+                self.started.push(request);
+            } else {
+                self.waiting.put_back(priority, request);
+            }
+        }
+    }
+
+    /// Starts one operation at the next turn, and returns its end.
+    fn start(&mut self, bytes: usize) -> u64 {
+        let start_ns = self.next_start_ns;
+        let transfer_ns = (bytes as u64 * 1_000_000_000).div_ceil(self.bytes_per_second);
+        self.moved_ns = self.moved_ns.max(start_ns) + transfer_ns;
+        // Transfers may run half a latency behind, so that one large write does not use up the
+        // turns of the small reads around it.
+        self.next_start_ns =
+            (start_ns + self.operation_ns).max(self.moved_ns.saturating_sub(self.latency_ns / 2));
+        self.operation_load.add(start_ns, self.operation_ns);
+        self.byte_load.add(start_ns, transfer_ns);
+        (start_ns + self.draw_latency_ns()).max(self.moved_ns)
+    }
+
+    fn draw_latency_ns(&mut self) -> u64 {
+        let (radius, angle): (f64, f64) = (self.random.random(), self.random.random());
+        let normal = (-2.0 * (1.0 - radius).ln()).sqrt() * (TAU * angle).cos();
+        (self.latency_ns as f64 * (SIGMA * normal - SIGMA * SIGMA / 2.0).exp()).ceil() as u64
+    }
+}
+
+/// The earliest end is the greatest, to come first out of the heap.
+impl<T> Ord for Request<T> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.end_ns.cmp(&self.end_ns)
+    }
+}
+
+impl<T> PartialOrd for Request<T> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<T> PartialEq for Request<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.end_ns == other.end_ns
+    }
+}
+
+impl<T> Eq for Request<T> {}
