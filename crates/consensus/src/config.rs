@@ -1,0 +1,45 @@
+//! Timers and limits.
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Config {
+    /// How often a leader shows that it lives, and an unanswered poll or probe is repeated.
+    pub heartbeat_ms: u64,
+    /// A follower stands after between one and one and a half times this much silence.
+    pub election_ms: u64,
+    /// When the leader is known to be gone, followers stand in turn, this far apart.
+    pub turn_ms: u64,
+    /// A leader resigns after hearing no majority for this long.
+    pub quorum_ms: u64,
+    /// A disk that finishes no waiting write for this long is stalled.
+    pub stall_ms: u64,
+    /// How long a muster waits for every member before it does without a few.
+    pub muster_patience_ms: u64,
+    /// The same wait under [`Boot::force`](crate::Boot::force).
+    pub forced_patience_ms: u64,
+    /// A node being added is given up after this much silence.
+    pub joiner_silence_ms: u64,
+    /// Bytes sent to one follower and not yet durable there. One message may overshoot it.
+    pub window_bytes: u64,
+    /// Bytes of entries in one message. One entry may overshoot it.
+    pub message_bytes: u64,
+    /// A node this many entries behind is a poor choice of leader.
+    pub lag_entries_max: u64,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            heartbeat_ms: 50,
+            election_ms: 300,
+            turn_ms: 15,
+            quorum_ms: 600,
+            stall_ms: 1_500,
+            muster_patience_ms: 60_000,
+            forced_patience_ms: 3_000,
+            joiner_silence_ms: 10_000,
+            window_bytes: 16 << 20,
+            message_bytes: 1 << 20,
+            lag_entries_max: 128,
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What passes between the core and its driver.
+
+use forewarn_types::{Entry, LogId, Member, Members, NodeId};
+
+use crate::{LogShape, Message};
+
+/// What a node found when it started. Any of it may be out of date.
+#[derive(Clone, Debug)]
+pub struct Boot {
+    pub id: NodeId,
+    /// Names this run of the node, and seeds its timers. Fresh from the operating system: a value
+    /// that repeats would let messages meant for an earlier run vouch for this one.
+    pub nonce: u64,
+    /// The last [`LogWrite::Term`], or 0.
+    pub term: u64,
+    pub log: LogShape,
+    /// The index that the node's state has applied, which is therefore committed.
+    pub applied: u64,
+    /// The operator accepts losing commits that no running node holds: a muster may go ahead with
+    /// a bare majority. One node's flag is enough, and it lapses when that node has recovered.
+    pub force: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Output {
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    /// Tickets count up from 1.
+    Write {
+        ticket: u64,
+        write: LogWrite,
+    },
+    /// Asks for entries from `first` on, for [`Core::loaded`](crate::Core::loaded): at least one,
+    /// and no more once they reach `bytes_max`.
+    Read {
+        to: NodeId,
+        first: u64,
+        bytes_max: u64,
+    },
+    /// The nodes to keep links to have changed: the members, and any node being added.
+    Peers(Vec<Member>),
+    Event(Event),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum LogWrite {
+    Term(u64),
+    /// Removes every entry after this index.
+    TruncateAfter(u64),
+    Append(Vec<Entry>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    /// Entries up to this index are committed, and durable here.
+    Committed(u64),
+    /// This node leads, and its term's first entry is committed. It takes proposals from now on.
+    Leading { term: u64 },
+    /// This node does not lead (any more), and knows this leader.
+    Following { term: u64, leader: Option<NodeId> },
+    /// Recovery is over: all that was committed before this boot has been announced. Comes once.
+    CaughtUp,
+    /// The end of a change that `add_member` or `remove_member` accepted.
+    MembersChanged(Result<(), ChangeError>),
+    /// The node must stop. The core does nothing more.
+    Halted(Alarm),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[error(
+    "entry {index} is committed here, but leader {leader} of term {term} has another: the cluster \
+     has lost committed entries, or this disk belongs to another history"
+)]
+pub struct Alarm {
+    pub index: u64,
+    pub leader: NodeId,
+    pub term: u64,
+}
+
+/// Why leadership or membership did not change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum ChangeError {
+    #[error("this node is not the leader")]
+    NotLeader,
+    #[error("another change is under way")]
+    Busy,
+    #[error("node {0} is already a member")]
+    AlreadyMember(NodeId),
+    #[error("node {0} is not a member")]
+    NotMember(NodeId),
+    #[error("the leader cannot remove itself: move leadership first")]
+    RemovesLeader,
+    #[error("a majority would be fewer than three nodes")]
+    TooFew,
+    #[error("a cluster has at most {} members", Members::VOTERS_MAX)]
+    TooMany,
+    #[error("too few of the remaining members are up to form a majority")]
+    NoMajority,
+    #[error("no such follower is healthy and caught up")]
+    NoSuccessor,
+    #[error("node {0} does not answer")]
+    Silent(NodeId),
+    #[error("leadership ended first, so the change may or may not take effect")]
+    Interrupted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Role {
+    /// Until [`Event::CaughtUp`].
+    Recovering,
+    Follower,
+    /// From [`Event::Leading`].
+    Leader,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub role: Role,
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    pub last: LogId,
+    pub durable: u64,
+    pub committed: u64,
+    pub members: Members,
+    /// Empty except on a leader.
+    pub followers: Vec<FollowerStatus>,
+    /// The members that did not answer this node's last poll, while it has no leader.
+    pub absent: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FollowerStatus {
+    pub id: NodeId,
+    pub durable: u64,
+    pub recovering: bool,
+    pub silent_ms: u64,
+}

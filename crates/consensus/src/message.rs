@@ -1,0 +1,258 @@
+//! What cores say to each other. The link's handshake carries the protocol's version.
+//!
+//! ```text
+//! message   term (varint), kind (1 byte), then the kind's fields in the order declared below
+//! nonce     8 bytes, little-endian
+//! option    flag, then the value if the flag is 1
+//! ```
+
+use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
+use forewarn_types::{Entry, LogId, NodeId};
+
+/// Far above any real term or index, and low enough that arithmetic on them cannot overflow.
+const NUMBER_MAX: u64 = 1 << 62;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Message {
+    /// The sender's term.
+    pub(crate) term: u64,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Body {
+    /// Without entries, a probe: it asks whether the follower has `previous`.
+    Append {
+        previous: LogId,
+        commit: u64,
+        entries: Vec<Entry>,
+    },
+    /// A commit notice, when no entries are going that way. It is not answered.
+    Commit {
+        commit: u64,
+    },
+    Heartbeat {
+        commit: u64,
+        admission: Option<Admission>,
+    },
+    Ack(Ack),
+    /// The follower lacks the entry at `previous`, and can share nothing after `hint`.
+    Mismatch {
+        nonce: u64,
+        previous: u64,
+        hint: LogId,
+    },
+    /// The leader has stepped down, so nobody need wait for a timeout.
+    Resign {
+        successor: Option<NodeId>,
+    },
+    /// The pre-vote. It changes nothing at the receiver.
+    Poll {
+        round: u64,
+    },
+    Answer {
+        round: u64,
+        answer: Answer,
+    },
+    /// `muster` names the run of the receiver that answered the poll.
+    Canvass {
+        round: u64,
+        last: LogId,
+        muster: Option<u64>,
+    },
+    Vote {
+        round: u64,
+        granted: bool,
+    },
+    /// Tells a deposed leader the term.
+    Outdated,
+}
+
+/// The run of a node named by `nonce` may count itself trusted once it has flushed `index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Admission {
+    pub nonce: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Ack {
+    pub nonce: u64,
+    /// The follower's log equals the leader's up to here,
+    pub matched: u64,
+    /// and is durable up to here.
+    pub durable: u64,
+    pub trusted: bool,
+    /// It could take over without a pause.
+    pub fit: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Answer {
+    pub nonce: u64,
+    pub last: LogId,
+    pub trusted: bool,
+    /// Its disk shows no sign of ever having taken part.
+    pub empty: bool,
+    /// It leads, or hears a leader.
+    pub led: bool,
+    pub force: bool,
+}
+
+impl Message {
+    /// Whether the message belongs to the stream of entries. The others are small, and may take a
+    /// connection of their own so that entries never delay them.
+    pub fn is_ordered(&self) -> bool {
+        matches!(self.body, Body::Append { .. } | Body::Commit { .. })
+    }
+}
+
+impl Wire for Message {
+    fn encode(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.term);
+        match &self.body {
+            Body::Append { previous, commit, entries } => {
+                out.push(0);
+                previous.encode(out);
+                put_varint(out, *commit);
+                entries.encode(out);
+            }
+            Body::Commit { commit } => {
+                out.push(1);
+                put_varint(out, *commit);
+            }
+            Body::Heartbeat { commit, admission } => {
+                out.push(2);
+                put_varint(out, *commit);
+                out.push(admission.is_some().into());
+                if let Some(Admission { nonce, index }) = admission {
+                    out.extend(nonce.to_le_bytes());
+                    put_varint(out, *index);
+                }
+            }
+            Body::Ack(Ack { nonce, matched, durable, trusted, fit }) => {
+                out.push(3);
+                out.extend(nonce.to_le_bytes());
+                put_varint(out, *matched);
+                put_varint(out, *durable);
+                out.extend([*trusted, *fit].map(u8::from));
+            }
+            Body::Mismatch { nonce, previous, hint } => {
+                out.push(4);
+                out.extend(nonce.to_le_bytes());
+                put_varint(out, *previous);
+                hint.encode(out);
+            }
+            Body::Resign { successor } => {
+                out.extend([5, successor.is_some().into()]);
+                out.extend(*successor);
+            }
+            Body::Poll { round } => {
+                out.push(6);
+                out.extend(round.to_le_bytes());
+            }
+            Body::Answer { round, answer: Answer { nonce, last, trusted, empty, led, force } } => {
+                out.push(7);
+                out.extend(round.to_le_bytes());
+                out.extend(nonce.to_le_bytes());
+                last.encode(out);
+                out.extend([*trusted, *empty, *led, *force].map(u8::from));
+            }
+            Body::Canvass { round, last, muster } => {
+                out.push(8);
+                out.extend(round.to_le_bytes());
+                last.encode(out);
+                out.push(muster.is_some().into());
+                out.extend(muster.iter().flat_map(|nonce| nonce.to_le_bytes()));
+            }
+            Body::Vote { round, granted } => {
+                out.push(9);
+                out.extend(round.to_le_bytes());
+                out.push((*granted).into());
+            }
+            Body::Outdated => out.push(10),
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let term = number(reader)?;
+        let body = match reader.byte()? {
+            0 => {
+                let (previous, commit) = (log_id(reader)?, number(reader)?);
+                let entries: Vec<Entry> = reader.read()?;
+                check_sequence(previous, &entries, term)?;
+                Body::Append { previous, commit, entries }
+            }
+            1 => Body::Commit { commit: number(reader)? },
+            2 => Body::Heartbeat { commit: number(reader)?, admission: option(reader, admission)? },
+            3 => Body::Ack(Ack {
+                nonce: nonce(reader)?,
+                matched: number(reader)?,
+                durable: number(reader)?,
+                trusted: reader.flag()?,
+                fit: reader.flag()?,
+            }),
+            4 => Body::Mismatch {
+                nonce: nonce(reader)?,
+                previous: number(reader)?,
+                hint: log_id(reader)?,
+            },
+            5 => Body::Resign { successor: option(reader, |reader| reader.byte())? },
+            6 => Body::Poll { round: nonce(reader)? },
+            7 => Body::Answer {
+                round: nonce(reader)?,
+                answer: Answer {
+                    nonce: nonce(reader)?,
+                    last: log_id(reader)?,
+                    trusted: reader.flag()?,
+                    empty: reader.flag()?,
+                    led: reader.flag()?,
+                    force: reader.flag()?,
+                },
+            },
+            8 => Body::Canvass {
+                round: nonce(reader)?,
+                last: log_id(reader)?,
+                muster: option(reader, nonce)?,
+            },
+            9 => Body::Vote { round: nonce(reader)?, granted: reader.flag()? },
+            10 => Body::Outdated,
+            _ => return Err(DecodeError("unknown kind of consensus message")),
+        };
+        Ok(Self { term, body })
+    }
+}
+
+fn number(reader: &mut Reader) -> Result<u64, DecodeError> {
+    let number = reader.varint()?;
+    if number <= NUMBER_MAX { Ok(number) } else { Err(DecodeError("a term or index is too large")) }
+}
+
+fn log_id(reader: &mut Reader) -> Result<LogId, DecodeError> {
+    Ok(LogId { term: number(reader)?, index: number(reader)? })
+}
+
+fn nonce(reader: &mut Reader) -> Result<u64, DecodeError> {
+    reader.array().map(u64::from_le_bytes)
+}
+
+fn admission(reader: &mut Reader) -> Result<Admission, DecodeError> {
+    Ok(Admission { nonce: nonce(reader)?, index: number(reader)? })
+}
+
+fn option<T>(
+    reader: &mut Reader,
+    read: impl FnOnce(&mut Reader) -> Result<T, DecodeError>,
+) -> Result<Option<T>, DecodeError> {
+    reader.flag()?.then(|| read(reader)).transpose()
+}
+
+fn check_sequence(mut previous: LogId, entries: &[Entry], term: u64) -> Result<(), DecodeError> {
+    for Entry { id, .. } in entries {
+        if id.index != previous.index + 1 || !(previous.term..=term).contains(&id.term) {
+            return Err(DecodeError("entries are out of sequence"));
+        }
+        previous = *id;
+    }
+    Ok(())
+}

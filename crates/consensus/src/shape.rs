@@ -1,0 +1,61 @@
+//! What consensus knows of a log: where each term starts, and where the members change.
+
+use forewarn_types::{Entry, LogId, Members, Payload};
+
+static NO_MEMBERS: Members = Members(Vec::new());
+
+/// Grows with elections and membership changes, not with entries. The default is an empty log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct LogShape {
+    /// The first entry of each term, ascending.
+    pub term_starts: Vec<LogId>,
+    /// Every `Members` entry with its index, ascending.
+    pub members: Vec<(u64, Members)>,
+    pub last_index: u64,
+}
+
+impl LogShape {
+    pub fn push(&mut self, entry: &Entry) {
+        let last = self.last();
+        assert!(entry.id.index == last.index + 1 && entry.id.term >= last.term, "a gap in the log");
+        if last.index == 0 || entry.id.term > last.term {
+            self.term_starts.push(entry.id);
+        }
+        if let Payload::Members(members) = &entry.payload {
+            self.members.push((entry.id.index, members.clone()));
+        }
+        self.last_index = entry.id.index;
+    }
+
+    pub fn truncate_after(&mut self, index: u64) {
+        self.term_starts.retain(|start| start.index <= index);
+        self.members.retain(|(at, _)| *at <= index);
+        self.last_index = self.last_index.min(index);
+    }
+
+    pub fn last(&self) -> LogId {
+        self.id_at(self.last_index)
+    }
+
+    /// The newest members, committed or not, as Raft requires.
+    pub fn voters(&self) -> &Members {
+        self.members.last().map_or(&NO_MEMBERS, |(_, members)| members)
+    }
+
+    /// Index 0 names the empty prefix that all logs share.
+    pub(crate) fn id_at(&self, index: u64) -> LogId {
+        assert!(index <= self.last_index, "entry {index} is past the log's end");
+        let runs = self.term_starts.partition_point(|start| start.index <= index);
+        LogId { term: self.term_starts[..runs].last().map_or(0, |start| start.term), index }
+    }
+
+    pub(crate) fn contains(&self, id: LogId) -> bool {
+        id.index <= self.last_index && self.id_at(id.index) == id
+    }
+
+    /// The last entry that could also be in a log that ends with `other`.
+    pub(crate) fn last_possibly_shared(&self, other: LogId) -> LogId {
+        let later = self.term_starts.iter().find(|start| start.term > other.term);
+        self.id_at(later.map_or(self.last_index, |start| start.index - 1).min(other.index))
+    }
+}
