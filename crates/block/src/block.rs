@@ -1,0 +1,127 @@
+//! A sealed block in memory.
+
+use alloy_consensus::Header;
+use alloy_primitives::{Address, B256, Log};
+use bytes::Bytes;
+use forewarn_types::wire::DecodeError;
+use forewarn_types::{BlockEnv, ChainSpec, Key, Outcome, Value, Write};
+
+use crate::contents::Contents;
+use crate::frame::Frame;
+use crate::{Lattice, header};
+
+/// A transaction that has its place in a block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Included {
+    /// The EIP-2718 encoding.
+    pub raw: Bytes,
+    pub hash: B256,
+    pub sender: Address,
+    pub outcome: Outcome,
+}
+
+/// What the transactions before one in its block add up to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Preceding {
+    pub gas_used: u64,
+    pub logs: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block {
+    pub header: Header,
+    pub hash: B256,
+    /// When the leader cut the block, in milliseconds since the Unix epoch.
+    pub timestamp_ms: u64,
+    pub transactions: Vec<Included>,
+    /// The block's net changes, in ascending order of key.
+    pub writes: Vec<Write>,
+    /// The lattice after this block. Only some blocks carry it.
+    pub lattice: Option<Box<Lattice>>,
+    /// The size of its encoding.
+    pub encoded_bytes: usize,
+    preceding: Vec<Preceding>,
+    memory_bytes: usize,
+}
+
+impl Block {
+    /// Decodes a block of the chain `spec`, and checks every byte of it against its hash. Whether
+    /// the hash is the chain's is for its child to say.
+    pub fn decode(spec: &ChainSpec, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let frame = Frame::parse(bytes)?;
+        let contents = Contents::decode(frame.unpack()?)?;
+        let header = header::build(spec, &contents, frame.digest(), &frame.link);
+        let block = Self::assemble(header, contents, frame.lattice, bytes.len());
+        if !block.hash.starts_with(&frame.hash_prefix) {
+            return Err(DecodeError("a block does not match its hash"));
+        }
+        if block.lattice.as_ref().is_some_and(|lattice| lattice.digest() != frame.link.state_root) {
+            return Err(DecodeError("a block's lattice does not match its state root"));
+        }
+        Ok(block)
+    }
+
+    pub(crate) fn assemble(
+        header: Header,
+        contents: Contents,
+        lattice: Option<Box<Lattice>>,
+        encoded_bytes: usize,
+    ) -> Self {
+        let Contents { timestamp_ms, transactions, writes, plain_bytes, .. } = contents;
+        let mut total = Preceding::default();
+        let preceding = transactions.iter().map(|Included { outcome, .. }| {
+            let before = total;
+            total.gas_used += outcome.gas_used;
+            total.logs += outcome.logs.len();
+            before
+        });
+        let preceding: Vec<_> = preceding.collect();
+        let code_bytes = writes.iter().map(|write| match &write.new {
+            Value::Code(code) => code.len(),
+            _ => 0,
+        });
+        let memory_bytes = size_of::<Self>()
+            + plain_bytes
+            + lattice.as_ref().map_or(0, |_| Lattice::BYTES)
+            + transactions.capacity() * (size_of::<Included>() + size_of::<Preceding>())
+            + total.logs * (size_of::<Log>() + 4 * size_of::<B256>())
+            + writes.capacity() * size_of::<Write>()
+            + code_bytes.sum::<usize>();
+        Self {
+            hash: header.hash_slow(),
+            header,
+            timestamp_ms,
+            transactions,
+            writes,
+            lattice,
+            encoded_bytes,
+            preceding,
+            memory_bytes,
+        }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.header.number
+    }
+
+    /// What its transactions saw of it.
+    pub fn env(&self) -> BlockEnv {
+        BlockEnv { number: self.header.number, timestamp: self.header.timestamp }
+    }
+
+    /// The totals before transaction `index`, which its receipt needs.
+    pub fn preceding(&self, index: usize) -> Preceding {
+        self.preceding[index]
+    }
+
+    /// What this block did to `key`, if anything.
+    pub fn write(&self, key: &Key) -> Option<&Write> {
+        let index = self.writes.binary_search_by(|write| write.key.cmp(key)).ok()?;
+        Some(&self.writes[index])
+    }
+
+    /// About how much memory it keeps alive.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+}

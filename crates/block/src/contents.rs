@@ -1,0 +1,187 @@
+//! All of a block that does not depend on its parent, before compression.
+//!
+//! ```text
+//! contents  varint number, varint timestamp, varint timestamp_ms
+//!           32 transactions root, 32 receipts root, 256 logs bloom
+//!           list of transactions
+//!           list of writes (see `writes`)
+//! transaction
+//!           bytes raw, address sender, flag success, varint gas used, list of logs
+//! log       address, byte count of topics, the topics, bytes data
+//! topic     byte 33 and an address, or a word
+//! address   varint 0 and 20 bytes, at its first use in the block; afterwards a varint n, for
+//!           the nth address so introduced
+//! ```
+//!
+//! Transaction hashes, receipts' blooms and running totals are derived, not stored.
+
+use alloy_primitives::map::{AddressMap, Entry};
+use alloy_primitives::{Address, B256, Log, U256, keccak256};
+use bytes::Bytes;
+use forewarn_types::wire::{DecodeError, Reader, put_bytes, put_varint, put_word};
+use forewarn_types::{BlockEnv, Outcome, Write};
+
+use crate::{Included, Roots, writes};
+
+const TOPICS_MAX: u8 = 4;
+/// One more than a word's greatest length, which is a word's first byte.
+const ADDRESS_TOPIC: u8 = 33;
+/// An item is far larger in memory than encoded, so a count is trusted with no more up front.
+pub(crate) const RESERVED_MAX: usize = 16_384;
+
+pub(crate) struct Contents {
+    pub env: BlockEnv,
+    pub timestamp_ms: u64,
+    pub roots: Roots,
+    pub transactions: Vec<Included>,
+    pub writes: Vec<Write>,
+    /// The size of the encoding, which the transactions keep alive.
+    pub plain_bytes: usize,
+}
+
+impl Contents {
+    /// Also points the transactions into the encoding, so that a block kept in memory does not
+    /// keep alive the network buffers that they arrived in.
+    pub fn encode(&mut self) -> Bytes {
+        let raw_bytes: usize = self.transactions.iter().map(|included| included.raw.len()).sum();
+        let mut out = Vec::with_capacity(
+            512 + raw_bytes + 160 * self.transactions.len() + 48 * self.writes.len(),
+        );
+        let mut addresses = AddressEncoder::with_capacity(2 * self.transactions.len());
+        put_varint(&mut out, self.env.number);
+        put_varint(&mut out, self.env.timestamp);
+        put_varint(&mut out, self.timestamp_ms);
+        out.extend_from_slice(self.roots.transactions.as_slice());
+        out.extend_from_slice(self.roots.receipts.as_slice());
+        out.extend_from_slice(self.roots.bloom.as_slice());
+        put_varint(&mut out, self.transactions.len() as u64);
+        let mut raw_ends = Vec::with_capacity(self.transactions.len());
+        for Included { raw, sender, outcome, .. } in &self.transactions {
+            put_bytes(&mut out, raw);
+            raw_ends.push(out.len());
+            addresses.put(&mut out, *sender);
+            out.push(outcome.success.into());
+            put_varint(&mut out, outcome.gas_used);
+            put_varint(&mut out, outcome.logs.len() as u64);
+            outcome.logs.iter().for_each(|log| put_log(&mut out, &mut addresses, log));
+        }
+        writes::encode(&mut out, &mut addresses, &self.writes);
+
+        self.plain_bytes = out.capacity();
+        let out = Bytes::from(out);
+        for (included, end) in self.transactions.iter_mut().zip(raw_ends) {
+            included.raw = out.slice(end - included.raw.len()..end);
+        }
+        out
+    }
+
+    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
+        let mut reader = Reader::shared(&bytes);
+        let env = BlockEnv { number: reader.varint()?, timestamp: reader.varint()? };
+        let timestamp_ms = reader.varint()?;
+        let roots = Roots {
+            transactions: reader.array()?.into(),
+            receipts: reader.array()?.into(),
+            bloom: reader.array()?.into(),
+        };
+        let count = reader.count()?;
+        let mut transactions = Vec::with_capacity(count.min(RESERVED_MAX));
+        let mut addresses = AddressDecoder(Vec::with_capacity(2 * transactions.capacity()));
+        let mut gas_used = 0u64;
+        for _ in 0..count {
+            let included = read_transaction(&mut reader, &mut addresses)?;
+            gas_used = (gas_used.checked_add(included.outcome.gas_used))
+                .ok_or(DecodeError("a block's gas exceeds 64 bits"))?;
+            transactions.push(included);
+        }
+        let writes = writes::decode(&mut reader, &mut addresses)?;
+        reader.finish()?;
+        Ok(Self { env, timestamp_ms, roots, transactions, writes, plain_bytes: bytes.len() })
+    }
+}
+
+fn read_transaction(
+    reader: &mut Reader,
+    addresses: &mut AddressDecoder,
+) -> Result<Included, DecodeError> {
+    let raw = reader.shared_bytes()?;
+    let (sender, success, gas_used) = (addresses.read(reader)?, reader.flag()?, reader.varint()?);
+    let count = reader.count()?;
+    let mut logs = Vec::with_capacity(count.min(RESERVED_MAX));
+    for _ in 0..count {
+        logs.push(read_log(reader, addresses)?);
+    }
+    Ok(Included {
+        hash: keccak256(&raw),
+        raw,
+        sender,
+        outcome: Outcome { success, gas_used, logs },
+    })
+}
+
+fn put_log(out: &mut Vec<u8>, addresses: &mut AddressEncoder, log: &Log) {
+    addresses.put(out, log.address);
+    out.push(log.topics().len() as u8);
+    for topic in log.topics() {
+        let word = U256::from_be_bytes(topic.0);
+        // A shorter word is more likely a number, and costs less as one.
+        if (17..=20).contains(&word.byte_len()) {
+            out.push(ADDRESS_TOPIC);
+            addresses.put(out, Address::from_word(*topic));
+        } else {
+            put_word(out, &word);
+        }
+    }
+    put_bytes(out, &log.data.data);
+}
+
+fn read_log(reader: &mut Reader, addresses: &mut AddressDecoder) -> Result<Log, DecodeError> {
+    let (address, count) = (addresses.read(reader)?, reader.byte()?);
+    if count > TOPICS_MAX {
+        return Err(DecodeError("a log has over four topics"));
+    }
+    let mut topics = Vec::with_capacity(count.into());
+    for _ in 0..count {
+        topics.push(match reader.byte()? {
+            ADDRESS_TOPIC => addresses.read(reader)?.into_word(),
+            length @ ..ADDRESS_TOPIC => B256::left_padding_from(reader.take(length.into())?),
+            _ => return Err(DecodeError("unknown kind of topic")),
+        });
+    }
+    Ok(Log::new_unchecked(address, topics, reader.shared_bytes()?.into()))
+}
+
+pub(crate) struct AddressEncoder(AddressMap<u64>);
+
+impl AddressEncoder {
+    fn with_capacity(capacity: usize) -> Self {
+        Self(AddressMap::with_capacity_and_hasher(capacity, Default::default()))
+    }
+
+    pub fn put(&mut self, out: &mut Vec<u8>, address: Address) {
+        let next = self.0.len() as u64 + 1;
+        match self.0.entry(address) {
+            Entry::Occupied(known) => put_varint(out, *known.get()),
+            Entry::Vacant(unknown) => {
+                unknown.insert(next);
+                out.push(0);
+                out.extend_from_slice(address.as_slice());
+            }
+        }
+    }
+}
+
+pub(crate) struct AddressDecoder(Vec<Address>);
+
+impl AddressDecoder {
+    #[inline]
+    pub fn read(&mut self, reader: &mut Reader) -> Result<Address, DecodeError> {
+        let Some(index) = reader.varint()?.checked_sub(1) else {
+            let address = reader.array()?.into();
+            self.0.push(address);
+            return Ok(address);
+        };
+        let known = usize::try_from(index).ok().and_then(|index| self.0.get(index));
+        known.copied().ok_or(DecodeError("an address is used before it is introduced"))
+    }
+}

@@ -1,0 +1,111 @@
+//! A block as it is stored and sent. The first part is made in parallel with other blocks; the
+//! second, which depends on the parent, is appended in order.
+//!
+//! ```text
+//! magic "FB", version 1
+//! varint    size of the contents            -+ the BLAKE3 digest of all this, from
+//! bytes     the contents, as one LZ4 block  -+ the magic on, is the header's extraData
+//! 32        parent hash
+//! 32        state root
+//! 8         the start of the block's own hash, so that the newest block is checked too
+//! 0 or 2048 the lattice after the block
+//! ```
+
+use alloy_primitives::B256;
+use bytes::Bytes;
+use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
+
+use crate::Lattice;
+
+const MAGIC: [u8; 2] = *b"FB";
+const VERSION: u8 = 1;
+const HASH_PREFIX_BYTES: usize = 8;
+const TRAILER_BYTES: usize = 2 * size_of::<B256>() + HASH_PREFIX_BYTES;
+/// LZ4 cannot do better, so a larger claim is refused before anything is allocated for it.
+const EXPANSION_MAX: u64 = 255;
+
+/// The header fields that depend on the blocks before.
+pub(crate) struct Link {
+    pub parent_hash: B256,
+    pub state_root: B256,
+}
+
+/// The first part of a frame.
+pub(crate) struct Packed {
+    bytes: Vec<u8>,
+    pub digest: B256,
+}
+
+impl Packed {
+    pub fn new(contents: &[u8]) -> Self {
+        const PREAMBLE_BYTES_MAX: usize = 24;
+        let packed = lz4_flex::block::compress(contents);
+        let mut bytes = Vec::with_capacity(PREAMBLE_BYTES_MAX + packed.len() + TRAILER_BYTES);
+        bytes.extend_from_slice(&MAGIC);
+        bytes.push(VERSION);
+        put_varint(&mut bytes, contents.len() as u64);
+        put_bytes(&mut bytes, &packed);
+        Self { digest: digest(&bytes), bytes }
+    }
+
+    pub fn finished_bytes(&self, lattice: Option<&Lattice>) -> usize {
+        self.bytes.len() + TRAILER_BYTES + lattice.map_or(0, |_| Lattice::BYTES)
+    }
+
+    pub fn finish(mut self, link: &Link, hash: &B256, lattice: Option<&Lattice>) -> Bytes {
+        self.bytes.reserve_exact(self.finished_bytes(lattice) - self.bytes.len());
+        self.bytes.extend_from_slice(link.parent_hash.as_slice());
+        self.bytes.extend_from_slice(link.state_root.as_slice());
+        self.bytes.extend_from_slice(&hash[..HASH_PREFIX_BYTES]);
+        if let Some(lattice) = lattice {
+            lattice.encode(&mut self.bytes);
+        }
+        self.bytes.into()
+    }
+}
+
+pub(crate) struct Frame<'a> {
+    digested: &'a [u8],
+    plain_bytes: usize,
+    packed: &'a [u8],
+    pub link: Link,
+    pub hash_prefix: [u8; HASH_PREFIX_BYTES],
+    pub lattice: Option<Box<Lattice>>,
+}
+
+impl<'a> Frame<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        if reader.array()? != MAGIC {
+            return Err(DecodeError("not a block"));
+        }
+        if reader.byte()? != VERSION {
+            return Err(DecodeError("a block of an unknown version"));
+        }
+        let (plain_bytes, packed) = (reader.varint()?, reader.bytes()?);
+        if plain_bytes > packed.len() as u64 * EXPANSION_MAX {
+            return Err(DecodeError("a block claims more contents than it can hold"));
+        }
+        let digested = &bytes[..bytes.len() - reader.remaining()];
+        let link = Link { parent_hash: reader.array()?.into(), state_root: reader.array()?.into() };
+        let hash_prefix = reader.array()?;
+        let lattice = if reader.remaining() > 0 { Some(Box::new(reader.read()?)) } else { None };
+        reader.finish()?;
+        Ok(Self { digested, plain_bytes: plain_bytes as usize, packed, link, hash_prefix, lattice })
+    }
+
+    pub fn digest(&self) -> B256 {
+        digest(self.digested)
+    }
+
+    pub fn unpack(&self) -> Result<Bytes, DecodeError> {
+        match lz4_flex::block::decompress(self.packed, self.plain_bytes) {
+            Ok(contents) if contents.len() == self.plain_bytes => Ok(contents.into()),
+            _ => Err(DecodeError("a block's contents do not decompress")),
+        }
+    }
+}
+
+fn digest(bytes: &[u8]) -> B256 {
+    B256::new(blake3::hash(bytes).into())
+}

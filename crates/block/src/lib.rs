@@ -1,0 +1,20 @@
+//! Blocks: what they hold, how they are sealed, and how they are stored and sent.
+//!
+//! The leader turns executed transactions into a [`Body`], on any thread, and then seals bodies in
+//! order onto its [`Tip`]. Everyone else calls [`Block::decode`]. Nothing here does I/O.
+
+mod block;
+mod contents;
+mod frame;
+mod genesis;
+mod header;
+mod lattice;
+mod roots;
+mod seal;
+mod writes;
+
+pub use block::{Block, Included, Preceding};
+pub use genesis::{Genesis, GenesisHeader};
+pub use lattice::Lattice;
+pub use roots::Roots;
+pub use seal::{Body, Tip};

@@ -1,0 +1,101 @@
+//! Making blocks: a [`Body`] is the work that needs no parent, and [`Tip::seal`] is the rest.
+
+use std::sync::Arc;
+
+use alloy_consensus::Header;
+use alloy_primitives::B256;
+use bytes::Bytes;
+use forewarn_types::{BlockEnv, ChainSpec, Write};
+
+use crate::contents::Contents;
+use crate::frame::{Link, Packed};
+use crate::{Block, Included, Lattice, Roots, header};
+
+/// Followers keep no lattice, so a new leader rebuilds it from the last block that carried one. A
+/// block carries it once this many writes, or blocks, have passed: about 8 ms of hashing.
+const LATTICE_GAP_WRITES: usize = 8192;
+const LATTICE_GAP_BLOCKS: u64 = 128;
+
+/// A block but for its place in the chain.
+pub struct Body {
+    contents: Contents,
+    packed: Packed,
+    change: Box<Lattice>,
+}
+
+impl Body {
+    /// `writes` holds each key at most once, in any order. Those that change nothing are dropped.
+    pub fn new(
+        env: BlockEnv,
+        timestamp_ms: u64,
+        transactions: Vec<Included>,
+        mut writes: Vec<Write>,
+    ) -> Self {
+        writes.retain(|write| write.old != write.new);
+        writes.sort_unstable_by_key(|write| write.key);
+        assert!(writes.is_sorted_by(|left, right| left.key < right.key), "a key is written twice");
+        let mut change = Box::<Lattice>::default();
+        change.apply(&writes);
+        let roots = Roots::compute(&transactions);
+        let mut contents =
+            Contents { env, timestamp_ms, roots, transactions, writes, plain_bytes: 0 };
+        let packed = Packed::new(&contents.encode());
+        Self { contents, packed, change }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.contents.env.number
+    }
+}
+
+/// The newest block of a chain that is being extended.
+#[derive(Clone, Debug)]
+pub struct Tip {
+    pub header: Header,
+    pub hash: B256,
+    pub timestamp_ms: u64,
+    pub lattice: Lattice,
+    spec: ChainSpec,
+    /// Since a block last carried the lattice.
+    gap_writes: usize,
+    gap_blocks: u64,
+}
+
+impl Tip {
+    /// `lattice` is the lattice after `block`.
+    pub fn new(spec: &ChainSpec, block: &Block, lattice: Lattice) -> Self {
+        assert_eq!(lattice.digest(), block.header.state_root, "the lattice is not the block's");
+        Self {
+            header: block.header.clone(),
+            hash: block.hash,
+            timestamp_ms: block.timestamp_ms,
+            lattice,
+            spec: spec.clone(),
+            gap_writes: 0,
+            // How long ago a block carried it is not known here, so the next one does.
+            gap_blocks: if block.lattice.is_some() { 0 } else { LATTICE_GAP_BLOCKS },
+        }
+    }
+
+    /// Makes `body` the next block, and returns it with its encoding.
+    pub fn seal(&mut self, body: Body) -> (Arc<Block>, Bytes) {
+        assert_eq!(body.number(), self.header.number + 1, "bodies are sealed in order");
+        let Body { contents, packed, change } = body;
+        self.lattice.merge(&change);
+        self.gap_writes += contents.writes.len();
+        self.gap_blocks += 1;
+        let due = self.gap_writes >= LATTICE_GAP_WRITES || self.gap_blocks >= LATTICE_GAP_BLOCKS;
+        if due {
+            (self.gap_writes, self.gap_blocks) = (0, 0);
+        }
+        let carried = due.then(|| Box::new(self.lattice.clone()));
+
+        let link = Link { parent_hash: self.hash, state_root: self.lattice.digest() };
+        self.header = header::build(&self.spec, &contents, packed.digest, &link);
+        let encoded_bytes = packed.finished_bytes(carried.as_deref());
+        let block = Block::assemble(self.header.clone(), contents, carried, encoded_bytes);
+        (self.hash, self.timestamp_ms) = (block.hash, block.timestamp_ms);
+        let bytes = packed.finish(&link, &block.hash, block.lattice.as_deref());
+        (Arc::new(block), bytes)
+    }
+}
