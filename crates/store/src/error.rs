@@ -1,0 +1,37 @@
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use forewarn_types::{Key, Value};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Cheap to clone, because one failed read may have many waiters.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{}: {cause}", path.display())]
+    Io { path: Arc<Path>, cause: Arc<io::Error> },
+    #[error("{} is damaged at offset {offset}: {cause}", path.display())]
+    Damaged { path: Arc<Path>, offset: u64, cause: &'static str },
+    #[error("the store in {} is already open", .0.display())]
+    Locked(PathBuf),
+    #[error("{:?} is given two values: {:?} and {:?}", .0.key, .0.values[0], .0.values[1])]
+    Conflict(Arc<Conflict>),
+}
+
+/// An imported key with two values that the caller would not reconcile.
+#[derive(Debug)]
+pub struct Conflict {
+    pub key: Key,
+    pub values: [Value; 2],
+}
+
+impl Error {
+    pub(crate) fn io(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::Io { path: path.into(), cause: cause.into() }
+    }
+
+    pub(crate) fn damaged(path: &Path, offset: u64, cause: &'static str) -> Self {
+        Self::Damaged { path: path.into(), offset, cause }
+    }
+}
