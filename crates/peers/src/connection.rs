@@ -1,0 +1,199 @@
+//! One TLS connection that carries frames. It blocks, and belongs to one thread.
+//!
+//! ```text
+//! frame       length (u32, little-endian), then that many bytes
+//! keepalive   the length 0xffffffff alone
+//! ```
+
+use std::io::{self, BufRead, BufReader, ErrorKind, IoSlice, Write};
+use std::net::{Shutdown, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use socket2::SockRef;
+
+use crate::MESSAGE_BYTES_MAX;
+
+const KEEPALIVE: u32 = u32::MAX;
+/// rustls reads 4 KiB at a time, which without a buffer below it would be a system call each.
+const READ_BUFFER_BYTES: usize = 128 << 10;
+/// Encrypted bytes handed to the kernel at once.
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+/// A conversation with another node of the cluster, whose identity has been checked.
+pub struct Connection {
+    tls: rustls::Connection,
+    socket: Socket,
+    reader: BufReader<Socket>,
+}
+
+/// A handle with which another thread can end a connection.
+#[derive(Clone)]
+pub(crate) struct Socket(pub Arc<TcpStream>);
+
+impl Socket {
+    pub fn close(&self) {
+        // Fails only if the connection has already ended.
+        let _ = self.0.shutdown(Shutdown::Both);
+    }
+}
+
+impl io::Read for Socket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        (&*self.0).read(buffer)
+    }
+}
+
+impl Connection {
+    /// Completes the TLS handshake.
+    pub(crate) fn open(
+        mut tls: rustls::Connection,
+        socket: Socket,
+        timeout: Duration,
+    ) -> io::Result<Self> {
+        socket.0.set_nodelay(true)?;
+        tls.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+        let reader = BufReader::with_capacity(READ_BUFFER_BYTES, socket.clone());
+        let mut connection = Self { tls, socket, reader };
+        connection.set_timeout(timeout)?;
+        while connection.tls.is_handshaking() {
+            connection.tls.complete_io(&mut &*connection.socket.0)?;
+        }
+        Ok(connection)
+    }
+
+    /// How long the other side may stay silent, or leave data unacknowledged.
+    pub fn set_timeout(&mut self, timeout: Duration) -> io::Result<()> {
+        self.socket.0.set_read_timeout(Some(timeout))?;
+        self.socket.0.set_write_timeout(Some(timeout))?;
+        SockRef::from(&*self.socket.0).set_tcp_user_timeout(Some(timeout))
+    }
+
+    /// Sends one frame for each message, in as few TLS records and system calls as they fit.
+    pub fn send(&mut self, messages: &[impl AsRef<[u8]>]) -> io::Result<()> {
+        let lengths: Vec<_> = messages
+            .iter()
+            .map(|message| message.as_ref().len())
+            .inspect(|&length| assert!(length <= MESSAGE_BYTES_MAX, "a {length}-byte message"))
+            .map(|length| (length as u32).to_le_bytes())
+            .collect();
+        let mut parts: Vec<_> = lengths
+            .iter()
+            .zip(messages)
+            .flat_map(|(length, message)| [IoSlice::new(length), IoSlice::new(message.as_ref())])
+            .collect();
+        self.write(&mut parts)
+    }
+
+    /// The next message, however many keepalives come first.
+    pub fn receive(&mut self) -> io::Result<Bytes> {
+        loop {
+            if let Some(message) = self.receive_frame(MESSAGE_BYTES_MAX)? {
+                return Ok(message);
+            }
+        }
+    }
+
+    /// Tells the other side that this one is alive, though it has nothing to say yet.
+    pub fn send_keepalive(&mut self) -> io::Result<()> {
+        self.write(&mut [IoSlice::new(&KEEPALIVE.to_le_bytes())])
+    }
+
+    /// `None` is a keepalive.
+    pub(crate) fn receive_frame(&mut self, bytes_max: usize) -> io::Result<Option<Bytes>> {
+        let mut header = [0; 4];
+        let mut filled = 0;
+        self.read(header.len(), |chunk| {
+            header[filled..][..chunk.len()].copy_from_slice(chunk);
+            filled += chunk.len();
+        })?;
+        let length = match u32::from_le_bytes(header) {
+            KEEPALIVE => return Ok(None),
+            length if length as usize <= bytes_max => length as usize,
+            length => {
+                return Err(io::Error::other(format!("a frame of {length} bytes is too long")));
+            }
+        };
+        let mut message = Vec::with_capacity(length);
+        self.read(length, |chunk| message.extend_from_slice(chunk))?;
+        Ok(Some(message.into()))
+    }
+
+    /// For a side that only sends: fails if the other side has gone. A write would succeed once
+    /// more, and lose its message.
+    pub(crate) fn check_open(&self) -> io::Result<()> {
+        let flags = libc::MSG_PEEK | libc::MSG_DONTWAIT;
+        let mut byte = [std::mem::MaybeUninit::uninit()];
+        match SockRef::from(&*self.socket.0).recv_with_flags(&mut byte, flags) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
+            Err(error) => Err(error),
+            Ok(_) => Err(closed()),
+        }
+    }
+
+    pub(crate) fn socket(&self) -> Socket {
+        self.socket.clone()
+    }
+
+    pub(crate) fn tls(&self) -> &rustls::Connection {
+        &self.tls
+    }
+
+    fn write(&mut self, mut parts: &mut [IoSlice]) -> io::Result<()> {
+        while !parts.is_empty() {
+            let taken = self.tls.writer().write_vectored(parts)?;
+            IoSlice::advance_slices(&mut parts, taken);
+            while self.tls.wants_write() {
+                retry(|| self.tls.write_tls(&mut &*self.socket.0))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, mut length: usize, mut sink: impl FnMut(&[u8])) -> io::Result<()> {
+        while length > 0 {
+            let mut plaintext = self.tls.reader();
+            match plaintext.fill_buf() {
+                Ok([]) => return Err(closed()),
+                Ok(chunk) => {
+                    let taken = chunk.len().min(length);
+                    sink(&chunk[..taken]);
+                    plaintext.consume(taken);
+                    length -= taken;
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    if retry(|| self.tls.read_tls(&mut self.reader))? == 0 {
+                        return Err(closed());
+                    }
+                    self.tls.process_new_packets().map_err(io::Error::other)?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.socket.close();
+    }
+}
+
+/// A socket with a timeout is interrupted by any signal, even by being stopped and continued.
+fn retry(mut operation: impl FnMut() -> io::Result<usize>) -> io::Result<usize> {
+    loop {
+        match operation() {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                return Err(io::Error::new(ErrorKind::TimedOut, "the other side went silent"));
+            }
+            result => return result,
+        }
+    }
+}
+
+fn closed() -> io::Error {
+    io::Error::new(ErrorKind::UnexpectedEof, "the other side closed the connection")
+}

@@ -1,0 +1,213 @@
+//! How two nodes meet: mutual TLS, then a hello from the dialler and an answer.
+//!
+//! ```text
+//! hello    "FWPR", version, node id, purpose (a channel, or 255 for a call), genesis hash,
+//!          the dialler's own address (text; empty if it is no member)
+//! answer   0 (accepted), 1 (not listening for that yet), or 2 and the reason for refusing (text)
+//! ```
+//!
+//! The version covers every message that the links carry.
+
+use std::io::{self, ErrorKind};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use forewarn_types::NodeId;
+use forewarn_types::wire::{DecodeError, Reader, Wire};
+use rustls::{AlertDescription, CertificateError, ClientConfig, ServerConfig};
+
+use crate::connection::{Connection, Socket};
+use crate::credentials::{names_node, node_name};
+use crate::{Channel, Credentials, SILENCE_MAX};
+
+const MAGIC: [u8; 4] = *b"FWPR";
+const VERSION: u8 = 1;
+const CALL: u8 = 255;
+const HELLO_BYTES_MAX: usize = 1024;
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// This node, as its peers see it.
+pub(crate) struct Identity {
+    pub id: NodeId,
+    genesis: B256,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct Hello {
+    pub from: NodeId,
+    /// `None` for a call.
+    pub channel: Option<Channel>,
+    genesis: B256,
+    pub address: String,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Answer {
+    Accepted,
+    NotReady,
+    Refused(String),
+}
+
+impl Identity {
+    pub fn new(id: NodeId, genesis: B256, credentials: &Credentials) -> io::Result<Self> {
+        let (client, server) = credentials.tls(id)?;
+        Ok(Self { id, genesis, client: client.into(), server: server.into() })
+    }
+
+    /// Fails with [`ErrorKind::PermissionDenied`] when the two nodes do not belong together.
+    pub fn dial(
+        &self,
+        to: NodeId,
+        address: &str,
+        channel: Option<Channel>,
+        own_address: String,
+    ) -> io::Result<Connection> {
+        let tls = rustls::ClientConnection::new(self.client.clone(), node_name(to))
+            .map_err(io::Error::other)?;
+        let mut connection =
+            Connection::open(tls.into(), connect(address)?, SILENCE_MAX).map_err(explain)?;
+        let hello = Hello { from: self.id, channel, genesis: self.genesis, address: own_address };
+        connection.send(&[hello.to_bytes()])?;
+        match receive(&mut connection).map_err(explain)? {
+            Answer::Accepted => Ok(connection),
+            Answer::NotReady => Err(io::Error::other("it is still starting")),
+            Answer::Refused(reason) => Err(refused(reason)),
+        }
+    }
+
+    /// Checks a dialler. The caller sends the [`Answer`], unless this has refused it.
+    pub fn accept(&self, socket: Socket) -> io::Result<(Connection, Hello)> {
+        let tls = rustls::ServerConnection::new(self.server.clone()).map_err(io::Error::other)?;
+        let mut connection = Connection::open(tls.into(), socket, SILENCE_MAX).map_err(explain)?;
+        let reason = match receive::<Hello>(&mut connection) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => error.to_string(),
+            Err(error) => return Err(error),
+            Ok(hello) => {
+                let certificate = connection.tls().peer_certificates().and_then(<[_]>::first);
+                if !certificate.is_some_and(|certificate| names_node(certificate, hello.from)) {
+                    format!("the certificate was not issued to node {}", hello.from)
+                } else if hello.genesis != self.genesis {
+                    format!(
+                        "another genesis: node {} has {}, and node {} has {}",
+                        hello.from, hello.genesis, self.id, self.genesis
+                    )
+                } else {
+                    return Ok((connection, hello));
+                }
+            }
+        };
+        connection.send(&[Answer::Refused(reason.clone()).to_bytes()])?;
+        Err(refused(reason))
+    }
+}
+
+/// Resolves the name afresh, since a replaced machine keeps its name and changes its address.
+fn connect(address: &str) -> io::Result<Socket> {
+    let mut failure = io::Error::other(format!("{address} resolves to no address"));
+    for candidate in address.to_socket_addrs()? {
+        match TcpStream::connect_timeout(&candidate, CONNECT_TIMEOUT) {
+            Ok(stream) => return Ok(Socket(stream.into())),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+fn receive<T: Wire>(connection: &mut Connection) -> io::Result<T> {
+    let frame = connection.receive_frame(HELLO_BYTES_MAX)?.unwrap_or_default();
+    T::from_bytes(&frame).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+}
+
+fn refused(reason: impl Into<String>) -> io::Error {
+    io::Error::new(ErrorKind::PermissionDenied, reason.into())
+}
+
+/// Puts a failed TLS handshake in an operator's terms.
+fn explain(error: io::Error) -> io::Error {
+    use rustls::Error::{AlertReceived, InvalidCertificate};
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(
+            InvalidCertificate(CertificateError::UnknownIssuer)
+            | AlertReceived(AlertDescription::UnknownCA),
+        ) => refused("another cluster: the two nodes' keys come from different authorities"),
+        Some(InvalidCertificate(cause @ CertificateError::NotValidForNameContext { .. })) => {
+            refused(format!("another node answers at that address: {cause}"))
+        }
+        _ => error,
+    }
+}
+
+impl Wire for Hello {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&MAGIC);
+        out.extend([VERSION, self.from, self.channel.map_or(CALL, |channel| channel as u8)]);
+        out.extend_from_slice(self.genesis.as_slice());
+        self.address.encode(out);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        if reader.array()? != MAGIC || reader.byte()? != VERSION {
+            return Err(DecodeError("the nodes speak different versions of the peer protocol"));
+        }
+        let from = reader.byte()?;
+        let channel = match reader.byte()? {
+            CALL => None,
+            tag => Some(*Channel::ALL.get(usize::from(tag)).ok_or(DecodeError("unknown channel"))?),
+        };
+        Ok(Self { from, channel, genesis: reader.array()?.into(), address: reader.read()? })
+    }
+}
+
+impl Wire for Answer {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Accepted => out.push(0),
+            Self::NotReady => out.push(1),
+            Self::Refused(reason) => {
+                out.push(2);
+                reason.encode(out);
+            }
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        match reader.byte()? {
+            0 => Ok(Self::Accepted),
+            1 => Ok(Self::NotReady),
+            2 => Ok(Self::Refused(reader.read()?)),
+            _ => Err(DecodeError("unknown answer to a hello")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_hello_round_trips_and_survives_damage(
+            from: u8, channel in 0..=Channel::ALL.len(), address: String, at: usize, byte: u8,
+        ) {
+            let channel = Channel::ALL.get(channel).copied();
+            let hello = Hello { from, channel, genesis: B256::repeat_byte(from), address };
+            let mut bytes = hello.to_bytes().to_vec();
+            prop_assert_eq!(Hello::from_bytes(&bytes.clone().into()), Ok(hello));
+            let at = at % bytes.len();
+            bytes[at] = byte;
+            let _ = Hello::from_bytes(&bytes.clone().into());
+            prop_assert!(Hello::from_bytes(&bytes[..at].to_vec().into()).is_err());
+        }
+
+        #[test]
+        fn any_bytes_are_an_answer_or_an_error(bytes: Vec<u8>) {
+            let _ = Answer::from_bytes(&bytes.into());
+        }
+    }
+}

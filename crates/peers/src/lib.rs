@@ -1,0 +1,265 @@
+//! Links between the nodes of one cluster, over mutual TLS.
+//!
+//! Each pair of nodes has a link for each [`Channel`], on connections of its own, so bulk on one
+//! never delays another. A link delivers messages in order and at most once. It loses messages
+//! only when it breaks, and both ends then get [`Incoming::LinkReset`]: once when they notice, and
+//! again when the link is back, which is the moment to send again.
+//!
+//! A *call* is a private blocking [`Connection`] for long transfers, such as a rejoin.
+//!
+//! Any node with a certificate of the cluster and the same genesis is let in, member or not: a node
+//! that lags has not yet heard of the members added since, and its leader may be one of them.
+
+mod connection;
+mod credentials;
+mod handshake;
+mod link;
+mod listener;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{Shutdown, TcpListener};
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use bytes::Bytes;
+pub use connection::Connection;
+pub use credentials::{Authority, Credentials};
+use forewarn_types::{Members, NodeId};
+use handshake::Identity;
+use link::Link;
+use parking_lot::RwLock;
+
+/// Far above any block, and small enough that a wrong length cannot exhaust memory.
+pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
+/// A link that stays silent, or leaves data unacknowledged, for this long is dead.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Channel {
+    /// Consensus messages that carry no entries: heartbeats, acknowledgements and votes.
+    Control,
+    /// Log entries, from the leader.
+    Entries,
+    /// Transactions to the leader, and its verdicts back.
+    Gateway,
+    /// Queries that only another node can answer.
+    Rpc,
+    /// Findings of the re-execution audit.
+    Audit,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Incoming {
+    Message(Bytes),
+    /// Messages to or from this peer may have been lost. It also announces the first connection.
+    LinkReset,
+}
+
+pub struct Options {
+    pub id: NodeId,
+    /// `host:port` to listen on.
+    pub listen: String,
+    pub members: Members,
+    pub credentials: Credentials,
+    /// The hash of block 0. A node with another is refused.
+    pub genesis: B256,
+}
+
+/// One node's links. They run until [`Self::stop`].
+#[derive(Clone)]
+pub struct Peers(Arc<Shared>);
+
+type Handler = Arc<dyn Fn(NodeId, Incoming) + Send + Sync>;
+type Server = Arc<dyn Fn(NodeId, &mut Connection) -> io::Result<()> + Send + Sync>;
+
+struct Shared {
+    identity: Identity,
+    listener: TcpListener,
+    registry: RwLock<Registry>,
+}
+
+#[derive(Default)]
+struct Registry {
+    members: Members,
+    handlers: BTreeMap<Channel, Handler>,
+    server: Option<Server>,
+    links: BTreeMap<(NodeId, Channel), Arc<Link>>,
+    stopped: bool,
+}
+
+impl Channel {
+    const ALL: [Self; 5] = [Self::Control, Self::Entries, Self::Gateway, Self::Rpc, Self::Audit];
+
+    /// A queue takes a message of any size while it holds less than this.
+    fn queue_bytes_max(self) -> usize {
+        match self {
+            Self::Control | Self::Audit => 1 << 20,
+            Self::Rpc => 8 << 20,
+            Self::Entries | Self::Gateway => 32 << 20,
+        }
+    }
+
+    fn set_thread_priority(self) {
+        if matches!(self, Self::Control | Self::Entries) {
+            raise_thread_priority();
+        }
+    }
+}
+
+impl Peers {
+    pub fn start(options: Options) -> io::Result<Self> {
+        let identity = Identity::new(options.id, options.genesis, &options.credentials)?;
+        let listener = TcpListener::bind(&options.listen).map_err(|error| {
+            let listen = &options.listen;
+            io::Error::new(error.kind(), format!("cannot listen for peers on {listen}: {error}"))
+        })?;
+        let registry = RwLock::new(Registry { members: options.members, ..Registry::default() });
+        let shared = Arc::new(Shared { identity, listener, registry });
+        let acceptor = shared.clone();
+        spawn("link-accept".into(), move || {
+            listener::accept_until_stopped(&acceptor, &acceptor.listener);
+        });
+        Ok(Self(shared))
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.0.identity.id
+    }
+
+    /// Opens `channel`, once: until then it has no links, so nothing arrives unheard. `handler`
+    /// runs on the link's own threads, for several peers at once. While it blocks, that peer's
+    /// messages wait; after two seconds the link may reset.
+    pub fn on(&self, channel: Channel, handler: impl Fn(NodeId, Incoming) + Send + Sync + 'static) {
+        let mut registry = self.0.registry.write();
+        let earlier = registry.handlers.insert(channel, Arc::new(handler));
+        assert!(earlier.is_none(), "{channel:?} has two handlers");
+        registry.link_members(&self.0);
+    }
+
+    /// Queues `message` without blocking. False means that it was not sent: either the queue is
+    /// full, or the link is down and a [`Incoming::LinkReset`] will announce its return.
+    pub fn send(&self, to: NodeId, channel: Channel, message: Bytes) -> bool {
+        self.with_link(to, channel, |link| link.send(message)).unwrap_or(false)
+    }
+
+    /// Whether the link is up in both directions.
+    pub fn is_connected(&self, peer: NodeId, channel: Channel) -> bool {
+        self.with_link(peer, channel, Link::is_connected).unwrap_or(false)
+    }
+
+    /// Why `peer` cannot be reached, if the last attempt failed.
+    pub fn problem(&self, peer: NodeId, channel: Channel) -> Option<String> {
+        self.with_link(peer, channel, Link::problem).flatten()
+    }
+
+    pub fn members(&self) -> Members {
+        self.0.registry.read().members.clone()
+    }
+
+    /// A removed member keeps its links until they break, so that it can hear of its removal.
+    pub fn set_members(&self, members: Members) {
+        let mut registry = self.0.registry.write();
+        registry.members = members;
+        registry.link_members(&self.0);
+    }
+
+    /// Opens a call to the member `to`, which must [`Self::serve`] it.
+    pub fn call(&self, to: NodeId) -> io::Result<Connection> {
+        let address = self.0.registry.read().address(to).map(String::from);
+        let address = address.ok_or_else(|| io::Error::other(format!("node {to} is no member")))?;
+        self.0.dial(to, &address, None)
+    }
+
+    /// Answers calls, each on a thread of its own.
+    pub fn serve(
+        &self,
+        server: impl Fn(NodeId, &mut Connection) -> io::Result<()> + Send + Sync + 'static,
+    ) {
+        self.0.registry.write().server = Some(Arc::new(server));
+    }
+
+    /// Closes the port and every link, and drops what is queued.
+    pub fn stop(&self) {
+        let stopped = Registry { stopped: true, ..Registry::default() };
+        let registry = std::mem::replace(&mut *self.0.registry.write(), stopped);
+        registry.links.values().for_each(|link| link.close());
+        // Frees the port and wakes the accepting thread. It fails only on a second stop.
+        let _ = socket2::SockRef::from(&self.0.listener).shutdown(Shutdown::Both);
+    }
+
+    fn with_link<T>(
+        &self,
+        peer: NodeId,
+        channel: Channel,
+        f: impl FnOnce(&Link) -> T,
+    ) -> Option<T> {
+        self.0.registry.read().links.get(&(peer, channel)).map(|link| f(link))
+    }
+}
+
+impl Shared {
+    fn dial(&self, to: NodeId, address: &str, channel: Option<Channel>) -> io::Result<Connection> {
+        let own_address = self.registry.read().address(self.identity.id).unwrap_or_default().into();
+        self.identity.dial(to, address, channel, own_address)
+    }
+
+    fn retire_unless_member(&self, link: &Link) {
+        let mut registry = self.registry.write();
+        if !registry.members.contains(link.peer) {
+            registry.links.remove(&(link.peer, link.channel));
+            link.close();
+        }
+    }
+}
+
+impl Registry {
+    fn address(&self, id: NodeId) -> Option<&str> {
+        self.members.0.iter().find(|member| member.id == id).map(|member| &*member.address)
+    }
+
+    fn link_members(&mut self, shared: &Arc<Shared>) {
+        for member in self.members.0.clone() {
+            for channel in Channel::ALL {
+                if let Some(link) = self.link(shared, member.id, channel, &member.address) {
+                    link.set_address(&member.address);
+                }
+            }
+        }
+    }
+
+    /// The link with `peer`, started towards `address` if it is new. `None` if the channel is not
+    /// open, or there is nobody to dial.
+    fn link(
+        &mut self,
+        shared: &Arc<Shared>,
+        peer: NodeId,
+        channel: Channel,
+        address: &str,
+    ) -> Option<Arc<Link>> {
+        let handler = self.handlers.get(&channel)?;
+        if let Some(link) = self.links.get(&(peer, channel)) {
+            return Some(link.clone());
+        }
+        if self.stopped || peer == shared.identity.id || address.is_empty() {
+            return None;
+        }
+        let link = Link::start(shared.clone(), peer, channel, address.into(), handler.clone());
+        self.links.insert((peer, channel), link.clone());
+        Some(link)
+    }
+}
+
+/// Lets the calling thread run ahead of the node's busy ones, so that a saturated node still sends
+/// heartbeats and acknowledges blocks. It takes effect only with `CAP_SYS_NICE` or a raised
+/// `RLIMIT_NICE`.
+pub fn raise_thread_priority() {
+    const NICENESS: libc::c_int = -10;
+    // SAFETY: no pointers are passed. On Linux, 0 names the calling thread alone.
+    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, NICENESS) };
+}
+
+fn spawn(name: String, work: impl FnOnce() + Send + 'static) {
+    std::thread::Builder::new().name(name).spawn(work).expect("the system can start a thread");
+}

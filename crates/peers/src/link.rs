@@ -1,0 +1,230 @@
+//! The link with one peer on one channel: a connection each way, and the queue of the outbound one.
+//!
+//! Each connection carries messages in one direction only, so one thread owns its TLS state and
+//! needs no lock. Nothing is queued while the outbound connection is down.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forewarn_types::NodeId;
+use parking_lot::{Condvar, Mutex};
+
+use crate::connection::{Connection, Socket};
+use crate::{Channel, Handler, Incoming, MESSAGE_BYTES_MAX, Shared};
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+const REDIAL_DELAY_MIN: Duration = Duration::from_millis(10);
+/// A peer that comes back dials us, which cuts this wait short.
+const REDIAL_DELAY_MAX: Duration = Duration::from_millis(250);
+/// What a queued message costs besides its bytes.
+const MESSAGE_OVERHEAD_BYTES: usize = 64;
+/// rustls walks the whole batch for each record that it fills.
+const BATCH_MESSAGES_MAX: usize = 256;
+
+pub(crate) struct Link {
+    pub peer: NodeId,
+    pub channel: Channel,
+    handler: Handler,
+    state: Mutex<State>,
+    wake: Condvar,
+    /// Held by the thread that reads the inbound connection. Without it, the last messages of a
+    /// replaced connection could be delivered after the first of its successor.
+    delivering: Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    address: String,
+    outbound: Option<Socket>,
+    inbound: Option<Socket>,
+    queue: Vec<Bytes>,
+    /// Includes the batch being written.
+    queued_bytes: usize,
+    /// The inbound connection came or went, so the outbound one should look to itself now.
+    nudged: bool,
+    closed: bool,
+    problem: Option<String>,
+}
+
+impl Link {
+    pub fn start(
+        shared: Arc<Shared>,
+        peer: NodeId,
+        channel: Channel,
+        address: String,
+        handler: Handler,
+    ) -> Arc<Self> {
+        let link = Arc::new(Self {
+            peer,
+            channel,
+            handler,
+            state: Mutex::new(State { address, ..State::default() }),
+            wake: Condvar::new(),
+            delivering: Mutex::new(()),
+        });
+        let dialler = link.clone();
+        crate::spawn(format!("link-to-{peer}"), move || dialler.keep_dialling(&shared));
+        link
+    }
+
+    pub fn send(&self, message: Bytes) -> bool {
+        let mut state = self.state.lock();
+        let accepted = state.outbound.is_some()
+            && state.queued_bytes < self.channel.queue_bytes_max()
+            && message.len() <= MESSAGE_BYTES_MAX;
+        if accepted {
+            state.queued_bytes += message.len() + MESSAGE_OVERHEAD_BYTES;
+            state.queue.push(message);
+            drop(state);
+            self.wake.notify_one();
+        }
+        accepted
+    }
+
+    pub fn is_connected(&self) -> bool {
+        let state = self.state.lock();
+        state.outbound.is_some() && state.inbound.is_some()
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        self.state.lock().problem.clone()
+    }
+
+    pub fn set_address(&self, address: &str) {
+        let mut state = self.state.lock();
+        if state.address != address {
+            state.address = address.into();
+            state.outbound.iter().for_each(Socket::close);
+            self.nudge(&mut state);
+        }
+    }
+
+    pub fn close(&self) {
+        let mut state = self.state.lock();
+        state.closed = true;
+        state.outbound.iter().chain(&state.inbound).for_each(Socket::close);
+        self.nudge(&mut state);
+    }
+
+    /// Delivers what arrives on `connection`, until it ends or another replaces it.
+    pub fn deliver(&self, mut connection: Connection) {
+        self.channel.set_thread_priority();
+        let socket = connection.socket();
+        {
+            let mut state = self.state.lock();
+            if state.closed {
+                return;
+            }
+            state.inbound.replace(socket.clone()).iter().for_each(Socket::close);
+            self.nudge(&mut state);
+        }
+        let _delivering = self.delivering.lock();
+        // The peer's first frame shows that its end takes messages, so the answers to whatever
+        // the handler now sends again will not be dropped.
+        let mut result = connection.receive_frame(0).map(|_| self.reset());
+        while result.is_ok() {
+            result = connection.receive().map(|message| {
+                (self.handler)(self.peer, Incoming::Message(message));
+            });
+        }
+        {
+            let mut state = self.state.lock();
+            state.inbound.take_if(|current| Arc::ptr_eq(&current.0, &socket.0));
+            self.nudge(&mut state);
+        }
+        self.reset();
+    }
+
+    fn nudge(&self, state: &mut State) {
+        state.nudged = true;
+        self.wake.notify_one();
+    }
+
+    fn reset(&self) {
+        if !self.state.lock().closed {
+            (self.handler)(self.peer, Incoming::LinkReset);
+        }
+    }
+
+    fn keep_dialling(&self, shared: &Shared) {
+        self.channel.set_thread_priority();
+        let mut delay = REDIAL_DELAY_MIN;
+        loop {
+            let address = self.state.lock().address.clone();
+            let error = match shared.dial(self.peer, &address, Some(self.channel)) {
+                Ok(mut connection) => {
+                    delay = REDIAL_DELAY_MIN;
+                    let Err(error) = self.pump(&mut connection);
+                    let mut state = self.state.lock();
+                    (state.outbound, state.queue, state.queued_bytes) = (None, Vec::new(), 0);
+                    drop(state);
+                    self.reset();
+                    error
+                }
+                Err(error) => {
+                    shared.retire_unless_member(self);
+                    error
+                }
+            };
+            let mut state = self.state.lock();
+            if state.closed {
+                return;
+            }
+            let problem = Some(error.to_string());
+            if state.problem != problem {
+                state.problem = problem;
+                self.report(&address, &error);
+            }
+            if !state.nudged {
+                self.wake.wait_for(&mut state, delay);
+            }
+            state.nudged = false;
+            delay = (delay * 2).min(REDIAL_DELAY_MAX);
+        }
+    }
+
+    /// One channel speaks for all, so that a lost peer is one line in the log.
+    fn report(&self, address: &str, error: &io::Error) {
+        let (peer, channel) = (self.peer, self.channel);
+        if channel != Channel::Control {
+            tracing::debug!(peer, address, ?channel, "no link: {error}");
+        } else if error.kind() == ErrorKind::PermissionDenied {
+            tracing::error!(peer, address, "refused: {error}");
+        } else {
+            tracing::info!(peer, address, "no link: {error}");
+        }
+    }
+
+    /// Writes the queue to `connection` until that fails.
+    fn pump(&self, connection: &mut Connection) -> io::Result<std::convert::Infallible> {
+        {
+            let mut state = self.state.lock();
+            (state.outbound, state.problem) = (Some(connection.socket()), None);
+        }
+        connection.send_keepalive()?;
+        self.reset();
+        let mut batch: Vec<Bytes> = Vec::new();
+        loop {
+            let written: usize =
+                batch.drain(..).map(|message| message.len() + MESSAGE_OVERHEAD_BYTES).sum();
+            let mut state = self.state.lock();
+            state.queued_bytes -= written;
+            if state.queue.is_empty() && !state.nudged {
+                self.wake.wait_for(&mut state, KEEPALIVE_INTERVAL);
+            }
+            if state.closed {
+                return Err(ErrorKind::ConnectionAborted.into());
+            }
+            state.nudged = false;
+            std::mem::swap(&mut batch, &mut state.queue);
+            drop(state);
+            if batch.is_empty() {
+                connection.check_open()?;
+                connection.send_keepalive()?;
+            }
+            batch.chunks(BATCH_MESSAGES_MAX).try_for_each(|messages| connection.send(messages))?;
+        }
+    }
+}
