@@ -1,0 +1,145 @@
+//! Reads a configuration, and finds the line of any value that has the right type but cannot work.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+
+use bytesize::ByteSize;
+use forewarn_types::Members;
+use toml::de::DeTable;
+
+use crate::{Faults, Mistake, NodeConfig};
+
+/// Below this, the write buffer and the entries of a few transactions would not fit.
+const CACHE_MIN: ByteSize = ByteSize::kib(64);
+const WORKER_THREADS_MAX: usize = 1024;
+const LOG_LEVELS: [&str; 5] = ["error", "warn", "info", "debug", "trace"];
+
+impl NodeConfig {
+    pub fn parse(source: &str, faults_allowed: bool) -> Result<Self, Mistake> {
+        let source = source.trim_start_matches('\u{feff}');
+        let config: Self = toml::from_str(source).map_err(|error| {
+            Mistake::at(source, error.span().map_or(0, |span| span.start), error.message())
+        })?;
+        for (key, verdict) in config.verdicts(faults_allowed) {
+            if let Err(message) = verdict {
+                let offset = offset_of(source, key).unwrap_or(0);
+                return Err(Mistake::at(source, offset, format!("{key}: {message}")));
+            }
+        }
+        Ok(config)
+    }
+
+    fn verdicts(&self, faults_allowed: bool) -> Vec<(&'static str, Result<(), String>)> {
+        let require =
+            |holds: bool, message: &str| if holds { Ok(()) } else { Err(message.to_owned()) };
+        let Self { listen, cluster, .. } = self;
+        let taken = "another listener has this address";
+        vec![
+            ("cache", check_cache(self.cache)),
+            ("audit_share", check_share(self.audit_share)),
+            (
+                "worker_threads",
+                require(
+                    self.worker_threads
+                        .is_none_or(|count| (1..=WORKER_THREADS_MAX).contains(&count)),
+                    &format!("must be from 1 to {WORKER_THREADS_MAX}"),
+                ),
+            ),
+            ("listen.rpc", check_address(&listen.rpc)),
+            ("listen.peers", check_address(&listen.peers)),
+            ("listen.admin", check_address(&listen.admin)),
+            ("listen.peers", require(listen.peers != listen.rpc, taken)),
+            (
+                "listen.admin",
+                require(listen.admin != listen.rpc && listen.admin != listen.peers, taken),
+            ),
+            ("cluster.members", check_members(&cluster.members)),
+            ("id", require(cluster.members.contains(self.id), "is not in cluster.members")),
+            (
+                "logging.level",
+                require(
+                    LOG_LEVELS.contains(&self.logging.level.as_str()),
+                    &format!("must be one of {}", LOG_LEVELS.join(", ")),
+                ),
+            ),
+            (
+                "faults",
+                require(
+                    faults_allowed || self.faults == Faults::default(),
+                    "this cluster was not made for testing, so it refuses fault switches; remove the section",
+                ),
+            ),
+        ]
+    }
+}
+
+/// Where the dotted `key` is written.
+fn offset_of(source: &str, key: &str) -> Option<usize> {
+    let root = DeTable::parse(source).ok()?;
+    let (mut table, mut offset) = (Some(root.get_ref()), None);
+    for name in key.split('.') {
+        let (found, value) = table?.iter().find(|(found, _)| found.get_ref() == name)?;
+        (table, offset) = (value.get_ref().as_table(), Some(found.span().start));
+    }
+    offset
+}
+
+/// Accepts `host:port`, where the host is a name, an IPv4 address or an IPv6 address in brackets.
+pub fn check_address(address: &str) -> Result<(), String> {
+    let is_name = |host: &str| {
+        !host.is_empty()
+            && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
+    };
+    let port = match (address.parse::<SocketAddr>(), address.rsplit_once(':')) {
+        (Ok(socket), _) => Some(socket.port()),
+        (_, Some((host, port))) if is_name(host) => port.parse().ok(),
+        _ => None,
+    };
+    match port {
+        Some(1..) => Ok(()),
+        _ => Err(format!("{address:?} is not host:port, with a port from 1 to 65535")),
+    }
+}
+
+pub fn check_members(members: &Members) -> Result<(), String> {
+    let (count, min, max) = (members.0.len(), Members::VOTERS_MIN, Members::VOTERS_MAX);
+    if !(min..=max).contains(&count) {
+        return Err(format!(
+            "a cluster has from {min} to {max} nodes, not {count}: a receipt needs a majority of at least three"
+        ));
+    }
+    let (mut ids, mut addresses) = (HashSet::new(), HashSet::new());
+    for member in &members.0 {
+        check_address(&member.address)?;
+        if !ids.insert(member.id) {
+            return Err(format!("two nodes have the id {}", member.id));
+        }
+        if !addresses.insert(&member.address) {
+            return Err(format!("two nodes have the address {}", member.address));
+        }
+    }
+    Ok(())
+}
+
+fn check_cache(cache: ByteSize) -> Result<(), String> {
+    if cache < CACHE_MIN {
+        return Err(format!("must be at least {CACHE_MIN}; give a unit, as in \"1GiB\""));
+    }
+    Ok(())
+}
+
+fn check_share(share: f64) -> Result<(), String> {
+    if (0.0..=1.0).contains(&share) { Ok(()) } else { Err("must be from 0 to 1".into()) }
+}
+
+/// Parses a command line's cache size by the file's rules.
+pub fn parse_cache(text: &str) -> Result<ByteSize, String> {
+    let cache = text.parse()?;
+    check_cache(cache).map(|()| cache)
+}
+
+/// Parses a command line's share by the file's rules.
+pub fn parse_share(text: &str) -> Result<f64, String> {
+    let share = text.parse().map_err(|_| "must be a number from 0 to 1")?;
+    check_share(share).map(|()| share)
+}

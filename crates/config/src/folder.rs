@@ -1,0 +1,117 @@
+//! Where a node keeps things, and the lock that keeps a second process out.
+//!
+//! ```text
+//! forewarn.toml     the configuration
+//! keys/             the node's certificate and key; keys/for-testing allows fault switches
+//! lock              held with flock by the process that has the folder open
+//! data/             everything else; empty it and the node fetches it again from its peers
+//! ```
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use crate::{ConfigError, NodeConfig};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeFolder(PathBuf);
+
+/// The folder is this process's until this is dropped or the process ends, however it ends.
+#[derive(Debug)]
+#[must_use = "dropping the lock lets another process in"]
+pub struct FolderLock(#[expect(dead_code, reason = "held for its lock")] File);
+
+impl NodeFolder {
+    pub fn new(dir: impl Into<PathBuf>) -> Self {
+        Self(dir.into())
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn config_file(&self) -> PathBuf {
+        self.0.join("forewarn.toml")
+    }
+
+    pub fn keys(&self) -> PathBuf {
+        self.0.join("keys")
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.0.join("data")
+    }
+
+    /// Reads the configuration and takes the lock: the first step of anything that uses `data/`.
+    pub fn open(&self) -> Result<(NodeConfig, FolderLock), ConfigError> {
+        Ok((self.load_config()?, FolderLock::take(&self.0)?))
+    }
+
+    pub fn load_config(&self) -> Result<NodeConfig, ConfigError> {
+        let path = self.config_file();
+        let bytes = fs::read(&path).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::NotADirectory => {
+                ConfigError::NotANodeFolder(self.0.clone())
+            }
+            _ => failed(&path)(error),
+        })?;
+        // Lossy, so that a comment in another encoding is harmless, and anything else has its line.
+        NodeConfig::parse(&String::from_utf8_lossy(&bytes), self.allows_faults())
+            .map_err(|mistake| ConfigError::Mistake { path, mistake })
+    }
+
+    /// Replaces the file atomically. Comments that an operator added are not kept.
+    pub fn save_config(&self, config: &NodeConfig) -> Result<(), ConfigError> {
+        let (path, draft) = (self.config_file(), self.0.join("forewarn.toml.new"));
+        let write = || {
+            fs::create_dir_all(&self.0)?;
+            let mut file = File::create(&draft)?;
+            file.write_all(config.to_string().as_bytes())?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)
+        };
+        write().map_err(failed(&path))
+    }
+
+    /// The mark lives with the keys, not in the configuration, so that settings copied from a test
+    /// cluster cannot bring their own permission with them.
+    pub fn allow_faults(&self) -> Result<(), ConfigError> {
+        let (path, text) =
+            (self.testing_mark(), "This cluster was made for testing, and accepts [faults].\n");
+        fs::create_dir_all(self.keys()).and_then(|()| fs::write(&path, text)).map_err(failed(&path))
+    }
+
+    pub fn allows_faults(&self) -> bool {
+        self.testing_mark().exists()
+    }
+
+    fn testing_mark(&self) -> PathBuf {
+        self.keys().join("for-testing")
+    }
+}
+
+impl FolderLock {
+    /// Locks any existing folder, and notes this process's id in it for the next one's error.
+    pub fn take(dir: &Path) -> Result<Self, ConfigError> {
+        let path = dir.join("lock");
+        let file = File::options().write(true).create(true).truncate(false).open(&path);
+        let mut file = file.map_err(failed(&path))?;
+        match file.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::Error(error)) => return Err(failed(&path)(error)),
+            Err(TryLockError::WouldBlock) => {
+                let pid =
+                    fs::read_to_string(&path).ok().and_then(|text| text.trim().parse::<u32>().ok());
+                let holder = pid.map(|pid| format!(" (pid {pid})")).unwrap_or_default();
+                return Err(ConfigError::InUse { dir: dir.into(), holder });
+            }
+        }
+        // The note is a courtesy: a full disk must not keep a node from starting.
+        let _ = file.set_len(0).and_then(|()| writeln!(file, "{}", std::process::id()));
+        Ok(Self(file))
+    }
+}
+
+fn failed(path: &Path) -> impl FnOnce(io::Error) -> ConfigError {
+    move |error| ConfigError::Io { path: path.into(), error }
+}

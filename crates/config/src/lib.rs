@@ -1,0 +1,45 @@
+//! A node's folder, and the one file that configures the node.
+
+mod check;
+mod folder;
+mod render;
+mod settings;
+
+use std::io;
+use std::path::PathBuf;
+
+pub use bytesize::ByteSize;
+pub use check::{check_address, check_members, parse_cache, parse_share};
+pub use folder::{FolderLock, NodeFolder};
+pub use settings::{Cluster, Faults, Listen, LogFormat, Logging, NodeConfig};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("{} is not a node's folder: it has no forewarn.toml", .0.display())]
+    NotANodeFolder(PathBuf),
+    #[error("{} is in use by another process{holder}; stop it first", .dir.display())]
+    InUse { dir: PathBuf, holder: String },
+    #[error("{}: {error}", .path.display())]
+    Io { path: PathBuf, error: io::Error },
+    #[error("{}, {mistake}", .path.display())]
+    Mistake { path: PathBuf, mistake: Mistake },
+}
+
+/// Something wrong in a configuration file.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("line {line}: {message}\n    {text}")]
+pub struct Mistake {
+    /// Counted from 1.
+    pub line: usize,
+    pub message: String,
+    /// The line itself.
+    pub text: String,
+}
+
+impl Mistake {
+    fn at(source: &str, offset: usize, message: impl Into<String>) -> Self {
+        let index = source.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+        let text = source.lines().nth(index).unwrap_or_default().trim().chars().take(200).collect();
+        Self { line: index + 1, message: message.into(), text }
+    }
+}

@@ -1,0 +1,127 @@
+//! Writes a configuration as a file that explains itself.
+
+use std::fmt::{self, Display, Formatter};
+
+use bytesize::ByteSize;
+use humantime_serde::re::humantime::format_duration;
+use serde::Serialize;
+
+use crate::{Faults, NodeConfig};
+
+impl Display for NodeConfig {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        let Self { id, audit_share, listen, cluster, logging, faults, .. } = self;
+        let (cache, disk, warming) = (exact(self.cache), value(self.disk), value(self.warming));
+        let worker_threads = optional("worker_threads", self.worker_threads, "4");
+        let (rpc, peers, admin) = (value(&listen.rpc), value(&listen.peers), value(&listen.admin));
+        let (format, level) = (value(logging.format), value(&logging.level));
+        let genesis = cluster.genesis;
+        let members = cluster.members.0.iter();
+        let members: Vec<_> = members
+            .map(|member| {
+                format!("    {{ id = {}, address = {} }},", member.id, value(&member.address))
+            })
+            .collect();
+        let members = members.join("\n");
+        write!(
+            out,
+            r#"# One Forewarn node. Changes take effect when it restarts.
+
+# This node's number in the cluster. Its certificate in keys/ names the same number.
+id = {id}
+
+# Memory for state: cached entries, write buffers, indexes and filters together.
+cache = "{cache}"
+
+# "none" is the real device. "io2" and "gp3" slow it down to a modelled volume, for benchmarks.
+disk = {disk}
+
+# How this node warms its cache when it leads: "hints" from followers, "self" by speculating on its
+# own threads, or "off", which waits for each cold read.
+warming = {warming}
+
+# The share of committed blocks that followers execute again to check the leader, from 0 to 1.
+audit_share = {audit_share:?}
+
+# Threads for requests, signatures and speculation. Left out, the node counts its cores.
+{worker_threads}
+
+[listen]
+# JSON-RPC, metrics, health and the status page. The only port that clients need.
+rpc = {rpc}
+# Other nodes, over mutual TLS.
+peers = {peers}
+# Operators' commands, authenticated.
+admin = {admin}
+
+[cluster]
+# The hash of block 0. A peer with another is refused.
+genesis = "{genesis}"
+# Where a node with an empty data folder looks for its peers. Editing this list does not change
+# who the members are: the log records that.
+members = [
+{members}
+]
+
+[logging]
+# "text", or "json" for one object a line. Logs go to standard error.
+format = {format}
+# "error", "warn", "info", "debug" or "trace".
+level = {level}
+"#
+        )?;
+        if *faults == Faults::default() { Ok(()) } else { faults.fmt(out) }
+    }
+}
+
+impl Display for Faults {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        let duration = |duration| format_duration(duration).to_string();
+        let hint = optional("hint", self.hint, "\"wrong\"");
+        let hint_period = optional("hint_period", self.hint_period.map(duration), "\"2s\"");
+        let hint_lag_blocks = self.hint_lag_blocks;
+        let fill_delay = optional("fill_delay", self.fill_delay.map(duration), "\"5ms\"");
+        write!(
+            out,
+            r#"
+# Refused unless the cluster was made for testing.
+[faults]
+# Spoils the hints that this node sends.
+{hint}
+# Turns that fault on for this long, then off for as long, and so on.
+{hint_period}
+# The age of the state behind "lagging" hints.
+hint_lag_blocks = {hint_lag_blocks}
+# Holds each value between its disk read and its cache fill.
+{fill_delay}
+"#
+        )
+    }
+}
+
+fn value(value: impl Serialize) -> toml::Value {
+    toml::Value::try_from(value).expect("settings are strings and small numbers")
+}
+
+/// The setting, or a commented example if it is not set.
+fn optional(key: &str, setting: Option<impl Serialize>, example: &str) -> String {
+    match setting {
+        Some(setting) => format!("{key} = {}", value(setting)),
+        None => format!("# {key} = {example}"),
+    }
+}
+
+/// `ByteSize`'s own display rounds.
+fn exact(size: ByteSize) -> String {
+    let bytes = size.as_u64();
+    let units = [
+        (1 << 30, "GiB"),
+        (1_000_000_000, "GB"),
+        (1 << 20, "MiB"),
+        (1_000_000, "MB"),
+        (1 << 10, "KiB"),
+    ];
+    let (unit, name) =
+        units.into_iter().find(|(unit, _)| bytes.is_multiple_of(*unit)).unwrap_or((1, "B"));
+    format!("{}{name}", bytes / unit)
+}

@@ -1,0 +1,135 @@
+//! What `forewarn.toml` can say. An unknown key is a mistake, so a typo never passes for a default.
+
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use bytesize::ByteSize;
+use forewarn_disk::DiskModel;
+use forewarn_types::{HintFault, Members, NodeId, Warming};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub id: NodeId,
+    /// Covers everything that holds state: entries, write buffers, indexes and filters.
+    #[serde(default = "default_cache")]
+    pub cache: ByteSize,
+    #[serde(default)]
+    pub disk: DiskModel,
+    #[serde(default)]
+    pub warming: Warming,
+    /// The share of committed blocks that the followers, between them, execute again.
+    #[serde(default = "default_audit_share")]
+    pub audit_share: f64,
+    /// Threads for requests, signatures and speculation. `None` lets the node choose.
+    pub worker_threads: Option<usize>,
+    pub listen: Listen,
+    pub cluster: Cluster,
+    #[serde(default)]
+    pub logging: Logging,
+    /// Always the default, except in a cluster that was made for testing.
+    #[serde(default)]
+    pub faults: Faults,
+}
+
+/// `host:port` of each listener.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    pub rpc: String,
+    pub peers: String,
+    pub admin: String,
+}
+
+/// All that a node with an emptied data folder knows about its cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cluster {
+    /// The hash of block 0.
+    pub genesis: B256,
+    /// Where to look for peers. The log, once the node has it, says who the members are.
+    pub members: Members,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Logging {
+    pub format: LogFormat,
+    pub level: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+/// Switches that make a node worse on purpose.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Faults {
+    /// Spoils the hints that this node sends while it follows.
+    pub hint: Option<HintFault>,
+    /// The hint fault is on for this long, off for as long, and so on. `None` is always on.
+    #[serde(with = "humantime_serde")]
+    pub hint_period: Option<Duration>,
+    /// The age of the state that [`HintFault::Lagging`] speculates on.
+    pub hint_lag_blocks: u64,
+    /// Holds each value between its disk read and its cache fill, to widen the stale-fill race.
+    #[serde(with = "humantime_serde")]
+    pub fill_delay: Option<Duration>,
+}
+
+impl NodeConfig {
+    /// A node with every default.
+    pub fn new(id: NodeId, listen: Listen, cluster: Cluster) -> Self {
+        Self {
+            id,
+            cache: default_cache(),
+            disk: DiskModel::default(),
+            warming: Warming::default(),
+            audit_share: default_audit_share(),
+            worker_threads: None,
+            listen,
+            cluster,
+            logging: Logging::default(),
+            faults: Faults::default(),
+        }
+    }
+
+    pub fn cache_bytes(&self) -> usize {
+        usize::try_from(self.cache.as_u64()).unwrap_or(usize::MAX)
+    }
+}
+
+impl Faults {
+    /// The hint fault in force once the node has run for `uptime`.
+    pub fn hint_at(&self, uptime: Duration) -> Option<HintFault> {
+        let phase =
+            self.hint_period.and_then(|period| uptime.as_nanos().checked_div(period.as_nanos()));
+        self.hint.filter(|_| phase.unwrap_or(0) % 2 == 0)
+    }
+}
+
+impl Default for Faults {
+    fn default() -> Self {
+        Self { hint: None, hint_period: None, hint_lag_blocks: 100, fill_delay: None }
+    }
+}
+
+impl Default for Logging {
+    fn default() -> Self {
+        Self { format: LogFormat::default(), level: "info".into() }
+    }
+}
+
+fn default_cache() -> ByteSize {
+    ByteSize::gib(1)
+}
+
+fn default_audit_share() -> f64 {
+    0.05
+}

@@ -1,0 +1,109 @@
+use std::time::Duration;
+
+use forewarn_config::{ByteSize, Cluster, ConfigError, Faults, Listen, NodeConfig, NodeFolder};
+use forewarn_types::{HintFault, Member, Members, Warming};
+use proptest::prelude::*;
+
+fn example() -> NodeConfig {
+    let members = (0..5).map(|id| Member { id, address: format!("host{id}:8578") }).collect();
+    let listen = Listen {
+        rpc: "0.0.0.0:8545".into(),
+        peers: "[::]:8578".into(),
+        admin: "localhost:8611".into(),
+    };
+    NodeConfig::new(2, listen, Cluster { genesis: [7; 32].into(), members: Members(members) })
+}
+
+fn faulty() -> NodeConfig {
+    let faults = Faults {
+        hint: Some(HintFault::Flood),
+        hint_period: Some(Duration::from_millis(1500)),
+        hint_lag_blocks: 1000,
+        fill_delay: Some(Duration::from_micros(250)),
+    };
+    NodeConfig {
+        faults,
+        warming: Warming::Own,
+        worker_threads: Some(3),
+        audit_share: 1.0,
+        ..example()
+    }
+}
+
+#[test]
+fn a_written_file_reads_back_the_same() {
+    for config in [example(), faulty()] {
+        assert_eq!(NodeConfig::parse(&config.to_string(), true), Ok(config.clone()));
+        let from_windows = format!("\u{feff}{}", config.to_string().replace('\n', "\r\n"));
+        assert_eq!(NodeConfig::parse(&from_windows, true), Ok(config));
+    }
+}
+
+#[test]
+fn a_mistake_is_named_with_its_line() {
+    for (right, wrong, words) in [
+        ("cache = \"1GiB\"", "cahce = \"1GiB\"", "unknown field `cahce`"),
+        ("cache = \"1GiB\"", "cache = \"lots\"", "lots"),
+        ("cache = \"1GiB\"", "cache = 512", "give a unit"),
+        ("warming = \"hints\"", "warming = hints", "quote"),
+        ("disk = \"none\"", "disk = \"ssd\"", "`io2`"),
+        ("audit_share = 0.05", "audit_share = 5", "from 0 to 1"),
+        ("# worker_threads = 4", "worker_threads = 0", "from 1 to"),
+        ("id = 2\n", "id = 9\n", "not in cluster.members"),
+        ("rpc = \"0.0.0.0:8545\"", "rpc = \"8545\"", "host:port"),
+        ("admin = \"localhost:8611\"", "admin = \"0.0.0.0:8545\"", "another listener"),
+        ("members = [", "members = [{ id = 1, address = \"a:1\" },", "two nodes have the id 1"),
+        ("level = \"info\"", "level = \"loud\"", "one of error"),
+    ] {
+        let text = example().to_string().replacen(right, wrong, 1);
+        let mistake = NodeConfig::parse(&text, false).expect_err(wrong);
+        assert_eq!(text.lines().nth(mistake.line - 1), Some(wrong.trim_end()), "{mistake}");
+        assert!(mistake.message.contains(words), "{mistake}");
+    }
+}
+
+#[test]
+fn faults_copied_into_a_production_folder_are_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = NodeFolder::new(dir.path());
+    folder.save_config(&faulty()).unwrap();
+    let error = folder.load_config().unwrap_err().to_string();
+    assert!(error.contains("not made for testing") && error.contains("[faults]"), "{error}");
+    folder.allow_faults().unwrap();
+    assert_eq!(folder.load_config().unwrap(), faulty());
+}
+
+#[test]
+fn a_periodic_fault_starts_on_and_alternates() {
+    let at = |ms| faulty().faults.hint_at(Duration::from_millis(ms)).is_some();
+    assert_eq!([0, 1499, 1500, 2999, 3000].map(at), [true, true, false, false, true]);
+}
+
+#[test]
+fn a_folder_opens_once_at_a_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = NodeFolder::new(dir.path());
+    assert!(matches!(folder.open(), Err(ConfigError::NotANodeFolder(_))));
+    folder.save_config(&example()).unwrap();
+    let first = folder.open().unwrap();
+    let error = folder.open().unwrap_err().to_string();
+    assert!(error.contains(&format!("pid {}", std::process::id())), "{error}");
+    drop(first);
+    assert!(folder.open().is_ok());
+}
+
+proptest! {
+    #[test]
+    fn any_cache_size_is_written_exactly(units in 65_536u64..1 << 22, shift in 0..21u32) {
+        let config = NodeConfig { cache: ByteSize(units << shift), ..example() };
+        prop_assert_eq!(NodeConfig::parse(&config.to_string(), false), Ok(config));
+    }
+
+    #[test]
+    fn a_damaged_file_never_panics(at: prop::sample::Index, cut in 0..40usize, insert in ".{0,8}") {
+        let text = faulty().to_string();
+        let at = at.index(text.len());
+        let damaged = format!("{}{insert}{}", &text[..at], &text[(at + cut).min(text.len())..]);
+        let _ = NodeConfig::parse(&damaged, true);
+    }
+}
