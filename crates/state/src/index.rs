@@ -1,0 +1,100 @@
+//! Finds an entry's place from its key's hash.
+//!
+//! Linear probing, with removal by shifting back. It leaves no tombstones, so unlike a general
+//! map it never stops to rehash under endless eviction.
+
+/// The hash, then the entry's place plus one. Zero is free.
+type Cell = u64;
+
+/// At two thirds full, a look-up that misses visits five cells: usually one cache line.
+pub(crate) const BYTES_PER_ENTRY: usize = size_of::<Cell>() * 3 / 2;
+
+pub(crate) struct Index {
+    cells: Vec<Cell>,
+    count: usize,
+}
+
+impl Index {
+    pub fn new(entries: usize) -> Self {
+        Self { cells: vec![0; entries * BYTES_PER_ENTRY / size_of::<Cell>() + 8], count: 0 }
+    }
+
+    #[inline]
+    pub fn find(&self, hash: u32, is_match: impl Fn(u32) -> bool) -> Option<u32> {
+        let mut at = self.home(hash);
+        loop {
+            let place = (self.cells[at] as u32).checked_sub(1)?;
+            if hash_in(self.cells[at]) == hash && is_match(place) {
+                return Some(place);
+            }
+            at = self.next(at);
+        }
+    }
+
+    pub fn insert(&mut self, hash: u32, place: u32) {
+        self.count += 1;
+        // Only pins and leases far beyond the budget come to this.
+        if self.count > self.cells.len() * 7 / 8 {
+            let larger = vec![0; self.cells.len() * 2];
+            let old = std::mem::replace(&mut self.cells, larger);
+            old.into_iter().filter(|cell| *cell != 0).for_each(|cell| self.put(cell));
+        }
+        self.put(cell(hash, place));
+    }
+
+    pub fn remove(&mut self, hash: u32, place: u32) {
+        self.count -= 1;
+        let mut hole = self.home(hash);
+        while self.cells[hole] != cell(hash, place) {
+            assert_ne!(self.cells[hole], 0, "every entry is indexed");
+            hole = self.next(hole);
+        }
+        let mut at = self.next(hole);
+        while self.cells[at] != 0 {
+            let home = self.home(hash_in(self.cells[at]));
+            if self.distance(home, at) >= self.distance(hole, at) {
+                self.cells[hole] = self.cells[at];
+                hole = at;
+            }
+            at = self.next(at);
+        }
+        self.cells[hole] = 0;
+    }
+
+    fn put(&mut self, cell: Cell) {
+        let mut at = self.home(hash_in(cell));
+        while self.cells[at] != 0 {
+            at = self.next(at);
+        }
+        self.cells[at] = cell;
+    }
+
+    #[inline]
+    fn home(&self, hash: u32) -> usize {
+        scale(hash, self.cells.len())
+    }
+
+    #[inline]
+    fn next(&self, at: usize) -> usize {
+        if at + 1 == self.cells.len() { 0 } else { at + 1 }
+    }
+
+    fn distance(&self, from: usize, to: usize) -> usize {
+        if to >= from { to - from } else { to + self.cells.len() - from }
+    }
+}
+
+/// Maps a hash evenly onto `0..count`, by its high bits.
+#[inline]
+pub(crate) fn scale(hash: u32, count: usize) -> usize {
+    ((u64::from(hash) * count as u64) >> 32) as usize
+}
+
+fn cell(hash: u32, place: u32) -> Cell {
+    u64::from(hash) << 32 | u64::from(place + 1)
+}
+
+#[inline]
+fn hash_in(cell: Cell) -> u32 {
+    (cell >> 32) as u32
+}

@@ -1,0 +1,236 @@
+//! The cache of committed state, over the store.
+//!
+//! **Contract.** Whatever a call returns or a waiter is given was the key's committed value at
+//! some moment since that call began, counting a block from anywhere within its [`State::apply`].
+//! Uncommitted state never enters, so a change of leader has nothing here to undo. The cache is
+//! write-through: no entry is dirty, and nothing is lost with it.
+//!
+//! **Leases.** A key has at most one entry. A miss turns it into a lease, atomically, *before* the
+//! store is looked at, and later readers join that lease. `apply` writes the store first and the
+//! entries second. So a read either began after the store's write, and sees it, or held its lease
+//! by the time `apply` reaches the entry, which voids the lease. A void lease fills nothing, and
+//! its waiters get the written value.
+//!
+//! **Budget.** Every entry starts in a small staging area, and only [`Use::Real`] can earn it a
+//! place in the main one. Leased and pinned entries are never evicted. If they outgrow staging
+//! they are memory beyond the budget, so callers bound them, by [`State::staging_keys`].
+
+mod entry;
+mod eviction;
+mod index;
+mod report;
+mod shard;
+mod shards;
+mod sync;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use forewarn_disk::{Disk, Priority};
+pub use forewarn_store::{Error, Result};
+use forewarn_store::{Options, Posting, Store};
+use forewarn_types::{Key, Position, Value, Write};
+use futures::channel::oneshot;
+
+pub use crate::report::Usage;
+use crate::shard::{Claim, Source};
+pub use crate::shards::Pin;
+use crate::shards::Shards;
+
+/// Why a value is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Use {
+    /// For a transaction that is being executed. Counts towards staying in the cache.
+    Real,
+    /// For a guess or a query. Leaves no trace.
+    Speculative,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fetch {
+    /// The waiter will not be called.
+    Resident(Value),
+    /// A disk read was spent.
+    Started,
+    /// The key was already being loaded.
+    Joined,
+}
+
+pub trait Waiter: Send + Sync {
+    /// Runs on any thread, perhaps before [`State::fetch`] returns, with no lock held, and should
+    /// take microseconds. Unless the key is pinned, it may already have been evicted again.
+    fn loaded(&self, key: &Key, value: Result<Value>);
+}
+
+/// What lies under the cache: the [`Store`], or a simulated one.
+pub trait Backing: Send + Sync + 'static {
+    /// Answers at once, or else through `done`, with nothing older than the last `apply` that
+    /// returned before the call.
+    fn get(
+        &self,
+        key: &Key,
+        priority: Priority,
+        done: impl FnOnce(Result<Value>) + Send + 'static,
+    ) -> Option<Value>;
+
+    fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()>;
+
+    fn memory_bytes(&self) -> usize;
+}
+
+impl Backing for Store {
+    fn get(
+        &self,
+        key: &Key,
+        priority: Priority,
+        done: impl FnOnce(Result<Value>) + Send + 'static,
+    ) -> Option<Value> {
+        Store::get(self, key, priority, done)
+    }
+
+    fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()> {
+        Store::apply(self, position, writes, postings)
+    }
+
+    fn memory_bytes(&self) -> usize {
+        Store::memory_bytes(self)
+    }
+}
+
+pub struct State<B = Store>(Arc<Inner<B>>);
+
+struct Inner<B> {
+    store: B,
+    shards: Arc<Shards>,
+    /// The store's memory at the last `apply`, for the metrics.
+    store_bytes: Arc<AtomicUsize>,
+}
+
+impl<B> Clone for State<B> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl State {
+    /// Opens the store in `dir`, and shares `cache_bytes` between it and the cache's entries.
+    /// Install the metrics recorder first.
+    pub fn open(dir: &Path, disk: Disk, cache_bytes: usize) -> Result<Self> {
+        let memory_bytes = cache_bytes / 3;
+        let store = Store::open(dir, disk, Options { memory_bytes, ..Options::default() })?;
+        let state = Self::over(store, cache_bytes - memory_bytes);
+        report::publish_while_open(&state, cache_bytes);
+        Ok(state)
+    }
+}
+
+impl<B: Backing> State<B> {
+    /// A cache of `entry_bytes` over an open store, without metrics.
+    pub fn over(store: B, entry_bytes: usize) -> Self {
+        let store_bytes = Arc::new(store.memory_bytes().into());
+        Self(Arc::new(Inner { store, shards: Arc::new(Shards::new(entry_bytes)), store_bytes }))
+    }
+
+    /// For everything but writing, which must go through [`Self::apply`].
+    pub fn store(&self) -> &B {
+        &self.0.store
+    }
+
+    /// The value, if it is in the cache. Never starts or waits for a read.
+    #[inline]
+    pub fn resident(&self, key: &Key, usage: Use) -> Option<Value> {
+        let (shard, hash) = self.0.shards.locate(key);
+        shard.lock().resident(key, hash, usage)
+    }
+
+    /// Brings `key` into the cache, without waiting and without counting as a use. Unless the
+    /// answer is [`Fetch::Resident`], `waiter` is called exactly once.
+    pub fn fetch(&self, key: &Key, priority: Priority, waiter: &Arc<dyn Waiter>) -> Fetch {
+        let (shard, hash) = self.0.shards.locate(key);
+        let claim = shard.lock().claim(key, hash, priority, waiter);
+        let (lease, granted) = match claim {
+            Claim::Resident(value) => return Fetch::Resident(value),
+            Claim::Joined => return Fetch::Joined,
+            Claim::Granted(lease) => (lease, true),
+            Claim::Overtake(lease) => (lease, false),
+        };
+        let done = {
+            let shard = shard.clone();
+            move |loaded: Result<Value>| {
+                let waiters = shard.lock().fill(&lease, &loaded, Source::Disk);
+                waiters.iter().for_each(|waiter| waiter.loaded(&lease.key, loaded.clone()));
+            }
+        };
+        let Some(value) = self.0.store.get(key, priority, done) else {
+            return Fetch::Started;
+        };
+        let loaded = Ok(value.clone());
+        let waiters = shard.lock().fill(&lease, &loaded, Source::Memory);
+        // Whoever was granted the lease is its first waiter. If there are none, a write has
+        // voided the lease and calls them itself.
+        let answered = granted && !waiters.is_empty();
+        waiters.iter().skip(answered.into()).for_each(|waiter| waiter.loaded(key, loaded.clone()));
+        if answered { Fetch::Resident(value) } else { Fetch::Joined }
+    }
+
+    /// The value, from the disk if need be. It is a real use unless `priority` is that of a query
+    /// or of background work.
+    pub async fn load(&self, key: Key, priority: Priority) -> Result<Value> {
+        let usage = if priority < Priority::Query { Use::Real } else { Use::Speculative };
+        if let Some(value) = self.resident(&key, usage) {
+            return Ok(value);
+        }
+        let (sender, loaded) = oneshot::channel();
+        let waiter: Arc<dyn Waiter> = Arc::new(Once(parking_lot::Mutex::new(Some(sender))));
+        let value = match self.fetch(&key, priority, &waiter) {
+            Fetch::Resident(value) => value,
+            _ => loaded.await.expect("the waiter is held here until it is called")?,
+        };
+        Ok(self.resident(&key, usage).unwrap_or(value))
+    }
+
+    /// [`Self::load`], for a thread that may wait. Not from a [`Waiter`].
+    pub fn load_blocking(&self, key: Key, priority: Priority) -> Result<Value> {
+        futures::executor::block_on(self.load(key, priority))
+    }
+
+    /// Keeps `key` in the cache, from now or from its fill, until the pin is dropped.
+    pub fn pin(&self, key: &Key) -> Pin {
+        self.0.shards.pin(key)
+    }
+
+    /// Applies a committed block. One thread at a time. On an error nothing has changed.
+    pub fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()> {
+        // The other order would let a lease, granted just after its entry was visited, read the
+        // old value from the store and keep it.
+        self.0.store.apply(position, writes, postings)?;
+        for Write { key, new, .. } in writes {
+            let (shard, hash) = self.0.shards.locate(key);
+            let waiters = shard.lock().write(key, hash, new);
+            waiters.iter().for_each(|waiter| waiter.loaded(key, Ok(new.clone())));
+        }
+        self.0.store_bytes.store(self.0.store.memory_bytes(), Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// How many accounts and slots the staging area holds.
+    pub fn staging_keys(&self) -> usize {
+        self.0.shards.staging_keys()
+    }
+
+    /// Locks each shard in turn, so it is not for a hot path.
+    pub fn usage(&self) -> Usage {
+        self.0.shards.usage()
+    }
+}
+
+struct Once(parking_lot::Mutex<Option<oneshot::Sender<Result<Value>>>>);
+
+impl Waiter for Once {
+    fn loaded(&self, _: &Key, value: Result<Value>) {
+        let sender = self.0.lock().take().expect("a waiter is called once");
+        // The load may have been cancelled.
+        let _ = sender.send(value);
+    }
+}

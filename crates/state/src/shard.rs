@@ -1,0 +1,300 @@
+//! The entries under one lock, and the rules by which they change.
+//!
+//! ```text
+//! unknown --claim--> leased --fill, if the lease still stands--> resident --evict--> gone
+//!    ^----failed read--/  \---write, which voids the lease-------^
+//! ```
+//!
+//! No method calls a waiter. They hand waiters back, to be called once the lock is released.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use foldhash::quality::RandomState;
+use forewarn_disk::Priority;
+use forewarn_types::{Key, Value};
+use slab::Slab;
+use smallvec::{SmallVec, smallvec};
+
+use crate::entry::{Content, Entry, Heat};
+use crate::eviction::{self, Entries, Eviction};
+use crate::index::{self, Index};
+use crate::{Result, Usage, Use, Waiter};
+
+/// Everything that an account or a slot takes.
+pub(crate) const ENTRY_BYTES: usize =
+    size_of::<Entry>() + index::BYTES_PER_ENTRY + eviction::BYTES_PER_ENTRY;
+
+/// What code takes besides its bytes and jump table. Charged for absent code too, which keeps the
+/// memory that entries once touched small beside the memory that code takes later.
+pub(crate) const CODE_ENTRY_BYTES: usize = 512;
+
+pub(crate) type Waiters = SmallVec<[Arc<dyn Waiter>; 1]>;
+
+/// The right to fill one entry, unless a write comes first.
+#[derive(Clone, Copy)]
+pub(crate) struct Lease {
+    pub key: Key,
+    hash: u32,
+    /// Never reused in a shard, so a later lease on the same key cannot be mistaken for this one.
+    id: u64,
+}
+
+pub(crate) enum Claim {
+    Resident(Value),
+    Granted(Lease),
+    Joined,
+    /// Joined a lease whose read is in a slow queue. A second read may fill under the same lease.
+    Overtake(Lease),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Source {
+    Disk,
+    /// The store's write buffer, or its filters.
+    Memory,
+}
+
+struct Load {
+    lease: u64,
+    priority: Priority,
+    waiters: Waiters,
+}
+
+pub(crate) struct Shard {
+    table: Table,
+    eviction: Eviction,
+    loads: Slab<Load>,
+    leases_granted: u64,
+    usage: Usage,
+    #[cfg(any(test, feature = "planted-bugs"))]
+    pub skips_lease_check: bool,
+}
+
+/// An entry keeps its place for as long as it is in the cache.
+struct Table {
+    hasher: RandomState,
+    index: Index,
+    entries: Vec<Entry>,
+    free: Vec<u32>,
+    codes: Slab<Value>,
+    entry_bytes: usize,
+    code_bytes: usize,
+}
+
+impl Shard {
+    /// `entry_bytes` is what each key is charged, before any code.
+    pub fn new(
+        hasher: RandomState,
+        staging_bytes: usize,
+        bytes: usize,
+        entry_bytes: usize,
+    ) -> Self {
+        let count = bytes / entry_bytes;
+        let table = Table {
+            hasher,
+            index: Index::new(count),
+            // Spare room that is never touched costs no memory, and saves a move when pins overrun.
+            entries: Vec::with_capacity(count + count / 4),
+            free: Vec::new(),
+            codes: Slab::new(),
+            entry_bytes,
+            code_bytes: 0,
+        };
+        Self {
+            table,
+            eviction: Eviction::new(staging_bytes, bytes - staging_bytes, entry_bytes),
+            loads: Slab::new(),
+            leases_granted: 0,
+            usage: Usage::default(),
+            #[cfg(any(test, feature = "planted-bugs"))]
+            skips_lease_check: std::env::var("FOREWARN_PLANTED_BUG")
+                .is_ok_and(|bug| bug == "no-lease-check"),
+        }
+    }
+
+    #[inline]
+    pub fn resident(&mut self, key: &Key, hash: u32, usage: Use) -> Option<Value> {
+        let place = self.table.find(key, hash)?;
+        let value = self.table.value(place)?;
+        if usage == Use::Real {
+            let heat = &mut self.table.entry(place).heat;
+            self.usage.hits += u64::from(heat.is_used());
+            self.usage.misses += u64::from(!heat.is_used());
+            self.usage.cold_reads += u64::from(*heat == Heat::Cold);
+            *heat = heat.raised();
+        }
+        Some(value)
+    }
+
+    pub fn claim(
+        &mut self,
+        key: &Key,
+        hash: u32,
+        priority: Priority,
+        waiter: &Arc<dyn Waiter>,
+    ) -> Claim {
+        let place = self.find_or_add(key, hash);
+        if let Some(value) = self.table.value(place) {
+            return Claim::Resident(value);
+        }
+        let entry = self.table.entry(place);
+        if let Content::Leased(load) = entry.content() {
+            let load = &mut self.loads[load];
+            load.waiters.push(waiter.clone());
+            // Queries get a sixteenth of a saturated disk. Execution must not queue behind them.
+            if priority < Priority::Query && load.priority >= Priority::Query {
+                load.priority = priority;
+                return Claim::Overtake(Lease { key: *key, hash, id: load.lease });
+            }
+            return Claim::Joined;
+        }
+        self.leases_granted += 1;
+        let load =
+            Load { lease: self.leases_granted, priority, waiters: smallvec![waiter.clone()] };
+        entry.set(Content::Leased(self.loads.insert(load)));
+        Claim::Granted(Lease { key: *key, hash, id: self.leases_granted })
+    }
+
+    /// Ends a lease, and returns its waiters in order of arrival: none, if it was void.
+    pub fn fill(&mut self, lease: &Lease, loaded: &Result<Value>, source: Source) -> Waiters {
+        self.usage.disk_fills += u64::from(source == Source::Disk);
+        #[cfg(any(test, feature = "planted-bugs"))]
+        if let (true, Ok(value)) = (self.skips_lease_check, loaded) {
+            self.find_or_add(&lease.key, lease.hash);
+            return self.write(&lease.key, lease.hash, value);
+        }
+        let Some(place) = self.table.find(&lease.key, lease.hash) else { return Waiters::new() };
+        let entry = self.table.entry(place);
+        match entry.content() {
+            Content::Leased(load) if self.loads[load].lease == lease.id => match loaded {
+                Ok(value) => {
+                    entry.heat = if source == Source::Memory { Heat::Unused } else { Heat::Cold };
+                    self.put(place, value)
+                }
+                Err(_) => {
+                    entry.set(Content::Unknown);
+                    self.loads.remove(load).waiters
+                }
+            },
+            _ => Waiters::new(),
+        }
+    }
+
+    /// Updates the key's entry, if it has one, and returns the waiters of the lease this voids.
+    pub fn write(&mut self, key: &Key, hash: u32, value: &Value) -> Waiters {
+        self.table.find(key, hash).map(|place| self.put(place, value)).unwrap_or_default()
+    }
+
+    pub fn pin(&mut self, key: &Key, hash: u32) -> u32 {
+        let place = self.find_or_add(key, hash);
+        self.table.entry(place).pin();
+        place
+    }
+
+    pub fn unpin(&mut self, place: u32) {
+        self.table.entry(place).unpin();
+    }
+
+    pub fn usage(&self) -> Usage {
+        Usage { bytes: self.table.total_bytes(), ..self.usage }
+    }
+
+    fn find_or_add(&mut self, key: &Key, hash: u32) -> u32 {
+        self.table.find(key, hash).unwrap_or_else(|| {
+            let wanted_bytes = self.table.entry_bytes;
+            self.eviction.make_room(&mut self.table, wanted_bytes);
+            let place = self.table.add(key, hash);
+            self.eviction.stage(place);
+            place
+        })
+    }
+
+    fn put(&mut self, place: u32, value: &Value) -> Waiters {
+        let waiters = match self.table.entry(place).content() {
+            Content::Leased(load) => self.loads.remove(load).waiters,
+            _ => Waiters::new(),
+        };
+        let bytes_before = self.table.bytes(place);
+        self.table.set(place, value);
+        if self.table.bytes(place) != bytes_before {
+            self.eviction.resized(&mut self.table, place, bytes_before);
+        }
+        waiters
+    }
+}
+
+impl Table {
+    #[inline]
+    fn find(&self, key: &Key, hash: u32) -> Option<u32> {
+        self.index.find(hash, |place| self.entries[place as usize].is_for(key))
+    }
+
+    #[inline]
+    fn value(&self, place: u32) -> Option<Value> {
+        match self.entries[place as usize].content() {
+            Content::Unknown | Content::Leased(_) => None,
+            Content::Absent => Some(Value::Absent),
+            Content::Account(account) => Some(Value::Account(account)),
+            Content::Slot(word) => Some(Value::Slot(word)),
+            Content::Code(code) => Some(self.codes[code].clone()),
+        }
+    }
+
+    fn add(&mut self, key: &Key, hash: u32) -> u32 {
+        let place = self.free.pop().unwrap_or(self.entries.len() as u32);
+        match self.entries.get_mut(place as usize) {
+            Some(entry) => *entry = Entry::new(key),
+            None => self.entries.push(Entry::new(key)),
+        }
+        self.index.insert(hash, place);
+        place
+    }
+
+    fn set(&mut self, place: u32, value: &Value) {
+        if let Content::Code(code) = self.entry(place).content() {
+            self.code_bytes -= code_bytes(&self.codes.remove(code));
+        }
+        self.code_bytes += code_bytes(value);
+        let content = match value {
+            Value::Absent => Content::Absent,
+            Value::Account(account) => Content::Account(*account),
+            Value::Slot(word) => Content::Slot(*word),
+            Value::Code(_) => Content::Code(self.codes.insert(value.clone())),
+        };
+        self.entry(place).set(content);
+    }
+}
+
+impl Entries for Table {
+    #[inline]
+    fn entry(&mut self, place: u32) -> &mut Entry {
+        &mut self.entries[place as usize]
+    }
+
+    fn hash(&self, place: u32) -> u32 {
+        self.hasher.hash_one(self.entries[place as usize].key()) as u32
+    }
+
+    fn bytes(&self, place: u32) -> usize {
+        match self.entries[place as usize].content() {
+            Content::Code(code) => self.entry_bytes + code_bytes(&self.codes[code]),
+            _ => self.entry_bytes,
+        }
+    }
+
+    fn total_bytes(&self) -> usize {
+        (self.entries.len() - self.free.len()) * self.entry_bytes + self.code_bytes
+    }
+
+    fn remove(&mut self, place: u32) {
+        self.index.remove(self.hash(place), place);
+        self.set(place, &Value::Absent);
+        self.free.push(place);
+    }
+}
+
+/// The code, and its jump table of one bit a byte.
+fn code_bytes(value: &Value) -> usize {
+    if let Value::Code(code) = value { code.len() + code.len() / 8 } else { 0 }
+}

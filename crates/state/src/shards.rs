@@ -1,0 +1,95 @@
+//! Divides the cache's bytes among shards, and its keys by hash.
+//!
+//! Code has shards of its own. Entries live in arrays that never shrink, so code that displaced
+//! them would add to their memory instead of replacing it.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use foldhash::quality::RandomState;
+use forewarn_types::Key;
+
+use crate::Usage;
+use crate::index::scale;
+use crate::shard::{CODE_ENTRY_BYTES, ENTRY_BYTES, Shard};
+use crate::sync::Mutex;
+
+/// Enough that the executor seldom meets another thread.
+const SHARDS_MAX: usize = 256;
+/// Smaller shards would fill unevenly.
+const SHARD_BYTES_MIN: usize = 256 << 10;
+/// Holds a few dozen contracts of the largest size.
+const CODE_SHARD_BYTES_MIN: usize = 1 << 20;
+
+/// The size of staging, and of the code's shards: a sixteenth, or more of a small cache.
+fn share(bytes: usize) -> usize {
+    (bytes / 16).max((bytes / 4).min(2 << 20))
+}
+
+pub(crate) type Shared = Arc<Mutex<Shard>>;
+
+pub(crate) struct Shards {
+    /// Seeded at random, because clients choose the keys.
+    hasher: RandomState,
+    values: Box<[Shared]>,
+    codes: Box<[Shared]>,
+    staging_keys: usize,
+}
+
+impl Shards {
+    pub fn new(bytes: usize) -> Self {
+        let hasher = RandomState::default();
+        let divide = |bytes: usize, shard_bytes_min: usize, entry_bytes| {
+            let count = (bytes / shard_bytes_min).clamp(1, SHARDS_MAX);
+            let shard =
+                || Shard::new(hasher.clone(), share(bytes) / count, bytes / count, entry_bytes);
+            (0..count).map(|_| Arc::new(Mutex::new(shard()))).collect()
+        };
+        let value_bytes = bytes - share(bytes);
+        Self {
+            values: divide(value_bytes, SHARD_BYTES_MIN, ENTRY_BYTES),
+            codes: divide(share(bytes), CODE_SHARD_BYTES_MIN, CODE_ENTRY_BYTES),
+            staging_keys: share(value_bytes) / ENTRY_BYTES,
+            hasher,
+        }
+    }
+
+    /// The key's shard, and its hash there.
+    #[inline]
+    pub fn locate(&self, key: &Key) -> (&Shared, u32) {
+        let hash = self.hasher.hash_one(key);
+        let shards = if matches!(key, Key::Code(_)) { &self.codes } else { &self.values };
+        (&shards[scale((hash >> 32) as u32, shards.len())], hash as u32)
+    }
+
+    pub fn pin(&self, key: &Key) -> Pin {
+        let (shard, hash) = self.locate(key);
+        let place = shard.lock().pin(key, hash);
+        Pin { shard: shard.clone(), place }
+    }
+
+    pub fn staging_keys(&self) -> usize {
+        self.staging_keys
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Shared> {
+        self.values.iter().chain(&self.codes)
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.iter().map(|shard| shard.lock().usage()).fold(Usage::default(), Usage::plus)
+    }
+}
+
+/// Keeps an entry from being evicted. Writes still update it.
+#[must_use = "the entry is released when this is dropped"]
+pub struct Pin {
+    shard: Shared,
+    place: u32,
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        self.shard.lock().unpin(self.place);
+    }
+}
