@@ -24,6 +24,20 @@ pub struct Config {
     pub message_bytes: u64,
     /// A node this many entries behind is a poor choice of leader.
     pub lag_entries_max: u64,
+    #[cfg(feature = "planted-bugs")]
+    pub bug: Option<Bug>,
+}
+
+/// Mistakes that the simulation and the model check must catch.
+#[cfg(feature = "planted-bugs")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Bug {
+    CommitBeforeLeaderFlush,
+    AckBeforeFlush,
+    RecoveringNodeVotes,
+    RecoveringAckCounts,
+    AdmitBeforeBarrierCommits,
+    MusterOfMajority,
 }
 
 impl Default for Config {
@@ -40,6 +54,8 @@ impl Default for Config {
             window_bytes: 16 << 20,
             message_bytes: 1 << 20,
             lag_entries_max: 128,
+            #[cfg(feature = "planted-bugs")]
+            bug: None,
         }
     }
 }

@@ -1,72 +1,315 @@
-//! One node's consensus state, and its inputs.
-#![allow(unused)]
+//! One node's consensus state, and its inputs and outputs. What it does with them is in
+//! `follower`, `election`, `leader` and `membership`.
 
-use bytes::Bytes;
-use forewarn_types::{Entry, Member, NodeId};
+use std::collections::VecDeque;
 
-use crate::{Boot, ChangeError, Config, Message, Output, Status};
+use forewarn_types::{Entry, LogId, NodeId, Payload};
 
-#[derive(Clone, Debug)]
-pub struct Core;
+use crate::election::{Campaign, Canvass, Poll};
+use crate::follower::Following;
+use crate::leader::Leadership;
+use crate::message::Body;
+use crate::writes::{Stored, Writes};
+use crate::{Boot, Config, Event, LogShape, LogWrite, Message, Output, Role, Status};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Core {
+    pub(crate) config: Config,
+    pub(crate) id: NodeId,
+    pub(crate) nonce: u64,
+    pub(crate) force: bool,
+    pub(crate) now_ms: u64,
+    /// When a leader next sends heartbeats, or any other node next campaigns.
+    pub(crate) deadline_ms: u64,
+    pub(crate) term: u64,
+    pub(crate) log: LogShape,
+    pub(crate) writes: Writes,
+    pub(crate) commit: u64,
+    pub(crate) standing: Standing,
+    pub(crate) seat: Seat,
+    pub(crate) following: Following,
+    pub(crate) campaign: Campaign,
+    pub(crate) outputs: VecDeque<Output>,
+    applied: u64,
+    announced_commit: u64,
+    announced_role: Event,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Standing {
+    /// The disk may lack things that this node once promised.
+    Recovering,
+    /// It counts in quorums, and has caught up once the log is committed as far as `admitted_at`.
+    Trusted {
+        admitted_at: LogId,
+    },
+    CaughtUp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Seat {
+    Follower,
+    Polling(Poll),
+    Canvassing(Canvass),
+    Leading(Leadership),
+    Halted,
+}
 
 impl Core {
     /// `now_ms` is any monotonic clock, the same one in every call.
     pub fn new(config: Config, boot: Boot, now_ms: u64) -> Self {
-        todo!()
+        let Boot { id, nonce, term, log, applied, force } = boot;
+        let term = term.max(log.last().term);
+        let commit = applied.min(log.last_index);
+        let mut core = Self {
+            deadline_ms: now_ms + config.turn_ms,
+            config,
+            id,
+            nonce,
+            force,
+            now_ms,
+            term,
+            writes: Writes::new(Stored { term, index: log.last_index }),
+            log,
+            commit,
+            standing: Standing::Recovering,
+            seat: Seat::Follower,
+            following: Following::default(),
+            campaign: Campaign::default(),
+            outputs: VecDeque::new(),
+            applied,
+            announced_commit: commit,
+            announced_role: Event::Following { term, leader: None },
+        };
+        core.announce_peers();
+        core
     }
+
     /// Runs the timers. Cheap enough to call after every batch of inputs.
     pub fn tick(&mut self, now_ms: u64) {
-        todo!()
+        self.now_ms = now_ms;
+        if now_ms >= self.deadline_ms {
+            match self.seat {
+                Seat::Leading(_) => self.beat(),
+                Seat::Halted => {}
+                _ => self.time_out(),
+            }
+        }
     }
+
     /// When `tick` is next needed.
     pub fn deadline_ms(&self) -> u64 {
-        todo!()
+        self.deadline_ms
     }
+
     pub fn output(&mut self) -> Option<Output> {
-        todo!()
+        // Left until now, so that a batch of inputs costs one message to each peer.
+        if self.outputs.is_empty() && !matches!(self.seat, Seat::Halted) {
+            self.replicate();
+            self.acknowledge();
+            self.announce();
+        }
+        self.outputs.pop_front()
     }
+
     pub fn receive(&mut self, now_ms: u64, from: NodeId, message: Message) {
-        todo!()
+        self.now_ms = now_ms;
+        if from == self.id || matches!(self.seat, Seat::Halted) {
+            return;
+        }
+        let Message { term, body } = message;
+        // A campaign moves nobody's term unless it is granted a vote, so a node that was cut off
+        // cannot unseat a leader by asking.
+        let campaigning = matches!(body, Body::Poll | Body::Answer(_) | Body::Canvass { .. });
+        if term > self.term && !campaigning {
+            self.raise_term(term);
+        }
+        match body {
+            Body::Poll => self.on_poll(from),
+            Body::Answer(answer) => self.on_answer(from, term, answer),
+            Body::Canvass { candidate, last, muster } => {
+                self.on_canvass(from, term, candidate, last, muster);
+            }
+            Body::Vote { candidate, granted } => self.on_vote(from, term, candidate, granted),
+            Body::Heartbeat { .. } if term < self.term => self.send(from, Body::Outdated),
+            _ if term < self.term => {}
+            Body::Append { previous, commit, entries } => {
+                self.on_append(from, previous, commit, entries);
+            }
+            Body::Commit { commit } => self.on_commit(from, commit),
+            Body::Heartbeat { commit, admission } => self.on_heartbeat(from, commit, admission),
+            Body::Resign { successor } => self.on_resign(from, successor),
+            Body::Ack(ack) => self.on_ack(from, ack),
+            Body::Mismatch { nonce, previous, hint } => {
+                self.on_mismatch(from, nonce, previous, hint);
+            }
+            Body::Outdated => {}
+        }
     }
+
     /// The link to `peer` broke, so messages may have been lost and the peer may be dead.
     pub fn link_reset(&mut self, now_ms: u64, peer: NodeId) {
-        todo!()
+        self.now_ms = now_ms;
+        match &mut self.seat {
+            Seat::Leading(leadership) => leadership.link_reset(peer),
+            Seat::Follower if self.following.leader == Some(peer) => self.lose_leader(peer, 0),
+            _ => {}
+        }
     }
+
     /// Every write up to `ticket` is durable.
     pub fn flushed(&mut self, now_ms: u64, ticket: u64) {
-        todo!()
+        self.now_ms = now_ms;
+        let term_was_durable = self.is_term_durable();
+        self.writes.flushed(now_ms, ticket);
+        if !term_was_durable && self.is_term_durable() {
+            self.on_term_durable();
+        }
+        match self.seat {
+            Seat::Leading(_) => self.advance_commit(),
+            Seat::Halted => {}
+            _ => self.on_follower_flush(),
+        }
     }
+
     /// A write failed. The node neither leads nor stands until the next `flushed`.
     pub fn write_failed(&mut self, now_ms: u64) {
-        todo!()
+        self.now_ms = now_ms;
+        self.writes.fail();
+        self.resign_if_unhealthy();
     }
-    /// Answers an `Output::Read`; with no entries if they could not be read.
-    pub fn loaded(&mut self, to: NodeId, entries: Vec<Entry>) {
-        todo!()
-    }
+
     /// How far the node's state has got. It only steers the choice of leader.
     pub fn applied(&mut self, index: u64) {
-        todo!()
+        self.applied = index;
     }
-    /// Appends a block if this node still leads in `term`. After one refusal, the term takes no more.
-    pub fn propose(&mut self, now_ms: u64, term: u64, number: u64, bytes: Bytes) -> bool {
-        todo!()
-    }
-    /// Hands over to `to`, or to the best follower. Once accepted, it always ends the term.
-    pub fn transfer_leadership(
-        &mut self,
-        now_ms: u64,
-        to: Option<NodeId>,
-    ) -> Result<NodeId, ChangeError> {
-        todo!()
-    }
-    pub fn add_member(&mut self, now_ms: u64, member: Member) -> Result<(), ChangeError> {
-        todo!()
-    }
-    pub fn remove_member(&mut self, now_ms: u64, id: NodeId) -> Result<(), ChangeError> {
-        todo!()
-    }
+
     pub fn status(&self) -> Status {
-        todo!()
+        let role = match (self.standing, self.role_event()) {
+            (Standing::CaughtUp, Event::Leading { .. }) => Role::Leader,
+            (Standing::CaughtUp, _) => Role::Follower,
+            _ => Role::Recovering,
+        };
+        Status {
+            role,
+            term: self.term,
+            leader: if role == Role::Leader { Some(self.id) } else { self.following.leader },
+            last: self.log.last(),
+            durable: self.writes.durable.index,
+            committed: self.announced_commit,
+            members: self.log.voters().clone(),
+            followers: self.follower_statuses(),
+            absent: self.campaign.absent.clone(),
+        }
+    }
+
+    pub(crate) fn is_trusted(&self) -> bool {
+        self.standing != Standing::Recovering
+    }
+
+    pub(crate) fn is_healthy(&self) -> bool {
+        self.writes.is_healthy(self.now_ms, self.config.stall_ms)
+    }
+
+    pub(crate) fn is_term_durable(&self) -> bool {
+        self.writes.durable.term == self.term
+    }
+
+    pub(crate) fn lags_in_applying(&self) -> bool {
+        self.commit.saturating_sub(self.applied) > self.config.lag_entries_max
+    }
+
+    pub(crate) fn send(&mut self, to: NodeId, body: Body) {
+        self.outputs.push_back(Output::Send { to, message: Message { term: self.term, body } });
+    }
+
+    pub(crate) fn raise_term(&mut self, term: u64) {
+        self.step_down();
+        self.term = term;
+        self.following = Following::default();
+        self.write(LogWrite::Term(term));
+        self.await_leader();
+    }
+
+    pub(crate) fn append(&mut self, entries: Vec<Entry>) {
+        let changes = self.log.members.len();
+        entries.iter().for_each(|entry| self.log.push(entry));
+        self.write(LogWrite::Append(entries));
+        if self.log.members.len() != changes {
+            self.announce_peers();
+        }
+    }
+
+    /// Appends an entry of this node's own term, and returns its index.
+    pub(crate) fn append_own(&mut self, payload: Payload) -> u64 {
+        let id = LogId { term: self.term, index: self.log.last_index + 1 };
+        self.append(vec![Entry { id, payload }]);
+        id.index
+    }
+
+    pub(crate) fn truncate_after(&mut self, index: u64) {
+        let changes = self.log.members.len();
+        self.log.truncate_after(index);
+        self.write(LogWrite::TruncateAfter(index));
+        if self.log.members.len() != changes {
+            self.announce_peers();
+        }
+    }
+
+    fn write(&mut self, write: LogWrite) {
+        let after = Stored { term: self.term, index: self.log.last_index };
+        let ticket = self.writes.start(self.now_ms, after);
+        self.outputs.push_back(Output::Write { ticket, write });
+    }
+
+    pub(crate) fn announce_peers(&mut self) {
+        let mut peers = self.log.voters().0.clone();
+        if let Seat::Leading(leadership) = &self.seat {
+            peers.extend(leadership.joiner().cloned());
+        }
+        if !peers.is_empty() {
+            self.outputs.push_back(Output::Peers(peers));
+        }
+    }
+
+    fn announce(&mut self) {
+        let mut committed = self.commit.min(self.writes.durable.index);
+        if planted!(self.config, CommitBeforeLeaderFlush) && matches!(self.seat, Seat::Leading(_)) {
+            committed = self.commit;
+        }
+        let role = self.role_event();
+        // A deposed leader learns of that before it is handed its successor's blocks.
+        if matches!(role, Event::Following { .. }) {
+            self.announce_role(role.clone());
+        }
+        if committed > self.announced_commit {
+            self.announced_commit = committed;
+            self.outputs.push_back(Output::Event(Event::Committed(committed)));
+        }
+        // The admitting entry may be dropped by a later leader. An entry of that later term then
+        // proves as much, whatever its index.
+        if let Standing::Trusted { admitted_at } = self.standing
+            && self.log.id_at(committed) >= admitted_at
+        {
+            self.standing = Standing::CaughtUp;
+            self.outputs.push_back(Output::Event(Event::CaughtUp));
+        }
+        self.announce_role(role);
+    }
+
+    fn announce_role(&mut self, role: Event) {
+        if role != self.announced_role {
+            self.announced_role = role.clone();
+            self.outputs.push_back(Output::Event(role));
+        }
+    }
+
+    fn role_event(&self) -> Event {
+        match &self.seat {
+            Seat::Leading(leadership) if self.commit >= leadership.first_index => {
+                Event::Leading { term: self.term }
+            }
+            _ => Event::Following { term: self.term, leader: self.following.leader },
+        }
     }
 }

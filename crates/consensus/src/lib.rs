@@ -33,13 +33,32 @@
 //! - When too few trusted nodes are left to elect, the node with the best log holds a *muster*:
 //!   an election that needs every member. Its winner admits all who took part.
 
+/// Whether a test has planted this bug. Always false in a default build.
+macro_rules! planted {
+    ($config:expr, $bug:ident) => {{
+        #[cfg(feature = "planted-bugs")]
+        let planted = $config.bug == Some($crate::Bug::$bug);
+        #[cfg(not(feature = "planted-bugs"))]
+        let planted = false;
+        planted
+    }};
+}
+
 mod config;
 mod core;
+mod election;
+mod follower;
 mod io;
+mod leader;
+mod membership;
 mod message;
+mod progress;
 mod shape;
+mod writes;
 
 pub use self::core::Core;
+#[cfg(feature = "planted-bugs")]
+pub use config::Bug;
 pub use config::Config;
 pub use io::{Alarm, Boot, ChangeError, Event, FollowerStatus, LogWrite, Output, Role, Status};
 pub use message::Message;

@@ -47,21 +47,17 @@ pub(crate) enum Body {
         successor: Option<NodeId>,
     },
     /// The pre-vote. It changes nothing at the receiver.
-    Poll {
-        round: u64,
-    },
-    Answer {
-        round: u64,
-        answer: Answer,
-    },
-    /// `muster` names the run of the receiver that answered the poll.
+    Poll,
+    Answer(Answer),
+    /// Asks for a vote. `candidate` is the sender's nonce, and `muster` the one in the receiver's
+    /// answer to the poll.
     Canvass {
-        round: u64,
+        candidate: u64,
         last: LogId,
         muster: Option<u64>,
     },
     Vote {
-        round: u64,
+        candidate: u64,
         granted: bool,
     },
     /// Tells a deposed leader the term.
@@ -147,27 +143,23 @@ impl Wire for Message {
                 out.extend([5, successor.is_some().into()]);
                 out.extend(*successor);
             }
-            Body::Poll { round } => {
-                out.push(6);
-                out.extend(round.to_le_bytes());
-            }
-            Body::Answer { round, answer: Answer { nonce, last, trusted, empty, led, force } } => {
+            Body::Poll => out.push(6),
+            Body::Answer(Answer { nonce, last, trusted, empty, led, force }) => {
                 out.push(7);
-                out.extend(round.to_le_bytes());
                 out.extend(nonce.to_le_bytes());
                 last.encode(out);
                 out.extend([*trusted, *empty, *led, *force].map(u8::from));
             }
-            Body::Canvass { round, last, muster } => {
+            Body::Canvass { candidate, last, muster } => {
                 out.push(8);
-                out.extend(round.to_le_bytes());
+                out.extend(candidate.to_le_bytes());
                 last.encode(out);
                 out.push(muster.is_some().into());
                 out.extend(muster.iter().flat_map(|nonce| nonce.to_le_bytes()));
             }
-            Body::Vote { round, granted } => {
+            Body::Vote { candidate, granted } => {
                 out.push(9);
-                out.extend(round.to_le_bytes());
+                out.extend(candidate.to_le_bytes());
                 out.push((*granted).into());
             }
             Body::Outdated => out.push(10),
@@ -198,24 +190,21 @@ impl Wire for Message {
                 hint: log_id(reader)?,
             },
             5 => Body::Resign { successor: option(reader, |reader| reader.byte())? },
-            6 => Body::Poll { round: nonce(reader)? },
-            7 => Body::Answer {
-                round: nonce(reader)?,
-                answer: Answer {
-                    nonce: nonce(reader)?,
-                    last: log_id(reader)?,
-                    trusted: reader.flag()?,
-                    empty: reader.flag()?,
-                    led: reader.flag()?,
-                    force: reader.flag()?,
-                },
-            },
+            6 => Body::Poll,
+            7 => Body::Answer(Answer {
+                nonce: nonce(reader)?,
+                last: log_id(reader)?,
+                trusted: reader.flag()?,
+                empty: reader.flag()?,
+                led: reader.flag()?,
+                force: reader.flag()?,
+            }),
             8 => Body::Canvass {
-                round: nonce(reader)?,
+                candidate: nonce(reader)?,
                 last: log_id(reader)?,
                 muster: option(reader, nonce)?,
             },
-            9 => Body::Vote { round: nonce(reader)?, granted: reader.flag()? },
+            9 => Body::Vote { candidate: nonce(reader)?, granted: reader.flag()? },
             10 => Body::Outdated,
             _ => return Err(DecodeError("unknown kind of consensus message")),
         };

@@ -1,0 +1,338 @@
+//! Leading: sending entries, committing them, admitting recovering nodes, and leaving office.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
+
+use crate::core::{Core, Seat, Standing};
+use crate::election::Campaign;
+use crate::membership::Change;
+use crate::message::{Ack, Body};
+use crate::progress::{Progress, Trust};
+use crate::{ChangeError, FollowerStatus, Message, Output};
+
+/// What an entry is taken to cost in a window besides its block.
+const ENTRY_OVERHEAD_BYTES: u64 = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Leadership {
+    /// The blank entry that opens the term.
+    pub first_index: u64,
+    /// The other members, and any node being added.
+    pub followers: BTreeMap<NodeId, Progress>,
+    pub change: Option<Change>,
+    pub transfer: Option<Transfer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Transfer {
+    successor: NodeId,
+    deadline_ms: u64,
+}
+
+impl Leadership {
+    pub fn link_reset(&mut self, peer: NodeId) {
+        if let Some(progress) = self.followers.get_mut(&peer) {
+            progress.probing = true;
+            progress.fit = false;
+        }
+    }
+}
+
+impl Core {
+    /// Appends a block if this node still leads in `term`. After one refusal the term takes no
+    /// more, so a proposer's blocks never have a gap.
+    pub fn propose(&mut self, now_ms: u64, term: u64, number: u64, bytes: Bytes) -> bool {
+        self.now_ms = now_ms;
+        let open = term == self.term && self.in_office().is_ok_and(|it| it.transfer.is_none());
+        if open {
+            self.append_own(Payload::Block { number, bytes });
+        }
+        open
+    }
+
+    /// Hands over to `to`, or to the best follower. Once accepted, it always ends the term.
+    pub fn transfer_leadership(
+        &mut self,
+        now_ms: u64,
+        to: Option<NodeId>,
+    ) -> Result<NodeId, ChangeError> {
+        self.now_ms = now_ms;
+        if self.in_office()?.transfer.is_some() {
+            return Err(ChangeError::Busy);
+        }
+        match to {
+            Some(id) if id == self.id => return Ok(id),
+            Some(id) if !self.log.voters().contains(id) => return Err(ChangeError::NotMember(id)),
+            _ => {}
+        }
+        let successor = self.best_successor(to).ok_or(ChangeError::NoSuccessor)?;
+        if let Seat::Leading(leadership) = &mut self.seat {
+            let deadline_ms = now_ms + self.config.election_ms;
+            leadership.transfer = Some(Transfer { successor, deadline_ms });
+        }
+        self.advance_transfer();
+        Ok(successor)
+    }
+
+    /// Answers an [`Output::Read`]; with no entries if they could not be read.
+    pub fn loaded(&mut self, to: NodeId, mut entries: Vec<Entry>) {
+        let Seat::Leading(leadership) = &mut self.seat else { return };
+        let Some(progress) = leadership.followers.get_mut(&to) else { return };
+        progress.reading = false;
+        // A slow read may be from before a rewind, or from an earlier term's log.
+        let current = |(entry, index): &(&Entry, u64)| {
+            entry.id.index == *index && self.log.contains(entry.id)
+        };
+        entries.truncate(entries.iter().zip(progress.next..).take_while(current).count());
+        let Some(last) = entries.last().filter(|_| !progress.probing) else {
+            // The next heartbeat starts it again, so a failing disk is not asked in a loop.
+            progress.probing = true;
+            return;
+        };
+        let previous = self.log.id_at(progress.next - 1);
+        progress.sent(last.id.index, entries.iter().map(cost_bytes).sum());
+        progress.commit_sent = self.commit;
+        self.send(to, Body::Append { previous, commit: self.commit, entries });
+    }
+
+    /// Takes office. `mustered` has the nonces of the nodes that voted in a muster.
+    pub(crate) fn lead(&mut self, mustered: &BTreeMap<NodeId, u64>) {
+        let first_index = self.append_own(Payload::Blank);
+        let start = |id| {
+            let mut progress = Progress::new(first_index, self.now_ms);
+            if let Some(&nonce) = mustered.get(&id) {
+                progress.hear(nonce, self.now_ms);
+                progress.trust = Trust::Admitted { index: first_index };
+            }
+            (id, progress)
+        };
+        let followers = self.others().into_iter().map(start).collect();
+        self.seat =
+            Seat::Leading(Leadership { first_index, followers, change: None, transfer: None });
+        self.campaign = Campaign::default();
+        self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
+        self.others().into_iter().for_each(|id| self.send_heartbeat(id));
+    }
+
+    pub(crate) fn in_office(&self) -> Result<&Leadership, ChangeError> {
+        match &self.seat {
+            Seat::Leading(leadership) if self.commit >= leadership.first_index => Ok(leadership),
+            _ => Err(ChangeError::NotLeader),
+        }
+    }
+
+    pub(crate) fn beat(&mut self) {
+        self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
+        self.resign_if_unhealthy();
+        self.advance_transfer();
+        self.advance_change();
+        let Seat::Leading(leadership) = &self.seat else { return };
+        // Followers that wait for a barrier do not count. If they are needed, it can never
+        // commit, and only a muster will do.
+        let usable = |progress: &Progress| !matches!(progress.trust, Trust::Waiting { .. });
+        if !self.hears_majority(self.log.voters(), usable) {
+            return self.resign(None);
+        }
+        for id in leadership.followers.keys().copied().collect::<Vec<_>>() {
+            self.send_heartbeat(id);
+            if self.progress(id).is_some_and(Progress::needs_probe) {
+                self.send_probe(id);
+            }
+        }
+    }
+
+    pub(crate) fn hears_majority(&self, of: &Members, counts: impl Fn(&Progress) -> bool) -> bool {
+        let Seat::Leading(leadership) = &self.seat else { return false };
+        let heard = (of.ids().filter_map(|id| leadership.followers.get(&id)))
+            .filter(|it| it.is_heard(self.now_ms, self.config.quorum_ms) && counts(it));
+        heard.count() + 1 >= of.majority()
+    }
+
+    /// Asks for the entries that followers have room for, and tells the others of new commits.
+    pub(crate) fn replicate(&mut self) {
+        let Seat::Leading(leadership) = &mut self.seat else { return };
+        for (&to, progress) in &mut leadership.followers {
+            if progress.reading || progress.probing {
+                continue;
+            }
+            if progress.next <= self.log.last_index && progress.has_room(self.config.window_bytes) {
+                progress.reading = true;
+                let bytes_max = self.config.message_bytes;
+                self.outputs.push_back(Output::Read { to, first: progress.next, bytes_max });
+            } else if progress.commit_sent < self.commit.min(progress.next - 1) {
+                progress.commit_sent = self.commit;
+                let body = Body::Commit { commit: self.commit };
+                self.outputs
+                    .push_back(Output::Send { to, message: Message { term: self.term, body } });
+            }
+        }
+    }
+
+    pub(crate) fn on_ack(&mut self, from: NodeId, ack: Ack) {
+        let (now_ms, last_index) = (self.now_ms, self.log.last_index);
+        let Some(progress) = self.progress(from) else { return };
+        if ack.matched > last_index || ack.durable > ack.matched {
+            return;
+        }
+        progress.hear(ack.nonce, now_ms);
+        progress.acknowledge(&ack);
+        if progress.trust == Trust::Unknown {
+            // An entry made now can only commit if this leader is current after the node's boot.
+            // It also defeats every candidate that holds a vote which the node has forgotten.
+            progress.trust = Trust::Waiting { barrier: last_index + 1 };
+            self.append_own(Payload::Blank);
+        }
+        self.advance_commit();
+    }
+
+    pub(crate) fn on_mismatch(&mut self, from: NodeId, nonce: u64, previous: u64, hint: LogId) {
+        let (now_ms, shared) = (self.now_ms, self.log.last_possibly_shared(hint).index);
+        let Some(progress) = self.progress(from) else { return };
+        progress.hear(nonce, now_ms);
+        if progress.heeds_mismatch(previous) {
+            progress.rewind(shared.min(previous - 1));
+            self.send_probe(from);
+        }
+    }
+
+    pub(crate) fn advance_commit(&mut self) {
+        let Seat::Leading(leadership) = &self.seat else { return };
+        let own = self.writes.durable.index;
+        if !self.is_trusted() && own >= leadership.first_index {
+            let admitted_at = self.log.id_at(leadership.first_index);
+            self.standing = Standing::Trusted { admitted_at };
+        }
+        let voters = self.log.voters();
+        let mut durable = [0; Members::VOTERS_MAX];
+        for (slot, id) in durable.iter_mut().zip(voters.ids()) {
+            *slot = match leadership.followers.get(&id) {
+                None => own,
+                Some(it) if it.trust == Trust::Trusted => it.durable,
+                Some(it) if planted!(self.config, RecoveringAckCounts) => it.durable,
+                Some(_) => 0,
+            };
+        }
+        let durable = &mut durable[..voters.0.len()];
+        durable.sort_unstable_by(|a, b| b.cmp(a));
+        let mut commit = durable[voters.majority() - 1];
+        if !planted!(self.config, CommitBeforeLeaderFlush) {
+            commit = commit.min(own);
+        }
+        // Counting copies of an earlier term's entry proves nothing (figure 8 of the Raft paper).
+        if commit >= leadership.first_index {
+            self.commit = self.commit.max(commit);
+        }
+        self.admit();
+        self.advance_change();
+        self.advance_transfer();
+    }
+
+    fn admit(&mut self) {
+        let Seat::Leading(leadership) = &mut self.seat else { return };
+        let mut admitted = Vec::new();
+        for (&id, progress) in &mut leadership.followers {
+            if let Trust::Waiting { barrier } = progress.trust
+                && (barrier <= self.commit || planted!(self.config, AdmitBeforeBarrierCommits))
+            {
+                progress.trust = Trust::Admitted { index: barrier };
+                admitted.push(id);
+            }
+        }
+        admitted.into_iter().for_each(|id| self.send_heartbeat(id));
+    }
+
+    fn advance_transfer(&mut self) {
+        let Seat::Leading(Leadership { transfer: Some(transfer), followers, .. }) = &self.seat
+        else {
+            return;
+        };
+        let last = self.log.last_index;
+        let ready = followers.get(&transfer.successor).is_some_and(|it| it.durable == last);
+        if ready && self.commit == last {
+            self.resign(Some(transfer.successor));
+        } else if self.now_ms >= transfer.deadline_ms {
+            self.resign(self.best_successor(None));
+        }
+    }
+
+    fn best_successor(&self, only: Option<NodeId>) -> Option<NodeId> {
+        let Seat::Leading(leadership) = &self.seat else { return None };
+        let eligible = |(id, progress): &(&NodeId, &Progress)| {
+            only.is_none_or(|only| only == **id)
+                && self.log.voters().contains(**id)
+                && progress.fit
+                && self.is_caught_up(progress)
+        };
+        let best = (leadership.followers.iter().filter(eligible))
+            .max_by_key(|(_, progress)| (progress.matched, progress.heard_ms));
+        best.map(|(id, _)| *id)
+    }
+
+    pub(crate) fn is_caught_up(&self, progress: &Progress) -> bool {
+        progress.trust == Trust::Trusted
+            && progress.is_heard(self.now_ms, self.config.election_ms)
+            && progress.durable + self.config.lag_entries_max >= self.commit
+    }
+
+    pub(crate) fn resign_if_unhealthy(&mut self) {
+        if !self.is_healthy() {
+            self.resign(self.best_successor(None));
+        }
+    }
+
+    fn resign(&mut self, successor: Option<NodeId>) {
+        if matches!(self.seat, Seat::Leading(_)) {
+            for id in self.others() {
+                self.send(id, Body::Commit { commit: self.commit });
+                self.send(id, Body::Resign { successor });
+            }
+            self.step_down();
+            self.await_leader();
+        }
+    }
+
+    pub(crate) fn step_down(&mut self) {
+        if let Seat::Leading(leadership) = std::mem::replace(&mut self.seat, Seat::Follower)
+            && leadership.change.is_some()
+        {
+            self.end_change(Err(ChangeError::Interrupted));
+        }
+    }
+
+    pub(crate) fn follower_statuses(&self) -> Vec<FollowerStatus> {
+        let Seat::Leading(leadership) = &self.seat else { return Vec::new() };
+        let describe = |(&id, progress): (&NodeId, &Progress)| FollowerStatus {
+            id,
+            durable: progress.durable,
+            recovering: progress.trust != Trust::Trusted,
+            silent_ms: self.now_ms.saturating_sub(progress.heard_ms),
+        };
+        leadership.followers.iter().map(describe).collect()
+    }
+
+    fn progress(&mut self, id: NodeId) -> Option<&mut Progress> {
+        let Seat::Leading(leadership) = &mut self.seat else { return None };
+        leadership.followers.get_mut(&id)
+    }
+
+    fn send_heartbeat(&mut self, to: NodeId) {
+        let admission = self.progress(to).and_then(|progress| progress.admission());
+        self.send(to, Body::Heartbeat { commit: self.commit, admission });
+    }
+
+    fn send_probe(&mut self, to: NodeId) {
+        if let Some(next) = self.progress(to).map(|progress| progress.next) {
+            let previous = self.log.id_at(next - 1);
+            self.send(to, Body::Append { previous, commit: self.commit, entries: Vec::new() });
+        }
+    }
+}
+
+fn cost_bytes(entry: &Entry) -> u64 {
+    match &entry.payload {
+        Payload::Block { bytes, .. } => ENTRY_OVERHEAD_BYTES + bytes.len() as u64,
+        Payload::Blank | Payload::Members(_) => ENTRY_OVERHEAD_BYTES,
+    }
+}

@@ -1,0 +1,112 @@
+//! Adding or removing one node at a time, so that the old and new majorities always overlap.
+//!
+//! A change starts only after the term's first entry has committed. A new node is admitted and
+//! catches up before the entry that makes it count. A removed node is never sent the entry that
+//! removes it: holding it, the node could refuse every candidate, yet not stand itself.
+
+use forewarn_types::{Member, Members, NodeId, Payload};
+
+use crate::core::{Core, Seat};
+use crate::leader::Leadership;
+use crate::progress::{Progress, Trust};
+use crate::{ChangeError, Event, Output};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Change {
+    Joining(Member),
+    Committing { index: u64 },
+}
+
+impl Leadership {
+    pub fn joiner(&self) -> Option<&Member> {
+        match &self.change {
+            Some(Change::Joining(member)) => Some(member),
+            _ => None,
+        }
+    }
+}
+
+impl Core {
+    /// Starts adding a node. [`Event::MembersChanged`] tells how it ended.
+    pub fn add_member(&mut self, now_ms: u64, member: Member) -> Result<(), ChangeError> {
+        self.now_ms = now_ms;
+        self.check_no_change()?;
+        if self.log.voters().contains(member.id) {
+            return Err(ChangeError::AlreadyMember(member.id));
+        }
+        if self.log.voters().0.len() >= Members::VOTERS_MAX {
+            return Err(ChangeError::TooMany);
+        }
+        if let Seat::Leading(leadership) = &mut self.seat {
+            leadership.followers.insert(member.id, Progress::new(self.log.last_index + 1, now_ms));
+            leadership.change = Some(Change::Joining(member));
+        }
+        self.announce_peers();
+        Ok(())
+    }
+
+    /// Starts removing a node. [`Event::MembersChanged`] tells how it ended.
+    pub fn remove_member(&mut self, now_ms: u64, id: NodeId) -> Result<(), ChangeError> {
+        self.now_ms = now_ms;
+        self.check_no_change()?;
+        if id == self.id {
+            return Err(ChangeError::RemovesLeader);
+        }
+        let mut members = self.log.voters().clone();
+        if !members.contains(id) {
+            return Err(ChangeError::NotMember(id));
+        }
+        members.0.retain(|member| member.id != id);
+        if members.0.len() < Members::VOTERS_MIN {
+            return Err(ChangeError::TooFew);
+        }
+        if !self.hears_majority(&members, |progress| progress.trust == Trust::Trusted) {
+            return Err(ChangeError::NoMajority);
+        }
+        self.change_to(members);
+        Ok(())
+    }
+
+    pub(crate) fn advance_change(&mut self) {
+        let Seat::Leading(leadership) = &self.seat else { return };
+        match &leadership.change {
+            Some(Change::Committing { index }) if *index <= self.commit => self.end_change(Ok(())),
+            Some(Change::Joining(member)) => {
+                let progress = &leadership.followers[&member.id];
+                if self.is_caught_up(progress) && leadership.transfer.is_none() {
+                    let mut members = self.log.voters().clone();
+                    members.0.push(member.clone());
+                    self.change_to(members);
+                } else if !progress.is_heard(self.now_ms, self.config.joiner_silence_ms) {
+                    self.end_change(Err(ChangeError::Silent(member.id)));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn end_change(&mut self, result: Result<(), ChangeError>) {
+        if let Seat::Leading(leadership) = &mut self.seat {
+            leadership.change = None;
+            leadership.followers.retain(|id, _| self.log.voters().contains(*id));
+        }
+        if result.is_err() {
+            self.announce_peers();
+        }
+        self.outputs.push_back(Output::Event(Event::MembersChanged(result)));
+    }
+
+    fn change_to(&mut self, members: Members) {
+        if let Seat::Leading(leadership) = &mut self.seat {
+            leadership.followers.retain(|id, _| members.contains(*id));
+            leadership.change = Some(Change::Committing { index: self.log.last_index + 1 });
+        }
+        self.append_own(Payload::Members(members));
+    }
+
+    fn check_no_change(&self) -> Result<(), ChangeError> {
+        let leadership = self.in_office()?;
+        let busy = leadership.change.is_some() || leadership.transfer.is_some();
+        if busy { Err(ChangeError::Busy) } else { Ok(()) }
+    }
+}
