@@ -52,6 +52,13 @@ impl Core {
         open
     }
 
+    /// Appends a blank entry if this node still leads in `term`, and returns its index. If that
+    /// commits before the term ends here, no other leader had committed anything by this call.
+    pub fn confirm(&mut self, now_ms: u64, term: u64) -> Option<u64> {
+        self.now_ms = now_ms;
+        (term == self.term && self.in_office().is_ok()).then(|| self.append_own(Payload::Blank))
+    }
+
     /// Hands over to `to`, or to the best follower. Once accepted, it always ends the term.
     pub fn transfer_leadership(
         &mut self,
