@@ -8,11 +8,13 @@
 mod environment;
 mod machine;
 mod refusal;
+mod sandbox;
 mod speculator;
 mod view;
 mod writes;
 
 pub use machine::{Checks, Executed, Failure, Machine};
 pub use refusal::precheck;
+pub use sandbox::{CallError, Sandbox};
 pub use speculator::{Speculation, Speculator, Step};
 pub use view::{MemoryState, StateView, Unavailable};

@@ -1,0 +1,240 @@
+//! Answers "what if": calls, gas estimates, access lists and traces on a private copy of a state.
+//!
+//! Nothing computed here is ever a result of the chain, so the sandbox may bend rules that
+//! [`crate::Machine`] must keep: any sender, no fee, more gas, overridden state.
+
+mod estimate;
+mod overlay;
+mod trace;
+
+use std::time::Instant;
+
+use alloy_consensus::TxType;
+use alloy_primitives::{Bytes, TxKind, U256};
+use alloy_rpc_types_eth::state::StateOverride;
+use alloy_rpc_types_eth::{AccessListResult, BlockOverrides, TransactionRequest};
+use forewarn_types::{BlockEnv, ChainSpec, Key, TRANSACTION_GAS_MAX};
+use revm::context::TxEnv;
+use revm::context::result::{EVMError, ExecutionResult, HaltReason, ResultAndState};
+use revm::context_interface::either::Either;
+use revm::handler::MainnetContext;
+use revm::inspector::NoOpInspector;
+use revm::{ExecuteEvm, InspectEvm, Inspector};
+use revm_inspectors::access_list::AccessListInspector;
+
+use self::overlay::Overlay;
+use crate::environment::{Evm, new_evm};
+use crate::refusal::refusal;
+use crate::view::{StateView, Unavailable, ViewDatabase};
+
+/// An access list changes the gas left, which may change the path taken, and so the list.
+const ACCESS_LIST_ROUNDS_MAX: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The request contradicts itself, or asks for something that this chain lacks.
+    #[error("{0}")]
+    BadRequest(String),
+    /// The call could not start, or halted. In geth's words.
+    #[error("{0}")]
+    Failed(String),
+    #[error("execution reverted{}", reason(.0))]
+    Reverted(Bytes),
+    #[error("execution aborted (timeout)")]
+    TimedOut,
+    #[error("state is unavailable")]
+    Unavailable,
+}
+
+/// What Solidity's `require` or a panic left in `output`, after a colon; else nothing.
+fn reason(output: &[u8]) -> String {
+    use alloy_sol_types::{Panic, Revert, SolError};
+    if let Ok(revert) = Revert::abi_decode(output) {
+        format!(": {}", revert.reason)
+    } else if let Ok(panic) = Panic::abi_decode(output) {
+        format!(": {}", panic.as_geth_str())
+    } else {
+        String::new()
+    }
+}
+
+type Result<T> = std::result::Result<T, CallError>;
+type Context<'o, 'v> = MainnetContext<ViewDatabase<&'o mut Overlay<'v>>>;
+
+pub struct Sandbox<'v> {
+    spec: ChainSpec,
+    env: BlockEnv,
+    block: BlockOverrides,
+    state: Overlay<'v>,
+    gas_max: u64,
+}
+
+impl<'v> Sandbox<'v> {
+    /// A call gets at most `gas_max`. After `deadline` no further read or run starts.
+    pub fn new(
+        spec: &ChainSpec,
+        env: BlockEnv,
+        view: &'v mut dyn StateView,
+        gas_max: u64,
+        deadline: Instant,
+    ) -> Self {
+        let state = Overlay::new(view, deadline);
+        Self { spec: spec.clone(), env, block: BlockOverrides::default(), state, gas_max }
+    }
+
+    pub fn override_state(&mut self, overrides: StateOverride) -> Result<()> {
+        overrides.into_iter().try_for_each(|(address, account)| self.state.set(address, account))
+    }
+
+    pub fn override_block(&mut self, mut overrides: BlockOverrides) {
+        self.state.block_hashes = overrides.block_hash.take().unwrap_or_default();
+        self.block = overrides;
+    }
+
+    /// `eth_call`: the bytes that the call returns.
+    pub fn call(&mut self, request: TransactionRequest) -> Result<Bytes> {
+        let tx = self.prepare(request, self.gas_max)?;
+        output(self.run(tx)?)
+    }
+
+    /// `eth_createAccessList`. A revert is part of the answer, not an error.
+    pub fn access_list(&mut self, request: TransactionRequest) -> Result<AccessListResult> {
+        let mut tx = self.prepare(request, TRANSACTION_GAS_MAX)?;
+        tx.tx_type = tx.tx_type.max(TxType::Eip2930 as u8);
+        for _ in 0..ACCESS_LIST_ROUNDS_MAX {
+            let mut inspector = AccessListInspector::new(tx.access_list.clone());
+            let result = self.inspect(tx.clone(), &mut inspector)?.result;
+            let access_list = inspector.into_access_list();
+            if access_list == tx.access_list {
+                let gas_used = U256::from(result.tx_gas_used());
+                let error = output(result).err().map(|error| error.to_string());
+                return Ok(AccessListResult { access_list, gas_used, error });
+            }
+            tx.access_list = access_list;
+        }
+        Err(CallError::Failed("the access list does not settle: it depends on the gas left".into()))
+    }
+
+    /// Fills in what `request` leaves out. Its gas is at most `gas_max`, and unless the request
+    /// names it, at most what the sender can pay for.
+    fn prepare(&mut self, request: TransactionRequest, gas_max: u64) -> Result<TxEnv> {
+        let bad = |message: String| Err(CallError::BadRequest(message));
+        let dynamic = request.max_fee_per_gas.or(request.max_priority_fee_per_gas).is_some();
+        if dynamic && request.gas_price.is_some() {
+            return bad("both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified".into());
+        }
+        if request.blob_versioned_hashes.is_some_and(|hashes| !hashes.is_empty()) {
+            return bad("transaction type not supported: blob transactions".into());
+        }
+        let want = self.spec.chain_id;
+        if let Some(have) = request.chain_id.filter(|&have| have != want) {
+            return bad(format!("chainId does not match node's (have={have}, want={want})"));
+        }
+        let Ok(data) = request.input.try_into_unique_input() else {
+            return bad(r#"both "data" and "input" are set and not equal"#.into());
+        };
+        let authorizations = request.authorization_list.unwrap_or_default();
+        let kind = request.to.unwrap_or(TxKind::Create);
+        let tx_type = match () {
+            _ if !authorizations.is_empty() && kind.is_create() => {
+                return bad("EIP-7702 transaction cannot be used to create contract".into());
+            }
+            _ if !authorizations.is_empty() => TxType::Eip7702,
+            _ if dynamic => TxType::Eip1559,
+            _ if request.access_list.is_some() => TxType::Eip2930,
+            _ => TxType::Legacy,
+        };
+
+        let tip = request.max_priority_fee_per_gas.or(request.gas_price).unwrap_or(0);
+        let least = if tip == 0 { 0 } else { tip.saturating_add(self.spec.base_fee.into()) };
+        let gas_price = request.gas_price.or(request.max_fee_per_gas).unwrap_or(least);
+        let caller = request.from.unwrap_or_default();
+        let sender = self.state.read(&Key::Account(caller))?.account();
+        let mut tx = TxEnv {
+            tx_type: tx_type as u8,
+            caller,
+            gas_limit: gas_max.min(self.gas_max),
+            gas_price,
+            kind,
+            value: request.value.unwrap_or_default(),
+            data: data.unwrap_or_default(),
+            nonce: sender.nonce,
+            chain_id: Some(want),
+            access_list: request.access_list.unwrap_or_default(),
+            gas_priority_fee: (tx_type >= TxType::Eip1559).then_some(tip),
+            blob_hashes: Vec::new(),
+            max_fee_per_blob_gas: 0,
+            authorization_list: (authorizations.into_iter())
+                .map(|signed| Either::Right(signed.into_recovered()))
+                .collect(),
+        };
+        let affordable = (sender.balance.saturating_sub(tx.value))
+            .checked_div(U256::from(gas_price))
+            .map_or(u64::MAX, |gas| gas.saturating_to());
+        // Below the cost of any transaction, "insufficient funds" names the cause better than
+        // "intrinsic gas too low".
+        tx.gas_limit = tx.gas_limit.min(request.gas.unwrap_or(affordable.max(TRANSFER_GAS)));
+        Ok(tx)
+    }
+
+    fn run(&mut self, tx: TxEnv) -> Result<ExecutionResult> {
+        let ran = self.evm(&tx, NoOpInspector)?.transact(tx.clone());
+        ran.map(|ran| ran.result).map_err(|error| self.explain(error, &tx))
+    }
+
+    fn inspect<I>(&mut self, tx: TxEnv, inspector: I) -> Result<ResultAndState>
+    where
+        I: for<'o> Inspector<Context<'o, 'v>>,
+    {
+        let ran = self.evm(&tx, inspector)?.inspect_tx(tx.clone());
+        ran.map_err(|error| self.explain(error, &tx))
+    }
+
+    fn evm<I>(&mut self, tx: &TxEnv, inspector: I) -> Result<Evm<&mut Overlay<'v>, I>> {
+        self.state.check_deadline()?;
+        let mut evm = new_evm(&self.spec, &self.env, &mut self.state, inspector);
+        let (cfg, block, overrides) = (&mut evm.ctx.cfg, &mut evm.ctx.block, &self.block);
+        cfg.disable_eip3607 = true;
+        cfg.disable_block_gas_limit = true;
+        cfg.tx_gas_limit_cap = Some(u64::MAX);
+        block.number = overrides.number.unwrap_or(block.number);
+        block.timestamp = overrides.time.map_or(block.timestamp, U256::from);
+        block.gas_limit = overrides.gas_limit.unwrap_or(block.gas_limit);
+        block.beneficiary = overrides.coinbase.unwrap_or(block.beneficiary);
+        block.prevrandao = overrides.random.or(block.prevrandao);
+        block.basefee = match overrides.base_fee {
+            // As in geth, a call that names no fee pays none.
+            _ if tx.gas_price == 0 => 0,
+            Some(fee) => fee.saturating_to(),
+            None => block.basefee,
+        };
+        Ok(evm)
+    }
+
+    fn explain(&self, error: EVMError<Unavailable>, tx: &TxEnv) -> CallError {
+        match error {
+            EVMError::Database(Unavailable) => self.state.failure(),
+            EVMError::Transaction(invalid) => {
+                CallError::Failed(refusal(&invalid, tx, self.spec.base_fee).to_string())
+            }
+            other => CallError::Failed(other.to_string()),
+        }
+    }
+}
+
+/// The gas of a plain transfer, and the least of any transaction.
+const TRANSFER_GAS: u64 = 21_000;
+
+fn output(result: ExecutionResult) -> Result<Bytes> {
+    match result {
+        ExecutionResult::Success { output, .. } => Ok(output.into_data()),
+        ExecutionResult::Revert { output, .. } => Err(CallError::Reverted(output)),
+        ExecutionResult::Halt { reason, .. } => Err(CallError::Failed(match reason {
+            HaltReason::OutOfGas(_) => "out of gas".into(),
+            HaltReason::OpcodeNotFound | HaltReason::InvalidFEOpcode => "invalid opcode".into(),
+            HaltReason::InvalidJump => "invalid jump destination".into(),
+            HaltReason::CreateContractSizeLimit => "max code size exceeded".into(),
+            other => other.to_string(),
+        })),
+    }
+}
