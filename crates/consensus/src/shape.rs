@@ -49,7 +49,7 @@ impl LogShape {
         LogId { term: self.term_starts[..runs].last().map_or(0, |start| start.term), index }
     }
 
-    pub(crate) fn contains(&self, id: LogId) -> bool {
+    pub fn contains(&self, id: LogId) -> bool {
         id.index <= self.last_index && self.id_at(id.index) == id
     }
 

@@ -1,0 +1,131 @@
+//! What the writer and its readers share: which segments there are, and what the open one holds.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use forewarn_consensus::LogShape;
+use forewarn_disk::{Disk, Priority};
+use forewarn_types::Position;
+use parking_lot::{Mutex, RwLock};
+
+use crate::segment::{self, Segment, Walk, damaged};
+use crate::{Error, Result};
+
+/// Sealed segments kept open with their tables, which take 12 bytes an entry.
+const HANDLES_MAX: usize = 32;
+
+pub struct Shared {
+    pub dir: PathBuf,
+    pub disk: Disk,
+    pub catalog: RwLock<Catalog>,
+    /// Most recently used first.
+    pub handles: Mutex<VecDeque<Arc<Segment>>>,
+    /// Counts truncations, and is held during one. Whoever else changes a segment's file holds it
+    /// too and checks the count, or it could write an old entry over the one that replaced it.
+    pub truncations: Mutex<u64>,
+    /// The first index of each segment in which a read met damage.
+    pub damage: Mutex<BTreeSet<u64>>,
+}
+
+/// Holds durable entries only.
+pub struct Catalog {
+    /// The `after` of each sealed segment, ascending.
+    pub sealed: Vec<Position>,
+    pub open: Segment,
+    pub shape: LogShape,
+}
+
+/// A log as it was found.
+pub struct Found {
+    /// Reaches as far as the log is sound.
+    pub catalog: Catalog,
+    /// Why the log ends there, unless at its end or at a torn write.
+    pub damage: Option<Error>,
+    /// The segments past the damage.
+    pub beyond: Vec<Position>,
+}
+
+impl Shared {
+    pub fn new(dir: &Path, disk: Disk, catalog: Catalog) -> Arc<Self> {
+        Arc::new(Self {
+            dir: dir.into(),
+            disk,
+            catalog: RwLock::new(catalog),
+            handles: Mutex::default(),
+            truncations: Mutex::default(),
+            damage: Mutex::default(),
+        })
+    }
+
+    pub fn sealed(&self, span: (Position, Position), priority: Priority) -> Result<Arc<Segment>> {
+        let cached = {
+            let mut handles = self.handles.lock();
+            let at = handles.iter().position(|segment| (segment.after, segment.end()) == span);
+            at.and_then(|at| handles.remove(at)).inspect(|hit| handles.push_front(hit.clone()))
+        };
+        if let Some(segment) = cached {
+            return Ok(segment);
+        }
+        let truncations = *self.truncations.lock();
+        let segment = Arc::new(Segment::open_sealed(&self.disk, &self.dir, span, priority)?.0);
+        let now = self.truncations.lock();
+        if *now == truncations {
+            let mut handles = self.handles.lock();
+            handles.push_front(segment.clone());
+            handles.truncate(HANDLES_MAX);
+        }
+        Ok(segment)
+    }
+}
+
+impl Catalog {
+    /// The bounds of the last sealed segment whose `after` is `reached`; `None` if the open
+    /// segment's is.
+    pub fn sealed_span(&self, reached: impl Fn(&Position) -> bool) -> Option<(Position, Position)> {
+        if reached(&self.open.after) {
+            return None;
+        }
+        let next = self.sealed.partition_point(reached);
+        Some((self.sealed[next - 1], self.sealed.get(next).copied().unwrap_or(self.open.after)))
+    }
+
+    /// Reads the newest sound footer, and walks the segments after it: normally just the open one.
+    pub fn find(dir: &Path, disk: &Disk) -> Result<Found> {
+        let mut segments = segment::list(dir)?;
+        let (mut at, mut shape) = (0, LogShape::default());
+        for next in (1..segments.len()).rev() {
+            let span = (segments[next - 1], segments[next]);
+            match Segment::open_sealed(disk, dir, span, Priority::Needed) {
+                Ok((_, sealed_shape)) => {
+                    (at, shape) = (next, sealed_shape);
+                    break;
+                }
+                Err(Error::Damaged { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        loop {
+            let mut walk = Walk::new(disk, dir, segments[at], Priority::Needed)?;
+            let has_magic = walk.has_magic()?;
+            while has_magic && let Some(entry) = walk.step()? {
+                shape.push(&entry);
+            }
+            let end = walk.segment.end();
+            let cause = match segments.get(at + 1) {
+                _ if !has_magic => Some("the file is not a segment of this version"),
+                Some(&next) if next == end => {
+                    at += 1;
+                    continue;
+                }
+                Some(_) => Some("the segment ends early"),
+                None => walk.stopped_at_damage()?.then_some("the record is unsound"),
+            };
+            let damage = cause.map(|cause| damaged(walk.segment.file.path(), end.index + 1, cause));
+            let beyond = segments.split_off(at + 1);
+            segments.pop();
+            let catalog = Self { sealed: segments, open: walk.segment, shape };
+            return Ok(Found { catalog, damage, beyond });
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Look-ups by index and by block number. Each takes one disk read, and two more the first time
+//! that it enters a sealed segment.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forewarn_consensus::LogShape;
+use forewarn_disk::{Priority, ReadFile};
+use forewarn_types::{Entry, Payload, Position};
+
+use crate::catalog::Shared;
+use crate::segment::{Segment, damaged};
+use crate::{Error, Result, format};
+
+/// Damaged segments remembered for repair. Any more are found again by a later read.
+const DAMAGE_MAX: usize = 64;
+
+/// Reads the durable entries, committed or not. Every read blocks, and checks its checksums.
+#[derive(Clone)]
+pub struct LogReader {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) priority: Priority,
+}
+
+/// Consecutive records of one segment.
+struct Extent {
+    file: ReadFile,
+    first: u64,
+    bounds: Vec<u64>,
+}
+
+impl LogReader {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, priority: Priority::Query }
+    }
+
+    /// A reader whose reads queue at `priority` in place of [`Priority::Query`].
+    pub fn with_priority(&self, priority: Priority) -> Self {
+        Self { shared: self.shared.clone(), priority }
+    }
+
+    /// The last entry, and the last block.
+    pub fn end(&self) -> Position {
+        self.shared.catalog.read().open.end()
+    }
+
+    pub fn shape(&self) -> LogShape {
+        self.shared.catalog.read().shape.clone()
+    }
+
+    /// The encoded block `number`. Block 0 is not in the log.
+    pub fn block(&self, number: u64) -> Result<Bytes> {
+        if number == 0 {
+            return Err(Error::NoBlock(number));
+        }
+        let entries = self.read(
+            |after| after.block < number,
+            |segment| segment.table.record_of_block((number - segment.after.block - 1) as usize),
+            1,
+        )?;
+        match entries.into_iter().next().map(|entry| entry.payload) {
+            Some(Payload::Block { number: found, bytes }) if found == number => Ok(bytes),
+            _ => Err(Error::NoBlock(number)),
+        }
+    }
+
+    /// Entries from `first` on: at least one, and no more once they reach `bytes_max` or a
+    /// segment's end. None past the log's end. They share one allocation.
+    pub fn entries(&self, first: u64, bytes_max: usize) -> Result<Vec<Entry>> {
+        let first = first.max(1);
+        self.read(
+            |after| after.index < first,
+            |segment| {
+                let record = (first - segment.after.index - 1) as usize;
+                (record < segment.table.records()).then_some(record)
+            },
+            bytes_max,
+        )
+    }
+
+    /// The first index of a segment in which a read has met damage, for [`Self::repair`].
+    pub fn damage(&self) -> Option<u64> {
+        self.shared.damage.lock().first().copied()
+    }
+
+    /// Notes damage in the segment that starts at `after`, if `result` is such.
+    pub(crate) fn noting_damage<T>(&self, after: Position, result: Result<T>) -> Result<T> {
+        if let Err(error @ Error::Damaged { .. }) = &result {
+            let mut damage = self.shared.damage.lock();
+            if damage.len() < DAMAGE_MAX && damage.insert(after.index + 1) {
+                tracing::error!("{error}");
+            }
+        }
+        result
+    }
+
+    fn read(
+        &self,
+        reached: impl Fn(&Position) -> bool,
+        record: impl Fn(&Segment) -> Option<usize>,
+        bytes_max: usize,
+    ) -> Result<Vec<Entry>> {
+        let locate = |segment: &Segment| {
+            record(segment).map(|record| Extent {
+                file: segment.file.clone(),
+                first: segment.after.index + 1 + record as u64,
+                bounds: segment.table.span(record, bytes_max).to_vec(),
+            })
+        };
+        let catalog = self.shared.catalog.read();
+        let (after, extent) = match catalog.sealed_span(reached) {
+            None => {
+                let found = (catalog.open.after, Ok(locate(&catalog.open)));
+                drop(catalog);
+                found
+            }
+            Some(span) => {
+                drop(catalog);
+                (span.0, self.shared.sealed(span, self.priority).map(|segment| locate(&segment)))
+            }
+        };
+        let entries = extent.and_then(|extent| extent.map_or(Ok(Vec::new()), |at| self.load(&at)));
+        self.noting_damage(after, entries)
+    }
+
+    fn load(&self, Extent { file, first, bounds }: &Extent) -> Result<Vec<Entry>> {
+        let (start, end) = (bounds[0], bounds[bounds.len() - 1]);
+        let read =
+            self.shared.disk.read_blocking(file, start, (end - start) as usize, self.priority);
+        let bytes = Bytes::from(read.map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => damaged(file.path(), *first, "the file is cut short"),
+            _ => error.into(),
+        })?);
+        let mut entries = Vec::with_capacity(bounds.len() - 1);
+        for (index, bounds) in (*first..).zip(bounds.windows(2)) {
+            let record = bytes.slice((bounds[0] - start) as usize..(bounds[1] - start) as usize);
+            match format::parse_record(&record, bounds[0]).filter(|entry| entry.id.index == index) {
+                Some(entry) => entries.push(entry),
+                // The sound entries are given first, so the error comes to whoever asks for this.
+                None if index > *first => break,
+                None => return Err(damaged(file.path(), index, "the record is unsound")),
+            }
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,183 @@
+//! One segment's file: its name, its footer, and a walk through it that needs no table.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use forewarn_consensus::LogShape;
+use forewarn_disk::{Disk, Priority, ReadFile};
+use forewarn_types::{Entry, Payload, Position};
+
+use crate::format::{self, HEADER_BYTES, Header, SEGMENT_MAGIC, TRAILER_BYTES, Table};
+use crate::{Error, Result};
+
+/// What a walk reads at once.
+const WINDOW_BYTES: u64 = 4 << 20;
+
+pub struct Segment {
+    /// Where the log stood before this segment's first entry.
+    pub after: Position,
+    pub file: ReadFile,
+    pub table: Table,
+}
+
+/// Named for its first entry and the first block that it could hold.
+pub fn path(dir: &Path, after: Position) -> PathBuf {
+    dir.join(format!("{:016}-{:016}.log", after.index + 1, after.block + 1))
+}
+
+/// The `after` of each segment in `dir`, ascending. The first is listed even if its file is gone.
+pub fn list(dir: &Path) -> Result<Vec<Position>> {
+    let names = fs::read_dir(dir).map_err(|error| match error.kind() {
+        ErrorKind::NotFound => Error::Missing(dir.into()),
+        _ => error.into(),
+    })?;
+    let parse = |name: &str| {
+        let (index, block) = name.strip_suffix(".log")?.split_once('-')?;
+        let before = |first: &str| first.parse::<u64>().ok()?.checked_sub(1);
+        Some(Position { index: before(index)?, block: before(block)? })
+    };
+    let mut segments = Vec::new();
+    for name in names {
+        segments.extend(name?.file_name().to_str().and_then(parse));
+    }
+    if segments.is_empty() {
+        return Err(Error::Missing(dir.into()));
+    }
+    segments.push(Position::default());
+    segments.sort_unstable();
+    segments.dedup();
+    Ok(segments)
+}
+
+/// `position`, moved past `entry`; `None` if that does not come next.
+pub fn advance(position: Position, entry: &Entry) -> Option<Position> {
+    let block = match entry.payload {
+        Payload::Block { number, .. } if number == position.block + 1 => number,
+        Payload::Block { .. } => return None,
+        Payload::Blank | Payload::Members(_) => position.block,
+    };
+    (entry.id.index == position.index + 1).then_some(Position { index: entry.id.index, block })
+}
+
+pub fn damaged(path: &Path, index: u64, cause: &'static str) -> Error {
+    Error::Damaged { path: path.into(), index, cause }
+}
+
+pub fn open_file(disk: &Disk, dir: &Path, after: Position) -> Result<ReadFile> {
+    let path = path(dir, after);
+    disk.open(&path).map_err(|error| match error.kind() {
+        // A dangling link is an archive volume that is not mounted: nothing to repair.
+        ErrorKind::NotFound if !path.is_symlink() => {
+            damaged(&path, after.index + 1, "the file is missing")
+        }
+        _ => error.into(),
+    })
+}
+
+impl Segment {
+    /// Opens the sealed segment that spans `after` to `end`. Also gives the log's shape at `end`.
+    pub fn open_sealed(
+        disk: &Disk,
+        dir: &Path,
+        (after, end): (Position, Position),
+        priority: Priority,
+    ) -> Result<(Self, LogShape)> {
+        let file = open_file(disk, dir, after)?;
+        let bad = || damaged(file.path(), after.index + 1, "the segment's footer is unsound");
+        let size = file.size()?;
+        let last = |bytes: u64| -> Result<Vec<u8>> {
+            let start = size.checked_sub(bytes).ok_or_else(bad)?;
+            Ok(disk.read_blocking(&file, start, bytes as usize, priority)?)
+        };
+        let footer = last(format::footer_bytes(&last(TRAILER_BYTES as u64)?))?;
+        let (table, shape) = format::decode_footer(&footer).map_err(|_| bad())?;
+        let fits = table.end() == size - footer.len() as u64 && shape.last_index == end.index;
+        let segment = Self { after, file: file.clone(), table };
+        if fits && segment.end() == end { Ok((segment, shape)) } else { Err(bad()) }
+    }
+
+    pub fn end(&self) -> Position {
+        Position {
+            index: self.after.index + self.table.records() as u64,
+            block: self.after.block + self.table.blocks() as u64,
+        }
+    }
+}
+
+/// Reads a segment's records in order, trusting only their checksums.
+pub struct Walk<'a> {
+    disk: &'a Disk,
+    priority: Priority,
+    /// What has been walked so far.
+    pub segment: Segment,
+    size: u64,
+    window: Bytes,
+    window_start: u64,
+}
+
+impl<'a> Walk<'a> {
+    pub fn new(disk: &'a Disk, dir: &Path, after: Position, priority: Priority) -> Result<Self> {
+        let file = open_file(disk, dir, after)?;
+        let size = file.size()?;
+        let segment = Segment { after, file, table: Table::default() };
+        Ok(Self { disk, priority, segment, size, window: Bytes::new(), window_start: 0 })
+    }
+
+    pub fn has_magic(&mut self) -> Result<bool> {
+        Ok(self.bytes(0, SEGMENT_MAGIC.len())?.is_some_and(|magic| magic == SEGMENT_MAGIC[..]))
+    }
+
+    /// Steps over the next entry, unless the bytes there are anything else.
+    pub fn step(&mut self) -> Result<Option<Entry>> {
+        let record = self.record(self.segment.table.end())?;
+        let next = record.filter(|(entry, _)| advance(self.segment.end(), entry).is_some());
+        Ok(next.map(|(entry, header)| {
+            self.segment.table.push(&entry, HEADER_BYTES + header.body_bytes);
+            entry
+        }))
+    }
+
+    /// Whether the walk stopped at an entry that had been durable. One write's records can reach
+    /// the disk in any order, so only a record of a later write proves it.
+    pub fn stopped_at_damage(&mut self) -> Result<bool> {
+        let stopped_at = self.segment.end().index + 1;
+        let mut offset = self.segment.table.end();
+        while offset < self.size {
+            offset += match self.record(offset)? {
+                Some((entry, header)) if entry.id.index > stopped_at + u64::from(header.place) => {
+                    return Ok(true);
+                }
+                Some((_, header)) => (HEADER_BYTES + header.body_bytes) as u64,
+                None => 1,
+            };
+        }
+        Ok(false)
+    }
+
+    fn record(&mut self, offset: u64) -> Result<Option<(Entry, Header)>> {
+        let header = self.bytes(offset, HEADER_BYTES)?;
+        let Some(header) = header.and_then(|bytes| Header::parse(&bytes, offset)) else {
+            return Ok(None);
+        };
+        let record = self.bytes(offset, HEADER_BYTES + header.body_bytes)?;
+        Ok(record.and_then(|record| format::parse_record(&record, offset)).zip(Some(header)))
+    }
+
+    /// `None` past the end of the file.
+    fn bytes(&mut self, offset: u64, length: usize) -> Result<Option<Bytes>> {
+        let end = offset + length as u64;
+        if end > self.size {
+            return Ok(None);
+        }
+        if offset < self.window_start || end > self.window_start + self.window.len() as u64 {
+            let wanted = (WINDOW_BYTES.min(self.size - offset) as usize).max(length);
+            let file = &self.segment.file;
+            self.window = self.disk.read_blocking(file, offset, wanted, self.priority)?.into();
+            self.window_start = offset;
+        }
+        let start = (offset - self.window_start) as usize;
+        Ok(Some(self.window.slice(start..start + length)))
+    }
+}

@@ -1,0 +1,184 @@
+//! Appending, truncating and sealing.
+//!
+//! Each call is durable when it returns. One that fails, as on a full disk, may be made again: the
+//! catalog says what the log is, and the files are brought back in line with it first.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use forewarn_disk::{Priority, WriteFile};
+use forewarn_types::{Entry, Position};
+
+use crate::catalog::Shared;
+use crate::format::{self, SEGMENT_MAGIC, Table};
+use crate::segment::{self, Segment};
+use crate::{Error, Result, SEGMENT_BYTES, TERM_FILE};
+
+/// Bounds a segment's table when blocks are tiny.
+const SEGMENT_ENTRIES_MAX: usize = 1 << 16;
+/// A larger buffer is freed after use.
+const BUFFER_BYTES_KEPT: usize = 4 << 20;
+
+pub struct LogWriter {
+    shared: Arc<Shared>,
+    /// The open segment. `None` while the files may hold more than the catalog.
+    file: Option<WriteFile>,
+    /// Segments that are no longer part of the log but may still have files, ascending.
+    dropped: Vec<Position>,
+    term: u64,
+    segment_bytes: u64,
+    buffer: Vec<u8>,
+}
+
+impl LogWriter {
+    pub(crate) fn new(shared: Arc<Shared>, term: u64, dropped: Vec<Position>) -> Result<Self> {
+        let (file, buffer) = (None, Vec::new());
+        let mut writer = Self { shared, file, dropped, term, segment_bytes: SEGMENT_BYTES, buffer };
+        // A killed process leaves unsynced writes in the page cache, where they look durable.
+        writer.file = Some(writer.take_file()?);
+        Ok(writer)
+    }
+
+    /// The size past which a segment is sealed, in place of [`SEGMENT_BYTES`].
+    pub fn set_segment_bytes(&mut self, bytes: u64) {
+        self.segment_bytes = bytes;
+    }
+
+    /// The highest term that this node has stored, which is also its vote.
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn set_term(&mut self, term: u64) -> Result<()> {
+        self.shared.disk.replace(self.shared.dir.join(TERM_FILE), &format::encode_term(term))?;
+        self.term = term;
+        Ok(())
+    }
+
+    /// Adds all of `entries` or none, with one write and one sync. Their indexes, and their blocks'
+    /// numbers, must continue the log's.
+    pub fn append(&mut self, entries: &[Entry]) -> Result<()> {
+        if self.check_order(entries)? >= self.segment_bytes {
+            self.seal()?;
+        }
+        let start = self.shared.catalog.read().open.table.end();
+        self.buffer.clear();
+        self.buffer.shrink_to(BUFFER_BYTES_KEPT);
+        let mut lengths = Vec::with_capacity(entries.len());
+        for (place, entry) in (0..).zip(entries) {
+            let offset = start + self.buffer.len() as u64;
+            lengths.push(format::put_record(&mut self.buffer, entry, place, offset));
+        }
+        let file = self.take_file()?;
+        file.write_all_at(&self.buffer, start)?;
+        file.sync()?;
+        self.file = Some(file);
+
+        let mut catalog = self.shared.catalog.write();
+        for (entry, length) in entries.iter().zip(lengths) {
+            catalog.open.table.push(entry, length);
+            catalog.shape.push(entry);
+        }
+        Ok(())
+    }
+
+    /// Removes every entry after `index`.
+    pub fn truncate_after(&mut self, index: u64) -> Result<()> {
+        let shared = self.shared.clone();
+        let span = shared.catalog.read().sealed_span(|after| after.index <= index);
+        let reopened = span
+            .map(|span| Segment::open_sealed(&shared.disk, &shared.dir, span, Priority::Log))
+            .transpose()?;
+
+        let mut truncations = shared.truncations.lock();
+        *truncations += 1;
+        let mut catalog = shared.catalog.write();
+        if let Some((segment, _)) = reopened {
+            let kept = catalog.sealed.partition_point(|&after| after <= segment.after);
+            let mut dropped = catalog.sealed.split_off(kept);
+            dropped.push(std::mem::replace(&mut catalog.open, segment).after);
+            catalog.sealed.pop();
+            self.dropped.splice(..0, dropped);
+            shared.handles.lock().clear();
+        }
+        let records = (index - catalog.open.after.index) as usize;
+        catalog.open.table.truncate(records);
+        catalog.shape.truncate_after(index);
+        drop(catalog);
+        self.file = None;
+        self.file = Some(self.take_file()?);
+        Ok(())
+    }
+
+    /// Returns how full the open segment is, in bytes; one that is full of entries counts as full.
+    fn check_order(&self, entries: &[Entry]) -> Result<u64> {
+        let catalog = self.shared.catalog.read();
+        let (mut end, mut term) = (catalog.open.end(), catalog.shape.last().term);
+        for entry in entries {
+            end = segment::advance(end, entry)
+                .filter(|_| entry.id.term >= term)
+                .ok_or(Error::OutOfOrder { entry: entry.id, end })?;
+            term = entry.id.term;
+        }
+        Ok(match catalog.open.table.records() {
+            0 => 0,
+            SEGMENT_ENTRIES_MAX.. => u64::MAX,
+            _ => catalog.open.table.end(),
+        })
+    }
+
+    /// The footer is durable before the next segment exists, so only the last segment is unsealed.
+    /// After a crash between the two, the footer is cut like a torn write.
+    fn seal(&mut self) -> Result<()> {
+        let file = self.take_file()?;
+        let Shared { dir, disk, catalog, .. } = &*self.shared;
+        let (footer, offset, after) = {
+            let catalog = catalog.read();
+            let table = &catalog.open.table;
+            (format::encode_footer(table, &catalog.shape), table.end(), catalog.open.end())
+        };
+        file.write_all_at(&footer, offset)?;
+        file.sync()?;
+        self.dropped.push(after);
+        let path = segment::path(dir, after);
+        disk.replace(&path, SEGMENT_MAGIC)?;
+        let next = Segment { after, file: disk.open(&path)?, table: Table::default() };
+        self.file = Some(disk.open_for_write(&path, Priority::Log)?);
+        self.dropped.pop();
+
+        let mut catalog = catalog.write();
+        let sealed = std::mem::replace(&mut catalog.open, next);
+        catalog.sealed.push(sealed.after);
+        Ok(())
+    }
+
+    /// The open segment's file, holding just what the catalog says. The caller puts it back if its
+    /// own writes succeed.
+    fn take_file(&mut self) -> Result<WriteFile> {
+        if let Some(file) = self.file.take() {
+            return Ok(file);
+        }
+        let Shared { dir, disk, catalog, .. } = &*self.shared;
+        // Newest first, so that a crash on the way leaves no gap.
+        while let Some(&after) = self.dropped.last() {
+            match fs::remove_file(segment::path(dir, after)) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
+                _ => disk.sync_dir(dir)?,
+            }
+            self.dropped.pop();
+        }
+        let (after, table_end) = {
+            let catalog = catalog.read();
+            (catalog.open.after, catalog.open.table.end())
+        };
+        let mut file = disk.open_for_write(segment::path(dir, after), Priority::Log)?;
+        if table_end == SEGMENT_MAGIC.len() as u64 {
+            file.write_all_at(SEGMENT_MAGIC, 0)?;
+        }
+        file.set_len(table_end)?;
+        file.sync()?;
+        disk.sync_dir(dir)?;
+        Ok(file)
+    }
+}
