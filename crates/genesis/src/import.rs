@@ -1,0 +1,239 @@
+//! Feeds every account to the store's importer, and sums the lattice of what the store kept.
+//!
+//! The lattice is summed after duplicates are merged, from the entries as they are written, so it
+//! commits to the store's contents and not to our reading of the input.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use alloy_primitives::{Address, B256};
+use forewarn_block::{Genesis, Lattice};
+use forewarn_store::{Conflict, ImportWriter, Importer, Salt};
+use forewarn_types::{Account, Key, Value};
+use parking_lot::Mutex;
+
+use crate::account::{AccountFields, merge};
+use crate::lines::for_each_account;
+use crate::{Error, GenesisFile, text};
+
+/// The importer's buffers, whatever the size of the state.
+const MEMORY_BYTES: usize = 1 << 30;
+/// Code hashes that a thread remembers, so that a million copies of one wallet are written once.
+const KNOWN_CODE_MAX: usize = 1 << 16;
+/// Entries that a thread counts by itself before it tells the others.
+const PROGRESS_STEP: u64 = 1 << 14;
+
+/// JSON Lines of accounts.
+pub enum StateSource {
+    File(PathBuf),
+    /// Read once, so a conflict in it is named by its address and not by its lines.
+    Stream {
+        name: String,
+        reader: Box<dyn Read + Send>,
+    },
+}
+
+/// For another thread to watch. Reading ends before writing starts.
+#[derive(Debug, Default)]
+pub struct Progress {
+    pub bytes_read: AtomicU64,
+    pub entries_read: AtomicU64,
+    pub entries_written: AtomicU64,
+}
+
+/// Makes the store of block 0 in `dir`, which must not exist, under a fresh salt. On an error,
+/// `dir` is removed.
+pub fn import(
+    dir: &Path,
+    file: &GenesisFile,
+    state: Option<StateSource>,
+    progress: &Progress,
+) -> Result<Genesis, Error> {
+    assert!(!dir.exists(), "{} is in the way of an import", dir.display());
+    let path = if let Some(StateSource::File(path)) = &state { Some(path.clone()) } else { None };
+    let lattice = fill(dir, file, state, progress).map_err(|error| {
+        let _ = fs::remove_dir_all(dir);
+        match error {
+            Error::Store(forewarn_store::Error::Conflict(conflict)) => {
+                explain(&conflict, file, path.as_deref())
+            }
+            other => other,
+        }
+    })?;
+    Ok(Genesis { spec: file.spec.clone(), header: file.header.clone(), lattice })
+}
+
+fn fill(
+    dir: &Path,
+    file: &GenesisFile,
+    state: Option<StateSource>,
+    progress: &Progress,
+) -> Result<Lattice, Error> {
+    let importer = Importer::new(dir, Salt::random(), MEMORY_BYTES)?;
+    let defaults = if file.built_in { file.alloc.as_slice() } else { &[] };
+    let replaced: Vec<_> = defaults.iter().map(|_| AtomicBool::new(false)).collect();
+    if let Some(state) = state {
+        read_state(state, &progress.bytes_read, || {
+            let (mut writer, replaced) = (AccountWriter::new(&importer, progress), &replaced);
+            move |_, address, fields: &AccountFields| {
+                if let Some(index) = defaults.iter().position(|(default, _)| *default == address) {
+                    replaced[index].store(true, Relaxed);
+                }
+                writer.put(address, fields)
+            }
+        })?;
+    }
+    let mut writer = AccountWriter::new(&importer, progress);
+    for (index, (address, fields)) in file.alloc.iter().enumerate() {
+        if !replaced.get(index).is_some_and(|replaced| replaced.load(Relaxed)) {
+            writer.put(*address, fields)?;
+        }
+    }
+    drop(writer);
+
+    let resolve = |_: &Key, a: &Value, b: &Value| match (a, b) {
+        (Value::Account(a), Value::Account(b)) => merge(a, b).ok().map(Value::Account),
+        _ => None,
+    };
+    let tallies =
+        importer.finish(resolve, |(lattice, count): &mut (Lattice, u64), key, value| {
+            lattice.add(key, value);
+            *count += 1;
+            if *count == PROGRESS_STEP {
+                progress.entries_written.fetch_add(std::mem::take(count), Relaxed);
+            }
+        })?;
+    let mut sum = Lattice::default();
+    for (lattice, count) in tallies {
+        sum.merge(&lattice);
+        progress.entries_written.fetch_add(count, Relaxed);
+    }
+    Ok(sum)
+}
+
+fn read_state<V>(
+    state: StateSource,
+    bytes_read: &AtomicU64,
+    new_visitor: impl Fn() -> V + Sync,
+) -> Result<(), Error>
+where
+    V: FnMut(u64, Address, &AccountFields) -> Result<(), Error>,
+{
+    let (name, reader) = match state {
+        StateSource::Stream { name, reader } => (name, reader),
+        StateSource::File(path) => {
+            let name = path.display().to_string();
+            let failed = |cause: io::Error| Error::Read { name: name.clone(), cause };
+            let reader: Box<dyn Read + Send> = Box::new(File::open(&path).map_err(failed)?);
+            (name, reader)
+        }
+    };
+    // One input cannot feed more parsers than this.
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+    for_each_account(&name, text(reader), threads, bytes_read, new_visitor)
+}
+
+/// One thread's way into the importer.
+struct AccountWriter<'a> {
+    writer: ImportWriter<'a>,
+    known_code: HashSet<B256>,
+    uncounted: u64,
+    progress: &'a Progress,
+}
+
+impl<'a> AccountWriter<'a> {
+    fn new(importer: &'a Importer, progress: &'a Progress) -> Self {
+        Self { writer: importer.writer(), known_code: HashSet::new(), uncounted: 0, progress }
+    }
+
+    fn put(&mut self, address: Address, fields: &AccountFields) -> Result<(), Error> {
+        let account = fields.account();
+        // An empty account does not exist (EIP-161), and a line that only adds storage has one.
+        if account != Account::default() {
+            self.put_entry(Key::Account(address), Value::Account(account))?;
+        }
+        if self.known_code.len() == KNOWN_CODE_MAX {
+            self.known_code.clear();
+        }
+        if let Some(code) = &fields.code
+            && account.has_code()
+            && self.known_code.insert(account.code_hash)
+        {
+            self.put_entry(Key::Code(account.code_hash), Value::code(code.clone()))?;
+        }
+        // Zeros go in too, so that a slot given both zero and another value is a conflict.
+        for (slot, word) in &fields.storage {
+            self.put_entry(Key::Slot(address, *slot), Value::slot(*word))?;
+        }
+        Ok(())
+    }
+
+    fn put_entry(&mut self, key: Key, value: Value) -> Result<(), Error> {
+        self.uncounted += 1;
+        if self.uncounted == PROGRESS_STEP {
+            self.progress.entries_read.fetch_add(std::mem::take(&mut self.uncounted), Relaxed);
+        }
+        Ok(self.writer.put(&key, &value)?)
+    }
+}
+
+impl Drop for AccountWriter<'_> {
+    fn drop(&mut self) {
+        self.progress.entries_read.fetch_add(self.uncounted, Relaxed);
+    }
+}
+
+/// The importer keeps no line numbers, so a file is read a second time to find them.
+fn explain(conflict: &Conflict, file: &GenesisFile, state: Option<&Path>) -> Error {
+    const LINES_MAX: usize = 10;
+    let [a, b] = &conflict.values;
+    let (address, slot, what) = match conflict.key {
+        Key::Slot(address, slot) => (
+            address,
+            Some(slot),
+            format!("two values of slot {slot}, {:#x} and {:#x}", a.word(), b.word()),
+        ),
+        Key::Account(address) => {
+            (address, None, merge(&a.account(), &b.account()).err().unwrap_or_default())
+        }
+        Key::Code(hash) => {
+            return Error::Conflict(format!("two different codes have the hash {hash}"));
+        }
+    };
+    let gives = |mentioned: Address, fields: &AccountFields| {
+        mentioned == address
+            && match slot {
+                Some(slot) => fields.storage.iter().any(|(given, _)| *given == slot),
+                None => fields.account() != Account::default(),
+            }
+    };
+
+    let mut message = format!("account {address} is given {what}");
+    if !file.built_in && file.alloc.iter().any(|(address, fields)| gives(*address, fields)) {
+        message += "; see the genesis file's alloc";
+    }
+    // Opening a named pipe again would wait for ever.
+    if let Some(path) = state.filter(|path| path.is_file()) {
+        let lines = Mutex::new(std::collections::BTreeSet::new());
+        let _ = read_state(StateSource::File(path.into()), &AtomicU64::new(0), || {
+            |line, address, fields: &AccountFields| {
+                if gives(address, fields) {
+                    let mut lines = lines.lock();
+                    lines.insert(line);
+                    if lines.len() > LINES_MAX {
+                        lines.pop_last();
+                    }
+                }
+                Ok(())
+            }
+        });
+        let lines: Vec<_> = lines.into_inner().iter().map(|line| format!("line {line}")).collect();
+        if !lines.is_empty() {
+            message += &format!("; see {}, {}", path.display(), lines.join(", "));
+        }
+    }
+    Error::Conflict(message)
+}
