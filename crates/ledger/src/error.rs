@@ -1,0 +1,32 @@
+use std::io;
+use std::path::PathBuf;
+
+use alloy_primitives::B256;
+use forewarn_types::wire::DecodeError;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("block {number} is past the head, block {head}")]
+    Future { number: u64, head: u64 },
+    #[error(
+        "historical state at block {number} is not available: this node's history window starts \
+         at block {oldest}"
+    )]
+    OutsideWindow { number: u64, oldest: u64 },
+    #[error("entry {index} does not follow entry {applied}")]
+    EntryOutOfOrder { index: u64, applied: u64 },
+    #[error("block {number} has the parent {parent}, but the head is block {head}, {head_hash}")]
+    WrongParent { number: u64, parent: B256, head: u64, head_hash: B256 },
+    #[error("block {number} is damaged: {cause}")]
+    Block { number: u64, cause: DecodeError },
+    #[error("the write sets up to block {0} do not add up to its state root")]
+    StateRoot(u64),
+    #[error("{}: {cause}", path.display())]
+    Genesis { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Store(#[from] forewarn_store::Error),
+    #[error(transparent)]
+    Log(#[from] forewarn_log::Error),
+}

@@ -1,0 +1,58 @@
+//! A node's `data/` folder.
+
+use std::fs::{self, File};
+use std::io::{self, Write as _};
+use std::path::{Path, PathBuf};
+
+use forewarn_block::Genesis;
+use forewarn_log::Log;
+use forewarn_store::Checkpoint;
+use forewarn_types::Members;
+use forewarn_types::wire::Wire;
+
+use crate::{Error, Result};
+
+#[derive(Clone, Debug)]
+pub struct Folders {
+    /// A store at block 0, and the genesis record. Never changes; kept for replay and rejoin.
+    pub genesis: PathBuf,
+    pub store: PathBuf,
+    pub log: PathBuf,
+}
+
+impl Folders {
+    pub fn new(data_dir: &Path) -> Self {
+        Self {
+            genesis: data_dir.join("genesis"),
+            store: data_dir.join("store"),
+            log: data_dir.join("log"),
+        }
+    }
+
+    /// The file that holds the encoded [`Genesis`].
+    pub fn genesis_record(&self) -> PathBuf {
+        self.genesis.join("chain")
+    }
+}
+
+/// Completes a `data/` whose `genesis/` holds the store that `genesis.lattice` was made from.
+pub fn create(data_dir: &Path, genesis: &Genesis, members: &Members) -> Result<()> {
+    let folders = Folders::new(data_dir);
+    let path = folders.genesis_record();
+    let write = || {
+        let mut file = File::create(&path)?;
+        file.write_all(&genesis.to_bytes())?;
+        file.sync_all()?;
+        File::open(&folders.genesis)?.sync_all()
+    };
+    write().map_err(|cause| Error::Genesis { path: path.clone(), cause })?;
+    Checkpoint::link(&folders.genesis, &folders.store)?;
+    Log::create(&folders.log, members)?;
+    Ok(())
+}
+
+pub fn read_genesis(data_dir: &Path) -> Result<Genesis> {
+    let path = Folders::new(data_dir).genesis_record();
+    let decode = |bytes: Vec<u8>| Genesis::from_bytes(&bytes.into()).map_err(io::Error::other);
+    fs::read(&path).and_then(decode).map_err(|cause| Error::Genesis { path, cause })
+}

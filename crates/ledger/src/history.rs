@@ -1,0 +1,129 @@
+//! Exact reads at any committed block, without locks on the state and without versions in it.
+//!
+//! A key's value at block N is the old value in the first later block that wrote it; if there is
+//! none, it is the newest value. The newest value is read *before* the last search for such a
+//! block. The other order would lose this race: the search finds nothing, block N+1 is applied, and
+//! the read returns its value. In this order, whichever block's value the read meets was staged
+//! before the state changed, so the search finds it, or an earlier one.
+
+use alloy_primitives::B256;
+use forewarn_disk::Priority;
+use forewarn_evm::{StateView, Unavailable};
+use forewarn_state::Use;
+use forewarn_types::{Key, Value};
+
+use crate::recent::Before;
+use crate::{Error, Ledger, Result};
+
+/// The state after one block. Its reads may wait for the disk, and leave the cache as it is.
+pub struct View {
+    ledger: Ledger,
+    number: u64,
+    priority: Priority,
+    error: Option<Error>,
+}
+
+impl Ledger {
+    /// The state after block `number`, read at a client's priority.
+    pub fn at(&self, number: u64) -> Result<View> {
+        self.check_committed(number)?;
+        self.check_window(number)?;
+        Ok(View { ledger: self.clone(), number, priority: Priority::Query, error: None })
+    }
+
+    /// The value after block `number`, if memory holds it. Otherwise ask [`Self::at`], which also
+    /// says what is wrong with a block that is too new or too old.
+    pub fn resident_at(&self, number: u64, key: &Key) -> Option<Value> {
+        self.check_committed(number).ok()?;
+        self.check_window(number).ok()?;
+        let newest = self.state().resident(key, Use::Speculative);
+        let tag = self.0.salt.key_tag(key);
+        match self.0.recent.read().before(key, tag, number + 1).ok()? {
+            Before::Value(value) => Some(value),
+            Before::Unwritten { .. } => newest,
+        }
+    }
+
+    /// The oldest block whose state is served.
+    pub fn oldest_state(&self) -> u64 {
+        let window = self.0.history_blocks.map(|blocks| self.head_number().saturating_sub(blocks));
+        // The window may once have been narrower.
+        window.unwrap_or(0).max(self.store().keys_kept_from().saturating_sub(1))
+    }
+
+    fn check_window(&self, number: u64) -> Result<()> {
+        let oldest = self.oldest_state();
+        if number >= oldest { Ok(()) } else { Err(Error::OutsideWindow { number, oldest }) }
+    }
+
+    /// Searches all blocks from `from` on, a staged one included.
+    fn before(&self, key: &Key, tag: u64, mut from: u64) -> Result<Before> {
+        loop {
+            let reach = match self.0.recent.read().before(key, tag, from) {
+                Ok(before) => return Ok(before),
+                Err(reach) => reach,
+            };
+            let old =
+                self.find(tag, from..=reach - 1, |block| Some(block.write(key)?.old.clone()))?;
+            // Afterwards, because the postings may have been dropped during the search.
+            self.check_window(from - 1)?;
+            if let Some(old) = old {
+                return Ok(Before::Value(old));
+            }
+            from = reach;
+        }
+    }
+}
+
+impl View {
+    pub fn with_priority(self, priority: Priority) -> Self {
+        Self { priority, ..self }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    pub fn value(&self, key: &Key) -> Result<Value> {
+        let ledger = &self.ledger;
+        let tag = ledger.0.salt.key_tag(key);
+        // Searching first as well saves reading a newest value that is of no use.
+        let next = match ledger.before(key, tag, self.number + 1)? {
+            Before::Value(value) => return Ok(value),
+            Before::Unwritten { next } => next,
+        };
+        let newest = match ledger.state().resident(key, Use::Speculative) {
+            Some(value) => value,
+            None => ledger.store().get_blocking(key, self.priority)?,
+        };
+        Ok(match ledger.before(key, tag, next)? {
+            Before::Value(value) => value,
+            Before::Unwritten { .. } => newest,
+        })
+    }
+
+    /// Why the last [`Unavailable`] was returned.
+    pub fn take_error(&mut self) -> Option<Error> {
+        self.error.take()
+    }
+
+    fn keep_error<T>(&mut self, result: Result<T>) -> Result<T, Unavailable> {
+        result.map_err(|error| {
+            self.error = Some(error);
+            Unavailable
+        })
+    }
+}
+
+impl StateView for View {
+    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        self.keep_error(self.value(key))
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
+        match self.ledger.block_hash(number) {
+            Some(hash) => Ok(hash),
+            None => self.keep_error(self.ledger.committed_block(number).map(|block| block.hash)),
+        }
+    }
+}

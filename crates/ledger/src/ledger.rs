@@ -1,0 +1,308 @@
+//! Opening the ledger, applying entries, and finding blocks and transactions.
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+
+use alloy_primitives::B256;
+use forewarn_block::{Block, Genesis, Lattice, Tip};
+use forewarn_disk::Disk;
+use forewarn_log::LogReader;
+use forewarn_state::State;
+use forewarn_store::{Salt, Store, TagKind};
+use forewarn_types::wire::DecodeError;
+use forewarn_types::{ChainSpec, Entry, Payload, Position};
+use metrics::{Counter, Gauge};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use crate::old::OldBlocks;
+use crate::recent::{Kept, Recent};
+use crate::{Error, Folders, Result, postings, read_genesis};
+
+/// Loaded at the start, so that `BLOCKHASH` never waits for the disk.
+const BLOCKS_PRELOADED: u64 = 256;
+/// Old blocks get one part in this many of the blocks' memory.
+const OLD_BLOCKS_SHARE: usize = 8;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Everything that holds state: the cache's entries, and the store's buffers and indexes.
+    pub cache_bytes: usize,
+    /// Decoded blocks. The default holds about five seconds of them at 20,000 payments a second.
+    pub blocks_bytes: usize,
+    /// Serve state only this many blocks back, and let the store drop the postings for the rest.
+    pub history_blocks: Option<u64>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { cache_bytes: 1 << 30, blocks_bytes: 192 << 20, history_blocks: None }
+    }
+}
+
+/// Methods that return a [`Result`] may wait for the disk. The others never do.
+#[derive(Clone)]
+pub struct Ledger(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    genesis: Genesis,
+    genesis_block: Arc<Block>,
+    log: LogReader,
+    state: State,
+    pub salt: Salt,
+    pub history_blocks: Option<u64>,
+    pub recent: RwLock<Recent>,
+    old: Mutex<OldBlocks>,
+    heads: watch::Sender<u64>,
+    head_gauge: Gauge,
+    transactions_applied: Counter,
+}
+
+impl Ledger {
+    /// Opens at the store's last flush. The caller applies the entries after [`Self::position`].
+    pub fn open(data_dir: &Path, disk: Disk, log: LogReader, options: Options) -> Result<Self> {
+        let genesis = read_genesis(data_dir)?;
+        let state = State::open(&Folders::new(data_dir).store, disk, options.cache_bytes)?;
+        let position = state.store().position();
+        let old_bytes = options.blocks_bytes / OLD_BLOCKS_SHARE;
+        let shared = Shared {
+            genesis_block: Arc::new(genesis.block()),
+            genesis,
+            log,
+            salt: state.store().salt(),
+            state,
+            history_blocks: options.history_blocks,
+            recent: RwLock::new(Recent::new(options.blocks_bytes - old_bytes)),
+            old: Mutex::new(OldBlocks::new(old_bytes)),
+            heads: watch::Sender::new(position.block),
+            head_gauge: metrics::gauge!("forewarn_head"),
+            transactions_applied: metrics::counter!("forewarn_transactions_applied_total"),
+        };
+        let ledger = Self(Arc::new(shared));
+        ledger.preload(position)?;
+        ledger.0.head_gauge.set(position.block as f64);
+        Ok(ledger)
+    }
+
+    fn preload(&self, position: Position) -> Result<()> {
+        let mut recent = self.0.recent.write();
+        let first = position.block.saturating_sub(BLOCKS_PRELOADED);
+        for number in first..=position.block {
+            let block = self.read_block(number)?;
+            if number > first {
+                check_parent(recent.head(), &block)?;
+            }
+            let postings = postings(&self.0.salt, &block);
+            recent.stage(Kept::new(block, &postings));
+            drop(recent.publish(position.index));
+        }
+        Ok(())
+    }
+
+    /// Applies the entry after [`Self::position`], and returns its block if it is one. `decoded` is
+    /// that block, if the caller has it already. One thread only. After an error, nothing of the
+    /// entry is visible, and it may be tried again.
+    pub fn apply(&self, entry: &Entry, decoded: Option<Arc<Block>>) -> Result<Option<Arc<Block>>> {
+        let shared = &*self.0;
+        let (applied, index) = (self.position(), entry.id.index);
+        if index != applied.index + 1 {
+            return Err(Error::EntryOutOfOrder { index, applied: applied.index });
+        }
+        let Payload::Block { number, bytes } = &entry.payload else {
+            shared.state.apply(Position { index, ..applied }, &[], &[])?;
+            shared.recent.write().pass(index);
+            return Ok(None);
+        };
+        let block = decoded.map_or_else(|| self.decode(*number, bytes), Ok)?;
+        check_parent(&self.head(), &block)?;
+        let postings = postings(&shared.salt, &block);
+
+        // Staged before the state changes: a reader of the head that meets one of this block's
+        // values must find the block, which holds the value that the reader wants. Published after:
+        // a reader of this block must not meet the previous block's values.
+        let kept = Kept::new(block.clone(), &postings);
+        shared.recent.write().stage(kept);
+        shared.state.apply(Position { index, block: block.number() }, &block.writes, &postings)?;
+        let evicted = shared.recent.write().publish(index);
+        shared.heads.send_replace(block.number());
+        drop(evicted);
+
+        if let Some(window) = shared.history_blocks {
+            self.store().forget_keys_before(block.number().saturating_sub(window));
+        }
+        shared.head_gauge.set(block.number() as f64);
+        shared.transactions_applied.increment(block.transactions.len() as u64);
+        Ok(Some(block))
+    }
+
+    /// Decodes the payload of block `number`'s entry.
+    pub fn decode(&self, number: u64, bytes: &[u8]) -> Result<Arc<Block>> {
+        let damaged = |cause| Error::Block { number, cause };
+        let block = Block::decode(self.spec(), bytes).map_err(damaged)?;
+        if block.number() != number {
+            return Err(damaged(DecodeError("the entry holds a block of another number")));
+        }
+        Ok(Arc::new(block))
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.0.genesis
+    }
+
+    pub fn spec(&self) -> &ChainSpec {
+        &self.0.genesis.spec
+    }
+
+    /// The newest state. While a block is being applied it is a mixture of two blocks' states, so
+    /// anything that a client will see must come from [`Self::at`].
+    pub fn state(&self) -> &State {
+        &self.0.state
+    }
+
+    pub fn store(&self) -> &Store {
+        self.0.state.store()
+    }
+
+    pub fn position(&self) -> Position {
+        self.0.recent.read().position()
+    }
+
+    pub fn head(&self) -> Arc<Block> {
+        self.0.recent.read().head().clone()
+    }
+
+    pub fn head_number(&self) -> u64 {
+        self.position().block
+    }
+
+    /// The head's number, as it moves.
+    pub fn heads(&self) -> watch::Receiver<u64> {
+        self.0.heads.subscribe()
+    }
+
+    /// The head, ready to be extended.
+    pub fn tip(&self) -> Result<Tip> {
+        let head = self.head();
+        Ok(Tip::new(self.spec(), &head, self.lattice_at(head.number())?))
+    }
+
+    /// The lattice after block `number`, from the last block that carries one and the write sets
+    /// since: some milliseconds of hashing.
+    pub fn lattice_at(&self, number: u64) -> Result<Lattice> {
+        let mut block = self.committed_block(number)?;
+        let state_root = block.header.state_root;
+        let mut lattice = Lattice::default();
+        while block.lattice.is_none() {
+            lattice.apply(&block.writes);
+            block = self.committed_block(block.number() - 1)?;
+        }
+        lattice.merge(block.lattice.as_ref().expect("the loop ended on it"));
+        if lattice.digest() == state_root { Ok(lattice) } else { Err(Error::StateRoot(number)) }
+    }
+
+    /// The block, if it is among the newest, which are kept in memory.
+    pub fn recent_block(&self, number: u64) -> Option<Arc<Block>> {
+        self.0.recent.read().block(number).cloned()
+    }
+
+    /// `None` past the head.
+    pub fn block(&self, number: u64) -> Result<Option<Arc<Block>>> {
+        (number <= self.head_number()).then(|| self.committed_block(number)).transpose()
+    }
+
+    pub(crate) fn committed_block(&self, number: u64) -> Result<Arc<Block>> {
+        self.check_committed(number)?;
+        if let Some(block) = self.recent_block(number).or_else(|| self.0.old.lock().get(number)) {
+            return Ok(block);
+        }
+        let block = self.read_block(number)?;
+        self.0.old.lock().insert(&block);
+        Ok(block)
+    }
+
+    /// The log may hold later blocks, but they may yet be discarded.
+    pub(crate) fn check_committed(&self, number: u64) -> Result<()> {
+        let head = self.head_number();
+        if number <= head { Ok(()) } else { Err(Error::Future { number, head }) }
+    }
+
+    fn read_block(&self, number: u64) -> Result<Arc<Block>> {
+        if number == 0 {
+            return Ok(self.0.genesis_block.clone());
+        }
+        self.decode(number, &self.0.log.block(number)?)
+    }
+
+    /// Knows at least the head and the 256 blocks before it.
+    pub fn block_hash(&self, number: u64) -> Option<B256> {
+        self.0.recent.read().block_hash(number)
+    }
+
+    pub fn block_by_hash(&self, hash: B256) -> Result<Option<Arc<Block>>> {
+        if hash == self.0.genesis_block.hash {
+            return self.block(0);
+        }
+        let (number, first) = {
+            let recent = self.0.recent.read();
+            (recent.block_number(&hash), recent.position().block.saturating_sub(BLOCKS_PRELOADED))
+        };
+        if let Some(number) = number {
+            return self.block(number);
+        }
+        let tag = self.0.salt.tag(TagKind::Block, hash.as_slice());
+        self.find(tag, 1..=first, |block| (block.hash == hash).then_some(block))
+    }
+
+    /// The transaction's block and its index there, if the block is kept in memory.
+    pub fn recent_transaction(&self, hash: B256) -> Option<(Arc<Block>, usize)> {
+        self.0.recent.read().transaction(&hash)
+    }
+
+    /// The transaction's block and its index there.
+    pub fn find_transaction(&self, hash: B256) -> Result<Option<(Arc<Block>, usize)>> {
+        // One lock for both, so that no block slips between the two searches.
+        let (found, first) = {
+            let recent = self.0.recent.read();
+            (recent.transaction(&hash), recent.first())
+        };
+        if found.is_some() {
+            return Ok(found);
+        }
+        let tag = self.0.salt.tag(TagKind::Transaction, hash.as_slice());
+        self.find(tag, 1..=first.saturating_sub(1), |block| {
+            let index = block.transactions.iter().position(|included| included.hash == hash)?;
+            Some((block, index))
+        })
+    }
+
+    /// The first answer that `check` gives for a block of `range` that is posted under `tag`.
+    pub(crate) fn find<T>(
+        &self,
+        tag: u64,
+        mut range: RangeInclusive<u64>,
+        check: impl Fn(Arc<Block>) -> Option<T>,
+    ) -> Result<Option<T>> {
+        while !range.is_empty()
+            && let Some(&number) = self.store().postings(tag, range.clone(), 1)?.first()
+        {
+            if let Some(answer) = check(self.committed_block(number)?) {
+                return Ok(Some(answer));
+            }
+            range = number + 1..=*range.end();
+        }
+        Ok(None)
+    }
+}
+
+fn check_parent(head: &Block, block: &Block) -> Result<()> {
+    if block.header.parent_hash == head.hash && block.number() == head.number() + 1 {
+        return Ok(());
+    }
+    Err(Error::WrongParent {
+        number: block.number(),
+        parent: block.header.parent_hash,
+        head: head.number(),
+        head_hash: head.hash,
+    })
+}

@@ -1,0 +1,29 @@
+//! The committed chain on one node: its blocks, and its state at any of them.
+//!
+//! One thread calls [`Ledger::apply`] with the entries that replication delivers, which are
+//! committed and durable in the local log. Any thread may read meanwhile. A block, its receipts
+//! and its state become visible together, when the head moves.
+//!
+//! The ledger keeps nothing on disk of its own. Blocks are in the log; the newest state and the
+//! postings are in the store; older state is in the old values of later blocks' write sets. After
+//! a crash it resumes from the store's last flush, and replication delivers the rest again.
+
+mod error;
+mod folder;
+mod history;
+mod ledger;
+mod logs;
+mod old;
+mod overlay;
+mod postings;
+mod recent;
+#[cfg(feature = "testing")]
+pub mod testing;
+
+pub use error::{Error, Result};
+pub use folder::{Folders, create, read_genesis};
+pub use history::View;
+pub use ledger::{Ledger, Options};
+pub use logs::BlocksWithLogs;
+pub use overlay::Overlay;
+pub use postings::postings;

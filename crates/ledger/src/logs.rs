@@ -1,0 +1,103 @@
+//! Finding the blocks that may hold the logs that a filter asks for.
+//!
+//! A filter is a set of conditions, each met by any of a few tags. A wallet's filter has one rare
+//! condition, the wallet, and others that nearly every block meets, such as the token's address. So
+//! each step reads one page of every condition's postings and follows the page that reaches
+//! furthest. The work grows with the rarest condition's blocks, not with the range.
+
+use std::ops::RangeInclusive;
+
+use alloy_primitives::{Address, B256};
+use forewarn_store::TagKind;
+
+use crate::{Ledger, Result};
+
+const PAGE_POSTINGS: usize = 512;
+/// A range this short is cheaper to look through than to look up.
+const SHORT_RANGE_BLOCKS: u64 = 4;
+
+/// Block numbers, ascending. Every block with a matching log is among them, but the caller must
+/// match the logs itself: the index knows neither a topic's position nor which log it is in.
+pub struct BlocksWithLogs {
+    ledger: Ledger,
+    conditions: Vec<Vec<u64>>,
+    unsearched: RangeInclusive<u64>,
+    found: std::vec::IntoIter<u64>,
+}
+
+/// All the blocks up to `through` that meet one condition.
+struct Page {
+    blocks: Vec<u64>,
+    through: u64,
+}
+
+impl Ledger {
+    /// The blocks of `range` with a log of any of `addresses` and, for each list in `topics`, any
+    /// of its topics. An empty list allows anything. Iterating may wait for the disk.
+    pub fn blocks_with_logs(
+        &self,
+        range: RangeInclusive<u64>,
+        addresses: &[Address],
+        topics: &[Vec<B256>],
+    ) -> Result<BlocksWithLogs> {
+        self.check_committed(*range.end())?;
+        let salt = &self.0.salt;
+        let addresses = addresses.iter().map(|address| salt.tag(TagKind::Address, &address[..]));
+        let mut conditions: Vec<Vec<u64>> = vec![addresses.collect()];
+        for any in topics {
+            conditions.push(any.iter().map(|topic| salt.tag(TagKind::Topic, &topic[..])).collect());
+        }
+        let short = range.end().saturating_sub(*range.start()) < SHORT_RANGE_BLOCKS;
+        conditions.retain(|tags| !tags.is_empty() && !short);
+        let found = Vec::new().into_iter();
+        Ok(BlocksWithLogs { ledger: self.clone(), conditions, unsearched: range, found })
+    }
+}
+
+impl BlocksWithLogs {
+    fn page(&self, tags: &[u64]) -> Result<Page> {
+        let mut page = Page { blocks: Vec::new(), through: *self.unsearched.end() };
+        for &tag in tags {
+            let range = *self.unsearched.start()..=page.through;
+            let blocks = self.ledger.store().postings(tag, range, PAGE_POSTINGS)?;
+            if let Some(&last) = blocks.get(PAGE_POSTINGS - 1) {
+                page.through = last;
+            }
+            page.blocks.extend(blocks);
+        }
+        page.blocks.retain(|&block| block <= page.through);
+        page.blocks.sort_unstable();
+        page.blocks.dedup();
+        Ok(page)
+    }
+
+    fn search(&mut self) -> Result<()> {
+        let pages = self.conditions.iter().map(|tags| self.page(tags));
+        let mut pages = pages.collect::<Result<Vec<_>>>()?;
+        pages.sort_by_key(|page| page.through);
+        let Page { mut blocks, through } = pages.pop().expect("there is a condition");
+        for page in pages {
+            blocks
+                .retain(|block| *block > page.through || page.blocks.binary_search(block).is_ok());
+        }
+        self.found = blocks.into_iter();
+        self.unsearched = through + 1..=*self.unsearched.end();
+        Ok(())
+    }
+}
+
+impl Iterator for BlocksWithLogs {
+    type Item = Result<u64>;
+
+    fn next(&mut self) -> Option<Result<u64>> {
+        if self.conditions.is_empty() {
+            return self.unsearched.next().map(Ok);
+        }
+        while self.found.len() == 0 && !self.unsearched.is_empty() {
+            if let Err(error) = self.search() {
+                return Some(Err(error));
+            }
+        }
+        self.found.next().map(Ok)
+    }
+}

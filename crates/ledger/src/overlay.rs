@@ -1,0 +1,49 @@
+//! The state part-way through a block, for those who execute one in order: the audit, replay and
+//! tests.
+
+use alloy_primitives::B256;
+use alloy_primitives::map::HashMap;
+use forewarn_evm::{StateView, Unavailable};
+use forewarn_types::{Key, Value, Write};
+
+/// The writes of a block's transactions so far, over the state before the block.
+pub struct Overlay<V> {
+    base: V,
+    writes: HashMap<Key, Write>,
+}
+
+impl<V: StateView> Overlay<V> {
+    pub fn new(base: V) -> Self {
+        Self { base, writes: HashMap::default() }
+    }
+
+    pub fn apply(&mut self, writes: Vec<Write>) {
+        for write in writes {
+            match self.writes.get_mut(&write.key) {
+                Some(earlier) => earlier.new = write.new,
+                None => drop(self.writes.insert(write.key, write)),
+            }
+        }
+    }
+
+    /// The net changes, in ascending order of key, as a block holds them.
+    pub fn into_writes(self) -> Vec<Write> {
+        let mut writes: Vec<_> =
+            self.writes.into_values().filter(|write| write.old != write.new).collect();
+        writes.sort_unstable_by_key(|write| write.key);
+        writes
+    }
+}
+
+impl<V: StateView> StateView for Overlay<V> {
+    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        match self.writes.get(key) {
+            Some(write) => Ok(write.new.clone()),
+            None => self.base.get(key),
+        }
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
+        self.base.block_hash(number)
+    }
+}

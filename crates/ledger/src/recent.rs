@@ -1,0 +1,179 @@
+//! The newest blocks, decoded, with an index of their transactions.
+//!
+//! A block is first *staged*, which shows it only to searches of history, and later *published*,
+//! which makes it the head. The head is always kept; older blocks are kept while they fit.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use alloy_primitives::B256;
+use alloy_primitives::map::B256Map;
+use forewarn_block::Block;
+use forewarn_store::Posting;
+use forewarn_types::{Key, Position, Value};
+
+/// `BLOCKHASH` reaches 256 blocks back, from blocks that may themselves be a little old.
+const HASHES_MAX: usize = 4096;
+/// Blocks that one search of history looks through. At about 10 ns a block, going further would
+/// hold up the applier, and soon cost more than asking the postings.
+const SEARCH_BLOCKS_MAX: u64 = 4096;
+/// An entry of the transaction index, with the table's slack.
+const INDEX_ENTRY_BYTES: usize = 96;
+
+pub(crate) struct Kept {
+    block: Arc<Block>,
+    /// A Bloom filter of the written keys' tags, with all of a tag's bits in one word.
+    written: Box<[u64]>,
+}
+
+impl Kept {
+    /// `postings` are the block's.
+    pub fn new(block: Arc<Block>, postings: &[Posting]) -> Self {
+        const WRITES_PER_WORD: usize = 4;
+        let words = block.writes.len() / WRITES_PER_WORD + 1;
+        let mut written = vec![0; words].into_boxed_slice();
+        for posting in &postings[..block.writes.len()] {
+            written[word_of(posting.tag, words)] |= bits_of(posting.tag);
+        }
+        Self { block, written }
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.block.memory_bytes()
+            + size_of_val(&*self.written)
+            + self.block.transactions.len() * INDEX_ENTRY_BYTES
+    }
+}
+
+fn word_of(tag: u64, words: usize) -> usize {
+    (((tag >> 32) * words as u64) >> 32) as usize
+}
+
+/// A tag's lowest bits are its kind, and so no use here.
+fn bits_of(tag: u64) -> u64 {
+    [8, 14, 20, 26].into_iter().fold(0, |bits, shift| bits | 1 << (tag >> shift & 63))
+}
+
+/// What a run of blocks says about a key's value before them.
+pub(crate) enum Before {
+    Value(Value),
+    /// None of the blocks before `next`, which is not yet staged, wrote the key.
+    Unwritten {
+        next: u64,
+    },
+}
+
+pub(crate) struct Recent {
+    /// Consecutive, and never empty once the first is published.
+    blocks: VecDeque<Kept>,
+    position: Position,
+    /// Of the blocks up to the head.
+    hashes: VecDeque<B256>,
+    /// Block number and index, for the published blocks.
+    transactions: B256Map<(u64, u32)>,
+    bytes: usize,
+    bytes_max: usize,
+}
+
+impl Recent {
+    pub fn new(bytes_max: usize) -> Self {
+        Self {
+            blocks: VecDeque::new(),
+            position: Position::default(),
+            hashes: VecDeque::new(),
+            transactions: B256Map::default(),
+            bytes: 0,
+            bytes_max,
+        }
+    }
+
+    /// Staging a block again, after a failure to apply it, changes nothing.
+    pub fn stage(&mut self, kept: Kept) {
+        if self.blocks.back().is_none_or(|last| last.block.hash != kept.block.hash) {
+            self.bytes += kept.memory_bytes();
+            self.blocks.push_back(kept);
+        }
+    }
+
+    /// Makes the staged block the head, as of entry `index`. Returns the blocks that no longer
+    /// fit, for the caller to drop once it has let go of the lock.
+    #[must_use]
+    pub fn publish(&mut self, index: u64) -> Vec<Kept> {
+        let block = &self.blocks.back().expect("a block was staged").block;
+        self.position = Position { index, block: block.number() };
+        let places = (0..).map(|index| (block.number(), index));
+        self.transactions
+            .extend(block.transactions.iter().map(|included| included.hash).zip(places));
+        if self.hashes.len() == HASHES_MAX {
+            self.hashes.pop_front();
+        }
+        self.hashes.push_back(block.hash);
+
+        let mut evicted = Vec::new();
+        while self.bytes > self.bytes_max && self.blocks.len() > 1 {
+            let oldest = self.blocks.pop_front().expect("there are several");
+            self.bytes -= oldest.memory_bytes();
+            for included in &oldest.block.transactions {
+                self.transactions.remove(&included.hash);
+            }
+            evicted.push(oldest);
+        }
+        evicted
+    }
+
+    /// Notes an entry that is not a block.
+    pub fn pass(&mut self, index: u64) {
+        self.position.index = index;
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The number of the oldest block kept.
+    pub fn first(&self) -> u64 {
+        self.blocks[0].block.number()
+    }
+
+    pub fn head(&self) -> &Arc<Block> {
+        self.block(self.position.block).expect("the head is always kept")
+    }
+
+    pub fn block(&self, number: u64) -> Option<&Arc<Block>> {
+        let offset = number.checked_sub(self.first()).filter(|_| number <= self.position.block)?;
+        Some(&self.blocks[offset as usize].block)
+    }
+
+    pub fn block_hash(&self, number: u64) -> Option<B256> {
+        let age = usize::try_from(self.position.block.checked_sub(number)?).ok()?;
+        self.hashes.iter().rev().nth(age).copied()
+    }
+
+    pub fn block_number(&self, hash: &B256) -> Option<u64> {
+        let age = self.hashes.iter().rev().position(|known| known == hash)?;
+        Some(self.position.block - age as u64)
+    }
+
+    pub fn transaction(&self, hash: &B256) -> Option<(Arc<Block>, usize)> {
+        let &(number, index) = self.transactions.get(hash)?;
+        Some((self.block(number)?.clone(), index as usize))
+    }
+
+    /// Searches the blocks from `from` on, a staged one included. If that is too far back, fails
+    /// with the first block that it would search from, which is at most the head.
+    pub fn before(&self, key: &Key, tag: u64, from: u64) -> Result<Before, u64> {
+        let first = self.first();
+        let reach = first.max(self.position.block.saturating_sub(SEARCH_BLOCKS_MAX));
+        if from < reach {
+            return Err(reach);
+        }
+        let bits = bits_of(tag);
+        let write = (self.blocks.range((from - first) as usize..))
+            .filter(|kept| kept.written[word_of(tag, kept.written.len())] & bits == bits)
+            .find_map(|kept| kept.block.write(key));
+        Ok(match write {
+            Some(write) => Before::Value(write.old.clone()),
+            None => Before::Unwritten { next: first + self.blocks.len() as u64 },
+        })
+    }
+}
