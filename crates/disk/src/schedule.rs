@@ -158,3 +158,83 @@ impl<T> PartialEq for Request<T> {
 }
 
 impl<T> Eq for Request<T> {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::DiskModel;
+
+    const SECOND_NS: u64 = 1_000_000_000;
+
+    fn io2<T>() -> Schedule<T> {
+        Schedule::new(DiskModel::Io2.limits().unwrap(), 1)
+    }
+
+    /// Runs until the device is idle, and returns each job with its end.
+    fn drain<T>(schedule: &mut Schedule<T>) -> Vec<(u64, T)> {
+        let mut ended = Vec::new();
+        while let Some(now_ns) = schedule.next_event_ns() {
+            ended.extend(schedule.pop_ended(now_ns).map(|job| (now_ns, job)));
+        }
+        ended
+    }
+
+    fn assert_near(got: u64, expected: u64, percent: u64) {
+        assert!(got.abs_diff(expected) <= expected * percent / 100, "{got} is not {expected}");
+    }
+
+    #[test]
+    fn latency_has_the_models_mean_and_a_p99_of_three_times_it() {
+        let mut schedule = io2();
+        for start_ns in (0..200_000).map(|index| index * 10_000) {
+            schedule.submit(start_ns, Priority::Needed, 4096, 0, start_ns);
+        }
+        let mut latencies: Vec<_> = drain(&mut schedule).iter().map(|(end, at)| end - at).collect();
+        latencies.sort();
+        assert_near(latencies.iter().sum::<u64>() / 200_000, 500_000, 1);
+        assert_near(latencies[198_000], 1_500_000, 2);
+    }
+
+    #[test]
+    fn reads_writes_and_fsyncs_share_one_ceiling_and_idleness_earns_nothing() {
+        let mut schedule = io2();
+        for index in 0..256_000 {
+            schedule.submit(SECOND_NS, Priority::ALL[index % 5], index % 3 * 4096, 0, ());
+        }
+        assert_near(drain(&mut schedule).last().unwrap().0, 2 * SECOND_NS, 1);
+        assert!(schedule.load(2 * SECOND_NS) > 0.99);
+        assert_eq!(schedule.load(3 * SECOND_NS), 0.0);
+    }
+
+    #[test]
+    fn bandwidth_caps_large_transfers() {
+        let mut schedule = io2();
+        (0..1000).for_each(|_| schedule.submit(0, Priority::Background, 4_000_000, 0, ()));
+        assert_near(drain(&mut schedule).last().unwrap().0, SECOND_NS, 1);
+    }
+
+    #[test]
+    fn the_log_passes_a_backlog_and_a_large_write() {
+        let mut schedule = io2();
+        schedule.submit(0, Priority::Background, 1 << 30, 0, false);
+        (0..25_600).for_each(|_| schedule.submit(0, Priority::Needed, 4096, 0, false));
+        assert_near(schedule.backlog(0).as_nanos() as u64, SECOND_NS / 10, 1);
+        schedule.submit(1_000_000, Priority::Log, 0, 0, true);
+        let (end_ns, _) = drain(&mut schedule).into_iter().find(|(_, is_log)| *is_log).unwrap();
+        assert!(end_ns < 4_000_000);
+    }
+
+    #[test]
+    fn guesses_yield_to_needed_reads_while_queries_and_background_work_keep_a_share() {
+        let mut schedule = io2();
+        for priority in &Priority::ALL[1..] {
+            (0..32_000).for_each(|_| schedule.submit(0, *priority, 4096, 0, *priority));
+        }
+        let first = &drain(&mut schedule)[..32_000];
+        let count =
+            |wanted| first.iter().filter(|(_, priority)| *priority == wanted).count() as u64;
+        assert_eq!(count(Priority::Guess), 0);
+        assert_near(count(Priority::Query), 2000, 2);
+        assert_near(count(Priority::Background), 2000, 2);
+    }
+}

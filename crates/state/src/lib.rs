@@ -21,6 +21,8 @@ mod index;
 mod report;
 mod shard;
 mod shards;
+#[cfg(test)]
+mod stale_fill_tests;
 mod sync;
 
 use std::path::Path;
