@@ -1,0 +1,105 @@
+//! What the API needs from the node that it runs in.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use bytes::Bytes;
+use forewarn_block::Block;
+use forewarn_ledger::Ledger;
+use forewarn_types::{NodeId, Refusal};
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+/// Every method is called on the server's own threads, so none may block.
+pub trait Backend: Send + Sync + 'static {
+    /// The committed chain, or `None` while the node is recovering. Called once per request.
+    fn ledger(&self) -> Option<Ledger>;
+
+    fn status(&self) -> Status;
+
+    /// Queues a signed transaction at once, not when the future is first polled.
+    fn submit(
+        &self,
+        raw: Bytes,
+        wait: Wait,
+        timeout: Duration,
+    ) -> BoxFuture<'static, Result<Submitted, SubmitError>>;
+
+    /// A block number that covers everything receipted anywhere so far; `None` if no leader can
+    /// be asked. The caller bounds the wait.
+    fn leader_head(&self) -> BoxFuture<'static, Option<u64>>;
+
+    /// Sends a message to another node's API server. False if it was dropped.
+    fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool;
+
+    /// Names the receiver of what other nodes pass to [`Self::send_to_peer`]. Called once.
+    fn on_peer_message(&self, handler: PeerHandler);
+}
+
+pub type PeerHandler = Box<dyn Fn(NodeId, Bytes) + Send + Sync>;
+
+/// When a submission is answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// Once it is committed, or the leader holds it for a nonce gap.
+    Accepted,
+    /// Once it is committed and applied on this node.
+    Receipt,
+}
+
+#[derive(Clone, Debug)]
+pub struct Submitted {
+    pub hash: B256,
+    /// The block and the index in it. Always present after [`Wait::Receipt`].
+    pub included: Option<(Arc<Block>, usize)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SubmitError {
+    Refused(Refusal),
+    /// No verdict came in time. The transaction may still be applied.
+    Unknown {
+        hash: B256,
+    },
+    /// The node is recovering, halted or stopping, and did not take the transaction.
+    Unavailable,
+}
+
+/// The reply to `forewarn_status`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Status {
+    pub role: Role,
+    /// The newest block that this node serves.
+    pub head: u64,
+    pub id: NodeId,
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    /// Log entries that this node knows to be committed and has not applied yet.
+    pub lag: u64,
+    /// Why the node has halted or holds itself damaged.
+    pub alarm: Option<String>,
+    /// Every member, as the leader sees it. Empty on other nodes.
+    pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Leader,
+    Follower,
+    #[default]
+    Recovering,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub role: Role,
+    /// Whether the leader has heard from it lately.
+    pub reachable: bool,
+    /// Log entries that the leader has and this node has not acknowledged.
+    pub lag: u64,
+}

@@ -1,0 +1,89 @@
+//! JSON-RPC errors. Codes and wording follow geth and EIP-1474, which clients match on.
+
+use std::fmt::Display;
+
+use forewarn_evm::CallError;
+use serde::{Deserialize, Serialize};
+
+pub(crate) type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Error {
+    pub code: i32,
+    pub message: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data: Option<serde_json::Value>,
+}
+
+impl Error {
+    pub fn new(code: i32, message: impl Display) -> Self {
+        Self { code, message: message.to_string(), data: None }
+    }
+
+    pub fn with_data(self, data: impl Serialize) -> Self {
+        Self { data: serde_json::to_value(data).ok(), ..self }
+    }
+
+    pub fn parse(cause: impl Display) -> Self {
+        Self::new(-32700, format_args!("parse error: {cause}"))
+    }
+
+    pub fn invalid_request(message: impl Display) -> Self {
+        Self::new(-32600, message)
+    }
+
+    pub fn no_such_method(method: &str) -> Self {
+        Self::new(-32601, format_args!("the method {method:.100} does not exist/is not available"))
+    }
+
+    pub fn invalid_params(message: impl Display) -> Self {
+        Self::new(-32602, message)
+    }
+
+    pub fn internal(cause: impl Display) -> Self {
+        Self::new(-32603, format_args!("internal error: {cause:#}"))
+    }
+
+    /// geth's code for any well-formed call that fails.
+    pub fn failed(message: impl Display) -> Self {
+        Self::new(-32000, message)
+    }
+
+    pub fn no_such_block() -> Self {
+        Self::failed("header not found")
+    }
+
+    /// This node cannot answer now; another may.
+    pub fn unavailable(message: impl Display) -> Self {
+        Self::new(-32002, message)
+    }
+
+    pub fn limit(message: impl Display) -> Self {
+        Self::new(-32005, message)
+    }
+}
+
+impl From<forewarn_ledger::Error> for Error {
+    fn from(error: forewarn_ledger::Error) -> Self {
+        use forewarn_ledger::Error::{Future, OutsideWindow};
+        match error {
+            Future { .. } | OutsideWindow { .. } => Self::failed(error),
+            // The cause may name the node's files, which are no business of a client's.
+            _ => {
+                tracing::error!(%error, "a read for the API failed");
+                Self::internal("this node cannot read its storage; try another")
+            }
+        }
+    }
+}
+
+impl From<CallError> for Error {
+    fn from(error: CallError) -> Self {
+        match &error {
+            CallError::BadRequest(_) => Self::invalid_params(error),
+            CallError::Failed(_) | CallError::TimedOut => Self::failed(error),
+            CallError::Reverted(output) => Self::new(3, &error).with_data(output),
+            CallError::Unavailable => Self::internal(error),
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! A node's public port: Ethereum's JSON-RPC over HTTP and WebSocket, metrics, health and the
+//! status page.
+//!
+//! ```text
+//! server/    sockets, HTTP routes, WebSocket      bytes
+//! protocol   JSON-RPC framing                     calls
+//! request    one body: its height and its budget
+//! methods/   one file for each family of methods  from memory, or through `pool`
+//! objects    blocks, receipts and logs as JSON
+//! ```
+//!
+//! The threads that run [`serve`] carry payments, so nothing on them blocks or runs long. Whatever
+//! is not in memory goes to a bounded, low-priority pool, and is refused at once when that is full.
+
+mod backend;
+mod budget;
+mod error;
+mod json;
+mod leader_head;
+mod limits;
+mod methods;
+mod objects;
+mod pool;
+mod prometheus;
+mod protocol;
+mod relay;
+mod request;
+mod server;
+
+pub use backend::{Backend, NodeStatus, PeerHandler, Role, Status, SubmitError, Submitted, Wait};
+pub use limits::Limits;
+pub use prometheus::install_metrics;
+pub use server::serve;

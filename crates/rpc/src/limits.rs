@@ -1,0 +1,83 @@
+//! Every bound on what a client may ask of a node, with what happens past it.
+
+use std::time::Duration;
+
+/// The bounds that an operator may want to move.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Open connections, WebSockets included. One more is answered 503 and closed.
+    pub connections_max: usize,
+    /// One HTTP body or WebSocket message. A larger one is answered 413.
+    pub request_bytes_max: usize,
+    /// Calls in one batch. A longer batch is refused whole.
+    pub batch_calls_max: usize,
+    /// Gas for one `eth_call` or trace. A call that asks for more gets this much.
+    pub call_gas_max: u64,
+    /// Logs in one reply. A range with more is refused, unless it is a single block.
+    pub logs_max: usize,
+    /// Blocks that one log query may have to open. The index skips the others for free.
+    pub log_blocks_max: usize,
+    /// How long a read at `latest` waits to catch up with the leader before it settles for the
+    /// local head. Zero never asks the leader.
+    pub latest_wait: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections_max: 16_384,
+            request_bytes_max: 5 << 20,
+            batch_calls_max: 1_000,
+            call_gas_max: 50_000_000,
+            logs_max: 20_000,
+            log_blocks_max: 10_000,
+            latest_wait: Duration::from_millis(250),
+        }
+    }
+}
+
+/// The results of one request's reads. Those that no longer fit are replaced by an error.
+pub(crate) const REPLY_BYTES_MAX: usize = 30 << 20;
+/// What all connections together may hold in large requests, and again in large replies. Past it,
+/// more are refused.
+pub(crate) const BUFFERED_BYTES_MAX: usize = 256 << 20;
+/// Anything smaller is not counted against [`BUFFERED_BYTES_MAX`], so that bulk never crowds out
+/// a payment.
+pub(crate) const UNCOUNTED_BYTES_MAX: usize = 64 << 10;
+/// A connection that sends no request for this long is closed. Longer than the 60 s that common
+/// load balancers keep one, so that they are the side that closes.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A client that takes this long to send a body, or reads nothing for this long, is dropped.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long calls in flight get to finish when the node stops. Covers [`SUBMIT_TIMEOUT`].
+pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(12);
+
+/// Longer than a failover, so that a client sees one as a pause.
+pub(crate) const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const SUBMIT_TIMEOUT_MAX: Duration = Duration::from_secs(60);
+/// How long a read at `pending` waits for a leader. It fails rather than answer from the past.
+pub(crate) const PENDING_WAIT: Duration = Duration::from_secs(5);
+/// How long a read waits for a block that is past the local head, and how far past it may be.
+pub(crate) const BLOCK_WAIT: Duration = Duration::from_secs(1);
+pub(crate) const BLOCK_WAIT_DISTANCE_MAX: u64 = 1_024;
+/// A call, trace or log query that runs longer is stopped.
+pub(crate) const WORK_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) const FEE_HISTORY_BLOCKS_MAX: u64 = 1_024;
+pub(crate) const FEE_HISTORY_PERCENTILES_MAX: usize = 100;
+/// Addresses, or alternatives for one topic, in a log filter.
+pub(crate) const FILTER_TERMS_MAX: usize = 1_000;
+/// Filters that one node keeps, and how long it keeps one that nobody polls.
+pub(crate) const FILTERS_MAX: usize = 4_096;
+pub(crate) const FILTER_LIFETIME: Duration = Duration::from_secs(300);
+
+/// Subscriptions on one WebSocket.
+pub(crate) const SUBSCRIPTIONS_MAX: usize = 128;
+/// Messages in flight on one WebSocket. Past it the node stops reading from that socket.
+pub(crate) const SOCKET_REQUESTS_MAX: usize = 1_024;
+/// A subscriber that falls this many blocks behind is disconnected, never skipped ahead.
+pub(crate) const SUBSCRIBER_LAG_MAX: u64 = 8_192;
+
+/// Committed entries that a node may have left to apply and still call itself healthy: a second
+/// or so of a busy chain.
+pub(crate) const HEALTHY_LAG_MAX: u64 = 250;

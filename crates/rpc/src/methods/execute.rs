@@ -1,0 +1,131 @@
+//! The methods that run the EVM: calls, estimates, access lists and traces.
+
+use std::time::{Instant, SystemTime};
+
+use alloy_eips::BlockId;
+use alloy_primitives::U64;
+use alloy_rpc_types_eth::state::StateOverride;
+use alloy_rpc_types_eth::{BlockOverrides, TransactionRequest};
+use alloy_rpc_types_trace::geth::{GethDebugTracingCallOptions, GethDebugTracingOptions};
+use forewarn_block::Included;
+use forewarn_evm::{CallError, Sandbox};
+use forewarn_types::{BlockEnv, Transaction};
+use serde::Serialize;
+
+use crate::error::{Error, Result};
+use crate::json::Json;
+use crate::limits::WORK_TIMEOUT;
+use crate::pool::Pool;
+use crate::protocol::Params;
+use crate::request::Request;
+
+/// Where a sandbox starts.
+struct Setting {
+    /// The block whose state it reads.
+    height: u64,
+    env: BlockEnv,
+    state: Option<StateOverride>,
+    block: Option<BlockOverrides>,
+}
+
+pub(super) async fn call(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let (call, setting) = parse(request, params).await?;
+    run(request, &request.api.pools.calls, setting, |sandbox| sandbox.call(call)).await
+}
+
+pub(super) async fn estimate_gas(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let (call, setting) = parse_for_sending(request, params).await?;
+    let estimate = |sandbox: &mut Sandbox| sandbox.estimate_gas(call).map(U64::from);
+    run(request, &request.api.pools.calls, setting, estimate).await
+}
+
+pub(super) async fn access_list(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let (call, setting) = parse_for_sending(request, params).await?;
+    run(request, &request.api.pools.calls, setting, |sandbox| sandbox.access_list(call)).await
+}
+
+pub(super) async fn trace_call(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let call = params.at_most(3)?.required(0)?;
+    let options: GethDebugTracingCallOptions = params.optional(2)?.unwrap_or_default();
+    let setting = Setting {
+        state: options.state_overrides,
+        block: options.block_overrides,
+        ..Setting::at(request, params.optional(1)?.unwrap_or_default()).await?
+    };
+    let trace = |sandbox: &mut Sandbox| sandbox.trace_call(call, options.tracing_options);
+    run(request, &request.api.pools.scans, setting, trace).await
+}
+
+pub(super) async fn trace_transaction(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let options: GethDebugTracingOptions = params.at_most(2)?.optional(1)?.unwrap_or_default();
+    let found = request.find_transaction(params.required(0)?).await?;
+    let (block, index) = found.ok_or_else(|| Error::failed("transaction not found"))?;
+    let setting =
+        Setting { height: block.number() - 1, env: block.env(), state: None, block: None };
+    let trace = move |sandbox: &mut Sandbox| {
+        let decode = |included: &Included| {
+            Transaction::decode(included.raw.clone()).expect("a committed transaction decodes")
+        };
+        for earlier in &block.transactions[..index] {
+            sandbox.replay(&decode(earlier), earlier.sender)?;
+        }
+        let traced = &block.transactions[index];
+        sandbox.trace_transaction(&decode(traced), traced.sender, options)
+    };
+    run(request, &request.api.pools.scans, setting, trace).await
+}
+
+/// The arguments of `eth_call`: a call, a block, state overrides and block overrides.
+async fn parse(
+    request: &Request<'_>,
+    params: &Params<'_>,
+) -> Result<(TransactionRequest, Setting)> {
+    let (call, state, block) =
+        (params.at_most(4)?.required(0)?, params.optional(2)?, params.optional(3)?);
+    let setting = Setting::at(request, params.optional(1)?.unwrap_or_default()).await?;
+    Ok((call, Setting { state, block, ..setting }))
+}
+
+/// Like [`parse`], for a transaction that is about to be sent, and so will run in the next block.
+async fn parse_for_sending(
+    request: &Request<'_>,
+    params: &Params<'_>,
+) -> Result<(TransactionRequest, Setting)> {
+    let (call, mut setting) = parse(request, params).await?;
+    if params.optional::<BlockId>(1)?.is_none_or(|id| id.is_latest()) {
+        setting.env = next_block(setting.env);
+    }
+    Ok((call, setting))
+}
+
+/// An idle chain makes no blocks, so the head's time may be hours old.
+fn next_block(head: BlockEnv) -> BlockEnv {
+    let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+    BlockEnv { number: head.number + 1, timestamp: head.timestamp.max(now) }
+}
+
+impl Setting {
+    async fn at(request: &Request<'_>, id: BlockId) -> Result<Self> {
+        let block = request.find_block(id).await?.ok_or_else(Error::no_such_block)?;
+        let env = if id.is_pending() { next_block(block.env()) } else { block.env() };
+        Ok(Self { height: block.number(), env, state: None, block: None })
+    }
+}
+
+async fn run<T: Serialize>(
+    request: &Request<'_>,
+    pool: &Pool,
+    setting: Setting,
+    job: impl FnOnce(&mut Sandbox) -> std::result::Result<T, CallError> + Send + 'static,
+) -> Result<Json> {
+    let (ledger, gas_max) = (request.ledger()?.clone(), request.api.limits.call_gas_max);
+    let work = move || {
+        let (mut view, deadline) = (ledger.at(setting.height)?, Instant::now() + WORK_TIMEOUT);
+        let mut sandbox = Sandbox::new(ledger.spec(), setting.env, &mut view, gas_max, deadline);
+        sandbox.override_block(setting.block.unwrap_or_default());
+        let overridden = sandbox.override_state(setting.state.unwrap_or_default());
+        let result = overridden.and_then(|()| job(&mut sandbox));
+        result.map(Json::of).map_err(|error| view.take_error().map_or(error.into(), Error::from))
+    };
+    pool.run(work).await
+}

@@ -1,0 +1,167 @@
+//! Polled filters that work through any node.
+//!
+//! A filter is a cursor into the chain, kept on the node that made it. Its id names that node, and
+//! the others relay to it, so each change is delivered once whichever node a poll reaches. If that
+//! node is gone the answer is "filter not found", at which clients make a new one.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use alloy_eips::BlockNumberOrTag;
+use alloy_primitives::U128;
+use alloy_rpc_types_eth::Filter;
+use forewarn_ledger::Ledger;
+use forewarn_types::NodeId;
+use parking_lot::Mutex;
+
+use super::logs;
+use crate::error::{Error, Result};
+use crate::json::Json;
+use crate::limits::{FILTER_LIFETIME, FILTERS_MAX, WORK_TIMEOUT};
+use crate::protocol::Params;
+use crate::request::{Origin, Request, read_block};
+
+/// Covers the owner's queue and its work.
+const RELAY_TIMEOUT: Duration = WORK_TIMEOUT.saturating_mul(2);
+/// A poll returns about this many hashes at most, and leaves the rest for the next.
+const HASHES_MAX: usize = 20_000;
+
+/// What a filter or a subscription follows.
+#[derive(Clone)]
+pub(super) enum Topic {
+    Blocks,
+    /// There is no pool to watch, so these are the committed transactions.
+    Transactions,
+    Logs(Arc<Filter>),
+}
+
+#[derive(Default)]
+pub(crate) struct Filters(Mutex<HashMap<U128, (Instant, Arc<Cursor>)>>);
+
+struct Cursor {
+    topic: Topic,
+    /// The first block not yet delivered. Held during a poll, so two polls never overlap.
+    next: tokio::sync::Mutex<u64>,
+}
+
+/// Random, but for the low byte. The top bit is set because clients differ on leading zeros.
+pub(super) fn new_id(owner: NodeId) -> U128 {
+    U128::from(1 << 127 | rand::random::<u128>() << 8 | u128::from(owner))
+}
+
+impl Filters {
+    fn insert(&self, id: U128, cursor: Cursor) -> Result<()> {
+        let mut filters = self.0.lock();
+        if filters.len() >= FILTERS_MAX {
+            filters.retain(|_, (polled, _)| polled.elapsed() < FILTER_LIFETIME);
+        }
+        if filters.len() >= FILTERS_MAX {
+            return Err(Error::limit(format_args!("too many filters: limit {FILTERS_MAX} a node")));
+        }
+        filters.insert(id, (Instant::now(), Arc::new(cursor)));
+        Ok(())
+    }
+
+    fn poll(&self, id: U128) -> Option<Arc<Cursor>> {
+        let mut filters = self.0.lock();
+        let entry =
+            filters.get_mut(&id).filter(|(polled, _)| polled.elapsed() < FILTER_LIFETIME)?;
+        entry.0 = Instant::now();
+        Some(entry.1.clone())
+    }
+}
+
+pub(super) async fn new_logs(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let filter: Filter = params.at_most(1)?.required(0)?;
+    logs::check(&filter)?;
+    filter.block_option.ensure_valid_block_range().map_err(Error::invalid_params)?;
+    install(request, Topic::Logs(Arc::new(filter))).await
+}
+
+pub(super) async fn new_blocks(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    params.at_most(0)?;
+    install(request, Topic::Blocks).await
+}
+
+pub(super) async fn new_transactions(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    params.at_most(0)?;
+    install(request, Topic::Transactions).await
+}
+
+async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
+    let (id, next) = (new_id(request.api.id), request.latest().await? + 1);
+    request.api.filters.insert(id, Cursor { topic, next: next.into() })?;
+    Ok(Json::of(id))
+}
+
+pub(super) async fn use_filter(
+    request: &Request<'_>,
+    method: &str,
+    params: &Params<'_>,
+) -> Result<Json> {
+    let (api, id) = (request.api, params.at_most(1)?.required::<U128>(0)?);
+    let owner = id.byte(0);
+    if owner != api.id
+        && !matches!(request.origin, Origin::Peer)
+        && let Some(answer) = api.relay.call(owner, method, [id], RELAY_TIMEOUT).await
+    {
+        return answer;
+    }
+    if method == "eth_uninstallFilter" {
+        return Ok(Json::of(api.filters.0.lock().remove(&id).is_some()));
+    }
+    match (method, api.filters.poll(id).as_deref()) {
+        ("eth_getFilterChanges", Some(cursor)) => changes(request, cursor).await,
+        (_, Some(Cursor { topic: Topic::Logs(filter), .. })) => {
+            logs::get(request, Filter::clone(filter)).await
+        }
+        _ => Err(Error::failed("filter not found")),
+    }
+}
+
+async fn changes(request: &Request<'_>, cursor: &Cursor) -> Result<Json> {
+    let mut next = cursor.next.lock().await;
+    let (mut from, mut to) = (*next, request.latest().await?);
+    if let Topic::Logs(filter) = &cursor.topic {
+        let (first, last) = filter.block_option.as_range();
+        from = from.max(first.and_then(BlockNumberOrTag::as_number).unwrap_or(from));
+        to = to.min(last.and_then(BlockNumberOrTag::as_number).unwrap_or(to));
+    }
+    if from > to {
+        return Ok(Json(b"[]".into()));
+    }
+    let (changes, through) = match cursor.topic.clone() {
+        Topic::Logs(filter) => {
+            let page = logs::page(request, filter, from..=to).await?;
+            (page.logs, page.through)
+        }
+        topic => {
+            let ledger = request.ledger()?.clone();
+            request.api.pools.scans.run(move || hashes(&ledger, &topic, from..=to)).await?
+        }
+    };
+    // The cursor moves only once nothing can refuse the changes any more.
+    let changes = request.admit(changes)?;
+    *next = through + 1;
+    Ok(changes)
+}
+
+/// The hashes of the first blocks of `range`, or of their transactions, and the last block covered.
+fn hashes(ledger: &Ledger, topic: &Topic, range: RangeInclusive<u64>) -> Result<(Json, u64)> {
+    let deadline = Instant::now() + WORK_TIMEOUT;
+    let (mut hashes, mut through) = (Vec::new(), *range.start());
+    for number in range {
+        let block = read_block(ledger, number)?;
+        match topic {
+            Topic::Blocks => hashes.push(block.hash),
+            _ => hashes.extend(block.transactions.iter().map(|included| included.hash)),
+        }
+        through = number;
+        if hashes.len() >= HASHES_MAX || Instant::now() > deadline {
+            break;
+        }
+    }
+    Ok((Json::of(hashes), through))
+}

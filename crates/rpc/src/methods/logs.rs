@@ -1,0 +1,140 @@
+//! `eth_getLogs`, and the search that filters and subscriptions share with it.
+//!
+//! A range is answered whole or not at all. When it is too much, the error names a strictly
+//! smaller range that fits, and a single block always fits, so a client can always go on.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Instant;
+
+use alloy_eips::BlockNumberOrTag;
+use alloy_primitives::{Log, U64};
+use alloy_rpc_types_eth::{Filter, FilterBlockOption};
+use forewarn_block::Block;
+use forewarn_ledger::Ledger;
+use serde_json::json;
+
+use crate::Limits;
+use crate::error::{Error, Result};
+use crate::json::Json;
+use crate::limits::{FILTER_TERMS_MAX, REPLY_BYTES_MAX, WORK_TIMEOUT};
+use crate::request::{Request, read_block};
+
+/// The logs of a range's first blocks.
+pub(super) struct Page {
+    pub logs: Json,
+    /// The last block covered.
+    pub through: u64,
+    /// The limit that ended the page early.
+    cut: Option<String>,
+}
+
+pub(super) async fn get(request: &Request<'_>, filter: Filter) -> Result<Json> {
+    check(&filter)?;
+    let (from, to) = range(request, filter.block_option).await?.into_inner();
+    let Page { logs, through, cut } = page(request, Arc::new(filter), from..=to).await?;
+    let Some(limit) = cut else { return Ok(logs) };
+    let message = format_args!("{limit}. Try with this block range [{from:#x}, {through:#x}].");
+    Err(Error::limit(message).with_data(json!({"from": U64::from(from), "to": U64::from(through)})))
+}
+
+pub(super) fn check(filter: &Filter) -> Result<()> {
+    let topics = filter.topics.iter().map(|any| any.len());
+    if topics.chain([filter.address.len()]).any(|terms| terms > FILTER_TERMS_MAX) {
+        let message = format_args!("exceed max addresses or topics: limit {FILTER_TERMS_MAX}");
+        return Err(Error::invalid_params(message));
+    }
+    Ok(())
+}
+
+async fn range(request: &Request<'_>, blocks: FilterBlockOption) -> Result<RangeInclusive<u64>> {
+    let (from, to) = match blocks {
+        FilterBlockOption::AtBlockHash(hash) => {
+            let number = request.find_height(hash.into()).await?;
+            return number
+                .map(|number| number..=number)
+                .ok_or_else(|| Error::failed("unknown block"));
+        }
+        FilterBlockOption::Range { from_block, to_block } => (from_block, to_block),
+    };
+    let number = |tag: Option<BlockNumberOrTag>| request.number(tag.unwrap_or_default());
+    let (from, to) = (number(from).await?, number(to).await?);
+    if from > to {
+        let message = format_args!("invalid block range params: from {from} is after to {to}");
+        return Err(Error::invalid_params(message));
+    }
+    if !request.has_block(to).await? {
+        let head = request.ledger()?.head_number();
+        return Err(Error::invalid_params(format_args!(
+            "block range extends beyond current head block: requested {to}, head {head}"
+        )));
+    }
+    Ok(from..=to)
+}
+
+/// As much of `range` as the limits allow, and at least its first block.
+pub(super) async fn page(
+    request: &Request<'_>,
+    filter: Arc<Filter>,
+    range: RangeInclusive<u64>,
+) -> Result<Page> {
+    let (ledger, limits) = (request.ledger()?.clone(), request.api.limits.clone());
+    request.api.pools.scans.run(move || search(&ledger, &filter, range, &limits)).await
+}
+
+fn search(
+    ledger: &Ledger,
+    filter: &Filter,
+    range: RangeInclusive<u64>,
+    limits: &Limits,
+) -> Result<Page> {
+    let deadline = Instant::now() + WORK_TIMEOUT;
+    let addresses: Vec<_> = filter.address.iter().copied().collect();
+    let topics: Vec<Vec<_>> =
+        filter.topics.iter().map(|any| any.iter().copied().collect()).collect();
+    let mut page = Page { logs: Json::default(), through: *range.end(), cut: None };
+    page.logs.raw("[");
+    let mut count = 0;
+    for (opened, number) in ledger.blocks_with_logs(range, &addresses, &topics)?.enumerate() {
+        let number = number?;
+        let (count_before, bytes_before) = (count, page.logs.len());
+        let block = read_block(ledger, number)?;
+        for (index, log_index, log) in matching(&block, filter) {
+            page.logs.element().log(&block, index, log_index, log);
+            count += 1;
+        }
+        let grew = count_before > 0 && count > count_before;
+        page.cut = Some(match () {
+            _ if opened == 0 => continue,
+            _ if grew && count > limits.logs_max => {
+                format!("query returned more than {} results", limits.logs_max)
+            }
+            _ if grew && page.logs.len() > REPLY_BYTES_MAX => {
+                format!("query returned more than {} MiB", REPLY_BYTES_MAX >> 20)
+            }
+            _ if opened >= limits.log_blocks_max => {
+                format!("query needs more than {} blocks to be read", limits.log_blocks_max)
+            }
+            _ if Instant::now() > deadline => "query timeout exceeded".into(),
+            _ => continue,
+        });
+        page.logs.0.truncate(bytes_before);
+        page.through = number - 1;
+        break;
+    }
+    page.logs.raw("]");
+    Ok(page)
+}
+
+/// Each matching log, after its transaction's index and its own index in the block.
+pub(super) fn matching<'a>(
+    block: &'a Block,
+    filter: &'a Filter,
+) -> impl Iterator<Item = (usize, usize, &'a Log)> {
+    let transactions = block.transactions.iter().enumerate();
+    let logs =
+        transactions.flat_map(|(index, tx)| tx.outcome.logs.iter().map(move |log| (index, log)));
+    logs.enumerate()
+        .filter(|(_, (_, log))| filter.matches(log))
+        .map(|(log_index, (index, log))| (index, log_index, log))
+}

@@ -1,0 +1,112 @@
+//! The table of methods.
+
+mod blocks;
+mod execute;
+mod fees;
+mod filters;
+mod logs;
+mod node;
+mod state;
+mod submit;
+mod subscribe;
+
+use alloy_primitives::{Bytes, keccak256};
+
+pub(crate) use self::filters::Filters;
+pub(crate) use self::submit::SubmitMetrics;
+pub(crate) use self::subscribe::{Feeds, Notice, Subscriber, Subscriptions};
+use crate::error::{Error, Result};
+use crate::json::Json;
+use crate::protocol::Params;
+use crate::request::Request;
+
+const CLIENT_VERSION: &str = concat!("forewarn/v", env!("CARGO_PKG_VERSION"));
+
+pub(crate) async fn dispatch(
+    request: &Request<'_>,
+    method: &str,
+    params: &Params<'_>,
+) -> Result<Json> {
+    match method {
+        // Never held to the reply's limits: an error must not stand in for a payment's outcome.
+        "eth_sendRawTransactionSync" => submit::send_and_wait(request, params).await,
+        "eth_sendRawTransaction" => submit::send(request, params).await,
+        "eth_getTransactionReceipt" => request.admit(blocks::receipt(request, params).await?),
+        // A poll admits its own result, before it moves its cursor.
+        "eth_getFilterChanges" => Box::pin(read(request, method, params)).await,
+        // Boxed, or every payment would carry a future the size of the largest method's.
+        _ => request.admit(Box::pin(read(request, method, params)).await?),
+    }
+}
+
+async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Result<Json> {
+    if method.starts_with("eth_") {
+        request.ledger()?;
+    }
+    let spec = || request.ledger().map(|ledger| ledger.spec());
+    let constant = |json: Json| params.at_most(0).map(|_| json);
+    match method {
+        "forewarn_status" => constant(Json::of(request.api.backend.status())),
+        "forewarn_report" => node::report(request, params).await,
+        "web3_clientVersion" => constant(Json::of(CLIENT_VERSION)),
+        "web3_sha3" => Ok(Json::of(keccak256(params.at_most(1)?.required::<Bytes>(0)?))),
+        "net_version" => constant(Json::of(spec()?.chain_id.to_string())),
+        "net_listening" => constant(Json::of(true)),
+        // Ethereum's peer-to-peer network is not spoken here.
+        "net_peerCount" => constant(Json::of_quantity(0u8)),
+
+        "eth_chainId" => constant(Json::of_quantity(spec()?.chain_id)),
+        "eth_coinbase" => constant(Json::of(spec()?.coinbase)),
+        "eth_accounts" => constant(Json::of([(); 0].as_slice())),
+        // A node that is catching up answers nothing at all.
+        "eth_syncing" => constant(Json::of(false)),
+        "eth_blockNumber" => constant(Json::of_quantity(request.latest().await?)),
+
+        // The base fee is fixed and order is not for sale, so a tip buys nothing.
+        "eth_gasPrice" | "eth_baseFee" => constant(Json::of_quantity(spec()?.base_fee)),
+        "eth_maxPriorityFeePerGas" => constant(Json::of_quantity(0u8)),
+        "eth_blobBaseFee" => constant(Json::of_quantity(fees::BLOB_BASE_FEE)),
+        "eth_feeHistory" => fees::history(request, params).await,
+
+        "eth_getBalance" => state::balance(request, params).await,
+        "eth_getTransactionCount" => state::nonce(request, params).await,
+        "eth_getCode" => state::code(request, params).await,
+        "eth_getStorageAt" => state::slot(request, params).await,
+
+        "eth_getBlockByNumber" | "eth_getBlockByHash" => blocks::block(request, params).await,
+        "eth_getBlockReceipts" => blocks::receipts(request, params).await,
+        "eth_getBlockTransactionCountByNumber" | "eth_getBlockTransactionCountByHash" => {
+            blocks::count(request, params, |block| block.transactions.len()).await
+        }
+        "eth_getUncleCountByBlockNumber" | "eth_getUncleCountByBlockHash" => {
+            blocks::count(request, params, |_| 0).await
+        }
+        "eth_getUncleByBlockNumberAndIndex" | "eth_getUncleByBlockHashAndIndex" => Ok(Json::null()),
+        "eth_getTransactionByHash" => blocks::transaction(request, params).await,
+        "eth_getRawTransactionByHash" => blocks::raw_transaction(request, params).await,
+        "eth_getTransactionByBlockNumberAndIndex" | "eth_getTransactionByBlockHashAndIndex" => {
+            blocks::transaction_at(request, params).await
+        }
+
+        "eth_call" => execute::call(request, params).await,
+        "eth_estimateGas" => execute::estimate_gas(request, params).await,
+        "eth_createAccessList" => execute::access_list(request, params).await,
+        "debug_traceCall" => execute::trace_call(request, params).await,
+        "debug_traceTransaction" => execute::trace_transaction(request, params).await,
+
+        "eth_getLogs" => logs::get(request, params.at_most(1)?.required(0)?).await,
+        "eth_newFilter" => filters::new_logs(request, params).await,
+        "eth_newBlockFilter" => filters::new_blocks(request, params).await,
+        "eth_newPendingTransactionFilter" => filters::new_transactions(request, params).await,
+        "eth_getFilterChanges" | "eth_getFilterLogs" | "eth_uninstallFilter" => {
+            filters::use_filter(request, method, params).await
+        }
+        "eth_subscribe" => subscribe::subscribe(request, params),
+        "eth_unsubscribe" => subscribe::unsubscribe(request, params),
+
+        "eth_sendTransaction" | "eth_sign" | "eth_signTransaction" => Err(Error::failed(
+            "unknown account: a node holds no keys; sign locally and use eth_sendRawTransaction",
+        )),
+        _ => Err(Error::no_such_method(method)),
+    }
+}

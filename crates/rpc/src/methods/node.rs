@@ -1,0 +1,27 @@
+//! `forewarn_report`: any node's status and metrics, through this one, for the status page.
+
+use std::time::Duration;
+
+use forewarn_types::NodeId;
+use serde_json::json;
+
+use crate::error::{Error, Result};
+use crate::json::Json;
+use crate::prometheus;
+use crate::protocol::Params;
+use crate::request::Request;
+
+/// Short, so that one paused node does not hold up a page that asks about all of them.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(700);
+
+pub(super) async fn report(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let api = request.api;
+    if let Some(node) = params.at_most(1)?.optional::<NodeId>(0)?.filter(|&node| node != api.id) {
+        let answer = api.relay.call(node, "forewarn_report", (), RELAY_TIMEOUT).await;
+        return answer
+            .ok_or_else(|| Error::unavailable(format_args!("node {node} is unreachable")))?;
+    }
+    let status = api.backend.status();
+    let report = move || Ok(Json::of(json!({"status": status, "metrics": prometheus::render()})));
+    api.pools.lookups.run(report).await
+}

@@ -1,0 +1,56 @@
+//! Balances, nonces, code and storage, exactly as they were after a block.
+
+use alloy_eips::BlockId;
+use alloy_primitives::{B256, U256};
+use forewarn_types::{Account, Key, Value};
+
+use crate::error::{Error, Result};
+use crate::json::Json;
+use crate::protocol::Params;
+use crate::request::Request;
+
+pub(super) async fn balance(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    Ok(Json::of(account(request, params).await?.1.balance))
+}
+
+pub(super) async fn nonce(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    Ok(Json::of_quantity(account(request, params).await?.1.nonce))
+}
+
+pub(super) async fn code(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let (height, account) = account(request, params).await?;
+    let mut json = Json::default();
+    if !account.has_code() {
+        json.data([]);
+    } else if let Value::Code(code) = read(request, height, Key::Code(account.code_hash)).await? {
+        json.data(code.original_byte_slice());
+    } else {
+        return Err(Error::internal(format_args!("code {} is missing", account.code_hash)));
+    }
+    Ok(json)
+}
+
+pub(super) async fn slot(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let key = Key::Slot(params.at_most(3)?.required(0)?, params.required::<U256>(1)?.into());
+    let height = height(request, params.optional(2)?.unwrap_or_default()).await?;
+    Ok(Json::of(B256::from(read(request, height, key).await?.word())))
+}
+
+async fn account(request: &Request<'_>, params: &Params<'_>) -> Result<(u64, Account)> {
+    let key = Key::Account(params.at_most(2)?.required(0)?);
+    let height = height(request, params.optional(1)?.unwrap_or_default()).await?;
+    Ok((height, read(request, height, key).await?.account()))
+}
+
+async fn height(request: &Request<'_>, id: BlockId) -> Result<u64> {
+    request.find_height(id).await?.ok_or_else(Error::no_such_block)
+}
+
+async fn read(request: &Request<'_>, height: u64, key: Key) -> Result<Value> {
+    let ledger = request.ledger()?;
+    if let Some(value) = ledger.resident_at(height, &key) {
+        return Ok(value);
+    }
+    let view = ledger.at(height)?;
+    request.api.pools.lookups.run(move || Ok(view.value(&key)?)).await
+}

@@ -1,0 +1,217 @@
+//! `eth_subscribe`: new heads, logs and transactions, pushed over a WebSocket.
+//!
+//! A subscription is a cursor into the chain, not a queue, so a slow client costs no memory and
+//! misses nothing. All of them are rendered by one low-priority thread, which the applier wakes
+//! once for each block however many there are.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use alloy_primitives::U128;
+use alloy_rpc_types_eth::Filter;
+use bytes::Bytes;
+use forewarn_block::Block;
+use forewarn_ledger::Ledger;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{mpsc, watch};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::filters::{Topic, new_id};
+use super::logs;
+use crate::error::{Error, Result};
+use crate::json::Json;
+use crate::limits::{SUBSCRIBER_LAG_MAX, SUBSCRIPTIONS_MAX};
+use crate::pool::lower_priority;
+use crate::protocol::Params;
+use crate::request::{Api, Origin, Request};
+
+/// Messages handed to a socket at once, which bounds what a stalled client keeps in memory.
+const NOTICE_MESSAGES_MAX: usize = 64;
+
+/// The thread that renders notifications.
+pub(crate) struct Feeds {
+    runtime: Option<Runtime>,
+    /// The ledger's head, as announced again from that thread.
+    heads: Mutex<Option<watch::Receiver<u64>>>,
+}
+
+impl Feeds {
+    pub fn start() -> io::Result<Self> {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("rpc-feeds").on_thread_start(lower_priority);
+        Ok(Self { runtime: Some(builder.build()?), heads: Mutex::default() })
+    }
+
+    fn spawn(&self, task: impl Future<Output: Send> + Send + 'static) {
+        self.runtime.as_ref().expect("taken only on drop").spawn(task);
+    }
+
+    fn heads(&self, ledger: &Ledger) -> watch::Receiver<u64> {
+        let mut heads = self.heads.lock();
+        heads.take_if(|heads| heads.has_changed().is_err());
+        let heads = heads.get_or_insert_with(|| {
+            let mut source = ledger.heads();
+            let (echo, heads) = watch::channel(*source.borrow_and_update());
+            self.spawn(async move {
+                while source.changed().await.is_ok() {
+                    let head = *source.borrow_and_update();
+                    echo.send_replace(head);
+                }
+            });
+            heads
+        });
+        heads.clone()
+    }
+}
+
+impl Drop for Feeds {
+    fn drop(&mut self) {
+        // A plain drop waits for the thread, which async code may not do.
+        self.runtime.take().expect("dropped once").shutdown_background();
+    }
+}
+
+/// From a feed to its socket.
+pub(crate) enum Notice {
+    Messages(Vec<Bytes>),
+    /// The feed cannot go on. The socket must close, or its client would miss blocks unawares.
+    Ended(&'static str),
+}
+
+/// One socket's subscriptions. Dropping it ends them.
+pub(crate) struct Subscriptions {
+    outbox: mpsc::Sender<Notice>,
+    active: Mutex<HashMap<U128, DropGuard>>,
+}
+
+impl Subscriptions {
+    pub fn new(outbox: mpsc::Sender<Notice>) -> Self {
+        Self { outbox, active: Mutex::default() }
+    }
+}
+
+/// One message's access to its socket's subscriptions.
+pub(crate) struct Subscriber {
+    subscriptions: Arc<Subscriptions>,
+    new: Mutex<Vec<(Feed, CancellationToken)>>,
+}
+
+impl Subscriber {
+    pub fn new(subscriptions: Arc<Subscriptions>) -> Self {
+        Self { subscriptions, new: Mutex::default() }
+    }
+
+    /// Starts the subscriptions that the message made.
+    pub fn start_feeds(self, api: &Arc<Api>) {
+        for (feed, ended) in self.new.into_inner() {
+            api.feeds.spawn(ended.run_until_cancelled_owned(feed.run(api.clone())));
+        }
+    }
+}
+
+fn subscriber<'a>(request: &Request<'a>) -> Result<&'a Subscriber> {
+    match request.origin {
+        Origin::Socket(subscriber) => Ok(subscriber),
+        _ => Err(Error::new(-32601, "notifications not supported: connect with a WebSocket")),
+    }
+}
+
+pub(super) fn subscribe(request: &Request, params: &Params) -> Result<Json> {
+    let (subscriber, ledger) = (subscriber(request)?, request.ledger()?);
+    let topic = match params.at_most(2)?.required(0)? {
+        "newHeads" => Topic::Blocks,
+        "newPendingTransactions" if params.optional(1)? != Some(true) => Topic::Transactions,
+        "logs" => {
+            let filter: Filter = params.optional(1)?.unwrap_or_default();
+            logs::check(&filter)?;
+            Topic::Logs(Arc::new(filter))
+        }
+        _ => {
+            let known = "newHeads, logs, or newPendingTransactions with hashes only";
+            return Err(Error::invalid_params(format_args!("unknown subscription; use {known}")));
+        }
+    };
+    let mut active = subscriber.subscriptions.active.lock();
+    if active.len() >= SUBSCRIPTIONS_MAX {
+        let message =
+            format_args!("too many subscriptions: limit {SUBSCRIPTIONS_MAX} a connection");
+        return Err(Error::limit(message));
+    }
+    let (id, ended) = (new_id(request.api.id), CancellationToken::new());
+    active.insert(id, ended.clone().drop_guard());
+    let feed = Feed {
+        id,
+        topic,
+        next: ledger.head_number() + 1,
+        heads: request.api.feeds.heads(ledger),
+        outbox: subscriber.subscriptions.outbox.clone(),
+    };
+    subscriber.new.lock().push((feed, ended));
+    Ok(Json::of(id))
+}
+
+pub(super) fn unsubscribe(request: &Request, params: &Params) -> Result<Json> {
+    let id: U128 = params.at_most(1)?.required(0)?;
+    Ok(Json::of(subscriber(request)?.subscriptions.active.lock().remove(&id).is_some()))
+}
+
+struct Feed {
+    id: U128,
+    topic: Topic,
+    next: u64,
+    heads: watch::Receiver<u64>,
+    outbox: mpsc::Sender<Notice>,
+}
+
+impl Feed {
+    async fn run(mut self, api: Arc<Api>) {
+        let reason = loop {
+            if let Err(reason) = self.deliver_next(&api).await {
+                break reason;
+            }
+            self.next += 1;
+            tokio::task::coop::consume_budget().await;
+        };
+        let _ = self.outbox.send(Notice::Ended(reason)).await;
+    }
+
+    async fn deliver_next(&mut self, api: &Api) -> std::result::Result<(), &'static str> {
+        const GONE: &str = "the node has stopped serving; subscribe on another";
+        let next = self.next;
+        let head = *self.heads.wait_for(|&head| head >= next).await.map_err(|_| GONE)?;
+        if head - next > SUBSCRIBER_LAG_MAX {
+            return Err("the subscriber is too slow; fetch what it missed, and subscribe again");
+        }
+        let ledger = api.backend.ledger().ok_or(GONE)?;
+        let block = api.block(&ledger, next).await.map_err(|_| GONE)?;
+        let mut messages = self.messages(&block).peekable();
+        while messages.peek().is_some() {
+            let room = self.outbox.reserve().await.map_err(|_| GONE)?;
+            room.send(Notice::Messages(messages.by_ref().take(NOTICE_MESSAGES_MAX).collect()));
+        }
+        Ok(())
+    }
+
+    fn messages<'a>(&'a self, block: &'a Block) -> Box<dyn Iterator<Item = Bytes> + Send + 'a> {
+        match &self.topic {
+            Topic::Blocks => Box::new([self.message(|json| json.header(block))].into_iter()),
+            Topic::Transactions => Box::new(
+                block.transactions.iter().map(|tx| self.message(|json| json.data(tx.hash))),
+            ),
+            Topic::Logs(filter) => {
+                Box::new(logs::matching(block, filter).map(|(index, log_index, log)| {
+                    self.message(|json| json.log(block, index, log_index, log))
+                }))
+            }
+        }
+    }
+
+    fn message(&self, result: impl FnOnce(&mut Json) -> &mut Json) -> Bytes {
+        let mut json = Json::with_capacity(1 << 10);
+        json.raw(r#"{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":"#);
+        result(json.value(self.id).raw(r#","result":"#)).raw("}}");
+        json.0.into()
+    }
+}

@@ -1,0 +1,107 @@
+//! Blocks, transactions, receipts and logs in the shapes that Ethereum's API gives them.
+//!
+//! Receipts and logs are on the payment path and are written directly. The rest go through alloy.
+
+use alloy_consensus::transaction::Recovered;
+use alloy_consensus::{Transaction as _, TxEnvelope, Typed2718};
+use alloy_eips::eip2718::Decodable2718;
+use alloy_primitives::{Log, logs_bloom};
+use alloy_rlp::{Encodable, length_of_length};
+use forewarn_block::{Block, Included};
+
+use crate::json::Json;
+
+pub(crate) fn envelope(included: &Included) -> TxEnvelope {
+    TxEnvelope::decode_2718_exact(&included.raw).expect("a committed transaction decodes")
+}
+
+impl Json {
+    pub fn of_receipt(block: &Block, index: usize) -> Self {
+        let logs = block.transactions[index].outcome.logs.len();
+        let mut json = Self::with_capacity(1_100 + 700 * logs);
+        json.receipt(block, index);
+        json
+    }
+
+    pub fn receipt(&mut self, block: &Block, index: usize) -> &mut Self {
+        let included @ Included { sender, outcome, .. } = &block.transactions[index];
+        let (tx, before) = (envelope(included), block.preceding(index));
+        let created = tx.is_create().then(|| sender.create(tx.nonce()));
+        let price = tx.effective_gas_price(block.header.base_fee_per_gas);
+        self.raw(r#"{"type":"#).quantity(tx.ty());
+        self.raw(r#","status":"#).quantity(outcome.success);
+        self.place(block, index);
+        self.raw(r#","from":"#).data(sender);
+        self.raw(r#","to":"#).data_or_null(tx.to());
+        self.raw(r#","contractAddress":"#).data_or_null(created);
+        self.raw(r#","gasUsed":"#).quantity(outcome.gas_used);
+        self.raw(r#","cumulativeGasUsed":"#).quantity(before.gas_used + outcome.gas_used);
+        self.raw(r#","effectiveGasPrice":"#).quantity(price);
+        self.raw(r#","logs":"#).array(outcome.logs.iter().zip(before.logs..), |json, (log, at)| {
+            json.log(block, index, at, log)
+        });
+        self.raw(r#","logsBloom":"#).data(logs_bloom(&outcome.logs)).raw("}")
+    }
+
+    /// A log of transaction `index`, which is number `log_index` in its block.
+    pub fn log(&mut self, block: &Block, index: usize, log_index: usize, log: &Log) -> &mut Self {
+        self.raw(r#"{"address":"#).data(log.address);
+        self.raw(r#","topics":"#).array(log.topics(), |json, topic| json.data(topic));
+        self.raw(r#","data":"#).data(&log.data.data);
+        self.place(block, index);
+        self.raw(r#","blockTimestamp":"#).quantity(block.header.timestamp);
+        self.raw(r#","logIndex":"#).quantity(log_index as u64).raw(r#","removed":false}"#)
+    }
+
+    fn place(&mut self, block: &Block, index: usize) -> &mut Self {
+        self.raw(r#","transactionHash":"#).data(block.transactions[index].hash);
+        self.raw(r#","transactionIndex":"#).quantity(index as u64);
+        self.raw(r#","blockHash":"#).data(block.hash);
+        self.raw(r#","blockNumber":"#).quantity(block.number())
+    }
+
+    pub fn transaction(&mut self, block: &Block, index: usize) -> &mut Self {
+        let included = &block.transactions[index];
+        let tx = envelope(included);
+        self.value(alloy_rpc_types_eth::Transaction {
+            block_hash: Some(block.hash),
+            block_number: Some(block.number()),
+            block_timestamp: Some(block.header.timestamp),
+            transaction_index: Some(index as u64),
+            effective_gas_price: Some(tx.effective_gas_price(block.header.base_fee_per_gas)),
+            inner: Recovered::new_unchecked(tx, included.sender),
+        })
+    }
+
+    pub fn header(&mut self, block: &Block) -> &mut Self {
+        self.open_header(block).raw("}")
+    }
+
+    /// With whole transactions if `full`, else with their hashes.
+    pub fn block(&mut self, block: &Block, full: bool) -> &mut Self {
+        self.open_header(block).raw(r#","size":"#).quantity(rlp_bytes(block) as u64);
+        self.raw(r#","uncles":[],"withdrawals":[],"transactions":"#);
+        self.array(block.transactions.iter().enumerate(), |json, (index, included)| {
+            if full { json.transaction(block, index) } else { json.data(included.hash) }
+        });
+        self.raw("}")
+    }
+
+    /// The header's object, without its closing brace.
+    fn open_header(&mut self, block: &Block) -> &mut Self {
+        self.value(&block.header).0.pop();
+        self.raw(r#","hash":"#).data(block.hash);
+        self.raw(r#","timestampMillis":"#).quantity(block.timestamp_ms)
+    }
+}
+
+/// The size that the block would have in Ethereum's encoding, which is what `size` means.
+fn rlp_bytes(block: &Block) -> usize {
+    let wrapped = |payload| length_of_length(payload) + payload;
+    let transactions = block.transactions.iter().map(|Included { raw, .. }| {
+        let is_legacy = raw[0] >= alloy_rlp::EMPTY_LIST_CODE;
+        if is_legacy { raw.len() } else { wrapped(raw.len()) }
+    });
+    let (uncles, withdrawals) = (wrapped(0), wrapped(0));
+    wrapped(block.header.length() + wrapped(transactions.sum()) + uncles + withdrawals)
+}

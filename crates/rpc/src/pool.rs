@@ -1,0 +1,157 @@
+//! Bounded, low-priority threads for whatever may block or burn CPU.
+//!
+//! The server's own threads carry payments, so they only ever answer from memory. Each kind of
+//! slower work has its own pool, so that a flood of one kind refuses only its own kind.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use metrics::{Counter, counter};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::sync::oneshot;
+
+use crate::error::{Error, Result};
+
+/// A queue whose oldest job has waited this long takes no more, however short it is.
+const QUEUE_DELAY_MAX: Duration = Duration::from_secs(2);
+
+pub(crate) struct Pools {
+    /// One value, transaction or block from the disk. At 500 µs a read, 64,000 a second.
+    pub lookups: Pool,
+    /// EVM calls and estimates, which mostly wait for cold state.
+    pub calls: Pool,
+    /// Logs, traces and whole blocks, which mostly burn CPU.
+    pub scans: Pool,
+}
+
+impl Pools {
+    pub fn new() -> Self {
+        Self {
+            lookups: Pool::new("lookups", 32, 8_192),
+            calls: Pool::new("calls", 16, 2_048),
+            scans: Pool::new("scans", 4, 1_024),
+        }
+    }
+}
+
+pub(crate) struct Pool {
+    name: &'static str,
+    threads_max: usize,
+    jobs_max: usize,
+    refusals: Counter,
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Shared {
+    queue: Mutex<Queue>,
+    work: Condvar,
+}
+
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<(Instant, Box<dyn FnOnce() + Send>)>,
+    threads: usize,
+    closed: bool,
+}
+
+impl Pool {
+    fn new(name: &'static str, threads_max: usize, jobs_max: usize) -> Self {
+        let refusals = counter!("forewarn_rpc_busy_total", "pool" => name);
+        Self { name, threads_max, jobs_max, refusals, shared: Arc::default() }
+    }
+
+    /// Runs `job`, or refuses at once if the pool is full. A job whose caller has gone is skipped.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (done, result) = oneshot::channel();
+        self.push(Box::new(move || {
+            if !done.is_closed() {
+                let _ = done.send(job());
+            }
+        }))?;
+        result.await.map_err(|_| Error::internal("the read was abandoned"))?
+    }
+
+    fn push(&self, job: Box<dyn FnOnce() + Send>) -> Result<()> {
+        let now = Instant::now();
+        let mut queue = self.shared.queue.lock();
+        let stale = queue.jobs.front().is_some_and(|(queued, _)| now - *queued > QUEUE_DELAY_MAX);
+        if stale || queue.jobs.len() >= self.jobs_max {
+            self.refusals.increment(1);
+            let name = self.name;
+            return Err(Error::limit(format_args!("server busy: too many {name} queued; retry")));
+        }
+        if !self.shared.work.notify_one() && queue.threads < self.threads_max {
+            let shared = self.shared.clone();
+            let thread = std::thread::Builder::new().name(format!("rpc-{}", self.name));
+            thread.spawn(move || shared.work()).map_err(Error::internal)?;
+            queue.threads += 1;
+        }
+        queue.jobs.push_back((now, job));
+        Ok(())
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        self.shared.queue.lock().closed = true;
+        self.shared.work.notify_all();
+    }
+}
+
+impl Shared {
+    fn work(&self) {
+        lower_priority();
+        let mut queue = self.queue.lock();
+        while !queue.closed {
+            match queue.jobs.pop_front() {
+                Some((_, job)) => MutexGuard::unlocked(&mut queue, job),
+                None => self.work.wait(&mut queue),
+            }
+        }
+    }
+}
+
+/// Gives the calling thread a tenth of an ordinary thread's claim on a busy CPU.
+pub(crate) fn lower_priority() {
+    // SAFETY: the call takes no pointers. On Linux it affects only the calling thread.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::nice(10);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_full_pool_refuses_at_once_and_recovers() {
+        let pool = Pool::new("scans", 1, 1);
+        let (release, released) = mpsc::channel();
+        let (start, started) = mpsc::channel();
+        let mut running = Box::pin(pool.run(move || {
+            start.send(()).unwrap();
+            Ok(released.recv().unwrap())
+        }));
+        assert!((&mut running).now_or_never().is_none());
+        started.recv().unwrap();
+        let mut queued = Box::pin(pool.run(|| Ok(2)));
+        assert!((&mut queued).now_or_never().is_none());
+
+        let refused = pool.run(|| Ok(3)).now_or_never().unwrap().unwrap_err();
+        assert_eq!(refused.code, -32005);
+
+        release.send(1).unwrap();
+        assert_eq!((running.await, queued.await), (Ok(1), Ok(2)));
+        assert_eq!(pool.run(|| Ok(4)).await, Ok(4));
+    }
+}

@@ -1,0 +1,177 @@
+//! JSON-RPC 2.0 framing: splits a body into calls without copying it, and wraps their answers.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
+use smallvec::SmallVec;
+
+use crate::error::{Error, Result};
+use crate::json::Json;
+
+pub(crate) enum Body<'a> {
+    Single(Call<'a>),
+    Batch(Vec<Call<'a>>),
+}
+
+/// One call. Its fields are checked late, so that the error can carry the call's id.
+#[derive(Default, Deserialize)]
+pub(crate) struct Call<'a> {
+    #[serde(borrow, default, deserialize_with = "even_null")]
+    id: Option<&'a RawValue>,
+    #[serde(borrow)]
+    jsonrpc: Option<&'a RawValue>,
+    #[serde(borrow)]
+    method: Option<&'a RawValue>,
+    #[serde(borrow)]
+    params: Option<&'a RawValue>,
+}
+
+/// A null id asks for a reply and an absent one does not, which `Option` alone cannot tell.
+fn even_null<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> std::result::Result<Option<&'de RawValue>, D::Error> {
+    <&RawValue>::deserialize(deserializer).map(Some)
+}
+
+impl<'a> Body<'a> {
+    pub fn parse(bytes: &'a [u8], calls_max: usize) -> Result<Self> {
+        let text = str::from_utf8(bytes).map_err(Error::parse)?.trim_ascii_start();
+        if !text.starts_with('[') {
+            return Call::parse(text).map(Self::Single);
+        }
+        let calls: Vec<&RawValue> = serde_json::from_str(text).map_err(Error::parse)?;
+        match calls.len() {
+            0 => Err(Error::invalid_request("empty batch")),
+            count if count > calls_max => Err(Error::invalid_request(format_args!(
+                "batch too large: {count} calls, limit {calls_max}"
+            ))),
+            _ => Ok(Self::Batch(
+                calls.iter().map(|call| Call::parse(call.get()).unwrap_or_default()).collect(),
+            )),
+        }
+    }
+}
+
+impl<'a> Call<'a> {
+    /// JSON that is not a call gives a call with no method.
+    fn parse(text: &'a str) -> Result<Self> {
+        if text.starts_with('{')
+            && let Ok(call) = serde_json::from_str(text)
+        {
+            return Ok(call);
+        }
+        serde_json::from_str::<&RawValue>(text).map(|_| Self::default()).map_err(Error::parse)
+    }
+
+    pub fn open(&self) -> Result<(Cow<'a, str>, Params<'a>)> {
+        let invalid = |cause| Error::invalid_request(format_args!("invalid request: {cause}"));
+        let method = self.method.and_then(string).ok_or_else(|| invalid("no method is named"))?;
+        if self.jsonrpc.and_then(string).is_none_or(|version| version != "2.0") {
+            return Err(invalid("jsonrpc must be \"2.0\""));
+        }
+        if self.id.is_some_and(|id| id.get().starts_with(['{', '[', 't', 'f'])) {
+            return Err(invalid("the id must be a string, a number or null"));
+        }
+        let params = self.params.map_or(Ok(SmallVec::new()), |params| {
+            serde_json::from_str(params.get()).map_err(|_| Error::invalid_params("non-array args"))
+        })?;
+        Ok((method, Params(params)))
+    }
+
+    /// A notification is run but not answered.
+    pub fn is_notification(&self) -> bool {
+        self.id.is_none() && self.method.is_some()
+    }
+
+    /// Whether the block tag `pending` is among its arguments, at any depth.
+    pub fn names_pending(&self) -> bool {
+        self.params.is_some_and(|params| params.get().contains("\"pending\""))
+    }
+
+    pub fn write_reply<'j>(&self, json: &'j mut Json, answer: &Result<Json>) -> &'j mut Json {
+        json.raw(r#"{"jsonrpc":"2.0","id":"#).raw(self.id.map_or("null", RawValue::get));
+        match answer {
+            Ok(result) => json.raw(r#","result":"#).raw(&result.0).raw("}"),
+            Err(error) => json.raw(r#","error":"#).value(error).raw("}"),
+        }
+    }
+}
+
+/// The reply to a request that could not be split into calls.
+pub(crate) fn refusal(error: Error) -> Json {
+    let mut json = Json::default();
+    Call::default().write_reply(&mut json, &Err(error));
+    json
+}
+
+fn string(value: &RawValue) -> Option<Cow<'_, str>> {
+    let text = value.get().strip_prefix('"')?.strip_suffix('"')?;
+    if text.contains('\\') {
+        serde_json::from_str(value.get()).ok().map(Cow::Owned)
+    } else {
+        Some(Cow::Borrowed(text))
+    }
+}
+
+/// A call's arguments, by position.
+pub(crate) struct Params<'a>(SmallVec<[&'a RawValue; 4]>);
+
+impl<'a> Params<'a> {
+    pub fn at_most(&self, count: usize) -> Result<&Self> {
+        if self.0.len() > count {
+            let message = format_args!("too many arguments, want at most {count}");
+            return Err(Error::invalid_params(message));
+        }
+        Ok(self)
+    }
+
+    pub fn required<T: Deserialize<'a>>(&self, index: usize) -> Result<T> {
+        self.optional(index)?.ok_or_else(|| {
+            Error::invalid_params(format_args!("missing value for required argument {index}"))
+        })
+    }
+
+    /// Null counts as absent.
+    pub fn optional<T: Deserialize<'a>>(&self, index: usize) -> Result<Option<T>> {
+        let Some(param) = self.0.get(index) else { return Ok(None) };
+        serde_json::from_str(param.get()).map_err(|error| {
+            let error = error.to_string();
+            // The position is within the argument, which would only mislead.
+            let cause = error.rsplit_once(" at line ").map_or(&*error, |(cause, _)| cause);
+            Error::invalid_params(format_args!("invalid argument {index}: {cause:.300}"))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn any_damaged_body_gets_a_well_formed_reply(
+            edits in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 0..4),
+            batch: bool,
+        ) {
+            let call = r#"{"jsonrpc":"2.0","id":"a\"b","method":"eth_\u0061","params":["0x1",{}]}"#;
+            let mut bytes = if batch { format!("[{call},1,{call}]") } else { call.into() }.into_bytes();
+            for (index, byte) in edits {
+                *index.get_mut(&mut bytes) = byte;
+            }
+            let calls = match Body::parse(&bytes, 10) {
+                Ok(Body::Single(call)) => vec![call],
+                Ok(Body::Batch(calls)) => calls,
+                Err(_) => Vec::new(),
+            };
+            for call in calls {
+                let answer = call.open().and_then(|(_, params)| params.required::<String>(0));
+                let mut json = Json::default();
+                call.write_reply(&mut json, &answer.map(Json::of));
+                prop_assert!(serde_json::from_slice::<&RawValue>(&json.0).is_ok());
+            }
+        }
+    }
+}

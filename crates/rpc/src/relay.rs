@@ -1,0 +1,124 @@
+//! Passes a call to another node's API, over the peer links, and brings back its answer.
+//!
+//! A filter lives on the node that made it, and the status page shows every node, yet a client
+//! behind a load balancer cannot choose whom it asks.
+//!
+//! ```text
+//! message = kind: u8, ticket: u64 (little-endian), JSON
+//! kind 0: a JSON-RPC call     1: its result     2: its error
+//! ```
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use forewarn_types::NodeId;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
+
+use crate::Backend;
+use crate::error::{Error, Result};
+use crate::json::Json;
+use crate::protocol::Body;
+use crate::request::{Api, Origin, Request};
+
+const CALL: u8 = 0;
+const RESULT: u8 = 1;
+const ERROR: u8 = 2;
+/// Calls in flight to other nodes, and again from them.
+const CALLS_MAX: usize = 4_096;
+
+pub(crate) struct Relay {
+    backend: Arc<dyn Backend>,
+    waiting: Mutex<HashMap<u64, oneshot::Sender<Result<Json>>>>,
+    serving: Arc<Semaphore>,
+}
+
+impl Relay {
+    pub fn start(backend: Arc<dyn Backend>, api: Weak<Api>) -> Self {
+        let runtime = Handle::current();
+        backend.on_peer_message(Box::new(move |from, message| {
+            if let Some(api) = api.upgrade() {
+                receive(api, &runtime, from, message);
+            }
+        }));
+        Self { backend, waiting: Mutex::default(), serving: Arc::new(Semaphore::new(CALLS_MAX)) }
+    }
+
+    /// `None` if the node cannot be reached, or does not answer within `wait`.
+    pub async fn call(
+        &self,
+        to: NodeId,
+        method: &str,
+        params: impl Serialize,
+        wait: Duration,
+    ) -> Option<Result<Json>> {
+        // Random, so that an answer meant for this node's previous life matches nothing.
+        let ticket = rand::random();
+        let (answer, answered) = oneshot::channel();
+        {
+            let mut waiting = self.waiting.lock();
+            if waiting.len() >= CALLS_MAX {
+                return Some(Err(busy()));
+            }
+            waiting.insert(ticket, answer);
+        }
+        let _forget = Forget(self, ticket);
+        let call =
+            Json::of(serde_json::json!({"jsonrpc": "2.0", "method": method, "params": params}));
+        if !self.send(to, CALL, ticket, call) {
+            return None;
+        }
+        timeout(wait, answered).await.ok()?.ok()
+    }
+
+    fn send(&self, to: NodeId, kind: u8, ticket: u64, json: Json) -> bool {
+        let message = [&[kind][..], &ticket.to_le_bytes(), &json.0].concat();
+        self.backend.send_to_peer(to, message.into())
+    }
+
+    fn answer(&self, to: NodeId, ticket: u64, answer: Result<Json>) {
+        match answer {
+            Ok(result) => self.send(to, RESULT, ticket, result),
+            Err(error) => self.send(to, ERROR, ticket, Json::of(error)),
+        };
+    }
+}
+
+/// Frees a ticket however its call ends, cancellation included.
+struct Forget<'a>(&'a Relay, u64);
+
+impl Drop for Forget<'_> {
+    fn drop(&mut self) {
+        self.0.waiting.lock().remove(&self.1);
+    }
+}
+
+fn busy() -> Error {
+    Error::limit("server busy: too many calls are being passed between nodes; retry")
+}
+
+fn receive(api: Arc<Api>, runtime: &Handle, from: NodeId, mut message: Bytes) {
+    let (Ok(kind), Ok(ticket)) = (message.try_get_u8(), message.try_get_u64_le()) else { return };
+    if kind == CALL {
+        let Ok(permit) = api.relay.serving.clone().try_acquire_owned() else {
+            return api.relay.answer(from, ticket, Err(busy()));
+        };
+        runtime.spawn(async move {
+            if let Ok(Body::Single(call)) = Body::parse(&message, 1) {
+                let answer = Request::new(&api, Origin::Peer).answer(&call).await;
+                api.relay.answer(from, ticket, answer);
+            }
+            drop(permit);
+        });
+    } else if let Some(waiter) = api.relay.waiting.lock().remove(&ticket) {
+        let _ = waiter.send(match kind {
+            RESULT => Ok(Json(message.into())),
+            _ => Err(serde_json::from_slice(&message).unwrap_or_else(Error::internal)),
+        });
+    }
+}

@@ -1,0 +1,288 @@
+//! One HTTP body or WebSocket message, from its bytes to its reply.
+//!
+//! The calls of a batch run concurrently. Every block tag in them names the same block, so a batch
+//! is a consistent snapshot.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_eips::{BlockId, BlockNumberOrTag};
+use alloy_primitives::B256;
+use bytes::Bytes;
+use forewarn_block::Block;
+use forewarn_ledger::Ledger;
+use forewarn_types::NodeId;
+use futures::future::join_all;
+use metrics::{Counter, counter};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::task::unconstrained;
+use tokio::time::timeout;
+
+use crate::budget::{Budget, Hold};
+use crate::error::{Error, Result};
+use crate::json::Json;
+use crate::leader_head::LeaderHead;
+use crate::limits::{BLOCK_WAIT, BLOCK_WAIT_DISTANCE_MAX, PENDING_WAIT, REPLY_BYTES_MAX};
+use crate::methods::{self, Feeds, Filters, SubmitMetrics, Subscriber};
+use crate::pool::Pools;
+use crate::protocol::{Body, Call, refusal};
+use crate::relay::Relay;
+use crate::{Backend, Limits};
+
+/// What all requests to one node share.
+pub(crate) struct Api {
+    pub backend: Arc<dyn Backend>,
+    pub id: NodeId,
+    pub limits: Limits,
+    pub pools: Pools,
+    pub relay: Relay,
+    pub filters: Filters,
+    pub feeds: Feeds,
+    pub submit_metrics: SubmitMetrics,
+    leader_head: LeaderHead,
+    replies: Budget,
+    calls: Counter,
+}
+
+impl Api {
+    pub fn start(backend: Arc<dyn Backend>, limits: Limits) -> std::io::Result<Arc<Self>> {
+        let feeds = Feeds::start()?;
+        Ok(Arc::new_cyclic(|api| Self {
+            id: backend.status().id,
+            limits,
+            pools: Pools::new(),
+            relay: Relay::start(backend.clone(), api.clone()),
+            filters: Filters::default(),
+            feeds,
+            submit_metrics: SubmitMetrics::new(),
+            leader_head: LeaderHead::start(backend.clone()),
+            replies: Budget::default(),
+            calls: counter!("forewarn_rpc_calls_total"),
+            backend,
+        }))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Origin<'a> {
+    Http,
+    Socket(&'a Subscriber),
+    /// Relayed by another node, and so never relayed again.
+    Peer,
+}
+
+pub(crate) struct Request<'a> {
+    pub api: &'a Arc<Api>,
+    pub origin: Origin<'a>,
+    ledger: Option<Ledger>,
+    head: OnceCell<Head>,
+    /// Whether the body may name `pending`, in which case `head` must wait for a leader.
+    strict: bool,
+    results: Mutex<Hold>,
+}
+
+/// The block that a request's tags name.
+#[derive(Clone, Copy)]
+struct Head {
+    number: u64,
+    /// Whether it is known to cover everything receipted before the request arrived.
+    current: bool,
+}
+
+impl<'a> Request<'a> {
+    pub fn new(api: &'a Arc<Api>, origin: Origin<'a>) -> Self {
+        let (ledger, results) = (api.backend.ledger(), Mutex::new(api.replies.hold()));
+        Self { api, origin, ledger, head: OnceCell::new(), strict: false, results }
+    }
+
+    /// Empty if the body holds only notifications.
+    pub async fn reply(mut self, body: &[u8]) -> Bytes {
+        let reply = match Body::parse(body, self.api.limits.batch_calls_max) {
+            Err(error) => refusal(error),
+            Ok(Body::Single(call)) => {
+                self.api.calls.increment(1);
+                self.strict = call.names_pending();
+                let answer = self.answer(&call).await;
+                let mut reply = Json::with_capacity(reply_bytes(&answer));
+                if !call.is_notification() {
+                    call.write_reply(&mut reply, &answer);
+                }
+                reply
+            }
+            Ok(Body::Batch(calls)) => {
+                self.api.calls.increment(calls.len() as u64);
+                self.strict = calls.iter().any(Call::names_pending);
+                // Tokio's fairness budget would make a long batch poll its calls many times over.
+                let answers = unconstrained(join_all(calls.iter().map(|call| self.answer(call))));
+                let answers = answers.await;
+                let mut reply = Json::with_capacity(answers.iter().map(reply_bytes).sum());
+                if !calls.iter().all(Call::is_notification) {
+                    let replies = calls.iter().zip(&answers);
+                    let replies = replies.filter(|(call, _)| !call.is_notification());
+                    reply.array(replies, |json, (call, answer)| call.write_reply(json, answer));
+                }
+                reply
+            }
+        };
+        self.results.into_inner().attach(reply.0)
+    }
+
+    pub async fn answer(&self, call: &Call<'_>) -> Result<Json> {
+        let (method, params) = call.open()?;
+        methods::dispatch(self, &method, &params).await
+    }
+
+    /// Counts a read's result against the reply's limits. Any one result may exceed them, so that
+    /// one whole block can always be read.
+    pub fn admit(&self, result: Json) -> Result<Json> {
+        let mut results = self.results.lock();
+        if results.bytes() > 0 && results.bytes() + result.len() > REPLY_BYTES_MAX {
+            let limit = REPLY_BYTES_MAX >> 20;
+            let message = format_args!("response too large: a batch may return {limit} MiB");
+            return Err(Error::new(-32003, message));
+        }
+        if !results.grow(result.len()) {
+            return Err(Error::limit("server busy: too many large replies are unsent; retry"));
+        }
+        Ok(result)
+    }
+
+    pub fn ledger(&self) -> Result<&Ledger> {
+        self.ledger.as_ref().ok_or_else(|| Error::unavailable(RECOVERING))
+    }
+
+    async fn head(&self) -> Result<Head> {
+        let ledger = self.ledger()?;
+        let head = self.head.get_or_init(|| async {
+            let leader = &self.api.leader_head;
+            let wait = match () {
+                _ if self.strict => PENDING_WAIT,
+                _ if leader.is_unanswered() => Duration::ZERO,
+                _ => self.api.limits.latest_wait,
+            };
+            let catch_up = async { Some(reach(ledger, leader.get().await?).await) };
+            let current = !wait.is_zero() && timeout(wait, catch_up).await == Ok(Some(true));
+            Head { number: ledger.head_number(), current }
+        });
+        Ok(*head.await)
+    }
+
+    /// The newest block, after a bounded attempt to catch up with the leader. Without that, a
+    /// client behind a load balancer could read from before its own receipt.
+    pub async fn latest(&self) -> Result<u64> {
+        self.head().await.map(|head| head.number)
+    }
+
+    /// The number that `tag` names, whether or not there is such a block.
+    pub async fn number(&self, tag: BlockNumberOrTag) -> Result<u64> {
+        match tag {
+            BlockNumberOrTag::Number(number) => Ok(number),
+            BlockNumberOrTag::Earliest => Ok(0),
+            BlockNumberOrTag::Pending => match self.head().await? {
+                Head { number, current: true } => Ok(number),
+                _ => Err(Error::unavailable(
+                    "the pending state is unknown: this node cannot catch up with a leader; retry",
+                )),
+            },
+            // Every block that a node shows is final.
+            _ => self.latest().await,
+        }
+    }
+
+    /// Whether block `number` exists, after a short wait if it is just past the local head.
+    pub async fn has_block(&self, number: u64) -> Result<bool> {
+        let ledger = self.ledger()?;
+        Ok(match number.saturating_sub(ledger.head_number()) {
+            0 => true,
+            1..=BLOCK_WAIT_DISTANCE_MAX => {
+                timeout(BLOCK_WAIT, reach(ledger, number)).await == Ok(true)
+            }
+            _ => false,
+        })
+    }
+
+    /// The number of the block that `id` names, if this node has it.
+    pub async fn find_height(&self, id: BlockId) -> Result<Option<u64>> {
+        match id {
+            BlockId::Hash(_) => Ok(self.find_block(id).await?.map(|block| block.number())),
+            BlockId::Number(tag) => {
+                let number = self.number(tag).await?;
+                Ok(self.has_block(number).await?.then_some(number))
+            }
+        }
+    }
+
+    pub async fn find_block(&self, id: BlockId) -> Result<Option<Arc<Block>>> {
+        let ledger = self.ledger()?;
+        match id {
+            BlockId::Hash(hash) => {
+                self.latest().await?;
+                let ledger = ledger.clone();
+                self.api.pools.lookups.run(move || Ok(ledger.block_by_hash(hash.block_hash)?)).await
+            }
+            BlockId::Number(tag) => match self.number(tag).await? {
+                number if self.has_block(number).await? => {
+                    self.api.block(ledger, number).await.map(Some)
+                }
+                _ => Ok(None),
+            },
+        }
+    }
+
+    /// A committed transaction's block and index. "None" too is said only after catching up.
+    pub async fn find_transaction(&self, hash: B256) -> Result<Option<(Arc<Block>, usize)>> {
+        let ledger = self.ledger()?;
+        if let found @ Some(_) = ledger.recent_transaction(hash) {
+            return Ok(found);
+        }
+        self.latest().await?;
+        if let found @ Some(_) = ledger.recent_transaction(hash) {
+            return Ok(found);
+        }
+        let ledger = ledger.clone();
+        self.api.pools.lookups.run(move || Ok(ledger.find_transaction(hash)?)).await
+    }
+
+    /// Runs a `job` that goes through all of `block`: here if the block is small, else in a pool.
+    pub async fn scan_block(
+        &self,
+        block: Arc<Block>,
+        job: impl FnOnce(&Block) -> Result<Json> + Send + 'static,
+    ) -> Result<Json> {
+        if block.header.gas_used <= SMALL_BLOCK_GAS_MAX {
+            return job(&block);
+        }
+        self.api.pools.scans.run(move || job(&block)).await
+    }
+}
+
+/// Gas bounds a block's transactions, input and logs at once. This much is about ten payments.
+const SMALL_BLOCK_GAS_MAX: u64 = 500_000;
+
+pub(crate) const RECOVERING: &str = "the node is recovering and serves nothing yet; try another";
+
+impl Api {
+    /// A block at or below the head.
+    pub async fn block(&self, ledger: &Ledger, number: u64) -> Result<Arc<Block>> {
+        if let Some(block) = ledger.recent_block(number) {
+            return Ok(block);
+        }
+        let ledger = ledger.clone();
+        self.pools.lookups.run(move || read_block(&ledger, number)).await
+    }
+}
+
+/// A block at or below the head. May block.
+pub(crate) fn read_block(ledger: &Ledger, number: u64) -> Result<Arc<Block>> {
+    ledger.block(number)?.ok_or_else(|| Error::internal(format_args!("block {number} is missing")))
+}
+
+/// Waits until `ledger` has block `number`. False if it never will.
+pub(crate) async fn reach(ledger: &Ledger, number: u64) -> bool {
+    ledger.heads().wait_for(|&head| head >= number).await.is_ok()
+}
+
+fn reply_bytes(answer: &Result<Json>) -> usize {
+    64 + answer.as_ref().map_or(128, Json::len)
+}

@@ -1,0 +1,123 @@
+//! JSON-RPC over WebSocket. Each message is a request of its own, and they run concurrently.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{SinkExt, StreamExt};
+use hyper::StatusCode;
+use hyper::body::Incoming;
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, interval_at};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
+use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
+use tokio_tungstenite::tungstenite::{Error as SocketError, Message};
+
+use super::Server;
+use super::http::{Response, with_status};
+use crate::error::Error;
+use crate::limits::{SOCKET_REQUESTS_MAX, UNCOUNTED_BYTES_MAX};
+use crate::methods::{Notice, Subscriber, Subscriptions};
+use crate::protocol::refusal;
+use crate::request::{Origin, Request};
+
+/// Keeps a quiet socket open through a load balancer, and finds out when its client has gone.
+const PING_PERIOD: Duration = Duration::from_secs(30);
+const READ_BUFFER_BYTES: usize = 8 << 10;
+
+type Stream = WebSocketStream<TokioIo<Upgraded>>;
+
+impl Server {
+    pub(super) fn upgrade(self: &Arc<Self>, request: hyper::Request<Incoming>) -> Response {
+        let response = match create_response_with_body(&request, Default::default) {
+            Ok(response) => response,
+            Err(error) => {
+                let body = format!("{error}\n").into();
+                return with_status(StatusCode::BAD_REQUEST, Response::new(body));
+            }
+        };
+        let limit = Some(self.api.limits.request_bytes_max);
+        let config = WebSocketConfig::default()
+            .read_buffer_size(READ_BUFFER_BYTES)
+            .write_buffer_size(UNCOUNTED_BYTES_MAX)
+            .max_message_size(limit)
+            .max_frame_size(limit);
+        let server = self.clone();
+        self.tasks.spawn(async move {
+            if let Ok(io) = hyper::upgrade::on(request).await {
+                let io = TokioIo::new(io);
+                let mut stream = Stream::from_raw_socket(io, Role::Server, Some(config)).await;
+                if let Ok((code, reason)) = server.exchange(&mut stream).await {
+                    let _ = stream.close(Some(CloseFrame { code, reason: reason.into() })).await;
+                }
+            }
+        });
+        response
+    }
+
+    /// Runs until the socket fails, or returns why it should be closed.
+    async fn exchange(&self, stream: &mut Stream) -> Result<(CloseCode, String), SocketError> {
+        // One slot: a feed renders no further than its client has read.
+        let (outbox, mut notices) = mpsc::channel(1);
+        let subscriptions = Arc::new(Subscriptions::new(outbox));
+        let mut requests = FuturesUnordered::new();
+        let mut pings = interval_at(Instant::now() + PING_PERIOD, PING_PERIOD);
+        let closing = self.closing.child_token();
+        while !(closing.is_cancelled() && requests.is_empty()) {
+            let reading = requests.len() < SOCKET_REQUESTS_MAX && !closing.is_cancelled();
+            tokio::select! {
+                message = stream.next(), if reading => match message {
+                    Some(Ok(message @ (Message::Text(_) | Message::Binary(_)))) => {
+                        requests.push(self.answer(message.into_data(), &subscriptions));
+                    }
+                    Some(Ok(_)) => {}
+                    Some(Err(SocketError::Capacity(_))) => {
+                        let limit = self.api.limits.request_bytes_max;
+                        return Ok((CloseCode::Size, format!("request too large: limit {limit} bytes")));
+                    }
+                    Some(Err(error)) => return Err(error),
+                    None => return Err(SocketError::ConnectionClosed),
+                },
+                Some((reply, subscriber)) = requests.next() => {
+                    // Only now, so that no notification overtakes the reply that gives its id.
+                    subscriber.start_feeds(&self.api);
+                    if !reply.is_empty() {
+                        stream.send(text(reply)).await?;
+                    }
+                }
+                Some(notice) = notices.recv() => match notice {
+                    Notice::Messages(messages) => {
+                        for message in messages {
+                            stream.feed(text(message)).await?;
+                        }
+                        stream.flush().await?;
+                    }
+                    Notice::Ended(reason) => return Ok((CloseCode::Again, reason.into())),
+                },
+                _ = pings.tick() => stream.send(Message::Ping(Bytes::new())).await?,
+                () = closing.cancelled(), if !closing.is_cancelled() => {}
+            }
+        }
+        Ok((CloseCode::Away, "the node is stopping".into()))
+    }
+
+    async fn answer(&self, body: Bytes, subscriptions: &Arc<Subscriptions>) -> (Bytes, Subscriber) {
+        let subscriber = Subscriber::new(subscriptions.clone());
+        let mut hold = self.bodies.hold();
+        let reply = if hold.grow(body.len()) {
+            Request::new(&self.api, Origin::Socket(&subscriber)).reply(&body).await
+        } else {
+            refusal(Error::limit("server busy: too many large requests; retry")).0.into()
+        };
+        (reply, subscriber)
+    }
+}
+
+fn text(json: Bytes) -> Message {
+    Message::Text(json.try_into().expect("JSON is UTF-8"))
+}
