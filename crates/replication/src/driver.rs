@@ -1,0 +1,220 @@
+//! The core behind its lock, and what is done with each of its outputs.
+//!
+//! There is no core thread. Whichever thread has an input takes the lock, feeds the core and passes
+//! its outputs on, which saves two wake-ups for each block on every node. So nothing done under the
+//! lock may block.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::SyncSender;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use forewarn_consensus::{self as consensus, ChangeError, Core, LogWrite, Message, Output};
+use forewarn_log::LogReader;
+use forewarn_peers::{Channel, Incoming, Peers};
+use forewarn_types::wire::Wire;
+use forewarn_types::{Members, NodeId};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use crate::events::{Event, Mailbox};
+use crate::tail::Tail;
+use crate::writer::WriteQueue;
+
+pub struct Driver {
+    pub state: Mutex<State>,
+    pub peers: Peers,
+    pub log: LogReader,
+    started: Instant,
+    pub wake: Wakers,
+}
+
+/// One for each kind of thread that waits on [`State`].
+#[derive(Default)]
+pub struct Wakers {
+    pub timer: Condvar,
+    pub writer: Condvar,
+    pub loader: Condvar,
+    pub applier: Condvar,
+    /// Those who wait for leadership to move.
+    pub role: Condvar,
+}
+
+pub struct State {
+    pub core: Core,
+    pub tail: Tail,
+    pub writes: WriteQueue,
+    /// Reads that the tail could not answer: at most one for each follower.
+    loads: VecDeque<Load>,
+    pub mailbox: Mailbox,
+    /// Waits for the end of the membership change under way.
+    pub changer: Option<SyncSender<Result<(), ChangeError>>>,
+    /// When the timer thread will next wake by itself.
+    alarm_ms: u64,
+    pub stopped: bool,
+}
+
+struct Load {
+    to: NodeId,
+    first: u64,
+    bytes_max: usize,
+}
+
+impl Driver {
+    /// `core` must have been made at time 0.
+    pub fn new(core: Core, peers: Peers, log: LogReader) -> Self {
+        let state = State {
+            core,
+            tail: Tail::default(),
+            writes: WriteQueue::default(),
+            loads: VecDeque::new(),
+            mailbox: Mailbox::default(),
+            changer: None,
+            alarm_ms: 0,
+            stopped: false,
+        };
+        let wake = Wakers::default();
+        Self { state: Mutex::new(state), peers, log, started: Instant::now(), wake }
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
+    }
+
+    /// Gives the core one input, and acts on what follows from it.
+    pub fn step<T>(&self, state: &mut State, input: impl FnOnce(&mut State, u64) -> T) -> T {
+        let result = input(state, self.now_ms());
+        // A block goes to each follower in an equal message, which is encoded once.
+        let mut last_sent: Option<(Message, Bytes)> = None;
+        while let Some(output) = state.core.output() {
+            match output {
+                _ if state.stopped => {}
+                Output::Send { to, message } => {
+                    last_sent.take_if(|(last, _)| *last != message);
+                    let (message, bytes) = last_sent.get_or_insert_with(|| {
+                        let bytes = message.to_bytes();
+                        (message, bytes)
+                    });
+                    if !message.is_ordered() {
+                        self.peers.send(to, Channel::Control, bytes.clone());
+                    } else if !self.peers.send(to, Channel::Entries, bytes.clone()) {
+                        state.core.link_reset(self.now_ms(), to);
+                    }
+                }
+                Output::Write { ticket, write } => {
+                    match &write {
+                        LogWrite::Append(entries) => state.tail.append(entries),
+                        LogWrite::TruncateAfter(index) => state.tail.truncate_after(*index),
+                        LogWrite::Term(_) => {}
+                    }
+                    state.writes.push(ticket, write);
+                    self.wake.writer.notify_one();
+                }
+                Output::Read { to, first, bytes_max } => {
+                    let bytes_max = bytes_max as usize;
+                    match state.tail.read(first, u64::MAX, bytes_max) {
+                        Some(entries) => state.core.loaded(to, entries),
+                        None => {
+                            state.loads.push_back(Load { to, first, bytes_max });
+                            self.wake.loader.notify_one();
+                        }
+                    }
+                }
+                Output::Peers(members) => self.peers.set_members(Members(members)),
+                Output::Event(event) => self.announce(state, event),
+            }
+        }
+        if state.core.deadline_ms() < state.alarm_ms {
+            self.wake.timer.notify_one();
+        }
+        result
+    }
+
+    pub fn on_incoming(&self, channel: Channel, from: NodeId, incoming: Incoming) {
+        match incoming {
+            Incoming::Message(bytes) => match Message::from_bytes(&bytes) {
+                Ok(message) => self.step(&mut self.state.lock(), |state, now_ms| {
+                    // Each new leader sends a window of entries, which a stalled disk would
+                    // pile up. Dropped ones are sent again.
+                    if !(message.is_ordered() && state.writes.is_full()) {
+                        state.core.receive(now_ms, from, message);
+                    }
+                }),
+                Err(error) => tracing::error!(from, "dropped a consensus message: {error}"),
+            },
+            // The core takes a reset as a sign of death, so it is not told of a link's return.
+            Incoming::LinkReset if self.peers.is_connected(from, channel) => {}
+            Incoming::LinkReset => self.step(&mut self.state.lock(), |state, now_ms| {
+                state.core.link_reset(now_ms, from);
+            }),
+        }
+    }
+
+    pub fn run_timer(&self) {
+        /// Waking this late shows that the whole process was held up.
+        const OVERSLEPT_MS: u64 = 100;
+        /// Time for the links to deliver what arrived meanwhile. Without it the core would take
+        /// its own pause for its peers' silence.
+        const GRACE: Duration = Duration::from_millis(5);
+        let mut state = self.state.lock();
+        while !state.stopped {
+            self.step(&mut state, |state, now_ms| state.core.tick(now_ms));
+            state.alarm_ms = state.core.deadline_ms().max(self.now_ms() + 1);
+            let alarm = self.started + Duration::from_millis(state.alarm_ms);
+            self.wake.timer.wait_until(&mut state, alarm);
+            if self.now_ms() > state.alarm_ms + OVERSLEPT_MS {
+                MutexGuard::unlocked(&mut state, || std::thread::sleep(GRACE));
+            }
+        }
+    }
+
+    /// Reads old entries for followers that lag.
+    pub fn run_loader(&self) {
+        let mut state = self.state.lock();
+        while !state.stopped {
+            let Some(Load { to, first, bytes_max }) = state.loads.pop_front() else {
+                self.wake.loader.wait(&mut state);
+                continue;
+            };
+            let entries = MutexGuard::unlocked(&mut state, || {
+                self.log.entries(first, bytes_max).unwrap_or_else(|error| {
+                    tracing::debug!(to, "cannot read entries for a follower: {error}");
+                    Vec::new()
+                })
+            });
+            self.step(&mut state, |state, _| state.core.loaded(to, entries));
+        }
+    }
+
+    pub fn stop(&self) {
+        let mut state = self.state.lock();
+        (state.stopped, state.changer) = (true, None);
+        let Wakers { timer, writer, loader, applier, role } = &self.wake;
+        for waker in [timer, writer, loader, applier, role] {
+            waker.notify_all();
+        }
+    }
+
+    fn announce(&self, state: &mut State, event: consensus::Event) {
+        match event {
+            consensus::Event::Committed(index) => state.mailbox.commit(index),
+            consensus::Event::Leading { term } => {
+                tracing::info!(term, "leading");
+                state.mailbox.post(Event::Leading { term });
+                self.wake.role.notify_all();
+            }
+            consensus::Event::Following { term, leader } => {
+                tracing::info!(term, leader, "following");
+                state.mailbox.post(Event::Following { term, leader });
+                self.wake.role.notify_all();
+            }
+            consensus::Event::CaughtUp => state.mailbox.post(Event::CaughtUp),
+            consensus::Event::Halted(alarm) => state.mailbox.post(Event::Halted(alarm)),
+            consensus::Event::MembersChanged(result) => {
+                if let Some(changer) = state.changer.take() {
+                    let _ = changer.try_send(result);
+                }
+            }
+        }
+        self.wake.applier.notify_one();
+    }
+}

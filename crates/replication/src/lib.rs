@@ -1,0 +1,184 @@
+//! Replication: the threads that run the consensus core over a real log and real links.
+//!
+//! ```text
+//! links ----+                 +--> links
+//! proposer -+--> core, under -+--> writer thread --> log
+//! timer ----+    one lock     +--> loader thread <-- log     (for followers that lag)
+//!                             +--> Events <-- the node's applier
+//! ```
+//!
+//! The rules are all in `forewarn-consensus`. This crate only carries them out.
+
+mod driver;
+mod events;
+mod tail;
+mod writer;
+
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use driver::Driver;
+pub use events::{Event, Events};
+pub use forewarn_consensus::{Alarm, ChangeError, Config, FollowerStatus, Role, Status};
+use forewarn_consensus::{Boot, Core};
+use forewarn_disk::Priority;
+use forewarn_log::{LogReader, LogWriter};
+use forewarn_peers::{Channel, Peers, raise_thread_priority};
+use forewarn_types::{Member, NodeId, Position};
+use parking_lot::Mutex;
+
+/// How long a leader that has handed over waits to hear its successor.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    pub config: Config,
+    /// The operator accepts losing commits that no running node holds, so that a cluster can start
+    /// with a bare majority.
+    pub force: bool,
+}
+
+/// One node's part in replication. It runs until [`Self::stop`].
+#[derive(Clone)]
+pub struct Replication {
+    driver: Arc<Driver>,
+    threads: Arc<Mutex<Vec<JoinHandle<()>>>>,
+}
+
+impl Replication {
+    /// Opens the channels `Control` and `Entries`, and keeps `peers`' members up to date. Events
+    /// start after `applied`.
+    pub fn start(
+        writer: LogWriter,
+        reader: &LogReader,
+        peers: Peers,
+        applied: Position,
+        options: Options,
+    ) -> (Self, Events) {
+        let boot = Boot {
+            id: peers.id(),
+            nonce: rand::random(),
+            term: writer.term(),
+            log: reader.shape(),
+            applied: applied.index,
+            force: options.force,
+        };
+        let core = Core::new(options.config, boot, 0);
+        let driver = Arc::new(Driver::new(core, peers, reader.with_priority(Priority::Needed)));
+        driver.state.lock().mailbox.commit(applied.index);
+        for channel in [Channel::Control, Channel::Entries] {
+            let handler = driver.clone();
+            driver.peers.on(channel, move |from, event| handler.on_incoming(channel, from, event));
+        }
+        let threads = vec![
+            spawn("raft-timer", &driver, Driver::run_timer),
+            spawn("log-loader", &driver, Driver::run_loader),
+            spawn("log-writer", &driver, move |driver| driver.run_writer(writer)),
+        ];
+        let events = Events { driver: driver.clone(), delivered: applied.index };
+        (Self { driver, threads: Arc::new(Mutex::new(threads)) }, events)
+    }
+
+    /// Appends block `number` if this node still leads in `term`, without blocking. After one
+    /// refusal the term takes no more. The caller bounds what it has proposed and not yet applied.
+    pub fn propose(&self, term: u64, number: u64, bytes: Bytes) -> bool {
+        self.driver.step(&mut self.driver.state.lock(), |state, now_ms| {
+            !state.stopped && state.core.propose(now_ms, term, number, bytes)
+        })
+    }
+
+    /// Proves that this node was still the leader of `term` at this call. `done` runs inside
+    /// [`Events::next`], once an entry appended now has committed in that term and all before it
+    /// are applied. Otherwise it is dropped, and its drop must not call back in here.
+    pub fn confirm(&self, term: u64, done: Box<dyn FnOnce() + Send>) {
+        self.driver.step(&mut self.driver.state.lock(), |state, now_ms| {
+            if let Some(index) = state.core.confirm(now_ms, term) {
+                state.mailbox.confirm(index, done);
+            }
+        });
+    }
+
+    /// The core's view, which the applier may not have reached yet.
+    pub fn status(&self) -> Status {
+        self.driver.state.lock().core.status()
+    }
+
+    /// Hands over to `to`, or to the best follower, and waits to learn who leads.
+    pub fn transfer_leadership(&self, to: Option<NodeId>) -> Result<NodeId, ChangeError> {
+        let driver = &*self.driver;
+        let mut state = driver.state.lock();
+        let term = state.core.status().term;
+        let successor =
+            driver.step(&mut state, |state, now_ms| state.core.transfer_leadership(now_ms, to))?;
+        if successor == driver.peers.id() {
+            return Ok(successor);
+        }
+        let deadline = Instant::now() + HANDOVER_TIMEOUT;
+        loop {
+            let status = state.core.status();
+            if let Some(leader) = status.leader.filter(|_| status.term > term) {
+                return Ok(leader);
+            }
+            if state.stopped || driver.wake.role.wait_until(&mut state, deadline).timed_out() {
+                return Err(ChangeError::Interrupted);
+            }
+        }
+    }
+
+    /// Adds a running node once it has caught up, and waits for that to commit.
+    pub fn add_member(&self, member: Member) -> Result<(), ChangeError> {
+        self.change_members(|core, now_ms| core.add_member(now_ms, member))
+    }
+
+    /// Removes a follower, and waits for that to commit.
+    pub fn remove_member(&self, id: NodeId) -> Result<(), ChangeError> {
+        self.change_members(|core, now_ms| core.remove_member(now_ms, id))
+    }
+
+    /// Hands over if this node leads, then ends the threads and closes the log. The links stay up.
+    pub fn stop(&self) {
+        match self.transfer_leadership(None) {
+            Ok(leader) => tracing::info!(leader, "handed over"),
+            Err(ChangeError::NotLeader) => {}
+            Err(error) => tracing::warn!("stopping without a successor: {error}"),
+        }
+        self.abort();
+    }
+
+    /// Stops without handing over. Writes that are not yet durable are dropped, as in a crash.
+    pub fn abort(&self) {
+        self.driver.stop();
+        for thread in self.threads.lock().drain(..) {
+            thread.join().expect("a replication thread does not panic");
+        }
+    }
+
+    fn change_members(
+        &self,
+        start: impl FnOnce(&mut Core, u64) -> Result<(), ChangeError>,
+    ) -> Result<(), ChangeError> {
+        let (changer, outcome) = mpsc::sync_channel(1);
+        self.driver.step(&mut self.driver.state.lock(), |state, now_ms| {
+            if state.stopped {
+                return Err(ChangeError::NotLeader);
+            }
+            start(&mut state.core, now_ms).map(|()| state.changer = Some(changer))
+        })?;
+        outcome.recv().unwrap_or(Err(ChangeError::Interrupted))
+    }
+}
+
+fn spawn(
+    name: &str,
+    driver: &Arc<Driver>,
+    work: impl FnOnce(&Driver) + Send + 'static,
+) -> JoinHandle<()> {
+    let driver = driver.clone();
+    let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+        raise_thread_priority();
+        work(&driver);
+    });
+    thread.expect("the system can start a thread")
+}

@@ -1,0 +1,59 @@
+//! The end of the log, in memory: every entry that is not yet durable, and the newest that are.
+//! In steady state, sending and applying never read the disk.
+
+use std::collections::VecDeque;
+
+use forewarn_types::{Entry, Payload};
+
+/// Of durable entries: a few hundred milliseconds of the heaviest load.
+const TAIL_BYTES_MAX: usize = 16 << 20;
+
+#[derive(Default)]
+pub struct Tail {
+    entries: VecDeque<Entry>,
+    bytes: usize,
+}
+
+/// What holding `entry` costs.
+pub fn weight_bytes(entry: &Entry) -> usize {
+    const OVERHEAD_BYTES: usize = 128;
+    match &entry.payload {
+        Payload::Block { bytes, .. } => OVERHEAD_BYTES + bytes.len(),
+        Payload::Blank | Payload::Members(_) => OVERHEAD_BYTES,
+    }
+}
+
+impl Tail {
+    pub fn append(&mut self, entries: &[Entry]) {
+        self.bytes += entries.iter().map(weight_bytes).sum::<usize>();
+        self.entries.extend(entries.iter().cloned());
+    }
+
+    pub fn truncate_after(&mut self, index: u64) {
+        while let Some(entry) = self.entries.pop_back_if(|entry| entry.id.index > index) {
+            self.bytes -= weight_bytes(&entry);
+        }
+    }
+
+    /// Forgets old entries, but none after `durable`.
+    pub fn trim(&mut self, durable: u64) {
+        while self.bytes > TAIL_BYTES_MAX
+            && let Some(entry) = self.entries.pop_front_if(|entry| entry.id.index <= durable)
+        {
+            self.bytes -= weight_bytes(&entry);
+        }
+    }
+
+    /// Entries from `first` to at most `last`, and no more once they reach `bytes_max`. `None` if
+    /// `first` is only on disk.
+    pub fn read(&self, first: u64, last: u64, bytes_max: usize) -> Option<Vec<Entry>> {
+        let skipped = first.checked_sub(self.entries.front()?.id.index)? as usize;
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            let room = bytes < bytes_max;
+            bytes += weight_bytes(entry);
+            room && entry.id.index <= last
+        };
+        Some(self.entries.iter().skip(skipped).take_while(fits).cloned().collect())
+    }
+}

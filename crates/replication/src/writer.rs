@@ -1,0 +1,110 @@
+//! The thread that makes the core's writes durable, in order. Entries that arrive during one sync
+//! share the next.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use forewarn_consensus::LogWrite;
+use forewarn_log::LogWriter;
+use metrics::{counter, histogram};
+use parking_lot::MutexGuard;
+
+use crate::driver::Driver;
+use crate::tail::weight_bytes;
+
+/// Of entries in one write. A longer one would hold back the acknowledgement of its first.
+const GROUP_BYTES_MAX: usize = 4 << 20;
+/// Past this a follower takes no more entries. A leader is bounded by its proposer, and resigns
+/// when its disk stalls.
+const QUEUE_BYTES_MAX: usize = 64 << 20;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct WriteQueue {
+    groups: VecDeque<Group>,
+    bytes: usize,
+}
+
+struct Group {
+    /// The last of the writes merged here.
+    ticket: u64,
+    write: LogWrite,
+    bytes: usize,
+}
+
+impl WriteQueue {
+    pub fn push(&mut self, ticket: u64, write: LogWrite) {
+        let bytes = match &write {
+            LogWrite::Append(entries) => entries.iter().map(weight_bytes).sum(),
+            LogWrite::Term(_) | LogWrite::TruncateAfter(_) => 0,
+        };
+        self.bytes += bytes;
+        if let Some(last) = self.groups.back_mut().filter(|last| last.bytes < GROUP_BYTES_MAX)
+            && let (LogWrite::Append(earlier), LogWrite::Append(entries)) =
+                (&mut last.write, &write)
+        {
+            earlier.extend_from_slice(entries);
+            (last.ticket, last.bytes) = (ticket, last.bytes + bytes);
+        } else {
+            self.groups.push_back(Group { ticket, write, bytes });
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= QUEUE_BYTES_MAX
+    }
+
+    /// The highest index at which the disk holds, and will go on holding, this node's entry.
+    fn settled(&self, log_end: u64) -> u64 {
+        self.groups.iter().fold(log_end, |settled, group| match group.write {
+            LogWrite::TruncateAfter(index) => settled.min(index),
+            LogWrite::Term(_) | LogWrite::Append(_) => settled,
+        })
+    }
+}
+
+impl Driver {
+    /// A write that fails is tried until it works, so a full disk only makes this node lag.
+    pub fn run_writer(&self, mut log: LogWriter) {
+        let durations = histogram!("forewarn_log_write_seconds");
+        let failures = counter!("forewarn_log_write_failures_total");
+        let mut failing = false;
+        let mut state = self.state.lock();
+        while !state.stopped {
+            let Some(group) = state.writes.groups.pop_front() else {
+                self.wake.writer.wait(&mut state);
+                continue;
+            };
+            let result = MutexGuard::unlocked(&mut state, || {
+                let started = Instant::now();
+                match &group.write {
+                    LogWrite::Term(term) => log.set_term(*term),
+                    LogWrite::TruncateAfter(index) => log.truncate_after(*index),
+                    LogWrite::Append(entries) => log.append(entries),
+                }
+                .inspect(|()| durations.record(started.elapsed()))
+            });
+            match result {
+                Ok(()) => {
+                    if std::mem::take(&mut failing) {
+                        tracing::info!("the log takes writes again");
+                    }
+                    state.writes.bytes -= group.bytes;
+                    let settled = state.writes.settled(self.log.end().index);
+                    state.tail.trim(settled);
+                    self.step(&mut state, |state, now_ms| state.core.flushed(now_ms, group.ticket));
+                }
+                Err(error @ forewarn_log::Error::OutOfOrder { .. }) => panic!("{error}"),
+                Err(error) => {
+                    failures.increment(1);
+                    if !std::mem::replace(&mut failing, true) {
+                        tracing::error!("cannot write the log, and will keep trying: {error}");
+                    }
+                    state.writes.groups.push_front(group);
+                    self.step(&mut state, |state, now_ms| state.core.write_failed(now_ms));
+                    MutexGuard::unlocked(&mut state, || std::thread::sleep(RETRY_DELAY));
+                }
+            }
+        }
+    }
+}
