@@ -77,6 +77,8 @@ type Server = Arc<dyn Fn(NodeId, &mut Connection) -> io::Result<()> + Send + Syn
 struct Shared {
     identity: Identity,
     listener: TcpListener,
+    /// The members as configured, which the log's may since have replaced.
+    seeds: Members,
     registry: RwLock<Registry>,
 }
 
@@ -115,8 +117,9 @@ impl Peers {
             let listen = &options.listen;
             io::Error::new(error.kind(), format!("cannot listen for peers on {listen}: {error}"))
         })?;
-        let registry = RwLock::new(Registry { members: options.members, ..Registry::default() });
-        let shared = Arc::new(Shared { identity, listener, registry });
+        let seeds = options.members;
+        let registry = RwLock::new(Registry { members: seeds.clone(), ..Registry::default() });
+        let shared = Arc::new(Shared { identity, listener, seeds, registry });
         let acceptor = shared.clone();
         spawn("link-accept".into(), move || {
             listener::accept_until_stopped(&acceptor, &acceptor.listener);
@@ -167,9 +170,7 @@ impl Peers {
 
     /// Opens a call to the member `to`, which must [`Self::serve`] it.
     pub fn call(&self, to: NodeId) -> io::Result<Connection> {
-        let address = self.0.registry.read().address(to).map(String::from);
-        let address = address.ok_or_else(|| io::Error::other(format!("node {to} is no member")))?;
-        self.0.dial(to, &address, None)
+        self.0.dial(to, "", None)
     }
 
     /// Answers calls, each on a thread of its own.
@@ -200,9 +201,32 @@ impl Peers {
 }
 
 impl Shared {
-    fn dial(&self, to: NodeId, address: &str, channel: Option<Channel>) -> io::Result<Connection> {
-        let own_address = self.registry.read().address(self.identity.id).unwrap_or_default().into();
-        self.identity.dial(to, address, channel, own_address)
+    /// Tries each address known for `to`: the one that it `advertised`, the members', and the one
+    /// configured here. Any may be out of date, and the certificate shows who answered.
+    fn dial(
+        &self,
+        to: NodeId,
+        advertised: &str,
+        channel: Option<Channel>,
+    ) -> io::Result<Connection> {
+        let members = self.registry.read().members.clone();
+        let own = self.identity.id;
+        let own_address = address(&self.seeds, own).or(address(&members, own)).unwrap_or_default();
+        let known = [Some(advertised), address(&members, to), address(&self.seeds, to)];
+        let mut failure = io::Error::other(format!("node {to} has no known address"));
+        for (nth, candidate) in known.iter().enumerate() {
+            if let Some(address) = candidate.filter(|it| !it.is_empty())
+                && !known[..nth].contains(candidate)
+            {
+                match self.identity.dial(to, address, channel, own_address.into()) {
+                    Ok(connection) => return Ok(connection),
+                    Err(error) => {
+                        failure = io::Error::new(error.kind(), format!("{address}: {error}"))
+                    }
+                }
+            }
+        }
+        Err(failure)
     }
 
     fn retire_unless_member(&self, link: &Link) {
@@ -215,40 +239,37 @@ impl Shared {
 }
 
 impl Registry {
-    fn address(&self, id: NodeId) -> Option<&str> {
-        self.members.0.iter().find(|member| member.id == id).map(|member| &*member.address)
-    }
-
     fn link_members(&mut self, shared: &Arc<Shared>) {
-        for member in self.members.0.clone() {
+        for id in self.members.ids().collect::<Vec<_>>() {
             for channel in Channel::ALL {
-                if let Some(link) = self.link(shared, member.id, channel, &member.address) {
-                    link.set_address(&member.address);
-                }
+                self.link(shared, id, channel, "");
             }
         }
     }
 
-    /// The link with `peer`, started towards `address` if it is new. `None` if the channel is not
-    /// open, or there is nobody to dial.
+    /// The link with `peer`, started if it is new. `None` if the channel is not open.
     fn link(
         &mut self,
         shared: &Arc<Shared>,
         peer: NodeId,
         channel: Channel,
-        address: &str,
+        advertised: &str,
     ) -> Option<Arc<Link>> {
         let handler = self.handlers.get(&channel)?;
         if let Some(link) = self.links.get(&(peer, channel)) {
             return Some(link.clone());
         }
-        if self.stopped || peer == shared.identity.id || address.is_empty() {
+        if self.stopped || peer == shared.identity.id {
             return None;
         }
-        let link = Link::start(shared.clone(), peer, channel, address.into(), handler.clone());
+        let link = Link::start(shared.clone(), peer, channel, advertised.into(), handler.clone());
         self.links.insert((peer, channel), link.clone());
         Some(link)
     }
+}
+
+fn address(members: &Members, id: NodeId) -> Option<&str> {
+    members.0.iter().find(|member| member.id == id).map(|member| &*member.address)
 }
 
 /// Lets the calling thread run ahead of the node's busy ones, so that a saturated node still sends

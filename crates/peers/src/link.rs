@@ -36,7 +36,8 @@ pub(crate) struct Link {
 
 #[derive(Default)]
 struct State {
-    address: String,
+    /// Where the peer last said that it listens.
+    advertised: String,
     outbound: Option<Socket>,
     inbound: Option<Socket>,
     queue: Vec<Bytes>,
@@ -53,14 +54,14 @@ impl Link {
         shared: Arc<Shared>,
         peer: NodeId,
         channel: Channel,
-        address: String,
+        advertised: String,
         handler: Handler,
     ) -> Arc<Self> {
         let link = Arc::new(Self {
             peer,
             channel,
             handler,
-            state: Mutex::new(State { address, ..State::default() }),
+            state: Mutex::new(State { advertised, ..State::default() }),
             wake: Condvar::new(),
             delivering: Mutex::new(()),
         });
@@ -92,15 +93,6 @@ impl Link {
         self.state.lock().problem.clone()
     }
 
-    pub fn set_address(&self, address: &str) {
-        let mut state = self.state.lock();
-        if state.address != address {
-            state.address = address.into();
-            state.outbound.iter().for_each(Socket::close);
-            self.nudge(&mut state);
-        }
-    }
-
     pub fn close(&self) {
         let mut state = self.state.lock();
         state.closed = true;
@@ -109,7 +101,7 @@ impl Link {
     }
 
     /// Delivers what arrives on `connection`, until it ends or another replaces it.
-    pub fn deliver(&self, mut connection: Connection) {
+    pub fn deliver(&self, mut connection: Connection, advertised: String) {
         self.channel.set_thread_priority();
         let socket = connection.socket();
         {
@@ -117,6 +109,7 @@ impl Link {
             if state.closed {
                 return;
             }
+            state.advertised = advertised;
             state.inbound.replace(socket.clone()).iter().for_each(Socket::close);
             self.nudge(&mut state);
         }
@@ -152,8 +145,8 @@ impl Link {
         self.channel.set_thread_priority();
         let mut delay = REDIAL_DELAY_MIN;
         loop {
-            let address = self.state.lock().address.clone();
-            let error = match shared.dial(self.peer, &address, Some(self.channel)) {
+            let advertised = self.state.lock().advertised.clone();
+            let error = match shared.dial(self.peer, &advertised, Some(self.channel)) {
                 Ok(mut connection) => {
                     delay = REDIAL_DELAY_MIN;
                     let Err(error) = self.pump(&mut connection);
@@ -175,7 +168,7 @@ impl Link {
             let problem = Some(error.to_string());
             if state.problem != problem {
                 state.problem = problem;
-                self.report(&address, &error);
+                self.report(&error);
             }
             if !state.nudged {
                 self.wake.wait_for(&mut state, delay);
@@ -186,14 +179,14 @@ impl Link {
     }
 
     /// One channel speaks for all, so that a lost peer is one line in the log.
-    fn report(&self, address: &str, error: &io::Error) {
+    fn report(&self, error: &io::Error) {
         let (peer, channel) = (self.peer, self.channel);
         if channel != Channel::Control {
-            tracing::debug!(peer, address, ?channel, "no link: {error}");
+            tracing::debug!(peer, ?channel, "no link: {error}");
         } else if error.kind() == ErrorKind::PermissionDenied {
-            tracing::error!(peer, address, "refused: {error}");
+            tracing::error!(peer, "refused: {error}");
         } else {
-            tracing::info!(peer, address, "no link: {error}");
+            tracing::info!(peer, "no link: {error}");
         }
     }
 

@@ -65,7 +65,7 @@ fn serve(shared: &Arc<Shared>, door: &Door, socket: Socket) -> io::Result<()> {
         let link = shared.registry.write().link(shared, hello.from, channel, &hello.address);
         if let Some(link) = link {
             connection.send(&accept)?;
-            link.deliver(connection);
+            link.deliver(connection, hello.address);
             return Ok(());
         }
     } else {

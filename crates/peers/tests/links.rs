@@ -1,0 +1,207 @@
+//! Links between real sockets on loopback.
+
+use std::io::{ErrorKind, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::time::{Duration, Instant};
+
+use alloy_primitives::B256;
+use bytes::Bytes;
+use forewarn_peers::{Authority, Channel, Credentials, Incoming, Options, Peers};
+use forewarn_types::{Member, Members, NodeId};
+
+const PATIENCE: Duration = Duration::from_secs(20);
+const CHANNEL: Channel = Channel::Gateway;
+
+struct Node {
+    peers: Peers,
+    inbox: Receiver<Incoming>,
+}
+
+fn members(count: NodeId) -> Members {
+    let ports: Vec<_> = (0..count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+    let address = |port: &TcpListener| format!("localhost:{}", port.local_addr().unwrap().port());
+    Members((0..).zip(&ports).map(|(id, port)| Member { id, address: address(port) }).collect())
+}
+
+fn options(id: NodeId, members: &Members, authority: &Authority) -> Options {
+    Options {
+        id,
+        listen: members.0[usize::from(id)].address.replace("localhost", "127.0.0.1"),
+        members: members.clone(),
+        credentials: authority.issue(id).unwrap(),
+        genesis: B256::ZERO,
+    }
+}
+
+fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt() {
+            Some(value) => return value,
+            None => assert!(Instant::now() < deadline, "it never happened"),
+        }
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+impl Node {
+    fn start(options: Options) -> Self {
+        let peers = Peers::start(options).unwrap();
+        let (sender, inbox) = sync_channel(64);
+        peers.on(CHANNEL, move |_, incoming| drop(sender.send(incoming)));
+        Self { peers, inbox }
+    }
+
+    fn pair() -> (Self, Self, Options) {
+        let (members, authority) = (members(2), Authority::generate().unwrap());
+        let [a, b] = [0, 1].map(|id| Self::start(options(id, &members, &authority)));
+        a.await_link(1);
+        (a, b, options(1, &members, &authority))
+    }
+
+    fn await_link(&self, peer: NodeId) {
+        eventually(|| self.peers.is_connected(peer, CHANNEL).then_some(()));
+    }
+
+    fn message(&self) -> Bytes {
+        loop {
+            if let Incoming::Message(bytes) = self.inbox.recv_timeout(PATIENCE).unwrap() {
+                return bytes;
+            }
+        }
+    }
+
+    fn await_problem(&self, peer: NodeId, words: &str) {
+        eventually(|| self.peers.problem(peer, CHANNEL).filter(|problem| problem.contains(words)));
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.peers.stop();
+    }
+}
+
+#[test]
+fn messages_of_any_size_arrive_whole_and_in_order() {
+    let (a, b, _) = Node::pair();
+    let message = |nth: usize| {
+        let length = if nth == 500 { 5 << 20 } else { nth * nth % 20_000 };
+        Bytes::from_iter((0..length).map(|at| (at ^ nth) as u8))
+    };
+    let messages: Vec<_> = (0..1000).map(message).collect();
+    messages.iter().for_each(|message| assert!(a.peers.send(1, CHANNEL, message.clone())));
+    messages.iter().for_each(|message| assert!(b.message() == message));
+}
+
+#[test]
+fn a_restart_is_reported_and_the_link_comes_back() {
+    let (a, b, again) = Node::pair();
+    drop(b);
+    eventually(|| (!a.peers.send(1, CHANNEL, "lost".into())).then_some(()));
+    a.inbox.try_iter().for_each(drop);
+    let b = Node::start(again);
+    // As the gateway does: send again on each reset, and at no other time.
+    while !{
+        assert_eq!(a.inbox.recv_timeout(PATIENCE).unwrap(), Incoming::LinkReset);
+        a.peers.send(1, CHANNEL, "again".into())
+    } {}
+    assert_eq!(b.inbox.recv_timeout(PATIENCE).unwrap(), Incoming::LinkReset);
+    assert_eq!(b.message(), "again");
+}
+
+#[test]
+fn a_peer_that_stops_reading_fills_a_bounded_queue_and_loses_its_link() {
+    let (a, b, _) = Node::pair();
+    let (sender, control) = sync_channel(64);
+    a.peers.on(Channel::Control, |_, _| {});
+    b.peers.on(Channel::Control, move |_, incoming| drop(sender.send(incoming)));
+    let piece = Bytes::from(vec![0; 256 << 10]);
+    let taken = (0..4000).filter(|_| a.peers.send(1, CHANNEL, piece.clone())).count();
+    assert!(taken < 1000, "{taken} pieces were taken");
+
+    eventually(|| a.peers.send(1, Channel::Control, "beat".into()).then_some(()));
+    eventually(|| {
+        control.try_iter().find(|incoming| *incoming == Incoming::Message("beat".into()))
+    });
+    a.inbox.try_iter().for_each(drop);
+    eventually(|| {
+        a.peers.send(1, CHANNEL, piece.clone());
+        a.inbox.try_recv().ok()
+    });
+}
+
+#[test]
+fn a_node_of_another_cluster_is_refused_as_such() {
+    let members = members(2);
+    let nodes =
+        [0, 1].map(|id| Node::start(options(id, &members, &Authority::generate().unwrap())));
+    nodes[0].await_problem(1, "another cluster");
+    nodes[1].await_problem(0, "another cluster");
+}
+
+#[test]
+fn a_node_of_another_genesis_is_refused_as_such() {
+    let (members, authority) = (members(2), Authority::generate().unwrap());
+    let a = Node::start(options(0, &members, &authority));
+    let b =
+        Node::start(Options { genesis: B256::repeat_byte(7), ..options(1, &members, &authority) });
+    a.await_problem(1, "another genesis");
+    b.await_problem(0, "another genesis");
+    assert_eq!(a.peers.call(1).err().map(|error| error.kind()), Some(ErrorKind::PermissionDenied));
+}
+
+#[test]
+fn a_node_cannot_use_another_nodes_certificate_or_address() {
+    let (members, authority) = (members(3), Authority::generate().unwrap());
+    let borrowed = Options { id: 2, ..options(1, &members, &authority) };
+    assert!(Peers::start(borrowed).err().unwrap().to_string().contains("not issued to node 2"));
+
+    let listen = options(1, &members, &authority).listen;
+    let _misplaced = Node::start(Options { listen, ..options(2, &members, &authority) });
+    Node::start(options(0, &members, &authority)).await_problem(1, "another node answers");
+}
+
+#[test]
+fn a_node_is_reached_at_the_address_that_it_gives() {
+    let (all, authority) = (members(3), Authority::generate().unwrap());
+    let unaware = Members(all.0[..1].to_vec());
+    let mut outdated = Members(all.0[..2].to_vec());
+    outdated.0[1].address = all.0[2].address.clone();
+    for members in [unaware, outdated] {
+        let a = Node::start(Options { members, ..options(0, &all, &authority) });
+        let b = Node::start(options(1, &all, &authority));
+        a.await_link(1);
+        assert!(a.peers.send(1, CHANNEL, "found".into()));
+        assert_eq!(b.message(), "found");
+    }
+}
+
+#[test]
+fn a_call_is_served_whatever_else_knocks() {
+    let (a, b, options) = Node::pair();
+    assert!(a.peers.call(1).is_err());
+    b.peers.serve(|from, connection| {
+        let request = connection.receive()?;
+        connection.send(&[&[from][..], &request])
+    });
+    let _silent = TcpStream::connect(&options.listen).unwrap();
+    TcpStream::connect(&options.listen).unwrap().write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    let mut call = a.peers.call(1).unwrap();
+    call.send(&[b"echo"]).unwrap();
+    assert_eq!(call.receive().unwrap(), [0][..]);
+    assert_eq!(call.receive().unwrap(), "echo");
+    assert!(call.receive().is_err());
+}
+
+#[test]
+fn a_saved_authority_issues_keys_that_earlier_nodes_accept() {
+    let (members, dir) = (members(2), tempfile::tempdir().unwrap());
+    let authority = Authority::generate().unwrap();
+    authority.save(dir.path()).unwrap();
+    Authority::load(dir.path()).unwrap().issue(1).unwrap().save(dir.path()).unwrap();
+    let credentials = Credentials::load(dir.path()).unwrap();
+    let _b = Node::start(Options { credentials, ..options(1, &members, &authority) });
+    Node::start(options(0, &members, &authority)).await_link(1);
+}

@@ -1,0 +1,327 @@
+//! Whole clusters in one process, over real sockets and files.
+
+use std::net::TcpListener;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use forewarn_disk::{Disk, DiskModel};
+use forewarn_log::Log;
+use forewarn_peers::{Authority, Peers};
+use forewarn_replication::{ChangeError, Event, Options, Replication, Role};
+use forewarn_types::{Member, Members, NodeId, Payload, Position};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// What a node's applier has been told.
+#[derive(Default)]
+struct Applied {
+    index: u64,
+    blocks: Vec<Bytes>,
+    leading: Option<u64>,
+    caught_up: bool,
+}
+
+struct Node {
+    peers: Peers,
+    replication: Replication,
+    applied: Arc<Mutex<Applied>>,
+    applier: Option<JoinHandle<()>>,
+}
+
+struct Cluster {
+    dir: TempDir,
+    disk: Disk,
+    authority: Authority,
+    /// The members, then one spare.
+    machines: Members,
+    nodes: Vec<Option<Node>>,
+    segment_bytes: u64,
+    committed: Vec<Bytes>,
+}
+
+fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt() {
+            Some(value) => return value,
+            None => assert!(Instant::now() < deadline, "still waiting for {what}"),
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+impl Applied {
+    fn apply(&mut self, event: Event) {
+        match event {
+            Event::Committed(entries) => {
+                for entry in entries {
+                    self.index += 1;
+                    assert_eq!(entry.id.index, self.index);
+                    if let Payload::Block { bytes, .. } = entry.payload {
+                        self.blocks.push(bytes);
+                    }
+                }
+            }
+            Event::Leading { term } => self.leading = Some(term),
+            Event::Following { .. } => self.leading = None,
+            Event::CaughtUp => self.caught_up = true,
+            Event::Halted(alarm) => panic!("{alarm}"),
+        }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.peers.stop();
+        self.replication.abort();
+        let ended = self.applier.take().unwrap().join();
+        assert!(ended.is_ok() || std::thread::panicking());
+    }
+}
+
+impl Cluster {
+    fn start(size: NodeId, segment_bytes: u64) -> Self {
+        let ports: Vec<_> = (0..=size).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+        let member = |(id, port): (_, TcpListener)| Member {
+            id,
+            address: port.local_addr().unwrap().to_string(),
+        };
+        let mut cluster = Self {
+            dir: TempDir::new().unwrap(),
+            disk: Disk::new(DiskModel::None).unwrap(),
+            authority: Authority::generate().unwrap(),
+            machines: Members((0..).zip(ports).map(member).collect()),
+            nodes: (0..=size).map(|_| None).collect(),
+            segment_bytes,
+            committed: Vec::new(),
+        };
+        let members = Members(cluster.machines.0[..size.into()].to_vec());
+        for id in 0..size {
+            Log::create(&cluster.log_dir(id), &members).unwrap();
+            cluster.boot(id);
+        }
+        cluster.await_agreement();
+        cluster
+    }
+
+    fn log_dir(&self, id: NodeId) -> std::path::PathBuf {
+        self.dir.path().join(id.to_string())
+    }
+
+    fn boot(&mut self, id: NodeId) {
+        let (mut writer, reader) = Log::open(&self.log_dir(id), self.disk.clone()).unwrap();
+        writer.set_segment_bytes(self.segment_bytes);
+        let peers = Peers::start(forewarn_peers::Options {
+            id,
+            listen: self.machines.0[usize::from(id)].address.clone(),
+            members: self.machines.clone(),
+            credentials: self.authority.issue(id).unwrap(),
+            genesis: alloy_primitives::B256::ZERO,
+        })
+        .unwrap();
+        let (replication, events) = Replication::start(
+            writer,
+            &reader,
+            peers.clone(),
+            Position::default(),
+            Options::default(),
+        );
+        let applied = Arc::new(Mutex::new(Applied::default()));
+        let shared = applied.clone();
+        let applier =
+            std::thread::spawn(move || events.for_each(|event| shared.lock().apply(event)));
+        self.nodes[usize::from(id)] =
+            Some(Node { peers, replication, applied, applier: Some(applier) });
+    }
+
+    fn crash(&mut self, id: NodeId) {
+        self.nodes[usize::from(id)] = None;
+    }
+
+    fn node(&self, id: NodeId) -> &Node {
+        self.nodes[usize::from(id)].as_ref().unwrap()
+    }
+
+    fn running(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().flatten()
+    }
+
+    /// The leader and its term.
+    fn leader(&self) -> (NodeId, u64) {
+        let leads = |node: &Node| {
+            let status = node.replication.status();
+            (status.role == Role::Leader && node.applied.lock().leading == Some(status.term))
+                .then_some((node.peers.id(), status.term))
+        };
+        eventually("a leader", || self.running().find_map(leads))
+    }
+
+    fn followers(&self) -> Vec<NodeId> {
+        let (leader, _) = self.leader();
+        self.running().map(|node| node.peers.id()).filter(|&id| id != leader).collect()
+    }
+
+    /// Commits at least `count` more blocks, whatever elections come between.
+    fn commit(&mut self, count: usize, block_bytes: usize) {
+        let goal = self.committed.len() + count;
+        while self.committed.len() < goal {
+            let (leader, term) = self.leader();
+            let Node { replication, applied, .. } = self.node(leader);
+            for number in applied.lock().blocks.len() + 1..=goal {
+                let mut block = format!("block {number} of term {term}").into_bytes();
+                block.resize(block_bytes, number as u8);
+                replication.propose(term, number as u64, block.into());
+            }
+            let blocks = eventually("the blocks to commit", || {
+                let applied = applied.lock();
+                (applied.blocks.len() >= goal || applied.leading != Some(term))
+                    .then(|| applied.blocks.clone())
+            });
+            assert!(blocks.starts_with(&self.committed), "a committed block changed");
+            self.committed = blocks;
+        }
+    }
+
+    fn await_agreement(&self) {
+        for node in self.running() {
+            eventually(&format!("node {} to catch up", node.peers.id()), || {
+                let applied = node.applied.lock();
+                (applied.caught_up && applied.blocks.len() >= self.committed.len()).then_some(())
+            });
+            assert!(node.applied.lock().blocks.starts_with(&self.committed));
+        }
+    }
+}
+
+#[test]
+fn nine_nodes_keep_committing_after_losing_four_with_the_leader() {
+    let mut cluster = Cluster::start(9, 1 << 20);
+    cluster.commit(50, 20_000);
+    let mut lost = cluster.followers()[..3].to_vec();
+    lost.push(cluster.leader().0);
+    lost.iter().for_each(|&id| cluster.crash(id));
+    cluster.commit(50, 20_000);
+    lost.iter().for_each(|&id| cluster.boot(id));
+    cluster.await_agreement();
+}
+
+#[test]
+fn a_cluster_that_crashed_whole_keeps_its_blocks() {
+    let mut cluster = Cluster::start(5, 10_000);
+    for _ in 0..3 {
+        cluster.commit(20, 1000);
+        (0..5).for_each(|id| cluster.crash(id));
+        (0..5).for_each(|id| cluster.boot(id));
+        cluster.await_agreement();
+    }
+}
+
+#[test]
+fn an_emptied_follower_is_sent_entries_that_have_left_memory() {
+    let mut cluster = Cluster::start(4, 4 << 20);
+    let emptied = cluster.followers()[0];
+    cluster.crash(emptied);
+    std::fs::remove_dir_all(cluster.log_dir(emptied)).unwrap();
+    (0..6).for_each(|_| cluster.commit(10, 400_000));
+    Log::create_empty(&cluster.log_dir(emptied)).unwrap();
+    cluster.boot(emptied);
+    cluster.await_agreement();
+}
+
+#[test]
+fn a_stuck_applier_holds_up_nobody_and_then_catches_up_from_its_log() {
+    let mut cluster = Cluster::start(4, 4 << 20);
+    let stuck = cluster.node(cluster.followers()[0]).applied.clone();
+    let (leader, term) = cluster.leader();
+    let held = stuck.lock();
+    let Node { replication, applied, .. } = cluster.node(leader);
+    for number in 1..=50 {
+        assert!(replication.propose(term, number, vec![number as u8; 400_000].into()));
+        eventually("a commit", || (applied.lock().blocks.len() as u64 == number).then_some(()));
+    }
+    drop(held);
+    let blocks = applied.lock().blocks.clone();
+    cluster.committed = blocks;
+    cluster.await_agreement();
+}
+
+#[test]
+fn a_leader_without_a_majority_confirms_nothing_and_its_block_is_replaced() {
+    let mut cluster = Cluster::start(5, 1 << 20);
+    cluster.commit(3, 100);
+    let ((leader, term), followers) = (cluster.leader(), cluster.followers());
+    let confirm = |cluster: &Cluster| {
+        let (done, confirmed) = mpsc::channel();
+        cluster.node(leader).replication.confirm(term, Box::new(move || done.send(()).unwrap()));
+        confirmed.recv_timeout(PATIENCE)
+    };
+    assert_eq!(confirm(&cluster), Ok(()));
+    followers.iter().for_each(|&id| cluster.crash(id));
+    cluster.node(leader).replication.propose(term, 4, "never committed".into());
+    assert_eq!(confirm(&cluster), Err(mpsc::RecvTimeoutError::Disconnected));
+    assert_eq!(cluster.node(leader).applied.lock().blocks.len(), 3);
+    assert!(!cluster.node(leader).replication.propose(term, 5, "refused".into()));
+    followers.iter().for_each(|&id| cluster.boot(id));
+    cluster.commit(3, 100);
+    cluster.await_agreement();
+}
+
+#[test]
+fn a_leader_whose_log_takes_no_writes_steps_down_and_carries_on_later() {
+    let mut cluster = Cluster::start(5, 100);
+    cluster.commit(2, 1000);
+    cluster.await_agreement();
+    let (leader, term) = cluster.leader();
+    let (dir, away) = (cluster.log_dir(leader), cluster.dir.path().join("away"));
+    std::fs::rename(&dir, &away).unwrap();
+    cluster.node(leader).replication.propose(term, 3, "needs a new segment".into());
+    eventually("another leader", || (cluster.leader().0 != leader).then_some(()));
+    cluster.commit(5, 1000);
+    std::fs::rename(&away, &dir).unwrap();
+    cluster.await_agreement();
+}
+
+#[test]
+fn leadership_moves_on_request_and_before_a_planned_stop() {
+    let mut cluster = Cluster::start(5, 1 << 20);
+    cluster.commit(5, 100);
+    let chosen = cluster.followers()[2];
+    assert_eq!(
+        cluster.node(chosen).replication.transfer_leadership(None),
+        Err(ChangeError::NotLeader)
+    );
+    eventually("the chosen leader", || {
+        let moved = cluster.node(cluster.leader().0).replication.transfer_leadership(Some(chosen));
+        (moved == Ok(chosen)).then_some(())
+    });
+    cluster.commit(5, 100);
+    let (leader, term) = cluster.leader();
+    cluster.node(leader).replication.stop();
+    let last_seen = cluster.node(leader).replication.status();
+    assert!(last_seen.term > term && last_seen.leader.is_some_and(|id| id != leader));
+    cluster.crash(leader);
+    cluster.commit(5, 100);
+    cluster.await_agreement();
+}
+
+#[test]
+fn a_member_is_replaced_by_a_new_one_that_then_counts() {
+    let mut cluster = Cluster::start(4, 1 << 20);
+    cluster.commit(10, 1000);
+    let (leaving, crashing) = (cluster.followers()[0], cluster.followers()[1]);
+    let replication = cluster.node(cluster.leader().0).replication.clone();
+    assert_eq!(replication.remove_member(leaving), Err(ChangeError::TooFew));
+    Log::create_empty(&cluster.log_dir(4)).unwrap();
+    cluster.boot(4);
+    replication.add_member(cluster.machines.0[4].clone()).unwrap();
+    cluster.await_agreement();
+    replication.remove_member(leaving).unwrap();
+    cluster.crash(leaving);
+    cluster.crash(crashing);
+    cluster.commit(10, 1000);
+    cluster.await_agreement();
+}
