@@ -2,6 +2,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use forewarn_types::wire::DecodeError;
 use forewarn_types::{Key, Value};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -9,8 +10,9 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 /// Cheap to clone, because one failed read may have many waiters.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    #[error("{}: {cause}", path.display())]
-    Io { path: Arc<Path>, cause: Arc<io::Error> },
+    /// The message names the file.
+    #[error("{0}")]
+    Io(Arc<io::Error>),
     #[error("{} is damaged at offset {offset}: {cause}", path.display())]
     Damaged { path: Arc<Path>, offset: u64, cause: &'static str },
     #[error("the store in {} is already open", .0.display())]
@@ -26,12 +28,19 @@ pub struct Conflict {
     pub values: [Value; 2],
 }
 
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error.into())
+    }
+}
+
 impl Error {
+    /// Adds the path to an error that did not come through the disk.
     pub(crate) fn io(path: &Path) -> impl FnOnce(io::Error) -> Self {
-        move |cause| Self::Io { path: path.into(), cause: cause.into() }
+        move |cause| io::Error::new(cause.kind(), format!("{}: {cause}", path.display())).into()
     }
 
-    pub(crate) fn damaged(path: &Path, offset: u64, cause: &'static str) -> Self {
-        Self::Damaged { path: path.into(), offset, cause }
+    pub(crate) fn damaged(path: &Path, offset: u64) -> impl FnOnce(DecodeError) -> Self {
+        move |DecodeError(cause)| Self::Damaged { path: path.into(), offset, cause }
     }
 }

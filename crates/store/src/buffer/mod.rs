@@ -1,0 +1,74 @@
+//! The write buffer: what has been applied since the last flush.
+//!
+//! Both halves are hash tables of fixed size over memory that is only ever appended to. One thread
+//! writes while any number read, and neither waits for the other, so a reader that loses its core
+//! cannot hold up the applier.
+
+mod entries;
+mod postings;
+
+use std::sync::atomic::AtomicU32;
+
+pub use entries::{Batch, EntryBuffer};
+pub use postings::PostingBuffer;
+
+use crate::Options;
+
+pub struct Buffer {
+    pub entries: EntryBuffer,
+    pub postings: PostingBuffer,
+}
+
+impl Buffer {
+    /// A buffer with room for this block at least.
+    pub fn new(options: &Options, batch: &Batch, postings: usize) -> Self {
+        // Every node applies the same blocks, so equal buffers would make all flush at once.
+        let bytes = rand::random_range(options.buffer_bytes() / 4 * 3..=options.buffer_bytes());
+        Self {
+            entries: EntryBuffer::new((bytes / 2).max(batch.bytes())),
+            postings: PostingBuffer::new((bytes * 2 / 5 / postings::POSTING_BYTES).max(postings)),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.entries.bytes() + self.postings.bytes()
+    }
+}
+
+/// The first link of each chain. A hash's top bits choose the chain, so chains are in hash order.
+struct Heads(Box<[AtomicU32]>);
+
+/// The link that ends a chain.
+const END: u32 = 0;
+
+/// How many records ahead memory is prefetched.
+const LOOKAHEAD: usize = 8;
+
+impl Heads {
+    fn new(count: usize) -> Self {
+        Self((0..count.max(1)).map(|_| AtomicU32::new(END)).collect())
+    }
+
+    #[inline]
+    fn number(&self, prefix: u32) -> usize {
+        ((u64::from(prefix) * self.0.len() as u64) >> 32) as usize
+    }
+
+    #[inline]
+    fn of(&self, prefix: u32) -> &AtomicU32 {
+        &self.0[self.number(prefix)]
+    }
+}
+
+/// Starts loading `target` into the processor's cache.
+#[inline(always)]
+pub fn prefetch<T>(target: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has SSE, and a prefetch reads and changes nothing.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(target).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = target;
+}

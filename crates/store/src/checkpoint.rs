@@ -1,0 +1,55 @@
+//! Copies of a store that cost no space, because parts never change and can be hard-linked.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::Path;
+
+use forewarn_disk::{Disk, DiskModel};
+use forewarn_types::Position;
+
+use crate::manifest::{self, Manifest};
+use crate::{Error, Result};
+
+/// The files of a closed store. Copied to any folder, they open as that store.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    pub position: Position,
+    /// Names and sizes. The manifest is last. The rest have random names and never change, so a
+    /// file of the same name on another node need not be copied again.
+    pub files: Vec<(String, u64)>,
+}
+
+impl Checkpoint {
+    /// Lists the closed store in `dir`.
+    pub fn read(dir: &Path) -> Result<Self> {
+        Ok(Self::of(&Manifest::read(dir)?))
+    }
+
+    /// Makes `to` a durable copy of the closed store in `from`, which is only read. Parts are
+    /// hard-linked, or copied if `to` is on another file system.
+    pub fn link(from: &Path, to: &Path) -> Result<Self> {
+        Self::write(&Disk::new(DiskModel::None)?, &Manifest::read(from)?, from, to)
+    }
+
+    pub(crate) fn write(disk: &Disk, manifest: &Manifest, from: &Path, to: &Path) -> Result<Self> {
+        Manifest::prepare(to)?;
+        // An earlier attempt may have been cut short.
+        Manifest::default().remove_garbage(to)?;
+        for (name, _) in manifest.files() {
+            let (source, copy) = (from.join(&name), to.join(&name));
+            match fs::hard_link(&source, &copy) {
+                Err(error) if error.kind() == ErrorKind::CrossesDevices => fs::copy(&source, &copy)
+                    .and_then(|_| File::open(&copy)?.sync_all())
+                    .map_err(Error::io(&copy))?,
+                linked => linked.map_err(Error::io(&source))?,
+            }
+        }
+        manifest.write_first(disk, to)?;
+        Ok(Self::of(manifest))
+    }
+
+    fn of(manifest: &Manifest) -> Self {
+        let itself = (manifest::FILE_NAME.into(), manifest.encode().len() as u64);
+        Self { position: manifest.position, files: manifest.files().chain([itself]).collect() }
+    }
+}

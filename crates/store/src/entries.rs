@@ -1,0 +1,326 @@
+//! The table of state: keys and their values, where an absent value hides older ones.
+//!
+//! ```text
+//! payload   address count u16 | addresses, 20 bytes each | entries
+//! entry     prefix less the one before, varint | shape u8 | address number, varint | word | value
+//! shape     0-32: a slot, whose word has that many bytes   33: an account   34: code, by its hash
+//! value     varint length, then the `Wire` encoding
+//! index     for each 4 KiB block, the first prefix on its page, u32
+//! ```
+//!
+//! Entries with one prefix always share a page, which grows past one block if it must (for code).
+//! So the index names the one page that can hold a key.
+
+use std::ops::Range;
+
+use alloy_primitives::B256;
+use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
+use forewarn_types::{Key, Value};
+
+use crate::filter::Probe;
+use crate::page::{BLOCK_BYTES, PAYLOAD_BYTES, PageFile, PageWriter, page_bytes};
+use crate::table::{self, Prefixes, Table};
+use crate::{Result, Salt};
+
+const SHAPE_ACCOUNT: u8 = 33;
+const SHAPE_CODE: u8 = 34;
+
+/// The encoding of [`Value::Absent`].
+pub const ABSENT: &[u8] = &[0];
+
+pub fn decode_value(bytes: &[u8]) -> Result<Value, DecodeError> {
+    let mut reader = Reader::new(bytes);
+    let value = Value::decode(&mut reader)?;
+    reader.finish().map(|()| value)
+}
+
+/// A key with its prefix, laid flat in the order that it sorts by. Unused bytes are zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Placed {
+    pub prefix: u32,
+    address: [u8; 20],
+    shape: u8,
+    word: [u8; 32],
+}
+
+impl Placed {
+    #[inline]
+    pub fn new(salt: &Salt, key: &Key) -> Self {
+        Self::with_prefix(table::prefix(salt.place(key)), key)
+    }
+
+    #[inline]
+    pub fn with_prefix(prefix: u32, key: &Key) -> Self {
+        let (address, shape, word) = match key {
+            Key::Account(address) => (address.0.0, SHAPE_ACCOUNT, [0; 32]),
+            Key::Slot(address, slot) => {
+                let zeros = slot.iter().take_while(|&&byte| byte == 0).count();
+                (address.0.0, 32 - zeros as u8, slot.0)
+            }
+            Key::Code(hash) => ([0; 20], SHAPE_CODE, hash.0),
+        };
+        Self { prefix, address, shape, word }
+    }
+
+    #[inline]
+    pub fn key(&self) -> Key {
+        match self.shape {
+            SHAPE_ACCOUNT => Key::Account(self.address.into()),
+            SHAPE_CODE => Key::Code(B256::new(self.word)),
+            _ => Key::Slot(self.address.into(), B256::new(self.word)),
+        }
+    }
+
+    pub fn is_code(&self) -> bool {
+        self.shape == SHAPE_CODE
+    }
+}
+
+#[inline]
+fn word_bytes(shape: u8) -> usize {
+    if shape == SHAPE_ACCOUNT { 0 } else { usize::from(shape.min(32)) }
+}
+
+/// An entry whose key is not yet put together, which most that a look-up passes never need.
+struct RawEntry<'a> {
+    shape: u8,
+    address: u64,
+    word: &'a [u8],
+    value: &'a [u8],
+}
+
+impl<'a> RawEntry<'a> {
+    #[inline(always)]
+    fn decode(reader: &mut Reader<'a>, prefix: &mut u32) -> Result<Self, DecodeError> {
+        *prefix = prefix.wrapping_add(reader.varint()? as u32);
+        let (shape, address) = (reader.byte()?, reader.varint()?);
+        Ok(Self { shape, address, word: reader.take(word_bytes(shape))?, value: reader.bytes()? })
+    }
+
+    #[inline(always)]
+    fn key(&self, prefix: u32, payload: &[u8]) -> Result<Placed, DecodeError> {
+        let addresses = payload.get(2..).unwrap_or_default().as_chunks().0;
+        let address =
+            *addresses.get(self.address as usize).ok_or(DecodeError("no such address"))?;
+        let word = self.word.try_into().unwrap_or_else(|_| B256::left_padding_from(self.word).0);
+        Ok(Placed { prefix, address, shape: self.shape, word })
+    }
+}
+
+/// A reader at a payload's first entry.
+fn skip_addresses(payload: &[u8]) -> Result<Reader<'_>, DecodeError> {
+    let mut reader = Reader::new(payload);
+    let count = u16::from_le_bytes(reader.array()?);
+    reader.take(20 * usize::from(count))?;
+    Ok(reader)
+}
+
+/// Checks the pages in `bytes`, read at `offset`, and visits their entries within `prefixes`.
+pub fn visit_pages(
+    file: &PageFile,
+    mut offset: u64,
+    mut bytes: &[u8],
+    prefixes: &Prefixes,
+    mut visit: impl FnMut(&Placed, &[u8]) -> Result<(), DecodeError>,
+) -> Result<()> {
+    let mut visit_page = |payload| {
+        let (mut reader, mut prefix) = (skip_addresses(payload)?, 0);
+        while reader.remaining() > 0 {
+            let entry = RawEntry::decode(&mut reader, &mut prefix)?;
+            if prefix > *prefixes.end() {
+                break;
+            } else if prefix >= *prefixes.start() {
+                visit(&entry.key(prefix, payload)?, entry.value)?;
+            }
+        }
+        Ok(())
+    };
+    while !bytes.is_empty() {
+        let payload = file.payload(offset, bytes)?;
+        visit_page(payload).map_err(file.damaged(offset))?;
+        bytes = &bytes[page_bytes(payload.len())..];
+        offset += page_bytes(payload.len()) as u64;
+    }
+    Ok(())
+}
+
+/// How many fences are at most `prefix`. Prefixes are uniform, so interpolation lands within a
+/// few cache lines, where bisecting a large index would miss the cache ten times.
+fn fences_through(fences: &[[u8; 4]], prefix: u32) -> usize {
+    const SLACK: usize = 64;
+    let number = |fence: &[u8; 4]| u64::from(u32::from_le_bytes(*fence));
+    let through = |fence: &[u8; 4]| number(fence) <= prefix.into();
+    if let [first, .., last] = fences
+        && through(first)
+        && !through(last)
+    {
+        let (part, whole) = (u64::from(prefix) - number(first), number(last) - number(first));
+        let guess = (part * fences.len() as u64 / whole) as usize;
+        let (low, high) = (guess.saturating_sub(SLACK), (guess + SLACK).min(fences.len() - 1));
+        if through(&fences[low]) && !through(&fences[high]) {
+            return low + fences[low..high].partition_point(through);
+        }
+    }
+    fences.partition_point(through)
+}
+
+pub struct Entries {
+    /// The entries with the newest prefix, held back until it is known whether they all fit.
+    group: Vec<(Placed, Range<usize>)>,
+    group_values: Vec<u8>,
+    addresses: Vec<[u8; 20]>,
+    /// By a hash of an address, where it may be in `addresses`. A miss only costs a second copy.
+    address_guesses: Box<[u16; 1024]>,
+    body: Vec<u8>,
+    /// The first and last prefixes in `body`.
+    first: u32,
+    last: u32,
+    index: Vec<u8>,
+}
+
+impl Entries {
+    fn close_group(&mut self, pages: &mut PageWriter) -> Result<()> {
+        let (addresses, body) = (self.addresses.len(), self.body.len());
+        self.encode_group();
+        if body > 0 && self.payload_bytes() > PAYLOAD_BYTES {
+            self.addresses.truncate(addresses);
+            self.body.truncate(body);
+            self.close_page(pages)?;
+            self.encode_group();
+        }
+        self.group.clear();
+        self.group_values.clear();
+        Ok(())
+    }
+
+    fn encode_group(&mut self) {
+        for (key, value) in &self.group {
+            if self.body.is_empty() {
+                (self.first, self.last) = (key.prefix, 0);
+            }
+            let tail = u64::from_le_bytes(*key.address.last_chunk().expect("20 bytes"));
+            let guess = &mut self.address_guesses[(tail.wrapping_mul(MIX) >> 54) as usize];
+            if self.addresses.get(usize::from(*guess)) != Some(&key.address) {
+                *guess = u16::try_from(self.addresses.len()).expect("few keys share a prefix");
+                self.addresses.push(key.address);
+            }
+            put_varint(&mut self.body, (key.prefix - self.last).into());
+            self.body.push(key.shape);
+            put_varint(&mut self.body, (*guess).into());
+            self.body.extend_from_slice(&key.word[32 - word_bytes(key.shape)..]);
+            put_bytes(&mut self.body, &self.group_values[value.clone()]);
+            self.last = key.prefix;
+        }
+    }
+
+    fn payload_bytes(&self) -> usize {
+        2 + 20 * self.addresses.len() + self.body.len()
+    }
+
+    fn close_page(&mut self, pages: &mut PageWriter) -> Result<()> {
+        for _ in 0..page_bytes(self.payload_bytes()) / BLOCK_BYTES {
+            self.index.extend(self.first.to_le_bytes());
+        }
+        let count = (self.addresses.len() as u16).to_le_bytes();
+        pages.push(&[&count, self.addresses.as_flattened(), &self.body])?;
+        self.addresses.clear();
+        self.body.clear();
+        Ok(())
+    }
+}
+
+/// 2^64 divided by the golden ratio.
+const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
+
+impl Table for Entries {
+    const NUMBER: usize = 0;
+    type Key = Placed;
+
+    #[inline]
+    fn prefix(key: &Placed) -> u32 {
+        key.prefix
+    }
+
+    fn is_filtered(_: &Placed) -> bool {
+        true
+    }
+
+    /// Keys of one place get one spot and different marks, so a written field of a struct never
+    /// sends a read of its unwritten neighbour to the wrong run.
+    #[inline]
+    fn probe(key: &Placed) -> Probe {
+        let mut word = key.word;
+        word[31] &= !31;
+        let pieces = key.address[4..].as_chunks().0.iter().chain(word.as_chunks().0);
+        let hash = pieces.fold(u64::from(key.prefix), |hash, piece| {
+            (hash.rotate_left(29) ^ u64::from_le_bytes(*piece)).wrapping_mul(MIX)
+        });
+        let hash = (hash ^ hash >> 32).wrapping_mul(MIX);
+        let member = if key.shape == SHAPE_ACCOUNT { 32 } else { key.word[31] & 31 };
+        Probe { spot: u64::from(key.prefix) << 32 | hash >> 32, mark: member ^ (hash >> 26) as u8 }
+    }
+
+    #[inline]
+    fn decode(
+        payload: &[u8],
+        at: &mut usize,
+        key: &mut Placed,
+    ) -> Result<Option<Range<usize>>, DecodeError> {
+        let (mut reader, mut prefix) = match *at {
+            at if at == payload.len() => return Ok(None),
+            0 => (skip_addresses(payload)?, 0),
+            at => (Reader::new(&payload[at..]), key.prefix),
+        };
+        let entry = RawEntry::decode(&mut reader, &mut prefix)?;
+        *key = entry.key(prefix, payload)?;
+        *at = payload.len() - reader.remaining();
+        Ok(Some(*at - entry.value.len()..*at))
+    }
+
+    fn span(index: &[u8], _: u64, prefixes: &Prefixes) -> Range<u64> {
+        let fences = index.as_chunks().0;
+        let through = fences_through(fences, *prefixes.start());
+        let end = match prefixes.start() == prefixes.end() {
+            true => through,
+            false => fences_through(fences, *prefixes.end()),
+        };
+        let mut start = through.saturating_sub(1);
+        while start > 0 && fences[start - 1] == fences[start] {
+            start -= 1;
+        }
+        (start * BLOCK_BYTES) as u64..(end * BLOCK_BYTES) as u64
+    }
+
+    fn new(_: u64, _: u64) -> Self {
+        Self {
+            group: Vec::new(),
+            group_values: Vec::new(),
+            addresses: Vec::new(),
+            address_guesses: Box::new([0; _]),
+            body: Vec::new(),
+            first: 0,
+            last: 0,
+            index: Vec::new(),
+        }
+    }
+
+    #[inline]
+    fn push(&mut self, key: &Placed, value: &[u8], pages: &mut PageWriter) -> Result<()> {
+        if let Some((last, _)) = self.group.last() {
+            assert!(last < key, "entries must ascend");
+            if last.prefix != key.prefix {
+                self.close_group(pages)?;
+            }
+        }
+        let start = self.group_values.len();
+        self.group_values.extend_from_slice(value);
+        self.group.push((*key, start..self.group_values.len()));
+        Ok(())
+    }
+
+    fn finish(mut self, pages: &mut PageWriter) -> Result<Vec<u8>> {
+        self.close_group(pages)?;
+        self.close_page(pages)?;
+        Ok(self.index)
+    }
+}

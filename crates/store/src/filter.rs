@@ -1,0 +1,118 @@
+//! Tells whether a part may hold a key, and whether it may hold any key in a range of prefixes.
+//!
+//! A Bloom filter cannot answer the second question. This one keeps the keys' order: the top bits
+//! of a key's spot choose a cell of 8 to 16 keys, which stores the next 10 bits and a 6-bit mark.
+//! That takes 18 to 20 bits a key. It is wrong about at most one absent key in 4,000, and one
+//! empty range in 30.
+//!
+//! ```text
+//! payload   cell bits u8 | first cell u32 | start count u32 | starts u32... | remainders u16...
+//! ```
+
+use forewarn_types::wire::{DecodeError, Reader};
+
+use crate::table::Prefixes;
+
+const CELL_KEYS: u64 = 16;
+const SPOT_BITS: u32 = 10;
+const MARK_BITS: u32 = 6;
+
+/// What a filter knows of a key.
+#[derive(Clone, Copy)]
+pub struct Probe {
+    /// A hash that starts with the key's prefix.
+    pub spot: u64,
+    /// Its low six bits tell apart keys with one spot.
+    pub mark: u8,
+}
+
+pub struct Filter {
+    cell_bits: u32,
+    first_cell: u32,
+    /// Where each cell from `first_cell` on begins in `remainders`.
+    starts: Vec<u32>,
+    remainders: Vec<u16>,
+}
+
+impl Filter {
+    /// About how much memory covers this many keys.
+    pub fn bytes_for(keys: u64) -> u64 {
+        keys * 5 / 2
+    }
+
+    /// An empty filter for part of a run that has about `run_keys` keys in all.
+    pub fn new(run_keys: u64) -> Self {
+        let cell_bits = (run_keys / CELL_KEYS).next_power_of_two().ilog2().min(32);
+        Self { cell_bits, first_cell: 0, starts: Vec::new(), remainders: Vec::new() }
+    }
+
+    /// Prefixes must not descend.
+    #[inline]
+    pub fn push(&mut self, probe: Probe) {
+        let (cell, remainder) = self.split(probe);
+        if self.starts.is_empty() {
+            self.first_cell = cell;
+        }
+        let start = u32::try_from(self.remainders.len()).expect("a filter is under 8 GiB");
+        self.starts.resize((cell - self.first_cell) as usize + 1, start);
+        self.remainders.push(remainder);
+    }
+
+    #[inline]
+    pub fn may_hold(&self, probe: Probe) -> bool {
+        let (cell, remainder) = self.split(probe);
+        self.cell(cell).contains(&remainder)
+    }
+
+    pub fn may_hold_any(&self, prefixes: &Prefixes) -> bool {
+        let low = self.split(Probe { spot: u64::from(*prefixes.start()) << 32, mark: 0 });
+        let high = self.split(Probe { spot: !(u64::from(!*prefixes.end()) << 32), mark: u8::MAX });
+        (low.0.max(self.first_cell)..=high.0).take(self.starts.len()).any(|cell| {
+            self.cell(cell).iter().any(|&remainder| (low..=high).contains(&(cell, remainder)))
+        })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = vec![self.cell_bits as u8];
+        bytes.extend(self.first_cell.to_le_bytes());
+        bytes.extend((self.starts.len() as u32).to_le_bytes());
+        bytes.extend(self.starts.iter().flat_map(|start| start.to_le_bytes()));
+        bytes.extend(self.remainders.iter().flat_map(|remainder| remainder.to_le_bytes()));
+        bytes
+    }
+
+    pub fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(payload);
+        let cell_bits = u32::from(reader.byte()?);
+        let first_cell = u32::from_le_bytes(reader.array()?);
+        let count = u32::from_le_bytes(reader.array()?) as usize;
+        let starts = reader.take(4 * count)?.as_chunks().0;
+        let starts: Vec<_> = starts.iter().copied().map(u32::from_le_bytes).collect();
+        let remainders = reader.take(reader.remaining())?.as_chunks().0;
+        let remainders: Vec<_> = remainders.iter().copied().map(u16::from_le_bytes).collect();
+        let inside = starts.last().is_none_or(|&start| start as usize <= remainders.len());
+        if cell_bits <= 32 && inside && starts.is_sorted() {
+            Ok(Self { cell_bits, first_cell, starts, remainders })
+        } else {
+            Err(DecodeError("a filter is malformed"))
+        }
+    }
+
+    #[inline]
+    fn split(&self, Probe { spot, mark }: Probe) -> (u32, u16) {
+        let kept = spot >> (64 - self.cell_bits - SPOT_BITS);
+        let mark = u16::from(mark) & ((1 << MARK_BITS) - 1);
+        ((kept >> SPOT_BITS) as u32, (kept as u16) << MARK_BITS | mark)
+    }
+
+    #[inline]
+    fn cell(&self, cell: u32) -> &[u16] {
+        let starts =
+            cell.checked_sub(self.first_cell).and_then(|at| self.starts.get(at as usize..));
+        match starts {
+            Some(&[start, end, ..]) => &self.remainders[start as usize..end as usize],
+            Some(&[start]) => &self.remainders[start as usize..],
+            _ => &[],
+        }
+    }
+}

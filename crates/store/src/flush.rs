@@ -1,0 +1,73 @@
+//! The thread that turns each frozen buffer into a run of each table. It never merges, so a flush
+//! waits for nothing but the disk.
+
+use std::time::Duration;
+
+use forewarn_types::Position;
+
+use crate::buffer::Buffer;
+use crate::entries::Entries;
+use crate::postings::Postings;
+use crate::run::{Part, PartWriter, Run};
+use crate::shared::{Shared, release, remove};
+use crate::table::{ALL_PREFIXES, Table};
+use crate::{Posting, Result};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// About what a posting takes on disk.
+const POSTING_BYTES: u64 = 9;
+
+pub fn run(shared: &Shared) {
+    loop {
+        shared.changed.wait_while(&mut shared.progress.lock(), |progress| {
+            progress.flushed == progress.frozen && !shared.is_closing()
+        });
+        if shared.is_closing() {
+            return;
+        }
+        let (buffer, position) = shared.version().frozen.last().expect("one is frozen").clone();
+        let result = shared.using(buffer.postings.bytes(), || flush(shared, &buffer, position));
+        release(result.is_ok().then_some(buffer).into_iter().collect());
+        shared.announce(|progress| {
+            progress.flushed += u64::from(result.is_ok());
+            progress.flush_error = result.clone().err();
+        });
+        if let Err(error) = result {
+            shared.back_off("flush", error, RETRY_PAUSE);
+        }
+    }
+}
+
+fn flush(shared: &Shared, buffer: &Buffer, position: Position) -> Result<()> {
+    shared.step("flush begun")?;
+    let entries = write_entries(shared, buffer)?;
+    let postings = buffer.postings.sorted();
+    let blocks = postings.iter().map(|posting| posting.block);
+    let blocks = blocks.clone().min().unwrap_or(0)..=blocks.max().unwrap_or(0);
+    let postings = shared
+        .step("entries written")
+        .and_then(|()| write_postings(shared, postings))
+        .inspect_err(|_| entries.iter().for_each(remove))?;
+    shared.edit(Some(position), |tables| {
+        for (runs, part) in tables.iter_mut().zip([entries, postings]) {
+            let parts = part.into_iter().collect();
+            runs.insert(0, Run { id: rand::random(), blocks: blocks.clone(), parts });
+        }
+    })
+}
+
+fn write_entries(shared: &Shared, buffer: &Buffer) -> Result<Option<Part>> {
+    let plan = shared.plan(buffer.entries.bytes() as u64, Some(buffer.entries.keys()));
+    let mut writer = PartWriter::<Entries>::new(plan, rand::random());
+    buffer.entries.range(ALL_PREFIXES).try_for_each(|(key, value)| writer.push(key, value))?;
+    writer.finish()
+}
+
+fn write_postings(shared: &Shared, postings: Vec<Posting>) -> Result<Option<Part>> {
+    let filtered = postings.iter().filter(|posting| Postings::is_filtered(posting)).count();
+    let plan = shared.plan(postings.len() as u64 * POSTING_BYTES, Some(filtered as u64));
+    let mut writer = PartWriter::<Postings>::new(plan, rand::random());
+    postings.iter().try_for_each(|posting| writer.push(posting, &[]))?;
+    writer.finish()
+}

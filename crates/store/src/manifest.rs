@@ -1,0 +1,149 @@
+//! The manifest names the store's parts and the position that they hold. Replacing it is the only
+//! way that the store on disk ever changes; a part that it does not name is garbage.
+//!
+//! ```text
+//! manifest   "FWSTOR" | version u16 | salt, 16 bytes | log index | block | keys kept from |
+//!            list of entry runs | list of postings runs | CRC-32 of all before, u32
+//! run        id | first block | last block | list of parts
+//! part       id | first prefix | last prefix | filtered keys | data bytes | index offset | bytes
+//! ```
+//!
+//! Numbers without a width are varints.
+
+use std::collections::HashSet;
+use std::ffi::OsString;
+use std::path::Path;
+use std::{fs, io};
+
+use forewarn_disk::Disk;
+use forewarn_types::Position;
+use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
+
+use crate::run::{Run, Summary, Tables};
+use crate::table::EXTENSIONS;
+use crate::{Error, Result, Salt};
+
+pub const FILE_NAME: &str = "manifest";
+const MAGIC: &[u8] = b"FWSTOR\x01\0";
+
+#[derive(Default)]
+pub struct Manifest {
+    pub salt: Salt,
+    pub position: Position,
+    pub keys_kept_from: u64,
+    pub tables: Tables<Summary>,
+}
+
+impl Manifest {
+    pub fn read(dir: &Path) -> Result<Self> {
+        let path = dir.join(FILE_NAME);
+        let bytes = fs::read(&path).map_err(Error::io(&path))?;
+        Self::decode(&bytes).map_err(Error::damaged(&path, 0))
+    }
+
+    /// Makes the folder for a new store.
+    pub fn prepare(dir: &Path) -> Result<()> {
+        if dir.join(FILE_NAME).exists() {
+            let cause = io::Error::new(io::ErrorKind::AlreadyExists, "a store is already here");
+            return Err(Error::io(dir)(cause));
+        }
+        fs::create_dir_all(dir).map_err(Error::io(dir))
+    }
+
+    /// Writes the manifest of a new store, and makes its folder's name durable too.
+    pub fn write_first(&self, disk: &Disk, dir: &Path) -> Result<()> {
+        self.write(disk, dir)?;
+        Ok(disk.sync_dir(dir.join(".."))?)
+    }
+
+    pub fn write(&self, disk: &Disk, dir: &Path) -> Result<()> {
+        // Otherwise a crash could keep the manifest's new name and lose a part's.
+        disk.sync_dir(dir)?;
+        Ok(disk.replace(dir.join(FILE_NAME), &self.encode())?)
+    }
+
+    /// The parts' names and sizes.
+    pub fn files(&self) -> impl Iterator<Item = (String, u64)> {
+        self.tables.iter().enumerate().flat_map(|(table, runs)| {
+            let parts = runs.iter().flat_map(|run| &run.parts);
+            parts.map(move |part| (part.file_name(table), part.bytes))
+        })
+    }
+
+    /// Removes the parts that a crash left behind. Other files are not the store's.
+    pub fn remove_garbage(&self, dir: &Path) -> Result<()> {
+        let named: HashSet<OsString> = self.files().map(|(name, _)| name.into()).collect();
+        for file in fs::read_dir(dir).map_err(Error::io(dir))? {
+            let file = file.map_err(Error::io(dir))?;
+            let path = file.path();
+            let is_part = path.extension().is_some_and(|it| EXTENSIONS.iter().any(|&of| it == of));
+            if is_part && !named.contains(&file.file_name()) {
+                fs::remove_file(&path).map_err(Error::io(&path))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = [MAGIC, &self.salt.0].concat();
+        put_varints(&mut out, [self.position.index, self.position.block, self.keys_kept_from]);
+        self.tables.iter().for_each(|runs| runs.encode(&mut out));
+        out.extend(crc32fast::hash(&out).to_le_bytes());
+        out
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (body, stored) = bytes.split_last_chunk().ok_or(DecodeError("cut short"))?;
+        if crc32fast::hash(body) != u32::from_le_bytes(*stored) {
+            return Err(DecodeError("the manifest's checksum is wrong"));
+        }
+        let mut reader =
+            Reader::new(body.strip_prefix(MAGIC).ok_or(DecodeError("unknown format"))?);
+        let manifest = Self {
+            salt: Salt(reader.array()?),
+            position: Position { index: reader.varint()?, block: reader.varint()? },
+            keys_kept_from: reader.varint()?,
+            tables: [reader.read()?, reader.read()?],
+        };
+        reader.finish().map(|()| manifest)
+    }
+}
+
+fn put_varints<const N: usize>(out: &mut Vec<u8>, numbers: [u64; N]) {
+    numbers.into_iter().for_each(|number| put_varint(out, number));
+}
+
+impl Wire for Run<Summary> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        put_varints(out, [self.id, *self.blocks.start(), *self.blocks.end()]);
+        self.parts.encode(out);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (id, blocks) = (reader.varint()?, reader.varint()?..=reader.varint()?);
+        Ok(Self { id, blocks, parts: reader.read()? })
+    }
+}
+
+impl Wire for Summary {
+    fn encode(&self, out: &mut Vec<u8>) {
+        put_varints(out, [self.id, self.first.into(), self.last.into(), self.filtered_keys]);
+        put_varints(out, [self.data_bytes, self.index_offset, self.bytes]);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let prefix = |number| u32::try_from(number).map_err(|_| DecodeError("a prefix is too big"));
+        let part = Self {
+            id: reader.varint()?,
+            first: prefix(reader.varint()?)?,
+            last: prefix(reader.varint()?)?,
+            filtered_keys: reader.varint()?,
+            data_bytes: reader.varint()?,
+            index_offset: reader.varint()?,
+            bytes: reader.varint()?,
+        };
+        let ordered =
+            [part.filtered_keys, part.data_bytes, part.index_offset, part.bytes].is_sorted();
+        ordered.then_some(part).ok_or(DecodeError("a part's sizes disagree"))
+    }
+}

@@ -1,0 +1,146 @@
+//! Reads several runs as one sorted sequence, in which the newest run's record hides equal keys.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use forewarn_disk::Disk;
+use forewarn_types::wire::DecodeError;
+
+use crate::page::PageReader;
+use crate::run::{Part, Run};
+use crate::table::{Prefixes, Table};
+use crate::{Error, Result};
+
+/// A place in one run. It lets go of each part that it passes, so the disk space can be freed.
+struct Cursor<T: Table> {
+    part: Part,
+    prefixes: Prefixes,
+    later: VecDeque<(Part, Prefixes)>,
+    pages: PageReader,
+    at: usize,
+    key: T::Key,
+    value: Range<usize>,
+}
+
+impl<T: Table> Cursor<T> {
+    /// Placed before the first record.
+    fn new(mut later: VecDeque<(Part, Prefixes)>) -> Option<Self> {
+        let (part, prefixes) = later.pop_front()?;
+        let pages = PageReader::new(part.span::<T>(&prefixes));
+        Some(Self { part, prefixes, later, pages, at: 0, key: T::Key::default(), value: 0..0 })
+    }
+
+    /// Moves to the next record, if there is one.
+    #[inline]
+    fn advance(&mut self, disk: &Disk, chunk_bytes: usize) -> Result<bool> {
+        loop {
+            match T::decode(self.pages.payload(), &mut self.at, &mut self.key) {
+                Ok(Some(value)) if self.prefixes.contains(&T::prefix(&self.key)) => {
+                    self.value = value;
+                    return Ok(true);
+                }
+                Ok(Some(_)) => {}
+                Ok(None) if self.next_page(disk, chunk_bytes)? => {}
+                Ok(None) => return Ok(false),
+                Err(cause) => return Err(self.damaged(cause)),
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn next_page(&mut self, disk: &Disk, chunk_bytes: usize) -> Result<bool> {
+        self.at = 0;
+        while !self.pages.advance(disk, self.part.file(), chunk_bytes)? {
+            match Self::new(std::mem::take(&mut self.later)) {
+                Some(next) => *self = next,
+                None => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
+    #[cold]
+    fn damaged(&self, cause: DecodeError) -> Error {
+        self.part.file().damaged(self.pages.offset())(cause)
+    }
+}
+
+pub struct Merge<'a, T: Table> {
+    disk: &'a Disk,
+    chunk_bytes: usize,
+    /// The unfinished runs, newest first. They are few, so a heap would only be slower.
+    cursors: Vec<Cursor<T>>,
+    /// The newest cursor with the least key.
+    least: usize,
+    /// Whether another cursor has that key too.
+    tied: bool,
+}
+
+impl<'a, T: Table> Merge<'a, T> {
+    pub fn new(
+        disk: &'a Disk,
+        runs: &[Run],
+        prefixes: Prefixes,
+        chunk_bytes: usize,
+    ) -> Result<Self> {
+        let mut cursors = Vec::new();
+        for run in runs {
+            let parts = run.overlaps(prefixes.clone()).map(|(part, some)| (part.clone(), some));
+            if let Some(mut cursor) = Cursor::new(parts.collect())
+                && cursor.advance(disk, chunk_bytes)?
+            {
+                cursors.push(cursor);
+            }
+        }
+        let mut merge = Self { disk, chunk_bytes, cursors, least: 0, tied: false };
+        merge.choose();
+        Ok(merge)
+    }
+
+    #[inline]
+    pub fn current(&self) -> Option<(&T::Key, &[u8])> {
+        let cursor = self.cursors.get(self.least)?;
+        Some((&cursor.key, &cursor.pages.payload()[cursor.value.clone()]))
+    }
+
+    /// Blames the current record's page.
+    pub fn damaged(&self, cause: DecodeError) -> Error {
+        self.cursors[self.least].damaged(cause)
+    }
+
+    #[inline]
+    pub fn advance(&mut self) -> Result<()> {
+        if self.tied {
+            for older in (self.least + 1..self.cursors.len()).rev() {
+                if self.cursors[older].key == self.cursors[self.least].key {
+                    self.step(older)?;
+                }
+            }
+        }
+        self.step(self.least)?;
+        self.choose();
+        Ok(())
+    }
+
+    #[inline]
+    fn step(&mut self, cursor: usize) -> Result<()> {
+        if !self.cursors[cursor].advance(self.disk, self.chunk_bytes)? {
+            self.cursors.remove(cursor);
+        }
+        Ok(())
+    }
+
+    /// Prefixes nearly always decide, and comparing only them needs no unpredictable branch.
+    #[inline]
+    fn choose(&mut self) {
+        let prefixes = self.cursors.iter().map(|cursor| T::prefix(&cursor.key));
+        let ranks = prefixes.clone().zip(0..).map(|(prefix, at)| u64::from(prefix) << 32 | at);
+        let least = ranks.min().unwrap_or(0);
+        self.least = least as u32 as usize;
+        self.tied = prefixes.filter(|&prefix| u64::from(prefix) == least >> 32).count() > 1;
+        if self.tied {
+            let all = 0..self.cursors.len();
+            self.least = all.min_by_key(|&at| &self.cursors[at].key).expect("some are tied");
+        }
+    }
+}

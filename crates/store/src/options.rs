@@ -1,0 +1,57 @@
+//! The store's limits, and how its memory is shared out.
+//!
+//! ```text
+//! 3/8   write buffers: one active, two waiting for the disk
+//! 1/8   sorting a flush, and the chunks that merges read and write
+//! 1/2   indexes, then filters in what is left
+//! ```
+
+use crate::page::BLOCK_BYTES;
+
+/// Full write buffers that may wait for the disk. With one more, `apply` blocks.
+pub(crate) const FROZEN_MAX: usize = 2;
+
+/// A buffer is flushed after this many log entries however small, since each is replayed after
+/// a crash.
+pub(crate) const BUFFER_APPLIES_MAX: usize = 16_384;
+
+/// About 300,000 writes and 850,000 postings, or a second of a burst.
+const BUFFER_BYTES_MAX: usize = 48 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Write buffers, indexes, filters and merge buffers together. Only two things can exceed
+    /// it: a block larger than a write buffer, and the entries' indexes (a thousandth of the
+    /// state's size on disk) if they alone take over half.
+    pub memory_bytes: usize,
+    /// The size at which a merge starts a new file, and frees the input that it has passed.
+    pub part_bytes: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { memory_bytes: 340 << 20, part_bytes: 256 << 20 }
+    }
+}
+
+impl Options {
+    pub(crate) fn buffer_bytes(&self) -> usize {
+        (self.memory_bytes / 8).clamp(BLOCK_BYTES, BUFFER_BYTES_MAX)
+    }
+
+    /// The size of a sequential read or write.
+    pub(crate) fn chunk_bytes(&self) -> usize {
+        (self.memory_bytes / 1024).next_power_of_two().clamp(4 * BLOCK_BYTES, 1 << 20)
+    }
+
+    /// The index that one run of postings may keep in memory. The rest of it stays on disk.
+    pub(crate) fn postings_index_bytes(&self) -> u64 {
+        (self.memory_bytes / 128) as u64
+    }
+
+    /// Room for each table's filters. Entries get most, as their reads are on a payment's path.
+    pub(crate) fn filter_bytes(&self, index_bytes: u64) -> [u64; 2] {
+        let spare = (self.memory_bytes as u64 / 2).saturating_sub(index_bytes);
+        [spare / 4 * 3, spare / 4]
+    }
+}

@@ -1,0 +1,218 @@
+//! A run is one table's records in order, cut by prefix into parts. A part is a file, written once
+//! and never changed, so nodes and checkpoints can share it by hard links.
+//!
+//! ```text
+//! part         data pages | filter page, if any | index page
+//! index page   "FWPART" | version u16 | the table's index
+//! ```
+
+use std::ops::{Range, RangeInclusive};
+use std::path::Path;
+use std::sync::Arc;
+
+use forewarn_disk::{Disk, Priority};
+use forewarn_types::wire::DecodeError;
+
+use crate::Result;
+use crate::filter::Filter;
+use crate::page::{PageFile, PageWriter};
+use crate::table::{EXTENSIONS, Prefixes, Table};
+
+const MAGIC: &[u8] = b"FWPART\x01\0";
+
+#[derive(Clone)]
+pub struct Run<P = Part> {
+    pub id: u64,
+    /// Includes the blocks of all its postings.
+    pub blocks: RangeInclusive<u64>,
+    /// Ascending and disjoint.
+    pub parts: Vec<P>,
+}
+
+/// Each table's runs, newest first.
+pub type Tables<P = Part> = [Vec<Run<P>>; 2];
+
+impl Run {
+    pub fn bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.summary.data_bytes).sum()
+    }
+
+    /// Each part that has some of `prefixes`, and which of them it has.
+    #[inline]
+    pub fn overlaps(&self, prefixes: Prefixes) -> impl Iterator<Item = (&Part, Prefixes)> {
+        let (first, last) = prefixes.into_inner();
+        let start = self.parts.partition_point(|part| part.summary.last < first);
+        let parts = self.parts[start..].iter().take_while(move |part| part.summary.first <= last);
+        parts.map(move |part| (part, first.max(part.summary.first)..=last.min(part.summary.last)))
+    }
+
+    /// The part that may hold `key`.
+    #[inline]
+    pub fn part_for<T: Table>(&self, key: &T::Key) -> Option<&Part> {
+        let (part, _) = self.overlaps(T::prefix(key)..=T::prefix(key)).next()?;
+        match &part.filter {
+            Some(filter) if T::is_filtered(key) && !filter.may_hold(T::probe(key)) => None,
+            _ => Some(part),
+        }
+    }
+
+    /// Gives up the records before `prefix`, or with `None` all of them.
+    pub fn trim(&mut self, prefix: Option<u32>) {
+        self.parts.retain(|part| prefix.is_some_and(|prefix| prefix <= part.summary.last));
+        if let (Some(part), Some(prefix)) = (self.parts.first_mut(), prefix) {
+            part.summary.first = part.summary.first.max(prefix);
+        }
+    }
+}
+
+/// What the manifest says of a part.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// Random, so that equal names mean equal contents on any two nodes.
+    pub id: u64,
+    /// The prefixes that count. A merge under way raises `first` past records still in the file.
+    pub first: u32,
+    pub last: u32,
+    /// The keys that a filter would cover.
+    pub filtered_keys: u64,
+    pub data_bytes: u64,
+    pub index_offset: u64,
+    pub bytes: u64,
+}
+
+impl Summary {
+    pub fn file_name(&self, table: usize) -> String {
+        format!("{:016x}.{}", self.id, EXTENSIONS[table])
+    }
+
+    pub fn filter_page(&self) -> Range<u64> {
+        self.data_bytes..self.index_offset
+    }
+
+    pub fn index_page(&self) -> Range<u64> {
+        self.index_offset..self.bytes
+    }
+}
+
+#[derive(Clone)]
+pub struct Part {
+    pub summary: Summary,
+    pub open: Arc<OpenPart>,
+    /// Absent if the file has none, or memory has no room for it.
+    pub filter: Option<Arc<Filter>>,
+}
+
+pub struct OpenPart {
+    file: PageFile,
+    index: Vec<u8>,
+}
+
+impl Part {
+    pub fn open(disk: &Disk, dir: &Path, table: usize, summary: Summary) -> Result<Self> {
+        let file =
+            PageFile { id: summary.id, file: disk.open(dir.join(summary.file_name(table)))? };
+        let size = file.file.size()?;
+        if size != summary.bytes {
+            let cause = DecodeError("the file's length is not the manifest's");
+            return Err(file.damaged(size.min(summary.bytes))(cause));
+        }
+        let index = file.read(disk, summary.index_page(), Priority::Background, |payload| {
+            payload.strip_prefix(MAGIC).map(Vec::from).ok_or(DecodeError("unknown format"))
+        })?;
+        Ok(Self { summary, open: Arc::new(OpenPart { file, index }), filter: None })
+    }
+
+    pub fn file(&self) -> &PageFile {
+        &self.open.file
+    }
+
+    pub fn index(&self) -> &[u8] {
+        &self.open.index
+    }
+
+    pub fn span<T: Table>(&self, prefixes: &Prefixes) -> Range<u64> {
+        T::span(self.index(), self.summary.data_bytes, prefixes)
+    }
+
+    pub fn read_filter(&self, disk: &Disk) -> Result<Filter> {
+        self.file().read(disk, self.summary.filter_page(), Priority::Background, Filter::decode)
+    }
+}
+
+/// Where and how the parts of one run are written.
+#[derive(Clone, Copy)]
+pub struct Plan<'a> {
+    pub disk: &'a Disk,
+    pub dir: &'a Path,
+    pub chunk_bytes: usize,
+    /// The run's expected size, and the memory that its index may take.
+    pub run_bytes: u64,
+    pub index_bytes: u64,
+    /// The run's expected number of filtered keys, if the part is to have a filter.
+    pub filtered_keys: Option<u64>,
+}
+
+/// Writes one part. The file is made with the first record.
+pub struct PartWriter<'a, T> {
+    plan: Plan<'a>,
+    table: T,
+    pages: Option<PageWriter>,
+    filter: Option<Filter>,
+    summary: Summary,
+}
+
+impl<'a, T: Table> PartWriter<'a, T> {
+    pub fn new(plan: Plan<'a>, id: u64) -> Self {
+        Self {
+            plan,
+            table: T::new(plan.run_bytes, plan.index_bytes),
+            pages: None,
+            filter: plan.filtered_keys.map(Filter::new),
+            summary: Summary { id, ..Summary::default() },
+        }
+    }
+
+    /// Whether the part has `bytes`, and can end before `next` without splitting a prefix.
+    #[inline]
+    pub fn is_full(&self, bytes: u64, next: &T::Key) -> bool {
+        self.pages.as_ref().is_some_and(|pages| pages.offset() >= bytes)
+            && T::prefix(next) != self.summary.last
+    }
+
+    #[inline]
+    pub fn push(&mut self, key: &T::Key, value: &[u8]) -> Result<()> {
+        let pages = match &mut self.pages {
+            Some(pages) => pages,
+            None => {
+                let Plan { disk, dir, chunk_bytes, .. } = self.plan;
+                let path = dir.join(self.summary.file_name(T::NUMBER));
+                self.summary.first = T::prefix(key);
+                self.pages.insert(PageWriter::create(disk, path, self.summary.id, chunk_bytes)?)
+            }
+        };
+        self.summary.last = T::prefix(key);
+        if T::is_filtered(key) {
+            self.summary.filtered_keys += 1;
+            if let Some(filter) = &mut self.filter {
+                filter.push(T::probe(key));
+            }
+        }
+        self.table.push(key, value, pages)
+    }
+
+    /// The part, read back from its durable file, unless it had no records.
+    pub fn finish(self) -> Result<Option<Part>> {
+        let Self { plan, table, pages, filter, mut summary } = self;
+        let Some(mut pages) = pages else { return Ok(None) };
+        let index = table.finish(&mut pages)?;
+        summary.data_bytes = pages.offset();
+        if let Some(filter) = filter {
+            pages.push(&[&filter.encode()])?;
+        }
+        summary.index_offset = pages.offset();
+        pages.push(&[MAGIC, &index])?;
+        summary.bytes = pages.offset();
+        pages.finish()?;
+        Part::open(plan.disk, plan.dir, T::NUMBER, summary).map(Some)
+    }
+}

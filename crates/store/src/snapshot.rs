@@ -1,0 +1,80 @@
+//! The whole store at one position, to be read from end to end while it goes on changing.
+
+use std::sync::Arc;
+
+use forewarn_types::{Key, Position, Value};
+
+use crate::entries::{ABSENT, Entries, decode_value};
+use crate::merge::Merge;
+use crate::page::PageReader;
+use crate::postings::Postings;
+use crate::run::{Run, Tables};
+use crate::shared::Shared;
+use crate::table::{Table, prefix_range};
+use crate::{Result, workers};
+
+/// About how much of the state one thread takes at a time.
+const TASK_BYTES: u64 = 16 << 20;
+
+pub struct Snapshot {
+    shared: Arc<Shared>,
+    position: Position,
+    tables: Tables,
+}
+
+impl Snapshot {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        let version = shared.version();
+        let mut tables = version.tables.clone();
+        // A long scan must not keep the filters of parts that have since been merged.
+        tables.iter_mut().flatten().flat_map(|run| &mut run.parts).for_each(|it| it.filter = None);
+        Self { shared, position: version.flushed, tables }
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// Visits every live entry on up to `threads` threads, and returns each thread's tally.
+    pub fn scan<S: Default + Send>(
+        &self,
+        threads: usize,
+        visit: impl Fn(&mut S, &Key, &Value) + Sync,
+    ) -> Result<Vec<S>> {
+        let (shared, runs) = (&self.shared, &self.tables[Entries::NUMBER]);
+        let bits = (runs.iter().map(Run::bytes).sum::<u64>() / TASK_BYTES).max(1).ilog2();
+        let chunk_bytes = shared.options.chunk_bytes();
+        let scanned = workers::share(threads, 1 << bits, |tally, task| {
+            let prefixes = prefix_range(task as u64, bits);
+            let mut merge = Merge::<Entries>::new(&shared.disk, runs, prefixes, chunk_bytes)?;
+            while let Some((key, value)) = merge.current() {
+                if value != ABSENT {
+                    let value = decode_value(value).map_err(|cause| merge.damaged(cause))?;
+                    visit(tally, &key.key(), &value);
+                }
+                merge.advance()?;
+            }
+            Ok(())
+        });
+        scanned.map_err(|error| shared.noticed(error))
+    }
+
+    /// Checks every page that [`Self::scan`] does not read: postings, indexes and filters.
+    pub fn check(&self, threads: usize) -> Result<()> {
+        let mut spans = Vec::new();
+        for part in self.tables[Entries::NUMBER].iter().flat_map(|run| &run.parts) {
+            let scanned = part.span::<Entries>(&(part.summary.first..=part.summary.last));
+            spans.extend([(part, 0..scanned.start), (part, scanned.end..part.summary.bytes)]);
+        }
+        let postings = self.tables[Postings::NUMBER].iter().flat_map(|run| &run.parts);
+        spans.extend(postings.map(|part| (part, 0..part.summary.bytes)));
+        let shared = &self.shared;
+        let checked = workers::share(threads, spans.len(), |(): &mut (), task| {
+            let (part, span) = &spans[task];
+            let mut pages = PageReader::new(span.clone());
+            while pages.advance(&shared.disk, part.file(), shared.options.chunk_bytes())? {}
+            Ok(())
+        });
+        checked.map(drop).map_err(|error| shared.noticed(error))
+    }
+}

@@ -1,0 +1,270 @@
+//! Opening, applying, flushing and closing. Reads are in [`crate::read`].
+
+use std::fs::{File, TryLockError};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, JoinHandle};
+
+use forewarn_disk::{Disk, DiskModel};
+use forewarn_types::{Key, Position, Write};
+use parking_lot::Mutex;
+
+use crate::buffer::{Batch, Buffer};
+use crate::manifest::Manifest;
+use crate::options::{BUFFER_APPLIES_MAX, FROZEN_MAX};
+use crate::page::length;
+use crate::run::{Part, Run, Tables};
+use crate::shared::{Shared, Version, fit_filters, index_bytes, parts};
+use crate::{Checkpoint, Error, Options, Posting, Result, Salt, Snapshot, TagKind};
+use crate::{compaction, flush};
+
+/// Dropping the last clone closes the store without flushing it, as a crash would.
+#[derive(Clone)]
+pub struct Store(Arc<Handle>);
+
+struct Handle {
+    shared: Arc<Shared>,
+    applier: Mutex<Applier>,
+    position: Mutex<Position>,
+    threads: Vec<JoinHandle<()>>,
+    /// A second opener would take this one's new parts for garbage.
+    folder_lock: File,
+}
+
+struct Applier {
+    active: Arc<Buffer>,
+    applies: usize,
+    batch: Batch,
+}
+
+impl Store {
+    /// Makes an empty store at the genesis.
+    pub fn create(dir: &Path, salt: Salt) -> Result<()> {
+        Manifest::prepare(dir)?;
+        Manifest { salt, ..Manifest::default() }.write_first(&Disk::new(DiskModel::None)?, dir)
+    }
+
+    pub fn open(dir: &Path, disk: Disk, options: Options) -> Result<Self> {
+        let folder_lock = File::open(dir).map_err(Error::io(dir))?;
+        folder_lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::Locked(dir.into()),
+            TryLockError::Error(error) => Error::io(dir)(error),
+        })?;
+        let manifest = Manifest::read(dir)?;
+        let mut tables = Tables::default();
+        for (table, runs) in manifest.tables.iter().enumerate() {
+            for Run { id, blocks, parts } in runs.iter().cloned() {
+                let parts = parts.into_iter().map(|part| Part::open(&disk, dir, table, part));
+                tables[table].push(Run { id, blocks, parts: parts.collect::<Result<_>>()? });
+            }
+        }
+        fit_filters(&disk, &options, &mut tables)?;
+        // A process that died may have left this manifest unsynced, and the one before it needs
+        // what is garbage to this one.
+        disk.sync_dir(dir)?;
+        manifest.remove_garbage(dir)?;
+
+        let (batch, flushed) = (Batch::default(), manifest.position);
+        let active = Arc::new(Buffer::new(&options, &batch, 0));
+        let version = Version { active: active.clone(), frozen: Vec::new(), flushed, tables };
+        let shared = Arc::new(Shared {
+            dir: dir.into(),
+            disk,
+            options,
+            salt: manifest.salt,
+            version: Arc::new(version).into(),
+            editing: Default::default(),
+            progress: Default::default(),
+            changed: Default::default(),
+            closing: Default::default(),
+            keys_kept_from: manifest.keys_kept_from.into(),
+            working_bytes: Default::default(),
+            damage: Default::default(),
+            #[cfg(test)]
+            fault: Default::default(),
+        });
+        let mut handle = Handle {
+            shared,
+            applier: Applier { active, applies: 0, batch }.into(),
+            position: flushed.into(),
+            threads: Vec::new(),
+            folder_lock,
+        };
+        handle.spawn("store-flush", flush::run)?;
+        handle.spawn("store-compact", compaction::run)?;
+        Ok(Self(handle.into()))
+    }
+
+    #[inline]
+    pub(crate) fn shared(&self) -> &Arc<Shared> {
+        &self.0.shared
+    }
+
+    /// The last position applied.
+    pub fn position(&self) -> Position {
+        *self.0.position.lock()
+    }
+
+    /// The position that a crash would go back to.
+    pub fn flushed(&self) -> Position {
+        self.shared().version().flushed
+    }
+
+    pub fn salt(&self) -> Salt {
+        self.shared().salt
+    }
+
+    /// See [`Salt::place`].
+    #[inline]
+    pub fn place(&self, key: &Key) -> u64 {
+        self.shared().salt.place(key)
+    }
+
+    #[inline]
+    pub fn tag(&self, kind: TagKind, bytes: &[u8]) -> u64 {
+        self.shared().salt.tag(kind, bytes)
+    }
+
+    #[inline]
+    pub fn key_tag(&self, key: &Key) -> u64 {
+        self.shared().salt.key_tag(key)
+    }
+
+    /// Applies one log entry, which must be committed and locally durable.
+    ///
+    /// Every read that starts after this returns sees all of it. A read beside it may see some,
+    /// but a read of postings that follows a read of a new value sees the postings. It waits only
+    /// if the disk is two buffers behind; if the disk is also failing (full, say), it returns
+    /// that error with nothing applied, and may be called again.
+    pub fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()> {
+        let applier = &mut *self.0.applier.lock();
+        applier.batch.set(&self.shared().salt, writes);
+        if !applier.active.entries.has_room(&applier.batch)
+            || !applier.active.postings.has_room(postings.len())
+            || applier.applies == BUFFER_APPLIES_MAX
+        {
+            self.freeze(applier, postings.len())?;
+        }
+        // A read of the past takes the newest value, and then trusts it if no posting is newer
+        // than the block that it wants. So no value may be seen before its posting.
+        applier.active.postings.insert(postings);
+        applier.active.entries.insert(&applier.batch);
+        applier.applies += 1;
+        *self.0.position.lock() = position;
+        Ok(())
+    }
+
+    /// Returns once everything applied before the call is durable.
+    pub fn flush(&self) -> Result<()> {
+        // Waiting for room under the applier's lock would hold up `apply`.
+        self.await_flushes(self.frozen())?;
+        let mut applier = self.0.applier.lock();
+        if applier.applies > 0 {
+            applier.batch = Batch::default();
+            self.freeze(&mut applier, 0)?;
+        }
+        drop(applier);
+        self.await_flushes(self.frozen())
+    }
+
+    /// Flushes, and holds the result still. Its parts take disk space until it is dropped.
+    pub fn snapshot(&self) -> Result<Snapshot> {
+        self.flush()?;
+        Ok(Snapshot::new(self.shared().clone()))
+    }
+
+    /// Flushes, and hard-links the result into the new folder `dir`.
+    pub fn checkpoint(&self, dir: &Path) -> Result<Checkpoint> {
+        self.flush()?;
+        let shared = self.shared();
+        let _editing = shared.editing.lock();
+        let version = shared.version();
+        let manifest = shared.manifest(&version.tables, version.flushed);
+        Checkpoint::write(&shared.disk, &manifest, &shared.dir, dir)
+    }
+
+    /// Lets later merges drop the [`TagKind::Key`] postings of blocks before `block`.
+    pub fn forget_keys_before(&self, block: u64) {
+        self.shared().keys_kept_from.fetch_max(block, Relaxed);
+    }
+
+    /// The first block whose [`TagKind::Key`] postings are sure to be kept, across restarts too.
+    pub fn keys_kept_from(&self) -> u64 {
+        self.shared().keys_kept_from.load(Relaxed)
+    }
+
+    /// Calls `alarm` once, with the first damage that any read or merge finds or has found. It
+    /// may run on a disk thread, so it must not block.
+    pub fn on_damage(&self, alarm: impl Fn(&Error) + Send + Sync + 'static) {
+        let mut damage = self.shared().damage.lock();
+        if let Some(error) = damage.first.clone() {
+            drop(damage);
+            alarm(&error);
+        } else {
+            damage.alarm = Some(Arc::new(alarm));
+        }
+    }
+
+    /// The memory in use now, which [`Options::memory_bytes`] bounds.
+    pub fn memory_bytes(&self) -> usize {
+        let version = self.shared().version();
+        let buffers: usize = version.buffers().map(Buffer::bytes).sum();
+        let filtered = parts(&version.tables).filter(|part| part.filter.is_some());
+        let filters: usize = filtered.map(|part| length(&part.summary.filter_page())).sum();
+        let rest = index_bytes(&version.tables) + self.shared().working_bytes.load(Relaxed);
+        buffers + filters + rest as usize
+    }
+
+    /// Hands the active buffer to the flusher, and starts one with room for the block in hand.
+    fn freeze(&self, applier: &mut Applier, postings: usize) -> Result<()> {
+        let shared = self.shared();
+        self.await_flushes((self.frozen() + 1).saturating_sub(FROZEN_MAX as u64))?;
+        applier.active = Buffer::new(&shared.options, &applier.batch, postings).into();
+        applier.applies = 0;
+        let position = self.position();
+        let mut current = shared.version.write();
+        let version = Arc::make_mut(&mut current);
+        let full = std::mem::replace(&mut version.active, applier.active.clone());
+        version.frozen.insert(0, (full, position));
+        drop(current);
+        shared.announce(|progress| progress.frozen += 1);
+        Ok(())
+    }
+
+    fn frozen(&self) -> u64 {
+        self.shared().progress.lock().frozen
+    }
+
+    /// Waits until `count` buffers have been flushed, unless flushing is failing.
+    fn await_flushes(&self, count: u64) -> Result<()> {
+        let mut progress = self.shared().progress.lock();
+        while progress.flushed < count {
+            if let Some(error) = &progress.flush_error {
+                return Err(error.clone());
+            }
+            self.shared().changed.wait(&mut progress);
+        }
+        Ok(())
+    }
+}
+
+impl Handle {
+    fn spawn(&mut self, name: &str, work: fn(&Shared)) -> Result<()> {
+        let shared = self.shared.clone();
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || work(&shared))?);
+        Ok(())
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.shared.announce(|_| self.shared.closing.store(true, Relaxed));
+        for thread in self.threads.drain(..) {
+            // A thread that panicked has already said why.
+            let _ = thread.join();
+        }
+        // Closing alone would leave the lock with any child process between its fork and exec.
+        let _ = self.folder_lock.unlock();
+    }
+}
