@@ -16,12 +16,15 @@ pub struct Hint {
     pub keys: Vec<Key>,
     /// Whether speculation ran to the transaction's end within its budget.
     pub complete: bool,
+    /// Whether the sender could not have paid, at that block.
+    pub unfunded: bool,
 }
 
 impl Wire for Hint {
     fn encode(&self, out: &mut Vec<u8>) {
         put_varint(out, self.seen_at);
         out.push(self.complete.into());
+        out.push(self.unfunded.into());
         self.keys.encode(out);
     }
 
@@ -29,6 +32,7 @@ impl Wire for Hint {
         Ok(Self {
             seen_at: reader.varint()?,
             complete: reader.flag()?,
+            unfunded: reader.flag()?,
             keys: reader.list(HINT_KEYS_MAX)?,
         })
     }

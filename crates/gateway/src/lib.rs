@@ -1,0 +1,240 @@
+//! A client's transaction, from submission to its verdict. Every node runs a gateway.
+//!
+//! ```text
+//! submit     the API's thread    queue, or refuse if full                    this file
+//! prepare    a pool              decode, recover, speculate, make the hint   prepare.rs
+//! forward    the same pool       in batches, and again after a failover      undecided.rs
+//! decide     the applier         find it in a committed block                undecided.rs
+//!            the link's thread   or take the leader's refusal
+//! ```
+//!
+//! The gateway refuses only what is invalid in any state, and what it has no room for. It keeps a
+//! transaction until it is decided, even if the client has stopped waiting.
+
+mod faults;
+mod heads;
+mod prepare;
+mod undecided;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use alloy_primitives::{B256, keccak256};
+use bytes::Bytes;
+use forewarn_block::Block;
+use forewarn_config::Faults;
+use forewarn_disk::Disk;
+use forewarn_ledger::Ledger;
+use forewarn_rpc::{SubmitError, Submitted, Wait};
+use forewarn_sequencer::protocol::{Message, Reply, Round};
+use forewarn_speculation::Pool;
+use forewarn_types::{NodeId, Refusal};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::heads::HeadQuestions;
+use crate::prepare::Preparer;
+use crate::undecided::{Client, Undecided, Verdict};
+
+/// Undecided transactions, in KiB. It holds several seconds of a burst, so a failover refuses
+/// nothing.
+const ROOM_KIB: usize = 96 << 10;
+/// An undecided transaction's memory besides its encoding, in KiB.
+const OVERHEAD_KIB: usize = 1;
+/// Submissions are refused while one has waited this long for a worker.
+const QUEUE_DELAY_MAX: Duration = Duration::from_millis(400);
+/// Resubmissions that may search the disk for their original at once.
+const SEARCHES_MAX: usize = 16;
+
+/// Sends to a node's sequencer, this node's own included. False if the message was dropped.
+pub type Link = Box<dyn Fn(NodeId, Message) -> bool + Send + Sync>;
+
+pub struct Options {
+    /// The most threads that recover senders and speculate.
+    pub workers: usize,
+    pub faults: Faults,
+}
+
+struct Submission {
+    raw: Bytes,
+    client: Client,
+    room: OwnedSemaphorePermit,
+    at: Instant,
+}
+
+/// What the gateway shares with its workers.
+struct Shared {
+    ledger: Ledger,
+    disk: Disk,
+    link: Link,
+    submissions: Mutex<VecDeque<Submission>>,
+    undecided: Mutex<Undecided>,
+}
+
+impl Shared {
+    /// Forwards what is due. No lock is held while sending, because a leader that is this node
+    /// may reply from within the call.
+    fn forward(&self) {
+        let Some((leader, messages)) = self.undecided.lock().take_outbox(Instant::now()) else {
+            return;
+        };
+        if !messages.into_iter().all(|message| (self.link)(leader, message)) {
+            self.undecided.lock().link_broke(leader);
+        }
+    }
+}
+
+pub struct Gateway {
+    shared: Arc<Shared>,
+    workers: Pool,
+    room: Arc<Semaphore>,
+    searches: Arc<Semaphore>,
+    heads: Mutex<HeadQuestions>,
+}
+
+impl Gateway {
+    pub fn start(
+        options: Options,
+        ledger: Ledger,
+        disk: Disk,
+        link: Link,
+    ) -> std::io::Result<Self> {
+        let undecided = Mutex::new(Undecided::new(rand::random(), Instant::now()));
+        let shared =
+            Arc::new(Shared { ledger, disk, link, submissions: Mutex::default(), undecided });
+        let spoiler = Arc::new(faults::Spoiler::new(options.faults));
+        let for_workers = shared.clone();
+        let workers = Pool::start("gateway", options.workers, move || {
+            Preparer::new(for_workers.clone(), spoiler.clone())
+        })?;
+        Ok(Self {
+            shared,
+            workers,
+            room: Arc::new(Semaphore::new(ROOM_KIB)),
+            searches: Arc::new(Semaphore::new(SEARCHES_MAX)),
+            heads: Mutex::default(),
+        })
+    }
+
+    /// Queues a signed transaction at once. The future needs a Tokio runtime.
+    pub fn submit(
+        &self,
+        raw: Bytes,
+        wait: Wait,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Submitted, SubmitError>> + use<> {
+        let (sender, verdict) = oneshot::channel();
+        let at = Instant::now();
+        self.enqueue(raw.clone(), Client { sender, wait }, at);
+        let (ledger, searches) = (self.shared.ledger.clone(), self.searches.clone());
+        async move {
+            let hash = || keccak256(&raw);
+            let settle = async {
+                match verdict.await.ok()? {
+                    Verdict::Included(block, index) => Some(Ok(included(block, index))),
+                    Verdict::Held => Some(Ok(Submitted { hash: hash(), included: None })),
+                    // The nonce may be this very transaction's. Saying "nonce too low" about that
+                    // would invite the client to pay again.
+                    Verdict::Refused(refusal @ Refusal::NonceTooLow { .. }, basis) => {
+                        let original = find_original(ledger, &searches, hash(), basis).await?;
+                        Some(original.ok_or(SubmitError::Refused(refusal)))
+                    }
+                    Verdict::Refused(refusal, _) => Some(Err(SubmitError::Refused(refusal))),
+                }
+            };
+            let settled = tokio::time::timeout_at((at + timeout).into(), settle).await;
+            settled.ok().flatten().unwrap_or_else(|| Err(SubmitError::Unknown { hash: hash() }))
+        }
+    }
+
+    fn enqueue(&self, raw: Bytes, client: Client, at: Instant) {
+        let kib = (raw.len().div_ceil(1024) + OVERHEAD_KIB).min(ROOM_KIB);
+        let room = self.room.clone().try_acquire_many_owned(kib as u32);
+        let mut submissions = self.shared.submissions.lock();
+        let slow = submissions.front().is_some_and(|oldest| at > oldest.at + QUEUE_DELAY_MAX);
+        match room {
+            Ok(room) if !slow => {
+                submissions.push_back(Submission { raw, client, room, at });
+                let backlog = submissions.len();
+                drop(submissions);
+                self.workers.notify(backlog);
+            }
+            _ => client.tell(Verdict::Refused(Refusal::Overloaded, 0)),
+        }
+    }
+
+    /// A committed block number that covers everything receipted anywhere before this call.
+    pub fn leader_head(&self) -> impl Future<Output = Option<u64>> + use<> {
+        let (answer, question) = self.heads.lock().ask();
+        self.ask_head(question);
+        async { answer.await.ok() }
+    }
+
+    fn ask_head(&self, question: Option<u64>) {
+        let route = self.shared.undecided.lock().route();
+        if let (Some(question), Some((leader, round))) = (question, route) {
+            (self.shared.link)(leader, Message::AskHead { round, question });
+        }
+    }
+
+    /// Answers the clients whose transactions are in a block that the ledger has just published.
+    pub fn applied(&self, block: &Arc<Block>) {
+        let decided = self.shared.undecided.lock().take_included(block);
+        for (index, client) in decided {
+            client.tell(Verdict::Included(block.clone(), index));
+        }
+    }
+
+    /// Takes a leader's announcement.
+    pub fn open(&self, leader: NodeId, term: u64) {
+        self.shared.undecided.lock().open(leader, term, Instant::now());
+        self.shared.forward();
+        let unanswered = self.heads.lock().unanswered();
+        self.ask_head(unanswered);
+    }
+
+    /// Takes a leader's replies.
+    pub fn replies(&self, round: Round, replies: Vec<Reply>) {
+        for reply in replies {
+            match reply {
+                Reply::Held { hash } => self.shared.undecided.lock().held(round, &hash),
+                Reply::Refused { hash, refusal, basis } => {
+                    self.shared.undecided.lock().refused(round, &hash, refusal, basis)
+                }
+                Reply::Head { question, number } => {
+                    let next = self.heads.lock().answer(question, number);
+                    self.ask_head(next);
+                }
+            }
+        }
+    }
+
+    /// Reports that messages to or from `peer` may have been lost.
+    pub fn link_reset(&self, peer: NodeId) {
+        self.shared.undecided.lock().link_broke(peer);
+    }
+}
+
+fn included(block: Arc<Block>, index: usize) -> Submitted {
+    Submitted { hash: block.transactions[index].hash, included: Some((block, index)) }
+}
+
+/// Looks for a transaction in the blocks up to `basis` at least. The outer `None` means that the
+/// search itself failed, which proves nothing.
+async fn find_original(
+    ledger: Ledger,
+    searches: &Semaphore,
+    hash: B256,
+    basis: u64,
+) -> Option<Option<Submitted>> {
+    ledger.heads().wait_for(|head| *head >= basis).await.ok()?;
+    let mut found = ledger.recent_transaction(hash);
+    if found.is_none() {
+        let _turn = searches.acquire().await.ok()?;
+        let search =
+            tokio::task::spawn_blocking(move || ledger.find_transaction(hash)).await.ok()?;
+        found = search.inspect_err(|error| tracing::warn!(%hash, %error, "could not search for a resubmitted transaction")).ok()?;
+    }
+    Some(found.map(|(block, index)| included(block, index)))
+}

@@ -1,0 +1,153 @@
+//! A gateway's worker: checks what can be checked without state, and makes the hint.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use alloy_consensus::Transaction as _;
+use alloy_primitives::{Address, U256};
+use forewarn_disk::Priority;
+use forewarn_evm::{Speculator, precheck};
+use forewarn_ledger::View;
+use forewarn_speculation::{Progress, Speculations, Subject, Work, next_env};
+use forewarn_state::Use;
+use forewarn_types::{HINT_KEYS_MAX, Hint, HintFault, Key, Refusal, Transaction, Value};
+
+use crate::faults::Spoiler;
+use crate::undecided::{Prepared, Verdict};
+use crate::{Shared, Submission};
+
+/// How long after its submission a transaction goes on with whatever hint it has.
+const SPECULATION_TIME_MAX: Duration = Duration::from_millis(30);
+/// About a millisecond of execution.
+const SPECULATION_GAS_MAX: u64 = 2_000_000;
+/// Past either of these a transaction goes without a hint, rather than add to the queue.
+const DISK_BACKLOG_MAX: Duration = Duration::from_millis(10);
+const PARKED_MAX: usize = 1024;
+
+/// A transaction whose hint is being made.
+struct Hinting {
+    prepared: Prepared,
+    sender: Address,
+    /// The most that the transaction can cost its sender.
+    cost: U256,
+    /// The old state that [`HintFault::Lagging`] speculates on.
+    lagging: Option<View>,
+}
+
+impl Subject for Hinting {
+    /// A follower's speculation is what keeps the hot keys in its cache for the day it leads.
+    const USE: Use = Use::Real;
+
+    fn on_cold(&mut self, _: &Key, ordinal: usize) -> Option<Priority> {
+        (ordinal + 1 < HINT_KEYS_MAX && !self.prepared.hint.unfunded).then_some(Priority::Needed)
+    }
+
+    fn on_read(&mut self, key: &Key, value: Value) -> Value {
+        let value = self.lagging.as_ref().and_then(|view| view.value(key).ok()).unwrap_or(value);
+        if *key == Key::Account(self.sender) {
+            self.prepared.hint.unfunded = value.account().balance < self.cost;
+        }
+        value
+    }
+}
+
+pub(crate) struct Preparer {
+    shared: Arc<Shared>,
+    spoiler: Arc<Spoiler>,
+    speculations: Speculations<Hinting>,
+    /// Transactions that wait in vain for a hint, under [`HintFault::Late`].
+    late: VecDeque<(Instant, Prepared)>,
+    prepared: Vec<Prepared>,
+}
+
+impl Preparer {
+    pub fn new(shared: Arc<Shared>, spoiler: Arc<Spoiler>) -> Self {
+        let speculator = Speculator::new(shared.ledger.spec()).with_gas_budget(SPECULATION_GAS_MAX);
+        let speculations = Speculations::new(shared.ledger.state().clone(), speculator);
+        Self { shared, spoiler, speculations, late: VecDeque::new(), prepared: Vec::new() }
+    }
+
+    fn check(&self, submission: &Submission) -> Result<(Transaction, Address), Refusal> {
+        let spec = self.shared.ledger.spec();
+        let transaction = Transaction::decode_submitted(submission.raw.clone(), spec.chain_id)?;
+        precheck(spec, &transaction)?;
+        let sender = transaction.recover_sender()?;
+        Ok((transaction, sender))
+    }
+
+    fn prepare(&mut self, submission: Submission) {
+        let (transaction, sender) = match self.check(&submission) {
+            Ok(checked) => checked,
+            Err(refusal) => return submission.client.tell(Verdict::Refused(refusal, 0)),
+        };
+        let Submission { raw, client, room, at } = submission;
+        let ledger = &self.shared.ledger;
+        let env = next_env(ledger);
+        let hint = Hint { seen_at: env.number - 1, ..Hint::default() };
+        let mut prepared = Prepared { hash: transaction.hash, raw, hint, client, room };
+        let deadline = at + SPECULATION_TIME_MAX;
+        let mut lagging = None;
+        match self.spoiler.fault(at) {
+            None => {}
+            Some(HintFault::Lagging) => {
+                lagging = self.spoiler.old_state(ledger, &mut prepared.hint)
+            }
+            Some(HintFault::Late) => return self.late.push_back((deadline, prepared)),
+            Some(HintFault::Missing) => return self.prepared.push(prepared),
+            Some(HintFault::Wrong) => {
+                self.spoiler.mislead(ledger, &mut prepared.hint);
+                return self.prepared.push(prepared);
+            }
+            Some(HintFault::Flood) => {
+                Spoiler::flood(transaction.envelope.to().unwrap_or(sender), &mut prepared.hint);
+                return self.prepared.push(prepared);
+            }
+        }
+        if self.speculations.parked() >= PARKED_MAX || self.shared.disk.backlog() > DISK_BACKLOG_MAX
+        {
+            return self.prepared.push(prepared);
+        }
+        let envelope = &transaction.envelope;
+        let fee = U256::from(envelope.max_fee_per_gas()) * U256::from(envelope.gas_limit());
+        let hinting =
+            Hinting { prepared, sender, cost: fee.saturating_add(envelope.value()), lagging };
+        self.speculations.start(hinting, env, Arc::new(transaction), sender, Some(deadline));
+    }
+}
+
+impl Work for Preparer {
+    fn backlog(&self) -> usize {
+        self.shared.submissions.lock().len()
+    }
+
+    fn take(&mut self, count: usize) -> bool {
+        let mut submissions = self.shared.submissions.lock();
+        let count = count.min(submissions.len());
+        let taken: Vec<_> = submissions.drain(..count).collect();
+        drop(submissions);
+        taken.into_iter().for_each(|submission| self.prepare(submission));
+        count > 0
+    }
+
+    fn advance(&mut self) -> Progress {
+        for (Hinting { mut prepared, .. }, mut trace) in self.speculations.advance() {
+            prepared.hint.complete = trace.complete && trace.keys.len() <= HINT_KEYS_MAX;
+            trace.keys.truncate(HINT_KEYS_MAX);
+            prepared.hint.keys = trace.keys;
+            self.prepared.push(prepared);
+        }
+        let now = Instant::now();
+        while let Some((_, prepared)) = self.late.pop_front_if(|(deadline, _)| *deadline <= now) {
+            self.prepared.push(prepared);
+        }
+        if !self.prepared.is_empty() {
+            let mut undecided = self.shared.undecided.lock();
+            self.prepared.drain(..).for_each(|prepared| undecided.insert(prepared, now));
+        }
+        self.shared.forward();
+        let waiting = self.speculations.parked() + self.late.len() > 0
+            || self.shared.undecided.lock().has_outbox();
+        if waiting { Progress::Waiting } else { Progress::Idle }
+    }
+}

@@ -1,0 +1,214 @@
+//! The leader's only standing queue, and the decision to refuse.
+//!
+//! Later stages take from it only as fast as the disk and the executor can go, so whatever the
+//! bottleneck is, the delay builds up here, where refusing is still free.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use metrics::{Gauge, gauge};
+use parking_lot::Mutex;
+
+/// A queue whose delay stays above this is standing: the pipeline is running flat out, and its
+/// recent rate is its capacity.
+const STANDING_DELAY: Duration = Duration::from_millis(30);
+/// How long a queue must have stood before anything is refused. A hiccup is over by then.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// The delay that a standing queue is held to.
+const DELAY_MAX: Duration = Duration::from_millis(110);
+/// How long the backlog of a failover may take to drain without refusals.
+const GRACE: Duration = Duration::from_secs(4);
+/// The period over which capacity is measured.
+const RATE_PERIOD: Duration = Duration::from_millis(100);
+/// One in this many jobs comes from the doubtful class while both classes wait.
+const DOUBTFUL_TURN: usize = 16;
+/// Doubtful jobs are refused once the oldest has waited this long.
+const DOUBTFUL_DELAY_MAX: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Class {
+    Ordinary,
+    /// Its follower says that the sender cannot pay. A flood of these must not delay the rest,
+    /// but the money may be on its way, so they still get a turn.
+    Doubtful,
+    /// It has waited out a failover, and is never refused for delay.
+    Patient,
+}
+
+struct Queues<J> {
+    ordinary: VecDeque<J>,
+    doubtful: VecDeque<(Instant, J)>,
+    turn: usize,
+    /// Ordinary jobs admitted that have not reached the executor.
+    backlog: usize,
+    /// When the delay was last seen to be short.
+    calm_at: Instant,
+    grace_until: Instant,
+    period_start: Instant,
+    period_departures: usize,
+    /// Departures a second.
+    rate: f64,
+}
+
+pub(crate) struct Admission<J> {
+    queues: Mutex<Queues<J>>,
+    waiting: AtomicUsize,
+    delay: Gauge,
+}
+
+impl<J> Admission<J> {
+    pub fn new(now: Instant) -> Self {
+        let queues = Queues {
+            ordinary: VecDeque::new(),
+            doubtful: VecDeque::new(),
+            turn: 0,
+            backlog: 0,
+            calm_at: now,
+            grace_until: now,
+            period_start: now,
+            period_departures: 0,
+            rate: 0.0,
+        };
+        Self {
+            queues: Mutex::new(queues),
+            waiting: AtomicUsize::new(0),
+            delay: gauge!("forewarn_queue_delay_seconds"),
+        }
+    }
+
+    /// Jobs that wait to be taken.
+    pub fn waiting(&self) -> usize {
+        self.waiting.load(Relaxed)
+    }
+
+    /// Suspends refusals while the backlog that a failover left behind drains.
+    pub fn grant_grace(&self, now: Instant) {
+        self.queues.lock().grace_until = now + GRACE;
+    }
+
+    /// Queues what there is time for, and returns the rest.
+    pub fn offer(&self, jobs: Vec<(Class, J)>, now: Instant) -> Vec<J> {
+        let mut queues = self.queues.lock();
+        if queues.backlog == 0 {
+            queues.calm_at = now;
+        }
+        queues.measure(now);
+        let standing = now > queues.calm_at + PATIENCE && now > queues.grace_until;
+        let backlog_max = (queues.rate * DELAY_MAX.as_secs_f64()) as usize;
+        let doubtful_full =
+            queues.doubtful.front().is_some_and(|(since, _)| now > *since + DOUBTFUL_DELAY_MAX);
+        let mut refused = Vec::new();
+        for (class, job) in jobs {
+            match class {
+                Class::Doubtful if doubtful_full => refused.push(job),
+                Class::Doubtful => queues.doubtful.push_back((now, job)),
+                Class::Ordinary if standing && queues.backlog > backlog_max => refused.push(job),
+                Class::Ordinary | Class::Patient => {
+                    queues.backlog += 1;
+                    queues.ordinary.push_back(job);
+                }
+            }
+        }
+        self.waiting.store(queues.ordinary.len() + queues.doubtful.len(), Relaxed);
+        refused
+    }
+
+    pub fn take(&self, count: usize) -> Vec<J> {
+        let mut queues = self.queues.lock();
+        let jobs = std::iter::from_fn(|| queues.pop()).take(count).collect();
+        self.waiting.store(queues.ordinary.len() + queues.doubtful.len(), Relaxed);
+        jobs
+    }
+
+    /// Reports that `count` jobs that were not doubtful have left the backlog, the last of them
+    /// after `delay`.
+    pub fn departed(&self, count: usize, delay: Duration, now: Instant) {
+        let mut queues = self.queues.lock();
+        queues.backlog -= count;
+        queues.period_departures += count;
+        if delay < STANDING_DELAY {
+            queues.calm_at = now;
+        }
+        self.delay.set(delay);
+    }
+}
+
+impl<J> Queues<J> {
+    fn pop(&mut self) -> Option<J> {
+        self.turn += 1;
+        if self.turn.is_multiple_of(DOUBTFUL_TURN) && !self.doubtful.is_empty()
+            || self.ordinary.is_empty()
+        {
+            self.doubtful.pop_front().map(|(_, job)| job)
+        } else {
+            self.ordinary.pop_front()
+        }
+    }
+
+    fn measure(&mut self, now: Instant) {
+        let elapsed = now.saturating_duration_since(self.period_start);
+        if elapsed >= RATE_PERIOD {
+            let rate = self.period_departures as f64 / elapsed.as_secs_f64();
+            // Quick to rise and slower to fall, so that one bad period does not empty the queue.
+            self.rate = rate.max((self.rate + rate) / 2.0);
+            (self.period_start, self.period_departures) = (now, 0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(1);
+
+    /// Offers and serves jobs each millisecond. Returns the refusals, and each job's delay.
+    fn drive(
+        ticks: u32,
+        offered: impl Fn(u32) -> usize,
+        capacity: impl Fn(u32) -> usize,
+    ) -> (usize, Vec<Duration>) {
+        let start = Instant::now();
+        let admission = Admission::new(start);
+        let (mut refused, mut delays) = (0, Vec::new());
+        for tick in 0..ticks {
+            let now = start + TICK * tick;
+            refused += admission.offer(vec![(Class::Ordinary, now); offered(tick)], now).len();
+            for since in admission.take(capacity(tick)) {
+                delays.push(now - since);
+                admission.departed(1, now - since, now);
+            }
+        }
+        (refused, delays)
+    }
+
+    #[test]
+    fn twice_the_capacity_is_halved_without_idling_or_long_delays() {
+        let (refused, delays) = drive(10_000, |_| 40, |_| 20);
+        assert_eq!(delays.len(), 200_000);
+        assert!(refused > 190_000);
+        assert!(delays[20_000..].iter().all(|delay| *delay < DELAY_MAX + 5 * TICK));
+    }
+
+    #[test]
+    fn a_hiccup_or_a_sudden_batch_refuses_nothing() {
+        let stalled = |tick| if (1000..1100).contains(&tick) { 0 } else { 100 };
+        assert_eq!(drive(3000, |_| 50, stalled).0, 0);
+        assert_eq!(drive(3000, |tick| if tick == 2000 { 10_000 } else { 1 }, |_| 100).0, 0);
+    }
+
+    #[test]
+    fn doubtful_jobs_get_a_turn_but_do_not_delay_the_rest() {
+        let now = Instant::now();
+        let admission = Admission::new(now);
+        admission.offer(vec![(Class::Doubtful, false); 1000], now);
+        admission.offer(vec![(Class::Ordinary, true); 150], now);
+        assert_eq!(admission.take(160).iter().filter(|ordinary| **ordinary).count(), 150);
+        let late = now + 2 * DOUBTFUL_DELAY_MAX;
+        assert_eq!(
+            admission.offer(vec![(Class::Doubtful, false), (Class::Patient, true)], late),
+            [false]
+        );
+    }
+}

@@ -1,0 +1,310 @@
+//! The executor's thread. It feeds the [`Executor`], lends it the cache, and decides when a block
+//! ends.
+
+use std::collections::VecDeque;
+use std::mem::take;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use alloy_primitives::B256;
+use crossbeam_channel::Receiver;
+use forewarn_block::Block;
+use forewarn_disk::Priority;
+use forewarn_evm::Unavailable;
+use forewarn_state::Use;
+use forewarn_types::{Key, Refusal, Value, Warming};
+use metrics::{Counter, counter};
+
+use crate::admission::Class;
+use crate::executor::{Cut, Executor, Host, Miss, Ticket};
+use crate::job::Notes;
+use crate::outlet::Batch;
+use crate::protocol::{Message, Reply};
+use crate::sealer::Sealers;
+use crate::trust::{Call, Trust};
+use crate::warmer::{Ready, fetch_all};
+use crate::{Cluster, Shared};
+
+/// The least time between blocks. Every block costs each node a write, an fsync and several
+/// wake-ups, whatever it holds. After a quiet spell a block is cut at once.
+const BLOCK_INTERVAL: Duration = Duration::from_millis(4);
+/// Execution pauses while an unapplied block is older than this, which bounds uncommitted state
+/// and moves the wait to admission.
+const UNAPPLIED_AGE_MAX: Duration = Duration::from_millis(100);
+/// Refusals that may wait for a commit before execution pauses.
+const REFUSALS_WAITING_MAX: usize = 8192;
+const BEACON_INTERVAL: Duration = Duration::from_millis(100);
+/// Under load the executor naps between bursts, so that nobody pays to wake it.
+const NAP: Duration = Duration::from_micros(100);
+const IDLE_WAIT: Duration = Duration::from_millis(10);
+/// Steps between looks at the clock.
+const STEPS_PER_TURN: usize = 16;
+/// Times that a transaction is warmed as wide before it is refused: its keys keep changing.
+const WIDE_ROUNDS_MAX: u8 = 4;
+
+pub(crate) enum Input {
+    /// From admission, by way of a warmer.
+    Warmed(Ready),
+    /// A wide transaction, back from a warmer.
+    Rewarmed(Ready),
+    Loaded(Ticket),
+    Applied(u64),
+    /// The refusals that waited for a confirmation have left.
+    Confirmed,
+    Stop,
+}
+
+pub(crate) fn start(
+    shared: Arc<Shared>,
+    inputs: Receiver<Input>,
+    sealers: Sealers,
+    cluster: Arc<dyn Cluster>,
+    head: Arc<Block>,
+) -> std::io::Result<()> {
+    let run = move || {
+        let now = Instant::now();
+        let driver = Driver {
+            executor: Executor::new(shared.ledger.spec(), head.number(), head.timestamp_ms),
+            host: Surroundings {
+                shared,
+                sealers,
+                scout_trust: Trust::new("scout"),
+                unhinted_misses: counter!("forewarn_unhinted_misses_total"),
+                notices: Batch::default(),
+                refusals: Batch::default(),
+                unapplied: VecDeque::new(),
+                first_block: head.number() + 1,
+                cut_at: now,
+            },
+            inputs,
+            cluster,
+            warmed: VecDeque::new(),
+            confirming: false,
+            beacon_due: now,
+            clock: Duration::ZERO,
+        };
+        drop(head);
+        driver.run();
+    };
+    thread::Builder::new().name("executor".into()).spawn(run).map(drop)
+}
+
+struct Driver {
+    executor: Executor<Box<Notes>>,
+    host: Surroundings,
+    inputs: Receiver<Input>,
+    cluster: Arc<dyn Cluster>,
+    /// They enter the executor one at a time, so that they count as backlog until their turn.
+    warmed: VecDeque<Ready>,
+    confirming: bool,
+    beacon_due: Instant,
+    clock: Duration,
+}
+
+impl Driver {
+    fn run(mut self) {
+        while !self.host.shared.stopped.load(Relaxed) {
+            while let Ok(input) = self.inputs.try_recv() {
+                self.accept(input);
+            }
+            let now = Instant::now();
+            self.clock = self.clock.max(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+            self.executor.tick(self.clock, &mut self.host);
+            let worked = !self.is_paused(now) && self.work();
+            self.publish(Instant::now());
+            if worked {
+                continue;
+            }
+            if self.executor.open_len() > 0 || self.host.refusals.len() > 0 && !self.confirming {
+                thread::sleep(NAP);
+            } else if let Ok(input) = self.inputs.recv_timeout(IDLE_WAIT) {
+                self.accept(input);
+            }
+        }
+    }
+
+    fn accept(&mut self, input: Input) {
+        match input {
+            Input::Warmed(candidate) => self.warmed.push_back(candidate),
+            Input::Rewarmed(candidate) => self.executor.admit(candidate),
+            Input::Loaded(ticket) => self.executor.loaded(ticket),
+            Input::Applied(number) => {
+                self.executor.committed(number);
+                while self.host.unapplied.pop_front_if(|(block, _)| *block <= number).is_some() {}
+            }
+            Input::Confirmed => self.confirming = false,
+            Input::Stop => {}
+        }
+    }
+
+    fn is_paused(&self, now: Instant) -> bool {
+        let stalled = self
+            .host
+            .unapplied
+            .front()
+            .is_some_and(|(_, cut_at)| now > *cut_at + UNAPPLIED_AGE_MAX);
+        stalled || self.host.refusals.len() >= REFUSALS_WAITING_MAX
+    }
+
+    /// Takes a few steps. Returns whether there was anything to do.
+    fn work(&mut self) -> bool {
+        // With warming off a single step can outlast a block.
+        let steps =
+            if self.host.shared.options.warming == Warming::Off { 2 } else { STEPS_PER_TURN };
+        let (mut worked, mut entered, mut departed, mut admitted) = (false, 0, 0, None);
+        for _ in 0..steps {
+            if !self.executor.step(&mut self.host) {
+                let Some(candidate) = self.warmed.pop_front() else { break };
+                entered += 1;
+                if candidate.tag.class != Class::Doubtful {
+                    departed += 1;
+                    admitted = Some(candidate.tag.admitted);
+                }
+                self.executor.admit(candidate);
+                self.executor.step(&mut self.host);
+            }
+            worked = true;
+        }
+        let shared = &self.host.shared;
+        shared.warming.fetch_sub(entered, Relaxed);
+        if let Some(admitted) = admitted {
+            let now = Instant::now();
+            shared.admission.departed(departed, now - admitted, now);
+        }
+        worked
+    }
+
+    /// Sends what is due: a block, replies, the beacon.
+    fn publish(&mut self, now: Instant) {
+        if now >= self.host.cut_at + BLOCK_INTERVAL {
+            self.executor.cut(&mut self.host);
+        }
+        let host = &mut self.host;
+        if host.notices.len() > 0 {
+            host.shared.outlet.send_batch(take(&mut host.notices));
+        }
+        let no_block_coming = self.executor.open_len() == 0 && host.unapplied.is_empty();
+        if host.refusals.len() > 0
+            && no_block_coming
+            && !self.confirming
+            && now >= host.cut_at + BLOCK_INTERVAL
+        {
+            (self.confirming, host.cut_at) = (true, now);
+            let to_executor = host.shared.to_executor.clone();
+            host.shared.outlet.confirm_and_send(take(&mut host.refusals), move || {
+                drop(to_executor.send(Input::Confirmed))
+            });
+        }
+        if now >= self.beacon_due {
+            self.beacon_due = now + BEACON_INTERVAL;
+            self.cluster.broadcast(Message::Open { term: host.shared.options.term });
+        }
+    }
+}
+
+/// The executor's [`Host`] on a real node.
+struct Surroundings {
+    shared: Arc<Shared>,
+    sealers: Sealers,
+    /// The record of reads that scouts asked for on the strength of a guess.
+    scout_trust: Trust,
+    unhinted_misses: Counter,
+    /// Replies that rest on no state.
+    notices: Batch,
+    /// Refusals since the last cut.
+    refusals: Batch,
+    /// The number of each block that is cut but not applied, and when it was cut.
+    unapplied: VecDeque<(u64, Instant)>,
+    first_block: u64,
+    cut_at: Instant,
+}
+
+impl Host for Surroundings {
+    type Tag = Box<Notes>;
+
+    fn resident(&mut self, key: &Key, usage: Use) -> Option<Value> {
+        let state = self.shared.ledger.state();
+        state.resident(key, usage).or_else(|| match self.shared.options.warming {
+            Warming::Off => state.load_blocking(*key, Priority::Needed).ok(),
+            Warming::Hints | Warming::Own => None,
+        })
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
+        let sealed = (number >= self.first_block).then(|| self.shared.sealed.wait_for_hash(number));
+        sealed.flatten().or_else(|| self.shared.ledger.block_hash(number)).ok_or(Unavailable)
+    }
+
+    fn fetch(&mut self, candidate: &mut Ready, misses: &[Miss], ticket: Ticket) {
+        self.unhinted_misses.increment(1);
+        let call = Call::of(&candidate.transaction);
+        let notes = &mut candidate.tag;
+        notes.hint_sufficed = notes.hint_sufficed.and(Some(false));
+        let mut reads = vec![(misses[0].key, Priority::Needed)];
+        // Only the first guesses are scored, so that a long chain cannot pile up claims.
+        let scored = notes.scouted.is_empty();
+        for miss in &misses[1..] {
+            let claim = self.scout_trust.claim(call, miss.ordinal, miss.key, true);
+            reads.extend(claim.followed.then_some((miss.key, Priority::Guess)));
+            notes.scouted.extend(scored.then_some(claim));
+        }
+        let to_executor = self.shared.to_executor.clone();
+        fetch_all(self.shared.ledger.state(), &reads, move || {
+            drop(to_executor.send(Input::Loaded(ticket)))
+        });
+    }
+
+    fn withdrawn(&self, candidate: &Ready) -> bool {
+        candidate.tag.charge.origin.is_withdrawn()
+    }
+
+    fn applied(&mut self, candidate: Ready, reads: &[Key]) {
+        let notes = &candidate.tag;
+        let trust = &notes.charge.origin.follower.trust;
+        trust.settle(&notes.hinted, reads);
+        if let Some(sufficed) = notes.hint_sufficed {
+            trust.settle_sufficiency(Call::of(&candidate.transaction), sufficed);
+        }
+        self.shared.own_trust.settle(&notes.speculated, reads);
+        self.scout_trust.settle(&notes.scouted, reads);
+    }
+
+    fn refused(&mut self, candidate: Ready, refusal: Refusal, basis: u64) {
+        let notes = &candidate.tag;
+        let origin = &notes.charge.origin;
+        // A follower can see that a sender cannot pay. It cannot foresee a nonce verdict.
+        if matches!(refusal, Refusal::Invalid(_)) {
+            origin.follower.trust.settle(&notes.hinted, &[]);
+        }
+        let batch =
+            if refusal == Refusal::Overloaded { &mut self.notices } else { &mut self.refusals };
+        batch.push(origin.route, Reply::Refused { hash: notes.hash, refusal, basis });
+    }
+
+    fn held(&mut self, candidate: &Ready) {
+        self.notices
+            .push(candidate.tag.charge.origin.route, Reply::Held { hash: candidate.tag.hash });
+    }
+
+    fn too_wide(&mut self, mut candidate: Ready) {
+        candidate.tag.wide_rounds += 1;
+        let turned_away = if candidate.tag.wide_rounds > WIDE_ROUNDS_MAX {
+            Some(candidate)
+        } else {
+            self.shared.wide.push(candidate)
+        };
+        match turned_away {
+            Some(candidate) => self.refused(candidate, Refusal::Overloaded, 0),
+            None => self.shared.wake_warmers(),
+        }
+    }
+
+    fn cut(&mut self, cut: Cut) {
+        self.cut_at = Instant::now();
+        self.unapplied.push_back((cut.env.number, self.cut_at));
+        self.shared.outlet.cut(take(&mut self.refusals));
+        self.sealers.seal(cut);
+    }
+}

@@ -1,0 +1,179 @@
+//! One run of one candidate, and what it is allowed to see.
+
+use std::mem::discriminant;
+
+use alloy_primitives::B256;
+use foldhash::HashMap;
+use forewarn_evm::{Checks, Executed, Failure, StateView, Unavailable};
+use forewarn_state::Use;
+use forewarn_types::{Key, Refusal, Value};
+
+use super::lanes::{LaneId, Lanes};
+use super::pending::Pending;
+use super::{Candidate, Executor, Host, Miss};
+use crate::trust::Call;
+
+/// Cold keys after which a scout gives up. Wide transactions are the warmers' work.
+const MISSES_PER_ATTEMPT_MAX: usize = 32;
+const GUESSES_MAX: usize = 4096;
+
+/// `Err(None)` is an attempt that was abandoned.
+pub(super) type Attempt = Result<Executed, Option<Refusal>>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Sight {
+    /// The state as it is.
+    Real,
+    /// The state as it is expected to be once every lane has run.
+    Planned,
+}
+
+/// What the last attempt met, and what scouts remember between attempts.
+#[derive(Default)]
+pub(super) struct Scratch {
+    pub reads: Vec<Key>,
+    pub misses: Vec<Miss>,
+    /// The lanes whose planned writes it read.
+    pub lanes: Vec<LaneId>,
+    /// The value last loaded for a miss at each point of each kind of call. Zero would be the
+    /// obvious guess, but it trips most `require`s.
+    guesses: HashMap<(Call, usize), (Key, Value)>,
+}
+
+impl Scratch {
+    /// Whether the last attempt saw no guess and no plan, so that its result may stand.
+    pub fn is_real(&self) -> bool {
+        self.misses.is_empty() && self.lanes.is_empty()
+    }
+
+    pub fn overflowed(&self) -> bool {
+        self.misses.len() >= MISSES_PER_ATTEMPT_MAX
+    }
+}
+
+impl<T> Executor<T> {
+    /// Runs a candidate for the open block, and changes no state. `None` if it was withdrawn.
+    pub(super) fn attempt(
+        &mut self,
+        candidate: &Candidate<T>,
+        sight: Sight,
+        host: &mut impl Host<Tag = T>,
+    ) -> Option<Attempt> {
+        if host.withdrawn(candidate) {
+            return None;
+        }
+        if !self.pending.has_room(&candidate.transaction) {
+            self.cut(host);
+        }
+        let env = self.pending.env(self.now);
+        self.scratch.reads.clear();
+        self.scratch.misses.clear();
+        self.scratch.lanes.clear();
+        let lanes = (sight == Sight::Planned && !self.lanes.is_empty()).then_some(&self.lanes);
+        let mut view = View {
+            candidate,
+            lanes,
+            pending: &self.pending,
+            scratch: &mut self.scratch,
+            host,
+            sender: None,
+        };
+        Some(view.check_nonce().and_then(|()| {
+            let result = self.machine.execute(
+                &mut view,
+                &env,
+                &candidate.transaction,
+                candidate.sender,
+                Checks::All,
+            );
+            result.map_err(|failure| match failure {
+                Failure::Refused(refusal) => Some(refusal),
+                Failure::Unavailable => None,
+            })
+        }))
+    }
+}
+
+struct View<'a, H: Host> {
+    candidate: &'a Candidate<H::Tag>,
+    lanes: Option<&'a Lanes<H::Tag>>,
+    pending: &'a Pending,
+    scratch: &'a mut Scratch,
+    host: &'a mut H,
+    /// The sender's account, from the nonce check.
+    sender: Option<Value>,
+}
+
+impl<H: Host> View<'_, H> {
+    /// The nonce comes before every other check: a transaction that was already applied must be
+    /// recognised as such, whatever its sender can afford by now.
+    fn check_nonce(&mut self) -> Result<(), Option<Refusal>> {
+        let (sender, nonce) = (self.candidate.sender, self.candidate.transaction.nonce());
+        let account = self.look_up(&Key::Account(sender)).ok_or(None)?;
+        let expected = account.account().nonce;
+        self.sender = Some(account);
+        match nonce.cmp(&expected) {
+            std::cmp::Ordering::Less => Err(Some(Refusal::NonceTooLow { sender, nonce, expected })),
+            std::cmp::Ordering::Greater => {
+                Err(Some(Refusal::NonceTooHigh { sender, nonce, expected }))
+            }
+            std::cmp::Ordering::Equal => Ok(()),
+        }
+    }
+
+    /// Looks through the plans, the uncommitted writes and the cache, and records a miss.
+    fn look_up(&mut self, key: &Key) -> Option<Value> {
+        let ordinal = self.scratch.reads.len();
+        self.scratch.reads.push(*key);
+        if let Some((lane, value)) = self.lanes.and_then(|lanes| lanes.planned(key)) {
+            if !self.scratch.lanes.contains(&lane) {
+                self.scratch.lanes.push(lane);
+            }
+            return Some(value.clone());
+        }
+        if let Some(value) = self.pending.get(key) {
+            return Some(value.clone());
+        }
+        let usage = if self.scratch.is_real() { Use::Real } else { Use::Speculative };
+        let Some(value) = self.host.resident(key, usage) else {
+            self.scratch.misses.push(Miss { key: *key, ordinal });
+            return None;
+        };
+        if self.candidate.missed.as_ref() == Some(key) {
+            if self.scratch.guesses.len() >= GUESSES_MAX {
+                self.scratch.guesses.clear();
+            }
+            self.scratch
+                .guesses
+                .insert((Call::of(&self.candidate.transaction), ordinal), (*key, value.clone()));
+        }
+        Some(value)
+    }
+}
+
+impl<H: Host> StateView for View<'_, H> {
+    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        if *key == Key::Account(self.candidate.sender)
+            && let Some(account) = &self.sender
+        {
+            return Ok(account.clone());
+        }
+        if let Some(value) = self.look_up(key) {
+            return Ok(value);
+        }
+        if matches!(key, Key::Code(_)) || self.scratch.overflowed() {
+            return Err(Unavailable);
+        }
+        let site = (Call::of(&self.candidate.transaction), self.scratch.reads.len() - 1);
+        let guess = self
+            .scratch
+            .guesses
+            .get(&site)
+            .filter(|(like, _)| discriminant(like) == discriminant(key));
+        Ok(guess.map(|(_, value)| value.clone()).unwrap_or_default())
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
+        self.host.block_hash(number)
+    }
+}

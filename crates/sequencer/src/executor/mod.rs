@@ -1,0 +1,351 @@
+//! The executor: the one place where order and results are decided.
+//!
+//! It is a deterministic state machine with no threads, clock or I/O. Its [`Host`] lends it the
+//! cache, and it never waits for a read. An attempt that meets a cold key goes on as a *scout*: it
+//! guesses the value, to learn what else it will need, and is then dropped. Only an attempt that
+//! saw nothing but real values has a result.
+//!
+//! Candidates that wait for reads stand in [`lanes`], and early nonces in [`holds`].
+
+mod attempt;
+mod holds;
+mod lanes;
+mod pending;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::{Address, B256};
+use foldhash::HashMap;
+use forewarn_block::Included;
+use forewarn_evm::{Machine, Unavailable};
+use forewarn_state::Use;
+use forewarn_types::{BlockEnv, ChainSpec, Key, Refusal, Transaction, Value, Write};
+
+use self::attempt::{Attempt, Scratch, Sight};
+use self::holds::Holds;
+use self::lanes::{LaneId, Lanes};
+use self::pending::Pending;
+
+/// Times that a candidate may miss at the front of its lane before it is sent to a warmer.
+const MISSES_MAX: u32 = 48;
+/// Gas that those attempts may burn together, which keeps a long chain of reads from costing
+/// quadratic work.
+const MISSED_GAS_MAX: u64 = 8_000_000;
+/// A lane whose front has stood this long takes no more candidates, so that a contract which
+/// really is serial sheds its own load instead of everyone's.
+const LANE_DELAY_MAX: Duration = Duration::from_millis(500);
+
+/// A transaction on its way into the order.
+pub struct Candidate<T> {
+    pub transaction: Arc<Transaction>,
+    pub sender: Address,
+    /// The host's own notes.
+    pub tag: T,
+    /// The first cold key of the last attempt.
+    missed: Option<Key>,
+    misses: u32,
+    missed_gas: u64,
+    /// When it first stood in a lane.
+    laned_at: Option<Duration>,
+    /// It has been held for as long as it may, so a nonce gap is now a refusal.
+    overdue: bool,
+}
+
+impl<T> Candidate<T> {
+    pub fn new(transaction: Arc<Transaction>, sender: Address, tag: T) -> Self {
+        Self {
+            transaction,
+            sender,
+            tag,
+            missed: None,
+            misses: 0,
+            missed_gas: 0,
+            laned_at: None,
+            overdue: false,
+        }
+    }
+
+    fn afresh(self) -> Self {
+        Self::new(self.transaction, self.sender, self.tag)
+    }
+}
+
+/// A cold key that an attempt met.
+#[derive(Clone, Copy, Debug)]
+pub struct Miss {
+    pub key: Key,
+    /// How many reads the attempt had made before.
+    pub ordinal: usize,
+}
+
+/// Names one [`Host::fetch`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Ticket(u64);
+
+/// The executor's surroundings.
+pub trait Host {
+    type Tag;
+
+    /// A key's committed value, if it is in memory.
+    fn resident(&mut self, key: &Key, usage: Use) -> Option<Value>;
+    /// The hash of an earlier block, which may have been cut but not yet committed.
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable>;
+    /// Starts reads, and later calls [`Executor::loaded`] with the ticket. The first miss must be
+    /// read. The others follow from a guess, and may be left out.
+    fn fetch(&mut self, candidate: &mut Candidate<Self::Tag>, misses: &[Miss], ticket: Ticket);
+    /// Whether the candidate has been superseded, and must be dropped without a verdict.
+    fn withdrawn(&self, candidate: &Candidate<Self::Tag>) -> bool;
+    /// The candidate is in the open block, having read these keys.
+    fn applied(&mut self, candidate: Candidate<Self::Tag>, reads: &[Key]);
+    /// The verdict rests on the state after block `basis`, and must stay secret until that commits.
+    fn refused(&mut self, candidate: Candidate<Self::Tag>, refusal: Refusal, basis: u64);
+    /// The candidate has waited a while for an earlier nonce, and goes on waiting.
+    fn held(&mut self, candidate: &Candidate<Self::Tag>);
+    /// The candidate reads too much to be scouted. The host warms it and admits it again.
+    fn too_wide(&mut self, candidate: Candidate<Self::Tag>);
+    /// The open block has ended.
+    fn cut(&mut self, cut: Cut);
+}
+
+/// A block's contents, in their final order.
+pub struct Cut {
+    pub env: BlockEnv,
+    pub timestamp_ms: u64,
+    pub transactions: Vec<Included>,
+    pub writes: Vec<Write>,
+}
+
+pub struct Executor<T> {
+    machine: Machine,
+    coinbase: Key,
+    pending: Pending,
+    ready: VecDeque<Candidate<T>>,
+    /// Candidates that missed for the first time. Most never miss again, so they get no plan for
+    /// others to queue behind.
+    parked: HashMap<Ticket, Candidate<T>>,
+    lanes: Lanes<T>,
+    holds: Holds<T>,
+    scratch: Scratch,
+    tickets: u64,
+    /// Time since the Unix epoch, as last told.
+    now: Duration,
+}
+
+impl<T> Executor<T> {
+    /// Continues the chain after its committed block `head`.
+    pub fn new(spec: &ChainSpec, head: u64, head_timestamp_ms: u64) -> Self {
+        Self {
+            machine: Machine::new(spec),
+            coinbase: Key::Account(spec.coinbase),
+            pending: Pending::new(spec.block_gas_limit, head, head_timestamp_ms),
+            ready: VecDeque::new(),
+            parked: HashMap::default(),
+            lanes: Lanes::default(),
+            holds: Holds::default(),
+            scratch: Scratch::default(),
+            tickets: 0,
+            now: Duration::ZERO,
+        }
+    }
+
+    /// Sets the time since the Unix epoch, which must not go back, and reviews the holds.
+    pub fn tick(&mut self, now: Duration, host: &mut impl Host<Tag = T>) {
+        self.now = now;
+        self.holds.announce(now, |candidate| host.held(candidate));
+        while let Some(mut candidate) = self.holds.pop_overdue(now) {
+            candidate.overdue = true;
+            self.ready.push_back(candidate);
+        }
+    }
+
+    pub fn admit(&mut self, candidate: Candidate<T>) {
+        self.ready.push_back(candidate);
+    }
+
+    /// The reads of one [`Host::fetch`] are in.
+    pub fn loaded(&mut self, ticket: Ticket) {
+        match self.parked.remove(&ticket) {
+            Some(candidate) => self.ready.push_back(candidate),
+            None => self.lanes.loaded(ticket),
+        }
+    }
+
+    /// The cache now holds the state after block `number`.
+    pub fn committed(&mut self, number: u64) {
+        self.pending.committed(number);
+    }
+
+    /// Ends the open block, if it has any transactions.
+    pub fn cut(&mut self, host: &mut impl Host<Tag = T>) {
+        if let Some(cut) = self.pending.cut() {
+            host.cut(cut);
+        }
+    }
+
+    /// The number of transactions in the open block.
+    pub fn open_len(&self) -> usize {
+        self.pending.open_len()
+    }
+
+    /// Whether no candidate is ready or waiting for a read. Some may be held.
+    pub fn is_idle(&self) -> bool {
+        self.ready.is_empty() && self.parked.is_empty() && self.lanes.is_empty()
+    }
+
+    /// Moves one candidate or one lane on. Returns false if nothing can move.
+    pub fn step(&mut self, host: &mut impl Host<Tag = T>) -> bool {
+        if let Some((lane, candidate)) = self.lanes.pop_front() {
+            self.run_front(lane, candidate, host);
+        } else if let Some(candidate) = self.ready.pop_front() {
+            self.place(candidate, false, host);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Runs the front of a lane on real state. If it misses, the plan behind it is made again.
+    fn run_front(
+        &mut self,
+        lane: LaneId,
+        mut candidate: Candidate<T>,
+        host: &mut impl Host<Tag = T>,
+    ) {
+        let Some(attempt) = self.attempt(&candidate, Sight::Real, host) else { return };
+        if self.scratch.is_real() {
+            return self.conclude(candidate, attempt, host);
+        }
+        let foreseen = candidate.missed.is_none_or(|key| self.scratch.reads.contains(&key));
+        let behind = self.lanes.unplan(lane, foreseen);
+        if self.charge_miss(&mut candidate, &attempt) {
+            self.plan(lane, candidate, attempt, host);
+        } else {
+            host.too_wide(candidate.afresh());
+        }
+        for candidate in behind {
+            self.place(candidate, true, host);
+        }
+    }
+
+    /// Runs a candidate that stands in no lane, or finds it a place to wait. One that is
+    /// `returning` has just had its plan dropped, and keeps its turn.
+    fn place(
+        &mut self,
+        mut candidate: Candidate<T>,
+        returning: bool,
+        host: &mut impl Host<Tag = T>,
+    ) {
+        let Some(attempt) = self.attempt(&candidate, Sight::Planned, host) else { return };
+        if self.scratch.is_real() {
+            return self.conclude(candidate, attempt, host);
+        }
+        if matches!(attempt, Err(Some(Refusal::NonceTooHigh { .. }))) && !candidate.overdue {
+            return self.holds.insert(candidate, self.now);
+        }
+        match self.lanes.merge(&self.scratch.lanes) {
+            Some(lane) if returning || self.lanes.has_room_in_plan(lane) => {
+                self.plan(lane, candidate, attempt, host)
+            }
+            Some(lane) if self.lanes.delay(lane, self.now) > LANE_DELAY_MAX => {
+                host.refused(candidate, Refusal::Overloaded, 0)
+            }
+            Some(lane) => {
+                candidate.laned_at.get_or_insert(self.now);
+                self.lanes.push_unplanned(lane, candidate);
+            }
+            None if !self.charge_miss(&mut candidate, &attempt) => {
+                host.too_wide(candidate.afresh())
+            }
+            None if candidate.misses == 1 && !returning => {
+                let ticket = self.fetch(&mut candidate, host);
+                self.parked.insert(ticket, candidate);
+            }
+            None => {
+                let lane = self.lanes.found();
+                self.plan(lane, candidate, attempt, host);
+            }
+        }
+    }
+
+    /// Counts a miss that no other candidate caused. Returns whether this one may stay.
+    fn charge_miss(&self, candidate: &mut Candidate<T>, attempt: &Attempt) -> bool {
+        candidate.misses += 1;
+        candidate.missed_gas += attempt.as_ref().map_or(0, |executed| executed.outcome.gas_used);
+        let persistent = candidate.misses > 1 && candidate.missed_gas > MISSED_GAS_MAX;
+        !(self.scratch.overflowed() || persistent || candidate.misses > MISSES_MAX)
+    }
+
+    /// Starts the reads that the last attempt missed, if any.
+    fn fetch(&mut self, candidate: &mut Candidate<T>, host: &mut impl Host<Tag = T>) -> Ticket {
+        self.tickets += 1;
+        let ticket = Ticket(self.tickets);
+        candidate.missed = self.scratch.misses.first().map(|miss| miss.key);
+        if candidate.missed.is_some() {
+            host.fetch(candidate, &self.scratch.misses, ticket);
+        }
+        ticket
+    }
+
+    /// Puts a candidate at the end of a lane's plan, with the writes that its scout expects.
+    fn plan(
+        &mut self,
+        lane: LaneId,
+        mut candidate: Candidate<T>,
+        attempt: Attempt,
+        host: &mut impl Host<Tag = T>,
+    ) {
+        let ticket = self.fetch(&mut candidate, host);
+        let mut writes = attempt.map(|executed| executed.writes).unwrap_or_default();
+        // Every transaction pays the coinbase, and planning that would put them all in one lane.
+        writes.retain(|write| write.key != self.coinbase);
+        if !writes.is_empty() {
+            self.release_successor(&candidate);
+        }
+        candidate.laned_at.get_or_insert(self.now);
+        self.lanes.push_planned(lane, candidate, ticket, writes);
+    }
+
+    /// Acts on an attempt that saw only real values.
+    fn conclude(
+        &mut self,
+        candidate: Candidate<T>,
+        attempt: Attempt,
+        host: &mut impl Host<Tag = T>,
+    ) {
+        match attempt {
+            Ok(executed) => {
+                self.release_successor(&candidate);
+                // An EIP-7702 authorisation moves a nonce too, the sender's own included.
+                if candidate.transaction.envelope.is_eip7702() {
+                    for write in &executed.writes {
+                        if let Key::Account(address) = write.key {
+                            self.holds.release(address, write.new.account().nonce, &mut self.ready);
+                        }
+                    }
+                }
+                let Transaction { raw, hash, .. } = &*candidate.transaction;
+                let included = Included {
+                    raw: raw.clone(),
+                    hash: *hash,
+                    sender: candidate.sender,
+                    outcome: executed.outcome,
+                };
+                self.pending.push(included, executed.writes);
+                host.applied(candidate, &self.scratch.reads);
+            }
+            Err(Some(Refusal::NonceTooHigh { .. })) if !candidate.overdue => {
+                self.holds.insert(candidate, self.now)
+            }
+            Err(Some(refusal)) => host.refused(candidate, refusal, self.pending.basis()),
+            // A block hash was unavailable, as happens when leadership ends.
+            Err(None) => host.refused(candidate, Refusal::Overloaded, 0),
+        }
+    }
+
+    fn release_successor(&mut self, candidate: &Candidate<T>) {
+        let next = candidate.transaction.nonce().saturating_add(1);
+        self.holds.release(candidate.sender, next, &mut self.ready);
+    }
+}

@@ -1,0 +1,137 @@
+//! Uncommitted state: the open block, and the writes of blocks that are cut but not yet applied.
+//!
+//! It lies over the cache and dies with the executor, so a lost leadership leaves no trace. A write
+//! stays here until the cache has it, so no read can fall between the two.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::mem::take;
+use std::time::Duration;
+
+use alloy_consensus::Transaction as _;
+use foldhash::HashMap;
+use forewarn_block::Included;
+use forewarn_types::{BlockEnv, Key, Transaction, Value, Write};
+
+use super::Cut;
+
+/// A block ends once it has passed this size, by a rough count.
+const BLOCK_BYTES_MAX: usize = 1 << 20;
+
+struct Written {
+    value: Value,
+    block: u64,
+    /// Its place in that block's writes.
+    index: usize,
+}
+
+pub(super) struct Pending {
+    gas_limit: u64,
+    written: HashMap<Key, Written>,
+    /// The keys of each block that is cut but not applied, oldest first.
+    unapplied: VecDeque<(u64, Vec<Key>)>,
+    // The open block.
+    number: u64,
+    timestamp_ms: u64,
+    transactions: Vec<Included>,
+    writes: Vec<Write>,
+    gas_used: u64,
+    bytes: usize,
+}
+
+impl Pending {
+    pub fn new(gas_limit: u64, head: u64, head_timestamp_ms: u64) -> Self {
+        Self {
+            gas_limit,
+            written: HashMap::default(),
+            unapplied: VecDeque::new(),
+            number: head + 1,
+            timestamp_ms: head_timestamp_ms,
+            transactions: Vec::new(),
+            writes: Vec::new(),
+            gas_used: 0,
+            bytes: 0,
+        }
+    }
+
+    pub fn get(&self, key: &Key) -> Option<&Value> {
+        self.written.get(key).map(|written| &written.value)
+    }
+
+    pub fn open_len(&self) -> usize {
+        self.transactions.len()
+    }
+
+    /// The newest block with a write that an attempt could have seen.
+    pub fn basis(&self) -> u64 {
+        self.number - u64::from(self.transactions.is_empty())
+    }
+
+    pub fn has_room(&self, transaction: &Transaction) -> bool {
+        let gas = self.gas_used.saturating_add(transaction.envelope.gas_limit());
+        gas <= self.gas_limit && self.bytes < BLOCK_BYTES_MAX
+    }
+
+    /// The open block's environment. Its time runs until its first transaction fixes it.
+    pub fn env(&mut self, now: Duration) -> BlockEnv {
+        if self.transactions.is_empty() {
+            self.timestamp_ms = self.timestamp_ms.max(now.as_millis() as u64);
+        }
+        self.fixed_env()
+    }
+
+    fn fixed_env(&self) -> BlockEnv {
+        BlockEnv { number: self.number, timestamp: self.timestamp_ms / 1000 }
+    }
+
+    pub fn push(&mut self, included: Included, writes: Vec<Write>) {
+        let logs = included.outcome.logs.iter().map(|log| 128 + log.data.data.len());
+        self.bytes += included.raw.len() + logs.sum::<usize>() + 64 * writes.len();
+        self.gas_used += included.outcome.gas_used;
+        self.transactions.push(included);
+        for write in writes {
+            let written =
+                Written { value: write.new.clone(), block: self.number, index: self.writes.len() };
+            match self.written.entry(write.key) {
+                Entry::Occupied(mut entry) if entry.get().block == self.number => {
+                    self.writes[entry.get().index].new = write.new;
+                    entry.get_mut().value = written.value;
+                }
+                entry => {
+                    entry.insert_entry(written);
+                    self.writes.push(write);
+                }
+            }
+        }
+    }
+
+    pub fn cut(&mut self) -> Option<Cut> {
+        if self.transactions.is_empty() {
+            return None;
+        }
+        let mut writes = take(&mut self.writes);
+        let transactions = take(&mut self.transactions);
+        self.writes.reserve(writes.len());
+        self.transactions.reserve(transactions.len());
+        self.unapplied.push_back((self.number, writes.iter().map(|write| write.key).collect()));
+        writes.retain(|write| write.old != write.new);
+        let cut =
+            Cut { env: self.fixed_env(), timestamp_ms: self.timestamp_ms, transactions, writes };
+        self.number += 1;
+        self.gas_used = 0;
+        self.bytes = 0;
+        Some(cut)
+    }
+
+    pub fn committed(&mut self, number: u64) {
+        while let Some((block, keys)) = self.unapplied.pop_front_if(|(block, _)| *block <= number) {
+            for key in keys {
+                if let Entry::Occupied(entry) = self.written.entry(key)
+                    && entry.get().block == block
+                {
+                    entry.remove();
+                }
+            }
+        }
+    }
+}

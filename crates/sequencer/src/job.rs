@@ -1,0 +1,133 @@
+//! A transaction's papers on its way through the pipeline.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Instant;
+
+use alloy_primitives::B256;
+use bytes::Bytes;
+use forewarn_state::Pin;
+use forewarn_types::{Hint, NodeId};
+use metrics::{Counter, counter};
+
+use crate::admission::Class;
+use crate::outlet::Route;
+use crate::protocol::Forwarded;
+use crate::trust::{Claim, Trust};
+
+/// Everything in the pipeline together, from admission to the verdict. Ordinary transactions may
+/// take half, which leaves room for those that come again after a failover.
+const PIPELINE_BYTES_MAX: usize = 256 << 20;
+/// A transaction's memory besides its encoding and its hint.
+const OVERHEAD_BYTES: usize = 768;
+
+/// What the leader knows about one node's hints.
+pub(crate) struct Follower {
+    pub trust: Trust,
+    /// Hints that were not finished when their transaction had to go.
+    pub late: Counter,
+}
+
+impl Follower {
+    pub fn new(id: NodeId) -> Self {
+        let name = id.to_string();
+        Self {
+            trust: Trust::new(&name),
+            late: counter!("forewarn_hints_late_total", "follower" => name),
+        }
+    }
+}
+
+/// One gateway's round.
+pub(crate) struct Origin {
+    pub route: Route,
+    pub follower: Arc<Follower>,
+    withdrawn: AtomicBool,
+    pipeline_bytes: Arc<AtomicUsize>,
+}
+
+impl Origin {
+    pub fn new(route: Route, follower: Arc<Follower>, pipeline_bytes: Arc<AtomicUsize>) -> Self {
+        Self { route, follower, withdrawn: AtomicBool::new(false), pipeline_bytes }
+    }
+
+    /// Happens before the next round's first job is queued, so the executor cannot run an old copy
+    /// of a transaction after it has refused the new one.
+    pub fn withdraw(&self) {
+        self.withdrawn.store(true, Ordering::Release);
+    }
+
+    pub fn is_withdrawn(&self) -> bool {
+        self.withdrawn.load(Ordering::Acquire)
+    }
+}
+
+/// A job's share of the pipeline's bytes, given back when it is dropped.
+pub(crate) struct Charge {
+    pub origin: Arc<Origin>,
+    bytes: usize,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.origin.pipeline_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
+/// What travels with a transaction from admission to its verdict.
+pub(crate) struct Notes {
+    pub charge: Charge,
+    /// The gateway's name for it.
+    pub hash: B256,
+    pub class: Class,
+    pub admitted: Instant,
+    /// Cold keys predicted by its follower, by the leader's speculation, and by scouts.
+    pub hinted: Vec<Claim>,
+    pub speculated: Vec<Claim>,
+    pub scouted: Vec<Claim>,
+    /// Whether its hint has covered every cold key so far. `None` if the hint was not followed.
+    pub hint_sufficed: Option<bool>,
+    /// Times that it has been warmed as a wide transaction, and what the last time loaded.
+    pub wide_rounds: u8,
+    pub pins: Vec<Pin>,
+}
+
+/// A transaction that was admitted and not yet looked at.
+pub(crate) struct Job {
+    pub raw: Bytes,
+    pub hint: Hint,
+    pub notes: Box<Notes>,
+}
+
+impl Job {
+    /// Fails with the transaction's name if the pipeline is full.
+    pub fn new(
+        forwarded: Forwarded,
+        class: Class,
+        origin: Arc<Origin>,
+        now: Instant,
+    ) -> Result<Self, B256> {
+        let bytes = forwarded.size() + OVERHEAD_BYTES;
+        let Forwarded { hash, raw, hint, .. } = forwarded;
+        let before = origin.pipeline_bytes.fetch_add(bytes, Ordering::Relaxed);
+        let charge = Charge { origin, bytes };
+        if before
+            > if class == Class::Patient { PIPELINE_BYTES_MAX } else { PIPELINE_BYTES_MAX / 2 }
+        {
+            return Err(hash);
+        }
+        let notes = Notes {
+            charge,
+            hash,
+            class,
+            admitted: now,
+            hinted: Vec::new(),
+            speculated: Vec::new(),
+            scouted: Vec::new(),
+            hint_sufficed: None,
+            wide_rounds: 0,
+            pins: Vec::new(),
+        };
+        Ok(Self { raw, hint, notes: Box::new(notes) })
+    }
+}

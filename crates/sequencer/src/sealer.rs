@@ -1,0 +1,111 @@
+//! Turns cuts into blocks, off the executor's thread.
+//!
+//! The sealers take cuts in turn. Each works out its block's roots and commitment alone, then waits
+//! for the chain's tip, which goes round the ring and so keeps the proposals in order.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+
+use alloy_primitives::B256;
+use crossbeam_channel::{Sender, bounded};
+use forewarn_block::{Block, Body, Tip};
+use parking_lot::{Condvar, Mutex};
+
+use crate::executor::Cut;
+use crate::{Cluster, Shared};
+
+const SEALERS: usize = 2;
+/// Cuts that wait for each sealer before the executor does.
+const CUTS_QUEUED_MAX: usize = 4;
+
+/// The executor's end of the ring. Dropping it ends the sealers.
+pub(crate) struct Sealers {
+    cuts: Vec<Sender<Cut>>,
+    turn: usize,
+}
+
+impl Sealers {
+    pub fn seal(&mut self, cut: Cut) {
+        // It fails only when the term is over.
+        let _ = self.cuts[self.turn].send(cut);
+        self.turn = (self.turn + 1) % SEALERS;
+    }
+}
+
+pub(crate) fn start(
+    shared: &Arc<Shared>,
+    tip: Tip,
+    cluster: &Arc<dyn Cluster>,
+) -> std::io::Result<Sealers> {
+    let (mut passes, tips): (Vec<_>, Vec<_>) = (0..SEALERS).map(|_| bounded::<Box<Tip>>(1)).unzip();
+    passes[0].send(Box::new(tip)).expect("the first sealer's channel is open and empty");
+    passes.rotate_left(1);
+    let mut senders = Vec::new();
+    for (rank, (pass, tips)) in passes.into_iter().zip(tips).enumerate() {
+        let (sender, cuts) = bounded::<Cut>(CUTS_QUEUED_MAX);
+        senders.push(sender);
+        let (shared, cluster) = (shared.clone(), cluster.clone());
+        thread::Builder::new().name(format!("sealer-{rank}")).spawn(move || {
+            for cut in cuts {
+                let body = Body::new(cut.env, cut.timestamp_ms, cut.transactions, cut.writes);
+                let Ok(mut tip) = tips.recv() else { return };
+                let (block, bytes) = tip.seal(body);
+                let number = block.number();
+                shared.sealed.insert(block);
+                cluster.propose(number, bytes);
+                if pass.send(tip).is_err() {
+                    return;
+                }
+            }
+        })?;
+    }
+    Ok(Sealers { cuts: senders, turn: 0 })
+}
+
+#[derive(Default)]
+struct Blocks {
+    unapplied: BTreeMap<u64, Arc<Block>>,
+    applied: u64,
+    closed: bool,
+}
+
+/// Blocks that are sealed but not yet in the ledger.
+#[derive(Default)]
+pub(crate) struct Sealed {
+    blocks: Mutex<Blocks>,
+    changed: Condvar,
+}
+
+impl Sealed {
+    fn insert(&self, block: Arc<Block>) {
+        self.blocks.lock().unapplied.insert(block.number(), block);
+        self.changed.notify_all();
+    }
+
+    pub fn get(&self, number: u64) -> Option<Arc<Block>> {
+        self.blocks.lock().unapplied.get(&number).cloned()
+    }
+
+    /// Waits for the hash of a block that this term has cut. `None` if the ledger has the block by
+    /// now, or the term is over.
+    pub fn wait_for_hash(&self, number: u64) -> Option<B256> {
+        let mut blocks = self.blocks.lock();
+        self.changed.wait_while(&mut blocks, |blocks| {
+            !blocks.closed && blocks.applied < number && !blocks.unapplied.contains_key(&number)
+        });
+        blocks.unapplied.get(&number).map(|block| block.hash)
+    }
+
+    pub fn forget_through(&self, number: u64) {
+        let mut blocks = self.blocks.lock();
+        blocks.applied = number;
+        blocks.unapplied = blocks.unapplied.split_off(&(number + 1));
+        self.changed.notify_all();
+    }
+
+    pub fn close(&self) {
+        self.blocks.lock().closed = true;
+        self.changed.notify_all();
+    }
+}

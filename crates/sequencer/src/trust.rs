@@ -1,0 +1,137 @@
+//! Which predictions have earned a disk read.
+//!
+//! Every cold key that someone predicts is a [`Claim`], and execution later shows whether it was
+//! used. Scores are kept for each predictor, and within it for each *site*: the n-th key of one
+//! kind of call. So one key that is always wrong, such as a slot that a hot value picks, stops
+//! being read while the rest of the hint is followed. Claims that are not followed are scored
+//! all the same, which is how trust comes back at no cost in reads.
+//!
+//! The executor writes the scores and the warmers read them. They only steer reads, so relaxed
+//! atomics and colliding sites are harmless.
+
+use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicI16, Ordering::Relaxed};
+
+use alloy_consensus::Transaction as _;
+use foldhash::fast::FixedState;
+use forewarn_types::{Key, Transaction};
+use metrics::{Counter, counter};
+
+const SITES: usize = 2048;
+/// Sites of one call. Later keys share the last.
+const ORDINALS: usize = 48;
+
+/// A kind of call: the contract and the function.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Call(u64);
+
+impl Call {
+    pub fn of(transaction: &Transaction) -> Self {
+        let envelope = &transaction.envelope;
+        // Plain transfers are all one kind, whoever receives them.
+        let function =
+            envelope.input().first_chunk::<4>().map(|selector| (envelope.to(), selector));
+        Self(FixedState::default().hash_one(function))
+    }
+
+    /// Ordinal 0 of every call is taken by its score for completeness.
+    fn site(self, ordinal: usize) -> usize {
+        (self.0 as usize).wrapping_add(ordinal) % SITES
+    }
+}
+
+/// A running score. It gains 1 for a hit and loses `PENALTY` for a miss, so it stays positive while
+/// fewer than one in `PENALTY + 1` are misses. `LIMIT` sets how soon it changes its mind.
+#[derive(Default)]
+struct Score<const PENALTY: i16, const LIMIT: i16>(AtomicI16);
+
+impl<const PENALTY: i16, const LIMIT: i16> Score<PENALTY, LIMIT> {
+    fn good(&self) -> bool {
+        self.0.load(Relaxed) >= 0
+    }
+
+    fn record(&self, hit: bool) {
+        let old = self.0.load(Relaxed);
+        let new = (old + if hit { 1 } else { -PENALTY }).clamp(-LIMIT, LIMIT);
+        // At the limit nothing is stored, so that the warmers' cache lines stay shared.
+        if new != old {
+            self.0.store(new, Relaxed);
+        }
+    }
+}
+
+/// A prediction that a cold key will be read.
+pub(crate) struct Claim {
+    pub key: Key,
+    site: u16,
+    /// Whether the site was in good standing. Only such claims count for or against the predictor.
+    credible: bool,
+    /// Whether a read was spent on it.
+    pub followed: bool,
+}
+
+/// The record of one predictor: a follower, the leader's own speculation, or its scouts.
+pub(crate) struct Trust {
+    overall: Score<10, 250>,
+    sites: Vec<Score<6, 48>>,
+    used: Counter,
+    wasted: Counter,
+    ignored: Counter,
+}
+
+impl Trust {
+    pub fn new(predictor: &str) -> Self {
+        let outcome = |outcome: &'static str| counter!("forewarn_hint_keys_total", "follower" => predictor.to_owned(), "outcome" => outcome);
+        Self {
+            overall: Score::default(),
+            sites: (0..SITES).map(|_| Score::default()).collect(),
+            used: outcome("used"),
+            wasted: outcome("wasted"),
+            ignored: outcome("ignored"),
+        }
+    }
+
+    /// Whether this predictor's hints are followed at all.
+    pub fn is_trusted(&self) -> bool {
+        self.overall.good()
+    }
+
+    /// Whether its hints for this call tend to name everything that is cold.
+    pub fn suffices(&self, call: Call) -> bool {
+        self.sites[call.site(0)].good()
+    }
+
+    /// Notes a prediction. It is followed if `affordable` and its site is in good standing.
+    pub fn claim(&self, call: Call, ordinal: usize, key: Key, affordable: bool) -> Claim {
+        let site = call.site(1 + ordinal.min(ORDINALS));
+        let credible = self.sites[site].good();
+        Claim { key, site: site as u16, credible, followed: credible && affordable }
+    }
+
+    /// Scores predictions by the keys that execution really read.
+    pub fn settle(&self, claims: &[Claim], reads: &[Key]) {
+        let (mut used, mut wasted) = (0, 0);
+        for claim in claims {
+            let hit = reads.contains(&claim.key);
+            self.sites[usize::from(claim.site)].record(hit);
+            if claim.credible {
+                self.overall.record(hit);
+            }
+            used += u64::from(claim.followed && hit);
+            wasted += u64::from(claim.followed && !hit);
+        }
+        let ignored = claims.len() as u64 - used - wasted;
+        for (counter, count) in
+            [(&self.used, used), (&self.wasted, wasted), (&self.ignored, ignored)]
+        {
+            if count > 0 {
+                counter.increment(count);
+            }
+        }
+    }
+
+    /// Scores whether following a hint left nothing else to read.
+    pub fn settle_sufficiency(&self, call: Call, sufficed: bool) {
+        self.sites[call.site(0)].record(sufficed);
+    }
+}

@@ -1,0 +1,346 @@
+//! Gets a transaction ready for the executor: checks its signature, and brings in its keys.
+//!
+//! The hinted keys are read all at once. Where the hint is missing, partial or distrusted, the
+//! warmer then speculates for itself, one cold read after another. Nothing here is a result.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use forewarn_disk::Priority;
+use forewarn_evm::Speculator;
+use forewarn_speculation::{Progress, Speculations, Subject, Work};
+use forewarn_state::{Fetch, State, Use, Waiter};
+use forewarn_types::{BlockEnv, Hint, Key, Refusal, Transaction, Value, Warming};
+use parking_lot::Mutex;
+
+use crate::Shared;
+use crate::admission::Class;
+use crate::driver::Input;
+use crate::executor::Candidate;
+use crate::job::{Job, Notes};
+use crate::protocol::Reply;
+use crate::trust::Call;
+
+/// Jobs between admission's queue and the executor. It covers 100,000 a second that each wait
+/// 20 ms for the disk.
+const WINDOW: usize = 2048;
+/// No job is started while a new read would queue for longer than this. The disk stays busy, and
+/// the real queue forms at admission.
+const DISK_BACKLOG_MAX: Duration = Duration::from_millis(3);
+/// Cold keys read for one hint, and again for one speculation. A transaction that needs more turns
+/// out wide, and waits its turn.
+const COLD_KEYS_MAX: usize = 32;
+/// One in this many hints from a distrusted follower is scored.
+const PROBATION_SAMPLE: usize = 8;
+/// Wide transactions that wait for a warmer.
+const WIDE_QUEUED_MAX: usize = 256;
+/// Speculations on one warmer beyond which it takes no wide transaction.
+const WIDE_PARKED_MAX: usize = 8;
+
+pub(crate) type Ready = Candidate<Box<Notes>>;
+
+/// Transactions that the executor found too wide to scout.
+#[derive(Default)]
+pub(crate) struct WideQueue {
+    queue: Mutex<VecDeque<Ready>>,
+    len: AtomicUsize,
+}
+
+impl WideQueue {
+    /// Gives the candidate back if the queue is full.
+    pub fn push(&self, candidate: Ready) -> Option<Ready> {
+        let mut queue = self.queue.lock();
+        if queue.len() >= WIDE_QUEUED_MAX {
+            return Some(candidate);
+        }
+        queue.push_back(candidate);
+        self.len.store(queue.len(), Ordering::Relaxed);
+        None
+    }
+
+    fn pop(&self) -> Option<Ready> {
+        if self.len.load(Ordering::Relaxed) == 0 {
+            return None;
+        }
+        let mut queue = self.queue.lock();
+        self.len.store(queue.len().saturating_sub(1), Ordering::Relaxed);
+        queue.pop_front()
+    }
+}
+
+/// Runs a closure when a set of reads is in. A failed read counts as in: whoever needs the key
+/// will miss it again.
+struct Countdown<F> {
+    remaining: AtomicUsize,
+    done: Mutex<Option<F>>,
+}
+
+impl<F: FnOnce() + Send> Countdown<F> {
+    fn count(&self, reads: usize) {
+        if self.remaining.fetch_sub(reads, Ordering::AcqRel) == reads {
+            let done = self.done.lock().take();
+            done.expect("the count reaches zero once")();
+        }
+    }
+}
+
+impl<F: FnOnce() + Send> Waiter for Countdown<F> {
+    fn loaded(&self, _: &Key, _: forewarn_store::Result<Value>) {
+        self.count(1);
+    }
+}
+
+/// Reads keys side by side, then calls `done`, here or on a disk's thread.
+pub(crate) fn fetch_all(
+    state: &State,
+    keys: &[(Key, Priority)],
+    done: impl FnOnce() + Send + 'static,
+) {
+    if keys.is_empty() {
+        return done();
+    }
+    // One more than the reads, so that the count cannot end while they are being started.
+    let countdown = Arc::new(Countdown {
+        remaining: AtomicUsize::new(keys.len() + 1),
+        done: Mutex::new(Some(done)),
+    });
+    let waiter: Arc<dyn Waiter> = countdown.clone();
+    let resident = keys.iter().filter(|(key, priority)| {
+        matches!(state.fetch(key, *priority, &waiter), Fetch::Resident(_))
+    });
+    countdown.count(resident.count() + 1);
+}
+
+/// The leader's own speculation of an ordinary transaction.
+struct Own {
+    candidate: Ready,
+    shared: Arc<Shared>,
+}
+
+impl Subject for Own {
+    const USE: Use = Use::Speculative;
+
+    fn on_cold(&mut self, key: &Key, ordinal: usize) -> Option<Priority> {
+        let notes = &mut self.candidate.tag;
+        notes.hint_sufficed = notes.hint_sufficed.and(Some(false));
+        let affordable = notes.speculated.len() < COLD_KEYS_MAX;
+        let claim = self.shared.own_trust.claim(
+            Call::of(&self.candidate.transaction),
+            ordinal,
+            *key,
+            affordable,
+        );
+        let followed = claim.followed;
+        notes.speculated.push(claim);
+        followed.then_some(Priority::Needed)
+    }
+
+    fn on_read(&mut self, _: &Key, value: Value) -> Value {
+        value
+    }
+}
+
+/// A wide transaction's speculation. It pins what it reads, so the executor's next try succeeds.
+struct Wide {
+    candidate: Ready,
+    state: State,
+}
+
+impl Subject for Wide {
+    const USE: Use = Use::Speculative;
+
+    fn on_cold(&mut self, key: &Key, _: usize) -> Option<Priority> {
+        // Pinned before the fill, or a small cache could evict it before the run resumes.
+        self.candidate.tag.pins.push(self.state.pin(key));
+        Some(Priority::Guess)
+    }
+
+    fn on_read(&mut self, key: &Key, value: Value) -> Value {
+        self.candidate.tag.pins.push(self.state.pin(key));
+        value
+    }
+}
+
+pub(crate) struct Warmer {
+    shared: Arc<Shared>,
+    own: Speculations<Own>,
+    wide: Speculations<Wide>,
+    /// Candidates whose hinted keys are in, and that need speculating too.
+    hinted: Arc<Mutex<Vec<Ready>>>,
+    hinted_expected: usize,
+    distrusted_hints: Cell<usize>,
+}
+
+impl Warmer {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        let (state, spec) = (shared.ledger.state(), shared.ledger.spec());
+        Self {
+            own: Speculations::new(state.clone(), Speculator::new(spec)),
+            wide: Speculations::new(state.clone(), Speculator::new(spec)),
+            hinted: Arc::default(),
+            hinted_expected: 0,
+            distrusted_hints: Cell::new(0),
+            shared,
+        }
+    }
+
+    fn warm(&mut self, job: Job) {
+        let Job { raw, hint, notes } = job;
+        let spec = self.shared.ledger.spec();
+        let checked = Transaction::decode_submitted(raw, spec.chain_id).and_then(|transaction| {
+            let sender = transaction.recover_sender()?;
+            Ok((transaction, sender))
+        });
+        let mut candidate = match checked {
+            Ok((transaction, sender)) => Candidate::new(Arc::new(transaction), sender, notes),
+            Err(refusal) => return self.refuse(&notes, refusal),
+        };
+        let warming = self.shared.options.warming;
+        if warming == Warming::Off {
+            return self.shared.to_executor(Input::Warmed(candidate));
+        }
+        let state = self.shared.ledger.state();
+        let sender = Key::Account(candidate.sender);
+        let mut reads = Vec::new();
+        if state.resident(&sender, Use::Speculative).is_none() {
+            reads.push((sender, Priority::Needed));
+        }
+        // A doubtful transaction gets its sender and no more. If the money has come after all, the
+        // executor's scouts find the rest.
+        let enough = candidate.tag.class == Class::Doubtful
+            || warming == Warming::Hints && self.follow(&hint, &mut candidate, &mut reads);
+        if enough {
+            let to_executor = self.shared.to_executor.clone();
+            fetch_all(state, &reads, move || drop(to_executor.send(Input::Warmed(candidate))));
+        } else {
+            let hinted = self.hinted.clone();
+            self.hinted_expected += 1;
+            fetch_all(state, &reads, move || hinted.lock().push(candidate));
+        }
+    }
+
+    /// Adds the hinted keys that deserve a read. Returns whether that should be enough.
+    fn follow(&self, hint: &Hint, candidate: &mut Ready, reads: &mut Vec<(Key, Priority)>) -> bool {
+        let (call, sender) = (Call::of(&candidate.transaction), Key::Account(candidate.sender));
+        let Notes { charge, hinted, hint_sufficed, .. } = &mut *candidate.tag;
+        let follower = &charge.origin.follower;
+        let trusted = follower.trust.is_trusted();
+        if !hint.complete {
+            follower.late.increment(1);
+        }
+        if !trusted
+            && !self
+                .distrusted_hints
+                .replace(self.distrusted_hints.get() + 1)
+                .is_multiple_of(PROBATION_SAMPLE)
+        {
+            return false;
+        }
+        let state = self.shared.ledger.state();
+        let cold =
+            hint.keys.iter().enumerate().filter(|(_, key)| {
+                **key != sender && state.resident(key, Use::Speculative).is_none()
+            });
+        for (ordinal, key) in cold.take(COLD_KEYS_MAX) {
+            let claim = follower.trust.claim(call, ordinal, *key, trusted);
+            reads.extend(claim.followed.then_some((*key, Priority::Needed)));
+            hinted.push(claim);
+        }
+        *hint_sufficed = (trusted && hint.complete).then_some(true);
+        hint_sufficed.is_some() && follower.trust.suffices(call)
+    }
+
+    /// Refuses a transaction that is invalid in any state.
+    fn refuse(&self, notes: &Notes, refusal: Refusal) {
+        self.shared.warming.fetch_sub(1, Ordering::Relaxed);
+        let now = Instant::now();
+        self.shared.admission.departed(
+            usize::from(notes.class != Class::Doubtful),
+            now - notes.admitted,
+            now,
+        );
+        self.shared.outlet.send(
+            notes.charge.origin.route,
+            vec![Reply::Refused { hash: notes.hash, refusal, basis: 0 }],
+        );
+    }
+
+    fn warm_wide(&mut self, mut candidate: Ready, env: BlockEnv) {
+        let state = self.shared.ledger.state().clone();
+        // A first run guesses each cold slot to be like the last one, and starts its read. Keys
+        // that do not depend on each other then load side by side instead of one by one.
+        let mut reads = Vec::new();
+        let mut last_slot = Value::Absent;
+        let (transaction, sender) = (candidate.transaction.clone(), candidate.sender);
+        self.wide.speculator().start(env, transaction.clone(), sender).run(&mut |key| {
+            let value = state.resident(key, Use::Speculative);
+            match (key, &value) {
+                (Key::Slot(..), Some(slot @ Value::Slot(_))) => last_slot = slot.clone(),
+                (_, None) => reads.push((*key, Priority::Guess)),
+                _ => {}
+            }
+            value.or_else(|| {
+                Some(if matches!(key, Key::Slot(..)) { last_slot.clone() } else { Value::Absent })
+            })
+        });
+        fetch_all(&state, &reads, || {});
+        candidate.tag.pins.clear();
+        self.wide.start(Wide { candidate, state }, env, transaction, sender, None);
+    }
+}
+
+impl Work for Warmer {
+    fn backlog(&self) -> usize {
+        self.shared.admission.waiting() + self.shared.wide.len.load(Ordering::Relaxed)
+    }
+
+    fn take(&mut self, count: usize) -> bool {
+        let shared = &self.shared;
+        if shared.warming.load(Ordering::Relaxed) >= WINDOW
+            || shared.disk.backlog() > DISK_BACKLOG_MAX
+        {
+            return false;
+        }
+        let jobs = shared.admission.take(count);
+        shared.warming.fetch_add(jobs.len(), Ordering::Relaxed);
+        let wide = (self.wide.parked() < WIDE_PARKED_MAX).then(|| shared.wide.pop()).flatten();
+        let took = !jobs.is_empty() || wide.is_some();
+        jobs.into_iter().for_each(|job| self.warm(job));
+        if let Some(candidate) = wide {
+            self.warm_wide(candidate, forewarn_speculation::next_env(&self.shared.ledger));
+        }
+        took
+    }
+
+    fn advance(&mut self) -> Progress {
+        if self.hinted_expected > 0 {
+            let hinted = std::mem::take(&mut *self.hinted.lock());
+            self.hinted_expected -= hinted.len();
+            let env = forewarn_speculation::next_env(&self.shared.ledger);
+            for candidate in hinted {
+                let (transaction, sender) = (candidate.transaction.clone(), candidate.sender);
+                self.own.start(
+                    Own { candidate, shared: self.shared.clone() },
+                    env,
+                    transaction,
+                    sender,
+                    None,
+                );
+            }
+        }
+        self.own
+            .advance()
+            .for_each(|(own, _)| self.shared.to_executor(Input::Warmed(own.candidate)));
+        self.wide
+            .advance()
+            .for_each(|(wide, _)| self.shared.to_executor(Input::Rewarmed(wide.candidate)));
+        if self.hinted_expected + self.own.parked() + self.wide.parked() > 0 {
+            Progress::Waiting
+        } else {
+            Progress::Idle
+        }
+    }
+}

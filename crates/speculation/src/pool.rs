@@ -1,0 +1,105 @@
+//! A pool that keeps as few of its threads awake as the load allows.
+//!
+//! Waking a thread costs about as much as running a payment, and a speculation would need one
+//! wake-up for each cold read. So a worker with reads in flight naps and polls instead, and
+//! nobody signals it. That is cheap only while few workers are awake, so they have ranks: a worker
+//! takes jobs only when the backlog is more than the ranks below it can take in one turn.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+/// Jobs that a worker takes in one turn.
+const BATCH: usize = 8;
+const NAP: Duration = Duration::from_micros(200);
+
+/// One worker's share of a pool's work. It lives on its thread, so it need not be `Send`.
+pub trait Work {
+    /// Jobs that no worker has taken yet.
+    fn backlog(&self) -> usize;
+    /// Takes up to `count` jobs and starts them. Returns whether it took any.
+    fn take(&mut self, count: usize) -> bool;
+    /// Moves on with the jobs already started.
+    fn advance(&mut self) -> Progress;
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Progress {
+    /// Something started is unfinished.
+    Waiting,
+    Idle,
+}
+
+#[derive(Default)]
+struct Roster {
+    threads: OnceLock<Vec<Thread>>,
+    stopped: AtomicBool,
+}
+
+impl Roster {
+    fn wake(&self, rank: usize) {
+        if let Some(thread) = self.threads.wait().get(rank) {
+            thread.unpark();
+        }
+    }
+}
+
+/// Dropping it tells the workers to end, without waiting for them.
+pub struct Pool(Arc<Roster>);
+
+impl Pool {
+    pub fn start<W: Work>(
+        name: &str,
+        threads: usize,
+        work: impl Fn() -> W + Clone + Send + 'static,
+    ) -> std::io::Result<Self> {
+        let pool = Self(Arc::default());
+        let mut started = Vec::new();
+        let result = (0..threads.max(1)).try_for_each(|rank| {
+            let (roster, work) = (pool.0.clone(), work.clone());
+            let builder = thread::Builder::new().name(format!("{name}-{rank}"));
+            started.push(builder.spawn(move || run(&roster, rank, work()))?.thread().clone());
+            Ok(())
+        });
+        pool.0.threads.get_or_init(|| started);
+        result.map(|()| pool)
+    }
+
+    /// Reports that jobs were added, which made this backlog.
+    pub fn notify(&self, backlog: usize) {
+        self.0.wake(0);
+        // The first worker calls the others, unless one long job has it tied up.
+        if backlog > BATCH {
+            self.0.wake(1);
+        }
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        self.0.stopped.store(true, Ordering::Release);
+        self.0.threads.wait().iter().for_each(Thread::unpark);
+    }
+}
+
+fn run(roster: &Roster, rank: usize, mut work: impl Work) {
+    while !roster.stopped.load(Ordering::Acquire) {
+        let backlog = work.backlog();
+        let wanted = backlog > rank * BATCH;
+        let took = wanted && work.take(BATCH);
+        if took && work.backlog() > (rank + 1) * BATCH {
+            roster.wake(rank + 1);
+        }
+        let progress = work.advance();
+        if took {
+            continue;
+        }
+        // When jobs are there but may not be taken yet, the first worker keeps asking for all.
+        if progress == Progress::Waiting || (wanted && rank == 0) {
+            thread::sleep(NAP);
+        } else {
+            thread::park();
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! One thread's speculations. Each parks at a cold key and goes on when the read is in.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use alloy_primitives::Address;
+use foldhash::HashMap;
+use forewarn_disk::Priority;
+use forewarn_evm::{Speculation, Speculator, Step};
+use forewarn_state::{Fetch, State, Use, Waiter};
+use forewarn_types::{BlockEnv, Key, Transaction, Value};
+use parking_lot::Mutex;
+
+/// What a speculation is for. It decides what the run may read.
+pub trait Subject {
+    /// Whether these reads should keep a key in the cache.
+    const USE: Use;
+
+    /// The priority at which to read a cold key, or `None` to end the run there. `ordinal` is the
+    /// number of keys read before.
+    fn on_cold(&mut self, key: &Key, ordinal: usize) -> Option<Priority>;
+
+    /// Sees each value that is read, and returns the one that the run gets.
+    fn on_read(&mut self, key: &Key, value: Value) -> Value;
+}
+
+/// What a speculation touched.
+#[derive(Default)]
+pub struct Trace {
+    /// In order of first use. A run that was cut short ends with the key that it stopped at.
+    pub keys: Vec<Key>,
+    /// Whether the run reached the transaction's end.
+    pub complete: bool,
+}
+
+/// The values that have come in, by run. `None` is a failed read.
+type Arrivals = Mutex<Vec<(u64, Option<Value>)>>;
+
+struct Arrival {
+    run: u64,
+    arrivals: Arc<Arrivals>,
+}
+
+impl Waiter for Arrival {
+    fn loaded(&self, _: &Key, value: forewarn_store::Result<Value>) {
+        self.arrivals.lock().push((self.run, value.ok()));
+    }
+}
+
+struct Run<S> {
+    subject: S,
+    speculation: Speculation,
+    keys: Vec<Key>,
+    waiter: Arc<dyn Waiter>,
+}
+
+pub struct Speculations<S> {
+    state: State,
+    speculator: Speculator,
+    parked: HashMap<u64, Box<Run<S>>>,
+    /// Runs that have a deadline, in the order they started. Some have finished.
+    deadlines: VecDeque<(Instant, u64)>,
+    arrivals: Arc<Arrivals>,
+    finished: Vec<(S, Trace)>,
+    started: u64,
+}
+
+impl<S: Subject> Speculations<S> {
+    pub fn new(state: State, speculator: Speculator) -> Self {
+        Self {
+            state,
+            speculator,
+            parked: HashMap::default(),
+            deadlines: VecDeque::new(),
+            arrivals: Arc::default(),
+            finished: Vec::new(),
+            started: 0,
+        }
+    }
+
+    pub fn speculator(&self) -> &Speculator {
+        &self.speculator
+    }
+
+    /// The number of runs that wait for a read.
+    pub fn parked(&self) -> usize {
+        self.parked.len()
+    }
+
+    pub fn start(
+        &mut self,
+        subject: S,
+        env: BlockEnv,
+        transaction: Arc<Transaction>,
+        sender: Address,
+        deadline: Option<Instant>,
+    ) {
+        self.started += 1;
+        let id = self.started;
+        let run = Box::new(Run {
+            subject,
+            speculation: self.speculator.start(env, transaction, sender),
+            keys: Vec::with_capacity(12),
+            waiter: Arc::new(Arrival { run: id, arrivals: self.arrivals.clone() }),
+        });
+        self.deadlines.extend(deadline.map(|deadline| (deadline, id)));
+        self.resume(id, run, None);
+    }
+
+    /// Resumes the runs whose reads are in, and returns those that have ended.
+    pub fn advance(&mut self) -> impl Iterator<Item = (S, Trace)> {
+        let arrived = std::mem::take(&mut *self.arrivals.lock());
+        for (id, value) in arrived {
+            match (self.parked.remove(&id), value) {
+                (Some(run), Some(value)) => self.resume(id, run, Some(value)),
+                (Some(run), None) => self.finish(*run),
+                (None, _) => {}
+            }
+        }
+        let now = Instant::now();
+        while let Some((_, id)) = self
+            .deadlines
+            .pop_front_if(|(deadline, id)| *deadline <= now || !self.parked.contains_key(id))
+        {
+            if let Some(run) = self.parked.remove(&id) {
+                self.finish(*run);
+            }
+        }
+        self.finished.drain(..)
+    }
+
+    /// `arrived` is the value of the last key in the run's list, which it parked at.
+    fn resume(&mut self, id: u64, mut run: Box<Run<S>>, mut arrived: Option<Value>) {
+        let Run { subject, speculation, keys, waiter } = &mut *run;
+        let mut reading = false;
+        let step = speculation.run(&mut |key| {
+            let arrived = arrived.take();
+            if arrived.is_none() {
+                keys.push(*key);
+            }
+            // The cache is asked even about a value that just arrived, so that it sees the use.
+            let value = self.state.resident(key, S::USE).or(arrived).or_else(|| {
+                let priority = subject.on_cold(key, keys.len() - 1)?;
+                match self.state.fetch(key, priority, waiter) {
+                    Fetch::Resident(value) => Some(value),
+                    Fetch::Started | Fetch::Joined => {
+                        reading = true;
+                        None
+                    }
+                }
+            })?;
+            Some(subject.on_read(key, value))
+        });
+        if matches!(step, Step::Needs(_)) && reading {
+            self.parked.insert(id, run);
+        } else {
+            self.finish(*run);
+        }
+    }
+
+    fn finish(&mut self, run: Run<S>) {
+        let trace = Trace { keys: run.keys, complete: run.speculation.is_complete() };
+        self.finished.push((run.subject, trace));
+    }
+}
