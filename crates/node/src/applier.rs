@@ -1,0 +1,72 @@
+//! The one thread that changes the ledger and the node's role. It takes replication's events in
+//! order, so a sequencer is gone before any block of its successor is applied.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::{Context, bail};
+use forewarn_replication::Event;
+use forewarn_sequencer::Sequencer;
+use forewarn_types::{Entry, Payload};
+
+use crate::replica::Replica;
+use crate::router::Term;
+use crate::{Node, workers};
+
+/// Opens the node's data, and follows the cluster until replication stops.
+pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
+    let (replica, events) = Replica::open(node)?;
+    let replica = node.replica.get_or_init(|| Arc::new(replica));
+    for event in events {
+        match event {
+            Event::Committed(entries) => {
+                for entry in &entries {
+                    apply(replica, entry)
+                        .with_context(|| format!("cannot apply entry {}", entry.id.index))?;
+                }
+            }
+            Event::Leading { term } => {
+                lead(node, replica, term).context("cannot start leading")?;
+                tracing::info!(term, head = replica.ledger.head_number(), "leading");
+            }
+            Event::Following { term, leader } => {
+                replica.router.step_down();
+                tracing::info!(term, leader, "following");
+            }
+            Event::CaughtUp => {
+                replica.caught_up.store(true, Ordering::Release);
+                tracing::info!(head = replica.ledger.head_number(), "caught up");
+            }
+            Event::Halted(alarm) => bail!("{alarm}"),
+        }
+    }
+    Ok(())
+}
+
+fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<()> {
+    let sequencer = replica.router.sequencer();
+    let sealed = match (&entry.payload, &sequencer) {
+        (Payload::Block { number, .. }, Some(sequencer)) => sequencer.sealed(*number),
+        _ => None,
+    };
+    if let Some(block) = replica.ledger.apply(entry, sealed)? {
+        if let Some(sequencer) = sequencer {
+            sequencer.applied(block.number());
+        }
+        replica.router.gateway().applied(&block);
+    }
+    Ok(())
+}
+
+fn lead(node: &Node, replica: &Replica, term: u64) -> anyhow::Result<()> {
+    let Replica { ledger, replication, router, .. } = replica;
+    let options = forewarn_sequencer::Options {
+        term,
+        warming: node.config.warming,
+        warmers: workers(&node.config),
+    };
+    let cluster = Arc::new(Term { term, router: router.clone(), replication: replication.clone() });
+    let tip = ledger.tip()?;
+    Ok(router
+        .lead(|| Sequencer::start(options, ledger.clone(), tip, node.disk.clone(), cluster))?)
+}

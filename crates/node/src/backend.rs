@@ -1,0 +1,98 @@
+//! The node, as its API sees it.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forewarn_ledger::Ledger;
+use forewarn_peers::{Channel, Incoming};
+use forewarn_rpc::{Backend, NodeStatus, PeerHandler, Role, Status, SubmitError, Submitted, Wait};
+use forewarn_types::NodeId;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+
+use crate::Node;
+use crate::replica::Replica;
+
+/// A follower that the leader has not heard from for this long is shown as unreachable.
+const SILENCE_MS_MAX: u64 = 1000;
+
+impl Node {
+    /// The replica, once clients may see it.
+    fn serving(&self) -> Option<&Replica> {
+        self.replica
+            .get()
+            .map(AsRef::as_ref)
+            .filter(|replica: &&Replica| replica.caught_up.load(Ordering::Acquire))
+    }
+}
+
+impl Backend for Node {
+    fn ledger(&self) -> Option<Ledger> {
+        self.serving().map(|replica| replica.ledger.clone())
+    }
+
+    fn status(&self) -> Status {
+        let id = self.config.id;
+        let Some(replica) = self.replica.get() else { return Status { id, ..Status::default() } };
+        let (consensus, position) = (replica.replication.status(), replica.ledger.position());
+        let role = match consensus.role {
+            _ if self.serving().is_none() => Role::Recovering,
+            forewarn_replication::Role::Leader if replica.router.sequencer().is_some() => {
+                Role::Leader
+            }
+            _ => Role::Follower,
+        };
+        let followers = consensus.followers.iter().map(|follower| NodeStatus {
+            id: follower.id,
+            role: if follower.recovering { Role::Recovering } else { Role::Follower },
+            reachable: follower.silent_ms < SILENCE_MS_MAX,
+            lag: consensus.last.index.saturating_sub(follower.durable),
+        });
+        let own =
+            (role == Role::Leader).then_some(NodeStatus { id, role, reachable: true, lag: 0 });
+        let mut nodes: Vec<_> = followers.chain(own).collect();
+        nodes.sort_by_key(|node| node.id);
+        Status {
+            role,
+            head: position.block,
+            id,
+            term: consensus.term,
+            leader: consensus.leader,
+            lag: consensus.committed.saturating_sub(position.index),
+            alarm: None,
+            nodes,
+        }
+    }
+
+    fn submit(
+        &self,
+        raw: Bytes,
+        wait: Wait,
+        timeout: Duration,
+    ) -> BoxFuture<'static, Result<Submitted, SubmitError>> {
+        match self.serving() {
+            Some(replica) => replica.router.gateway().submit(raw, wait, timeout).boxed(),
+            None => ready(Err(SubmitError::Unavailable)).boxed(),
+        }
+    }
+
+    fn leader_head(&self) -> BoxFuture<'static, Option<u64>> {
+        match self.serving() {
+            Some(replica) => replica.router.gateway().leader_head().boxed(),
+            None => ready(None).boxed(),
+        }
+    }
+
+    fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool {
+        self.peers.send(to, Channel::Rpc, message)
+    }
+
+    fn on_peer_message(&self, handler: PeerHandler) {
+        self.peers.on(Channel::Rpc, move |from, incoming| {
+            if let Incoming::Message(message) = incoming {
+                handler(from, message);
+            }
+        });
+    }
+}

@@ -1,0 +1,114 @@
+//! Carries messages between gateways and the leader's sequencer, on this node or another.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use forewarn_gateway::{Gateway, Link};
+use forewarn_peers::{Channel, Incoming, Peers};
+use forewarn_replication::Replication;
+use forewarn_sequencer::protocol::Message;
+use forewarn_sequencer::{Cluster, Sequencer};
+use forewarn_types::NodeId;
+use forewarn_types::wire::Wire;
+use parking_lot::RwLock;
+
+pub(crate) struct Router {
+    peers: Peers,
+    gateway: OnceLock<Gateway>,
+    /// Present while this node leads.
+    sequencer: RwLock<Option<Arc<Sequencer>>>,
+}
+
+impl Router {
+    pub fn start(
+        peers: Peers,
+        gateway: impl FnOnce(Link) -> io::Result<Gateway>,
+    ) -> io::Result<Arc<Self>> {
+        let router =
+            Arc::new(Self { peers, gateway: OnceLock::new(), sequencer: RwLock::default() });
+        let sender = router.clone();
+        let gateway = gateway(Box::new(move |to, message| sender.send(to, message)))?;
+        router.gateway.get_or_init(|| gateway);
+        let receiver = router.clone();
+        router.peers.on(Channel::Gateway, move |from, incoming| match incoming {
+            Incoming::LinkReset => receiver.gateway().link_reset(from),
+            Incoming::Message(bytes) => match Message::from_bytes(&bytes) {
+                Ok(message) => receiver.deliver(from, message),
+                Err(error) => tracing::warn!(from, %error, "dropped a gateway message"),
+            },
+        });
+        Ok(router)
+    }
+
+    pub fn gateway(&self) -> &Gateway {
+        self.gateway.wait()
+    }
+
+    pub fn sequencer(&self) -> Option<Arc<Sequencer>> {
+        self.sequencer.read().clone()
+    }
+
+    pub fn step_down(&self) {
+        *self.sequencer.write() = None;
+    }
+
+    /// Starts a sequencer. Messages wait meanwhile, since it announces itself at once.
+    pub fn lead(&self, start: impl FnOnce() -> io::Result<Sequencer>) -> io::Result<()> {
+        let mut sequencer = self.sequencer.write();
+        *sequencer = Some(Arc::new(start()?));
+        Ok(())
+    }
+
+    fn send(&self, to: NodeId, message: Message) -> bool {
+        if to == self.peers.id() {
+            self.deliver(to, message);
+            return true;
+        }
+        self.peers.send(to, Channel::Gateway, message.to_bytes())
+    }
+
+    /// What comes for a sequencer that is gone is dropped. Its gateway sends it to the next leader.
+    fn deliver(&self, from: NodeId, message: Message) {
+        match message {
+            Message::Open { term } => self.gateway().open(from, term),
+            Message::Replies { round, replies } => self.gateway().replies(round, replies),
+            Message::Forward { round, transactions } => {
+                if let Some(sequencer) = self.sequencer() {
+                    sequencer.forward(from, round, transactions);
+                }
+            }
+            Message::AskHead { round, question } => {
+                if let Some(sequencer) = self.sequencer() {
+                    sequencer.ask_head(from, round, question);
+                }
+            }
+        }
+    }
+}
+
+/// The cluster, as the sequencer of one term sees it.
+pub(crate) struct Term {
+    pub term: u64,
+    pub router: Arc<Router>,
+    pub replication: Replication,
+}
+
+impl Cluster for Term {
+    fn propose(&self, number: u64, block: Bytes) {
+        // If it is refused, the applier is about to hear that the term is over.
+        self.replication.propose(self.term, number, block);
+    }
+
+    fn confirm(&self, done: Box<dyn FnOnce() + Send>) {
+        self.replication.confirm(self.term, done);
+    }
+
+    fn send(&self, to: NodeId, message: Message) {
+        self.router.send(to, message);
+    }
+
+    fn broadcast(&self, message: Message) {
+        self.router.peers.members().ids().for_each(|id| self.send(id, message.clone()));
+    }
+}
