@@ -65,6 +65,7 @@ pub struct Disk(Arc<Inner>);
 
 struct Inner {
     model: DiskModel,
+    direct_reads: bool,
     device: Device,
     operations: [Counter; Priority::ALL.len()],
 }
@@ -77,6 +78,15 @@ enum Device {
 impl Disk {
     /// Install the metrics recorder first.
     pub fn new(model: DiskModel) -> io::Result<Self> {
+        Self::start(model, model == DiskModel::None)
+    }
+
+    /// The real device behind the page cache, for tools that work on a stopped node.
+    pub fn cached() -> io::Result<Self> {
+        Self::start(DiskModel::None, false)
+    }
+
+    fn start(model: DiskModel, direct_reads: bool) -> io::Result<Self> {
         let device = match model.limits() {
             Some(limits) => Device::Modelled(Modelled::start(limits)?),
             None => Device::Direct(Direct::start()?),
@@ -84,7 +94,7 @@ impl Disk {
         let operations = Priority::ALL.map(
             |priority| counter!("forewarn_disk_operations_total", "priority" => priority.name()),
         );
-        Ok(Self(Arc::new(Inner { model, device, operations })))
+        Ok(Self(Arc::new(Inner { model, direct_reads, device, operations })))
     }
 
     pub fn model(&self) -> DiskModel {
@@ -92,7 +102,7 @@ impl Disk {
     }
 
     pub fn open(&self, path: impl AsRef<Path>) -> io::Result<ReadFile> {
-        ReadFile::open(path.as_ref(), self.model() == DiskModel::None)
+        ReadFile::open(path.as_ref(), self.0.direct_reads)
     }
 
     /// Reads exactly `length` bytes, without blocking. `done` runs on a disk thread, where it
