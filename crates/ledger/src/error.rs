@@ -17,7 +17,9 @@ pub enum Error {
     OutsideWindow { number: u64, oldest: u64 },
     #[error("entry {index} does not follow entry {applied}")]
     EntryOutOfOrder { index: u64, applied: u64 },
-    #[error("block {number} has the parent {parent}, but the head is block {head}, {head_hash}")]
+    #[error(
+        "block {number} has the parent {parent}, but follows block {head}, whose hash is {head_hash}"
+    )]
     WrongParent { number: u64, parent: B256, head: u64, head_hash: B256 },
     #[error("block {number} is damaged: {cause}")]
     Block { number: u64, cause: DecodeError },

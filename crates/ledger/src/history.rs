@@ -6,7 +6,10 @@
 //! the read returns its value. In this order, whichever block's value the read meets was staged
 //! before the state changed, so the search finds it, or an earlier one.
 
+use std::sync::Arc;
+
 use alloy_primitives::B256;
+use forewarn_block::Block;
 use forewarn_disk::Priority;
 use forewarn_evm::{StateView, Unavailable};
 use forewarn_state::Use;
@@ -42,6 +45,23 @@ impl Ledger {
             Before::Value(value) => Some(value),
             Before::Unwritten { .. } => newest,
         }
+    }
+
+    /// What the last block before `number` to write `key` wrote, if the postings know of one. Slow:
+    /// it is for the audit, which cannot take a block's word for the values before it.
+    pub fn last_written(&self, key: &Key, number: u64) -> Result<Option<Value>> {
+        self.check_committed(number)?;
+        let tag = self.0.salt.key_tag(key);
+        let (mut from, mut until, mut last) = (self.store().keys_kept_from(), number, None);
+        while from < until {
+            let middle = from.midpoint(until);
+            let written = |block: Arc<Block>| Some((block.number(), block.write(key)?.new.clone()));
+            match self.find(tag, middle.max(1)..=until - 1, written)? {
+                Some((number, value)) => (from, last) = (number + 1, Some(value)),
+                None => until = middle,
+            }
+        }
+        Ok(last)
     }
 
     /// The oldest block whose state is served.

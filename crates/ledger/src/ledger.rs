@@ -138,12 +138,7 @@ impl Ledger {
 
     /// Decodes the payload of block `number`'s entry.
     pub fn decode(&self, number: u64, bytes: &[u8]) -> Result<Arc<Block>> {
-        let damaged = |cause| Error::Block { number, cause };
-        let block = Block::decode(self.spec(), bytes).map_err(damaged)?;
-        if block.number() != number {
-            return Err(damaged(DecodeError("the entry holds a block of another number")));
-        }
-        Ok(Arc::new(block))
+        decode_block(self.spec(), number, bytes).map(Arc::new)
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -295,7 +290,18 @@ impl Ledger {
     }
 }
 
-fn check_parent(head: &Block, block: &Block) -> Result<()> {
+/// Decodes the payload of block `number`'s entry.
+pub fn decode_block(spec: &ChainSpec, number: u64, bytes: &[u8]) -> Result<Block> {
+    let damaged = |cause| Error::Block { number, cause };
+    let block = Block::decode(spec, bytes).map_err(damaged)?;
+    if block.number() != number {
+        return Err(damaged(DecodeError("the entry holds a block of another number")));
+    }
+    Ok(block)
+}
+
+/// Fails unless `block` is the child of `head`.
+pub fn check_parent(head: &Block, block: &Block) -> Result<()> {
     if block.header.parent_hash == head.hash && block.number() == head.number() + 1 {
         return Ok(());
     }

@@ -23,7 +23,7 @@ pub mod testing;
 pub use error::{Error, Result};
 pub use folder::{Folders, create, read_genesis};
 pub use history::View;
-pub use ledger::{Ledger, Options};
+pub use ledger::{Ledger, Options, check_parent, decode_block};
 pub use logs::BlocksWithLogs;
 pub use overlay::Overlay;
 pub use postings::postings;

@@ -1,0 +1,74 @@
+use std::io;
+use std::path::PathBuf;
+
+use alloy_primitives::B256;
+use forewarn_types::{Key, Position, Value};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Difference(#[from] Difference),
+    #[error(
+        "the state at block {block} does not match its state root: a scan of {entries} entries \
+         gives {scanned}, the header says {expected}"
+    )]
+    State { block: u64, entries: u64, scanned: B256, expected: B256 },
+    #[error("the store is at entry {}, block {}, which the log does not hold", .0.index, .0.block)]
+    Position(Position),
+    #[error(
+        "the store's index does not match the log: its {held} postings differ from the {expected} \
+         that the blocks give"
+    )]
+    Postings { held: u64, expected: u64 },
+    #[error("the genesis is {found}, but the node's configuration names {configured}")]
+    Genesis { found: B256, configured: B256 },
+    #[error("{}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Config(#[from] forewarn_config::ConfigError),
+    #[error(transparent)]
+    Ledger(#[from] forewarn_ledger::Error),
+    #[error(transparent)]
+    Log(#[from] forewarn_log::Error),
+    #[error(transparent)]
+    Store(#[from] forewarn_store::Error),
+}
+
+impl Error {
+    pub(crate) fn io(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::Io { path: path.into(), cause }
+    }
+}
+
+/// A way in which a block is not what it should be.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("block {block} differs: {what}")]
+pub struct Difference {
+    pub block: u64,
+    pub what: String,
+}
+
+pub(crate) fn name_key(key: &Key) -> String {
+    match key {
+        Key::Account(address) => format!("account {address}"),
+        Key::Slot(address, slot) => format!("slot {slot} of {address}"),
+        Key::Code(hash) => format!("code {hash}"),
+    }
+}
+
+pub(crate) fn name_value(value: &Value) -> String {
+    match value {
+        Value::Absent => "nothing".into(),
+        Value::Account(account) if account.has_code() => format!(
+            "(nonce {}, balance {}, code {})",
+            account.nonce, account.balance, account.code_hash
+        ),
+        Value::Account(account) => {
+            format!("(nonce {}, balance {})", account.nonce, account.balance)
+        }
+        Value::Slot(word) => format!("{word:#x}"),
+        Value::Code(code) => format!("{} bytes of code", code.len()),
+    }
+}

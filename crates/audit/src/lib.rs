@@ -1,0 +1,19 @@
+//! Checks that committed blocks are what executing their transactions gives, and that a replica
+//! holds what the blocks commit to.
+//!
+//! Followers apply the leader's write sets without executing, so nothing else would notice a
+//! leader's mistake. [`verify`] and [`replay`] check a stopped node in full. The [`Auditor`] checks
+//! a share of blocks on a running cluster. Replay and the auditor judge a block by the same code,
+//! in `execute`.
+
+mod error;
+mod execute;
+mod offline;
+mod progress;
+mod rotation;
+mod scratch;
+
+pub use error::{Difference, Error, Result};
+pub use offline::{Report, check_store, replay, verify};
+pub use progress::Progress;
+pub use rotation::{Alarm, Auditor, Cluster, Message};

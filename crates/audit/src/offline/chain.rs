@@ -1,0 +1,88 @@
+//! Walks the log from the genesis, checking what needs no state: each block's bytes, roots and
+//! parent, and that its write set leads from its parent's state root to its own.
+
+use std::sync::Arc;
+
+use alloy_primitives::B256;
+use forewarn_block::{Block, Genesis, Lattice};
+use forewarn_ledger::{check_parent, decode_block};
+use forewarn_types::{ChainSpec, Entry, Payload, Position};
+use rayon::prelude::*;
+
+use crate::Result;
+use crate::execute::{check_header, check_state_root, difference};
+
+pub(super) struct Chain {
+    spec: ChainSpec,
+    position: Position,
+    last: Arc<Block>,
+    lattice: Lattice,
+    transactions: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Batch {
+    pub blocks: Vec<Arc<Block>>,
+    /// After each entry.
+    pub state_roots: Vec<(Position, B256)>,
+}
+
+impl Chain {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            spec: genesis.spec.clone(),
+            position: Position::default(),
+            last: Arc::new(genesis.block()),
+            lattice: genesis.lattice.clone(),
+            transactions: 0,
+        }
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    pub fn state_root(&self) -> B256 {
+        self.last.header.state_root
+    }
+
+    pub fn transactions(&self) -> u64 {
+        self.transactions
+    }
+
+    pub fn extend(&mut self, entries: &[Entry]) -> Result<Batch> {
+        let examined: Vec<_> = entries.par_iter().map(|entry| self.examine(entry)).collect();
+        let mut batch = Batch::default();
+        for (entry, examined) in entries.iter().zip(examined) {
+            if let Some((block, change)) = examined? {
+                self.link(&block, &change)?;
+                batch.blocks.push(block);
+            }
+            self.position = Position { index: entry.id.index, block: self.last.number() };
+            batch.state_roots.push((self.position, self.state_root()));
+        }
+        Ok(batch)
+    }
+
+    /// The entry's block, if it is one, and what that does to the lattice.
+    fn examine(&self, entry: &Entry) -> Result<Option<(Arc<Block>, Box<Lattice>)>> {
+        let Payload::Block { number, bytes } = &entry.payload else { return Ok(None) };
+        let block = decode_block(&self.spec, *number, bytes)?;
+        check_header(&block)?;
+        let mut change = Box::<Lattice>::default();
+        change.apply(&block.writes);
+        Ok(Some((Arc::new(block), change)))
+    }
+
+    fn link(&mut self, block: &Arc<Block>, change: &Lattice) -> Result<()> {
+        check_parent(&self.last, block)?;
+        if block.header.timestamp < self.last.header.timestamp {
+            return Err(difference(block, "its timestamp is before its parent's").into());
+        }
+        self.lattice.merge(change);
+        check_state_root(block, &self.lattice)?;
+        self.transactions += block.transactions.len() as u64;
+        self.last = block.clone();
+        Ok(())
+    }
+}

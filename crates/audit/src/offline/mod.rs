@@ -1,0 +1,124 @@
+//! The checks of a stopped node, however it stopped. They hold its lock, read `data/`, and write
+//! only to `scratch-*` folders beside it, which they delete.
+//!
+//! After a crash the log runs ahead of the store, and may end in blocks that were never committed.
+//! Those are checked too: a leader sealed them all on one chain.
+
+mod chain;
+mod rerun;
+mod scan;
+
+use std::fmt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use alloy_primitives::B256;
+use forewarn_config::{FolderLock, NodeFolder};
+use forewarn_disk::Disk;
+use forewarn_ledger::{Folders, read_genesis};
+use forewarn_log::Log;
+use forewarn_types::Position;
+pub use scan::check_store;
+
+use self::chain::Chain;
+use self::rerun::Rerun;
+use crate::scratch::Scratch;
+use crate::{Error, Progress, Result};
+
+/// Encoded blocks checked at a time. Decoded, they take about six times as much.
+const BATCH_BYTES: usize = 24 << 20;
+
+/// What a check that found no difference covered.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The log's last block, and its state root.
+    pub blocks: u64,
+    pub state_root: B256,
+    pub transactions: u64,
+    pub executed: bool,
+    /// The time spent on the log, without the scans.
+    pub log_time: Duration,
+    /// The block that the store holds, and its accounts, slots and code.
+    pub store_block: u64,
+    pub store_entries: u64,
+}
+
+/// Checks every checksum, hash and root in the log, the genesis state and the newest state against
+/// their state roots, and the index against the log.
+pub fn verify(node_dir: &Path, progress: &Progress) -> Result<Report> {
+    check(node_dir, false, progress)
+}
+
+/// Does all that [`verify`] does, and also executes every block again from the genesis, comparing
+/// senders, results, the write set and the state root after each.
+pub fn replay(node_dir: &Path, progress: &Progress) -> Result<Report> {
+    check(node_dir, true, progress)
+}
+
+fn check(node_dir: &Path, execute: bool, progress: &Progress) -> Result<Report> {
+    let node = NodeFolder::new(node_dir);
+    let genesis = read_genesis(&node.data())?;
+    let _lock = FolderLock::take(node_dir)?;
+    if node.config_file().exists() {
+        let (found, configured) = (genesis.block().hash, node.load_config()?.cluster.genesis);
+        if found != configured {
+            return Err(Error::Genesis { found, configured });
+        }
+    }
+    let folders = Folders::new(&node.data());
+    let disk = Disk::cached().map_err(Error::io(node_dir))?;
+    let threads = rayon::current_num_threads();
+    let log = Log::read_only(&folders.log, disk.clone())?;
+    let newest = Scratch::copy(&folders.store, node_dir.join("scratch-store"), &disk)?;
+    let oldest = Scratch::copy(&folders.genesis, node_dir.join("scratch-genesis"), &disk)?;
+    let stored = newest.store.position();
+
+    progress.start("scanning the genesis state", None);
+    check_store(&oldest.store, genesis.lattice.digest(), threads, progress)?;
+
+    let stage = if execute { "replaying blocks" } else { "checking blocks" };
+    progress.start(stage, Some(log.end().block));
+    let started = Instant::now();
+    let mut chain = Chain::new(&genesis);
+    let mut rerun = execute.then(|| Rerun::new(&genesis, &oldest.store));
+    let mut stored_root = (stored == Position::default()).then(|| genesis.lattice.digest());
+    while chain.position().index < log.end().index {
+        let batch = chain.extend(&log.entries(chain.position().index + 1, BATCH_BYTES)?)?;
+        if let Some(rerun) = &mut rerun {
+            rerun.run(&batch.blocks, chain.position())?;
+        }
+        let at_store = batch.state_roots.iter().find(|(position, _)| *position == stored);
+        stored_root = stored_root.or(at_store.map(|&(_, root)| root));
+        progress.advance(batch.blocks.len() as u64);
+    }
+    log.verify()?;
+    let log_time = started.elapsed();
+
+    progress.start("scanning the newest state", None);
+    let stored_root = stored_root.ok_or(Error::Position(stored))?;
+    let store_entries = check_store(&newest.store, stored_root, threads, progress)?;
+
+    Ok(Report {
+        blocks: chain.position().block,
+        state_root: chain.state_root(),
+        transactions: chain.transactions(),
+        executed: execute,
+        log_time,
+        store_block: stored.block,
+        store_entries,
+    })
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { blocks, state_root, transactions, store_block, store_entries, .. } = self;
+        let verb = if self.executed { "replayed" } else { "verified" };
+        write!(
+            formatter,
+            "no difference: {verb} {blocks} blocks and {transactions} transactions in {:.1?}, to \
+             the state root {state_root}; the store's {store_entries} entries match block \
+             {store_block}",
+            self.log_time,
+        )
+    }
+}

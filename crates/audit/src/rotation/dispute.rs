@@ -1,0 +1,134 @@
+//! Decides whose fault a difference is, and spreads a halt. It does no I/O.
+
+use forewarn_types::NodeId;
+
+use super::alarm::{Halt, Record};
+use super::message::{Message, Question};
+use crate::Difference;
+
+pub(super) enum Event {
+    /// In this node's own turn.
+    Found {
+        question: Question,
+        difference: Difference,
+    },
+    /// What this node found on being asked.
+    Examined {
+        asker: NodeId,
+        block: u64,
+        difference: Option<Difference>,
+    },
+    Message {
+        from: NodeId,
+        message: Message,
+    },
+    Clear {
+        head: u64,
+    },
+    Tick,
+}
+
+pub(super) enum Output {
+    Send { to: NodeId, message: Message },
+    Examine { asker: NodeId, question: Question },
+}
+
+pub(super) struct Dispute {
+    id: NodeId,
+    record: Record,
+    /// One at a time: either outcome stops the audit on this node.
+    open: Option<Open>,
+}
+
+struct Open {
+    question: Question,
+    difference: Difference,
+    last_asked: NodeId,
+}
+
+impl Dispute {
+    pub fn new(id: NodeId, record: Record) -> Self {
+        Self { id, record, open: None }
+    }
+
+    /// To be saved before any output is acted on.
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    pub fn handle(
+        &mut self,
+        event: Event,
+        members: &[NodeId],
+        followers: &[NodeId],
+    ) -> Vec<Output> {
+        let mut outputs = Vec::new();
+        let before = self.record.halt.clone();
+        let (mut ask, mut announce) = (false, false);
+        match event {
+            Event::Found { question, difference } if self.open.is_none() => {
+                tracing::warn!("the audit found that {difference}; asking a second follower");
+                self.open = Some(Open { question, difference, last_asked: self.id });
+                ask = true;
+            }
+            Event::Found { .. } => {}
+            Event::Examined { asker, block, difference: None } => {
+                outputs.push(Output::Send { to: asker, message: Message::Sound { block } });
+            }
+            Event::Examined { difference: confirmed, .. } => {
+                self.record.halt.merge(&Halt { accepted_through: 0, confirmed });
+            }
+            Event::Message { from, message } => outputs.extend(self.hear(from, message)),
+            Event::Clear { head } => {
+                if let Some(cause) = self.record.halt.cause() {
+                    self.record.halt.accepted_through = head.max(cause.block);
+                }
+            }
+            Event::Tick => (ask, announce) = (true, self.record.halt.cause().is_some()),
+        }
+        let Record { halt, .. } = &self.record;
+        let halted = halt.cause().is_some();
+        self.open.take_if(|open| halted || open.question.block <= halt.accepted_through);
+        if announce || *halt != before {
+            let others = members.iter().filter(|&&id| id != self.id);
+            outputs.extend(others.map(|&to| self.tell_halt(to)));
+        }
+        if ask {
+            outputs.extend(self.ask_next(followers));
+        }
+        outputs
+    }
+
+    fn hear(&mut self, from: NodeId, message: Message) -> Option<Output> {
+        match message {
+            // The asker has missed a clearing.
+            Message::Ask(question) if question.block <= self.record.halt.accepted_through => {
+                Some(self.tell_halt(from))
+            }
+            Message::Ask(question) => {
+                self.record.alarm().is_none().then_some(Output::Examine { asker: from, question })
+            }
+            Message::Sound { block } => {
+                let refuted = self.open.take_if(|open| open.question.block == block)?;
+                self.record.damage.get_or_insert(refuted.difference);
+                None
+            }
+            Message::Halt(theirs) => {
+                self.record.halt.merge(&theirs);
+                (self.record.halt != theirs).then(|| self.tell_halt(from))
+            }
+        }
+    }
+
+    fn tell_halt(&self, to: NodeId) -> Output {
+        Output::Send { to, message: Message::Halt(self.record.halt.clone()) }
+    }
+
+    /// A follower that is down, or has not reached the block, says nothing, and the next is asked.
+    fn ask_next(&mut self, followers: &[NodeId]) -> Option<Output> {
+        let open = self.open.as_mut()?;
+        let mut others = followers.iter().copied().filter(|&id| id != self.id);
+        open.last_asked = others.clone().find(|&id| id > open.last_asked).or(others.next())?;
+        Some(Output::Send { to: open.last_asked, message: Message::Ask(open.question) })
+    }
+}

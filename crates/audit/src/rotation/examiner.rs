@@ -1,0 +1,202 @@
+//! Examines committed blocks against this replica's own state, on a thread of low priority.
+//!
+//! History is served from write sets, so once a block is applied, a read just before it returns the
+//! old values that the block itself claims. A leader that executed on a stale value would agree
+//! with itself. So the old values are checked apart: in its own turn a follower reads them before
+//! it applies the block, and when asked later, it looks up the write before.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crossbeam_channel::{Receiver, Sender, bounded, select_biased};
+use forewarn_block::Block;
+use forewarn_disk::{Disk, Priority};
+use forewarn_evm::Machine;
+use forewarn_ledger::{Folders, Ledger};
+use forewarn_state::Use;
+use forewarn_types::{Key, NodeId, Value, Write};
+use metrics::counter;
+
+use super::dispute::Event;
+use super::message::Question;
+use crate::error::{name_key, name_value};
+use crate::execute::{check_execution, check_header, check_state_root, difference};
+use crate::scratch::Scratch;
+use crate::{Difference, Error, Result};
+
+/// Turns that wait, and the memory of their blocks. The second also bounds their reads in flight.
+const TURNS_MAX: usize = 4096;
+const TURN_BYTES_MAX: usize = 32 << 20;
+const QUESTIONS_MAX: usize = 8;
+/// A quarter of a busy thread's share of a core. Any lower, and the locks that this thread takes
+/// for an instant would be held for long while it waits for its core.
+const NICENESS: i32 = 6;
+
+pub(super) type Questions = Sender<(NodeId, Question)>;
+
+struct Turn {
+    block: Arc<Block>,
+    /// This replica's values before the block, by index of write, unless found equal at once.
+    held: Receiver<(usize, forewarn_store::Result<Value>)>,
+}
+
+/// The applier's end of the examiner's queue.
+pub(super) struct Turns {
+    queue: Sender<Turn>,
+    bytes: Arc<AtomicUsize>,
+}
+
+impl Turns {
+    /// `block` is the next to be applied, and is not applied during the call.
+    pub fn take(&self, ledger: &Ledger, block: &Arc<Block>) {
+        if self.queue.is_full() || self.bytes.load(Relaxed) > TURN_BYTES_MAX {
+            return count("skipped");
+        }
+        let (answers, held) = bounded(block.writes.len().max(1));
+        for (index, Write { key, old, .. }) in block.writes.iter().enumerate() {
+            let value = ledger.state().resident(key, Use::Speculative).or_else(|| {
+                let answers = answers.clone();
+                // The store answers as of this call, however long the read takes.
+                let done = move |value| drop(answers.try_send((index, value)));
+                ledger.store().get(key, Priority::Background, done)
+            });
+            if let Some(value) = value.filter(|value| value != old) {
+                let _ = answers.try_send((index, Ok(value)));
+            }
+        }
+        self.bytes.fetch_add(block.memory_bytes(), Relaxed);
+        let _ = self.queue.try_send(Turn { block: block.clone(), held });
+    }
+}
+
+pub(super) struct Examiner {
+    ledger: Ledger,
+    data_dir: PathBuf,
+    disk: Disk,
+    turns: Receiver<Turn>,
+    turn_bytes: Arc<AtomicUsize>,
+    questions: Receiver<(NodeId, Question)>,
+    events: Sender<Event>,
+}
+
+impl Examiner {
+    pub fn new(
+        ledger: Ledger,
+        data_dir: PathBuf,
+        disk: Disk,
+        events: Sender<Event>,
+    ) -> (Self, Turns, Questions) {
+        let ((queue, turns), (ask, questions)) = (bounded(TURNS_MAX), bounded(QUESTIONS_MAX));
+        let bytes = Arc::<AtomicUsize>::default();
+        let turn_bytes = bytes.clone();
+        let examiner = Self { ledger, data_dir, disk, turns, turn_bytes, questions, events };
+        (examiner, Turns { queue, bytes }, ask)
+    }
+
+    pub fn run(self, stopped: &Receiver<()>) {
+        // SAFETY: no memory is passed. On Linux, process 0 is the calling thread alone.
+        unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, NICENESS) };
+        let mut machine = Machine::new(self.ledger.spec());
+        loop {
+            let event = select_biased! {
+                recv(stopped) -> _ => return,
+                recv(self.questions) -> asked => match asked {
+                    Ok((asker, question)) => self.answer(&mut machine, asker, question),
+                    Err(_) => return,
+                },
+                recv(self.turns) -> turn => match turn {
+                    Ok(turn) => self.take_turn(&mut machine, turn),
+                    Err(_) => return,
+                },
+            };
+            if let Some(event) = event {
+                let _ = self.events.send(event);
+            }
+        }
+    }
+
+    fn take_turn(&self, machine: &mut Machine, Turn { block, held }: Turn) -> Option<Event> {
+        let mut doubted = None;
+        let old_values = held.iter().try_for_each(|(index, value)| {
+            let write = &block.writes[index];
+            Ok(check_old(&block, write, &value?).inspect_err(|_| doubted = Some(write.key))?)
+        });
+        let verdict = conclude(&block, old_values.and_then(|()| self.examine(machine, &block)));
+        self.turn_bytes.fetch_sub(block.memory_bytes(), Relaxed);
+        let question = Question { block: block.number(), hash: block.hash, doubted };
+        Some(Event::Found { question, difference: verdict?.err()? })
+    }
+
+    fn answer(&self, machine: &mut Machine, asker: NodeId, question: Question) -> Option<Event> {
+        let block = self.ledger.block(question.block).ok()??;
+        if block.hash != question.hash || block.number() == 0 {
+            return None;
+        }
+        let old_value = match question.doubted.and_then(|key| block.write(&key)) {
+            Some(write) => (self.value_before(&write.key, block.number()).transpose()?)
+                .and_then(|held| Ok(check_old(&block, write, &held)?)),
+            None => Ok(()),
+        };
+        let verdict = conclude(&block, old_value.and_then(|()| self.examine(machine, &block)))?;
+        Some(Event::Examined { asker, block: block.number(), difference: verdict.err() })
+    }
+
+    /// `None` if the last write may lie before this node's history window.
+    fn value_before(&self, key: &Key, number: u64) -> Result<Option<Value>> {
+        let written = self.ledger.last_written(key, number)?;
+        if written.is_some() || self.ledger.store().keys_kept_from() > 1 {
+            return Ok(written);
+        }
+        let genesis = Folders::new(&self.data_dir).genesis;
+        let genesis = Scratch::copy(&genesis, self.data_dir.join("scratch-genesis"), &self.disk)?;
+        Ok(Some(genesis.store.get_blocking(key, Priority::Background)?))
+    }
+
+    fn examine(&self, machine: &mut Machine, block: &Block) -> Result<()> {
+        check_header(block)?;
+        let parent = block.number() - 1;
+        let mut before = self.ledger.at(parent)?.with_priority(Priority::Background);
+        let verdict = check_execution(self.ledger.spec(), machine, &mut before, block);
+        before.take_error().map_or(Ok(()), Err)?;
+        verdict?;
+        let mut lattice = match self.ledger.lattice_at(parent) {
+            Err(error @ forewarn_ledger::Error::StateRoot(_)) => {
+                return Err(difference(block, error.to_string()).into());
+            }
+            lattice => lattice?,
+        };
+        lattice.apply(&block.writes);
+        Ok(check_state_root(block, &lattice)?)
+    }
+}
+
+fn check_old(block: &Block, write: &Write, held: &Value) -> Result<(), Difference> {
+    if write.old == *held {
+        return Ok(());
+    }
+    let (key, claimed, held) = (name_key(&write.key), name_value(&write.old), name_value(held));
+    Err(difference(
+        block,
+        format!("{key}: the block takes it to hold {claimed}, but it held {held}"),
+    ))
+}
+
+/// `None` if a failed read left the question open.
+fn conclude(block: &Block, result: Result<()>) -> Option<Result<(), Difference>> {
+    let (outcome, verdict) = match result {
+        Ok(()) => ("matched", Some(Ok(()))),
+        Err(Error::Difference(difference)) => ("differed", Some(Err(difference))),
+        Err(error) => {
+            tracing::warn!("could not audit block {}: {error}", block.number());
+            ("failed", None)
+        }
+    };
+    count(outcome);
+    verdict
+}
+
+fn count(outcome: &'static str) {
+    counter!("forewarn_audit_blocks_total", "outcome" => outcome).increment(1);
+}

@@ -1,0 +1,66 @@
+//! What auditors say to each other.
+//!
+//! ```text
+//! 0 ask     varint block, 32 its hash, list of at most one key
+//! 1 sound   varint block
+//! 2 halt    as in the alarm file
+//! ```
+
+use alloy_primitives::B256;
+use forewarn_types::Key;
+use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
+
+use super::alarm::Halt;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// The sender found a difference, and wants a second opinion.
+    Ask(Question),
+    /// The sender found none in the block that it was asked about.
+    Sound {
+        block: u64,
+    },
+    Halt(Halt),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Question {
+    pub block: u64,
+    pub hash: B256,
+    /// A key whose old value in the block is not what the asker held.
+    pub doubted: Option<Key>,
+}
+
+impl Wire for Message {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Ask(Question { block, hash, doubted }) => {
+                out.push(0);
+                put_varint(out, *block);
+                out.extend_from_slice(hash.as_slice());
+                Vec::from_iter(*doubted).encode(out);
+            }
+            Self::Sound { block } => {
+                out.push(1);
+                put_varint(out, *block);
+            }
+            Self::Halt(halt) => {
+                out.push(2);
+                halt.encode(out);
+            }
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match reader.byte()? {
+            0 => Self::Ask(Question {
+                block: reader.varint()?,
+                hash: reader.array()?.into(),
+                doubted: reader.list(1)?.pop(),
+            }),
+            1 => Self::Sound { block: reader.varint()? },
+            2 => Self::Halt(reader.read()?),
+            _ => return Err(DecodeError("unknown kind of audit message")),
+        })
+    }
+}
