@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use forewarn_types::Members;
 use toml::de::DeTable;
 
-use crate::{Faults, Mistake, NodeConfig};
+use crate::{Faults, Mistake, NodeConfig, from_toml};
 
 /// Below this, the write buffer and the entries of a few transactions would not fit.
 const CACHE_MIN: ByteSize = ByteSize::kib(64);
@@ -17,9 +17,7 @@ const LOG_LEVELS: [&str; 5] = ["error", "warn", "info", "debug", "trace"];
 impl NodeConfig {
     pub fn parse(source: &str, faults_allowed: bool) -> Result<Self, Mistake> {
         let source = source.trim_start_matches('\u{feff}');
-        let config: Self = toml::from_str(source).map_err(|error| {
-            Mistake::at(source, error.span().map_or(0, |span| span.start), error.message())
-        })?;
+        let config: Self = from_toml(source)?;
         for (key, verdict) in config.verdicts(faults_allowed) {
             if let Err(message) = verdict {
                 let offset = offset_of(source, key).unwrap_or(0);

@@ -60,17 +60,9 @@ impl NodeFolder {
             .map_err(|mistake| ConfigError::Mistake { path, mistake })
     }
 
-    /// Replaces the file atomically. Comments that an operator added are not kept.
+    /// Comments that an operator added are not kept.
     pub fn save_config(&self, config: &NodeConfig) -> Result<(), ConfigError> {
-        let (path, draft) = (self.config_file(), self.0.join("forewarn.toml.new"));
-        let write = || {
-            fs::create_dir_all(&self.0)?;
-            let mut file = File::create(&draft)?;
-            file.write_all(config.to_string().as_bytes())?;
-            file.sync_all()?;
-            fs::rename(&draft, &path)
-        };
-        write().map_err(failed(&path))
+        replace_file(&self.config_file(), &config.to_string())
     }
 
     /// The mark lives with the keys, not in the configuration, so that settings copied from a test
@@ -112,6 +104,19 @@ impl FolderLock {
     }
 }
 
-fn failed(path: &Path) -> impl FnOnce(io::Error) -> ConfigError {
+/// Replaces a file atomically, making its folder if need be.
+pub fn replace_file(path: &Path, text: &str) -> Result<(), ConfigError> {
+    let write = || {
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let draft = path.with_added_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, path)
+    };
+    write().map_err(failed(path))
+}
+
+pub(crate) fn failed(path: &Path) -> impl FnOnce(io::Error) -> ConfigError {
     move |error| ConfigError::Io { path: path.into(), error }
 }

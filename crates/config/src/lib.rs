@@ -1,7 +1,8 @@
-//! A node's folder, and the one file that configures the node.
+//! A node's folder, the one file that configures the node, and the operator's folder.
 
 mod check;
 mod folder;
+mod operator;
 mod render;
 mod settings;
 
@@ -10,13 +11,16 @@ use std::path::PathBuf;
 
 pub use bytesize::ByteSize;
 pub use check::{check_address, check_members, parse_cache, parse_share};
-pub use folder::{FolderLock, NodeFolder};
+pub use folder::{FolderLock, NodeFolder, replace_file};
+pub use operator::{Host, OperatorFolder, Roster};
 pub use settings::{Cluster, Faults, Listen, LogFormat, Logging, NodeConfig};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
     #[error("{} is not a node's folder: it has no forewarn.toml", .0.display())]
     NotANodeFolder(PathBuf),
+    #[error("{} holds no cluster: it has no operator/cluster.toml", .0.display())]
+    NotAClusterFolder(PathBuf),
     #[error("{} is in use by another process{holder}; stop it first", .dir.display())]
     InUse { dir: PathBuf, holder: String },
     #[error("{}: {error}", .path.display())]
@@ -34,6 +38,12 @@ pub struct Mistake {
     pub message: String,
     /// The line itself.
     pub text: String,
+}
+
+/// Reads TOML into `T`.
+fn from_toml<T: serde::de::DeserializeOwned>(source: &str) -> Result<T, Mistake> {
+    toml::from_str(source)
+        .map_err(|error| Mistake::at(source, error.span().map_or(0, |span| span.start), error.message()))
 }
 
 impl Mistake {

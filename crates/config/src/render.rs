@@ -55,7 +55,7 @@ peers = {peers}
 admin = {admin}
 
 [cluster]
-# The hash of block 0. A peer with another is refused.
+# The digest of the genesis. A peer with another is refused.
 genesis = "{genesis}"
 # Where a node with an empty data folder looks for its peers. Editing this list does not change
 # who the members are: the log records that.

@@ -46,7 +46,7 @@ pub struct Listen {
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cluster {
-    /// The hash of block 0.
+    /// The digest of the genesis: its rules, header and state.
     pub genesis: B256,
     /// Where to look for peers. The log, once the node has it, says who the members are.
     pub members: Members,

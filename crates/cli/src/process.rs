@@ -1,0 +1,65 @@
+//! What belongs to the process as a whole: its limits, its log and its signals.
+
+use std::fmt::Display;
+use std::io::{self, IsTerminal, Write};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use forewarn_config::{LogFormat, Logging};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// The usual soft limit of 1,024 is far below a node's clients and files.
+pub fn raise_open_files_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // The old limit still works, for fewer clients.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Tells the user something, on standard error. Unlike `eprintln`, it survives a closed pipe,
+/// which must not take a cluster down.
+pub fn say(message: impl Display) {
+    let _ = writeln!(io::stderr(), "{message}");
+}
+
+/// Prints a command's result, on standard output.
+pub fn print(result: impl Display) {
+    let _ = writeln!(io::stdout(), "{result}");
+}
+
+pub fn start_logging(logging: &Logging) {
+    let level = logging.level.parse().unwrap_or(tracing::Level::INFO);
+    let logger = tracing_subscriber::fmt().with_max_level(level).with_writer(io::stderr).log_internal_errors(false);
+    match logging.format {
+        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
+}
+
+/// SIGINT and SIGTERM, which no longer end the process once this exists.
+pub struct StopSignals(mpsc::Receiver<()>);
+
+impl StopSignals {
+    pub fn catch() -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+        let (mut interrupt, mut terminate) = runtime
+            .block_on(async { io::Result::Ok((signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?)) })
+            .context("cannot catch signals")?;
+        let (sender, receiver) = mpsc::sync_channel(1);
+        std::thread::spawn(move || {
+            runtime.block_on(async {
+                loop {
+                    tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+                    let _ = sender.try_send(());
+                }
+            })
+        });
+        Ok(Self(receiver))
+    }
+
+    /// Waits for up to `time`, and says whether a signal came.
+    pub fn arrives_within(&self, time: Duration) -> bool {
+        self.0.recv_timeout(time).is_ok()
+    }
+}

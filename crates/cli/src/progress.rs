@@ -1,0 +1,38 @@
+//! Shows that long work is moving: in place on a terminal, and as occasional lines in a log.
+
+use std::time::{Duration, Instant};
+
+use indicatif::ProgressBar;
+
+use crate::process::say;
+
+const LOG_INTERVAL: Duration = Duration::from_secs(3);
+
+pub struct ProgressLine {
+    spinner: ProgressBar,
+    started: Instant,
+    logged: Instant,
+}
+
+impl ProgressLine {
+    pub fn new() -> Self {
+        Self { spinner: ProgressBar::new_spinner(), started: Instant::now(), logged: Instant::now() }
+    }
+
+    pub fn show(&mut self, message: &str) {
+        let line = format!("{message} ({} s)", self.started.elapsed().as_secs());
+        if !self.spinner.is_hidden() {
+            self.spinner.set_message(line);
+            self.spinner.tick();
+        } else if self.logged.elapsed() >= LOG_INTERVAL {
+            self.logged = Instant::now();
+            say(line);
+        }
+    }
+}
+
+impl Drop for ProgressLine {
+    fn drop(&mut self) {
+        self.spinner.finish_and_clear();
+    }
+}

@@ -1,0 +1,221 @@
+//! Makes a new cluster's folders: the genesis, imported once and shared by hard links, the keys,
+//! and each node's configuration.
+//!
+//! Everything is built in a scratch folder and moved into place at the end, so a bad line or an
+//! interruption leaves nothing that could be taken for a cluster.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use forewarn_block::Genesis;
+use forewarn_config::{ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster, check_members, parse_cache, parse_share};
+use forewarn_disk::DiskModel;
+use forewarn_genesis::{GenesisFile, Progress, StateSource};
+use forewarn_ledger::Folders;
+use forewarn_peers::Authority;
+use forewarn_store::Checkpoint;
+use forewarn_types::{Members, Warming};
+use indicatif::{HumanBytes, HumanCount};
+
+use crate::process::{StopSignals, say};
+use crate::progress::ProgressLine;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Genesis")]
+pub struct GenesisArgs {
+    /// A geth genesis.json [default: Osaka, chain id 1337, Hardhat's ten accounts funded]
+    #[arg(long, value_name = "FILE")]
+    pub genesis: Option<PathBuf>,
+    /// More accounts, as JSON Lines of {"address", "balance", "nonce", "code", "storage"}; - is standard input
+    #[arg(long, value_name = "FILE|-")]
+    pub state: Option<PathBuf>,
+    /// Start a new chain from the genesis that this cluster or node folder has imported, by hard links
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["genesis", "state"])]
+    pub genesis_from: Option<PathBuf>,
+}
+
+/// Settings for every node. One that is left out keeps its default, or the value it had.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Every node")]
+pub struct Settings {
+    /// Memory for state [default: 1GiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_cache)]
+    cache: Option<ByteSize>,
+    /// The disk to model [default: none]
+    #[arg(long)]
+    disk: Option<DiskModel>,
+    /// How the leader gets cold state into its cache [default: hints]
+    #[arg(long)]
+    warming: Option<Warming>,
+    /// The share of blocks that followers execute again, from 0 to 1 [default: 0.05]
+    #[arg(long, value_name = "SHARE", value_parser = parse_share)]
+    audit_share: Option<f64>,
+    /// Threads for requests, signatures and speculation [default: by the number of cores]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    worker_threads: Option<u16>,
+}
+
+impl Settings {
+    pub fn apply(&self, config: &mut NodeConfig) {
+        config.cache = self.cache.unwrap_or(config.cache);
+        config.disk = self.disk.unwrap_or(config.disk);
+        config.warming = self.warming.unwrap_or(config.warming);
+        config.audit_share = self.audit_share.unwrap_or(config.audit_share);
+        config.worker_threads = self.worker_threads.map(usize::from).or(config.worker_threads);
+    }
+}
+
+pub struct Plan<'a> {
+    pub hosts: Vec<Host>,
+    pub for_testing: bool,
+    pub genesis: &'a GenesisArgs,
+    pub settings: &'a Settings,
+}
+
+/// The right to set up or run the cluster in a folder.
+pub struct ClusterLock {
+    dir: PathBuf,
+    made_dir: bool,
+    _lock: FolderLock,
+}
+
+impl ClusterLock {
+    pub fn take(dir: &Path) -> Result<Self> {
+        let made_dir = !dir.exists();
+        fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        Ok(Self { dir: dir.into(), made_dir, _lock: FolderLock::take(dir)? })
+    }
+}
+
+impl Drop for ClusterLock {
+    fn drop(&mut self) {
+        if !OperatorFolder::new(&self.dir).exists() {
+            let _ = fs::remove_file(self.dir.join("lock"));
+            if self.made_dir {
+                let _ = fs::remove_dir(&self.dir);
+            }
+        }
+    }
+}
+
+/// A folder that is removed, with whatever is still in it, when this is dropped.
+pub struct Scratch(pub PathBuf);
+
+impl Scratch {
+    /// Also clears what a killed process left there.
+    pub fn new(dir: PathBuf) -> Result<Self> {
+        let _ = fs::remove_dir_all(&dir);
+        fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        Ok(Self(dir))
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        // An interrupted import's threads are still running, and may add a file under our hands.
+        for _ in 0..3 {
+            if fs::remove_dir_all(&self.0).is_ok() {
+                break;
+            }
+        }
+    }
+}
+
+pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> Result<Roster> {
+    let members = Members(plan.hosts.iter().map(Host::member).collect());
+    check_members(&members).map_err(|why| anyhow!(why))?;
+    let cluster = OperatorFolder::new(&lock.dir);
+    let parts = |folder: &OperatorFolder| -> Vec<PathBuf> {
+        // The operator's folder comes last: it is what makes the rest a cluster.
+        members.ids().map(|id| folder.node(id).dir().into()).chain([folder.keys()]).collect()
+    };
+    if let Some(part) = parts(&cluster).iter().rfind(|part| part.exists()) {
+        bail!("{} exists already; choose another --dir, or remove it", part.display());
+    }
+
+    let scratch = Scratch::new(lock.dir.join(".creating"))?;
+    let draft = OperatorFolder::new(&scratch.0);
+    let (genesis, imported) = match &plan.genesis.genesis_from {
+        Some(dir) => find_genesis(dir)?,
+        None => {
+            let imported = scratch.0.join("genesis");
+            (import(plan.genesis, &imported, signals)?, imported)
+        }
+    };
+    let roster = Roster { genesis: genesis.identity(), for_testing: plan.for_testing, nodes: plan.hosts };
+    let authority = Authority::generate()?;
+    for host in &roster.nodes {
+        let folder = draft.node(host.id);
+        create_node(&folder, &roster, host, &authority, plan.settings)?;
+        Checkpoint::link(&imported, &Folders::new(&folder.data()).genesis)?;
+        forewarn_ledger::create(&folder.data(), &genesis, &members)?;
+    }
+    authority.save(&draft.keys())?;
+    draft.save_roster(&roster)?;
+    for (from, to) in parts(&draft).iter().zip(parts(&cluster)) {
+        fs::rename(from, &to).with_context(|| format!("cannot make {}", to.display()))?;
+    }
+    // Set-up makes hundreds of files and folders, and a power cut must not find some missing.
+    rustix::fs::syncfs(fs::File::open(&lock.dir)?)?;
+    Ok(roster)
+}
+
+/// A node's keys and configuration. Started with no more than these, it fetches its data from peers.
+pub fn create_node(folder: &NodeFolder, roster: &Roster, host: &Host, authority: &Authority, settings: &Settings) -> Result<()> {
+    let mut config = roster.node_config(host);
+    settings.apply(&mut config);
+    folder.save_config(&config)?;
+    authority.issue(host.id)?.save(&folder.keys())?;
+    if roster.for_testing {
+        folder.allow_faults()?;
+    }
+    Ok(())
+}
+
+/// The genesis of a node's or a cluster's folder, and where its state is.
+pub fn find_genesis(dir: &Path) -> Result<(Genesis, PathBuf)> {
+    let cluster = OperatorFolder::new(dir);
+    let hosts = cluster.load_roster().map(|roster| roster.nodes).unwrap_or_default();
+    let mut candidates = hosts.iter().map(|host| cluster.node(host.id)).chain([NodeFolder::new(dir)]);
+    let node = candidates.find(|node| Folders::new(&node.data()).genesis_record().exists());
+    let data = node.with_context(|| format!("{} holds no imported genesis", dir.display()))?.data();
+    Ok((forewarn_ledger::read_genesis(&data)?, Folders::new(&data).genesis))
+}
+
+fn import(args: &GenesisArgs, dir: &Path, signals: &StopSignals) -> Result<Genesis> {
+    let file = args.genesis.as_deref().map_or_else(|| Ok(GenesisFile::built_in()), GenesisFile::read)?;
+    file.warnings.iter().for_each(|warning| say(format_args!("warning: {warning}")));
+    let state = args.state.clone().map(|path| {
+        if path != Path::new("-") {
+            return StateSource::File(path);
+        }
+        // With the default 64 KiB, the two ends spend their time waking each other. Not every
+        // standard input is a pipe.
+        let _ = rustix::pipe::fcntl_setpipe_size(io::stdin(), 1 << 20);
+        StateSource::Stream { name: "standard input".into(), reader: Box::new(io::stdin()) }
+    });
+
+    let (progress, started) = (Arc::new(Progress::default()), Instant::now());
+    let importer = thread::spawn({
+        let (dir, progress) = (dir.to_owned(), progress.clone());
+        move || forewarn_genesis::import(&dir, &file, state, &progress)
+    });
+    let mut line = ProgressLine::new();
+    while !importer.is_finished() {
+        ensure!(!signals.arrives_within(Duration::from_millis(20)), "interrupted; nothing was made");
+        let read = HumanCount(progress.entries_read.load(Relaxed));
+        line.show(&match progress.entries_written.load(Relaxed) {
+            0 => format!("reading the state: {read} entries in {}", HumanBytes(progress.bytes_read.load(Relaxed))),
+            written => format!("writing the state: {} of {read} entries", HumanCount(written)),
+        });
+    }
+    drop(line);
+    let genesis = importer.join().map_err(|_| anyhow!("the import panicked"))??;
+    let entries = HumanCount(progress.entries_written.load(Relaxed));
+    say(format_args!("imported {entries} entries of state in {:.1} s", started.elapsed().as_secs_f64()));
+    Ok(genesis)
+}

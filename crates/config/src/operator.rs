@@ -1,0 +1,124 @@
+//! What set-up leaves with the operator, beside the nodes' folders.
+//!
+//! ```text
+//! operator/cluster.toml    the roster: where each node listens
+//! operator/*.pem, *.key    the cluster's certificate authority
+//! node0/, node1/, ...      the nodes' folders, until they are moved to their hosts
+//! ```
+
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use alloy_primitives::B256;
+use forewarn_types::{Member, Members, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::folder::{failed, replace_file};
+use crate::{Cluster, ConfigError, Listen, NodeConfig, NodeFolder, check_address, from_toml};
+
+/// The distance from a node's RPC port to its peer port, and from there to its admin port. It lets
+/// the largest cluster share one host within a hundred ports.
+const PORT_STRIDE: u16 = 33;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OperatorFolder(PathBuf);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Roster {
+    pub genesis: B256,
+    /// Whether the nodes accept fault switches.
+    pub for_testing: bool,
+    pub nodes: Vec<Host>,
+}
+
+/// The addresses at which others reach one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Host {
+    pub id: NodeId,
+    pub rpc: String,
+    pub peers: String,
+    pub admin: String,
+}
+
+impl OperatorFolder {
+    /// `cluster_dir` is the folder that `init` or `devnet` made.
+    pub fn new(cluster_dir: impl Into<PathBuf>) -> Self {
+        Self(cluster_dir.into())
+    }
+
+    pub fn cluster_dir(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn keys(&self) -> PathBuf {
+        self.0.join("operator")
+    }
+
+    pub fn node(&self, id: NodeId) -> NodeFolder {
+        NodeFolder::new(self.0.join(format!("node{id}")))
+    }
+
+    pub fn exists(&self) -> bool {
+        self.roster_file().exists()
+    }
+
+    pub fn load_roster(&self) -> Result<Roster, ConfigError> {
+        let path = self.roster_file();
+        let source = fs::read_to_string(&path).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => ConfigError::NotAClusterFolder(self.0.clone()),
+            _ => failed(&path)(error),
+        })?;
+        from_toml(&source).map_err(|mistake| ConfigError::Mistake { path, mistake })
+    }
+
+    pub fn save_roster(&self, roster: &Roster) -> Result<(), ConfigError> {
+        let body = toml::to_string(roster).expect("a roster is strings and small numbers");
+        replace_file(&self.roster_file(), &format!("# Where operators' commands find each node.\n{body}"))
+    }
+
+    fn roster_file(&self) -> PathBuf {
+        self.keys().join("cluster.toml")
+    }
+}
+
+impl Roster {
+    pub fn members(&self) -> Members {
+        Members(self.nodes.iter().map(Host::member).collect())
+    }
+
+    /// The default configuration of the node at `host`.
+    pub fn node_config(&self, host: &Host) -> NodeConfig {
+        NodeConfig::new(host.id, host.listen(), Cluster { genesis: self.genesis, members: self.members() })
+    }
+}
+
+impl Host {
+    /// The node on the host `name`, whose other two ports follow from `rpc_port`.
+    pub fn new(id: NodeId, name: &str, rpc_port: u16) -> Result<Self, String> {
+        let [rpc, peers, admin] = [0, 1, 2].map(|step| format!("{name}:{}", u32::from(rpc_port) + u32::from(step * PORT_STRIDE)));
+        [&rpc, &peers, &admin].into_iter().try_for_each(|address| check_address(address))?;
+        Ok(Self { id, rpc, peers, admin })
+    }
+
+    pub fn member(&self) -> Member {
+        Member { id: self.id, address: self.peers.clone() }
+    }
+
+    /// A host's public address may not be one of its own, so it listens on all of them. A loopback
+    /// host stays on loopback.
+    pub fn listen(&self) -> Listen {
+        let [rpc, peers, admin] = [&self.rpc, &self.peers, &self.admin].map(|address| {
+            let (name, port) = address.rsplit_once(':').unwrap_or_default();
+            match name.trim_matches(['[', ']']).parse::<IpAddr>() {
+                Ok(ip) if ip.is_loopback() => address.clone(),
+                Ok(IpAddr::V6(_)) => format!("[::]:{port}"),
+                _ if name == "localhost" => address.clone(),
+                _ => format!("0.0.0.0:{port}"),
+            }
+        });
+        Listen { rpc, peers, admin }
+    }
+}
