@@ -1,0 +1,178 @@
+use std::collections::BTreeMap;
+use std::fmt::Write as _;
+use std::io::Cursor;
+
+use alloy_primitives::{Address, U256, keccak256};
+use forewarn_block::Lattice;
+use forewarn_disk::{Disk, DiskModel};
+use forewarn_genesis::{DEVELOPMENT_ACCOUNT, GenesisFile, Progress, StateSource, import};
+use forewarn_store::{Options, Store};
+use forewarn_types::{Account, Fork, Key, Value};
+use proptest::prelude::*;
+
+const A: Address = Address::repeat_byte(0xab);
+const BARE: &str = r#"{"config": {"chainId": 5}}"#;
+
+fn parse(json: &str) -> Result<GenesisFile, String> {
+    GenesisFile::parse("genesis.json", json).map_err(|error| error.to_string())
+}
+
+/// Imports, and returns what the store holds. Checks the lattice, or that nothing was left behind.
+fn load_from(file: &GenesisFile, state: StateSource) -> Result<BTreeMap<Key, Value>, String> {
+    let scratch = tempfile::tempdir().unwrap();
+    let dir = scratch.path().join("genesis");
+    let genesis = import(&dir, file, Some(state), &Progress::default()).map_err(|error| {
+        assert!(!dir.exists());
+        error.to_string()
+    })?;
+    let store = Store::open(&dir, Disk::new(DiskModel::None).unwrap(), Options::default()).unwrap();
+    let collect = |entries: &mut Vec<_>, key: &Key, value: &Value| entries.push((*key, value.clone()));
+    let entries = store.snapshot().unwrap().scan(2, collect).unwrap().concat();
+    let mut lattice = Lattice::default();
+    entries.iter().for_each(|(key, value)| lattice.add(key, value));
+    assert_eq!(lattice, genesis.lattice);
+    Ok(entries.into_iter().collect())
+}
+
+fn stream(state: impl Into<Vec<u8>>) -> StateSource {
+    StateSource::Stream { name: "state".into(), reader: Box::new(Cursor::new(state.into())) }
+}
+
+fn load(genesis: &str, state: impl Into<Vec<u8>>) -> Result<BTreeMap<Key, Value>, String> {
+    load_from(&parse(genesis)?, stream(state))
+}
+
+fn slot(index: u64, value: u64) -> (Key, Value) {
+    (Key::Slot(A, U256::from(index).into()), Value::slot(U256::from(value)))
+}
+
+#[test]
+fn every_spelling_of_an_account_gives_the_same_state() {
+    let code_hash = keccak256([0x60, 0xab]);
+    let account = Account { nonce: 10, balance: U256::from(10u128.pow(21)), code_hash };
+    let expected = BTreeMap::from([
+        (Key::Account(A), Value::Account(account)),
+        (Key::Code(code_hash), Value::code([0x60, 0xab].into())),
+        slot(1, 255),
+    ]);
+    let padded = format!(r#""0x{:064x}": "0x{:064x}""#, 1, 255);
+    for (address, fields) in [
+        (format!("{A}"), format!(r#""balance": "0x3635c9adc5dea00000", "nonce": "0xa", "code": "0x60ab", "storage": {{{padded}}}"#)),
+        (format!("{A:X}"), r#""Balance": "1000000000000000000000", "NONCE": "10", "code": "60AB", "storage": {"01": "FF", "2": "0x"}"#.into()),
+        (format!("0X{A:x}"), r#""balance": 1000000000000000000000, "nonce": 10, "code": "0X60ab", "storage": {"0x1": 255}, "comment": "x""#.into()),
+    ] {
+        let line = format!(r#"{{"address": "{address}", {fields}}}"#);
+        assert_eq!(load(BARE, line.clone()), Ok(expected.clone()));
+        assert_eq!(load(BARE, format!("\u{feff}\r\n{line}\r\n\r\n")), Ok(expected.clone()));
+        let utf16: Vec<_> = format!("\u{feff}{line}\r\n").encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert_eq!(load(BARE, utf16), Ok(expected.clone()));
+        let genesis = format!(r#"{{"config": {{"chainID": "0x5"}}, "alloc": {{"{address}": {{{fields}}}}}}}"#);
+        assert_eq!(load(&genesis, ""), Ok(expected.clone()));
+    }
+}
+
+#[test]
+fn an_address_may_repeat_in_any_order_and_across_chunks() {
+    let mut state = String::new();
+    for index in 1..=30_000u64 {
+        let balance = if index % 7000 == 0 { r#""balance": "9", "# } else { "" };
+        writeln!(state, r#"{{"storage": {{"{index:x}": {index}, "1": "1"}}, {balance}"address": "{A}"}}"#).unwrap();
+    }
+    let long: Vec<_> = (30_001..=50_000).map(|index| format!(r#""{index:064x}": {index}"#)).collect();
+    write!(state, r#"{{"address": "{A}", "nonce": 3, "code": null, "storage": {{{}}}}}"#, long.join(",")).unwrap();
+
+    let account = Account { nonce: 3, balance: U256::from(9), ..Account::default() };
+    let expected = (1..=50_000).map(|index| slot(index, index)).chain([(Key::Account(A), Value::Account(account))]);
+    assert!(load(BARE, state.clone()).unwrap().into_iter().eq(expected.collect::<BTreeMap<_, _>>()));
+    let error = load(BARE, state + "\nnonsense\n{").unwrap_err();
+    assert!(error.starts_with("state, line 30002: not valid JSON"), "{error}");
+}
+
+#[test]
+fn a_bad_line_is_named_with_its_cause() {
+    for (fields, words) in [
+        (r#""balance": "ten""#, "balance: \"ten\" is not a whole number"),
+        (r#""balance": "de0b6b3a7640000""#, "hex digits after 0x"),
+        (r#""balance": -1"#, "not a whole number"),
+        (r#""balance": 1.5"#, "not a whole number"),
+        (r#""balance": "1", "balance": "2""#, "given twice"),
+        (r#""nonce": "0x10000000000000000""#, "does not fit in 64 bits"),
+        (r#""code": "0x600""#, "code: \"0x600\" is not hex"),
+        (r#""storage": {"0xzz": "0x1"}"#, "storage slot"),
+        (&format!(r#""storage": {{"0x1": "0x1{:064}"}}"#, 0), "longer than 32 bytes"),
+        (r#""storage": []"#, "expected storage"),
+        (r#""balence": "1""#, "unknown field \"balence\""),
+    ] {
+        let error = load(BARE, format!("\n{{\"address\": \"{A}\", {fields}}}")).unwrap_err();
+        assert!(error.starts_with("state, line 2: ") && error.contains(words), "{error}");
+    }
+    assert!(load(BARE, r#"{"balance": "1"}"#).unwrap_err().contains("no address"));
+    assert!(load(BARE, r#"{"address": "0xabcd"}"#).unwrap_err().contains("an address has 40"));
+}
+
+#[test]
+fn two_values_for_one_thing_are_refused_with_their_lines() {
+    for (first, second, words) in [
+        (r#""balance": 1"#, r#""balance": 2"#, "two values of balance"),
+        (r#""code": "00""#, r#""code": "01""#, "two values of code"),
+        (r#""storage": {"1": "1"}"#, r#""storage": {"0x01": "2"}"#, "two values of slot"),
+        (r#""storage": {"1": "1"}"#, r#""storage": {"1": "0"}"#, "two values of slot"),
+    ] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let lines = [first, r#""storage": {"9": "9"}"#, second].map(|fields| format!(r#"{{"address": "{A}", {fields}}}"#));
+        std::fs::write(&file, lines.join("\n")).unwrap();
+        let error = load_from(&parse(BARE).unwrap(), StateSource::File(file.path().into())).unwrap_err();
+        assert!(error.contains(&A.to_string()) && error.contains(words), "{error}");
+        assert!(error.ends_with("line 1, line 3"), "{error}");
+    }
+}
+
+#[test]
+fn a_state_replaces_a_built_in_account() {
+    let line = format!(r#"{{"address": "{DEVELOPMENT_ACCOUNT}", "balance": 4}}"#);
+    let state = load_from(&GenesisFile::built_in(), stream(line)).unwrap();
+    assert_eq!(state.len(), 10);
+    assert_eq!(state[&Key::Account(DEVELOPMENT_ACCOUNT)].account().balance, U256::from(4));
+}
+
+#[test]
+fn the_fork_is_the_latest_whose_time_has_come() {
+    for (times, fork, warned) in [
+        (r#""londonBlock": 0"#, Fork::Cancun, true),
+        (r#""cancunTime": 0, "pragueTime": null"#, Fork::Cancun, false),
+        (r#""cancunTime": 1710338135, "pragueTime": 1746612311"#, Fork::Prague, false),
+        (r#""pragueTime": 0, "osakaTime": 99999999999"#, Fork::Prague, true),
+        (r#""osakaTime": "0x0""#, Fork::Osaka, false),
+    ] {
+        let file = parse(&format!(r#"{{"config": {{"chainId": 5, {times}}}}}"#)).unwrap();
+        assert_eq!((file.spec.fork, !file.warnings.is_empty()), (fork, warned), "{times}");
+    }
+}
+
+#[test]
+fn a_mistake_in_a_genesis_is_named_with_its_line() {
+    for (third_line, words) in [
+        (r#""gasLimit": "lots""#, "gasLimit: \"lots\""),
+        (r#""gasLimit": 5000"#, "21000"),
+        (r#""number": "0x1""#, "block 0"),
+        (r#""alloc": {"0x12": {"balance": "1"}}"#, "an address has 40"),
+        (&format!(r#""alloc": {{"{A}": {{"balance": "1 ether"}}}}"#), "balance: "),
+        (&format!(r#""alloc": {{"{A}": {{"wei": "1"}}}}"#), "unknown field"),
+        (r#""coinbase" "0x""#, "not valid JSON"),
+    ] {
+        let error = parse(&format!("{{\n\"config\": {{\"chainId\": 5}},\n{third_line}\n}}")).unwrap_err();
+        assert!(error.starts_with("genesis.json, line 3: ") && error.contains(words), "{error}");
+    }
+    assert!(parse("{}").unwrap_err().contains("chainId"));
+}
+
+proptest! {
+    #[test]
+    fn a_damaged_genesis_never_panics(at: prop::sample::Index, cut in 0..30usize, insert in "[\"{}:,0xX\\\\é]{0,4}|.{0,4}") {
+        let text = format!(
+            r#"{{"config":{{"chainId":5,"osakaTime":0}},"extraData":"0x00","mixHash":"0x1","alloc":{{"{A}":{{"balance":"0x1","nonce":1,"code":"0x00","storage":{{"0x01":"0x02"}}}}}}}}"#
+        );
+        let at = at.index(text.len());
+        let _ = parse(&format!("{}{insert}{}", &text[..at], &text[(at + cut).min(text.len())..]));
+    }
+}
