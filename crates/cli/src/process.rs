@@ -30,7 +30,10 @@ pub fn print(result: impl Display) {
 
 pub fn start_logging(logging: &Logging) {
     let level = logging.level.parse().unwrap_or(tracing::Level::INFO);
-    let logger = tracing_subscriber::fmt().with_max_level(level).with_writer(io::stderr).log_internal_errors(false);
+    let logger = tracing_subscriber::fmt()
+        .with_max_level(level)
+        .with_writer(io::stderr)
+        .log_internal_errors(false);
     match logging.format {
         LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
         LogFormat::Json => logger.json().flatten_event(true).init(),
@@ -44,7 +47,9 @@ impl StopSignals {
     pub fn catch() -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
         let (mut interrupt, mut terminate) = runtime
-            .block_on(async { io::Result::Ok((signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?)) })
+            .block_on(async {
+                io::Result::Ok((signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?))
+            })
             .context("cannot catch signals")?;
         let (sender, receiver) = mpsc::sync_channel(1);
         std::thread::spawn(move || {

@@ -16,7 +16,11 @@ pub struct ProgressLine {
 
 impl ProgressLine {
     pub fn new() -> Self {
-        Self { spinner: ProgressBar::new_spinner(), started: Instant::now(), logged: Instant::now() }
+        Self {
+            spinner: ProgressBar::new_spinner(),
+            started: Instant::now(),
+            logged: Instant::now(),
+        }
     }
 
     pub fn show(&mut self, message: &str) {

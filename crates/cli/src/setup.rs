@@ -12,7 +12,10 @@ use std::{fs, io, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_block::Genesis;
-use forewarn_config::{ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster, check_members, parse_cache, parse_share};
+use forewarn_config::{
+    ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster, check_members,
+    parse_cache, parse_share,
+};
 use forewarn_disk::DiskModel;
 use forewarn_genesis::{GenesisFile, Progress, StateSource};
 use forewarn_ledger::Folders;
@@ -146,7 +149,8 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
             (import(plan.genesis, &imported, signals)?, imported)
         }
     };
-    let roster = Roster { genesis: genesis.identity(), for_testing: plan.for_testing, nodes: plan.hosts };
+    let roster =
+        Roster { genesis: genesis.identity(), for_testing: plan.for_testing, nodes: plan.hosts };
     let authority = Authority::generate()?;
     for host in &roster.nodes {
         let folder = draft.node(host.id);
@@ -165,7 +169,13 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
 }
 
 /// A node's keys and configuration. Started with no more than these, it fetches its data from peers.
-pub fn create_node(folder: &NodeFolder, roster: &Roster, host: &Host, authority: &Authority, settings: &Settings) -> Result<()> {
+pub fn create_node(
+    folder: &NodeFolder,
+    roster: &Roster,
+    host: &Host,
+    authority: &Authority,
+    settings: &Settings,
+) -> Result<()> {
     let mut config = roster.node_config(host);
     settings.apply(&mut config);
     folder.save_config(&config)?;
@@ -180,14 +190,16 @@ pub fn create_node(folder: &NodeFolder, roster: &Roster, host: &Host, authority:
 pub fn find_genesis(dir: &Path) -> Result<(Genesis, PathBuf)> {
     let cluster = OperatorFolder::new(dir);
     let hosts = cluster.load_roster().map(|roster| roster.nodes).unwrap_or_default();
-    let mut candidates = hosts.iter().map(|host| cluster.node(host.id)).chain([NodeFolder::new(dir)]);
+    let mut candidates =
+        hosts.iter().map(|host| cluster.node(host.id)).chain([NodeFolder::new(dir)]);
     let node = candidates.find(|node| Folders::new(&node.data()).genesis_record().exists());
     let data = node.with_context(|| format!("{} holds no imported genesis", dir.display()))?.data();
     Ok((forewarn_ledger::read_genesis(&data)?, Folders::new(&data).genesis))
 }
 
 fn import(args: &GenesisArgs, dir: &Path, signals: &StopSignals) -> Result<Genesis> {
-    let file = args.genesis.as_deref().map_or_else(|| Ok(GenesisFile::built_in()), GenesisFile::read)?;
+    let file =
+        args.genesis.as_deref().map_or_else(|| Ok(GenesisFile::built_in()), GenesisFile::read)?;
     file.warnings.iter().for_each(|warning| say(format_args!("warning: {warning}")));
     let state = args.state.clone().map(|path| {
         if path != Path::new("-") {
@@ -206,16 +218,25 @@ fn import(args: &GenesisArgs, dir: &Path, signals: &StopSignals) -> Result<Genes
     });
     let mut line = ProgressLine::new();
     while !importer.is_finished() {
-        ensure!(!signals.arrives_within(Duration::from_millis(20)), "interrupted; nothing was made");
+        ensure!(
+            !signals.arrives_within(Duration::from_millis(20)),
+            "interrupted; nothing was made"
+        );
         let read = HumanCount(progress.entries_read.load(Relaxed));
         line.show(&match progress.entries_written.load(Relaxed) {
-            0 => format!("reading the state: {read} entries in {}", HumanBytes(progress.bytes_read.load(Relaxed))),
+            0 => format!(
+                "reading the state: {read} entries in {}",
+                HumanBytes(progress.bytes_read.load(Relaxed))
+            ),
             written => format!("writing the state: {} of {read} entries", HumanCount(written)),
         });
     }
     drop(line);
     let genesis = importer.join().map_err(|_| anyhow!("the import panicked"))??;
     let entries = HumanCount(progress.entries_written.load(Relaxed));
-    say(format_args!("imported {entries} entries of state in {:.1} s", started.elapsed().as_secs_f64()));
+    say(format_args!(
+        "imported {entries} entries of state in {:.1} s",
+        started.elapsed().as_secs_f64()
+    ));
     Ok(genesis)
 }

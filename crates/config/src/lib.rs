@@ -42,8 +42,9 @@ pub struct Mistake {
 
 /// Reads TOML into `T`.
 fn from_toml<T: serde::de::DeserializeOwned>(source: &str) -> Result<T, Mistake> {
-    toml::from_str(source)
-        .map_err(|error| Mistake::at(source, error.span().map_or(0, |span| span.start), error.message()))
+    toml::from_str(source).map_err(|error| {
+        Mistake::at(source, error.span().map_or(0, |span| span.start), error.message())
+    })
 }
 
 impl Mistake {

@@ -76,7 +76,10 @@ impl OperatorFolder {
 
     pub fn save_roster(&self, roster: &Roster) -> Result<(), ConfigError> {
         let body = toml::to_string(roster).expect("a roster is strings and small numbers");
-        replace_file(&self.roster_file(), &format!("# Where operators' commands find each node.\n{body}"))
+        replace_file(
+            &self.roster_file(),
+            &format!("# Where operators' commands find each node.\n{body}"),
+        )
     }
 
     fn roster_file(&self) -> PathBuf {
@@ -91,14 +94,19 @@ impl Roster {
 
     /// The default configuration of the node at `host`.
     pub fn node_config(&self, host: &Host) -> NodeConfig {
-        NodeConfig::new(host.id, host.listen(), Cluster { genesis: self.genesis, members: self.members() })
+        NodeConfig::new(
+            host.id,
+            host.listen(),
+            Cluster { genesis: self.genesis, members: self.members() },
+        )
     }
 }
 
 impl Host {
     /// The node on the host `name`, whose other two ports follow from `rpc_port`.
     pub fn new(id: NodeId, name: &str, rpc_port: u16) -> Result<Self, String> {
-        let [rpc, peers, admin] = [0, 1, 2].map(|step| format!("{name}:{}", u32::from(rpc_port) + u32::from(step * PORT_STRIDE)));
+        let [rpc, peers, admin] = [0, 1, 2]
+            .map(|step| format!("{name}:{}", u32::from(rpc_port) + u32::from(step * PORT_STRIDE)));
         [&rpc, &peers, &admin].into_iter().try_for_each(|address| check_address(address))?;
         Ok(Self { id, rpc, peers, admin })
     }

@@ -110,7 +110,7 @@ impl Faults {
     pub fn hint_at(&self, uptime: Duration) -> Option<HintFault> {
         let phase =
             self.hint_period.and_then(|period| uptime.as_nanos().checked_div(period.as_nanos()));
-        self.hint.filter(|_| phase.unwrap_or(0) % 2 == 0)
+        self.hint.filter(|_| phase.unwrap_or(0).is_multiple_of(2))
     }
 }
 

@@ -26,7 +26,8 @@ fn load_from(file: &GenesisFile, state: StateSource) -> Result<BTreeMap<Key, Val
         error.to_string()
     })?;
     let store = Store::open(&dir, Disk::new(DiskModel::None).unwrap(), Options::default()).unwrap();
-    let collect = |entries: &mut Vec<_>, key: &Key, value: &Value| entries.push((*key, value.clone()));
+    let collect =
+        |entries: &mut Vec<_>, key: &Key, value: &Value| entries.push((*key, value.clone()));
     let entries = store.snapshot().unwrap().scan(2, collect).unwrap().concat();
     let mut lattice = Lattice::default();
     entries.iter().for_each(|(key, value)| lattice.add(key, value));
@@ -76,14 +77,28 @@ fn an_address_may_repeat_in_any_order_and_across_chunks() {
     let mut state = String::new();
     for index in 1..=30_000u64 {
         let balance = if index % 7000 == 0 { r#""balance": "9", "# } else { "" };
-        writeln!(state, r#"{{"storage": {{"{index:x}": {index}, "1": "1"}}, {balance}"address": "{A}"}}"#).unwrap();
+        writeln!(
+            state,
+            r#"{{"storage": {{"{index:x}": {index}, "1": "1"}}, {balance}"address": "{A}"}}"#
+        )
+        .unwrap();
     }
-    let long: Vec<_> = (30_001..=50_000).map(|index| format!(r#""{index:064x}": {index}"#)).collect();
-    write!(state, r#"{{"address": "{A}", "nonce": 3, "code": null, "storage": {{{}}}}}"#, long.join(",")).unwrap();
+    let long: Vec<_> =
+        (30_001..=50_000).map(|index| format!(r#""{index:064x}": {index}"#)).collect();
+    write!(
+        state,
+        r#"{{"address": "{A}", "nonce": 3, "code": null, "storage": {{{}}}}}"#,
+        long.join(",")
+    )
+    .unwrap();
 
     let account = Account { nonce: 3, balance: U256::from(9), ..Account::default() };
-    let expected = (1..=50_000).map(|index| slot(index, index)).chain([(Key::Account(A), Value::Account(account))]);
-    assert!(load(BARE, state.clone()).unwrap().into_iter().eq(expected.collect::<BTreeMap<_, _>>()));
+    let expected = (1..=50_000)
+        .map(|index| slot(index, index))
+        .chain([(Key::Account(A), Value::Account(account))]);
+    assert!(
+        load(BARE, state.clone()).unwrap().into_iter().eq(expected.collect::<BTreeMap<_, _>>())
+    );
     let error = load(BARE, state + "\nnonsense\n{").unwrap_err();
     assert!(error.starts_with("state, line 30002: not valid JSON"), "{error}");
 }
@@ -119,9 +134,11 @@ fn two_values_for_one_thing_are_refused_with_their_lines() {
         (r#""storage": {"1": "1"}"#, r#""storage": {"1": "0"}"#, "two values of slot"),
     ] {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let lines = [first, r#""storage": {"9": "9"}"#, second].map(|fields| format!(r#"{{"address": "{A}", {fields}}}"#));
+        let lines = [first, r#""storage": {"9": "9"}"#, second]
+            .map(|fields| format!(r#"{{"address": "{A}", {fields}}}"#));
         std::fs::write(&file, lines.join("\n")).unwrap();
-        let error = load_from(&parse(BARE).unwrap(), StateSource::File(file.path().into())).unwrap_err();
+        let error =
+            load_from(&parse(BARE).unwrap(), StateSource::File(file.path().into())).unwrap_err();
         assert!(error.contains(&A.to_string()) && error.contains(words), "{error}");
         assert!(error.ends_with("line 1, line 3"), "{error}");
     }
@@ -160,7 +177,8 @@ fn a_mistake_in_a_genesis_is_named_with_its_line() {
         (&format!(r#""alloc": {{"{A}": {{"wei": "1"}}}}"#), "unknown field"),
         (r#""coinbase" "0x""#, "not valid JSON"),
     ] {
-        let error = parse(&format!("{{\n\"config\": {{\"chainId\": 5}},\n{third_line}\n}}")).unwrap_err();
+        let error =
+            parse(&format!("{{\n\"config\": {{\"chainId\": 5}},\n{third_line}\n}}")).unwrap_err();
         assert!(error.starts_with("genesis.json, line 3: ") && error.contains(words), "{error}");
     }
     assert!(parse("{}").unwrap_err().contains("chainId"));

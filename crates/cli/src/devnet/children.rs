@@ -35,13 +35,20 @@ impl Children {
         for host in &roster.nodes {
             let folder = cluster.node(host.id);
             let path = log_file(&folder);
-            let log = File::options().create(true).append(true).open(&path).with_context(|| format!("cannot open {}", path.display()))?;
+            let log = File::options()
+                .create(true)
+                .append(true)
+                .open(&path)
+                .with_context(|| format!("cannot open {}", path.display()))?;
             let mut command = Command::new(&program);
             command.args(["node", "--dir"]).arg(folder.dir());
             command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
             // SAFETY: the closure makes one system call, and neither allocates nor locks.
-            unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::TERM))?)) };
-            let child = command.spawn().with_context(|| format!("cannot start node {}", host.id))?;
+            unsafe {
+                command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::TERM))?))
+            };
+            let child =
+                command.spawn().with_context(|| format!("cannot start node {}", host.id))?;
             children.0.push((host.id, folder, child));
         }
         Ok(children)
@@ -54,7 +61,8 @@ impl Children {
     /// Collects one node that has ended, so that it does not linger as a zombie.
     pub fn reap(&mut self) -> Option<Death> {
         let mut nodes = self.0.iter_mut().enumerate();
-        let (index, status) = nodes.find_map(|(index, (.., child))| Some((index, child.try_wait().ok()??)))?;
+        let (index, status) =
+            nodes.find_map(|(index, (.., child))| Some((index, child.try_wait().ok()??)))?;
         let (id, folder, _) = self.0.remove(index);
         Some(Death { id, folder, status })
     }

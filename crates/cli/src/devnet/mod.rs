@@ -85,7 +85,8 @@ pub fn run(args: &Args) -> Result<()> {
     let listing = cluster.cluster_dir().join("cluster.json");
     let _ = fs::remove_file(&listing);
 
-    let roster = if cluster.exists() { reopen(args, &cluster)? } else { create(args, &lock, &signals)? };
+    let roster =
+        if cluster.exists() { reopen(args, &cluster)? } else { create(args, &lock, &signals)? };
     configure(args, &cluster, &roster)?;
     if args.create_only {
         return Ok(());
@@ -104,7 +105,10 @@ pub fn run(args: &Args) -> Result<()> {
 
     while !signals.arrives_within(Duration::from_millis(50)) {
         while let Some(death) = children.reap() {
-            say(format_args!("{death}\nIt is not restarted. To start it again: forewarn node --dir {}", death.folder.dir().display()));
+            say(format_args!(
+                "{death}\nIt is not restarted. To start it again: forewarn node --dir {}",
+                death.folder.dir().display()
+            ));
         }
     }
     // Its process ids are about to mean nothing.
@@ -114,25 +118,45 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 fn hosts(ids: impl Iterator<Item = NodeId>, base_port: u16) -> Result<Vec<Host>> {
-    ids.map(|id| Host::new(id, "127.0.0.1", base_port.saturating_add(id.into())).map_err(|why| anyhow!(why))).collect()
+    ids.map(|id| {
+        Host::new(id, "127.0.0.1", base_port.saturating_add(id.into())).map_err(|why| anyhow!(why))
+    })
+    .collect()
 }
 
 fn create(args: &Args, lock: &ClusterLock, signals: &StopSignals) -> Result<Roster> {
-    let hosts = hosts(0..args.nodes.unwrap_or(NODES_DEFAULT), args.base_port.unwrap_or(BASE_PORT_DEFAULT))?;
+    let hosts =
+        hosts(0..args.nodes.unwrap_or(NODES_DEFAULT), args.base_port.unwrap_or(BASE_PORT_DEFAULT))?;
     // Before the import, which may take minutes.
     check_hosts(args, &hosts)?;
-    create_cluster(lock, Plan { hosts, for_testing: true, genesis: &args.genesis, settings: &args.settings }, signals)
+    create_cluster(
+        lock,
+        Plan { hosts, for_testing: true, genesis: &args.genesis, settings: &args.settings },
+        signals,
+    )
 }
 
 fn reopen(args: &Args, cluster: &OperatorFolder) -> Result<Roster> {
     let (mut roster, dir) = (cluster.load_roster()?, cluster.cluster_dir());
-    ensure!(roster.for_testing, "{} holds a production cluster; start its nodes with `forewarn node`", dir.display());
-    if let Some(nodes) = args.nodes && usize::from(nodes) != roster.nodes.len() {
-        bail!("the cluster in {} has {} nodes, not {nodes}; choose another --dir", dir.display(), roster.nodes.len());
+    ensure!(
+        roster.for_testing,
+        "{} holds a production cluster; start its nodes with `forewarn node`",
+        dir.display()
+    );
+    if let Some(nodes) = args.nodes
+        && usize::from(nodes) != roster.nodes.len()
+    {
+        bail!(
+            "the cluster in {} has {} nodes, not {nodes}; choose another --dir",
+            dir.display(),
+            roster.nodes.len()
+        );
     }
     // Running the same command again is the usual way to reopen, so its genesis is no mistake.
     let GenesisArgs { genesis, state, genesis_from } = &args.genesis;
-    if let (Some(path), Ok((existing, _))) = (genesis, find_genesis(dir)) && path.is_file() {
+    if let (Some(path), Ok((existing, _))) = (genesis, find_genesis(dir))
+        && path.is_file()
+    {
         let file = GenesisFile::read(path)?;
         ensure!(
             file.spec == existing.spec && file.header == existing.header,
@@ -157,12 +181,16 @@ fn reopen(args: &Args, cluster: &OperatorFolder) -> Result<Roster> {
 }
 
 fn check_hosts(args: &Args, hosts: &[Host]) -> Result<()> {
-    if let Some(id) = args.faults.hint_fault_nodes.iter().find(|id| hosts.iter().all(|host| host.id != **id)) {
+    if let Some(id) =
+        args.faults.hint_fault_nodes.iter().find(|id| hosts.iter().all(|host| host.id != **id))
+    {
         bail!("--hint-fault-nodes: there is no node {id}");
     }
     if !args.create_only {
         for address in hosts.iter().flat_map(|host| [&host.rpc, &host.peers, &host.admin]) {
-            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}; choose another --base-port"))?;
+            TcpListener::bind(address).with_context(|| {
+                format!("cannot listen on {address}; choose another --base-port")
+            })?;
         }
     }
     Ok(())
@@ -186,8 +214,13 @@ fn configure(args: &Args, cluster: &OperatorFolder, roster: &Roster) -> Result<(
 }
 
 /// Returns false if a signal came first.
-fn wait_until_ready(roster: &Roster, children: &mut Children, signals: &StopSignals) -> Result<bool> {
-    let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(1)));
+fn wait_until_ready(
+    roster: &Roster,
+    children: &mut Children,
+    signals: &StopSignals,
+) -> Result<bool> {
+    let config =
+        ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(1)));
     let agent = config.build().new_agent();
     let role = |host: &Host| -> Option<String> {
         let request = json!({"jsonrpc": "2.0", "id": 1, "method": "forewarn_status", "params": []});
@@ -211,18 +244,28 @@ fn wait_until_ready(roster: &Roster, children: &mut Children, signals: &StopSign
                 return Ok(true);
             }
         }
-        line.show(&format!("starting: {answering} of {} nodes answer, {recovering} recovering", roster.nodes.len()));
+        line.show(&format!(
+            "starting: {answering} of {} nodes answer, {recovering} recovering",
+            roster.nodes.len()
+        ));
     }
 }
 
 fn announce(cluster: &OperatorFolder, roster: &Roster) {
     for host in &roster.nodes {
-        print(format_args!("node {:<2} http://{}  {}", host.id, host.rpc, cluster.node(host.id).dir().display()));
+        print(format_args!(
+            "node {:<2} http://{}  {}",
+            host.id,
+            host.rpc,
+            cluster.node(host.id).dir().display()
+        ));
     }
     if let Ok((genesis, _)) = find_genesis(cluster.cluster_dir()) {
         print(format_args!("chain id {}", genesis.spec.chain_id));
         if genesis.spec == GenesisFile::built_in().spec {
-            print(format_args!("funded account {DEVELOPMENT_ACCOUNT}\nits private key {DEVELOPMENT_KEY} (public knowledge)"));
+            print(format_args!(
+                "funded account {DEVELOPMENT_ACCOUNT}\nits private key {DEVELOPMENT_KEY} (public knowledge)"
+            ));
         }
     }
     print("The cluster is ready. Ctrl-C stops it.");

@@ -17,12 +17,24 @@ fn refusals_use_the_words_that_clients_match_on() {
     let (mut state, good) = (state_with(&CHASE), || call(CONTRACT));
     let data = |bytes| vec![1; bytes].into();
     for (transaction, words) in [
-        (TxEip1559 { value: U256::from(FUNDS), ..good() }, "insufficient funds for gas * price + value"),
+        (
+            TxEip1559 { value: U256::from(FUNDS), ..good() },
+            "insufficient funds for gas * price + value",
+        ),
         (TxEip1559 { value: U256::MAX, ..good() }, "insufficient funds for gas * price + value"),
-        (TxEip1559 { gas_limit: 20_999, ..good() }, "intrinsic gas too low: have 20999, want 21000"),
-        (TxEip1559 { gas_limit: 23_000, input: data(100), ..good() }, "insufficient gas for floor data"),
+        (
+            TxEip1559 { gas_limit: 20_999, ..good() },
+            "intrinsic gas too low: have 20999, want 21000",
+        ),
+        (
+            TxEip1559 { gas_limit: 23_000, input: data(100), ..good() },
+            "insufficient gas for floor data",
+        ),
         (TxEip1559 { max_fee_per_gas: 9, ..good() }, "max fee per gas less than block base fee"),
-        (TxEip1559 { max_priority_fee_per_gas: 21, ..good() }, "max priority fee per gas higher than"),
+        (
+            TxEip1559 { max_priority_fee_per_gas: 21, ..good() },
+            "max priority fee per gas higher than",
+        ),
         (TxEip1559 { gas_limit: 10_000_001, ..good() }, "exceeds block gas limit"),
         (TxEip1559 { input: data(49_153), ..call(TxKind::Create) }, "max initcode size exceeded"),
         (TxEip1559 { chain_id: 8, ..good() }, "invalid sender: invalid chain id"),
@@ -51,7 +63,7 @@ proptest! {
         gas_limit in select(&[0, 21_000, 23_000, 60_000, 10_000_000, 10_000_001]),
         max_fee_per_gas in select(&[9, 10, 20, 1 << 100, u128::MAX]),
         max_priority_fee_per_gas in select(&[0, 0, 20, 1 << 100]),
-        value in select(&[U256::ZERO, U256::ONE << 200, U256::MAX]),
+        value in select(vec![U256::ZERO, U256::ONE << 200, U256::MAX]),
         nonce in select(&[0, 9, u64::MAX - 1, u64::MAX]),
         to in select(&[TxKind::Create, TxKind::Call(CONTRACT)]),
         input_bytes in select(&[0, 100, 49_153]),

@@ -7,7 +7,9 @@ use super::*;
 /// Runs to the end, parking once at every key, and returns the keys.
 fn parked_keys(speculation: &mut Speculation, state: &mut MemoryState) -> Vec<Key> {
     let mut keys = Vec::new();
-    while let Step::Needs(key) = speculation.run(&mut |key| keys.contains(key).then(|| state.get(key).unwrap())) {
+    while let Step::Needs(key) =
+        speculation.run(&mut |key| keys.contains(key).then(|| state.get(key).unwrap()))
+    {
         keys.push(key);
     }
     keys
@@ -83,7 +85,8 @@ fn the_deepest_precompiles_fit_a_coroutines_stack() {
     // A BN254 pairing and a BLS12-381 pairing of points at infinity, and a map to G2.
     for (address, input_bytes) in [(0x08, 192), (0x0f, 384), (0x11, 128)] {
         let input = vec![0; input_bytes].into();
-        let mut speculation = start(&speculator, TxEip1559 { input, ..call(Address::with_last_byte(address)) });
+        let mut speculation =
+            start(&speculator, TxEip1559 { input, ..call(Address::with_last_byte(address)) });
         parked_keys(&mut speculation, &mut state_with(&CHASE));
         assert!(speculation.finish().unwrap().outcome.success);
     }
@@ -91,7 +94,8 @@ fn the_deepest_precompiles_fit_a_coroutines_stack() {
     let infinity = [&[0xc0][..], &[0; 47]].concat();
     let hash = hex!("010657f37554c781402a22917dee2f75def7ab966d7b770905398eba3c444014");
     let input = [&hash[..], &[0; 64], &infinity, &infinity].concat().into();
-    let mut speculation = start(&speculator, TxEip1559 { input, ..call(Address::with_last_byte(0x0a)) });
+    let mut speculation =
+        start(&speculator, TxEip1559 { input, ..call(Address::with_last_byte(0x0a)) });
     parked_keys(&mut speculation, &mut state_with(&CHASE));
     assert!(speculation.finish().unwrap().outcome.success);
 }

@@ -20,7 +20,10 @@ fn a_payment_moves_value_burns_the_base_fee_and_tips_the_coinbase() {
     let payment = TxEip1559 { value: U256::from(500), max_priority_fee_per_gas: 3, ..call(payee) };
     assert_eq!(commit(&mut state, &encoded(payment)).outcome.gas_used, 21_000);
     let balance = |address| state.0[&Key::Account(address)].account().balance.to::<u64>();
-    assert_eq!([SENDER, payee, SPEC.coinbase].map(balance), [FUNDS - 500 - 13 * 21_000, 500, 3 * 21_000]);
+    assert_eq!(
+        [SENDER, payee, SPEC.coinbase].map(balance),
+        [FUNDS - 500 - 13 * 21_000, 500, 3 * 21_000]
+    );
 }
 
 #[test]
@@ -88,13 +91,18 @@ fn selfdestruct_removes_only_a_contract_made_in_the_same_transaction() {
 #[test]
 fn a_delegation_is_set_used_and_cleared() {
     let key = SecretKey::from_secret_bytes([3; 32]).unwrap();
-    let authority = Address::from_raw_public_key(&PublicKey::from_secret_key(&key).serialize_uncompressed()[1..]);
+    let authority = Address::from_raw_public_key(
+        &PublicKey::from_secret_key(&key).serialize_uncompressed()[1..],
+    );
     let delegate = |address, nonce| {
         let authorization = Authorization { chain_id: U256::ZERO, address, nonce };
         let message = Message::from_digest(authorization.signature_hash().0);
-        let (id, compact) = RecoverableSignature::sign_ecdsa_recoverable(message, &key).serialize_compact();
-        let forged = SignedAuthorization::new_unchecked(authorization.clone(), 5, U256::ONE, U256::ONE);
-        let signed = authorization.into_signed(Signature::from_bytes_and_parity(&compact, id.to_u8() == 1));
+        let (id, compact) =
+            RecoverableSignature::sign_ecdsa_recoverable(message, &key).serialize_compact();
+        let forged =
+            SignedAuthorization::new_unchecked(authorization.clone(), 5, U256::ONE, U256::ONE);
+        let signed =
+            authorization.into_signed(Signature::from_bytes_and_parity(&compact, id.to_u8() == 1));
         encoded(TxEip7702 {
             chain_id: SPEC.chain_id,
             nonce,
@@ -112,7 +120,10 @@ fn a_delegation_is_set_used_and_cleared() {
     assert_eq!(state.0[&Key::Code(keccak256(&designator))], Value::code(designator.into()));
 
     commit(&mut state, &delegate(Address::ZERO, 1));
-    assert_eq!(state.0[&Key::Account(authority)].account(), Account { nonce: 2, ..Account::default() });
+    assert_eq!(
+        state.0[&Key::Account(authority)].account(),
+        Account { nonce: 2, ..Account::default() }
+    );
     assert_eq!(state.0[&slot(authority, 0)], word(9));
 }
 
@@ -145,7 +156,9 @@ fn a_miss_at_any_read_leaves_no_trace_in_the_machine() {
     // Counts in transient storage and in memory, asks for a block hash, calls CONTRACT and ignores
     // its failure, then deploys: whatever an aborted attempt left behind would show.
     let code = [
-        &hex!("5f5c 6001 01 80 5f5d 6001 55  5f51 6001 01 80 5f52 6002 55  61012b 40 50  5f5f5f5f5f 73")[..],
+        &hex!(
+            "5f5c 6001 01 80 5f5d 6001 55  5f51 6001 01 80 5f52 6002 55  61012b 40 50  5f5f5f5f5f 73"
+        )[..],
         CONTRACT.as_slice(),
         &hex!("5a f1 50  67 60095f5560015ff3 5f52 6008 6018 5f f0 5f5f a1"),
     ];

@@ -1,0 +1,279 @@
+//! Runs the real `forewarn` binary for tests: a devnet in a temporary folder, on ports that no other
+//! test has. Everything here panics on failure, and every process ends with its [`Devnet`].
+#![allow(dead_code, reason = "each test program uses a part")]
+
+mod ports;
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use alloy_primitives::{Address, U256, hex};
+pub use forewarn_ledger::testing::Wallet;
+pub use rustix::process::Signal;
+use rustix::process::{Pid, kill_process, test_kill_process};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+pub use self::ports::Ports;
+
+/// Generous, because tests must pass on two busy cores. Only a failing test waits this long.
+pub const PATIENCE: Duration = Duration::from_secs(90);
+
+pub fn forewarn(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_forewarn"));
+    command.args(args).stdin(Stdio::null());
+    command
+}
+
+/// Runs a command to its end, and returns its standard output.
+#[track_caller]
+pub fn succeeds(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    assert!(output.status.success(), "{command:?} failed:\n{stdout}{stderr}");
+    stdout.into()
+}
+
+/// Runs a command that must report an error, and returns its standard error.
+#[track_caller]
+pub fn fails(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(matches!(output.status.code(), Some(1 | 2)), "{command:?}: {}\n{stderr}", output.status);
+    stderr.into()
+}
+
+#[track_caller]
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(value) = attempt() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Writes a genesis that suits [`Wallet`], and funds the wallets `0..WALLETS`.
+pub fn write_genesis(path: &Path) {
+    use forewarn_ledger::testing::{BALANCE, SPEC, WALLETS};
+    let account = |index| (Wallet::new(index).address.to_string(), json!({"balance": BALANCE.to_string()}));
+    let genesis = json!({
+        "config": {"chainId": SPEC.chain_id, "osakaTime": 0},
+        "baseFeePerGas": SPEC.base_fee,
+        "alloc": (0..WALLETS).map(account).collect::<serde_json::Map<_, _>>(),
+    });
+    fs::write(path, genesis.to_string()).unwrap();
+}
+
+pub struct Devnet {
+    supervisor: Option<Child>,
+    /// As `cluster.json` listed them.
+    pids: HashMap<u8, Pid>,
+    /// The nodes that the test started itself.
+    restarted: HashMap<u8, Child>,
+    pub ports: Ports,
+    scratch: TempDir,
+}
+
+impl Devnet {
+    /// Starts `nodes` nodes with small caches, on [`write_genesis`]'s chain, auditing every block.
+    pub fn start(nodes: u8, flags: &[&str]) -> Self {
+        let mut devnet = Self::unstarted();
+        let genesis = devnet.scratch().join("genesis.json");
+        write_genesis(&genesis);
+        let nodes = nodes.to_string();
+        let defaults = [["--nodes", &nodes], ["--genesis", genesis.to_str().unwrap()], ["--cache", "64MiB"], ["--audit-share", "1"], ["--worker-threads", "2"]];
+        let defaults = defaults.into_iter().filter(|[flag, _]| !flags.contains(flag)).flatten();
+        devnet.open(&defaults.chain(flags.iter().copied()).collect::<Vec<_>>());
+        devnet
+    }
+
+    /// A folder and ports, for a test that makes its cluster another way.
+    pub fn unstarted() -> Self {
+        Self { supervisor: None, pids: HashMap::new(), restarted: HashMap::new(), ports: Ports::take(), scratch: tempfile::tempdir().unwrap() }
+    }
+
+    /// Runs `forewarn devnet` with these flags until it is ready. After [`Self::stop`], it reopens.
+    pub fn open(&mut self, flags: &[&str]) {
+        let log = self.scratch().join("devnet.log");
+        let mut command = self.command(&["devnet", "--base-port", &self.ports.base().to_string()]);
+        command.args(flags).stdout(Stdio::null()).stderr(File::create(&log).unwrap());
+        let listing = self.dir().join("cluster.json");
+        let supervisor = self.supervisor.insert(command.spawn().unwrap());
+        let listing: Value = eventually("the devnet is ready", || {
+            if let Some(status) = supervisor.try_wait().unwrap() {
+                panic!("the devnet ended ({status}):\n{}", fs::read_to_string(&log).unwrap());
+            }
+            Some(serde_json::from_slice(&fs::read(&listing).ok()?).unwrap())
+        });
+        let entry = |node: &Value| (node["id"].as_u64().unwrap() as u8, Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap());
+        self.pids = listing["nodes"].as_array().unwrap().iter().map(entry).collect();
+    }
+
+    /// Stops every node in good order.
+    pub fn stop(&mut self) {
+        let mut children: Vec<_> = self.supervisor.take().into_iter().chain(self.restarted.drain().map(|(_, child)| child)).collect();
+        for child in &children {
+            let _ = kill_process(Pid::from_child(child), Signal::TERM);
+        }
+        for child in &mut children {
+            eventually("a process stops", || child.try_wait().unwrap());
+        }
+        self.pids.clear();
+    }
+
+    /// A `forewarn` command with this cluster's `--dir`.
+    pub fn command(&self, args: &[&str]) -> Command {
+        let mut command = forewarn(args);
+        command.arg("--dir").arg(self.dir());
+        command
+    }
+
+    /// A `forewarn` command with one node's `--dir`.
+    pub fn node_command(&self, id: u8, args: &[&str]) -> Command {
+        let mut command = forewarn(args);
+        command.arg("--dir").arg(self.node_dir(id));
+        command
+    }
+
+    /// For the test's own files.
+    pub fn scratch(&self) -> &Path {
+        self.scratch.path()
+    }
+
+    pub fn dir(&self) -> PathBuf {
+        self.scratch().join("cluster")
+    }
+
+    pub fn node_dir(&self, id: u8) -> PathBuf {
+        self.dir().join(format!("node{id}"))
+    }
+
+    /// The nodes that are running, in order.
+    pub fn ids(&self) -> Vec<u8> {
+        let mut ids: Vec<_> = self.pids.keys().copied().collect();
+        ids.sort_unstable();
+        ids
+    }
+
+    pub fn pid(&self, id: u8) -> Pid {
+        self.pids[&id]
+    }
+
+    pub fn signal(&self, id: u8, signal: Signal) {
+        kill_process(self.pid(id), signal).unwrap();
+    }
+
+    /// Ends a node with `signal`, and waits until it is gone.
+    pub fn end_node(&mut self, id: u8, signal: Signal) {
+        self.signal(id, signal);
+        let pid = self.pids.remove(&id).unwrap();
+        match self.restarted.remove(&id) {
+            Some(mut child) => drop(eventually("the node ends", || child.try_wait().unwrap())),
+            None => drop(eventually("the node ends", || test_kill_process(pid).err())),
+        }
+    }
+
+    /// Starts a stopped node, and does not wait for it.
+    pub fn start_node(&mut self, id: u8) {
+        let log = File::options().create(true).append(true).open(self.node_dir(id).join("node.log"));
+        let child = self.node_command(id, &["node"]).stderr(log.unwrap()).spawn().unwrap();
+        self.pids.insert(id, Pid::from_child(&child));
+        self.restarted.insert(id, child);
+    }
+
+    pub fn client(&self, id: u8) -> Client {
+        Client::new(format!("http://127.0.0.1:{}", self.ports.base() + u16::from(id)))
+    }
+
+    pub fn leader(&self) -> u8 {
+        self.with_role("leader")
+    }
+
+    pub fn follower(&self) -> u8 {
+        self.with_role("follower")
+    }
+
+    fn with_role(&self, role: &str) -> u8 {
+        let has_role = |id: &u8| self.client(*id).role().is_some_and(|found| found == role);
+        eventually(&format!("there is a {role}"), || self.ids().into_iter().find(has_role))
+    }
+
+    pub fn wait_until_serving(&self, id: u8) {
+        eventually(&format!("node {id} serves"), || self.client(id).role().filter(|role| role != "recovering"));
+    }
+}
+
+impl Drop for Devnet {
+    fn drop(&mut self) {
+        for pid in self.pids.values() {
+            let _ = kill_process(*pid, Signal::KILL);
+        }
+        for child in self.supervisor.iter_mut().chain(self.restarted.values_mut()) {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+        if std::thread::panicking() {
+            for id in 0..32 {
+                let Ok(log) = fs::read_to_string(self.node_dir(id).join("node.log")) else { continue };
+                let tail: Vec<_> = log.lines().skip(log.lines().count().saturating_sub(15)).collect();
+                eprintln!("--- node {id}\n{}", tail.join("\n"));
+            }
+        }
+    }
+}
+
+/// JSON-RPC to one node.
+#[derive(Clone)]
+pub struct Client {
+    pub url: String,
+    agent: ureq::Agent,
+}
+
+impl Client {
+    pub fn new(url: String) -> Self {
+        let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+        Self { url, agent: config.timeout_global(Some(PATIENCE)).build().new_agent() }
+    }
+
+    /// The result, or the error object. A failed connection is an error with only a message.
+    pub fn try_call(&self, method: &str, params: Value) -> Result<Value, Value> {
+        let request = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params});
+        let response = self.agent.post(&self.url).send_json(request);
+        let reply = response.and_then(|mut response| response.body_mut().read_json::<Value>());
+        let mut reply = reply.map_err(|error| json!({"message": error.to_string()}))?;
+        if reply["error"].is_null() { Ok(reply["result"].take()) } else { Err(reply["error"].take()) }
+    }
+
+    #[track_caller]
+    pub fn call(&self, method: &str, params: Value) -> Value {
+        match self.try_call(method, params) {
+            Ok(result) => result,
+            Err(error) => panic!("{method} at {}: {error}", self.url),
+        }
+    }
+
+    pub fn role(&self) -> Option<String> {
+        Some(self.try_call("forewarn_status", json!([])).ok()?["role"].as_str()?.into())
+    }
+
+    /// Sends a signed transaction until the outcome is known, and returns its receipt.
+    #[track_caller]
+    pub fn send(&self, raw: &[u8]) -> Value {
+        eventually("a receipt comes", || match self.try_call("eth_sendRawTransactionSync", json!([hex::encode_prefixed(raw)])) {
+            Ok(receipt) => Some(receipt),
+            Err(error) if error["code"] == 4 => None,
+            Err(error) => panic!("refused by {}: {error}", self.url),
+        })
+    }
+
+    #[track_caller]
+    pub fn balance(&self, address: Address, block: &Value) -> U256 {
+        serde_json::from_value(self.call("eth_getBalance", json!([address, block]))).unwrap()
+    }
+}
