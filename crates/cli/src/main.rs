@@ -5,9 +5,12 @@ mod process;
 mod progress;
 mod setup;
 
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anyhow::Result;
 use clap::Parser;
+use forewarn_config::NodeFolder;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -18,6 +21,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run a whole cluster on this machine, one process for each node.
     Devnet(Box<devnet::Args>),
+    /// Run one node. With an empty data folder, it rejoins its cluster by itself.
+    Node(NodeDir),
+}
+
+#[derive(clap::Args)]
+struct NodeDir {
+    /// The node's folder, which holds forewarn.toml
+    #[arg(long, value_name = "NODE_DIR")]
+    dir: PathBuf,
 }
 
 fn main() -> ExitCode {
@@ -25,6 +37,7 @@ fn main() -> ExitCode {
     process::raise_open_files_limit();
     let result = match command {
         Command::Devnet(args) => devnet::run(&args),
+        Command::Node(NodeDir { dir }) => run_node(&dir),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,
@@ -33,4 +46,9 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+fn run_node(dir: &Path) -> Result<()> {
+    process::start_logging(&NodeFolder::new(dir).load_config()?.logging);
+    forewarn_node::run(dir)
 }

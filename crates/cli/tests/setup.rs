@@ -28,10 +28,13 @@ fn a_bad_line_is_named_and_leaves_nothing() {
 #[test]
 fn an_interrupted_import_leaves_nothing() {
     let devnet = Devnet::unstarted();
-    let mut child = devnet.command(&CREATE).args(["--state", "-"]).stdin(Stdio::piped()).spawn().unwrap();
+    let mut child =
+        devnet.command(&CREATE).args(["--state", "-"]).stdin(Stdio::piped()).spawn().unwrap();
     let mut stdin = child.stdin.take().unwrap();
     writeln!(stdin, "{LINE}").unwrap();
-    eventually("the import starts", || devnet.dir().join(".creating/genesis").exists().then_some(()));
+    eventually("the import starts", || {
+        devnet.dir().join(".creating/genesis").exists().then_some(())
+    });
     kill_process(Pid::from_child(&child), Signal::INT).unwrap();
     assert_eq!(child.wait().unwrap().code(), Some(1));
     assert!(!devnet.dir().exists());
@@ -54,13 +57,23 @@ fn nodes_and_later_chains_share_the_imported_files() {
 fn reopening_keeps_settings_takes_new_ones_and_drops_faults() {
     let devnet = Devnet::unstarted();
     let config = |id| NodeFolder::new(devnet.node_dir(id)).load_config().unwrap();
-    succeeds(devnet.command(&CREATE).args(["--cache", "48MiB", "--hint-fault", "flood", "--hint-fault-nodes", "1,2"]));
+    succeeds(devnet.command(&CREATE).args([
+        "--cache",
+        "48MiB",
+        "--hint-fault",
+        "flood",
+        "--hint-fault-nodes",
+        "1,2",
+    ]));
     let flood = Some(HintFault::Flood);
     assert_eq!([0, 1, 2, 3].map(|id| config(id).faults.hint), [None, flood, flood, None]);
 
     succeeds(&mut devnet.command(&["devnet", "--create-only", "--warming", "self"]));
     let config = config(1);
-    assert_eq!((config.cache, config.warming, config.faults.hint), (ByteSize::mib(48), Warming::Own, None));
+    assert_eq!(
+        (config.cache, config.warming, config.faults.hint),
+        (ByteSize::mib(48), Warming::Own, None)
+    );
 
     assert!(fails(&mut devnet.command(&["devnet", "--nodes", "5"])).contains("has 4 nodes"));
     let other = devnet.scratch().join("genesis.json");
@@ -72,7 +85,8 @@ fn reopening_keeps_settings_takes_new_ones_and_drops_faults() {
 fn a_taken_port_is_named_before_anything_is_made() {
     let devnet = Devnet::unstarted();
     let taken = std::net::TcpListener::bind(("127.0.0.1", devnet.ports.base() + 35)).unwrap();
-    let error = fails(&mut devnet.command(&["devnet", "--base-port", &devnet.ports.base().to_string()]));
+    let error =
+        fails(&mut devnet.command(&["devnet", "--base-port", &devnet.ports.base().to_string()]));
     assert!(error.contains(&taken.local_addr().unwrap().to_string()), "{error}");
     assert!(!devnet.dir().exists());
 }

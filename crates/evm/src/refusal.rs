@@ -25,6 +25,7 @@ fn check_without_state(spec: &ChainSpec, tx: &TxEnv) -> Result<(), Invalid> {
     let require = |holds: bool, invalid: Invalid| if holds { Ok(()) } else { Err(invalid) };
     let (gas_limit, cap) = (tx.gas_limit, TRANSACTION_GAS_MAX);
     let delegates = tx.tx_type == alloy_consensus::TxType::Eip7702 as u8;
+    tx.max_balance_spending()?;
     require(tx.chain_id.is_none_or(|id| id == spec.chain_id), Invalid::InvalidChainId)?;
     require(gas_limit <= cap, Invalid::TxGasLimitGreaterThanCap { gas_limit, cap })?;
     require(!delegates || spec.fork >= Fork::Prague, Invalid::Eip7702NotSupported)?;
@@ -37,8 +38,7 @@ fn check_without_state(spec: &ChainSpec, tx: &TxEnv) -> Result<(), Invalid> {
         Invalid::CreateInitCodeSizeLimit,
     )?;
     require(tx.nonce < u64::MAX, Invalid::NonceOverflowInTransaction)?;
-    intrinsic_gas(spec.fork, tx)?;
-    tx.max_balance_spending().map(drop)
+    intrinsic_gas(spec.fork, tx).map(drop)
 }
 
 /// The least gas limit that `tx` may have, or the error if it has less.

@@ -33,7 +33,8 @@ pub fn forewarn(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
 #[track_caller]
 pub fn succeeds(command: &mut Command) -> String {
     let output = command.output().unwrap();
-    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     assert!(output.status.success(), "{command:?} failed:\n{stdout}{stderr}");
     stdout.into()
 }
@@ -43,7 +44,11 @@ pub fn succeeds(command: &mut Command) -> String {
 pub fn fails(command: &mut Command) -> String {
     let output = command.output().unwrap();
     let stderr = String::from_utf8_lossy(&output.stderr);
-    assert!(matches!(output.status.code(), Some(1 | 2)), "{command:?}: {}\n{stderr}", output.status);
+    assert!(
+        matches!(output.status.code(), Some(1 | 2)),
+        "{command:?}: {}\n{stderr}",
+        output.status
+    );
     stderr.into()
 }
 
@@ -62,7 +67,8 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
 /// Writes a genesis that suits [`Wallet`], and funds the wallets `0..WALLETS`.
 pub fn write_genesis(path: &Path) {
     use forewarn_ledger::testing::{BALANCE, SPEC, WALLETS};
-    let account = |index| (Wallet::new(index).address.to_string(), json!({"balance": BALANCE.to_string()}));
+    let account =
+        |index| (Wallet::new(index).address.to_string(), json!({"balance": BALANCE.to_string()}));
     let genesis = json!({
         "config": {"chainId": SPEC.chain_id, "osakaTime": 0},
         "baseFeePerGas": SPEC.base_fee,
@@ -88,7 +94,13 @@ impl Devnet {
         let genesis = devnet.scratch().join("genesis.json");
         write_genesis(&genesis);
         let nodes = nodes.to_string();
-        let defaults = [["--nodes", &nodes], ["--genesis", genesis.to_str().unwrap()], ["--cache", "64MiB"], ["--audit-share", "1"], ["--worker-threads", "2"]];
+        let defaults = [
+            ["--nodes", &nodes],
+            ["--genesis", genesis.to_str().unwrap()],
+            ["--cache", "64MiB"],
+            ["--audit-share", "1"],
+            ["--worker-threads", "2"],
+        ];
         let defaults = defaults.into_iter().filter(|[flag, _]| !flags.contains(flag)).flatten();
         devnet.open(&defaults.chain(flags.iter().copied()).collect::<Vec<_>>());
         devnet
@@ -96,7 +108,13 @@ impl Devnet {
 
     /// A folder and ports, for a test that makes its cluster another way.
     pub fn unstarted() -> Self {
-        Self { supervisor: None, pids: HashMap::new(), restarted: HashMap::new(), ports: Ports::take(), scratch: tempfile::tempdir().unwrap() }
+        Self {
+            supervisor: None,
+            pids: HashMap::new(),
+            restarted: HashMap::new(),
+            ports: Ports::take(),
+            scratch: tempfile::tempdir().unwrap(),
+        }
     }
 
     /// Runs `forewarn devnet` with these flags until it is ready. After [`Self::stop`], it reopens.
@@ -112,13 +130,23 @@ impl Devnet {
             }
             Some(serde_json::from_slice(&fs::read(&listing).ok()?).unwrap())
         });
-        let entry = |node: &Value| (node["id"].as_u64().unwrap() as u8, Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap());
+        let entry = |node: &Value| {
+            (
+                node["id"].as_u64().unwrap() as u8,
+                Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(),
+            )
+        };
         self.pids = listing["nodes"].as_array().unwrap().iter().map(entry).collect();
     }
 
     /// Stops every node in good order.
     pub fn stop(&mut self) {
-        let mut children: Vec<_> = self.supervisor.take().into_iter().chain(self.restarted.drain().map(|(_, child)| child)).collect();
+        let mut children: Vec<_> = self
+            .supervisor
+            .take()
+            .into_iter()
+            .chain(self.restarted.drain().map(|(_, child)| child))
+            .collect();
         for child in &children {
             let _ = kill_process(Pid::from_child(child), Signal::TERM);
         }
@@ -182,7 +210,8 @@ impl Devnet {
 
     /// Starts a stopped node, and does not wait for it.
     pub fn start_node(&mut self, id: u8) {
-        let log = File::options().create(true).append(true).open(self.node_dir(id).join("node.log"));
+        let log =
+            File::options().create(true).append(true).open(self.node_dir(id).join("node.log"));
         let child = self.node_command(id, &["node"]).stderr(log.unwrap()).spawn().unwrap();
         self.pids.insert(id, Pid::from_child(&child));
         self.restarted.insert(id, child);
@@ -206,7 +235,9 @@ impl Devnet {
     }
 
     pub fn wait_until_serving(&self, id: u8) {
-        eventually(&format!("node {id} serves"), || self.client(id).role().filter(|role| role != "recovering"));
+        eventually(&format!("node {id} serves"), || {
+            self.client(id).role().filter(|role| role != "recovering")
+        });
     }
 }
 
@@ -220,8 +251,11 @@ impl Drop for Devnet {
         }
         if std::thread::panicking() {
             for id in 0..32 {
-                let Ok(log) = fs::read_to_string(self.node_dir(id).join("node.log")) else { continue };
-                let tail: Vec<_> = log.lines().skip(log.lines().count().saturating_sub(15)).collect();
+                let Ok(log) = fs::read_to_string(self.node_dir(id).join("node.log")) else {
+                    continue;
+                };
+                let tail: Vec<_> =
+                    log.lines().skip(log.lines().count().saturating_sub(15)).collect();
                 eprintln!("--- node {id}\n{}", tail.join("\n"));
             }
         }
@@ -247,7 +281,11 @@ impl Client {
         let response = self.agent.post(&self.url).send_json(request);
         let reply = response.and_then(|mut response| response.body_mut().read_json::<Value>());
         let mut reply = reply.map_err(|error| json!({"message": error.to_string()}))?;
-        if reply["error"].is_null() { Ok(reply["result"].take()) } else { Err(reply["error"].take()) }
+        if reply["error"].is_null() {
+            Ok(reply["result"].take())
+        } else {
+            Err(reply["error"].take())
+        }
     }
 
     #[track_caller]
@@ -265,10 +303,12 @@ impl Client {
     /// Sends a signed transaction until the outcome is known, and returns its receipt.
     #[track_caller]
     pub fn send(&self, raw: &[u8]) -> Value {
-        eventually("a receipt comes", || match self.try_call("eth_sendRawTransactionSync", json!([hex::encode_prefixed(raw)])) {
-            Ok(receipt) => Some(receipt),
-            Err(error) if error["code"] == 4 => None,
-            Err(error) => panic!("refused by {}: {error}", self.url),
+        eventually("a receipt comes", || {
+            match self.try_call("eth_sendRawTransactionSync", json!([hex::encode_prefixed(raw)])) {
+                Ok(receipt) => Some(receipt),
+                Err(error) if error["code"] == 4 => None,
+                Err(error) => panic!("refused by {}: {error}", self.url),
+            }
         })
     }
 

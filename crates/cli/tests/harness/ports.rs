@@ -17,7 +17,9 @@ impl Ports {
         let bind = |port: u16| TcpListener::bind(("127.0.0.1", port)).ok();
         let claim = |base| {
             let claim = bind(base + 99)?;
-            (base..base + 99).all(|port| bind(port).is_some()).then_some(Self { base, _claim: claim })
+            (base..base + 99)
+                .all(|port| bind(port).is_some())
+                .then_some(Self { base, _claim: claim })
         };
         (FIRST..END).step_by(100).find_map(claim).expect("no hundred free ports")
     }
