@@ -1,0 +1,350 @@
+//! The command line. A preset or a scenario is more command line, placed before the user's.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::parser::ValueSource;
+use clap::{ArgMatches, Command, CommandFactory, FromArgMatches, Parser, value_parser};
+use serde::Serialize;
+
+use crate::client::Endpoint;
+use crate::load::{Confirm, Shard};
+use crate::scenario::Scenario;
+use crate::workload::Kind;
+use crate::world::{Recipe, name_of};
+
+const QUILLMARK: &str = "--wallets 1500000 --slots 400000000 --cache 1GiB --nodes 9 --disk io2 \
+                         --rate 20000 --seconds 60 --fill-cache 20000";
+/// About what a slot takes on disk.
+const SLOT_BYTES: u64 = 50;
+const CACHE_MIN: ByteSize = ByteSize::mib(16);
+
+/// Load a ledger with signed payments, time the receipts, and check every answer.
+#[derive(Clone, Debug, Parser)]
+#[command(name = "forewarn bench", no_binary_name = true, args_override_self = true)]
+pub(crate) struct Options {
+    /// The full test: 20 GB of state, 1.5 million wallets, a full 1 GiB cache, io2, 20,000 a second.
+    #[arg(long)]
+    pub quillmark: bool,
+    /// Run a named set of runs, and say whether its conditions hold. Other flags override its own.
+    #[arg(long)]
+    pub scenario: Option<Scenario>,
+    /// Of a scenario's runs, make only those whose name contains one of these.
+    #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, value_name = "TEXTS")]
+    pub only: Vec<String>,
+
+    /// The main traffic.
+    #[arg(long, default_value = "pay", help_heading = "State")]
+    pub workload: Kind,
+    /// Funded senders.
+    #[arg(long, default_value_t = 50_000, value_parser = value_parser!(u32).range(100..=100_000_000), help_heading = "State")]
+    pub wallets: u32,
+    /// Storage slots for each workload, at about 50 bytes each.
+    #[arg(long, default_value_t = 4_000_000, value_parser = value_parser!(u64).range(1..=u32::MAX.into()), help_heading = "State")]
+    pub slots: u64,
+    /// The state is a function of this, the workloads and the two sizes.
+    #[arg(long, default_value_t = 1, help_heading = "State")]
+    pub state_seed: u64,
+    /// Keep imported states in this folder, and reuse them. Runs then live there too.
+    #[arg(long, value_name = "DIR", help_heading = "State")]
+    pub states: Option<PathBuf>,
+    /// Only write genesis.json and state.jsonl into this folder, for a ledger that you start.
+    #[arg(long, value_name = "DIR", help_heading = "State")]
+    pub write_genesis: Option<PathBuf>,
+    /// With --write-genesis, put the state in genesis.json, as geth and reth want it.
+    #[arg(long, help_heading = "State")]
+    pub inline_state: bool,
+
+    /// Payments offered a second.
+    #[arg(long, default_value_t = 2_000, value_parser = rate(), help_heading = "Load")]
+    pub rate: u32,
+    /// The length of the steady phase, or of each step of a search or sweep.
+    #[arg(long, default_value_t = 10, value_parser = seconds(1), help_heading = "Load")]
+    pub seconds: u64,
+    /// Seconds at --rate before the steady phase.
+    #[arg(long, default_value_t = 2, value_parser = seconds(0), value_name = "SECONDS", help_heading = "Load")]
+    pub warm_up: u64,
+    /// First offer this rate until the leader's cache stops growing. 0 skips it.
+    #[arg(long, default_value_t = 0, value_name = "RATE", help_heading = "Load")]
+    pub fill_cache: u32,
+    /// Follow the steady phase with a burst at this rate.
+    #[arg(long, value_parser = rate(), value_name = "RATE", help_heading = "Load")]
+    pub burst: Option<u32>,
+    /// The length of the burst.
+    #[arg(long, default_value_t = 60, value_parser = seconds(1), value_name = "SECONDS", help_heading = "Load")]
+    pub burst_seconds: u64,
+    /// Starting from --rate, search for the highest rate that keeps p99 within 100 ms.
+    #[arg(long, conflicts_with_all = ["sweep", "burst"], help_heading = "Load")]
+    pub search: bool,
+    /// Offer each of these rates in turn, until p99 passes a second.
+    #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, value_parser = rate(), conflicts_with = "burst", value_name = "RATES", help_heading = "Load")]
+    pub sweep: Vec<u32>,
+    /// More traffic throughout. With TURN, each sender sends that many nonces at once, shuffled.
+    #[arg(long, value_parser = parse_beside, value_name = "WORKLOAD:RATE[:TURN]", help_heading = "Load")]
+    pub beside: Option<Beside>,
+    /// Receipt look-ups for each payment: one as it is sent, the rest once it is receipted.
+    #[arg(long, default_value_t = 0, help_heading = "Load")]
+    pub lookups: u8,
+    /// The most calls in one request. A request holds what fell due within a millisecond.
+    #[arg(long, default_value_t = 16, value_parser = value_parser!(u16).range(1..), help_heading = "Load")]
+    pub batch: u16,
+    /// The most connections, to all nodes together.
+    #[arg(long, default_value_t = 16_000, help_heading = "Load")]
+    pub connections: usize,
+    /// Generator threads [default: one, and one more for each 40,000 a second]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=64), help_heading = "Load")]
+    pub threads: Option<u32>,
+    /// Seconds until an unanswered payment counts as lost.
+    #[arg(long, default_value_t = 15, value_parser = seconds(1), help_heading = "Load")]
+    pub timeout: u64,
+    /// The traffic's seed [default: a new one]
+    #[arg(long, help_heading = "Load")]
+    pub seed: Option<u64>,
+
+    /// Nodes in the cluster.
+    #[arg(long, default_value_t = 9, help_heading = "Cluster")]
+    pub nodes: u32,
+    /// Each node's cache [default: a twentieth of the state, and at least 16 MiB]
+    #[arg(long, help_heading = "Cluster")]
+    pub cache: Option<ByteSize>,
+    /// Each node's disk model.
+    #[arg(long, default_value = "io2", help_heading = "Cluster")]
+    pub disk: Disk,
+    /// Warming modes. Each gets a run on a chain of its own.
+    #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, default_value = "hints", value_parser = ["hints", "self", "off"], help_heading = "Cluster")]
+    pub warming: Vec<String>,
+    /// Spoil the followers' hints, as `forewarn devnet` does.
+    #[arg(long, value_name = "KIND", help_heading = "Cluster")]
+    pub hint_fault: Option<String>,
+    /// More flags for `forewarn devnet`, in one quoted string. May be repeated.
+    #[arg(long, allow_hyphen_values = true, value_name = "FLAGS", help_heading = "Cluster")]
+    pub devnet: Vec<String>,
+    /// Hold the leader to this many cores, and everything else to the others.
+    #[arg(long, value_parser = value_parser!(u16).range(1..), value_name = "CORES", help_heading = "Cluster")]
+    pub leader_cores: Option<u16>,
+    /// Kill the leader this many seconds after the steady phase begins.
+    #[arg(long, conflicts_with_all = ["search", "sweep"], value_name = "SECOND", help_heading = "Cluster")]
+    pub kill_at: Option<u64>,
+    /// With --kill-at, kill this many followers instead.
+    #[arg(long, requires = "kill_at", value_name = "COUNT", help_heading = "Cluster")]
+    pub kill_followers: Option<usize>,
+    /// The first of the cluster's 100 ports.
+    #[arg(long, default_value_t = 18_545, help_heading = "Cluster")]
+    pub base_port: u16,
+    /// The `forewarn` to run the cluster with [default: this one]
+    #[arg(long, value_name = "FILE", help_heading = "Cluster")]
+    pub binary: Option<PathBuf>,
+    /// Keep the cluster's folder afterwards.
+    #[arg(long, help_heading = "Cluster")]
+    pub keep: bool,
+
+    /// Aim at these Ethereum JSON-RPC URLs instead of starting a cluster.
+    #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, value_name = "URLS", conflicts_with_all = ["kill_at", "leader_cores", "replay", "hint_fault", "devnet"], help_heading = "Another ledger")]
+    pub endpoints: Vec<Endpoint>,
+    /// How to wait for receipts [default: sync, if the endpoints have it]
+    #[arg(long, help_heading = "Another ledger")]
+    pub confirm: Option<Confirm>,
+    /// Be generator INDEX, from 0, of COUNT that split the senders.
+    #[arg(long, default_value = "0/1", value_parser = parse_shard, value_name = "INDEX/COUNT", help_heading = "Another ledger")]
+    pub shard: Shard,
+    /// Wait for this Unix time before sending, so that several generators start together.
+    #[arg(long, value_name = "SECONDS", help_heading = "Another ledger")]
+    pub start_at: Option<u64>,
+
+    /// The most written values to read back from each of two nodes.
+    #[arg(long, default_value_t = 100_000, value_name = "COUNT", help_heading = "Results")]
+    pub check_values: usize,
+    /// Afterwards run `forewarn replay` and `forewarn verify` on the leader and on a follower.
+    #[arg(long, help_heading = "Results")]
+    pub replay: bool,
+    /// Report each second's figures too.
+    #[arg(long, help_heading = "Results")]
+    pub series: bool,
+    /// Draw p99 against offered load, as SVG, with a line for each run.
+    #[arg(long, value_name = "FILE", help_heading = "Results")]
+    pub plot: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Disk {
+    None,
+    Io2,
+    Gp3,
+}
+
+impl Disk {
+    pub fn operations_per_second(self) -> Option<f64> {
+        match self {
+            Self::None => None,
+            Self::Io2 => Some(256_000.0),
+            Self::Gp3 => Some(80_000.0),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Beside {
+    pub workload: Kind,
+    pub rate: u32,
+    pub turn: Option<u16>,
+}
+
+fn rate() -> impl clap::builder::TypedValueParser<Value = u32> {
+    value_parser!(u32).range(1..=10_000_000)
+}
+
+fn seconds(min: u64) -> impl clap::builder::TypedValueParser<Value = u64> {
+    value_parser!(u64).range(min..=86_400)
+}
+
+fn parse_beside(text: &str) -> Result<Beside> {
+    let mut parts = text.splitn(3, ':');
+    let workload = clap::ValueEnum::from_str(parts.next().unwrap_or_default(), false);
+    let workload = workload.map_err(anyhow::Error::msg)?;
+    let rate = parts.next().context("the rate is missing")?.parse()?;
+    let turn = parts.next().map(str::parse).transpose()?;
+    ensure!(rate > 0 && turn != Some(0), "the rate and the turn must be above zero");
+    Ok(Beside { workload, rate, turn })
+}
+
+fn parse_shard(text: &str) -> Result<Shard> {
+    let (index, count) = text.split_once('/').context("expected INDEX/COUNT")?;
+    let shard = Shard { index: index.parse()?, count: count.parse::<u16>()?.into() };
+    ensure!(shard.index < shard.count, "the index must be below the count");
+    Ok(shard)
+}
+
+impl Options {
+    pub fn recipe(&self) -> Recipe {
+        let mut workloads = vec![self.workload];
+        workloads.extend(self.beside.map(|beside| beside.workload));
+        workloads.dedup();
+        Recipe { workloads, wallets: self.wallets, slots: self.slots, seed: self.state_seed }
+    }
+
+    pub fn cache(&self) -> ByteSize {
+        let state_bytes = SLOT_BYTES * self.slots * self.recipe().workloads.len() as u64;
+        self.cache.unwrap_or(CACHE_MIN.max(ByteSize(state_bytes / 20)))
+    }
+
+    /// The flags for `forewarn devnet` that do not depend on where it lives.
+    pub fn devnet_flags(&self) -> Vec<String> {
+        let (nodes, cache, disk) = (self.nodes, self.cache().as_u64(), name_of(&self.disk));
+        let warming = &self.warming[0];
+        let own = format!("--nodes {nodes} --cache {cache} --disk {disk} --warming {warming}");
+        let fault = self.hint_fault.iter().map(|kind| format!("--hint-fault {kind}"));
+        let all: Vec<_> = [own].into_iter().chain(fault).chain(self.devnet.clone()).collect();
+        all.join(" ").split_whitespace().map(str::to_owned).collect()
+    }
+}
+
+/// One run on one chain. `options.warming` has one mode.
+pub(crate) struct Variant {
+    pub name: String,
+    pub options: Options,
+}
+
+/// The flags that the user gave to `forewarn bench`.
+#[derive(Clone, Debug)]
+pub struct Args {
+    words: Vec<OsString>,
+}
+
+impl Args {
+    /// `preset`, then `--quillmark`'s flags if it was asked for, then the user's own.
+    pub(crate) fn options(&self, preset: &str) -> Result<Options> {
+        let quillmark = self.words.iter().any(|word| word == "--quillmark").then_some(QUILLMARK);
+        let presets = quillmark.into_iter().chain([preset]).flat_map(str::split_whitespace);
+        Ok(Options::try_parse_from(presets.map(OsString::from).chain(self.words.clone()))?)
+    }
+
+    pub(crate) fn variants(&self) -> Result<Vec<Variant>> {
+        let options = self.options("")?;
+        let mut variants = Vec::new();
+        if let Some(scenario) = options.scenario {
+            for (name, preset) in scenario.runs(options.quillmark) {
+                variants.push(Variant { name, options: self.options(&preset)? });
+            }
+        } else {
+            for mode in &options.warming {
+                let name = if options.endpoints.is_empty() { mode } else { "endpoints" }.to_owned();
+                let options = Options { warming: vec![mode.clone()], ..options.clone() };
+                variants.push(Variant { name, options });
+            }
+        }
+        let wanted = |name: &str| options.only.iter().any(|text| name.contains(text));
+        variants.retain(|variant| options.only.is_empty() || wanted(&variant.name));
+        ensure!(!variants.is_empty(), "--only matches no run");
+        Ok(variants)
+    }
+}
+
+impl FromArgMatches for Args {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        let mut words = Vec::new();
+        for argument in Options::command().get_arguments() {
+            let id = argument.get_id().as_str();
+            if matches.value_source(id) != Some(ValueSource::CommandLine) {
+                continue;
+            }
+            for values in matches.get_raw_occurrences(id).into_iter().flatten() {
+                let mut word = OsString::from(format!("--{}", argument.get_long().unwrap_or(id)));
+                for (at, value) in
+                    values.enumerate().filter(|_| argument.get_action().takes_values())
+                {
+                    word.push(if at == 0 { "=" } else { "," });
+                    word.push(value);
+                }
+                words.push(word);
+            }
+        }
+        Ok(Self { words })
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        self.words.extend(Self::from_arg_matches(matches)?.words);
+        Ok(())
+    }
+}
+
+impl clap::Args for Args {
+    fn augment_args(command: Command) -> Command {
+        command.args(Options::command().get_arguments()).args_override_self(true)
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        Self::augment_args(command)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::ValueEnum;
+
+    use super::*;
+
+    fn args(line: &str) -> Args {
+        let command =
+            <Args as clap::Args>::augment_args(Command::new("bench").no_binary_name(true));
+        Args::from_arg_matches(&command.get_matches_from(line.split(' '))).unwrap()
+    }
+
+    #[test]
+    fn the_users_flags_override_a_preset() {
+        let variants = args("--rate 7 --quillmark --warming self,off --replay").variants().unwrap();
+        let options = &variants[1].options;
+        assert_eq!((options.rate, options.wallets, options.replay), (7, 1_500_000, true));
+        assert_eq!(options.warming, ["off"]);
+    }
+
+    #[test]
+    fn every_scenario_is_a_valid_command_line() {
+        for name in Scenario::value_variants().iter().map(name_of) {
+            args(&format!("--scenario {name}")).variants().unwrap();
+            args(&format!("--scenario {name} --quillmark")).variants().unwrap();
+        }
+    }
+}

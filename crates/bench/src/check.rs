@@ -1,0 +1,231 @@
+//! After a load: every receipt, and the state at the last block, against the model.
+//!
+//! The model needs every transaction on the chain. When the chain was used before, or other
+//! generators share it, only what a payment's own receipt and its sender's nonce show is checked.
+
+use std::time::{Duration, Instant};
+
+use alloy_primitives::U256;
+use anyhow::{Context, Result, ensure};
+use rand::RngExt;
+use rayon::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::client::{Client, Endpoint, Receipt};
+use crate::load::{Fate, Inclusion, Load, Record};
+use crate::model::{Account, Model};
+use crate::world::World;
+
+const EXAMPLES_MAX: usize = 10;
+const BATCH_CALLS: usize = 250;
+const CONNECTIONS: usize = 16;
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
+/// Rows of each table that are checked whether or not they were written.
+const RANDOM_ROWS: u64 = 200;
+
+/// Wrong answers: how many, and the first few.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Wrong {
+    pub count: u64,
+    pub examples: Vec<String>,
+}
+
+impl Wrong {
+    pub fn add(&mut self, example: String) {
+        self.merge(&Self { count: 1, examples: vec![example] });
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.count += other.count;
+        self.examples
+            .extend(other.examples.iter().take(EXAMPLES_MAX - self.examples.len()).cloned());
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Checked {
+    /// Whether logs, balances and storage were checked too.
+    pub against_model: bool,
+    pub block: u64,
+    pub receipts: usize,
+    /// Nonces, balances and slots that the load wrote, and how many values each node was asked for.
+    pub values_written: usize,
+    pub values_read: usize,
+    pub nodes_read: usize,
+    pub wrong: Wrong,
+}
+
+/// A read at the last block, and its right answer.
+struct Expected {
+    method: &'static str,
+    params: Value,
+    value: U256,
+}
+
+/// Reads up to about `values_max` values, chosen at random, from each of `nodes`.
+pub fn check(
+    world: &World,
+    load: &mut Load,
+    nodes: &[Endpoint],
+    values_max: usize,
+) -> Result<Checked> {
+    let block = common_head(nodes)?;
+    let mut wrong = load.wrong();
+    fetch_missing_receipts(world, load, &nodes[0], &mut wrong)?;
+    let settings = load.settings();
+    let against_model = settings.first_block == 0 && settings.shard.count == 1;
+
+    let mut applied: Vec<(Inclusion, &Record)> =
+        load.records().filter_map(|record| Some((record.inclusion?, record))).collect();
+    // A lost payment may land even now.
+    applied.retain(|(inclusion, record)| inclusion.block <= block || record.fate != Fate::Lost);
+    applied.par_sort_unstable_by_key(|(inclusion, _)| (inclusion.block, inclusion.index));
+    let mut model = Model::new(world);
+    for (account, &nonce) in model.accounts.iter_mut().zip(&settings.first_nonces) {
+        account.nonce = nonce.into();
+    }
+    let mut previous = None;
+    for (inclusion, record) in &applied {
+        let Inclusion { block, index, .. } = inclusion;
+        let mut flag = |flaw| wrong.add(format!("{}, at {block}:{index}, {flaw}", record.hash));
+        if model.accounts[record.payment.sender as usize].nonce != u64::from(record.nonce) {
+            flag("is out of nonce order");
+        }
+        let part = settings.streams[usize::from(record.stream)].part;
+        let logs = model.apply(part, &record.payment, inclusion.fee);
+        if against_model && logs != inclusion.logs {
+            flag("has other logs than the model's");
+        }
+        if against_model && !inclusion.follows(previous.replace(inclusion)) {
+            flag("does not come straight after the receipt before it");
+        }
+    }
+
+    let (expected, values_written) = sample(world, &model, load, against_model, values_max, block);
+    for node in nodes {
+        let calls: Vec<_> = expected.iter().map(|it| (it.method, it.params.clone())).collect();
+        for (Expected { method, params, value }, found) in
+            expected.iter().zip(ask::<U256>(node, &calls)?)
+        {
+            if found != Some(*value) {
+                wrong.add(format!("{node}: {method}{params} is {found:?}, not {value}"));
+            }
+        }
+    }
+    let (receipts, values_read, nodes_read) = (applied.len(), expected.len(), nodes.len());
+    Ok(Checked { against_model, block, receipts, values_written, values_read, nodes_read, wrong })
+}
+
+impl Inclusion {
+    fn follows(&self, previous: Option<&Self>) -> bool {
+        match previous {
+            Some(previous) if previous.block == self.block => {
+                self.index == previous.index + 1
+                    && self.block_hash_start == previous.block_hash_start
+            }
+            _ => self.index == 0,
+        }
+    }
+}
+
+/// The highest head among `nodes`, once they all have it.
+fn common_head(nodes: &[Endpoint]) -> Result<u64> {
+    let mut clients: Vec<_> = nodes.iter().map(Client::new).collect();
+    let heads = clients.iter_mut().map(Client::head).collect::<Result<Vec<_>>>()?;
+    let head = heads.into_iter().max().context("no node is left to check")?;
+    let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+    for (client, node) in clients.iter_mut().zip(nodes) {
+        while client.head()? < head {
+            ensure!(Instant::now() < deadline, "{node} has not reached block {head}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+    Ok(head)
+}
+
+/// Asks for the receipts of payments that were only seen in a block, or lost.
+fn fetch_missing_receipts(
+    world: &World,
+    load: &mut Load,
+    node: &Endpoint,
+    wrong: &mut Wrong,
+) -> Result<()> {
+    let missing: Vec<_> = (load.records_mut())
+        .filter(|record| {
+            record.inclusion.is_none() && matches!(record.fate, Fate::Receipted | Fate::Lost)
+        })
+        .collect();
+    let calls: Vec<_> =
+        missing.iter().map(|it| ("eth_getTransactionReceipt", json!([it.hash]))).collect();
+    for (record, receipt) in missing.into_iter().zip(ask::<Receipt>(node, &calls)?) {
+        let verdict = match receipt {
+            Some(receipt) => record.include(&receipt, world),
+            None if record.fate == Fate::Lost => Ok(()),
+            None => Err(format!("{} was in a block, but has no receipt", record.hash)),
+        };
+        verdict.unwrap_or_else(|flaw| wrong.add(flaw));
+    }
+    Ok(())
+}
+
+/// The reads to make, and the number of written values that they were drawn from.
+fn sample(
+    world: &World,
+    model: &Model,
+    load: &Load,
+    against_model: bool,
+    values_max: usize,
+    block: u64,
+) -> (Vec<Expected>, usize) {
+    // The senders of refused payments are among them: their nonces must not have moved.
+    let mut touched: Vec<_> =
+        model.accounts.iter().map(|it| against_model && *it != Account::INITIAL).collect();
+    for record in load.records().filter(|record| record.fate != Fate::Unsent) {
+        if let Some(touched) = touched.get_mut(record.payment.sender as usize) {
+            *touched = true;
+        }
+    }
+    let wallets: Vec<_> = (0..world.wallets.count()).filter(|&it| touched[it as usize]).collect();
+    let tables: Vec<_> = model.tables().filter(|_| against_model).collect();
+    let written = wallets.len() * (1 + usize::from(against_model))
+        + tables.iter().map(|(_, rows)| rows.len()).sum::<usize>();
+    let share = (values_max as f64 / written.max(1) as f64).min(1.0);
+
+    let (mut random, block) = (rand::rng(), format!("{block:#x}"));
+    let mut expected = Vec::new();
+    for wallet in wallets.into_iter().filter(|_| random.random_bool(share)) {
+        let Account { nonce, balance } = model.accounts[wallet as usize];
+        let params = json!([world.wallets.address(wallet), block]);
+        let read = |method, value| Expected { method, params: params.clone(), value };
+        expected.push(read("eth_getTransactionCount", U256::from(nonce)));
+        expected.extend(against_model.then(|| read("eth_getBalance", U256::from(balance))));
+    }
+    for (table, written) in tables {
+        let mut rows: Vec<_> =
+            written.keys().copied().filter(|_| random.random_bool(share)).collect();
+        rows.extend((0..RANDOM_ROWS.min(table.rows)).map(|_| random.random_range(0..table.rows)));
+        expected.extend(rows.into_iter().map(|row| Expected {
+            method: "eth_getStorageAt",
+            params: json!([table.contract, (table.slot)(row), block]),
+            value: U256::from_limbs(
+                written.get(&row).copied().unwrap_or_else(|| (table.initial)(row)),
+            ),
+        }));
+    }
+    (expected, written)
+}
+
+/// Makes many calls, in batches on several connections. The results are in the calls' order.
+pub fn ask<T: DeserializeOwned + Send>(
+    node: &Endpoint,
+    calls: &[(&str, Value)],
+) -> Result<Vec<Option<T>>> {
+    let shares =
+        calls.par_chunks(calls.len().div_ceil(CONNECTIONS).max(BATCH_CALLS)).map(|share| {
+            let mut client = Client::new(node);
+            share.chunks(BATCH_CALLS).map(|batch| client.batch(batch)).collect::<Result<Vec<_>>>()
+        });
+    Ok(shares.collect::<Result<Vec<_>>>()?.into_iter().flatten().flatten().collect())
+}

@@ -1,0 +1,281 @@
+//! JSON-RPC over plain HTTP/1.1 with keep-alive: the framing, and a blocking client.
+//!
+//! The load generator shares its cores with the ledger, and a general HTTP client would cost it
+//! several times what everything else does.
+
+use std::borrow::Cow;
+use std::fmt;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::str::FromStr;
+use std::time::Duration;
+
+use alloy_primitives::{Address, B256, Bytes, U64};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::model::LogDigest;
+
+const RESPONSE_BYTES_MAX: usize = 256 << 20;
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Endpoint {
+    pub address: SocketAddr,
+    host: String,
+    path: String,
+}
+
+impl FromStr for Endpoint {
+    type Err = anyhow::Error;
+
+    fn from_str(url: &str) -> Result<Self> {
+        let rest = url.strip_prefix("http://").context("the URL must begin with http://")?;
+        let (host, path) = rest.split_once('/').unwrap_or((rest, ""));
+        let address = host.to_socket_addrs().or_else(|_| (host, 80).to_socket_addrs()).ok();
+        let address = address.and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
+        let address = address.with_context(|| format!("cannot resolve {host}"))?;
+        Ok(Self { address, host: host.to_owned(), path: format!("/{path}") })
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "http://{}{}", self.host, self.path)
+    }
+}
+
+impl Endpoint {
+    /// Appends a request that posts `body`.
+    pub fn put_request(&self, out: &mut Vec<u8>, body: &[u8]) {
+        let Self { host, path, .. } = self;
+        let length = body.len();
+        write!(
+            out,
+            "POST {path} HTTP/1.1\r\nhost: {host}\r\ncontent-type: application/json\r\n\
+             content-length: {length}\r\n\r\n"
+        )
+        .expect("writing to memory");
+        out.extend_from_slice(body);
+    }
+}
+
+pub struct Response<'a> {
+    pub status: u16,
+    pub body: Cow<'a, [u8]>,
+}
+
+impl<'a> Response<'a> {
+    /// The response at the start of `bytes`, if all of it is there.
+    pub fn parse(bytes: &'a [u8]) -> Result<Option<Self>> {
+        ensure!(
+            bytes.len() <= RESPONSE_BYTES_MAX,
+            "the response is over {RESPONSE_BYTES_MAX} bytes"
+        );
+        let mut headers = [httparse::EMPTY_HEADER; 32];
+        let mut head = httparse::Response::new(&mut headers);
+        let httparse::Status::Complete(start) = head.parse(bytes)? else { return Ok(None) };
+        let length = head.headers.iter().find(|it| it.name.eq_ignore_ascii_case("content-length"));
+        let body = match length {
+            Some(length) => {
+                bytes[start..].get(..str::from_utf8(length.value)?.parse()?).map(Cow::from)
+            }
+            None => join_chunks(&bytes[start..])?.map(Cow::from),
+        };
+        Ok(body.map(|body| Self { status: head.code.unwrap_or_default(), body }))
+    }
+}
+
+fn join_chunks(mut bytes: &[u8]) -> Result<Option<Vec<u8>>> {
+    let mut body = Vec::new();
+    loop {
+        let size = httparse::parse_chunk_size(bytes).map_err(|_| anyhow!("bad chunk size"))?;
+        let httparse::Status::Complete((start, size)) = size else { return Ok(None) };
+        let Some((chunk, [_, _, rest @ ..])) = bytes[start..].split_at_checked(size as usize)
+        else {
+            return Ok(None);
+        };
+        if size == 0 {
+            return Ok(Some(body));
+        }
+        body.extend_from_slice(chunk);
+        bytes = rest;
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct RpcError {
+    pub code: i64,
+    pub message: String,
+}
+
+impl fmt::Display for RpcError {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{} (code {})", self.message, self.code)
+    }
+}
+
+impl std::error::Error for RpcError {}
+
+/// The answer to one call. A `null` result is `None`.
+#[derive(Deserialize)]
+pub struct Reply<T> {
+    pub id: Option<usize>,
+    pub result: Option<T>,
+    pub error: Option<RpcError>,
+}
+
+/// The answers in a response's body, which holds one or a batch.
+pub fn replies<T: DeserializeOwned>(body: &[u8]) -> Result<Vec<Reply<T>>> {
+    // Checking the encoding once is cheaper than letting the parser check each string.
+    let text = str::from_utf8(body)?.trim_start();
+    let replies = match text.starts_with('[') {
+        true => serde_json::from_str(text),
+        false => serde_json::from_str(text).map(|reply| vec![reply]),
+    };
+    replies.with_context(|| format!("not the expected JSON-RPC reply: {text:.200}"))
+}
+
+/// The parts of a receipt that are checked.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Receipt {
+    pub transaction_hash: B256,
+    pub block_hash: B256,
+    pub block_number: U64,
+    pub transaction_index: U64,
+    pub from: Address,
+    pub status: U64,
+    pub gas_used: U64,
+    pub effective_gas_price: U64,
+    pub logs: Vec<Log>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Log {
+    pub address: Address,
+    pub topics: Vec<B256>,
+    pub data: Bytes,
+}
+
+impl Receipt {
+    pub fn log_digest(&self) -> LogDigest {
+        let mut digest = LogDigest::default();
+        self.logs.iter().for_each(|log| digest.add(log.address, &log.topics, &log.data));
+        digest
+    }
+}
+
+/// A blocking client for one endpoint. It connects when needed.
+pub struct Client {
+    endpoint: Endpoint,
+    stream: Option<TcpStream>,
+}
+
+impl Client {
+    pub fn new(endpoint: &Endpoint) -> Self {
+        Self { endpoint: endpoint.clone(), stream: None }
+    }
+
+    /// Fails with an [`RpcError`] if the node answers with one.
+    pub fn call<T: DeserializeOwned>(&mut self, method: &str, params: Value) -> Result<T> {
+        let result = self.batch(&[(method, params)])?.pop().flatten();
+        result.with_context(|| format!("{} answered {method} with null", self.endpoint))
+    }
+
+    /// The results in the order of the calls. Fails if any call does.
+    pub fn batch<T: DeserializeOwned>(
+        &mut self,
+        calls: &[(&str, Value)],
+    ) -> Result<Vec<Option<T>>> {
+        let body = calls.iter().enumerate().map(|(id, (method, params))| {
+            json!({"jsonrpc": "2.0", "id": id, "method": method, "params": params})
+        });
+        let mut request = Vec::new();
+        self.endpoint.put_request(&mut request, body.collect::<Value>().to_string().as_bytes());
+        let mut replies = replies::<T>(&self.exchange(&request)?)?;
+        if let Some(error) = replies.iter_mut().find_map(|reply| reply.error.take()) {
+            return Err(error).with_context(|| format!("{} at {}", calls[0].0, self.endpoint));
+        }
+        replies.sort_by_key(|reply| reply.id);
+        let ids = replies.iter().map(|reply| reply.id);
+        ensure!(ids.eq((0..calls.len()).map(Some)), "{} answered other calls", self.endpoint);
+        Ok(replies.into_iter().map(|reply| reply.result).collect())
+    }
+
+    pub fn head(&mut self) -> Result<u64> {
+        Ok(self.call::<U64>("eth_blockNumber", json!([]))?.to())
+    }
+
+    pub fn get(&mut self, path: &str) -> Result<String> {
+        let request = format!("GET {path} HTTP/1.1\r\nhost: {}\r\n\r\n", self.endpoint.host);
+        Ok(String::from_utf8(self.exchange(request.as_bytes())?)?)
+    }
+
+    fn exchange(&mut self, request: &[u8]) -> Result<Vec<u8>> {
+        // The server may have closed a kept connection, and every call here is safe to repeat.
+        let kept = self.stream.take().and_then(|stream| self.exchange_on(stream, request).ok());
+        let fresh = || {
+            let stream = TcpStream::connect_timeout(&self.endpoint.address, TIMEOUT)?;
+            stream.set_nodelay(true)?;
+            stream.set_read_timeout(Some(TIMEOUT))?;
+            self.exchange_on(stream, request)
+        };
+        kept.map(Ok)
+            .unwrap_or_else(fresh)
+            .with_context(|| format!("no answer from {}", self.endpoint))
+    }
+
+    fn exchange_on(&mut self, mut stream: TcpStream, request: &[u8]) -> Result<Vec<u8>> {
+        stream.write_all(request)?;
+        let (mut bytes, mut chunk) = (Vec::new(), vec![0; 64 << 10]);
+        loop {
+            let count = stream.read(&mut chunk)?;
+            ensure!(count > 0, "the connection closed");
+            bytes.extend_from_slice(&chunk[..count]);
+            match Response::parse(&bytes)? {
+                Some(Response { status: 200, body }) => {
+                    self.stream = Some(stream);
+                    return Ok(body.into_owned());
+                }
+                Some(Response { status, body }) => {
+                    bail!("HTTP {status}: {:.200}", String::from_utf8_lossy(&body))
+                }
+                None => {}
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const SIZED: &[u8] = b"HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nhello";
+    const CHUNKED: &[u8] =
+        b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhe\r\n3\r\nllo\r\n0\r\n\r\n";
+
+    #[test]
+    fn a_response_appears_only_when_whole() {
+        for bytes in [SIZED, CHUNKED] {
+            assert_eq!(&*Response::parse(bytes).unwrap().unwrap().body, b"hello");
+            for cut in 0..bytes.len() {
+                assert!(Response::parse(&bytes[..cut]).unwrap().is_none(), "{cut}");
+            }
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn damaged_responses_never_panic(chunked: bool, at in 0..SIZED.len() + 30, junk: Vec<u8>) {
+            let mut bytes = if chunked { CHUNKED } else { SIZED }.to_vec();
+            let at = at.min(bytes.len());
+            bytes.splice(at..at, junk);
+            let _ = Response::parse(&bytes);
+        }
+    }
+}

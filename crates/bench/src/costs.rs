@@ -1,0 +1,177 @@
+//! What the payments cost, from samples of each node's `/metrics` and of `/proc`.
+//!
+//! A figure that cannot be had, such as CPU time on another machine, is NaN, and `null` in JSON.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use serde::Serialize;
+
+use crate::client::{Client, Endpoint};
+use crate::cluster::Role;
+use crate::system::{self, Usage};
+
+/// Takes samples of a fixed list of nodes.
+pub(crate) struct Probe {
+    nodes: Vec<(Client, Option<u32>)>,
+}
+
+pub(crate) struct Sample {
+    at: Instant,
+    /// `None` for a node that does not answer as Forewarn.
+    nodes: Vec<Option<NodeSample>>,
+    generator_cpu_seconds: f64,
+    machine_cpu_seconds: f64,
+}
+
+struct NodeSample {
+    role: Role,
+    usage: Option<Usage>,
+    /// By name and labels, as Prometheus writes them.
+    metrics: BTreeMap<String, f64>,
+}
+
+impl Probe {
+    /// Each node's endpoint and, if it is on this machine, its process.
+    pub fn new<'a>(nodes: impl Iterator<Item = (&'a Endpoint, Option<u32>)>) -> Self {
+        Self { nodes: nodes.map(|(endpoint, pid)| (Client::new(endpoint), pid)).collect() }
+    }
+
+    pub fn sample(&mut self) -> Sample {
+        let node = |(client, pid): &mut (Client, Option<u32>)| {
+            let (role, text) = (client.role()?, client.get("/metrics").ok()?);
+            let lines = text.lines().filter(|line| line.starts_with("forewarn_"));
+            let metrics = lines.filter_map(|line| {
+                let (name, value) = line.rsplit_once(' ')?;
+                Some((name.to_owned(), value.parse().ok()?))
+            });
+            Some(NodeSample {
+                role,
+                usage: pid.and_then(system::usage),
+                metrics: metrics.collect(),
+            })
+        };
+        Sample {
+            at: Instant::now(),
+            nodes: self.nodes.iter_mut().map(node).collect(),
+            generator_cpu_seconds: system::usage(std::process::id())
+                .map_or(f64::NAN, |it| it.cpu_seconds),
+            machine_cpu_seconds: system::machine_cpu_seconds().unwrap_or(f64::NAN),
+        }
+    }
+}
+
+impl Sample {
+    fn leader(&self) -> Option<usize> {
+        self.nodes.iter().position(|node| node.as_ref().is_some_and(|it| it.role == Role::Leader))
+    }
+
+    /// The share of the leader's cache setting that is in use.
+    pub fn cache_fill(&self) -> Option<f64> {
+        let leader = self.nodes[self.leader()?].as_ref()?;
+        Some(
+            leader.sum("forewarn_cache_bytes", "")
+                / leader.sum("forewarn_cache_capacity_bytes", ""),
+        )
+    }
+
+    pub fn resident_peak_bytes(&self) -> Option<u64> {
+        self.nodes.iter().flatten().filter_map(|node| Some(node.usage?.resident_peak_bytes)).max()
+    }
+}
+
+impl NodeSample {
+    /// The sum of the series called `name` whose labels contain `label`.
+    fn sum(&self, name: &str, label: &str) -> f64 {
+        let series = self.metrics.iter().filter(|(series, _)| {
+            let (own_name, labels) = series.split_once('{').unwrap_or((series, ""));
+            own_name == name && labels.contains(label)
+        });
+        series.fold(0.0, |sum, (_, value)| sum + value)
+    }
+}
+
+/// Between two samples. "The leader" is the one at the second.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Costs {
+    pub cold_reads_per_payment: f64,
+    /// Of the leader's uses of state, the share that found it in the cache before any prefetch.
+    pub cache_hit_rate: f64,
+    pub cache_fill: f64,
+    /// The leader's cold reads, as a share of its disk's operations a second.
+    pub ceiling_share: f64,
+    /// Of the values that the leader fetched, the share that no execution used.
+    pub wasted_read_share: f64,
+    /// Of the hinted keys that the leader acted on, the share that execution used.
+    pub hint_accuracy: f64,
+    pub unhinted_misses_per_payment: f64,
+    pub leader_cpu_us_per_payment: f64,
+    /// For one follower, on average.
+    pub follower_cpu_us_per_payment: f64,
+    pub generator_cpu_us_per_payment: f64,
+    /// Cores busy on this machine, and how many of those with something other than the benchmark.
+    pub busy_cores: f64,
+    pub foreign_cores: f64,
+    pub leader_resident_bytes: Option<u64>,
+    pub leader_changed: bool,
+    /// How far each of the leader's counters moved.
+    pub leader_counters: BTreeMap<String, f64>,
+}
+
+impl Costs {
+    /// `receipts` is what this generator received in between. `None` without a leader.
+    pub fn between(
+        first: &Sample,
+        last: &Sample,
+        receipts: usize,
+        disk_operations: Option<f64>,
+    ) -> Option<Self> {
+        let pair = |at: usize| first.nodes[at].as_ref().zip(last.nodes[at].as_ref());
+        let leader = last.leader()?;
+        let (before, after) = pair(leader)?;
+        let moved = |name, label| after.sum(name, label) - before.sum(name, label);
+        let seconds = (last.at - first.at).as_secs_f64();
+        // The leader's count includes other generators' payments.
+        let payments =
+            Some(moved("forewarn_transactions_applied_total", "")).filter(|&count| count > 0.0);
+        let payments = payments.unwrap_or(receipts as f64);
+
+        let cpu = |at| {
+            let (before, after) = pair(at)?;
+            Some(after.usage?.cpu_seconds - before.usage?.cpu_seconds)
+        };
+        let leader_cpu = cpu(leader).unwrap_or(f64::NAN);
+        let followers: Vec<_> =
+            (0..last.nodes.len()).filter(|&at| at != leader).filter_map(cpu).collect();
+        let followers_cpu: f64 = followers.iter().sum();
+        let generator_cpu = last.generator_cpu_seconds - first.generator_cpu_seconds;
+        let machine_cpu = last.machine_cpu_seconds - first.machine_cpu_seconds;
+
+        let cold_reads = moved("forewarn_cold_reads_total", "");
+        let hits = moved("forewarn_cache_hits_total", "");
+        let [used, wasted] = [r#"outcome="used""#, r#"outcome="wasted""#]
+            .map(|outcome| moved("forewarn_hint_keys_total", outcome));
+        let counters = after.metrics.iter().filter(|(series, _)| series.contains("_total"));
+        let counters = counters.map(|(series, value)| {
+            (series.clone(), value - before.metrics.get(series).unwrap_or(&0.0))
+        });
+        Some(Self {
+            cold_reads_per_payment: cold_reads / payments,
+            cache_hit_rate: hits / (hits + moved("forewarn_cache_misses_total", "")),
+            cache_fill: last.cache_fill()?,
+            ceiling_share: cold_reads / seconds / disk_operations.unwrap_or(f64::NAN),
+            wasted_read_share: (1.0 - cold_reads / moved("forewarn_cache_fills_total", ""))
+                .clamp(0.0, 1.0),
+            hint_accuracy: used / (used + wasted),
+            unhinted_misses_per_payment: moved("forewarn_unhinted_misses_total", "") / payments,
+            leader_cpu_us_per_payment: 1e6 * leader_cpu / payments,
+            follower_cpu_us_per_payment: 1e6 * followers_cpu / followers.len() as f64 / payments,
+            generator_cpu_us_per_payment: 1e6 * generator_cpu / receipts as f64,
+            busy_cores: machine_cpu / seconds,
+            foreign_cores: (machine_cpu - leader_cpu - followers_cpu - generator_cpu) / seconds,
+            leader_resident_bytes: after.usage.map(|usage| usage.resident_bytes),
+            leader_changed: before.role != Role::Leader,
+            leader_counters: counters.filter(|&(_, moved)| moved != 0.0).collect(),
+        })
+    }
+}

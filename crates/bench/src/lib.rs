@@ -1,0 +1,68 @@
+//! `forewarn bench`: load a ledger, time its receipts, and check every answer.
+//!
+//! The ledger is reached only as an outsider would reach it: through the `forewarn` binary,
+//! JSON-RPC and `/metrics`. Nothing here depends on the product's crates.
+//!
+//! A [`world::World`] is the state, [`cluster::Cluster`] runs a devnet on it, [`load::Load`] sends
+//! payments, and [`check::check`] compares what came back with the [`model::Model`].
+
+mod args;
+pub mod check;
+pub mod client;
+pub mod cluster;
+mod costs;
+pub mod genesis;
+mod latency;
+pub mod load;
+pub mod model;
+mod plot;
+mod report;
+mod scenario;
+mod session;
+mod system;
+pub mod wallets;
+pub mod workload;
+pub mod world;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+
+pub use crate::args::Args;
+use crate::world::World;
+
+/// Prints a report whose last line is JSON. Fails if any answer was wrong.
+pub fn run(args: Args) -> Result<()> {
+    let options = args.options("")?;
+    if let Some(dir) = &options.write_genesis {
+        genesis::write_files(&World::new(options.recipe()), dir, options.inline_state)?;
+        println!("{}", json!({"written": dir}));
+        return Ok(());
+    }
+    system::allow_many_files();
+    let mut reports = Vec::new();
+    for variant in args.variants()? {
+        let world = Arc::new(World::new(variant.options.recipe()));
+        let report = session::measure(&variant, world)?;
+        print!("{report}");
+        reports.push(report);
+    }
+    if let Some(path) = &options.plot {
+        let drawn = std::fs::write(path, plot::draw(&reports));
+        drawn.with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    match (options.scenario, &reports[..]) {
+        (None, [report]) => println!("{}", serde_json::to_string(report)?),
+        (None, _) => println!("{}", json!({"runs": reports})),
+        (Some(scenario), _) => {
+            let conditions = scenario.judge(&reports);
+            conditions.iter().for_each(|condition| println!("{condition}"));
+            let held = conditions.iter().all(|condition| condition.held);
+            println!("{}", json!({"runs": reports, "conditions": conditions, "verdict": held}));
+        }
+    }
+    let wrong: u64 = reports.iter().map(|report| report.checked.wrong.count).sum();
+    ensure!(wrong == 0, "{wrong} answers were wrong");
+    Ok(())
+}

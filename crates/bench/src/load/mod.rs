@@ -1,0 +1,164 @@
+//! Open-loop load: payments fall due at random (Poisson) times, whatever the ledger is doing, and
+//! each is timed from when it fell due.
+//!
+//! A sender takes its next turn only when every payment of its last is decided, and a payment is
+//! signed as it is sent. So a refusal leaves no nonce gap for later payments to fall into, and an
+//! overloaded ledger is offered only payments that it could apply. A sender whose payment has an
+//! unknown outcome is never used again.
+
+mod book;
+mod generator;
+mod pool;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+pub use self::book::{Fate, Inclusion, Record};
+use self::generator::Generator;
+use crate::check::Wrong;
+use crate::client::Endpoint;
+use crate::wallets::Signer;
+use crate::world::World;
+
+pub const SECOND_US: u64 = 1_000_000;
+
+/// How a payment's receipt is awaited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Confirm {
+    /// `eth_sendRawTransactionSync`.
+    Sync,
+    /// `eth_sendRawTransaction`, then poll for the block that holds it.
+    Poll,
+}
+
+/// One kind of traffic. Streams never share a request, so one cannot delay another's replies.
+#[derive(Clone, Debug)]
+pub struct Stream {
+    /// Which of the world's parts.
+    pub part: usize,
+    /// Payments a second. `None` follows the phases.
+    pub rate: Option<f64>,
+    /// Consecutive nonces that a sender sends at once, shuffled.
+    pub turn: u16,
+}
+
+#[derive(Clone, Debug)]
+pub struct Phase {
+    pub name: &'static str,
+    pub rate: f64,
+    pub seconds: u64,
+}
+
+/// Generator `index` of `count` sends from the wallets whose number leaves that remainder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shard {
+    pub index: u32,
+    pub count: u32,
+}
+
+pub struct Settings {
+    pub endpoints: Vec<Endpoint>,
+    pub streams: Vec<Stream>,
+    pub confirm: Confirm,
+    pub batch_calls_max: usize,
+    pub connections_max: usize,
+    /// `eth_getTransactionReceipt` calls for each payment: one as it is sent, the rest afterwards.
+    pub lookups: u8,
+    /// A payment undecided this long after it fell due is lost.
+    pub timeout: Duration,
+    pub threads: u32,
+    pub shard: Shard,
+    pub seed: u64,
+    /// The head, and each wallet's nonce, before the load.
+    pub first_block: u64,
+    pub first_nonces: Vec<u32>,
+}
+
+/// What all of a load's threads read.
+struct Shared {
+    world: Arc<World>,
+    signer: Signer,
+    settings: Settings,
+    epoch: Instant,
+}
+
+impl Shared {
+    fn now_us(&self) -> u64 {
+        self.epoch.elapsed().as_micros() as u64
+    }
+}
+
+/// Load on one chain, and the record of all that it has sent.
+pub struct Load {
+    shared: Arc<Shared>,
+    generators: Vec<Generator>,
+}
+
+impl Load {
+    pub fn new(world: Arc<World>, settings: Settings) -> Result<Self> {
+        let signer = Signer::new(&world.wallets, settings.seed);
+        let shared = Arc::new(Shared { world, signer, settings, epoch: Instant::now() });
+        let threads = 0..shared.settings.threads;
+        let generators = threads.map(|thread| Generator::new(shared.clone(), thread));
+        Ok(Self { generators: generators.collect::<Result<_>>()?, shared })
+    }
+
+    /// Runs the phases back to back, and waits until each payment is decided or lost. Meanwhile
+    /// `each_second` is called with 0, 1, ... up to the phases' total length. Returns the start, on
+    /// the records' clock.
+    pub fn run(&mut self, phases: &[Phase], mut each_second: impl FnMut(u64)) -> Result<u64> {
+        let start_us = self.shared.now_us();
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = (self.generators.iter_mut())
+                .map(|generator| scope.spawn(move || generator.run(start_us, phases)))
+                .collect();
+            for second in 0..=phases.iter().map(|phase| phase.seconds).sum() {
+                let wait_us = (start_us + second * SECOND_US).saturating_sub(self.shared.now_us());
+                std::thread::sleep(Duration::from_micros(wait_us));
+                each_second(second);
+            }
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a generator panicked"))
+        })?;
+        Ok(start_us)
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.shared.settings
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
+        self.records_due(0..u64::MAX)
+    }
+
+    pub fn records_due(&self, due_us: Range<u64>) -> impl Iterator<Item = &Record> {
+        self.generators.iter().flat_map(move |generator| {
+            let records = &generator.book.records;
+            let first_at = |time_us| records.partition_point(|record| record.due_us < time_us);
+            &records[first_at(due_us.start)..first_at(due_us.end)]
+        })
+    }
+
+    pub fn records_mut(&mut self) -> impl Iterator<Item = &mut Record> {
+        self.generators.iter_mut().flat_map(|generator| &mut generator.book.records)
+    }
+
+    /// The answers that were wrong on their face.
+    pub fn wrong(&self) -> Wrong {
+        let mut wrong = Wrong::default();
+        self.generators.iter().for_each(|generator| wrong.merge(&generator.book.wrong));
+        wrong
+    }
+
+    /// How often each error came back, by the start of its message.
+    pub fn errors(&self) -> BTreeMap<String, u64> {
+        let mut errors = BTreeMap::new();
+        for (message, count) in self.generators.iter().flat_map(|it| &it.book.errors) {
+            *errors.entry(message.clone()).or_default() += count;
+        }
+        errors
+    }
+}

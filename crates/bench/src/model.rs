@@ -1,0 +1,114 @@
+//! The independent model: what the state and the logs must be after payments in a given order.
+//!
+//! It holds only what has been written. It takes two things from the ledger on trust: the order,
+//! which is the ledger's to choose, and each payment's fee, which must then match the balances.
+
+use std::hash::{BuildHasher, Hasher};
+
+use alloy_primitives::{Address, B256, U256};
+use foldhash::HashMap;
+use foldhash::quality::FixedState;
+
+use crate::workload::{Payment, Table, Word};
+use crate::world::{WALLET_BALANCE, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Account {
+    pub nonce: u64,
+    pub balance: u128,
+}
+
+impl Account {
+    pub const INITIAL: Self = Self { nonce: 0, balance: WALLET_BALANCE };
+}
+
+pub struct Model<'a> {
+    world: &'a World,
+    /// By wallet.
+    pub accounts: Vec<Account>,
+    /// The rows written, by the world's part and table.
+    written: Vec<Vec<HashMap<u64, Word>>>,
+}
+
+impl<'a> Model<'a> {
+    pub fn new(world: &'a World) -> Self {
+        let accounts = vec![Account::INITIAL; world.wallets.count() as usize];
+        let written = world.parts.iter().map(|part| vec![HashMap::default(); part.tables.len()]);
+        Self { world, accounts, written: written.collect() }
+    }
+
+    /// Applies a successful payment of the world's workload number `part`, and returns its logs.
+    pub fn apply(&mut self, part: usize, payment: &Payment, fee: u64) -> LogDigest {
+        let sender = &mut self.accounts[payment.sender as usize];
+        sender.nonce += 1;
+        sender.balance -= u128::from(fee);
+        let mut effects = Effects {
+            tables: &self.world.parts[part].tables,
+            written: &mut self.written[part],
+            accounts: &mut self.accounts,
+            logs: LogDigest::default(),
+        };
+        self.world.parts[part].workload.apply(payment, &mut effects);
+        effects.logs
+    }
+
+    /// Each table, with the rows written in it.
+    pub fn tables(&self) -> impl Iterator<Item = (&'a Table, &HashMap<u64, Word>)> {
+        self.world.tables().zip(self.written.iter().flatten())
+    }
+}
+
+/// What one payment may read and change. Tables are numbered as its workload lists them.
+pub struct Effects<'a> {
+    tables: &'a [Table],
+    written: &'a mut [HashMap<u64, Word>],
+    accounts: &'a mut [Account],
+    logs: LogDigest,
+}
+
+impl Effects<'_> {
+    pub(crate) fn get(&self, table: usize, row: u64) -> Word {
+        self.written[table].get(&row).copied().unwrap_or_else(|| (self.tables[table].initial)(row))
+    }
+
+    pub(crate) fn edit(&mut self, table: usize, row: u64) -> &mut Word {
+        self.written[table].entry(row).or_insert_with(|| (self.tables[table].initial)(row))
+    }
+
+    /// Adds to a row's first field, and returns the sum.
+    pub(crate) fn credit(&mut self, table: usize, row: u64, amount: u64) -> u64 {
+        let balance = &mut self.edit(table, row)[0];
+        *balance += amount;
+        *balance
+    }
+
+    pub(crate) fn debit(&mut self, table: usize, row: u64, amount: u64) {
+        self.edit(table, row)[0] -= amount;
+    }
+
+    /// Moves the native coin between wallets.
+    pub(crate) fn send(&mut self, from: u32, to: u32, amount: u64) {
+        self.accounts[from as usize].balance -= u128::from(amount);
+        self.accounts[to as usize].balance += u128::from(amount);
+    }
+
+    pub(crate) fn log(&mut self, contract: Address, topics: &[B256], data: &[u64]) {
+        let data: Vec<_> = data.iter().map(|&word| U256::from(word).to_be_bytes::<32>()).collect();
+        self.logs.add(contract, topics, data.as_flattened());
+    }
+}
+
+/// A receipt's logs in eight bytes. It catches mistakes, not forgeries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LogDigest(u64);
+
+impl LogDigest {
+    pub fn add(&mut self, contract: Address, topics: &[B256], data: &[u8]) {
+        let mut hasher = FixedState::with_seed(self.0).build_hasher();
+        hasher.write(contract.as_slice());
+        hasher.write_usize(topics.len());
+        topics.iter().for_each(|topic| hasher.write(topic.as_slice()));
+        hasher.write(data);
+        self.0 = hasher.finish();
+    }
+}

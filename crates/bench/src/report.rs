@@ -1,0 +1,146 @@
+//! One run's results, as JSON and as text.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytesize::ByteSize;
+use serde::Serialize;
+
+use crate::check::Checked;
+use crate::costs::Costs;
+use crate::latency::{Failover, Outcomes};
+use crate::world::Recipe;
+
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Report {
+    pub name: String,
+    pub state: Recipe,
+    pub state_bytes: Option<u64>,
+    pub devnet_flags: Option<String>,
+    pub seed: u64,
+    /// One for each second, the warm-up's included, if they were asked for.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub series: Vec<Span>,
+    /// The measured phases, or the steps of a search or sweep.
+    pub phases: Vec<Span>,
+    pub failover: Option<Failover>,
+    pub errors: BTreeMap<String, u64>,
+    pub checked: Checked,
+    /// Whether `replay` and `verify` were run. A failure counts among the wrong answers.
+    pub replayed: bool,
+    /// How much one follower's folder grew, over all the payments applied.
+    pub stored_bytes_per_payment: Option<f64>,
+    /// The highest of any node.
+    pub resident_peak_bytes: Option<u64>,
+    /// The highest rate offered that kept p99 within 100 ms.
+    pub highest_rate: Option<f64>,
+    /// Of the last phase, or of the highest rate in a search or sweep. They come last, for tools
+    /// that keep only the end of the output.
+    pub receipts_per_second: f64,
+    pub p99_ms: f64,
+}
+
+/// A phase, a step or a second.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Span {
+    pub name: String,
+    pub rate: f64,
+    pub seconds: u64,
+    #[serde(flatten)]
+    pub main: Outcomes,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub beside: Option<Outcomes>,
+    pub costs: Option<Costs>,
+}
+
+impl fmt::Display for Outcomes {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { receipts_per_second, p50_ms, p99_ms, p999_ms, max_ms, .. } = self;
+        write!(
+            out,
+            "{receipts_per_second:.0} receipts/s; ms: p50 {p50_ms:.1}, p99 {p99_ms:.1}, \
+             p99.9 {p999_ms:.1}, max {max_ms:.1}"
+        )?;
+        let Self { offered, refused, lost, unsent, resubmitted, receipted_p99_ms, .. } = self;
+        if refused + lost + unsent + resubmitted > 0 {
+            write!(
+                out,
+                "; of {offered}: {refused} refused (p99 {:.1}), {lost} lost, {unsent} unsent, \
+                 {resubmitted} resubmitted; receipted p99 {receipted_p99_ms:.1}",
+                self.refused_p99_ms
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Span {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(out, "{}, {:.0}/s for {} s: {}", self.name, self.rate, self.seconds, self.main)?;
+        if let Some(beside) = &self.beside {
+            writeln!(out, "    beside it: {beside}")?;
+        }
+        let Some(costs) = &self.costs else { return Ok(()) };
+        let percent = |share: f64| match share.is_finite() {
+            true => format!("{:.1}%", 100.0 * share),
+            false => "n/a".to_owned(),
+        };
+        writeln!(
+            out,
+            "    {:.2} cold reads a payment, {} of the disk's ceiling, {} of reads wasted; \
+             cache {} full, {} hits; hints {} accurate",
+            costs.cold_reads_per_payment,
+            percent(costs.ceiling_share),
+            percent(costs.wasted_read_share),
+            percent(costs.cache_fill),
+            percent(costs.cache_hit_rate),
+            percent(costs.hint_accuracy),
+        )?;
+        writeln!(
+            out,
+            "    CPU µs a payment: leader {:.0}, each follower {:.0}, generator {:.1}; \
+             {:.1} cores busy, {:.1} with other work{}",
+            costs.leader_cpu_us_per_payment,
+            costs.follower_cpu_us_per_payment,
+            costs.generator_cpu_us_per_payment,
+            costs.busy_cores,
+            costs.foreign_cores,
+            if costs.leader_changed { "; the leader changed" } else { "" },
+        )
+    }
+}
+
+/// What is known only once the run is over. The phases are printed as they finish.
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        for second in &self.series {
+            writeln!(out, "  second {}, {:.0}/s: {}", second.name, second.rate, second.main)?;
+        }
+        if let Some(Failover { pause_ms, recovery_ms }) = self.failover {
+            writeln!(
+                out,
+                "  after the kill: a pause of {pause_ms:.0} ms, p99 back in {recovery_ms:.0} ms"
+            )?;
+        }
+        if let Some(rate) = self.highest_rate {
+            writeln!(out, "  highest rate offered with p99 within 100 ms: {rate:.0}/s")?;
+        }
+        for (message, count) in &self.errors {
+            writeln!(out, "  {count} errors: {message}")?;
+        }
+        if let Some((stored, peak)) = self.stored_bytes_per_payment.zip(self.resident_peak_bytes) {
+            writeln!(out, "  {stored:.0} bytes stored a payment; peak memory {}", ByteSize(peak))?;
+        }
+        let Checked { receipts, values_read, values_written, nodes_read, block, wrong, .. } =
+            &self.checked;
+        writeln!(
+            out,
+            "  checked {receipts} receipts, and {values_read} values ({values_written} were written) \
+             on {nodes_read} nodes at block {block}{}{}: {} wrong",
+            if self.checked.against_model { "" } else { ", nonces only" },
+            if self.replayed { ", then replay and verify" } else { "" },
+            wrong.count,
+        )?;
+        wrong.examples.iter().try_for_each(|example| writeln!(out, "    WRONG: {example}"))
+    }
+}

@@ -1,0 +1,378 @@
+//! One run on one chain: start it, load it, check it, and clean up.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use alloy_primitives::U64;
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+
+use crate::args::{Options, Variant};
+use crate::check::{ask, check};
+use crate::client::{Client, Endpoint, RpcError};
+use crate::cluster::{self, Cluster, Node, Role};
+use crate::costs::{Costs, Probe, Sample};
+use crate::latency::{Failover, Outcomes, P99_LIMIT_MS, arrivals};
+use crate::load::{Confirm, Load, Phase, SECOND_US, Settings, Stream};
+use crate::report::{Report, Span};
+use crate::system;
+use crate::wallets::CHAIN_ID;
+use crate::world::World;
+
+const RATE_PER_THREAD: u32 = 40_000;
+const FILL_STEP_SECONDS: u64 = 5;
+const FILL_STEPS_MAX: usize = 60;
+/// A search stops when its bounds are this close.
+const SEARCH_PRECISION: f64 = 1.05;
+const SEARCH_STEPS_MAX: usize = 20;
+const SWEEP_P99_MAX_MS: f64 = 1_000.0;
+const NO_SUCH_METHOD: i64 = -32601;
+
+pub(crate) fn measure(variant: &Variant, world: Arc<World>) -> Result<Report> {
+    let options = &variant.options;
+    if !options.endpoints.is_empty() {
+        return Session::new(options, world, None)?.run(&variant.name);
+    }
+    let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
+    // Hard links tie a run to the file system of its state.
+    let home = options.states.clone().unwrap_or_else(std::env::temp_dir);
+    let dir = std::fs::create_dir_all(&home)
+        .and_then(|()| tempfile::Builder::new().prefix("forewarn-bench-").tempdir_in(&home));
+    let dir = dir.with_context(|| format!("cannot make a folder in {}", home.display()))?;
+    let all_cores = system::cores();
+    let report = measure_on_devnet(variant, world, &binary, dir.path());
+    system::pin(std::process::id(), &all_cores)?;
+    if options.keep || report.as_ref().is_ok_and(|report| report.checked.wrong.count > 0) {
+        eprintln!("The cluster's folder is kept: {}", dir.keep().display());
+    }
+    report
+}
+
+fn measure_on_devnet(
+    variant: &Variant,
+    world: Arc<World>,
+    binary: &Path,
+    dir: &Path,
+) -> Result<Report> {
+    let options = &variant.options;
+    let state = cluster::import(binary, &world, options.states.as_deref().unwrap_or(dir))?;
+    let mut flags = options.devnet_flags();
+    flags.push(format!("--base-port={}", options.base_port));
+    let mut cluster = Cluster::start(binary, &state, dir, &flags)?;
+    if let Some(count) = options.leader_cores {
+        give_leader_cores(&cluster, count.into())?;
+    }
+    let data = |node: &Node| -> PathBuf { node.dir.join("data") };
+    let first = data(&cluster.nodes[0]);
+    let (state_bytes, bytes_before) =
+        (system::stored_bytes(&first.join("genesis")), system::stored_bytes(&first));
+
+    let mut report = Session::new(options, world, Some(&mut cluster))?.run(&variant.name)?;
+
+    let witnesses = witnesses(&cluster)?;
+    drop(cluster);
+    let grown = system::stored_bytes(&data(&witnesses[0])).saturating_sub(bytes_before);
+    report.stored_bytes_per_payment = Some(grown as f64 / report.checked.receipts as f64);
+    report.state_bytes = Some(state_bytes);
+    report.devnet_flags = Some(flags.join(" "));
+    report.replayed = options.replay;
+    for node in witnesses.iter().filter(|_| options.replay) {
+        for subcommand in ["replay", "verify"] {
+            cluster::audit(binary, subcommand, node)?
+                .unwrap_or_else(|flaw| report.checked.wrong.add(flaw));
+        }
+    }
+    Ok(report)
+}
+
+/// A follower, and the leader.
+fn witnesses(cluster: &Cluster) -> Result<[Node; 2]> {
+    let leader = cluster.leader()?;
+    Ok([(leader + 1) % cluster.nodes.len(), leader].map(|at| cluster.nodes[at].clone()))
+}
+
+fn give_leader_cores(cluster: &Cluster, count: usize) -> Result<()> {
+    let (cores, leader) = (system::cores(), cluster.leader()?);
+    ensure!(count < cores.len(), "--leader-cores must be below the {} cores here", cores.len());
+    let (own, rest) = cores.split_at(count);
+    for (at, node) in cluster.nodes.iter().enumerate() {
+        system::pin(node.pid, if at == leader { own } else { rest })?;
+    }
+    Ok(system::pin(std::process::id(), rest)?)
+}
+
+struct Session<'a> {
+    options: &'a Options,
+    world: Arc<World>,
+    cluster: Option<&'a mut Cluster>,
+    load: Load,
+    probe: Probe,
+    phases: Vec<Span>,
+    series: Vec<Span>,
+    failover: Option<Failover>,
+}
+
+impl<'a> Session<'a> {
+    fn new(
+        options: &'a Options,
+        world: Arc<World>,
+        cluster: Option<&'a mut Cluster>,
+    ) -> Result<Self> {
+        let nodes: Vec<_> = match &cluster {
+            Some(cluster) => cluster.nodes.iter().map(|it| (&it.endpoint, Some(it.pid))).collect(),
+            None => options.endpoints.iter().map(|endpoint| (endpoint, None)).collect(),
+        };
+        let probe = Probe::new(nodes.iter().copied());
+        let mut endpoints: Vec<_> =
+            nodes.into_iter().map(|(endpoint, _)| endpoint.clone()).collect();
+        if endpoints.len() > 1 {
+            endpoints.retain(|endpoint| Client::new(endpoint).role() != Some(Role::Leader));
+        }
+        let load = Load::new(world.clone(), settings(options, &world, endpoints)?)?;
+        let (phases, series) = Default::default();
+        Ok(Self { options, world, cluster, load, probe, phases, series, failover: None })
+    }
+
+    fn run(mut self, name: &str) -> Result<Report> {
+        let (options, seed) = (self.options, self.load.settings().seed);
+        println!("{name}: {}, traffic seed {seed}", self.world.recipe.name());
+        if let Some(start) = options.start_at {
+            let wait = (UNIX_EPOCH + Duration::from_secs(start)).duration_since(SystemTime::now());
+            std::thread::sleep(wait.context("--start-at passed before the generator was ready")?);
+        }
+        if options.fill_cache > 0 {
+            self.fill_cache()?;
+        }
+        if options.search {
+            self.search()?;
+        } else if options.sweep.is_empty() {
+            let burst = options.burst.map(|rate| Phase {
+                name: "burst",
+                rate: rate.into(),
+                seconds: options.burst_seconds,
+            });
+            self.offer(options.rate.into(), burst)?;
+        }
+        for &rate in &options.sweep {
+            if self.offer(rate.into(), None)? > SWEEP_P99_MAX_MS {
+                break;
+            }
+        }
+
+        let resident_peak_bytes = self.probe.sample().resident_peak_bytes();
+        let nodes = match &self.cluster {
+            Some(cluster) => witnesses(cluster)?.map(|node| node.endpoint).into(),
+            None => options.endpoints.iter().take(2).cloned().collect::<Vec<_>>(),
+        };
+        let checked = check(&self.world, &mut self.load, &nodes, options.check_values)?;
+        let within = self.phases.iter().filter(|phase| phase.main.p99_ms <= P99_LIMIT_MS);
+        let stepped = options.search || !options.sweep.is_empty();
+        let best = within.max_by(|a, b| a.rate.total_cmp(&b.rate)).filter(|_| stepped);
+        let headline = &best.or(self.phases.last()).expect("a phase was offered").main;
+        Ok(Report {
+            name: name.to_owned(),
+            state: self.world.recipe.clone(),
+            state_bytes: None,
+            devnet_flags: None,
+            seed,
+            highest_rate: best.map(|phase| phase.rate),
+            receipts_per_second: headline.receipts_per_second,
+            p99_ms: headline.p99_ms,
+            series: self.series,
+            phases: self.phases,
+            failover: self.failover,
+            errors: self.load.errors(),
+            checked,
+            replayed: false,
+            stored_bytes_per_payment: None,
+            resident_peak_bytes,
+        })
+    }
+
+    /// The store's write buffers count as cache and come and go, so each step's peak is compared.
+    fn fill_cache(&mut self) -> Result<()> {
+        let step = [Phase {
+            name: "fill",
+            rate: self.options.fill_cache.into(),
+            seconds: FILL_STEP_SECONDS,
+        }];
+        let (mut peak, mut steps) = (0.0, 0);
+        while steps < FILL_STEPS_MAX {
+            let before = peak;
+            self.load
+                .run(&step, |_| peak = self.probe.sample().cache_fill().unwrap_or(0.0).max(peak))?;
+            steps += 1;
+            if peak - before < 0.01 {
+                break;
+            }
+        }
+        println!(
+            "  the cache reached {:.0}% in {} s",
+            100.0 * peak,
+            steps as u64 * FILL_STEP_SECONDS
+        );
+        Ok(())
+    }
+
+    /// Raises the rate by half until it fails, then bisects.
+    fn search(&mut self) -> Result<()> {
+        let (mut held, mut failed, mut rate) = (None, None, f64::from(self.options.rate));
+        for _ in 0..SEARCH_STEPS_MAX {
+            *if self.offer(rate, None)? <= P99_LIMIT_MS { &mut held } else { &mut failed } =
+                Some(rate);
+            rate = match held.zip(failed) {
+                Some((low, high)) if high <= low * SEARCH_PRECISION => break,
+                Some((low, high)) => (low * high).sqrt(),
+                None if held.is_some() => rate * 1.5,
+                None => rate / 2.0,
+            }
+            .ceil();
+        }
+        Ok(())
+    }
+
+    /// Offers a warm-up and a steady phase at `rate`, then `more`. Returns the last phase's p99.
+    fn offer(&mut self, rate: f64, more: Option<Phase>) -> Result<f64> {
+        let options = self.options;
+        let mut phases = vec![
+            Phase { name: "warm-up", rate, seconds: options.warm_up },
+            Phase { name: "steady", rate, seconds: options.seconds },
+        ];
+        phases.extend(more);
+        let seconds: u64 = phases.iter().map(|phase| phase.seconds).sum();
+        let kill_second = options.kill_at.map(|second| options.warm_up.saturating_add(second));
+        ensure!(
+            kill_second.is_none_or(|second| second < seconds),
+            "--kill-at is past the load's end"
+        );
+
+        let (mut samples, mut killed) = (Vec::new(), Ok(()));
+        let start_us = self.load.run(&phases, |second| {
+            if let Some(cluster) = self.cluster.as_mut().filter(|_| Some(second) == kill_second) {
+                killed = kill(cluster, options.kill_followers);
+            }
+            samples.push(self.probe.sample());
+        })?;
+        killed?;
+
+        let at_us = |second: u64| start_us + second * SECOND_US;
+        let mut first = 0;
+        for (number, phase) in phases.iter().enumerate() {
+            let span = |name: String, first: u64, seconds: u64| {
+                self.span(
+                    name,
+                    phase.rate,
+                    at_us(first),
+                    &samples[first as usize..=(first + seconds) as usize],
+                )
+            };
+            let seconds = (first..first + phase.seconds).filter(|_| options.series);
+            let series: Vec<_> =
+                seconds.map(|second| span(second.to_string(), second, 1)).collect();
+            let measured = (number > 0).then(|| span(phase.name.to_owned(), first, phase.seconds));
+            measured.iter().for_each(|measured| print!("  {measured}"));
+            self.phases.extend(measured);
+            self.series.extend(series);
+            first += phase.seconds;
+        }
+        self.failover =
+            kill_second.map(|second| Failover::of(&self.load, at_us(second)..at_us(seconds)));
+        Ok(self.phases.last().expect("just pushed").main.p99_ms)
+    }
+
+    /// `samples` has one for each second of the span, and one for its end.
+    fn span(&self, name: String, rate: f64, start_us: u64, samples: &[Sample]) -> Span {
+        let seconds = samples.len() as u64 - 1;
+        let span_us = start_us..start_us + seconds * SECOND_US;
+        let receipts = arrivals(&self.load, span_us.clone()).count();
+        let operations = self.options.disk.operations_per_second();
+        Span {
+            name,
+            rate,
+            seconds,
+            main: Outcomes::of(&self.load, 0, span_us.clone()),
+            beside: self.options.beside.map(|_| Outcomes::of(&self.load, 1, span_us)),
+            costs: Costs::between(&samples[0], &samples[seconds as usize], receipts, operations),
+        }
+    }
+}
+
+/// Kills that many followers, or else the leader.
+fn kill(cluster: &mut Cluster, followers: Option<usize>) -> Result<()> {
+    let leader = cluster.leader()?;
+    let places = (0..cluster.nodes.len()).rev().filter(|&at| (at == leader) == followers.is_none());
+    places.take(followers.unwrap_or(1)).for_each(|place| cluster.kill(place));
+    Ok(())
+}
+
+/// Asks the ledger what the load must know, and makes sure that it holds `world`.
+fn settings(options: &Options, world: &World, endpoints: Vec<Endpoint>) -> Result<Settings> {
+    let mut client = Client::new(&endpoints[0]);
+    let chain_id: U64 = client.call("eth_chainId", json!([]))?;
+    let mut holds_world = chain_id == U64::from(CHAIN_ID);
+    for (contract, _) in world.contracts() {
+        holds_world &= client.call::<String>("eth_getCode", json!([contract, "latest"]))? != "0x";
+    }
+    let last_wallet = json!([world.wallets.address(world.wallets.count() - 1), "latest"]);
+    holds_world &= client.call::<String>("eth_getBalance", last_wallet)? != "0x0";
+    ensure!(
+        holds_world,
+        "{} does not hold this state: start it from --write-genesis, with the same state flags",
+        endpoints[0]
+    );
+
+    let confirm = options.confirm.unwrap_or_else(|| {
+        let error = client.call::<Value>("eth_sendRawTransactionSync", json!(["0x"])).err();
+        match error.as_ref().and_then(|error| error.downcast_ref::<RpcError>()) {
+            Some(RpcError { code: NO_SUCH_METHOD, .. }) => Confirm::Poll,
+            _ => Confirm::Sync,
+        }
+    });
+    let (first_block, shard) = (client.head()?, options.shard);
+    let mut first_nonces = vec![0; world.wallets.count() as usize];
+    if first_block > 0 {
+        let own = || (shard.index..world.wallets.count()).step_by(shard.count as usize);
+        let block = format!("{first_block:#x}");
+        let call =
+            |wallet| ("eth_getTransactionCount", json!([world.wallets.address(wallet), block]));
+        for (wallet, nonce) in
+            own().zip(ask::<U64>(&endpoints[0], &own().map(call).collect::<Vec<_>>())?)
+        {
+            first_nonces[wallet as usize] = nonce.context("a nonce is null")?.saturating_to();
+        }
+    }
+
+    let stream = |part: usize, rate, turn: Option<u16>| Stream {
+        part,
+        rate,
+        turn: turn.unwrap_or(1).next_multiple_of(world.parts[part].workload.turn()),
+    };
+    let mut streams = vec![stream(0, None, None)];
+    streams.extend(
+        options.beside.map(|it| stream(world.parts.len() - 1, Some(it.rate.into()), it.turn)),
+    );
+    let rates = [options.rate * if options.search { 2 } else { 1 }, options.fill_cache];
+    let rate_max = rates.into_iter().chain(options.burst).chain(options.sweep.clone()).max();
+    let rate_max =
+        rate_max.unwrap_or_default().saturating_add(options.beside.map_or(0, |it| it.rate));
+    let threads = options.threads.unwrap_or((1 + rate_max / RATE_PER_THREAD).min(64));
+    ensure!(
+        threads * shard.count <= world.wallets.count(),
+        "too few wallets for so many generators"
+    );
+    Ok(Settings {
+        endpoints,
+        streams,
+        confirm,
+        batch_calls_max: options.batch.into(),
+        connections_max: options.connections,
+        lookups: options.lookups,
+        timeout: Duration::from_secs(options.timeout),
+        threads,
+        shard,
+        seed: options.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+        first_block,
+        first_nonces,
+    })
+}

@@ -1,0 +1,112 @@
+//! What the benchmark asks of Linux: signals, cores, and what processes and folders take up.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+/// `/proc` counts CPU time in hundredths of a second on every architecture.
+const TICKS_PER_SECOND: f64 = 100.0;
+
+pub(crate) fn signal(pid: u32, signal: i32) {
+    // SAFETY: `kill` touches no memory.
+    unsafe { libc::kill(pid as i32, signal) };
+}
+
+/// Has the child sent SIGTERM when the calling thread ends, however it ends.
+pub(crate) fn stop_with_us(command: &mut Command) -> &mut Command {
+    // SAFETY: `prctl` is safe between fork and exec.
+    unsafe {
+        command.pre_exec(|| {
+            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGTERM);
+            Ok(())
+        })
+    }
+}
+
+/// Lets a pipe hold 1 MiB, if the system allows it.
+pub(crate) fn widen_pipe(pipe: &impl std::os::fd::AsRawFd) {
+    // SAFETY: this `fcntl` takes only integers.
+    unsafe { libc::fcntl(pipe.as_raw_fd(), libc::F_SETPIPE_SZ, 1 << 20) };
+}
+
+/// Raises the limit on open files as far as it goes.
+pub(crate) fn allow_many_files() {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: both calls are given a valid `rlimit`.
+    unsafe {
+        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
+            limit.rlim_cur = limit.rlim_max;
+            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
+        }
+    }
+}
+
+/// The cores that this process may use.
+pub(crate) fn cores() -> Vec<usize> {
+    // SAFETY: a zeroed set is valid, its size is passed with it, and each index is within it.
+    unsafe {
+        let mut set = std::mem::zeroed();
+        libc::sched_getaffinity(0, size_of::<libc::cpu_set_t>(), &mut set);
+        (0..libc::CPU_SETSIZE as usize).filter(|&core| libc::CPU_ISSET(core, &set)).collect()
+    }
+}
+
+/// Holds every thread of a process to `cores`, which come from [`cores`].
+pub(crate) fn pin(pid: u32, cores: &[usize]) -> io::Result<()> {
+    for thread in fs::read_dir(format!("/proc/{pid}/task"))? {
+        let Ok(thread) = thread?.file_name().to_string_lossy().parse() else { continue };
+        // SAFETY: a zeroed set is valid, its size is passed with it, and each index is within it.
+        let result = unsafe {
+            let mut set = std::mem::zeroed();
+            cores.iter().for_each(|&core| libc::CPU_SET(core, &mut set));
+            libc::sched_setaffinity(thread, size_of::<libc::cpu_set_t>(), &set)
+        };
+        let error = io::Error::last_os_error();
+        if result != 0 && error.raw_os_error() != Some(libc::ESRCH) {
+            return Err(error);
+        }
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Usage {
+    pub cpu_seconds: f64,
+    pub resident_bytes: u64,
+    pub resident_peak_bytes: u64,
+}
+
+/// `None` once the process has gone.
+pub(crate) fn usage(pid: u32) -> Option<Usage> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let bytes = |name| {
+        let value = status.lines().find_map(|line| line.strip_prefix(name))?;
+        Some(value.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+    };
+    Some(Usage {
+        cpu_seconds: user_and_system.flat_map(str::parse::<f64>).sum::<f64>() / TICKS_PER_SECOND,
+        resident_bytes: bytes("VmRSS:")?,
+        resident_peak_bytes: bytes("VmHWM:")?,
+    })
+}
+
+/// CPU time that the whole machine has spent on anything but waiting.
+pub(crate) fn machine_cpu_seconds() -> Option<f64> {
+    let stat = fs::read_to_string("/proc/stat").ok()?;
+    let columns = stat.lines().next()?.split_whitespace().skip(1).take(8).enumerate();
+    let busy = columns.filter(|(column, _)| !matches!(column, 3 | 4));
+    Some(busy.flat_map(|(_, ticks)| ticks.parse::<f64>()).sum::<f64>() / TICKS_PER_SECOND)
+}
+
+/// The disk space of the files under `path`. A file that vanishes meanwhile counts as nothing.
+pub(crate) fn stored_bytes(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| stored_bytes(&entry.path())).sum(),
+        Err(_) => fs::metadata(path).map_or(0, |file| file.blocks() * 512),
+    }
+}

@@ -1,0 +1,266 @@
+//! Workloads: for each, its state, its traffic, and what its contracts should do.
+//!
+//! State is a set of [`Table`]s, pure functions of a seed and a size, so it is never held in
+//! memory. [`Workload::apply`] restates the Solidity in contracts/ over those tables, and shares no
+//! code with any EVM.
+//!
+//! Results are compared across versions, so a workload is never changed: add another instead.
+
+mod contended;
+mod escrow;
+mod heavy;
+mod hot;
+mod pay;
+mod solidity;
+mod survey;
+mod transfer;
+
+use std::sync::Arc;
+
+use alloy_primitives::{Address, B256};
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use serde::Serialize;
+
+use crate::model::Effects;
+use crate::wallets::{Call, Wallets};
+
+/// A storage word as four 64-bit fields, in the order that Solidity packs a struct's.
+pub type Word = [u64; 4];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    /// Wallets with balances, limits and per-payee records.
+    Pay,
+    /// Plain ERC-20 and native transfers, half and half.
+    Transfer,
+    /// A card payment through a proxy and two registries: two chains of four cold reads.
+    Heavy,
+    /// A value that nine payments in ten change picks the next cold slot.
+    Hot,
+    /// The same, with two cold reads in a chain behind the hot value.
+    HotChain,
+    /// 4,096 slots written, deleted and rewritten.
+    Contended,
+    /// Pairs sent together, of which the second reverts early until the first is applied.
+    Escrow,
+    /// 4,000 independent cold reads in each transaction.
+    Wide,
+    /// 4,000 cold reads in one chain in each transaction.
+    Deep,
+    /// Eight cold reads from senders who own nothing. All must be refused.
+    Unfunded,
+}
+
+/// One transaction, small enough to keep for every one of a run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Payment {
+    pub sender: u32,
+    /// Which of the workload's calls it makes.
+    pub method: u8,
+    /// Rows that it names; the workload gives them meaning.
+    pub targets: [u32; 2],
+    pub amount: u16,
+}
+
+/// Storage slots of one contract, numbered from zero.
+pub struct Table {
+    pub contract: Address,
+    pub rows: u64,
+    pub slot: Box<dyn Fn(u64) -> B256 + Send + Sync>,
+    pub initial: Box<dyn Fn(u64) -> Word + Send + Sync>,
+}
+
+impl Table {
+    fn new(
+        contract: Address,
+        rows: u64,
+        slot: impl Fn(u64) -> B256 + Send + Sync + 'static,
+        initial: impl Fn(u64) -> Word + Send + Sync + 'static,
+    ) -> Self {
+        Self { contract, rows, slot: Box::new(slot), initial: Box::new(initial) }
+    }
+
+    /// One state variable.
+    fn single(contract: Address, slot: B256, initial: Word) -> Self {
+        Self::new(contract, 1, move |_| slot, move |_| initial)
+    }
+
+    /// A mapping at `position` whose keys count from one.
+    fn by_id(
+        contract: Address,
+        position: u64,
+        rows: u64,
+        initial: impl Fn(u64) -> Word + Send + Sync + 'static,
+    ) -> Self {
+        let slot = move |row| solidity::entry(solidity::word(position), solidity::word(row + 1));
+        Self::new(contract, rows, slot, initial)
+    }
+
+    /// A mapping at `position` from each wallet's address.
+    fn by_wallet(
+        contract: Address,
+        position: u64,
+        scale: &Scale,
+        initial: impl Fn(u64) -> Word + Send + Sync + 'static,
+    ) -> Self {
+        let wallets = scale.wallets.clone();
+        let slot = move |row| {
+            solidity::entry(solidity::word(position), wallets.address(row as u32).into_word())
+        };
+        Self::new(contract, scale.wallet_count(), slot, initial)
+    }
+
+    /// The mapping of contracts/Balances.sol.
+    fn balances(contract: Address, scale: &Scale) -> Self {
+        let noise = scale.noise(0);
+        Self::by_wallet(contract, 0, scale, move |row| [noise.money(row), 0, 0, 0])
+    }
+}
+
+pub trait Workload: Send + Sync {
+    /// Each contract's address and runtime code, in hexadecimal.
+    fn contracts(&self) -> Vec<(Address, &'static str)>;
+
+    fn tables(&self) -> Vec<Table>;
+
+    /// The consecutive nonces that a sender must send together.
+    fn turn(&self) -> u16 {
+        1
+    }
+
+    fn senders_are_funded(&self) -> bool {
+        true
+    }
+
+    /// Completes a payment whose sender and amount are chosen. It is number `step` of its turn.
+    fn draw(&self, payment: Payment, step: u16, random: &mut SmallRng) -> Payment;
+
+    fn call(&self, payment: &Payment) -> Call;
+
+    fn apply(&self, payment: &Payment, effects: &mut Effects);
+}
+
+/// What a workload's state is a function of.
+#[derive(Clone)]
+pub struct Scale {
+    pub seed: u64,
+    pub wallets: Arc<Wallets>,
+    /// Storage slots, to within a few per wallet.
+    pub slots: u64,
+}
+
+impl Scale {
+    fn wallet_count(&self) -> u64 {
+        self.wallets.count().into()
+    }
+
+    fn address(&self, wallet: u32) -> B256 {
+        self.wallets.address(wallet).into_word()
+    }
+
+    /// Rows for each of `tables` tables that share the slots left after the wallets' balances.
+    fn rows_each(&self, tables: u64) -> u64 {
+        (self.slots.saturating_sub(self.wallet_count()) / tables).max(1)
+    }
+
+    fn noise(&self, purpose: u64) -> Noise {
+        Noise(Noise(self.seed).at(purpose))
+    }
+}
+
+impl Kind {
+    pub fn build(self, scale: Scale) -> Box<dyn Workload> {
+        // Distinct addresses let any two workloads share a chain.
+        let mut address = Address::repeat_byte(0xfa);
+        address[18] = self as u8;
+        match self {
+            Self::Pay => Box::new(pay::Pay::new(address, scale)),
+            Self::Transfer => Box::new(transfer::Transfer::new(address, scale)),
+            Self::Heavy => Box::new(heavy::Heavy::new(address, scale)),
+            Self::Hot => Box::new(hot::Hot::new(address, scale, false)),
+            Self::HotChain => Box::new(hot::Hot::new(address, scale, true)),
+            Self::Contended => Box::new(contended::Contended::new(address, scale)),
+            Self::Escrow => Box::new(escrow::Escrow::new(address, scale)),
+            Self::Wide | Self::Deep | Self::Unfunded => {
+                Box::new(survey::Survey::new(address, scale, self))
+            }
+        }
+    }
+}
+
+/// Above every amount.
+const LIMIT: u64 = 1 << 16;
+
+/// A number below `count`: 30% of draws are among the lowest 2%, 50% among the lowest 20%, and the
+/// rest among all.
+pub fn uneven(count: u64, random: &mut SmallRng) -> u64 {
+    let among = match random.random_range(0..10) {
+        0..3 => count / 50,
+        3..8 => count / 5,
+        _ => count,
+    };
+    random.random_range(0..among.max(1))
+}
+
+/// Arbitrary but repeatable numbers, by row.
+#[derive(Clone, Copy)]
+struct Noise(u64);
+
+impl Noise {
+    /// SplitMix64, written out because a library's may change between versions.
+    fn at(self, row: u64) -> u64 {
+        let mut x = self.0.wrapping_add((row + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        x ^ (x >> 31)
+    }
+
+    /// More than any run spends.
+    fn money(self, row: u64) -> u64 {
+        1 << 46 | self.at(row) >> 18
+    }
+
+    /// The row that `row` links to in another table of `rows` rows. No two rows share one, so
+    /// every row there can be reached.
+    fn link(self, row: u64, rows: u64) -> u64 {
+        const PRIME: u128 = (1 << 61) - 1;
+        ((u128::from(row) * PRIME + u128::from(self.0)) % u128::from(rows)) as u64
+    }
+
+    /// A full word: the id of the linked row, a limit, and 16 bytes of memo.
+    fn record(self, row: u64, rows: u64) -> Word {
+        [self.link(row, rows) + 1, LIMIT, self.at(2 * row), self.at(2 * row + 1)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use clap::ValueEnum;
+
+    use super::*;
+
+    #[test]
+    fn no_two_rows_share_a_slot() {
+        let scale = Scale { seed: 3, wallets: Arc::new(Wallets::new(3, 200)), slots: 20_000 };
+        let mut seen = HashSet::new();
+        for kind in Kind::value_variants() {
+            for table in kind.build(scale.clone()).tables() {
+                for row in 0..table.rows {
+                    assert!(seen.insert((table.contract, (table.slot)(row))), "{kind:?}, {row}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn links_reach_every_row() {
+        for rows in [1, 2, 1_000, 4_096, 9_999] {
+            let reached: HashSet<_> = (0..rows).map(|row| Noise(5).link(row, rows)).collect();
+            assert_eq!(reached.len() as u64, rows);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! Solidity's storage layout and calling convention, for static types.
+
+use alloy_primitives::{Address, B256, U256, keccak256};
+
+use super::Word;
+use crate::wallets::Call;
+
+/// Enough for every call but the wide ones.
+const GAS: u64 = 200_000;
+
+/// The runtime code of a contract in contracts/.
+macro_rules! bytecode {
+    ($name:literal) => {
+        include_str!(concat!("../../../../contracts/bytecode/", $name, ".hex")).trim()
+    };
+}
+pub(super) use bytecode;
+
+pub(super) fn word(number: u64) -> B256 {
+    U256::from(number).into()
+}
+
+pub(super) fn fields(word: B256) -> Word {
+    U256::from_be_bytes(word.0).into_limbs()
+}
+
+/// The slot of `key` in the mapping at slot `mapping`.
+pub(super) fn entry(mapping: B256, key: B256) -> B256 {
+    keccak256(key.concat_const::<32, 64>(mapping))
+}
+
+/// A function or an event, by the hash of its signature.
+#[derive(Clone, Copy)]
+pub(super) struct Abi(pub B256);
+
+impl Abi {
+    pub fn of(signature: &str) -> Self {
+        Self(keccak256(signature))
+    }
+
+    pub fn call(self, to: Address, arguments: &[B256]) -> Call {
+        let mut input = Vec::with_capacity(4 + 32 * arguments.len());
+        input.extend_from_slice(&self.0[..4]);
+        arguments.iter().for_each(|argument| input.extend_from_slice(argument.as_slice()));
+        Call { to, value: 0, input: input.into(), gas: GAS }
+    }
+}

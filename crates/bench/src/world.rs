@@ -1,0 +1,75 @@
+//! The state that a run starts from: the wallets, and the contracts of one or more workloads.
+
+use std::sync::Arc;
+
+use alloy_primitives::Address;
+use clap::ValueEnum;
+use serde::Serialize;
+
+use crate::wallets::Wallets;
+use crate::workload::{Kind, Scale, Table, Workload};
+
+/// Each wallet's first balance, in wei: a million coins.
+pub const WALLET_BALANCE: u128 = 1_000_000 * 10u128.pow(18);
+
+/// Everything that the state depends on.
+#[derive(Clone, Debug, Serialize)]
+pub struct Recipe {
+    /// Distinct, and the main one first.
+    pub workloads: Vec<Kind>,
+    pub wallets: u32,
+    /// For each workload.
+    pub slots: u64,
+    pub seed: u64,
+}
+
+impl Recipe {
+    /// A folder name that no other recipe has.
+    pub fn name(&self) -> String {
+        let kinds: Vec<_> = self.workloads.iter().map(name_of).collect();
+        format!(
+            "{}-{}-wallets-{}-slots-seed-{}",
+            kinds.join("+"),
+            self.wallets,
+            self.slots,
+            self.seed
+        )
+    }
+}
+
+/// A value as the command line spells it.
+pub(crate) fn name_of(value: &impl ValueEnum) -> String {
+    value.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default()
+}
+
+pub struct World {
+    pub recipe: Recipe,
+    pub wallets: Arc<Wallets>,
+    /// In the order of `recipe.workloads`.
+    pub parts: Vec<Part>,
+}
+
+pub struct Part {
+    pub workload: Box<dyn Workload>,
+    pub tables: Vec<Table>,
+}
+
+impl World {
+    pub fn new(recipe: Recipe) -> Self {
+        let wallets = Arc::new(Wallets::new(recipe.seed, recipe.wallets));
+        let scale = Scale { seed: recipe.seed, wallets: wallets.clone(), slots: recipe.slots };
+        let workloads = recipe.workloads.iter().map(|kind| kind.build(scale.clone()));
+        let parts =
+            workloads.map(|workload| Part { tables: workload.tables(), workload }).collect();
+        Self { recipe, wallets, parts }
+    }
+
+    /// Each contract's address and runtime code, in hexadecimal.
+    pub fn contracts(&self) -> impl Iterator<Item = (Address, &'static str)> {
+        self.parts.iter().flat_map(|part| part.workload.contracts())
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Table> {
+        self.parts.iter().flat_map(|part| &part.tables)
+    }
+}
