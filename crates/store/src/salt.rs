@@ -26,7 +26,8 @@ pub enum TagKind {
 impl TagKind {
     const MASK: u64 = 7;
 
-    pub(crate) fn marks(self, tag: u64) -> bool {
+    /// Whether `tag` is of this kind.
+    pub fn marks(self, tag: u64) -> bool {
         tag & Self::MASK == self as u64
     }
 }

@@ -7,7 +7,7 @@ use forewarn_types::{Key, Position, Value};
 use crate::entries::{ABSENT, Entries, decode_value};
 use crate::merge::Merge;
 use crate::page::PageReader;
-use crate::postings::Postings;
+use crate::postings::{Posting, Postings};
 use crate::run::{Run, Tables};
 use crate::shared::Shared;
 use crate::table::{Table, prefix_range};
@@ -52,6 +52,26 @@ impl Snapshot {
                     let value = decode_value(value).map_err(|cause| merge.damaged(cause))?;
                     visit(tally, &key.key(), &value);
                 }
+                merge.advance()?;
+            }
+            Ok(())
+        });
+        scanned.map_err(|error| shared.noticed(error))
+    }
+
+    /// Visits every posting, in no order, and returns each thread's tally.
+    pub fn scan_postings<S: Default + Send>(
+        &self,
+        threads: usize,
+        visit: impl Fn(&mut S, &Posting) + Sync,
+    ) -> Result<Vec<S>> {
+        let (shared, runs) = (&self.shared, &self.tables[Postings::NUMBER]);
+        let chunk_bytes = shared.options.chunk_bytes();
+        let scanned = workers::share(threads, runs.len(), |tally, task| {
+            let (run, all) = (&runs[task..=task], prefix_range(0, 0));
+            let mut merge = Merge::<Postings>::new(&shared.disk, run, all, chunk_bytes)?;
+            while let Some((posting, _)) = merge.current() {
+                visit(tally, posting);
                 merge.advance()?;
             }
             Ok(())

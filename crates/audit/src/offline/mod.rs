@@ -22,6 +22,7 @@ pub use scan::check_store;
 
 use self::chain::Chain;
 use self::rerun::Rerun;
+use self::scan::{PostingSum, check_postings};
 use crate::scratch::Scratch;
 use crate::{Error, Progress, Result};
 
@@ -81,12 +82,14 @@ fn check(node_dir: &Path, execute: bool, progress: &Progress) -> Result<Report> 
     let started = Instant::now();
     let mut chain = Chain::new(&genesis);
     let mut rerun = execute.then(|| Rerun::new(&genesis, &oldest.store));
+    let mut postings = PostingSum::default();
     let mut stored_root = (stored == Position::default()).then(|| genesis.lattice.digest());
     while chain.position().index < log.end().index {
         let batch = chain.extend(&log.entries(chain.position().index + 1, BATCH_BYTES)?)?;
         if let Some(rerun) = &mut rerun {
             rerun.run(&batch.blocks, chain.position())?;
         }
+        postings.add_blocks(&newest.store, &batch.blocks);
         let at_store = batch.state_roots.iter().find(|(position, _)| *position == stored);
         stored_root = stored_root.or(at_store.map(|&(_, root)| root));
         progress.advance(batch.blocks.len() as u64);
@@ -97,6 +100,8 @@ fn check(node_dir: &Path, execute: bool, progress: &Progress) -> Result<Report> 
     progress.start("scanning the newest state", None);
     let stored_root = stored_root.ok_or(Error::Position(stored))?;
     let store_entries = check_store(&newest.store, stored_root, threads, progress)?;
+    progress.start("checking the index", None);
+    check_postings(&newest.store, postings, threads)?;
 
     Ok(Report {
         blocks: chain.position().block,

@@ -1,8 +1,14 @@
 //! Full scans of a store: its state against a state root, and its index against the log.
 
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
 use alloy_primitives::B256;
-use forewarn_block::Lattice;
-use forewarn_store::Store;
+use foldhash::quality::FixedState;
+use forewarn_block::{Block, Lattice};
+use forewarn_ledger::postings;
+use forewarn_store::{Posting, Store, TagKind};
+use rayon::prelude::*;
 
 use crate::{Error, Progress, Result};
 
@@ -33,4 +39,52 @@ pub fn check_store(
     }
     snapshot.check(threads)?;
     Ok(entries)
+}
+
+/// A checksum of a set of postings, in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct PostingSum {
+    count: u64,
+    sum: u64,
+}
+
+impl PostingSum {
+    /// Adds the postings that `store` should hold for `blocks`.
+    pub fn add_blocks(&mut self, store: &Store, blocks: &[Arc<Block>]) {
+        let (salt, kept_from, last) =
+            (store.salt(), store.keys_kept_from(), store.position().block);
+        let sums = blocks.par_iter().filter(|block| block.number() <= last).map(|block| {
+            let mut sum = Self::default();
+            let mut postings = postings(&salt, block);
+            // Two keys of one block may share a tag, and the store holds a posting once.
+            postings.sort_unstable();
+            postings.dedup();
+            postings.iter().for_each(|posting| sum.add(posting, kept_from));
+            sum
+        });
+        *self = self.merged(sums.reduce(Self::default, Self::merged));
+    }
+
+    /// Leaves out what the store is free to have dropped.
+    fn add(&mut self, posting: &Posting, keys_kept_from: u64) {
+        if posting.block >= keys_kept_from || !TagKind::Key.marks(posting.tag) {
+            let sum = FixedState::default().hash_one((posting.tag, posting.block));
+            *self = self.merged(Self { count: 1, sum });
+        }
+    }
+
+    fn merged(self, other: Self) -> Self {
+        Self { count: self.count + other.count, sum: self.sum.wrapping_add(other.sum) }
+    }
+}
+
+pub(super) fn check_postings(store: &Store, expected: PostingSum, threads: usize) -> Result<()> {
+    let kept_from = store.keys_kept_from();
+    let add = |sum: &mut PostingSum, posting: &Posting| sum.add(posting, kept_from);
+    let sums = store.snapshot()?.scan_postings(threads, add)?;
+    let held = sums.into_iter().fold(PostingSum::default(), PostingSum::merged);
+    if held != expected {
+        return Err(Error::Postings { held: held.count, expected: expected.count });
+    }
+    Ok(())
 }
