@@ -1,0 +1,196 @@
+//! The rotating audit on five replicas in one process. Node 0 leads, and the test seals for it.
+
+mod support;
+
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use alloy_primitives::U256;
+use bytes::Bytes;
+use forewarn_audit::{Alarm, Auditor, Cluster, Message};
+use forewarn_disk::Disk;
+use forewarn_ledger::testing::{TestChain, Wallet, register_slot};
+use forewarn_types::wire::Wire;
+use forewarn_types::{Account, Key, NodeId, Payload, Value, Write};
+use parking_lot::RwLock;
+use proptest::prelude::*;
+use support::{MISTAKES, Mistake};
+
+const NODES: NodeId = 5;
+
+/// `None` for a node that is down.
+type Auditors = [RwLock<Option<Auditor>>; NODES as usize];
+
+struct Links {
+    from: NodeId,
+    auditors: Weak<Auditors>,
+}
+
+impl Cluster for Links {
+    fn members(&self) -> Vec<NodeId> {
+        (0..NODES).collect()
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        Some(0)
+    }
+
+    fn send(&self, to: NodeId, message: Bytes) {
+        let auditors = self.auditors.upgrade().expect("auditors stop before their cluster");
+        if let Some(auditor) = &*auditors[usize::from(to)].read() {
+            auditor.receive(self.from, &message);
+        }
+    }
+}
+
+struct Replicas {
+    auditors: Arc<Auditors>,
+    chains: Vec<TestChain>,
+    wallet: Wallet,
+}
+
+impl Replicas {
+    fn new() -> Self {
+        let chains = (0..NODES).map(|_| TestChain::default()).collect();
+        let replicas = Self { auditors: Arc::default(), chains, wallet: Wallet::new(0) };
+        (0..NODES).for_each(|id| replicas.start(id));
+        replicas
+    }
+
+    fn start(&self, id: NodeId) {
+        let chain = &self.chains[usize::from(id)];
+        let links = Arc::new(Links { from: id, auditors: Arc::downgrade(&self.auditors) });
+        let (data_dir, disk) = (chain.data_dir(), Disk::cached().unwrap());
+        let auditor = Auditor::start(id, 1.0, &data_dir, disk, chain.ledger.clone(), links);
+        *self.auditors[usize::from(id)].write() = Some(auditor.unwrap());
+    }
+
+    fn stop(&self, id: NodeId) {
+        let auditor = self.auditors[usize::from(id)].write().take();
+        drop(auditor);
+    }
+
+    /// Block `n` is the turn of node `1 + n % 4`.
+    fn commit(&mut self, mistake: Mistake) {
+        let value = self.wallet.nonce + 1;
+        let (mut transactions, mut writes) =
+            self.chains[0].execute([self.wallet.register(1, value)]);
+        mistake(&mut transactions[0], &mut writes);
+        let entry = self.chains[0].seal(transactions, writes);
+        let Payload::Block { number, bytes } = &entry.payload else { panic!() };
+        for (chain, auditor) in self.chains.iter_mut().zip(&*self.auditors) {
+            if let Some(auditor) = &*auditor.read() {
+                auditor.before_apply(&chain.ledger.decode(*number, bytes).unwrap());
+            }
+            chain.commit_entries(std::slice::from_ref(&entry));
+            // So that the next turn's values come from the disk.
+            chain.ledger.store().flush().unwrap();
+        }
+    }
+
+    fn alarm(&self, id: NodeId) -> Option<Alarm> {
+        self.auditors[usize::from(id)].read().as_ref()?.alarm().borrow().clone()
+    }
+
+    #[track_caller]
+    fn await_alarm(&self, id: NodeId, wanted: impl Fn(Option<&Alarm>) -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while !wanted(self.alarm(id).as_ref()) {
+            assert!(Instant::now() < deadline, "node {id} has {:?}", self.alarm(id));
+            thread::sleep(Duration::from_millis(2));
+        }
+    }
+
+    #[track_caller]
+    fn await_halt(&self, id: NodeId, block: u64, words: &str) {
+        self.await_alarm(id, |alarm| {
+            matches!(alarm, Some(Alarm::Halted(it)) if it.block == block && it.what.contains(words))
+        });
+    }
+}
+
+impl Drop for Replicas {
+    fn drop(&mut self) {
+        (0..NODES).for_each(|id| self.stop(id));
+    }
+}
+
+const SOUND: Mistake = |_, _| {};
+
+#[test]
+fn each_mistake_of_the_leader_halts_every_node_and_sound_blocks_do_not() {
+    for (words, mistake) in MISTAKES {
+        let mut replicas = Replicas::new();
+        (0..4).for_each(|_| replicas.commit(SOUND));
+        replicas.commit(mistake);
+        (0..NODES).for_each(|id| replicas.await_halt(id, 5, words));
+    }
+}
+
+#[test]
+fn a_stale_value_from_before_any_write_is_confirmed_against_the_genesis() {
+    let mut replicas = Replicas::new();
+    replicas.commit(|included, writes| {
+        let sender = writes.iter_mut().find(|it| it.key == Key::Account(included.sender)).unwrap();
+        for value in [&mut sender.old, &mut sender.new] {
+            let balance = value.account().balance + U256::ONE;
+            *value = Value::Account(Account { balance, ..value.account() });
+        }
+    });
+    replicas.await_halt(0, 1, "the block takes it to hold");
+}
+
+#[test]
+fn a_replica_that_alone_disagrees_is_damaged_and_halts_nobody() {
+    let mut replicas = Replicas::new();
+    replicas.commit(SOUND);
+    let ledger = &replicas.chains[3].ledger;
+    let rot = Write { key: register_slot(1), old: Value::Absent, new: Value::slot(U256::MAX) };
+    ledger.state().apply(ledger.position(), &[rot], &[]).unwrap();
+    replicas.commit(SOUND);
+
+    replicas.await_alarm(3, |alarm| matches!(alarm, Some(Alarm::Damaged(it)) if it.block == 2));
+    assert!([0, 1, 2, 4].into_iter().all(|id| replicas.alarm(id).is_none()));
+    replicas.stop(3);
+    replicas.start(3);
+    assert!(matches!(replicas.alarm(3), Some(Alarm::Damaged(_))));
+}
+
+#[test]
+fn a_halt_outlasts_absences_and_restarts_until_an_operator_clears_it() {
+    let (words, mistake) = MISTAKES[0];
+    let mut replicas = Replicas::new();
+    // The follower that would be asked first is down, and so is the leader.
+    [0, 3].into_iter().for_each(|id| replicas.stop(id));
+    replicas.commit(mistake);
+    [1, 2, 4].into_iter().for_each(|id| replicas.await_halt(id, 1, words));
+    replicas.start(0);
+    replicas.await_halt(0, 1, words);
+
+    (0..NODES).for_each(|id| replicas.stop(id));
+    replicas.start(0);
+    assert!(matches!(replicas.alarm(0), Some(Alarm::Halted(_))));
+    replicas.start(1);
+    replicas.auditors[0].read().as_ref().unwrap().clear_halt();
+    [0, 1].into_iter().for_each(|id| replicas.await_alarm(id, |alarm| alarm.is_none()));
+
+    // A node that missed the clearing learns of it, and does not halt the others again.
+    replicas.start(2);
+    replicas.await_alarm(2, |alarm| alarm.is_none());
+    assert_eq!((replicas.alarm(0), replicas.alarm(1)), (None, None));
+
+    replicas.start(3);
+    replicas.commit(mistake);
+    replicas.await_halt(0, 2, words);
+}
+
+proptest! {
+    #[test]
+    fn any_bytes_are_refused_or_are_a_message(kind in 0..4u8, rest in prop::collection::vec(0..3u8, 0..60)) {
+        let bytes = Bytes::from([vec![kind], rest].concat());
+        if let Ok(message) = Message::from_bytes(&bytes) {
+            prop_assert_eq!(Message::from_bytes(&message.to_bytes()), Ok(message));
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! The ledger over a real store and log, against a model that keeps every block's state.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+
+use alloy_primitives::{Address, B256, U256};
+use forewarn_evm::StateView;
+use forewarn_ledger::testing::{REGISTER, TestChain, Wallet, register_slot};
+use forewarn_ledger::{Error, Ledger, Options};
+use forewarn_types::{Entry, LogId, Payload, Value, Write};
+
+/// Keeps only the head in memory, so that everything else comes from the postings and the log.
+const FORGETFUL: Options = Options { blocks_bytes: 0, ..TestChain::OPTIONS };
+
+fn slot(word: u64) -> Value {
+    Value::slot(U256::from(word))
+}
+
+/// Block `n` sets slot `k` to `n`, or deletes it if `n` is a multiple of 7, when `k` divides `n`.
+fn expected(key: u64, number: u64) -> Value {
+    let written = number - number % key;
+    slot(if written.is_multiple_of(7) { 0 } else { written })
+}
+
+const KEYS: u64 = 40;
+
+fn seal_divisors(chain: &mut TestChain, blocks: u64) -> Vec<Entry> {
+    let mut seal = || {
+        let number = chain.tip.header.number + 1;
+        let writes = (1..=KEYS).map(|key| Write {
+            key: register_slot(key),
+            old: expected(key, number - 1),
+            new: expected(key, number),
+        });
+        chain.seal(Vec::new(), writes.collect())
+    };
+    (0..blocks).map(|_| seal()).collect()
+}
+
+fn commit_divisors(chain: &mut TestChain, blocks: u64) {
+    let entries = seal_divisors(chain, blocks);
+    chain.commit_entries(&entries);
+}
+
+fn assert_exact(ledger: &Ledger, number: u64) {
+    let view = ledger.at(number).unwrap();
+    for key in 1..=KEYS {
+        let (value, slot) = (expected(key, number), register_slot(key));
+        assert_eq!(view.value(&slot).unwrap(), value, "slot {key} at block {number}");
+        let resident = ledger.resident_at(number, &slot);
+        assert!(resident.is_none_or(|resident| resident == value), "slot {key} at {number}");
+    }
+}
+
+#[test]
+fn every_block_reads_exactly_from_memory_from_disk_and_after_a_crash() {
+    for options in [TestChain::OPTIONS, FORGETFUL] {
+        let mut chain = TestChain::new([], options.clone());
+        for _ in 0..3 {
+            commit_divisors(&mut chain, 30);
+            chain.ledger.store().flush().unwrap();
+        }
+        commit_divisors(&mut chain, 30);
+        (0..=120).for_each(|number| assert_exact(&chain.ledger, number));
+
+        let (head, lattice) = (chain.ledger.head().hash, chain.tip.lattice.clone());
+        let chain = chain.stop().start(options);
+        assert_eq!((chain.tip.hash, &chain.tip.lattice), (head, &lattice));
+        (0..=120).for_each(|number| assert_exact(&chain.ledger, number));
+    }
+}
+
+#[test]
+fn reads_are_exact_while_blocks_are_applied() {
+    for options in [TestChain::OPTIONS, FORGETFUL] {
+        let mut chain = TestChain::new([], options);
+        let entries = seal_divisors(&mut chain, 4000);
+        chain.append(&entries);
+        let (ledger, done) = (&chain.ledger, &AtomicBool::new(false));
+        // Half of the keys are served by the cache, and half by the store.
+        let _pins: Vec<_> = (1..=KEYS / 2)
+            .map(|half| register_slot(2 * half))
+            .map(|key| {
+                let pin = ledger.state().pin(&key);
+                ledger.state().load_blocking(key, forewarn_disk::Priority::Needed).unwrap();
+                pin
+            })
+            .collect();
+        thread::scope(|scope| {
+            for age in [0, 0, 3] {
+                scope.spawn(move || {
+                    while !done.load(Relaxed) {
+                        assert_exact(ledger, ledger.head_number().saturating_sub(age));
+                    }
+                });
+            }
+            for entry in &entries {
+                ledger.apply(entry, None).unwrap();
+                if entry.id.index.is_multiple_of(1000) {
+                    ledger.store().flush().unwrap();
+                }
+            }
+            done.store(true, Relaxed);
+        });
+    }
+}
+
+#[test]
+fn a_logged_block_is_invisible_until_it_is_applied() {
+    let mut chain = TestChain::default();
+    let (transactions, writes) = chain.execute([Wallet::new(0).register(1, 5)]);
+    let hash = transactions[0].hash;
+    let entry = chain.seal(transactions, writes);
+    chain.append(std::slice::from_ref(&entry));
+    let ledger = &chain.ledger;
+    assert!(matches!(ledger.at(1), Err(Error::Future { number: 1, head: 0 })));
+    assert!(ledger.block(1).unwrap().is_none() && ledger.block_hash(1).is_none());
+    assert!(ledger.block_by_hash(chain.tip.hash).unwrap().is_none());
+    assert!(ledger.find_transaction(hash).unwrap().is_none());
+
+    let heads = ledger.heads();
+    ledger.apply(&entry, None).unwrap();
+    assert_eq!(*heads.borrow(), 1);
+    assert_eq!(ledger.at(1).unwrap().value(&register_slot(1)).unwrap(), slot(5));
+    assert!(ledger.recent_transaction(hash).is_some());
+}
+
+#[test]
+fn entries_out_of_order_or_from_another_chain_change_nothing() {
+    let mut chain = TestChain::default();
+    let genesis = chain.tip.clone();
+    let stray = seal_divisors(&mut chain, 2).pop().unwrap();
+    chain.tip = genesis;
+    assert!(matches!(chain.ledger.apply(&stray, None), Err(Error::EntryOutOfOrder { .. })));
+
+    chain.commit([Wallet::new(0).pay(Address::ZERO, 1)]);
+    let position = chain.ledger.position();
+    assert!(matches!(chain.ledger.apply(&stray, None), Err(Error::WrongParent { .. })));
+    assert_eq!(chain.ledger.position(), position);
+    assert_eq!(chain.ledger.at(1).unwrap().value(&register_slot(1)).unwrap(), Value::Absent);
+
+    let blank = Entry { id: LogId { term: 1, index: position.index + 1 }, payload: Payload::Blank };
+    chain.commit_entries(&[blank]);
+    assert_eq!(chain.commit([]).number(), 2);
+}
+
+#[test]
+fn old_blocks_and_transactions_are_found_by_hash() {
+    let (mut chain, mut wallet) = (TestChain::new([], FORGETFUL), Wallet::new(0));
+    let blocks: Vec<_> = (0..5)
+        .map(|value| chain.commit([wallet.register(1, value), wallet.register(2, value)]))
+        .collect();
+    let empty: Vec<_> = (0..300).map(|_| chain.seal(Vec::new(), Vec::new())).collect();
+    chain.commit_entries(&empty);
+    chain.ledger.store().flush().unwrap();
+
+    let chain = chain.stop().start(FORGETFUL);
+    let ledger = &chain.ledger;
+    assert!(ledger.block_hash(305 - 256).is_some());
+    for block in &blocks {
+        assert_eq!(ledger.block_by_hash(block.hash).unwrap().unwrap().header, block.header);
+        assert_eq!(ledger.at(9).unwrap().block_hash(block.number()), Ok(block.hash));
+        let (found, index) = ledger.find_transaction(block.transactions[1].hash).unwrap().unwrap();
+        assert_eq!((found.hash, index), (block.hash, 1));
+    }
+    assert_eq!(ledger.block_by_hash(blocks[0].header.parent_hash).unwrap().unwrap().number(), 0);
+    assert!(ledger.find_transaction(B256::ZERO).unwrap().is_none());
+}
+
+#[test]
+fn a_log_filter_visits_only_its_rarest_conditions_blocks() {
+    let mut chain = TestChain::default();
+    let (common, _) = chain.execute([Wallet::new(0).register(1, 0)]);
+    let (rare, _) = chain.execute([Wallet::new(1).register(1, 0)]);
+    let mut model = BTreeMap::<Address, Vec<u64>>::new();
+    let entries: Vec<_> = (1..=1500u64)
+        .map(|number| {
+            let transactions = if number.is_multiple_of(400) { &rare } else { &common };
+            model.entry(transactions[0].sender).or_default().push(number);
+            chain.seal(transactions.clone(), Vec::new())
+        })
+        .collect();
+    chain.commit_entries(&entries[..1000]);
+    chain.ledger.store().flush().unwrap();
+    chain.commit_entries(&entries[1000..]);
+
+    let visited = |addresses: &[Address], senders: &[Address]| -> Vec<u64> {
+        let senders = senders.iter().map(Address::into_word).collect();
+        let found = chain.ledger.blocks_with_logs(0..=1500, addresses, &[senders, Vec::new()]);
+        found.unwrap().map(Result::unwrap).collect()
+    };
+    for (sender, blocks) in &model {
+        assert_eq!(&visited(&[REGISTER], &[*sender]), blocks);
+    }
+    assert_eq!(visited(&[], &[common[0].sender, rare[0].sender]), Vec::from_iter(1..=1500));
+    assert!(visited(&[Address::ZERO], &[common[0].sender]).is_empty());
+    assert!(chain.ledger.blocks_with_logs(0..=1501, &[], &[]).is_err());
+}
+
+#[test]
+fn reads_outside_the_history_window_are_refused_even_after_it_is_widened() {
+    let mut chain = TestChain::new([], Options { history_blocks: Some(10), ..FORGETFUL });
+    commit_divisors(&mut chain, 30);
+    (20..=30).for_each(|number| assert_exact(&chain.ledger, number));
+    assert!(matches!(chain.ledger.at(19), Err(Error::OutsideWindow { number: 19, oldest: 20 })));
+    assert!(chain.ledger.block(1).unwrap().is_some());
+
+    let overtaken = chain.ledger.at(20).unwrap();
+    commit_divisors(&mut chain, 5);
+    assert!(matches!(overtaken.value(&register_slot(1)), Err(Error::OutsideWindow { .. })));
+    drop(overtaken);
+
+    chain.ledger.store().flush().unwrap();
+    let chain = chain.stop().start(FORGETFUL);
+    assert!(chain.ledger.at(10).is_err());
+    (chain.ledger.oldest_state()..=35).for_each(|number| assert_exact(&chain.ledger, number));
+}
+
+#[test]
+fn the_last_write_before_a_block_is_found() {
+    let mut chain = TestChain::new([], FORGETFUL);
+    commit_divisors(&mut chain, 50);
+    for (key, number) in [1, 3, 20].into_iter().flat_map(|key| (1..=50).map(move |at| (key, at))) {
+        let last = chain.ledger.last_written(&register_slot(key), number).unwrap();
+        assert_eq!(last, (number > key).then(|| expected(key, number - 1)), "{key} at {number}");
+    }
+}
