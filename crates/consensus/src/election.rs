@@ -46,6 +46,7 @@ pub(crate) struct Canvass {
     votes: BTreeSet<NodeId>,
     /// The nonce of every other node that must vote. `None` in an ordinary election.
     muster: Option<BTreeMap<NodeId, u64>>,
+    expires_ms: u64,
 }
 
 /// The muster that a poll's answers allow.
@@ -78,11 +79,14 @@ impl Core {
 
     pub(crate) fn time_out(&mut self) {
         self.following.leader = None;
+        if let Seat::Canvassing(canvass) = &self.seat
+            && self.is_healthy()
+            && (self.now_ms < canvass.expires_ms || !self.is_term_durable())
+        {
+            return self.ask_for_votes();
+        }
         if !self.may_stand() {
-            // A candidate whose own term is still being flushed keeps its votes.
-            if !self.is_healthy() {
-                self.seat = Seat::Follower;
-            }
+            self.seat = Seat::Follower;
             return self.await_leader();
         }
         if let Seat::Polling(poll) = &self.seat
@@ -178,14 +182,22 @@ impl Core {
 
     fn canvass(&mut self, term: u64, muster: Option<BTreeMap<NodeId, u64>>) {
         self.join_election(term);
-        for id in self.others() {
+        let expires_ms = self.deadline_ms;
+        self.seat = Seat::Canvassing(Canvass { votes: BTreeSet::new(), muster, expires_ms });
+        self.ask_for_votes();
+    }
+
+    /// Repeated, since one lost message would otherwise end a muster.
+    fn ask_for_votes(&mut self) {
+        let Seat::Canvassing(Canvass { votes, muster, .. }) = self.seat.clone() else { return };
+        self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
+        for id in self.others().into_iter().filter(|id| !votes.contains(id)) {
             let nonce = muster.as_ref().and_then(|nonces| nonces.get(&id).copied());
             if muster.is_none() || nonce.is_some() {
                 let last = self.log.last();
                 self.send(id, Body::Canvass { candidate: self.nonce, last, muster: nonce });
             }
         }
-        self.seat = Seat::Canvassing(Canvass { votes: BTreeSet::new(), muster });
     }
 
     pub(crate) fn on_canvass(
@@ -203,7 +215,9 @@ impl Core {
         // Voting only by raising the term gives one vote a term without storing for whom.
         if entitled && term > self.term && last >= self.log.last() {
             self.join_election(term);
-            self.following.vote_due_to = Some((from, candidate));
+            self.following.voted_for = Some((from, candidate));
+        } else if term == self.term && self.following.voted_for == Some((from, candidate)) {
+            self.send_vote();
         } else if entitled {
             self.send(from, Body::Vote { candidate, granted: false });
         }
@@ -219,6 +233,7 @@ impl Core {
         }
         if !granted {
             // The vote may be split, and waiting out a whole timeout would double the pause.
+            canvass.expires_ms = canvass.expires_ms.min(retry_ms);
             self.deadline_ms = self.deadline_ms.min(retry_ms);
         } else if term == self.term {
             canvass.votes.insert(from);
@@ -227,15 +242,21 @@ impl Core {
     }
 
     pub(crate) fn on_term_durable(&mut self) {
-        if let Some((to, candidate)) = self.following.vote_due_to.take() {
-            self.send(to, Body::Vote { candidate, granted: true });
+        if self.following.voted_for.is_some() {
+            self.send_vote();
             self.await_leader();
         }
         self.count_votes();
     }
 
+    fn send_vote(&mut self) {
+        if let Some((to, candidate)) = self.following.voted_for.filter(|_| self.is_term_durable()) {
+            self.send(to, Body::Vote { candidate, granted: true });
+        }
+    }
+
     fn count_votes(&mut self) {
-        let Seat::Canvassing(Canvass { votes, muster }) = &self.seat else { return };
+        let Seat::Canvassing(Canvass { votes, muster, .. }) = &self.seat else { return };
         let won = match muster {
             Some(nonces) => nonces.keys().all(|id| votes.contains(id)),
             None => votes.len() + 1 >= self.log.voters().majority(),
@@ -259,7 +280,7 @@ impl Core {
             nonce: self.nonce,
             last: self.log.last(),
             trusted: self.is_trusted(),
-            empty: self.term == 0,
+            empty: self.term == 0 || self.log.last_index == 0,
             led: hears_leader || matches!(self.seat, Seat::Leading(_)),
             force: self.force && !self.is_trusted(),
         }

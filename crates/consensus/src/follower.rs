@@ -21,8 +21,8 @@ pub(crate) struct Following {
     leader_commit: u64,
     admission_index: Option<u64>,
     ack_due_to: Option<NodeId>,
-    /// The candidate and its nonce, for a vote that waits until the term is durable.
-    pub vote_due_to: Option<(NodeId, u64)>,
+    /// The candidate and its nonce. The vote is not sent until the term is durable.
+    pub voted_for: Option<(NodeId, u64)>,
 }
 
 impl Core {

@@ -245,3 +245,6 @@ fn check_sequence(mut previous: LogId, entries: &[Entry], term: u64) -> Result<(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,123 @@
+//! One checker for each promise about the log. They judge what nodes write, flush and announce,
+//! and never look inside a core.
+
+use std::collections::BTreeMap;
+
+use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Promise {
+    /// A commit is announced only once the leader and a majority have flushed it.
+    Durable,
+    /// Every later leader holds it, and no node announces anything else in its place.
+    NeverLost,
+    /// One run of one node writes a term's entries.
+    OneLeader,
+    /// A node that reports itself recovered has all that was committed before it started.
+    CaughtUpFirst,
+    /// The cluster commits again once a majority is well.
+    Live,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{promise:?} is broken: {detail}")]
+pub struct Violation {
+    pub promise: Promise,
+    pub detail: String,
+}
+
+pub(crate) type Checked = Result<(), Violation>;
+
+pub(crate) fn require(holds: bool, promise: Promise, detail: impl FnOnce() -> String) -> Checked {
+    if holds { Ok(()) } else { Err(Violation { promise, detail: detail() }) }
+}
+
+/// The one true log, as far as any node has announced it.
+pub(crate) struct History {
+    /// Each committed entry, with the term of the node that first announced it.
+    committed: Vec<(Entry, u64)>,
+    pub members: Members,
+    /// Each term's leader and its nonce.
+    leaders: BTreeMap<u64, (NodeId, u64)>,
+    /// Every entry ever written, with a bit for each node that has flushed it.
+    flushed_by: BTreeMap<LogId, u64>,
+}
+
+impl History {
+    pub fn new(first: Entry, members: Members) -> Self {
+        let flushed_by = BTreeMap::from([(first.id, u64::MAX)]);
+        Self { committed: vec![(first, 0)], members, leaders: BTreeMap::new(), flushed_by }
+    }
+
+    pub fn last_index(&self) -> u64 {
+        self.committed.len() as u64
+    }
+
+    pub fn terms_led(&self) -> usize {
+        self.leaders.len()
+    }
+
+    /// For an operator's override, which gives up what no running node holds.
+    pub fn forget_after(&mut self, index: u64) {
+        self.committed.truncate(index as usize);
+    }
+
+    /// A node made `entry` itself, on top of `log`.
+    pub fn authored(&mut self, author: (NodeId, u64), entry: &Entry, log: &[Entry]) -> Checked {
+        let term = entry.id.term;
+        match self.leaders.insert(term, author) {
+            Some(earlier) => require(earlier == author, Promise::OneLeader, || {
+                format!("nodes {} and {} both lead term {term}", earlier.0, author.0)
+            }),
+            None => {
+                let earlier = self.committed.iter().enumerate().filter(|(_, (_, at))| *at < term);
+                let lost = earlier.clone().find(|(i, (entry, _))| log.get(*i) != Some(entry));
+                require(lost.is_none(), Promise::NeverLost, || {
+                    let index = lost.map_or(0, |(i, _)| i + 1);
+                    format!("node {} leads term {term} without committed entry {index}", author.0)
+                })
+            }
+        }
+    }
+
+    pub fn flushed(&mut self, node: NodeId, entries: &[Entry]) {
+        for entry in entries {
+            *self.flushed_by.entry(entry.id).or_default() |= 1 << node;
+        }
+    }
+
+    /// `node`, in `term`, announced `entry` as committed. `stored` is its durable log.
+    pub fn announced(
+        &mut self,
+        node: NodeId,
+        term: u64,
+        entry: &Entry,
+        stored: &[Entry],
+    ) -> Checked {
+        let (id, slot) = (entry.id, entry.id.index as usize - 1);
+        require(stored.get(slot) == Some(entry), Promise::Durable, || {
+            format!("node {node} announced {id:?} before flushing it")
+        })?;
+        if let Some((known, _)) = self.committed.get(slot) {
+            return require(known == entry, Promise::NeverLost, || {
+                format!("node {node} announced {id:?} in place of {:?}", known.id)
+            });
+        }
+        // While members change, either majority may have committed it.
+        let needed = match &entry.payload {
+            Payload::Members(members) => members.majority(),
+            _ => self.members.0.len().saturating_sub(1).max(Members::VOTERS_MIN) / 2 + 1,
+        };
+        let copies = self.flushed_by.get(&id).copied().unwrap_or(0);
+        let on_leader =
+            self.leaders.range(id.term..=term).any(|(_, (it, _))| copies >> it & 1 == 1);
+        require(on_leader && copies.count_ones() as usize >= needed, Promise::Durable, || {
+            format!("node {node} announced {id:?}, which only nodes {copies:#b} had flushed")
+        })?;
+        if let Payload::Members(members) = &entry.payload {
+            self.members = members.clone();
+        }
+        self.committed.push((entry.clone(), term));
+        Ok(())
+    }
+}

@@ -1,0 +1,74 @@
+//! A node's disk: what is durable, and what a crash may or may not keep.
+
+use std::collections::VecDeque;
+
+use forewarn_consensus::{LogShape, LogWrite};
+use forewarn_types::Entry;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+
+/// A disk's contents. A clone is a backup, and the default is an empty disk.
+#[derive(Clone, Debug, Default)]
+pub struct Image {
+    pub term: u64,
+    pub log: Vec<Entry>,
+    /// How far the state store had got when it last flushed.
+    pub applied: u64,
+}
+
+impl Image {
+    /// What is left of a log with a damaged record after `index`.
+    pub fn cut_after(&mut self, index: u64) {
+        self.log.truncate(index as usize);
+        self.applied = self.applied.min(index);
+    }
+
+    pub(crate) fn shape(&self) -> LogShape {
+        let mut shape = LogShape::default();
+        self.log.iter().for_each(|entry| shape.push(entry));
+        shape
+    }
+
+    pub(crate) fn apply(&mut self, write: &LogWrite) {
+        match write {
+            LogWrite::Term(term) => self.term = *term,
+            LogWrite::TruncateAfter(index) => self.log.truncate(*index as usize),
+            LogWrite::Append(entries) => self.log.extend_from_slice(entries),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    pub durable: Image,
+    /// What reads see: `durable` and then `unsynced`.
+    pub written: Image,
+    pub unsynced: VecDeque<(u64, LogWrite)>,
+    pub stalled_until_ms: u64,
+}
+
+impl Disk {
+    pub fn holding(image: Image) -> Self {
+        Self { written: image.clone(), durable: image, ..Self::default() }
+    }
+
+    pub fn write(&mut self, ticket: u64, write: LogWrite) {
+        self.written.apply(&write);
+        self.unsynced.push_back((ticket, write));
+    }
+
+    /// Makes the oldest write durable if `ticket` covers it, and returns it.
+    pub fn sync_one(&mut self, ticket: u64) -> Option<LogWrite> {
+        let (_, write) = self.unsynced.pop_front_if(|(it, _)| *it <= ticket)?;
+        self.durable.apply(&write);
+        Some(write)
+    }
+
+    /// Loses some of the unsynced writes, from the newest back, and may tear the last one kept.
+    pub fn cut_power(&mut self, rng: &mut SmallRng) {
+        self.unsynced.truncate(rng.random_range(0..=self.unsynced.len()));
+        if let Some((_, LogWrite::Append(entries))) = self.unsynced.back_mut() {
+            entries.truncate(rng.random_range(0..=entries.len()));
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! One simulated machine, and the driver of its consensus core.
+
+use bytes::Bytes;
+use forewarn_consensus::{Alarm, Core, Event, LogWrite, Message, Output};
+use forewarn_types::wire::Wire;
+use forewarn_types::{Entry, NodeId, Payload};
+use rand::RngExt;
+
+use crate::checkers::{Checked, Promise, require};
+use crate::disk::Disk;
+use crate::world::World;
+
+#[derive(Default)]
+pub(crate) struct Node {
+    pub disk: Disk,
+    pub process: Option<Process>,
+    pub alarm: Option<Alarm>,
+}
+
+/// Everything that a crash loses.
+pub(crate) struct Process {
+    pub core: Core,
+    pub nonce: u64,
+    pub paused_until_ms: u64,
+    pub timer_ms: u64,
+    pub flushing: bool,
+    pub announced: u64,
+    pub committed_at_boot: u64,
+    pub leading: Option<u64>,
+}
+
+pub(crate) enum Input {
+    Timer,
+    /// Encoded, so that the codec is under test too.
+    Message {
+        from: NodeId,
+        bytes: Bytes,
+    },
+    LinkReset(NodeId),
+    Flush {
+        ticket: u64,
+    },
+    WriteFailed,
+    Loaded {
+        to: NodeId,
+        entries: Vec<Entry>,
+    },
+    Applied(u64),
+    Propose {
+        term: u64,
+    },
+}
+
+impl World {
+    pub(crate) fn handle(&mut self, id: NodeId, input: Input) -> Checked {
+        let now_ms = self.now_ms;
+        let Node { disk, process: Some(process), .. } = &mut self.nodes[usize::from(id)] else {
+            return Ok(());
+        };
+        let core = &mut process.core;
+        match input {
+            Input::Timer if now_ms < process.timer_ms => return Ok(()),
+            Input::Timer => process.timer_ms = u64::MAX,
+            Input::Message { from, bytes } => {
+                core.receive(now_ms, from, Message::from_bytes(&bytes).expect("a core encoded it"));
+            }
+            Input::LinkReset(peer) => core.link_reset(now_ms, peer),
+            Input::Flush { .. } if now_ms < disk.stalled_until_ms => {
+                let at_ms = disk.stalled_until_ms;
+                self.schedule(at_ms, id, input);
+                return Ok(());
+            }
+            Input::Flush { ticket } => {
+                while let Some(write) = disk.sync_one(ticket) {
+                    if let LogWrite::Append(entries) = write {
+                        self.history.flushed(id, &entries);
+                    }
+                }
+                process.flushing = false;
+                core.flushed(now_ms, ticket);
+            }
+            Input::WriteFailed if process.flushing => core.write_failed(now_ms),
+            Input::WriteFailed => {}
+            Input::Loaded { to, entries } => core.loaded(to, entries),
+            Input::Applied(index) => {
+                core.applied(index);
+                if self.rng.random_bool(0.2) {
+                    disk.durable.applied = disk.durable.applied.max(index);
+                }
+            }
+            Input::Propose { term } => {
+                let bytes = Bytes::copy_from_slice(&self.rng.random::<[u8; 8]>());
+                if core.propose(now_ms, term, 0, bytes) {
+                    let at_ms = now_ms + self.rng.random_range(0..=self.setup.block_gap_ms_max);
+                    self.schedule(at_ms, id, Input::Propose { term });
+                }
+            }
+        }
+        self.drain(id)
+    }
+
+    /// Does all that a core asks for.
+    pub(crate) fn drain(&mut self, id: NodeId) -> Checked {
+        let now_ms = self.now_ms;
+        if let Some(process) = self.process(id) {
+            process.core.tick(now_ms);
+        }
+        while let Some(output) = self.process(id).and_then(|process| process.core.output()) {
+            match output {
+                Output::Send { to, message } => self.send(id, to, &message),
+                Output::Write { ticket, write } => self.write(id, ticket, write)?,
+                Output::Read { to, first, bytes_max } => self.read(id, to, first, bytes_max),
+                Output::Peers(_) => {}
+                Output::Event(event) => self.observe(id, event)?,
+            }
+        }
+        let Node { disk, process: Some(process), .. } = &mut self.nodes[usize::from(id)] else {
+            return Ok(());
+        };
+        let flush = disk.unsynced.back().map(|(ticket, _)| *ticket).filter(|_| !process.flushing);
+        process.flushing |= flush.is_some();
+        let deadline_ms = process.core.deadline_ms();
+        if deadline_ms < process.timer_ms {
+            process.timer_ms = deadline_ms;
+            self.schedule(deadline_ms, id, Input::Timer);
+        }
+        if let Some(ticket) = flush {
+            let at_ms = now_ms + self.rng.random_range(1..=self.weather.flush_ms_max);
+            self.schedule(at_ms, id, Input::Flush { ticket });
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        self.messages += 1;
+        let connection = (from, to, message.is_ordered());
+        let arrivals = self.network.arrivals(connection, self.now_ms, &self.weather, &mut self.rng);
+        for at_ms in arrivals.into_iter().flatten() {
+            self.schedule(at_ms, to, Input::Message { from, bytes: message.to_bytes() });
+        }
+    }
+
+    fn write(&mut self, id: NodeId, ticket: u64, write: LogWrite) -> Checked {
+        let Node { disk, process: Some(process), .. } = &mut self.nodes[usize::from(id)] else {
+            return Ok(());
+        };
+        if let LogWrite::Append(entries) = &write
+            && !process.core.status().followers.is_empty()
+        {
+            self.history.authored((id, process.nonce), &entries[0], &disk.written.log)?;
+        }
+        disk.write(ticket, write);
+        Ok(())
+    }
+
+    fn read(&mut self, id: NodeId, to: NodeId, first: u64, bytes_max: u64) {
+        let rest = &self.nodes[usize::from(id)].disk.written.log[first as usize - 1..];
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            let had_room = bytes < bytes_max;
+            bytes += match &entry.payload {
+                Payload::Block { bytes, .. } => bytes.len() as u64,
+                _ => 0,
+            };
+            had_room
+        };
+        let mut entries: Vec<_> = rest.iter().take_while(fits).cloned().collect();
+        if self.rng.random_bool(self.weather.loss) {
+            entries.clear();
+        }
+        // The newest entries are in memory.
+        if rest.len() > 4 {
+            let at_ms = self.now_ms + self.rng.random_range(1..=self.weather.flush_ms_max);
+            self.schedule(at_ms, id, Input::Loaded { to, entries });
+        } else if let Some(process) = self.process(id) {
+            process.core.loaded(to, entries);
+        }
+    }
+
+    fn observe(&mut self, id: NodeId, event: Event) -> Checked {
+        if self.setup.trace {
+            eprintln!("{:>6} node {id}: {event:?}", self.now_ms);
+        }
+        let node = &mut self.nodes[usize::from(id)];
+        let Some(process) = &mut node.process else { return Ok(()) };
+        match event {
+            Event::Committed(index) => {
+                let Disk { written, durable, .. } = &node.disk;
+                for entry in &written.log[process.announced as usize..index as usize] {
+                    self.history.announced(id, written.term, entry, &durable.log)?;
+                }
+                process.announced = index;
+                self.schedule(self.now_ms + 1, id, Input::Applied(index));
+            }
+            Event::Leading { term } => {
+                process.leading = Some(term);
+                self.schedule(self.now_ms, id, Input::Propose { term });
+            }
+            Event::Following { .. } => process.leading = None,
+            Event::CaughtUp => {
+                let (has, needs) = (process.announced, process.committed_at_boot);
+                require(has >= needs, Promise::CaughtUpFirst, || {
+                    format!("node {id} recovered at entry {has}, but {needs} predates its boot")
+                })?;
+                self.recovered.insert(id);
+            }
+            Event::MembersChanged(_) => {}
+            Event::Halted(alarm) => {
+                node.alarm = Some(alarm);
+                node.process = None;
+                require(self.overridden, Promise::NeverLost, || format!("node {id}: {alarm}"))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,307 @@
+//! Draws a cluster and a storm of faults from a seed, then requires the cluster to come back.
+//!
+//! A storm is one of two kinds.
+//!
+//! - **Bounded:** at most a minority of nodes is at fault at once, and a restarted node is at fault
+//!   until it reports itself recovered. Dead nodes stay dead at the end, and the rest must go on.
+//! - **Unbounded:** anything goes, up to the loss of all power, except that at most a minority of
+//!   disks is old or empty at once. Every node is started at the end.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use forewarn_types::NodeId;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::checkers::{Checked, Violation};
+use crate::{Crash, Image, Setup, Weather, World};
+
+const STORM_MS: u64 = 12_000;
+/// Pauses, stalls and stragglers end within this long.
+const OUTAGE_MS_MAX: u64 = 2_500;
+const SETTLE_MS_MAX: u64 = 5_000;
+
+/// What a run went through, to show that the checkers had something to check.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    pub faults: u64,
+    pub old_disks: u64,
+    pub terms_led: u64,
+    pub committed: u64,
+    pub settle_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Act {
+    Start,
+    StartAll,
+    Heal,
+    Backup,
+    Transfer,
+    ChangeMembers,
+    ResetLink,
+    Crash,
+    Restart,
+    OldDisk,
+    Pause,
+    StallDisk,
+    Isolate,
+    Split,
+    PowerCut,
+}
+
+/// Each seed scales these weights, often to nothing, so that rare mixtures get whole runs.
+const ACTS: [(Act, u32); 15] = [
+    (Act::Start, 8),
+    (Act::StartAll, 3),
+    (Act::Heal, 3),
+    (Act::Backup, 2),
+    (Act::Transfer, 1),
+    (Act::ChangeMembers, 2),
+    (Act::ResetLink, 1),
+    (Act::Crash, 3),
+    (Act::Restart, 3),
+    (Act::OldDisk, 5),
+    (Act::Pause, 2),
+    (Act::StallDisk, 2),
+    (Act::Isolate, 3),
+    (Act::Split, 3),
+    (Act::PowerCut, 1),
+];
+
+struct Storm {
+    world: World,
+    bounded: bool,
+    minority: usize,
+    old_max: usize,
+    /// Nodes whose disk went back, until they have recovered.
+    old: BTreeSet<NodeId>,
+    cut_off: BTreeSet<NodeId>,
+    out_until_ms: BTreeMap<NodeId, u64>,
+    /// The members, and nodes that may have become members.
+    invited: BTreeSet<NodeId>,
+    backups: Vec<Vec<Image>>,
+    report: Report,
+}
+
+/// Runs one seed. `adjust` may change the drawn set-up, to plant a bug or turn tracing on.
+pub fn run(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Report, Violation> {
+    let mut storm = Storm::draw(seed, adjust);
+    storm.rage()?;
+    storm.clear()
+}
+
+impl Storm {
+    fn draw(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Self {
+        let mut setup = Setup::nine(seed);
+        let pick = |options: u64, salt: u64| {
+            (seed ^ salt).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_right(32) % options
+        };
+        setup.members = [9, 9, 5, 5, 4][pick(5, 1 << 40) as usize];
+        setup.spares = 2;
+        setup.block_gap_ms_max = [10, 40, 400][pick(3, 2 << 40) as usize];
+        if pick(2, 3 << 40) == 0 {
+            (setup.consensus.window_bytes, setup.consensus.message_bytes) = (2_000, 200);
+            setup.consensus.lag_entries_max = 8;
+        }
+        let minority = usize::from(setup.members - 1) / 2;
+        let mut old_max = minority;
+        if pick(3, 4 << 40) == 0 {
+            setup.consensus.muster_patience_ms = 300;
+            old_max -= minority / 2;
+        }
+        adjust(&mut setup);
+
+        let mut world = World::new(setup);
+        let rng = &mut world.rng;
+        let mut choose = |options: &[u64]| *options.choose(rng).expect("there are options");
+        world.weather = Weather {
+            delay_ms_max: choose(&[1, 5, 40]),
+            flush_ms_max: choose(&[2, 10, 80]),
+            loss: choose(&[0, 0, 1, 10]) as f64 / 100.0,
+            straggle: choose(&[0, 0, 1, 5]) as f64 / 100.0,
+        };
+        Self {
+            bounded: choose(&[0, 1]) == 1,
+            minority,
+            old_max,
+            old: BTreeSet::new(),
+            cut_off: BTreeSet::new(),
+            out_until_ms: BTreeMap::new(),
+            invited: world.history.members.ids().collect(),
+            backups: world.ids().map(|id| vec![world.backup(id)]).collect(),
+            report: Report::default(),
+            world,
+        }
+    }
+
+    fn rage(&mut self) -> Checked {
+        self.world.ids().for_each(|id| self.world.start(id));
+        if self.bounded {
+            // Until the first start is over, every node is at fault.
+            let weather = std::mem::replace(&mut self.world.weather, Weather::CALM);
+            self.world.settle(SETTLE_MS_MAX)?;
+            self.world.weather = weather;
+        }
+        let rng = &mut self.world.rng;
+        let acts = ACTS.map(|(act, weight)| match act {
+            Act::Start | Act::Heal => (act, weight * rng.random_range(1..4)),
+            _ => (act, weight * rng.random_range(0..3)),
+        });
+        let gap_ms_max = 30 << rng.random_range(0..5);
+        while self.world.now_ms < STORM_MS {
+            // Faults cluster around the moments that a node recovers or a term begins.
+            let gap_ms = self.world.rng.random_range(0..gap_ms_max);
+            let mark = |world: &World| (world.recovered.len(), world.history.terms_led());
+            let (before, eager) = (mark(&self.world), self.world.rng.random_bool(0.5));
+            self.world.run_until(gap_ms, |world| eager && mark(world) != before)?;
+            self.old.retain(|id| !self.world.is_recovered(*id));
+            let (act, _) = acts.choose_weighted(&mut self.world.rng, |it| it.1).expect("weights");
+            self.act(*act)?;
+        }
+        Ok(())
+    }
+
+    fn clear(mut self) -> Result<Report, Violation> {
+        self.world.heal();
+        self.world.weather = Weather::CALM;
+        if !self.bounded {
+            self.world.ids().for_each(|id| self.world.start(id));
+        }
+        self.report.settle_ms = self.world.settle(OUTAGE_MS_MAX + SETTLE_MS_MAX)?;
+        self.world.ids().for_each(|id| self.world.start(id));
+        self.world.settle(OUTAGE_MS_MAX + SETTLE_MS_MAX)?;
+        let terms_led = self.world.history.terms_led() as u64;
+        Ok(Report { terms_led, committed: self.world.committed(), ..self.report })
+    }
+
+    fn act(&mut self, act: Act) -> Checked {
+        let (any, leader) = (self.any(), self.world.leader());
+        let id = leader.filter(|_| self.world.rng.random_bool(0.3)).unwrap_or(any);
+        let outage_ms = self.world.rng.random_range(0..OUTAGE_MS_MAX);
+        let coin = self.world.rng.random_bool(0.5);
+        let how = if coin { Crash::Kill } else { Crash::PowerLoss };
+        if self.world.setup.trace {
+            eprintln!("{:>6} {act:?} {id}, if allowed", self.world.now_ms);
+        }
+        match act {
+            Act::Start => self.world.start(any),
+            Act::StartAll => self.world.ids().for_each(|id| self.world.start(id)),
+            Act::Heal => {
+                self.world.heal();
+                self.cut_off.clear();
+            }
+            Act::Backup => {
+                self.world
+                    .ids()
+                    .for_each(|id| self.backups[usize::from(id)].push(self.world.backup(id)));
+            }
+            Act::Transfer => {
+                let to = coin.then_some(any);
+                self.world.command(id, |core, now_ms| core.transfer_leadership(now_ms, to))?;
+            }
+            Act::ChangeMembers => self.change_members(leader.unwrap_or(id), any)?,
+            Act::ResetLink => self.world.reset_link(any, id),
+            Act::Split | Act::PowerCut if self.bounded => {}
+            Act::Split => self.split(coin),
+            Act::PowerCut => {
+                self.report.faults += 1;
+                self.world.ids().for_each(|id| self.world.crash(id, Crash::PowerLoss));
+                self.world.ids().filter(|_| coin).for_each(|id| self.world.start(id));
+            }
+            _ if self.bounded && !self.may_fail(id) => {}
+            fault => self.fail(fault, id, how, outage_ms, coin),
+        }
+        Ok(())
+    }
+
+    fn fail(&mut self, fault: Act, id: NodeId, how: Crash, outage_ms: u64, coin: bool) {
+        self.report.faults += 1;
+        match fault {
+            Act::Pause => self.world.pause(id, outage_ms),
+            Act::StallDisk => self.world.stall_disk(id, outage_ms, coin),
+            Act::Isolate => {
+                self.cut_off.insert(id);
+                let (mute, deaf) =
+                    [(true, true), (true, false), (false, true)][outage_ms as usize % 3];
+                for peer in self.world.ids() {
+                    self.world.network.cuts.extend(mute.then_some((id, peer)));
+                    self.world.network.cuts.extend(deaf.then_some((peer, id)));
+                }
+            }
+            Act::OldDisk if self.old.contains(&id) || self.old.len() < self.old_max => {
+                self.report.old_disks += 1;
+                self.old.insert(id);
+                let image = self.old_image(id);
+                self.world.restore(id, image);
+            }
+            _ => self.world.crash(id, how),
+        }
+        match fault {
+            Act::Pause | Act::StallDisk => {
+                let until_ms = self.out_until_ms.entry(id).or_default();
+                *until_ms = (self.world.now_ms + outage_ms).max(*until_ms);
+            }
+            Act::Restart | Act::OldDisk => self.world.start(id),
+            _ => {}
+        }
+    }
+
+    fn old_image(&mut self, id: NodeId) -> Image {
+        let mut image = self.world.backup(id);
+        let (rng, backups) = (&mut self.world.rng, &self.backups[usize::from(id)]);
+        match rng.random_range(0..4) {
+            0 => image = Image::default(),
+            1 => image.cut_after(rng.random_range(0..=image.log.len() as u64)),
+            2 => image = backups[backups.len() - 1].clone(),
+            _ => image = backups[rng.random_range(0..backups.len())].clone(),
+        }
+        image
+    }
+
+    /// Puts each node on one of two sides.
+    fn split(&mut self, one_way: bool) {
+        self.report.faults += 1;
+        self.world.heal();
+        let (left, right): (Vec<_>, Vec<_>) =
+            self.world.ids().partition(|_| self.world.rng.random());
+        for (&a, &b) in left.iter().flat_map(|a| right.iter().map(move |b| (a, b))) {
+            self.world.cut(a, b);
+            self.world.network.cuts.extend((!one_way).then_some((b, a)));
+        }
+    }
+
+    /// The size moves between the first and one more, which tolerates no fewer faults.
+    fn change_members(&mut self, leader: NodeId, id: NodeId) -> Checked {
+        let Some(status) = self.world.status(leader) else { return Ok(()) };
+        if status.members.0.len() > usize::from(self.world.setup.members) {
+            self.world.command(leader, |core, now_ms| core.remove_member(now_ms, id))?;
+        } else if !self.bounded || self.at_fault().len() < self.minority {
+            let spare =
+                self.world.ids().cycle().skip(id.into()).find(|id| !status.members.contains(*id));
+            let spare = spare.expect("there are more machines than members");
+            self.invited.insert(spare);
+            self.world
+                .command(leader, |core, now_ms| core.add_member(now_ms, World::member(spare)))?;
+        }
+        Ok(())
+    }
+
+    fn may_fail(&self, id: NodeId) -> bool {
+        let at_fault = self.at_fault();
+        at_fault.contains(&id) || at_fault.len() < self.minority
+    }
+
+    fn at_fault(&self) -> Vec<NodeId> {
+        let is_out =
+            |id: &NodeId| self.out_until_ms.get(id).is_some_and(|ms| *ms >= self.world.now_ms);
+        let is_well =
+            |id: &NodeId| self.world.is_recovered(*id) && !self.cut_off.contains(id) && !is_out(id);
+        self.invited.iter().filter(|id| !is_well(id)).copied().collect()
+    }
+
+    fn any(&mut self) -> NodeId {
+        let ids = self.world.ids();
+        self.world.rng.random_range(ids)
+    }
+}

@@ -1,0 +1,316 @@
+//! The simulated cluster: its clock, its queue of things to happen, and what can be done to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use forewarn_consensus::{Alarm, Boot, Config, Core, LogWrite, Status};
+use forewarn_types::{Entry, LogId, Member, Members, NodeId, Payload};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::checkers::{Checked, History, Promise, Violation, require};
+use crate::disk::{Disk, Image};
+use crate::network::{Network, Weather};
+use crate::node::{Input, Node, Process};
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub members: NodeId,
+    /// Further machines, with empty disks, that can be added as members.
+    pub spares: NodeId,
+    pub block_gap_ms_max: u64,
+    pub consensus: Config,
+    /// Prints faults and events as they happen.
+    pub trace: bool,
+}
+
+impl Setup {
+    pub fn nine(seed: u64) -> Self {
+        let consensus = Config::default();
+        Self { seed, members: 9, spares: 0, block_gap_ms_max: 20, consensus, trace: false }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Crash {
+    /// The process dies: peers see their links reset, and unsynced writes survive.
+    Kill,
+    /// The machine dies: peers hear nothing, and unsynced writes may be lost.
+    PowerLoss,
+}
+
+pub struct World {
+    pub weather: Weather,
+    pub(crate) setup: Setup,
+    pub(crate) now_ms: u64,
+    pub(crate) rng: SmallRng,
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) network: Network,
+    pub(crate) history: History,
+    /// Running nodes that have reported `CaughtUp`.
+    pub(crate) recovered: BTreeSet<NodeId>,
+    pub(crate) overridden: bool,
+    pub(crate) messages: u64,
+    /// Keyed by time, then by the order of scheduling.
+    agenda: BTreeMap<(u64, u64), (NodeId, Input)>,
+    scheduled: u64,
+}
+
+impl World {
+    /// A cluster as set-up leaves it. No node runs yet.
+    pub fn new(setup: Setup) -> Self {
+        let members = Members((0..setup.members).map(Self::member).collect());
+        let id = LogId { term: 0, index: 1 };
+        let first = Entry { id, payload: Payload::Members(members.clone()) };
+        let node = |id| {
+            let log = if id < setup.members { vec![first.clone()] } else { Vec::new() };
+            Node { disk: Disk::holding(Image { log, ..Image::default() }), ..Node::default() }
+        };
+        Self {
+            weather: Weather::CALM,
+            now_ms: 0,
+            rng: SmallRng::seed_from_u64(setup.seed),
+            nodes: (0..setup.members + setup.spares).map(node).collect(),
+            network: Network::default(),
+            history: History::new(first, members),
+            recovered: BTreeSet::new(),
+            overridden: false,
+            messages: 0,
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+            setup,
+        }
+    }
+
+    pub fn member(id: NodeId) -> Member {
+        Member { id, address: format!("node{id}") }
+    }
+
+    pub fn ids(&self) -> std::ops::Range<NodeId> {
+        0..self.nodes.len() as NodeId
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    /// The last index that any node has announced as committed.
+    pub fn committed(&self) -> u64 {
+        self.history.last_index()
+    }
+
+    pub fn messages(&self) -> u64 {
+        self.messages
+    }
+
+    pub fn status(&self, id: NodeId) -> Option<Status> {
+        self.nodes[usize::from(id)].process.as_ref().map(|process| process.core.status())
+    }
+
+    pub fn alarm(&self, id: NodeId) -> Option<Alarm> {
+        self.nodes[usize::from(id)].alarm
+    }
+
+    /// The node that leads the newest term, among those that believe they lead.
+    pub fn leader(&self) -> Option<NodeId> {
+        let term = |id: NodeId| self.nodes[usize::from(id)].process.as_ref()?.leading;
+        self.ids().filter(|&id| term(id).is_some()).max_by_key(|&id| term(id))
+    }
+
+    pub fn is_up(&self, id: NodeId) -> bool {
+        self.nodes[usize::from(id)].process.is_some()
+    }
+
+    pub fn is_recovered(&self, id: NodeId) -> bool {
+        self.recovered.contains(&id)
+    }
+
+    pub fn start(&mut self, id: NodeId) {
+        self.boot(id, false);
+    }
+
+    /// Starts a node with the operator's override, giving up every entry after `kept`.
+    pub fn start_forced(&mut self, id: NodeId, kept: u64) {
+        self.overridden = true;
+        self.history.forget_after(kept);
+        for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
+            process.committed_at_boot = process.committed_at_boot.min(kept);
+        }
+        self.boot(id, true);
+    }
+
+    fn boot(&mut self, id: NodeId, force: bool) {
+        let node = &mut self.nodes[usize::from(id)];
+        if node.process.is_some() {
+            return;
+        }
+        let (image, nonce) = (&node.disk.durable, self.rng.random());
+        let applied = image.applied;
+        let boot = Boot { id, nonce, term: image.term, log: image.shape(), applied, force };
+        node.process = Some(Process {
+            core: Core::new(self.setup.consensus.clone(), boot, self.now_ms),
+            nonce,
+            paused_until_ms: 0,
+            timer_ms: self.now_ms,
+            flushing: false,
+            announced: applied,
+            committed_at_boot: if self.history.last_index() > 1 {
+                self.history.last_index()
+            } else {
+                0
+            },
+            leading: None,
+        });
+        self.schedule(self.now_ms, id, Input::Timer);
+    }
+
+    pub fn crash(&mut self, id: NodeId, how: Crash) {
+        let node = &mut self.nodes[usize::from(id)];
+        if node.process.take().is_none() {
+            return;
+        }
+        if how == Crash::PowerLoss {
+            node.disk.cut_power(&mut self.rng);
+        }
+        while let Some(write) = node.disk.sync_one(u64::MAX) {
+            if let LogWrite::Append(entries) = write {
+                self.history.flushed(id, &entries);
+            }
+        }
+        node.disk = Disk::holding(std::mem::take(&mut node.disk.durable));
+        self.recovered.remove(&id);
+        // Messages under way may still reach the node's next run.
+        self.agenda.retain(|_, (to, input)| *to != id || matches!(input, Input::Message { .. }));
+        if how == Crash::Kill {
+            self.ids().for_each(|peer| self.reset_link(peer, id));
+        }
+    }
+
+    /// Tells `id` that its link to `peer` broke.
+    pub fn reset_link(&mut self, id: NodeId, peer: NodeId) {
+        let at_ms = self.now_ms + self.weather.delay_ms_max + self.rng.random_range(0..=2);
+        self.schedule(at_ms, id, Input::LinkReset(peer));
+    }
+
+    pub fn backup(&self, id: NodeId) -> Image {
+        self.nodes[usize::from(id)].disk.durable.clone()
+    }
+
+    /// Cuts a node's power, if it runs, and swaps its disk.
+    pub fn restore(&mut self, id: NodeId, image: Image) {
+        self.crash(id, Crash::PowerLoss);
+        self.nodes[usize::from(id)].disk = Disk::holding(image);
+    }
+
+    pub fn pause(&mut self, id: NodeId, for_ms: u64) {
+        let until_ms = self.now_ms + for_ms;
+        if let Some(process) = self.process(id) {
+            process.paused_until_ms = process.paused_until_ms.max(until_ms);
+        }
+    }
+
+    /// No flush finishes for a while. If `failing`, the node is told.
+    pub fn stall_disk(&mut self, id: NodeId, for_ms: u64, failing: bool) {
+        let disk = &mut self.nodes[usize::from(id)].disk;
+        disk.stalled_until_ms = disk.stalled_until_ms.max(self.now_ms + for_ms);
+        if failing {
+            self.schedule(
+                self.now_ms + for_ms.min(2 * self.setup.block_gap_ms_max),
+                id,
+                Input::WriteFailed,
+            );
+        }
+    }
+
+    /// Loses all that `from` sends to `to`, until [`Self::heal`].
+    pub fn cut(&mut self, from: NodeId, to: NodeId) {
+        self.network.cuts.insert((from, to));
+    }
+
+    pub fn isolate(&mut self, id: NodeId) {
+        for peer in self.ids() {
+            self.cut(id, peer);
+            self.cut(peer, id);
+        }
+    }
+
+    pub fn heal(&mut self) {
+        self.network.cuts.clear();
+    }
+
+    /// An operator's command to a running node. `command` is also given the time.
+    pub fn command<T>(
+        &mut self,
+        id: NodeId,
+        command: impl FnOnce(&mut Core, u64) -> T,
+    ) -> Result<Option<T>, Violation> {
+        let now_ms = self.now_ms;
+        let awake = self.process(id).filter(|process| process.paused_until_ms <= now_ms);
+        let Some(process) = awake else { return Ok(None) };
+        let result = command(&mut process.core, now_ms);
+        self.drain(id).map(|()| Some(result))
+    }
+
+    pub fn run_for(&mut self, ms: u64) -> Checked {
+        self.run_until(ms, |_| false).map(drop)
+    }
+
+    /// Returns how long `done` took to hold, or `None` if it did not within `limit_ms`.
+    pub fn run_until(
+        &mut self,
+        limit_ms: u64,
+        mut done: impl FnMut(&Self) -> bool,
+    ) -> Result<Option<u64>, Violation> {
+        let start_ms = self.now_ms;
+        while !done(self) {
+            let next = self.agenda.first_entry().filter(|it| it.key().0 <= start_ms + limit_ms);
+            let Some(((at_ms, _), (id, input))) = next.map(|it| it.remove_entry()) else {
+                self.now_ms = start_ms + limit_ms;
+                return Ok(None);
+            };
+            self.now_ms = self.now_ms.max(at_ms);
+            match self.process(id).map(|process| process.paused_until_ms) {
+                Some(until_ms) if until_ms > at_ms => self.schedule(until_ms, id, input),
+                _ => self.handle(id, input)?,
+            }
+        }
+        Ok(Some(self.now_ms - start_ms))
+    }
+
+    /// Requires every running member to recover and announce an entry made from now on, within
+    /// `limit_ms`. Returns how long that took.
+    pub fn settle(&mut self, limit_ms: u64) -> Result<u64, Violation> {
+        let newest = self
+            .nodes
+            .iter()
+            .map(|node| node.disk.written.log.last())
+            .max_by_key(|it| it.map(|it| it.id));
+        let newest = newest.flatten().map(|entry| entry.id);
+        let settled = |world: &Self, id: NodeId| {
+            let node = &world.nodes[usize::from(id)];
+            node.process.as_ref().is_none_or(|process| {
+                let announced = node.disk.written.log[..process.announced as usize].last();
+                world.is_recovered(id) && announced.map(|entry| entry.id) > newest
+            })
+        };
+        let all_settled = |world: &Self| world.history.members.ids().all(|id| settled(world, id));
+        let took_ms = self.run_until(limit_ms, all_settled)?;
+        require(took_ms.is_some(), Promise::Live, || {
+            let describe = |id| format!("\n  node {id}: {:?}", self.status(id));
+            format!("not settled in {limit_ms} ms{}", self.ids().map(describe).collect::<String>())
+        })?;
+        Ok(took_ms.unwrap_or(limit_ms))
+    }
+
+    pub(crate) fn process(&mut self, id: NodeId) -> Option<&mut Process> {
+        self.nodes[usize::from(id)].process.as_mut()
+    }
+
+    /// Only a message outlasts the run of the node that it was meant for.
+    pub(crate) fn schedule(&mut self, at_ms: u64, id: NodeId, input: Input) {
+        if self.is_up(id) || matches!(input, Input::Message { .. }) {
+            self.scheduled += 1;
+            self.agenda.insert((at_ms, self.scheduled), (id, input));
+        }
+    }
+}
