@@ -140,7 +140,9 @@ impl Core {
         // commit, and only a muster will do.
         let usable = |progress: &Progress| !matches!(progress.trust, Trust::Waiting { .. });
         if !self.hears_majority(self.log.voters(), usable) {
-            return self.resign(None);
+            self.resign(None);
+            // Its log is the best, so a muster would be waiting for it.
+            return self.lose_leader(self.id, 0);
         }
         for id in leadership.followers.keys().copied().collect::<Vec<_>>() {
             self.send_heartbeat(id);

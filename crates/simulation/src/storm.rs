@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use forewarn_types::NodeId;
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::checkers::{Checked, Violation};
 use crate::{Crash, Image, Setup, Weather, World};
@@ -47,11 +47,12 @@ enum Act {
     StallDisk,
     Isolate,
     Split,
+    Defect,
     PowerCut,
 }
 
 /// Each seed scales these weights, often to nothing, so that rare mixtures get whole runs.
-const ACTS: [(Act, u32); 15] = [
+const ACTS: [(Act, u32); 16] = [
     (Act::Start, 8),
     (Act::StartAll, 3),
     (Act::Heal, 3),
@@ -66,6 +67,7 @@ const ACTS: [(Act, u32); 15] = [
     (Act::StallDisk, 2),
     (Act::Isolate, 3),
     (Act::Split, 3),
+    (Act::Defect, 2),
     (Act::PowerCut, 1),
 ];
 
@@ -110,6 +112,8 @@ impl Storm {
             setup.consensus.muster_patience_ms = 300;
             old_max -= minority / 2;
         }
+        // Safety must not rest on a deposed leader's clock.
+        setup.consensus.quorum_ms *= 1 + 2 * pick(2, 5 << 40);
         adjust(&mut setup);
 
         let mut world = World::new(setup);
@@ -202,8 +206,12 @@ impl Storm {
             }
             Act::ChangeMembers => self.change_members(leader.unwrap_or(id), any)?,
             Act::ResetLink => self.world.reset_link(any, id),
-            Act::Split | Act::PowerCut if self.bounded => {}
-            Act::Split => self.split(coin),
+            Act::Split | Act::Defect | Act::PowerCut if self.bounded => {}
+            Act::Defect => self.defect(outage_ms)?,
+            Act::Split => {
+                let side: Vec<_> = self.world.ids().filter(|_| self.world.rng.random()).collect();
+                self.split(&side, coin);
+            }
             Act::PowerCut => {
                 self.report.faults += 1;
                 self.world.ids().for_each(|id| self.world.crash(id, Crash::PowerLoss));
@@ -259,16 +267,32 @@ impl Storm {
         image
     }
 
-    /// Puts each node on one of two sides.
-    fn split(&mut self, one_way: bool) {
+    /// Cuts `side` off from the rest.
+    fn split(&mut self, side: &[NodeId], one_way: bool) {
         self.report.faults += 1;
         self.world.heal();
-        let (left, right): (Vec<_>, Vec<_>) =
-            self.world.ids().partition(|_| self.world.rng.random());
-        for (&a, &b) in left.iter().flat_map(|a| right.iter().map(move |b| (a, b))) {
-            self.world.cut(a, b);
-            self.world.network.cuts.extend((!one_way).then_some((b, a)));
+        for outsider in self.world.ids().filter(|id| !side.contains(id)) {
+            for &insider in side {
+                self.world.cut(insider, outsider);
+                self.world.network.cuts.extend((!one_way).then_some((outsider, insider)));
+            }
         }
+    }
+
+    /// Strands the leader one short of a majority. A node from the other side, where a successor
+    /// may have been elected, then joins it with an old disk. Independent faults hardly ever do this.
+    fn defect(&mut self, after_ms: u64) -> Checked {
+        let Some(leader) = self.world.leader() else { return Ok(()) };
+        let mut members: Vec<_> =
+            self.world.history.members.ids().filter(|id| *id != leader).collect();
+        members.shuffle(&mut self.world.rng);
+        members.insert(0, leader);
+        let majority = self.world.history.members.majority();
+        self.split(&members[..majority - 1], false);
+        self.world.run_for(after_ms / 2)?;
+        self.fail(Act::OldDisk, members[majority - 1], Crash::PowerLoss, 0, false);
+        self.split(&members[..majority], false);
+        self.world.run_for(after_ms / 8)
     }
 
     /// The size moves between the first and one more, which tolerates no fewer faults.
