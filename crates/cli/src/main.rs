@@ -1,5 +1,6 @@
 //! The `forewarn` command. It parses arguments, prepares the process, and calls the libraries.
 
+mod check;
 mod devnet;
 mod process;
 mod progress;
@@ -23,6 +24,12 @@ enum Command {
     Devnet(Box<devnet::Args>),
     /// Run one node. With an empty data folder, it rejoins its cluster by itself.
     Node(NodeDir),
+    /// Execute a stopped node's chain again from genesis, with no hints, and compare every block.
+    Replay(NodeDir),
+    /// Scan a stopped node's whole state and log against their commitments.
+    Verify(NodeDir),
+    /// Load a cluster, time its receipts and check every answer. The last line is JSON.
+    Bench(Box<forewarn_bench::Args>),
 }
 
 #[derive(clap::Args)]
@@ -38,6 +45,13 @@ fn main() -> ExitCode {
     let result = match command {
         Command::Devnet(args) => devnet::run(&args),
         Command::Node(NodeDir { dir }) => run_node(&dir),
+        Command::Replay(NodeDir { dir }) => {
+            check::run(forewarn_audit::replay, &dir).map(process::print)
+        }
+        Command::Verify(NodeDir { dir }) => {
+            check::run(forewarn_audit::verify, &dir).map(process::print)
+        }
+        Command::Bench(args) => forewarn_bench::run(*args),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

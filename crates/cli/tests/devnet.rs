@@ -1,0 +1,68 @@
+//! The fixed interfaces, on real processes.
+
+mod harness;
+
+use std::fs;
+
+use alloy_primitives::{Address, U256};
+use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
+use rustix::process::test_kill_process;
+use serde_json::json;
+
+const PAYEE: Address = Address::repeat_byte(0x77);
+
+#[test]
+fn a_payment_survives_reopening_and_the_stopped_nodes_check_out() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let receipt = devnet.client(devnet.follower()).send(&wallet.pay(PAYEE, 7));
+    assert_eq!(receipt["status"], "0x1");
+    for command in ["node", "replay", "verify"] {
+        assert!(fails(&mut devnet.node_command(0, &[command])).contains("in use"));
+    }
+    assert!(fails(&mut devnet.command(&["devnet"])).contains("in use"));
+
+    let pids: Vec<_> = devnet.ids().into_iter().map(|id| devnet.pid(id)).collect();
+    devnet.signal(4, Signal::STOP);
+    devnet.stop();
+    assert!(pids.into_iter().all(|pid| test_kill_process(pid).is_err()));
+    assert!(!devnet.dir().join("cluster.json").exists());
+    for command in ["replay", "verify"] {
+        succeeds(&mut devnet.node_command(1, &[command]));
+    }
+
+    devnet.open(&["--warming", "off"]);
+    let client = devnet.client(devnet.follower());
+    assert_eq!(
+        client.call("eth_getTransactionReceipt", json!([receipt["transactionHash"]])),
+        receipt
+    );
+    let second = client.send(&wallet.pay(PAYEE, 1));
+    assert_eq!(client.balance(PAYEE, &second["blockNumber"]), U256::from(8));
+}
+
+#[test]
+fn a_dead_node_is_reaped_and_left_for_its_operator_to_start() {
+    let mut devnet = Devnet::start(4, &[]);
+    let victim = devnet.leader();
+    devnet.end_node(victim, Signal::KILL);
+    let receipt = devnet.client(devnet.follower()).send(&Wallet::new(0).pay(PAYEE, 7));
+    assert_eq!(devnet.client(victim).role(), None);
+    let log = devnet.scratch().join("devnet.log");
+    let reported = || fs::read_to_string(&log).unwrap().contains(&format!("node {victim} ended"));
+    eventually("the death is reported", || reported().then_some(()));
+
+    devnet.start_node(victim);
+    devnet.wait_until_serving(victim);
+    assert_eq!(devnet.client(victim).balance(PAYEE, &receipt["blockNumber"]), U256::from(7));
+}
+
+#[test]
+fn a_node_that_cannot_start_stops_the_devnet_with_its_reason() {
+    let devnet = Devnet::unstarted();
+    let base_port = devnet.ports.base().to_string();
+    let flags = ["devnet", "--nodes", "4", "--cache", "64MiB", "--base-port", &base_port];
+    succeeds(devnet.command(&flags).arg("--create-only"));
+    fs::remove_file(devnet.node_dir(2).join("keys/node.key")).unwrap();
+    let error = fails(&mut devnet.command(&flags));
+    assert!(error.contains("node 2 ended") && error.contains("node.key"), "{error}");
+}
