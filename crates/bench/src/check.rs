@@ -75,7 +75,8 @@ pub fn check(
     let mut wrong = load.wrong();
     fetch_missing_receipts(world, load, &nodes[0], &mut wrong)?;
     let settings = load.settings();
-    let against_model = settings.first_block == 0 && settings.shard.count == 1;
+    let against_model =
+        settings.shard.count == 1 && settings.first_nonces.iter().all(|&it| it == 0);
 
     let mut applied: Vec<(Inclusion, &Record)> =
         load.records().filter_map(|record| Some((record.inclusion?, record))).collect();

@@ -40,7 +40,6 @@ pub fn run(args: Args) -> Result<()> {
         println!("{}", json!({"written": dir}));
         return Ok(());
     }
-    system::allow_many_files();
     let mut reports = Vec::new();
     for variant in args.variants()? {
         let world = Arc::new(World::new(variant.options.recipe()));

@@ -32,18 +32,6 @@ pub(crate) fn widen_pipe(pipe: &impl std::os::fd::AsRawFd) {
     unsafe { libc::fcntl(pipe.as_raw_fd(), libc::F_SETPIPE_SZ, 1 << 20) };
 }
 
-/// Raises the limit on open files as far as it goes.
-pub(crate) fn allow_many_files() {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: both calls are given a valid `rlimit`.
-    unsafe {
-        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
-            limit.rlim_cur = limit.rlim_max;
-            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
-        }
-    }
-}
-
 /// The cores that this process may use.
 pub(crate) fn cores() -> Vec<usize> {
     // SAFETY: a zeroed set is valid, its size is passed with it, and each index is within it.
