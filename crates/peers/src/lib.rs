@@ -63,7 +63,7 @@ pub struct Options {
     pub listen: String,
     pub members: Members,
     pub credentials: Credentials,
-    /// The hash of block 0. A node with another is refused.
+    /// The digest of the genesis. A node with another is refused.
     pub genesis: B256,
 }
 

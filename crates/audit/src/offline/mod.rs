@@ -61,7 +61,7 @@ fn check(node_dir: &Path, execute: bool, progress: &Progress) -> Result<Report> 
     let genesis = read_genesis(&node.data())?;
     let _lock = FolderLock::take(node_dir)?;
     if node.config_file().exists() {
-        let (found, configured) = (genesis.block().hash, node.load_config()?.cluster.genesis);
+        let (found, configured) = (genesis.identity(), node.load_config()?.cluster.genesis);
         if found != configured {
             return Err(Error::Genesis { found, configured });
         }
