@@ -20,14 +20,6 @@ const GUESSES_MAX: usize = 4096;
 /// `Err(None)` is an attempt that was abandoned.
 pub(super) type Attempt = Result<Executed, Option<Refusal>>;
 
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Sight {
-    /// The state as it is.
-    Real,
-    /// The state as it is expected to be once every lane has run.
-    Planned,
-}
-
 /// What the last attempt met, and what scouts remember between attempts.
 #[derive(Default)]
 pub(super) struct Scratch {
@@ -53,10 +45,12 @@ impl Scratch {
 
 impl<T> Executor<T> {
     /// Runs a candidate for the open block, and changes no state. `None` if it was withdrawn.
+    ///
+    /// It sees every lane's plan, except that of the lane it is the front of, which comes after it.
     pub(super) fn attempt(
         &mut self,
         candidate: &Candidate<T>,
-        sight: Sight,
+        front_of: Option<LaneId>,
         host: &mut impl Host<Tag = T>,
     ) -> Option<Attempt> {
         if host.withdrawn(candidate) {
@@ -69,10 +63,10 @@ impl<T> Executor<T> {
         self.scratch.reads.clear();
         self.scratch.misses.clear();
         self.scratch.lanes.clear();
-        let lanes = (sight == Sight::Planned && !self.lanes.is_empty()).then_some(&self.lanes);
         let mut view = View {
             candidate,
-            lanes,
+            lanes: &self.lanes,
+            front_of,
             pending: &self.pending,
             scratch: &mut self.scratch,
             host,
@@ -96,7 +90,8 @@ impl<T> Executor<T> {
 
 struct View<'a, H: Host> {
     candidate: &'a Candidate<H::Tag>,
-    lanes: Option<&'a Lanes<H::Tag>>,
+    lanes: &'a Lanes<H::Tag>,
+    front_of: Option<LaneId>,
     pending: &'a Pending,
     scratch: &'a mut Scratch,
     host: &'a mut H,
@@ -125,7 +120,9 @@ impl<H: Host> View<'_, H> {
     fn look_up(&mut self, key: &Key) -> Option<Value> {
         let ordinal = self.scratch.reads.len();
         self.scratch.reads.push(*key);
-        if let Some((lane, value)) = self.lanes.and_then(|lanes| lanes.planned(key)) {
+        if let Some((lane, value)) = self.lanes.planned(key)
+            && Some(lane) != self.front_of
+        {
             if !self.scratch.lanes.contains(&lane) {
                 self.scratch.lanes.push(lane);
             }

@@ -17,13 +17,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256};
-use foldhash::HashMap;
 use forewarn_block::Included;
 use forewarn_evm::{Machine, Unavailable};
 use forewarn_state::Use;
 use forewarn_types::{BlockEnv, ChainSpec, Key, Refusal, Transaction, Value, Write};
 
-use self::attempt::{Attempt, Scratch, Sight};
+use self::attempt::{Attempt, Scratch};
 use self::holds::Holds;
 use self::lanes::{LaneId, Lanes};
 use self::pending::Pending;
@@ -122,9 +121,6 @@ pub struct Executor<T> {
     coinbase: Key,
     pending: Pending,
     ready: VecDeque<Candidate<T>>,
-    /// Candidates that missed for the first time. Most never miss again, so they get no plan for
-    /// others to queue behind.
-    parked: HashMap<Ticket, Candidate<T>>,
     lanes: Lanes<T>,
     holds: Holds<T>,
     scratch: Scratch,
@@ -141,7 +137,6 @@ impl<T> Executor<T> {
             coinbase: Key::Account(spec.coinbase),
             pending: Pending::new(spec.block_gas_limit, head, head_timestamp_ms),
             ready: VecDeque::new(),
-            parked: HashMap::default(),
             lanes: Lanes::default(),
             holds: Holds::default(),
             scratch: Scratch::default(),
@@ -166,10 +161,7 @@ impl<T> Executor<T> {
 
     /// The reads of one [`Host::fetch`] are in.
     pub fn loaded(&mut self, ticket: Ticket) {
-        match self.parked.remove(&ticket) {
-            Some(candidate) => self.ready.push_back(candidate),
-            None => self.lanes.loaded(ticket),
-        }
+        self.lanes.loaded(ticket);
     }
 
     /// The cache now holds the state after block `number`.
@@ -191,7 +183,7 @@ impl<T> Executor<T> {
 
     /// Whether no candidate is ready or waiting for a read. Some may be held.
     pub fn is_idle(&self) -> bool {
-        self.ready.is_empty() && self.parked.is_empty() && self.lanes.is_empty()
+        self.ready.is_empty() && self.lanes.is_empty()
     }
 
     /// Moves one candidate or one lane on. Returns false if nothing can move.
@@ -206,41 +198,41 @@ impl<T> Executor<T> {
         true
     }
 
-    /// Runs the front of a lane on real state. If it misses, the plan behind it is made again.
-    fn run_front(
-        &mut self,
-        lane: LaneId,
-        mut candidate: Candidate<T>,
-        host: &mut impl Host<Tag = T>,
-    ) {
-        let Some(attempt) = self.attempt(&candidate, Sight::Real, host) else { return };
+    /// Runs the front of a lane. If it must wait again, the plan behind it is made afresh.
+    fn run_front(&mut self, lane: LaneId, candidate: Candidate<T>, host: &mut impl Host<Tag = T>) {
+        let Some(attempt) = self.attempt(&candidate, Some(lane), host) else { return };
         if self.scratch.is_real() {
             return self.conclude(candidate, attempt, host);
         }
         let foreseen = candidate.missed.is_none_or(|key| self.scratch.reads.contains(&key));
         let behind = self.lanes.unplan(lane, foreseen);
-        if self.charge_miss(&mut candidate, &attempt) {
-            self.plan(lane, candidate, attempt, host);
-        } else {
-            host.too_wide(candidate.afresh());
-        }
+        self.wait(candidate, attempt, Some(lane), false, host);
         for candidate in behind {
             self.place(candidate, true, host);
         }
     }
 
-    /// Runs a candidate that stands in no lane, or finds it a place to wait. One that is
-    /// `returning` has just had its plan dropped, and keeps its turn.
-    fn place(
+    /// Runs a candidate that stands in no lane, or finds it one.
+    fn place(&mut self, candidate: Candidate<T>, returning: bool, host: &mut impl Host<Tag = T>) {
+        let Some(attempt) = self.attempt(&candidate, None, host) else { return };
+        if self.scratch.is_real() {
+            self.conclude(candidate, attempt, host);
+        } else {
+            self.wait(candidate, attempt, None, returning, host);
+        }
+    }
+
+    /// Puts a scouted candidate behind the lanes whose plans it read. If there are none, it is the
+    /// front of its `own` lane or a new one. One that is `returning` has just had its plan dropped,
+    /// and keeps its turn.
+    fn wait(
         &mut self,
         mut candidate: Candidate<T>,
+        attempt: Attempt,
+        own: Option<LaneId>,
         returning: bool,
         host: &mut impl Host<Tag = T>,
     ) {
-        let Some(attempt) = self.attempt(&candidate, Sight::Planned, host) else { return };
-        if self.scratch.is_real() {
-            return self.conclude(candidate, attempt, host);
-        }
         if matches!(attempt, Err(Some(Refusal::NonceTooHigh { .. }))) && !candidate.overdue {
             return self.holds.insert(candidate, self.now);
         }
@@ -255,17 +247,11 @@ impl<T> Executor<T> {
                 candidate.laned_at.get_or_insert(self.now);
                 self.lanes.push_unplanned(lane, candidate);
             }
-            None if !self.charge_miss(&mut candidate, &attempt) => {
-                host.too_wide(candidate.afresh())
-            }
-            None if candidate.misses == 1 && !returning => {
-                let ticket = self.fetch(&mut candidate, host);
-                self.parked.insert(ticket, candidate);
-            }
-            None => {
-                let lane = self.lanes.found();
+            None if self.charge_miss(&mut candidate, &attempt) => {
+                let lane = own.unwrap_or_else(|| self.lanes.found());
                 self.plan(lane, candidate, attempt, host);
             }
+            None => host.too_wide(candidate.afresh()),
         }
     }
 
@@ -277,17 +263,6 @@ impl<T> Executor<T> {
         !(self.scratch.overflowed() || persistent || candidate.misses > MISSES_MAX)
     }
 
-    /// Starts the reads that the last attempt missed, if any.
-    fn fetch(&mut self, candidate: &mut Candidate<T>, host: &mut impl Host<Tag = T>) -> Ticket {
-        self.tickets += 1;
-        let ticket = Ticket(self.tickets);
-        candidate.missed = self.scratch.misses.first().map(|miss| miss.key);
-        if candidate.missed.is_some() {
-            host.fetch(candidate, &self.scratch.misses, ticket);
-        }
-        ticket
-    }
-
     /// Puts a candidate at the end of a lane's plan, with the writes that its scout expects.
     fn plan(
         &mut self,
@@ -296,7 +271,12 @@ impl<T> Executor<T> {
         attempt: Attempt,
         host: &mut impl Host<Tag = T>,
     ) {
-        let ticket = self.fetch(&mut candidate, host);
+        self.tickets += 1;
+        let ticket = Ticket(self.tickets);
+        candidate.missed = self.scratch.misses.first().map(|miss| miss.key);
+        if candidate.missed.is_some() {
+            host.fetch(&mut candidate, &self.scratch.misses, ticket);
+        }
         let mut writes = attempt.map(|executed| executed.writes).unwrap_or_default();
         // Every transaction pays the coinbase, and planning that would put them all in one lane.
         writes.retain(|write| write.key != self.coinbase);
