@@ -30,8 +30,6 @@ enum Command {
     Verify(NodeDir),
     /// Load a cluster, time its receipts and check every answer. The last line is JSON.
     Bench(Box<forewarn_bench::Args>),
-    /// Load a ledger with signed payments, time the receipts, and check every answer.
-    Bench(forewarn_bench::Args),
 }
 
 #[derive(clap::Args)]
@@ -54,7 +52,6 @@ fn main() -> ExitCode {
             check::run(forewarn_audit::verify, &dir).map(process::print)
         }
         Command::Bench(args) => forewarn_bench::run(*args),
-        Command::Bench(args) => forewarn_bench::run(args),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,
