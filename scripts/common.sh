@@ -1,0 +1,79 @@
+# shellcheck shell=bash
+# Sourced by every script: strict mode, the repository's root as the working folder, and the
+# installers. Each installer does nothing when what it installs is already there.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+PATH="$HOME/.cargo/bin:$PATH"
+target=${CARGO_TARGET_DIR:-$PWD/target}
+
+say() { printf '\n== %s\n' "$*" >&2; }
+
+as_root() {
+    if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+# Installs the Debian packages that are missing. Elsewhere it only names them.
+need_packages() {
+    if ! command -v apt-get >/dev/null; then
+        echo "This is not Debian; assuming the equivalents of: $*" >&2
+        return
+    fi
+    local package missing=()
+    for package; do
+        [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
+            missing+=("$package")
+    done
+    ((${#missing[@]})) || return 0
+    say "Installing ${missing[*]}"
+    as_root apt-get update -qq
+    as_root env DEBIAN_FRONTEND=noninteractive \
+        apt-get install -qq --no-install-recommends "${missing[@]}" >/dev/null
+}
+
+# Whether version $1 is $2 or later.
+at_least() { [[ -n $1 ]] && printf '%s\n' "$2" "$1" | sort --check=quiet --version-sort; }
+
+# A C compiler, and a Rust as new as Cargo.toml asks: the one here, Debian's, or rustup's.
+need_rust() {
+    local wanted offered
+    wanted=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+    need_packages build-essential ca-certificates
+    at_least "$(rustc --version 2>/dev/null | cut -d' ' -f2)" "$wanted" && return
+    if ! command -v rustup >/dev/null && command -v apt-get >/dev/null; then
+        as_root apt-get update -qq
+        offered=$(LC_ALL=C apt-cache policy rustc-web | sed -n 's/ *Candidate: \([0-9]\)/\1/p')
+        if at_least "$offered" "$wanted"; then
+            need_packages rustc-web cargo-web rustfmt-web rust-web-clippy
+            return
+        fi
+    fi
+    say "Installing Rust $wanted with rustup"
+    if ! command -v rustup >/dev/null; then
+        need_packages curl
+        curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs | sh -s -- -y --default-toolchain "$wanted"
+    fi
+    rustup toolchain install "$wanted"
+    export RUSTUP_TOOLCHAIN=$wanted
+}
+
+# Node.js and npm, from Debian unless they are already on the path.
+need_node() {
+    command -v npm >/dev/null || need_packages nodejs npm
+}
+
+# Puts the Python packages of a requirements file on the path, in an environment under target/.
+need_python() {
+    local environment=$target/python
+    python3 -c 'import ensurepip' 2>/dev/null || need_packages python3 python3-venv
+    [[ -x $environment/bin/pip ]] || python3 -m venv "$environment"
+    "$environment/bin/pip" install --quiet --disable-pip-version-check --requirement "$1"
+    PATH="$environment/bin:$PATH"
+}
+
+build_release() {
+    need_rust
+    say "Building (several minutes the first time)"
+    cargo build --release --locked --package forewarn
+    # shellcheck disable=SC2034 # For the caller.
+    forewarn=$target/release/forewarn
+}
