@@ -90,7 +90,7 @@ impl Replicas {
     }
 
     fn alarm(&self, id: NodeId) -> Option<Alarm> {
-        self.auditors[usize::from(id)].read().as_ref()?.alarm().borrow().clone()
+        self.auditors[usize::from(id)].read().as_ref()?.alarm()
     }
 
     #[track_caller]

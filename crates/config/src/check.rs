@@ -11,6 +11,8 @@ use crate::{Faults, Mistake, NodeConfig, from_toml};
 
 /// Below this, the write buffer and the entries of a few transactions would not fit.
 const CACHE_MIN: ByteSize = ByteSize::kib(64);
+/// Followers read a little behind the head to audit a block, and so does any slow client.
+const HISTORY_BLOCKS_MIN: u64 = 4096;
 const WORKER_THREADS_MAX: usize = 1024;
 const LOG_LEVELS: [&str; 5] = ["error", "warn", "info", "debug", "trace"];
 
@@ -35,6 +37,13 @@ impl NodeConfig {
         vec![
             ("cache", check_cache(self.cache)),
             ("audit_share", check_share(self.audit_share)),
+            (
+                "history_blocks",
+                require(
+                    self.history_blocks.is_none_or(|blocks| blocks >= HISTORY_BLOCKS_MIN),
+                    &format!("must be at least {HISTORY_BLOCKS_MIN}"),
+                ),
+            ),
             (
                 "worker_threads",
                 require(

@@ -12,6 +12,7 @@ impl Display for NodeConfig {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
         let Self { id, audit_share, listen, cluster, logging, faults, .. } = self;
         let (cache, disk, warming) = (exact(self.cache), value(self.disk), value(self.warming));
+        let history_blocks = optional("history_blocks", self.history_blocks, "25_000_000");
         let worker_threads = optional("worker_threads", self.worker_threads, "4");
         let (rpc, peers, admin) = (value(&listen.rpc), value(&listen.peers), value(&listen.admin));
         let (format, level) = (value(logging.format), value(&logging.level));
@@ -42,6 +43,10 @@ warming = {warming}
 
 # The share of committed blocks that followers execute again to check the leader, from 0 to 1.
 audit_share = {audit_share:?}
+
+# Serve state only this many blocks back, and drop its index for the rest, which cannot be undone.
+# Blocks, receipts and logs are kept regardless.
+{history_blocks}
 
 # Threads for requests, signatures and speculation. Left out, the node counts its cores.
 {worker_threads}

@@ -22,6 +22,8 @@ pub struct NodeConfig {
     /// The share of committed blocks that the followers, between them, execute again.
     #[serde(default = "default_audit_share")]
     pub audit_share: f64,
+    /// How many blocks back state can be read. `None` is all the way to the genesis.
+    pub history_blocks: Option<u64>,
     /// Threads for requests, signatures and speculation. `None` lets the node choose.
     pub worker_threads: Option<usize>,
     pub listen: Listen,
@@ -92,6 +94,7 @@ impl NodeConfig {
             disk: DiskModel::default(),
             warming: Warming::default(),
             audit_share: default_audit_share(),
+            history_blocks: None,
             worker_threads: None,
             listen,
             cluster,
@@ -131,5 +134,5 @@ fn default_cache() -> ByteSize {
 }
 
 fn default_audit_share() -> f64 {
-    0.05
+    1.0 / 32.0
 }

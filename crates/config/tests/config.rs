@@ -47,7 +47,7 @@ fn a_mistake_is_named_with_its_line() {
         ("cache = \"1GiB\"", "cache = 512", "give a unit"),
         ("warming = \"hints\"", "warming = hints", "quote"),
         ("disk = \"none\"", "disk = \"ssd\"", "`io2`"),
-        ("audit_share = 0.05", "audit_share = 5", "from 0 to 1"),
+        ("audit_share = 0.03125", "audit_share = 5", "from 0 to 1"),
         ("# worker_threads = 4", "worker_threads = 0", "from 1 to"),
         ("id = 2\n", "id = 9\n", "not in cluster.members"),
         ("rpc = \"0.0.0.0:8545\"", "rpc = \"8545\"", "host:port"),

@@ -45,11 +45,17 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
 
 fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<()> {
     let sequencer = replica.router.sequencer();
-    let sealed = match (&entry.payload, &sequencer) {
-        (Payload::Block { number, .. }, Some(sequencer)) => sequencer.sealed(*number),
-        _ => None,
-    };
-    if let Some(block) = replica.ledger.apply(entry, sealed)? {
+    let mut decoded = None;
+    if let Payload::Block { number, bytes } = &entry.payload {
+        let sealed = sequencer.as_ref().and_then(|sequencer| sequencer.sealed(*number));
+        let block = sealed.map_or_else(|| replica.ledger.decode(*number, bytes), Ok)?;
+        // Blocks from before this node caught up had their turn, or missed it, long ago.
+        if replica.caught_up.load(Ordering::Relaxed) {
+            replica.auditor.before_apply(&block);
+        }
+        decoded = Some(block);
+    }
+    if let Some(block) = replica.ledger.apply(entry, decoded)? {
         if let Some(sequencer) = sequencer {
             sequencer.applied(block.number());
         }

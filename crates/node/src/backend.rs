@@ -24,6 +24,7 @@ impl Node {
             .get()
             .map(AsRef::as_ref)
             .filter(|replica: &&Replica| replica.caught_up.load(Ordering::Acquire))
+            .filter(|replica| !replica.auditor.is_damaged())
     }
 }
 
@@ -60,7 +61,7 @@ impl Backend for Node {
             term: consensus.term,
             leader: consensus.leader,
             lag: consensus.committed.saturating_sub(position.index),
-            alarm: None,
+            alarm: replica.auditor.alarm().map(|alarm| alarm.to_string()),
             nodes,
         }
     }
@@ -71,7 +72,7 @@ impl Backend for Node {
         wait: Wait,
         timeout: Duration,
     ) -> BoxFuture<'static, Result<Submitted, SubmitError>> {
-        match self.serving() {
+        match self.serving().filter(|replica| replica.auditor.alarm().is_none()) {
             Some(replica) => replica.router.gateway().submit(raw, wait, timeout).boxed(),
             None => ready(Err(SubmitError::Unavailable)).boxed(),
         }

@@ -3,6 +3,7 @@
 //! The public port opens first, and says "recovering" until the [`Replica`] has caught up.
 
 mod applier;
+mod audit;
 mod backend;
 mod replica;
 mod router;

@@ -4,18 +4,20 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::Context;
+use forewarn_audit::Auditor;
 use forewarn_gateway::Gateway;
 use forewarn_ledger::{Folders, Ledger};
 use forewarn_log::Log;
 use forewarn_replication::{Events, Replication};
 
 use crate::router::Router;
-use crate::{Node, workers};
+use crate::{Node, audit, workers};
 
 pub(crate) struct Replica {
     pub ledger: Ledger,
     pub replication: Replication,
     pub router: Arc<Router>,
+    pub auditor: Arc<Auditor>,
     /// Until this is set the ledger may be old, and no client sees it.
     pub caught_up: AtomicBool,
 }
@@ -25,8 +27,11 @@ impl Replica {
         let Node { folder, config, disk, peers, .. } = node;
         let (writer, reader) = Log::salvage(&Folders::new(&folder.data()).log, disk.clone())
             .context("cannot open the log")?;
-        let options =
-            forewarn_ledger::Options { cache_bytes: config.cache_bytes(), ..Default::default() };
+        let options = forewarn_ledger::Options {
+            cache_bytes: config.cache_bytes(),
+            history_blocks: config.history_blocks,
+            ..Default::default()
+        };
         let ledger = Ledger::open(&folder.data(), disk.clone(), reader.clone(), options)
             .context("cannot open the ledger")?;
         let options =
@@ -41,6 +46,10 @@ impl Replica {
             ledger.position(),
             Default::default(),
         );
-        Ok((Self { ledger, replication, router, caught_up: AtomicBool::new(false) }, events))
+        let auditor = audit::start(node, &ledger, &replication, &router)?;
+        Ok((
+            Self { ledger, replication, router, auditor, caught_up: AtomicBool::new(false) },
+            events,
+        ))
     }
 }

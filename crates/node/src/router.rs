@@ -1,6 +1,7 @@
 //! Carries messages between gateways and the leader's sequencer, on this node or another.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ pub(crate) struct Router {
     gateway: OnceLock<Gateway>,
     /// Present while this node leads.
     sequencer: RwLock<Option<Arc<Sequencer>>>,
+    halted: AtomicBool,
 }
 
 impl Router {
@@ -25,8 +27,12 @@ impl Router {
         peers: Peers,
         gateway: impl FnOnce(Link) -> io::Result<Gateway>,
     ) -> io::Result<Arc<Self>> {
-        let router =
-            Arc::new(Self { peers, gateway: OnceLock::new(), sequencer: RwLock::default() });
+        let router = Arc::new(Self {
+            peers,
+            gateway: OnceLock::new(),
+            sequencer: RwLock::default(),
+            halted: false.into(),
+        });
         let sender = router.clone();
         let gateway = gateway(Box::new(move |to, message| sender.send(to, message)))?;
         router.gateway.get_or_init(|| gateway);
@@ -47,6 +53,11 @@ impl Router {
 
     pub fn sequencer(&self) -> Option<Arc<Sequencer>> {
         self.sequencer.read().clone()
+    }
+
+    /// While halted, this node refuses whatever is forwarded to it.
+    pub fn halt(&self, halted: bool) {
+        self.halted.store(halted, Ordering::Relaxed);
     }
 
     pub fn step_down(&self) {
@@ -73,11 +84,13 @@ impl Router {
         match message {
             Message::Open { term } => self.gateway().open(from, term),
             Message::Replies { round, replies } => self.gateway().replies(round, replies),
-            Message::Forward { round, transactions } => {
-                if let Some(sequencer) = self.sequencer() {
-                    sequencer.forward(from, round, transactions);
+            Message::Forward { round, transactions } => match self.sequencer() {
+                Some(sequencer) if self.halted.load(Ordering::Relaxed) => {
+                    sequencer.refuse(from, round, &transactions)
                 }
-            }
+                Some(sequencer) => sequencer.forward(from, round, transactions),
+                None => {}
+            },
             Message::AskHead { round, question } => {
                 if let Some(sequencer) = self.sequencer() {
                     sequencer.ask_head(from, round, question);

@@ -26,6 +26,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
+use alloy_primitives::B256;
 use bytes::Bytes;
 use crossbeam_channel::Sender;
 use foldhash::HashMap;
@@ -165,7 +166,18 @@ impl Sequencer {
         }
         refused.extend(self.shared.admission.offer(jobs, now).iter().map(|job| job.notes.hash));
         self.warmers.notify(self.shared.admission.waiting());
-        let replies = refused.into_iter().map(|hash| Reply::Refused {
+        self.turn_away(&origin, refused);
+    }
+
+    /// Takes none of a gateway's forwarded transactions, and tells it so.
+    pub fn refuse(&self, from: NodeId, round: Round, transactions: &[Forwarded]) {
+        if let Some((origin, _)) = self.origin(from, round) {
+            self.turn_away(&origin, transactions.iter().map(|forwarded| forwarded.hash));
+        }
+    }
+
+    fn turn_away(&self, origin: &Origin, hashes: impl IntoIterator<Item = B256>) {
+        let replies = hashes.into_iter().map(|hash| Reply::Refused {
             hash,
             refusal: Refusal::Overloaded,
             basis: 0,

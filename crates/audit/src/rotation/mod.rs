@@ -127,9 +127,18 @@ impl Auditor {
         }
     }
 
-    /// While there is one, the node must not propose blocks. While it is [`Alarm::Damaged`], it must
+    /// While there is one, the node must take no transactions. While it is [`Alarm::Damaged`], it must
     /// not answer clients either.
-    pub fn alarm(&self) -> watch::Receiver<Option<Alarm>> {
+    pub fn alarm(&self) -> Option<Alarm> {
+        self.alarm.borrow().clone()
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        matches!(*self.alarm.borrow(), Some(Alarm::Damaged(_)))
+    }
+
+    /// The alarm, as it changes.
+    pub fn alarms(&self) -> watch::Receiver<Option<Alarm>> {
         self.alarm.clone()
     }
 

@@ -1,0 +1,75 @@
+//! Connects the rotating audit to the node's peers, and acts on its alarms.
+//!
+//! While there is an alarm, gateways take no transactions and a leader refuses those forwarded to
+//! it, so commits end once its pipeline has drained. A damaged replica also leaves the cluster,
+//! and answers clients with nothing but its alarm.
+
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::Context;
+use bytes::Bytes;
+use forewarn_audit::{Alarm, Auditor, Cluster};
+use forewarn_ledger::Ledger;
+use forewarn_peers::{Channel, Incoming, Peers};
+use forewarn_replication::Replication;
+use forewarn_types::NodeId;
+
+use crate::Node;
+use crate::router::Router;
+
+struct Links {
+    peers: Peers,
+    replication: Replication,
+}
+
+impl Cluster for Links {
+    fn members(&self) -> Vec<NodeId> {
+        self.peers.members().ids().collect()
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        self.replication.status().leader
+    }
+
+    fn send(&self, to: NodeId, message: Bytes) {
+        self.peers.send(to, Channel::Audit, message);
+    }
+}
+
+pub(crate) fn start(
+    node: &Node,
+    ledger: &Ledger,
+    replication: &Replication,
+    router: &Arc<Router>,
+) -> anyhow::Result<Arc<Auditor>> {
+    let Node { folder, config, disk, peers, .. } = node;
+    let links = Arc::new(Links { peers: peers.clone(), replication: replication.clone() });
+    let (data, share) = (folder.data(), config.audit_share);
+    let auditor = Auditor::start(config.id, share, &data, disk.clone(), ledger.clone(), links)
+        .context("cannot start the audit")?;
+    let auditor = Arc::new(auditor);
+    let receiver = auditor.clone();
+    peers.on(Channel::Audit, move |from, incoming| {
+        if let Incoming::Message(message) = incoming {
+            receiver.receive(from, &message);
+        }
+    });
+
+    let (mut alarms, router, replication) = (auditor.alarms(), router.clone(), replication.clone());
+    // Before the thread starts, or a node that was halted could take a transaction on its return.
+    router.halt(auditor.alarm().is_some());
+    thread::Builder::new().name("audit-alarm".into()).spawn(move || {
+        loop {
+            let alarm = alarms.borrow_and_update().clone();
+            router.halt(alarm.is_some());
+            if let Some(Alarm::Damaged(_)) = alarm {
+                return replication.stop();
+            }
+            if futures::executor::block_on(alarms.changed()).is_err() {
+                return;
+            }
+        }
+    })?;
+    Ok(auditor)
+}
