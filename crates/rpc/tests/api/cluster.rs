@@ -1,0 +1,244 @@
+//! Nodes that share a chain, whose lag, leader and verdicts the test decides.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use alloy_primitives::{hex, keccak256};
+use bytes::Bytes;
+use forewarn_block::Block;
+use forewarn_ledger::testing::TestChain;
+use forewarn_ledger::{Ledger, Options};
+use forewarn_rpc::{Backend, Limits, PeerHandler, Role, Status, SubmitError, Submitted, Wait};
+use forewarn_types::NodeId;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, MutexGuard};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use tokio::sync::{Barrier, oneshot};
+use tokio::task::JoinHandle;
+
+/// Long enough that no test depends on how fast the machine is.
+pub const PATIENT: Duration = Duration::from_secs(60);
+
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    chains: Mutex<Chains>,
+    ledgers: Vec<Ledger>,
+    handlers: Vec<OnceLock<PeerHandler>>,
+    script: Mutex<Script>,
+}
+
+struct Chains {
+    blocks: Vec<Vec<Bytes>>,
+    /// Each node's chain, and whether it is held back.
+    nodes: Vec<(TestChain, bool)>,
+}
+
+#[derive(Default)]
+pub struct Script {
+    /// What every submission gets, instead of a block.
+    pub verdict: Option<SubmitError>,
+    /// Submissions wait here before they are answered.
+    pub barrier: Option<Arc<Barrier>>,
+    pub last_timeout: Option<Duration>,
+    pub leaderless: bool,
+    pub recovering: bool,
+    pub partitioned: bool,
+    pub lag: u64,
+    pub alarm: Option<String>,
+}
+
+pub struct Node {
+    pub address: SocketAddr,
+    pub http: reqwest::Client,
+    server: Option<(oneshot::Sender<()>, JoinHandle<std::io::Result<()>>)>,
+}
+
+impl Cluster {
+    pub async fn start(nodes: usize) -> Self {
+        Self::with(nodes, Limits { latest_wait: PATIENT, ..Limits::default() }).await
+    }
+
+    pub async fn with(nodes: usize, limits: Limits) -> Self {
+        Self::with_options(nodes, limits, TestChain::OPTIONS).await
+    }
+
+    pub async fn with_options(nodes: usize, limits: Limits, options: Options) -> Self {
+        forewarn_rpc::install_metrics();
+        let chains: Vec<_> =
+            (0..nodes).map(|_| (TestChain::new([], options.clone()), false)).collect();
+        let shared = Arc::new(Shared {
+            ledgers: chains.iter().map(|(chain, _)| chain.ledger.clone()).collect(),
+            handlers: chains.iter().map(|_| OnceLock::new()).collect(),
+            chains: Mutex::new(Chains { blocks: Vec::new(), nodes: chains }),
+            script: Mutex::default(),
+        });
+        let mut cluster = Self { nodes: Vec::new(), shared: shared.clone() };
+        for id in 0..nodes as NodeId {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap();
+            let (stop, stopped) = oneshot::channel();
+            let backend = Arc::new(Member { id, shared: shared.clone() });
+            let server = forewarn_rpc::serve(listener, backend, limits.clone(), stopped.map(drop));
+            let http = reqwest::Client::builder().no_proxy().build().unwrap();
+            cluster.nodes.push(Node { address, http, server: Some((stop, tokio::spawn(server))) });
+        }
+        cluster
+    }
+
+    pub fn script(&self) -> MutexGuard<'_, Script> {
+        self.shared.script.lock()
+    }
+
+    /// Commits a block on every node that is not held back.
+    pub fn commit(&self, transactions: impl IntoIterator<Item = Bytes>) -> Arc<Block> {
+        self.shared.commit(transactions.into_iter().collect())
+    }
+
+    /// Holds a node back, or lets it catch up. Node 0 leads and must not be held.
+    pub fn hold(&self, node: usize, held: bool) {
+        let mut chains = self.shared.chains.lock();
+        chains.nodes[node].1 = held;
+        chains.catch_up();
+    }
+}
+
+impl Shared {
+    fn commit(&self, transactions: Vec<Bytes>) -> Arc<Block> {
+        let mut chains = self.chains.lock();
+        chains.blocks.push(transactions);
+        chains.catch_up();
+        self.ledgers[0].head()
+    }
+}
+
+impl Chains {
+    fn catch_up(&mut self) {
+        for (chain, _) in self.nodes.iter_mut().filter(|(_, held)| !held) {
+            for block in &self.blocks[chain.ledger.head_number() as usize..] {
+                chain.commit(block.iter().cloned());
+            }
+        }
+    }
+}
+
+struct Member {
+    id: NodeId,
+    shared: Arc<Shared>,
+}
+
+impl Backend for Member {
+    fn ledger(&self) -> Option<Ledger> {
+        let serving = !self.shared.script.lock().recovering;
+        serving.then(|| self.shared.ledgers[usize::from(self.id)].clone())
+    }
+
+    fn status(&self) -> Status {
+        let script = self.shared.script.lock();
+        Status {
+            role: if script.recovering { Role::Recovering } else { Role::Follower },
+            head: self.shared.ledgers[usize::from(self.id)].head_number(),
+            id: self.id,
+            leader: (!script.leaderless).then_some(0),
+            lag: script.lag,
+            alarm: script.alarm.clone(),
+            ..Status::default()
+        }
+    }
+
+    fn submit(
+        &self,
+        raw: Bytes,
+        _: Wait,
+        timeout: Duration,
+    ) -> BoxFuture<'static, Result<Submitted, SubmitError>> {
+        let mut script = self.shared.script.lock();
+        script.last_timeout = Some(timeout);
+        let result = script.verdict.clone().map_or(Ok(()), Err).map(|()| Submitted {
+            hash: keccak256(&raw),
+            included: Some((self.shared.commit(vec![raw]), 0)),
+        });
+        let barrier = script.barrier.clone();
+        Box::pin(async move {
+            if let Some(barrier) = barrier {
+                barrier.wait().await;
+            }
+            result
+        })
+    }
+
+    fn leader_head(&self) -> BoxFuture<'static, Option<u64>> {
+        let led = !self.shared.script.lock().leaderless;
+        std::future::ready(led.then(|| self.shared.ledgers[0].head_number())).boxed()
+    }
+
+    fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool {
+        let linked = !self.shared.script.lock().partitioned;
+        let handler = self.shared.handlers.get(usize::from(to)).and_then(OnceLock::get);
+        handler.filter(|_| linked).map(|handler| handler(self.id, message)).is_some()
+    }
+
+    fn on_peer_message(&self, handler: PeerHandler) {
+        assert!(self.shared.handlers[usize::from(self.id)].set(handler).is_ok());
+    }
+}
+
+pub fn call(id: usize, method: &str, params: Value) -> Value {
+    json!({"jsonrpc": "2.0", "id": id, "method": method, "params": params})
+}
+
+pub fn hex(bytes: impl AsRef<[u8]>) -> String {
+    hex::encode_prefixed(bytes)
+}
+
+pub fn quantity(number: impl Into<u128>) -> Value {
+    json!(format!("{:#x}", number.into()))
+}
+
+#[track_caller]
+pub fn assert_error(error: &Value, code: i64, words: &str) {
+    assert_eq!(error["code"], code, "{error}");
+    assert!(error["message"].as_str().unwrap().contains(words), "{error}");
+}
+
+impl Node {
+    pub fn url(&self, path: &str) -> String {
+        format!("http://{}{path}", self.address)
+    }
+
+    pub async fn post(&self, body: impl ToString) -> reqwest::Response {
+        self.http.post(self.url("/")).body(body.to_string()).send().await.unwrap()
+    }
+
+    pub async fn get(&self, path: &str) -> reqwest::Response {
+        self.http.get(self.url(path)).send().await.unwrap()
+    }
+
+    pub async fn exchange(&self, body: impl ToString) -> Value {
+        self.post(body).await.json().await.unwrap()
+    }
+
+    pub async fn try_ask(&self, method: &str, params: Value) -> Result<Value, Value> {
+        let reply = self.exchange(call(1, method, params)).await;
+        reply.get("result").cloned().ok_or_else(|| reply["error"].clone())
+    }
+
+    pub async fn ask(&self, method: &str, params: Value) -> Value {
+        self.try_ask(method, params).await.unwrap_or_else(|error| panic!("{method}: {error}"))
+    }
+
+    pub async fn error(&self, method: &str, params: Value) -> Value {
+        self.try_ask(method, params).await.expect_err(method)
+    }
+
+    /// Begins a graceful stop, and returns the server's task.
+    pub fn stop(&mut self) -> JoinHandle<std::io::Result<()>> {
+        self.server.take().unwrap().1
+    }
+}

@@ -1,0 +1,51 @@
+//! Polled filters, with every call sent to a different node.
+
+use forewarn_ledger::testing::Wallet;
+use forewarn_rpc::Limits;
+use serde_json::json;
+
+use crate::cluster::{Cluster, PATIENT, assert_error};
+use crate::logs::values;
+
+const CHANGES: &str = "eth_getFilterChanges";
+
+#[tokio::test]
+async fn each_change_is_delivered_once_whichever_node_is_polled() {
+    let cluster = Cluster::start(3).await;
+    let (nodes, mut wallet, mut other) = (&cluster.nodes, Wallet::new(0), Wallet::new(1));
+    cluster.commit([wallet.register(0, 0)]);
+    let filter = json!([{"fromBlock": "earliest", "topics": [wallet.address.into_word()]}]);
+    let logs = json!([nodes[0].ask("eth_newFilter", filter).await]);
+    let blocks = json!([nodes[1].ask("eth_newBlockFilter", json!([])).await]);
+    let hashes = json!([nodes[2].ask("eth_newPendingTransactionFilter", json!([])).await]);
+    for round in 1..=3 {
+        let (node, next) = (&nodes[round % 3], &nodes[(round + 1) % 3]);
+        let block = cluster.commit([wallet.register(0, round as u64), other.register(0, 99)]);
+        let included: Vec<_> = block.transactions.iter().map(|included| included.hash).collect();
+        assert_eq!(values(&node.ask(CHANGES, logs.clone()).await), [round as u64]);
+        assert_eq!(node.ask(CHANGES, blocks.clone()).await, json!([block.hash]));
+        assert_eq!(node.ask(CHANGES, hashes.clone()).await, json!(included));
+        for id in [&logs, &blocks, &hashes] {
+            assert_eq!(next.ask(CHANGES, id.clone()).await, json!([]));
+        }
+    }
+    assert_eq!(values(&nodes[1].ask("eth_getFilterLogs", logs.clone()).await), [0, 1, 2, 3]);
+    assert_eq!(nodes[2].ask("eth_uninstallFilter", logs.clone()).await, true);
+    assert_eq!(nodes[1].ask("eth_uninstallFilter", logs.clone()).await, false);
+    assert_error(&nodes[1].error(CHANGES, logs).await, -32000, "filter not found");
+
+    cluster.script().partitioned = true;
+    assert_error(&nodes[0].error(CHANGES, blocks).await, -32000, "filter not found");
+}
+
+#[tokio::test]
+async fn a_backlog_comes_over_several_polls_and_stops_at_the_filters_end() {
+    let limits = Limits { logs_max: 2, latest_wait: PATIENT, ..Limits::default() };
+    let cluster = Cluster::with(1, limits).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let id = node.ask("eth_newFilter", json!([{"fromBlock": "0x2", "toBlock": "0x6"}])).await;
+    (1..=8).for_each(|number| drop(cluster.commit([wallet.register(0, number)])));
+    for expected in [vec![2, 3], vec![4, 5], vec![6], vec![]] {
+        assert_eq!(values(&node.ask(CHANGES, json!([id])).await), expected);
+    }
+}

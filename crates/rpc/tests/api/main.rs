@@ -1,0 +1,12 @@
+//! The API as a client sees it, over real sockets and real ledgers, with consensus played by the
+//! test. `tests/clients` runs the client libraries against a real cluster.
+
+mod chain;
+mod cluster;
+mod execute;
+mod filters;
+mod freshness;
+mod logs;
+mod server;
+mod submit;
+mod subscriptions;

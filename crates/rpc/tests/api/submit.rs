@@ -1,0 +1,84 @@
+//! Sending transactions: EIP-7966's codes, and telling "refused" from "outcome unknown".
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::keccak256;
+use forewarn_ledger::testing::Wallet;
+use forewarn_rpc::SubmitError::{Refused, Unavailable, Unknown};
+use forewarn_types::Refusal;
+use serde_json::{Value, json};
+use tokio::sync::Barrier;
+
+use crate::cluster::{Cluster, assert_error, call, hex};
+
+const SYNC: &str = "eth_sendRawTransactionSync";
+
+#[tokio::test]
+async fn the_sync_call_takes_a_timeout_in_any_form_that_clients_send() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    for (timeout, expected_ms) in [
+        (vec![json!(1500)], 1500),
+        (vec![json!("0x5dc")], 1500),
+        (vec![], 10_000),
+        (vec![Value::Null], 10_000),
+        (vec![json!(0)], 10_000),
+        (vec![json!(-1)], 10_000),
+        (vec![json!("soon")], 10_000),
+        (vec![json!(u64::MAX)], 10_000),
+    ] {
+        let raw = wallet.register(1, 1);
+        let receipt = node.ask(SYNC, json!([vec![json!(hex(&raw))], timeout].concat())).await;
+        assert_eq!(cluster.script().last_timeout, Some(Duration::from_millis(expected_ms)));
+        assert_eq!(receipt, node.ask("eth_getTransactionReceipt", json!([keccak256(raw)])).await);
+    }
+}
+
+#[tokio::test]
+async fn each_verdict_has_its_code_wording_and_data() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let raw = wallet.register(1, 1);
+    let (hash, sender) = (keccak256(&raw), wallet.address);
+    let low = Refusal::NonceTooLow { sender, nonce: 0, expected: 16 };
+    let high = Refusal::NonceTooHigh { sender, nonce: 20, expected: 16 };
+    let poor = Refusal::Invalid("insufficient funds".into());
+    for (verdict, words, code, sync_code, sync_data) in [
+        (Unknown { hash }, "may still be applied", 4, 4, json!(hash)),
+        (Unavailable, "did not take", -32002, 5, json!(hash)),
+        (Refused(Refusal::Overloaded), "retry", -32000, 5, json!(hash)),
+        (Refused(high), "nonce too high", -32000, 6, json!("0x10")),
+        (Refused(low), "nonce too low", -32000, -32000, Value::Null),
+        (Refused(poor), "insufficient funds", -32000, -32000, Value::Null),
+    ] {
+        cluster.script().verdict = Some(verdict);
+        assert_error(&node.error("eth_sendRawTransaction", json!([hex(&raw)])).await, code, words);
+        let error = node.error(SYNC, json!([hex(&raw)])).await;
+        assert_error(&error, sync_code, words);
+        assert_eq!(error["data"], sync_data);
+    }
+}
+
+#[tokio::test]
+async fn what_is_not_hex_never_reaches_the_gateway() {
+    let cluster = Cluster::start(1).await;
+    for params in [json!([]), json!(["02f8"]), json!(["0x0"]), json!(["0xzz"]), json!([7])] {
+        assert_error(&cluster.nodes[0].error(SYNC, params).await, -32602, "argument 0");
+    }
+    assert_eq!(cluster.script().last_timeout, None);
+}
+
+#[tokio::test]
+async fn the_payments_of_a_batch_are_queued_in_order_and_wait_together() {
+    let cluster = Cluster::start(1).await;
+    let mut wallet = Wallet::new(0);
+    cluster.script().barrier = Some(Arc::new(Barrier::new(200)));
+    let batch: Vec<_> =
+        (0..200).map(|id| call(id, SYNC, json!([hex(wallet.register(1, 1))]))).collect();
+    let replies = cluster.nodes[0].exchange(json!(batch)).await;
+    for id in 0..200 {
+        assert_eq!(replies[id]["id"], id);
+        assert_eq!(replies[id]["result"]["blockNumber"], format!("{:#x}", id + 1));
+    }
+}

@@ -1,0 +1,109 @@
+//! Calls and subscriptions over WebSocket.
+
+use alloy_primitives::{U256, hex};
+use forewarn_ledger::testing::Wallet;
+use forewarn_rpc::Limits;
+use futures::{SinkExt, StreamExt};
+use serde_json::{Value, json};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async};
+
+use crate::cluster::{Cluster, Node, PATIENT, assert_error, call, hex, quantity};
+
+struct Client(WebSocketStream<MaybeTlsStream<TcpStream>>);
+
+impl Client {
+    async fn connect(node: &Node) -> Self {
+        Self(connect_async(format!("ws://{}", node.address)).await.unwrap().0)
+    }
+
+    async fn message(&mut self) -> Message {
+        loop {
+            let message = timeout(PATIENT, self.0.next()).await.unwrap().unwrap().unwrap();
+            if !message.is_ping() {
+                return message;
+            }
+        }
+    }
+
+    async fn next(&mut self) -> Value {
+        serde_json::from_slice(&self.message().await.into_data()).unwrap()
+    }
+
+    async fn ask(&mut self, method: &str, params: Value) -> Value {
+        self.0.send(Message::text(call(1, method, params).to_string())).await.unwrap();
+        let reply = self.next().await;
+        reply.get("result").or(reply.get("error")).expect("a reply comes first").clone()
+    }
+
+    async fn close_code(&mut self) -> CloseCode {
+        let Message::Close(Some(frame)) = self.message().await else { panic!("not closed") };
+        frame.code
+    }
+}
+
+#[tokio::test]
+async fn heads_and_logs_arrive_in_order_until_unsubscribed() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut wallet, mut other) = (&cluster.nodes[0], Wallet::new(0), Wallet::new(1));
+    let (mut heads, mut logs) = (Client::connect(node).await, Client::connect(node).await);
+    let heads_id = heads.ask("eth_subscribe", json!(["newHeads"])).await;
+    let filter = json!({"fromBlock": "0x0", "topics": [wallet.address.into_word()]});
+    let logs_id = logs.ask("eth_subscribe", json!(["logs", filter])).await;
+    let blocks = [1, 2, 3].map(|n| cluster.commit([other.register(0, n), wallet.register(0, n)]));
+    let expected = node.ask("eth_getLogs", json!([filter])).await;
+    for (index, block) in blocks.iter().enumerate() {
+        let head = heads.next().await;
+        assert_eq!(head["params"]["subscription"], heads_id);
+        assert_eq!(head["params"]["result"]["hash"], json!(block.hash));
+        assert_eq!(
+            logs.next().await["params"],
+            json!({"subscription": logs_id, "result": expected[index]})
+        );
+    }
+    assert_eq!(logs.ask("eth_unsubscribe", json!([heads_id])).await, false);
+    assert_eq!(heads.ask("eth_unsubscribe", json!([heads_id])).await, true);
+    cluster.commit([wallet.register(0, 4)]);
+    logs.next().await;
+    assert_eq!(heads.ask("eth_blockNumber", json!([])).await, "0x4");
+}
+
+#[tokio::test]
+async fn a_subscriber_that_stops_reading_holds_up_no_payment_and_misses_nothing() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let mut stalled = Client::connect(node).await;
+    stalled.ask("eth_subscribe", json!(["logs"])).await;
+    // 40 MB of notifications in all, which no socket buffer holds.
+    for _ in 0..80 {
+        let log_256_kib = wallet.sign(None.into(), U256::ZERO, &hex!("620400005fa0"));
+        node.ask("eth_sendRawTransaction", json!([hex(log_256_kib)])).await;
+    }
+    for number in 1..=80u64 {
+        assert_eq!(stalled.next().await["params"]["result"]["blockNumber"], quantity(number));
+    }
+}
+
+#[tokio::test]
+async fn subscriptions_and_messages_have_limits() {
+    let mut cluster =
+        Cluster::with(1, Limits { request_bytes_max: 999, ..Limits::default() }).await;
+    let node = &mut cluster.nodes[0];
+    assert_error(&node.error("eth_subscribe", json!(["newHeads"])).await, -32601, "WebSocket");
+    let mut client = Client::connect(node).await;
+    assert_error(&client.ask("eth_subscribe", json!(["syncing"])).await, -32602, "unknown");
+    for _ in 0..128 {
+        assert!(client.ask("eth_subscribe", json!(["newHeads"])).await.is_string());
+    }
+    assert_error(&client.ask("eth_subscribe", json!(["newHeads"])).await, -32005, "limit 128");
+
+    let mut large = Client::connect(node).await;
+    large.0.send(Message::text(" ".repeat(1_000))).await.unwrap();
+    assert_eq!(large.close_code().await, CloseCode::Size);
+
+    node.stop();
+    assert_eq!(client.close_code().await, CloseCode::Away);
+}
