@@ -44,6 +44,10 @@ pub(crate) const BUFFERED_BYTES_MAX: usize = 256 << 20;
 /// Anything smaller is not counted against [`BUFFERED_BYTES_MAX`], so that bulk never crowds out
 /// a payment.
 pub(crate) const UNCOUNTED_BYTES_MAX: usize = 64 << 10;
+/// JSON that the threads which carry payments write for one call, and for one request: at most a
+/// few milliseconds of work. More is written in a pool.
+pub(crate) const INLINE_RESULT_BYTES_MAX: usize = 128 << 10;
+pub(crate) const INLINE_REQUEST_BYTES_MAX: usize = 3 << 20;
 /// A connection that sends no request for this long is closed. Longer than the 60 s that common
 /// load balancers keep one, so that they are the side that closes.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);

@@ -15,14 +15,24 @@ pub(crate) fn envelope(included: &Included) -> TxEnvelope {
     TxEnvelope::decode_2718_exact(&included.raw).expect("a committed transaction decodes")
 }
 
-impl Json {
-    pub fn of_receipt(block: &Block, index: usize) -> Self {
-        let logs = block.transactions[index].outcome.logs.len();
-        let mut json = Self::with_capacity(1_100 + 700 * logs);
-        json.receipt(block, index);
-        json
-    }
+/// A little more than the length of a receipt's JSON.
+pub(crate) fn receipt_bytes(included: &Included) -> usize {
+    let log_bytes = |log: &Log| 700 + 2 * log.data.data.len();
+    1_100 + included.outcome.logs.iter().map(log_bytes).sum::<usize>()
+}
 
+/// About the length of a transaction's JSON.
+pub(crate) fn transaction_bytes(included: &Included) -> usize {
+    700 + 2 * included.raw.len()
+}
+
+/// About the length of what [`Json::block`] writes.
+pub(crate) fn block_bytes(block: &Block, full: bool) -> usize {
+    let transactions = block.transactions.iter();
+    1_800 + if full { transactions.map(transaction_bytes).sum() } else { 69 * transactions.len() }
+}
+
+impl Json {
     pub fn receipt(&mut self, block: &Block, index: usize) -> &mut Self {
         let included @ Included { sender, outcome, .. } = &block.transactions[index];
         let (tx, before) = (envelope(included), block.preceding(index));

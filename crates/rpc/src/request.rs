@@ -4,7 +4,9 @@
 //! is a consistent snapshot.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::B256;
@@ -23,7 +25,10 @@ use crate::budget::{Budget, Hold};
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::leader_head::LeaderHead;
-use crate::limits::{BLOCK_WAIT, BLOCK_WAIT_DISTANCE_MAX, PENDING_WAIT, REPLY_BYTES_MAX};
+use crate::limits::{
+    BLOCK_WAIT, BLOCK_WAIT_DISTANCE_MAX, INLINE_REQUEST_BYTES_MAX, INLINE_RESULT_BYTES_MAX,
+    PENDING_WAIT, REPLY_BYTES_MAX,
+};
 use crate::methods::{self, Feeds, Filters, SubmitMetrics, Subscriber};
 use crate::pool::Pools;
 use crate::protocol::{Body, Call, refusal};
@@ -34,6 +39,7 @@ use crate::{Backend, Limits};
 pub(crate) struct Api {
     pub backend: Arc<dyn Backend>,
     pub id: NodeId,
+    pub started: Instant,
     pub limits: Limits,
     pub pools: Pools,
     pub relay: Relay,
@@ -50,6 +56,7 @@ impl Api {
         let feeds = Feeds::start()?;
         Ok(Arc::new_cyclic(|api| Self {
             id: backend.status().id,
+            started: Instant::now(),
             limits,
             pools: Pools::new(),
             relay: Relay::start(backend.clone(), api.clone()),
@@ -80,6 +87,7 @@ pub(crate) struct Request<'a> {
     /// Whether the body may name `pending`, in which case `head` must wait for a leader.
     strict: bool,
     results: Mutex<Hold>,
+    inline_bytes: AtomicUsize,
 }
 
 /// The block that a request's tags name.
@@ -93,7 +101,8 @@ struct Head {
 impl<'a> Request<'a> {
     pub fn new(api: &'a Arc<Api>, origin: Origin<'a>) -> Self {
         let (ledger, results) = (api.backend.ledger(), Mutex::new(api.replies.hold()));
-        Self { api, origin, ledger, head: OnceCell::new(), strict: false, results }
+        let (head, inline_bytes) = Default::default();
+        Self { api, origin, ledger, head, strict: false, results, inline_bytes }
     }
 
     /// Empty if the body holds only notifications.
@@ -149,7 +158,9 @@ impl<'a> Request<'a> {
     }
 
     pub fn ledger(&self) -> Result<&Ledger> {
-        self.ledger.as_ref().ok_or_else(|| Error::unavailable(RECOVERING))
+        self.ledger.as_ref().ok_or_else(|| {
+            Error::unavailable("the node is recovering and serves nothing yet; try another")
+        })
     }
 
     async fn head(&self) -> Result<Head> {
@@ -244,23 +255,25 @@ impl<'a> Request<'a> {
         self.api.pools.lookups.run(move || Ok(ledger.find_transaction(hash)?)).await
     }
 
-    /// Runs a `job` that goes through all of `block`: here if the block is small, else in a pool.
-    pub async fn scan_block(
+    /// Runs a `job` that writes about `bytes` from memory: here if that is quick, else in a pool.
+    pub async fn render(
         &self,
-        block: Arc<Block>,
-        job: impl FnOnce(&Block) -> Result<Json> + Send + 'static,
+        bytes: usize,
+        job: impl FnOnce(&mut Json) -> &mut Json + Send + 'static,
     ) -> Result<Json> {
-        if block.header.gas_used <= SMALL_BLOCK_GAS_MAX {
-            return job(&block);
+        let job = move || {
+            let mut json = Json::with_capacity(bytes);
+            job(&mut json);
+            Ok(json)
+        };
+        if bytes <= INLINE_RESULT_BYTES_MAX
+            && self.inline_bytes.fetch_add(bytes, Relaxed) <= INLINE_REQUEST_BYTES_MAX
+        {
+            return job();
         }
-        self.api.pools.scans.run(move || job(&block)).await
+        self.api.pools.scans.run(job).await
     }
 }
-
-/// Gas bounds a block's transactions, input and logs at once. This much is about ten payments.
-const SMALL_BLOCK_GAS_MAX: u64 = 500_000;
-
-pub(crate) const RECOVERING: &str = "the node is recovering and serves nothing yet; try another";
 
 impl Api {
     /// A block at or below the head.

@@ -19,15 +19,13 @@ pub(super) async fn nonce(request: &Request<'_>, params: &Params<'_>) -> Result<
 
 pub(super) async fn code(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (height, account) = account(request, params).await?;
-    let mut json = Json::default();
     if !account.has_code() {
-        json.data([]);
-    } else if let Value::Code(code) = read(request, height, Key::Code(account.code_hash)).await? {
-        json.data(code.original_byte_slice());
-    } else {
-        return Err(Error::internal(format_args!("code {} is missing", account.code_hash)));
+        return Ok(Json::of("0x"));
     }
-    Ok(json)
+    let Value::Code(code) = read(request, height, Key::Code(account.code_hash)).await? else {
+        return Err(Error::internal(format_args!("code {} is missing", account.code_hash)));
+    };
+    request.render(4 + 2 * code.len(), move |json| json.data(code.original_byte_slice())).await
 }
 
 pub(super) async fn slot(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {

@@ -12,6 +12,7 @@ use metrics::{Counter, Histogram, counter, histogram};
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::{SUBMIT_TIMEOUT, SUBMIT_TIMEOUT_MAX};
+use crate::objects::receipt_bytes;
 use crate::protocol::Params;
 use crate::request::Request;
 use crate::{SubmitError, Submitted, Wait};
@@ -33,7 +34,9 @@ pub(super) async fn send_and_wait(request: &Request<'_>, params: &Params<'_>) ->
     let timeout = asked.filter(|&asked| !asked.is_zero() && asked <= SUBMIT_TIMEOUT_MAX);
     let submitted = submit(request, raw, Wait::Receipt, timeout.unwrap_or(SUBMIT_TIMEOUT)).await?;
     let (block, index) = submitted.included.expect("the backend waited for the receipt");
-    Ok(Json::of_receipt(&block, index))
+    let mut json = Json::with_capacity(receipt_bytes(&block.transactions[index]));
+    json.receipt(&block, index);
+    Ok(json)
 }
 
 fn raw_transaction(params: &Params) -> Result<Bytes> {

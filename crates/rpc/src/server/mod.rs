@@ -37,6 +37,7 @@ const CLOSE_NOTICE: Duration = Duration::from_millis(200);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Connections over the limit that are being told so. Any more are just closed.
 const REFUSALS_MAX: usize = 256;
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Server {
     api: Arc<Api>,
@@ -83,7 +84,7 @@ pub async fn serve(
                 server.tasks.spawn(server.clone().converse(socket));
             } else if let Ok(slot) = refusals.clone().try_acquire_owned() {
                 tokio::spawn(async move {
-                    let _ = timeout(CLOSE_NOTICE, refuse(stream, connections_max)).await;
+                    let _ = timeout(REFUSAL_TIMEOUT, refuse(stream, connections_max)).await;
                     drop(slot);
                 });
             }
