@@ -20,7 +20,7 @@ use forewarn_types::Position;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 
 use crate::run::{Run, Summary, Tables};
-use crate::table::EXTENSIONS;
+use crate::table::NAMES;
 use crate::{Error, Result, Salt};
 
 pub const FILE_NAME: &str = "manifest";
@@ -76,7 +76,7 @@ impl Manifest {
         for file in fs::read_dir(dir).map_err(Error::io(dir))? {
             let file = file.map_err(Error::io(dir))?;
             let path = file.path();
-            let is_part = path.extension().is_some_and(|it| EXTENSIONS.iter().any(|&of| it == of));
+            let is_part = path.extension().is_some_and(|it| NAMES.iter().any(|&of| it == of));
             if is_part && !named.contains(&file.file_name()) {
                 fs::remove_file(&path).map_err(Error::io(&path))?;
             }

@@ -170,11 +170,10 @@ impl PageWriter {
         if self.chunk.len() >= self.chunk_bytes { self.write(SYNC_BYTES) } else { Ok(()) }
     }
 
-    /// Makes the contents durable, though not the file's name.
-    pub fn finish(mut self) -> Result<()> {
+    /// Makes the contents durable, though not the file's name, and keeps the file if `open` works.
+    pub fn finish<T>(mut self, open: impl FnOnce() -> Result<T>) -> Result<T> {
         self.write(0)?;
-        self.unfinished = None;
-        Ok(())
+        open().inspect(|_| self.unfinished = None)
     }
 
     fn write(&mut self, unsynced_max: u64) -> Result<()> {

@@ -97,6 +97,8 @@ fn live(mut entries: Vec<(Placed, usize, Value)>) -> Vec<(Key, Value)> {
 impl Store {
     /// Returns the value if memory can tell, and then never calls `done`. Otherwise `done` gets
     /// it on a disk thread, nearly always after one read.
+    ///
+    /// Either way it is the value as of the call, whatever is applied while the read is under way.
     pub fn get(
         &self,
         key: &Key,

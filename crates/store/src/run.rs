@@ -16,7 +16,7 @@ use forewarn_types::wire::DecodeError;
 use crate::Result;
 use crate::filter::Filter;
 use crate::page::{PageFile, PageWriter};
-use crate::table::{EXTENSIONS, Prefixes, Table};
+use crate::table::{NAMES, Prefixes, Table};
 
 const MAGIC: &[u8] = b"FWPART\x01\0";
 
@@ -82,7 +82,7 @@ pub struct Summary {
 
 impl Summary {
     pub fn file_name(&self, table: usize) -> String {
-        format!("{:016x}.{}", self.id, EXTENSIONS[table])
+        format!("{:016x}.{}", self.id, NAMES[table])
     }
 
     pub fn filter_page(&self) -> Range<u64> {
@@ -124,6 +124,10 @@ impl Part {
 
     pub fn file(&self) -> &PageFile {
         &self.open.file
+    }
+
+    pub fn prefixes(&self) -> Prefixes {
+        self.summary.first..=self.summary.last
     }
 
     pub fn index(&self) -> &[u8] {
@@ -212,7 +216,6 @@ impl<'a, T: Table> PartWriter<'a, T> {
         summary.index_offset = pages.offset();
         pages.push(&[MAGIC, &index])?;
         summary.bytes = pages.offset();
-        pages.finish()?;
-        Part::open(plan.disk, plan.dir, T::NUMBER, summary).map(Some)
+        pages.finish(|| Part::open(plan.disk, plan.dir, T::NUMBER, summary)).map(Some)
     }
 }

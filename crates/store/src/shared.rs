@@ -13,12 +13,14 @@ use std::{fs, iter, mem, thread};
 
 use forewarn_disk::Disk;
 use forewarn_types::Position;
+use metrics::gauge;
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::buffer::Buffer;
 use crate::manifest::Manifest;
 use crate::page::length;
 use crate::run::{Part, Plan, Run, Tables};
+use crate::table::NAMES;
 use crate::{Error, Options, Result, Salt};
 
 #[derive(Clone)]
@@ -161,23 +163,29 @@ impl Shared {
 
     /// Changes the runs, durably and then for readers. A flush gives the position that it
     /// reached, and its buffer leaves in the same step.
-    ///
-    /// After a failure either manifest may be the one on disk, so the parts of both must stay.
     pub fn edit(&self, flushed: Option<Position>, change: impl FnOnce(&mut Tables)) -> Result<()> {
         let editing = self.editing.lock();
         let before = self.version();
         let mut tables = before.tables.clone();
         change(&mut tables);
         tables.iter_mut().for_each(|runs| runs.retain(|run| !run.parts.is_empty()));
-        fit_filters(&self.disk, &self.options, &mut tables)?;
         let position = flushed.unwrap_or(before.flushed);
-        self.step("parts written")?;
-        self.manifest(&tables, position).write(&self.disk, &self.dir)?;
-        self.step("manifest replaced")?;
+        let manifest = self.manifest(&tables, position);
+        let written = fit_filters(&self.disk, &self.options, &mut tables)
+            .and_then(|()| self.step("parts written"))
+            .and_then(|()| manifest.write(&self.disk, &self.dir))
+            .and_then(|()| self.step("manifest replaced"));
+        if let Err(error) = written {
+            // If the rename happened, a crash could leave either manifest, so both sets of parts
+            // stay. If not, the new parts go, or retries would fill the disk.
+            if Manifest::read(&self.dir).is_ok_and(|stored| stored.encode() != manifest.encode()) {
+                parts_only_in(&tables, &before.tables).iter().for_each(remove);
+            }
+            return Err(error);
+        }
 
-        let kept: HashSet<u64> = parts(&tables).map(|part| part.summary.id).collect();
-        let gone = parts(&before.tables).filter(|part| !kept.contains(&part.summary.id));
-        let gone: Vec<Part> = gone.cloned().collect();
+        report(&tables);
+        let gone = parts_only_in(&before.tables, &tables);
         let mut version = self.version.write();
         let mut frozen = version.frozen.clone();
         frozen.truncate(frozen.len() - usize::from(flushed.is_some()));
@@ -198,6 +206,20 @@ impl Shared {
             return fault(_name);
         }
         Ok(())
+    }
+}
+
+fn parts_only_in(these: &Tables, those: &Tables) -> Vec<Part> {
+    let shared: HashSet<u64> = parts(those).map(|part| part.summary.id).collect();
+    parts(these).filter(|part| !shared.contains(&part.summary.id)).cloned().collect()
+}
+
+/// Updates the metrics that describe the runs.
+pub fn report(tables: &Tables) {
+    for (runs, table) in tables.iter().zip(NAMES) {
+        let bytes: u64 = runs.iter().map(Run::bytes).sum();
+        gauge!("forewarn_store_runs", "table" => table).set(runs.len() as f64);
+        gauge!("forewarn_store_bytes", "table" => table).set(bytes as f64);
     }
 }
 

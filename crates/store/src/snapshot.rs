@@ -1,5 +1,6 @@
 //! The whole store at one position, to be read from end to end while it goes on changing.
 
+use std::slice;
 use std::sync::Arc;
 
 use forewarn_types::{Key, Position, Value};
@@ -7,11 +8,11 @@ use forewarn_types::{Key, Position, Value};
 use crate::entries::{ABSENT, Entries, decode_value};
 use crate::merge::Merge;
 use crate::page::PageReader;
-use crate::postings::{Posting, Postings};
+use crate::postings::Postings;
 use crate::run::{Run, Tables};
 use crate::shared::Shared;
 use crate::table::{Table, prefix_range};
-use crate::{Result, workers};
+use crate::{Posting, Result, workers};
 
 /// About how much of the state one thread takes at a time.
 const TASK_BYTES: u64 = 16 << 20;
@@ -59,17 +60,20 @@ impl Snapshot {
         scanned.map_err(|error| shared.noticed(error))
     }
 
-    /// Visits every posting, in no order, and returns each thread's tally.
+    /// Visits every posting, in no order, and returns each thread's tally. One that was applied
+    /// with two different log entries may come twice.
     pub fn scan_postings<S: Default + Send>(
         &self,
         threads: usize,
         visit: impl Fn(&mut S, &Posting) + Sync,
     ) -> Result<Vec<S>> {
         let (shared, runs) = (&self.shared, &self.tables[Postings::NUMBER]);
+        let parts = runs.iter().flat_map(|run| run.parts.iter().map(move |part| (run, part)));
+        let parts: Vec<_> = parts.collect();
         let chunk_bytes = shared.options.chunk_bytes();
-        let scanned = workers::share(threads, runs.len(), |tally, task| {
-            let (run, all) = (&runs[task..=task], prefix_range(0, 0));
-            let mut merge = Merge::<Postings>::new(&shared.disk, run, all, chunk_bytes)?;
+        let scanned = workers::share(threads, parts.len(), |tally, task| {
+            let (run, prefixes) = (slice::from_ref(parts[task].0), parts[task].1.prefixes());
+            let mut merge = Merge::<Postings>::new(&shared.disk, run, prefixes, chunk_bytes)?;
             while let Some((posting, _)) = merge.current() {
                 visit(tally, posting);
                 merge.advance()?;
@@ -83,7 +87,7 @@ impl Snapshot {
     pub fn check(&self, threads: usize) -> Result<()> {
         let mut spans = Vec::new();
         for part in self.tables[Entries::NUMBER].iter().flat_map(|run| &run.parts) {
-            let scanned = part.span::<Entries>(&(part.summary.first..=part.summary.last));
+            let scanned = part.span::<Entries>(&part.prefixes());
             spans.extend([(part, 0..scanned.start), (part, scanned.end..part.summary.bytes)]);
         }
         let postings = self.tables[Postings::NUMBER].iter().flat_map(|run| &run.parts);

@@ -15,7 +15,7 @@ use crate::manifest::Manifest;
 use crate::options::{BUFFER_APPLIES_MAX, FROZEN_MAX};
 use crate::page::length;
 use crate::run::{Part, Run, Tables};
-use crate::shared::{Shared, Version, fit_filters, index_bytes, parts};
+use crate::shared::{Shared, Version, fit_filters, index_bytes, parts, report};
 use crate::{Checkpoint, Error, Options, Posting, Result, Salt, Snapshot, TagKind};
 use crate::{compaction, flush};
 
@@ -64,6 +64,7 @@ impl Store {
         // what is garbage to this one.
         disk.sync_dir(dir)?;
         manifest.remove_garbage(dir)?;
+        report(&tables);
 
         let (batch, flushed) = (Batch::default(), manifest.position);
         let active = Arc::new(Buffer::new(&options, &batch, 0));

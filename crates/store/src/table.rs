@@ -8,8 +8,8 @@ use crate::Result;
 use crate::filter::Probe;
 use crate::page::PageWriter;
 
-/// By [`Table::NUMBER`]: the extension of a table's files.
-pub const EXTENSIONS: [&str; 2] = ["entries", "postings"];
+/// By [`Table::NUMBER`]: a table's name, which is also its files' extension.
+pub const NAMES: [&str; 2] = ["entries", "postings"];
 
 pub type Prefixes = RangeInclusive<u32>;
 pub const ALL_PREFIXES: Prefixes = 0..=u32::MAX;

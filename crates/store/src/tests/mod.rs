@@ -1,10 +1,17 @@
 //! Tests of the whole store, against a model.
 
+mod bounds;
+mod damage;
+mod faults;
+mod format;
+mod import;
 mod model;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, U256, keccak256};
 use forewarn_disk::{Disk, DiskModel, Priority};
@@ -12,7 +19,7 @@ use forewarn_types::{Account, Key, Position, Value, Write};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::{Importer, Options, Posting, Salt, Store, TagKind};
+use crate::{Checkpoint, Error, Importer, Options, Posting, Salt, Store, TagKind};
 
 const SALT: Salt = Salt([7; 16]);
 const KINDS: [TagKind; 4] = [TagKind::Transaction, TagKind::Key, TagKind::Address, TagKind::Topic];
@@ -81,6 +88,23 @@ fn scan(store: &Store) -> crate::Result<Vec<(Key, Value)>> {
     let tallies =
         snapshot.scan(2, |all: &mut Vec<_>, key, value| all.push((*key, value.clone())))?;
     Ok(sorted(tallies.concat()))
+}
+
+/// Waits for the background threads to bring something about.
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < deadline, "never saw that {what}");
+        thread::sleep(Duration::from_millis(2));
+    }
+}
+
+fn file_names(dir: &Path) -> BTreeSet<String> {
+    dir.read_dir().unwrap().map(|file| file.unwrap().file_name().into_string().unwrap()).collect()
+}
+
+fn named_files(dir: &Path) -> BTreeSet<String> {
+    Checkpoint::read(dir).unwrap().files.into_iter().map(|(name, _)| name).collect()
 }
 
 #[derive(Clone, Default)]
@@ -165,6 +189,17 @@ impl Model {
             expected.retain(|(key, _)| top(key) == prefix && !matches!(key, Key::Code(_)));
             assert_eq!(sorted(bucket(store, prefix, bits).unwrap()), expected);
         }
+    }
+
+    /// Compares everything.
+    fn check_all(&self, store: &Store) {
+        assert_eq!(scan(store).unwrap(), self.all());
+        let snapshot = store.snapshot().unwrap();
+        assert_eq!(snapshot.position(), self.position);
+        let tallies = snapshot.scan_postings(2, |all: &mut Vec<_>, posting| all.push(*posting));
+        let mut postings = tallies.unwrap().concat();
+        postings.sort();
+        assert!(postings.iter().eq(&self.postings));
     }
 
     fn all(&self) -> Vec<(Key, Value)> {

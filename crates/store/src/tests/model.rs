@@ -1,3 +1,6 @@
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
 use proptest::prelude::*;
 
 use super::*;
@@ -45,7 +48,7 @@ proptest! {
                     model.apply(&store, size, random).unwrap();
                     history.push(model.clone());
                 }
-                Step::Flush => prop_assert_eq!(scan(&store).unwrap(), model.all()),
+                Step::Flush => model.check_all(&store),
                 Step::Reopen => {
                     let flushed = store.flushed();
                     drop(store);
@@ -58,7 +61,7 @@ proptest! {
                     dir = root.path().join(number.to_string());
                     let checkpoint = store.checkpoint(&dir).unwrap();
                     prop_assert_eq!(checkpoint.position, model.position);
-                    prop_assert_eq!(&checkpoint, &crate::Checkpoint::read(&dir).unwrap());
+                    prop_assert_eq!(&checkpoint, &Checkpoint::read(&dir).unwrap());
                     for (name, size) in checkpoint.files {
                         prop_assert_eq!(dir.join(name).metadata().unwrap().len(), size);
                     }
@@ -67,6 +70,77 @@ proptest! {
             }
             model.check(&store, random);
         }
-        prop_assert_eq!(scan(&store).unwrap(), model.all());
+        model.check_all(&store);
     }
+}
+
+/// Block `n` sets a tenth of the keys to `n`, and posts their tags.
+#[test]
+fn a_read_beside_the_applier_is_never_stale() {
+    const KEYS: u64 = 500;
+    const BLOCKS: u64 = 1_500;
+    let dir = tempfile::tempdir().unwrap();
+    Store::create(dir.path(), SALT).unwrap();
+    let (store, applied) = (open(dir.path(), SMALL), AtomicU64::new(0));
+    let key = |number: u64| Key::Slot(Address::ZERO, U256::from(number * 11).into());
+    let read = |seed| {
+        let random = &mut seeded(seed);
+        while let before @ ..BLOCKS = applied.load(SeqCst) {
+            let number = random.random_range(0..KEYS);
+            let (key, oldest) = (key(number), before.saturating_sub(9));
+            let value = if random.random() {
+                get(&store, &key).unwrap()
+            } else {
+                let entries = bucket(&store, store.place(&key) >> 58, 6).unwrap();
+                entries.into_iter().find(|it| it.0 == key).map(|it| it.1).unwrap_or_default()
+            };
+            let block = value.word().to::<u64>();
+            assert!(before < 10 || block >= oldest, "saw block {block} after {before}");
+            if block > 0 {
+                assert_eq!(block % 10, number % 10);
+                assert_eq!(
+                    store.postings(store.key_tag(&key), block..=BLOCKS, 1).unwrap(),
+                    [block]
+                );
+            }
+        }
+    };
+    thread::scope(|scope| {
+        (0..3).for_each(|seed| drop(scope.spawn(move || read(seed))));
+        for block in 1..=BLOCKS {
+            let keys = (block % 10..KEYS).step_by(10).map(key);
+            let new = Value::slot(U256::from(block));
+            let writes =
+                keys.clone().map(|key| Write { key, old: Value::Absent, new: new.clone() });
+            let postings: Vec<_> =
+                keys.map(|key| Posting { tag: store.key_tag(&key), block }).collect();
+            store.apply(at(block), &writes.collect::<Vec<_>>(), &postings).unwrap();
+            applied.store(block, SeqCst);
+        }
+    });
+}
+
+#[test]
+fn a_get_is_not_overtaken_by_a_later_write() {
+    let dir = tempfile::tempdir().unwrap();
+    let model = Model::import(dir.path(), &mut seeded(0));
+    let disk = Disk::new(DiskModel::Io2).unwrap();
+    disk.delay_reads(Duration::from_millis(100));
+    let store = Store::open(dir.path(), disk, SMALL).unwrap();
+    let (key, old) = model.all().remove(0);
+    let (sender, receiver) = mpsc::channel();
+    assert!(store.get(&key, Priority::Needed, move |value| sender.send(value).unwrap()).is_none());
+    store.apply(at(1), &[Write { key, old: old.clone(), new: Value::Absent }], &[]).unwrap();
+    store.flush().unwrap();
+    assert_eq!(receiver.recv().unwrap().unwrap(), old);
+}
+
+#[test]
+fn a_folder_has_one_opener_and_one_store() {
+    let dir = tempfile::tempdir().unwrap();
+    Store::create(dir.path(), SALT).unwrap();
+    let _store = open(dir.path(), SMALL);
+    let second = Store::open(dir.path(), Disk::new(DiskModel::None).unwrap(), SMALL);
+    assert!(matches!(second, Err(Error::Locked(_))));
+    assert!(Store::create(dir.path(), SALT).unwrap_err().to_string().contains("already here"));
 }

@@ -1,0 +1,120 @@
+//! Damaged files, and decoders given arbitrary bytes.
+
+use std::fs;
+
+use proptest::prelude::*;
+
+use super::*;
+use crate::entries::Entries;
+use crate::filter::{Filter, Probe};
+use crate::manifest::Manifest;
+use crate::postings::Postings;
+use crate::table::{ALL_PREFIXES, Table};
+
+/// A genesis and one flush, which is too small to start a merge.
+fn small_store(dir: &Path) -> Model {
+    let mut model = Model::import(dir, &mut seeded(4));
+    let store = open(dir, Options::default());
+    model.apply(&store, 300, &mut seeded(5)).unwrap();
+    let postings: Vec<_> = (0..1_000).map(|it| Posting { tag: tag(it), block: 2 }).collect();
+    store.apply(at(2), &[], &postings).unwrap();
+    store.flush().unwrap();
+    model
+}
+
+#[test]
+fn a_flipped_bit_in_any_block_is_found_and_never_served() {
+    let (dir, random) = (tempfile::tempdir().unwrap(), &mut seeded(6));
+    let model = small_store(dir.path());
+    let disk = Disk::new(DiskModel::None).unwrap();
+    for name in file_names(dir.path()) {
+        let path = dir.path().join(&name);
+        let good = fs::read(&path).unwrap();
+        for (number, block) in good.chunks(4096).enumerate() {
+            // The checksum, the length, or anything else.
+            let within = random.random_range([0..4, 4..8, 8..block.len()][number % 3].clone());
+            let (mut bad, flipped) = (good.clone(), number * 4096 + within);
+            bad[flipped] ^= 1 << random.random_range(0..8);
+            fs::write(&path, bad).unwrap();
+            let scanned = Store::open(dir.path(), disk.clone(), SMALL).and_then(|store| {
+                for key in (0..Model::KEYS).step_by(37).map(key) {
+                    assert!(get(&store, &key).ok().is_none_or(|value| value == model.value(&key)));
+                }
+                scan(&store)
+            });
+            let Err(Error::Damaged { path: blamed, offset, .. }) = scanned else {
+                panic!("{name} at {flipped} went unnoticed");
+            };
+            assert!(*blamed == path && flipped.abs_diff(offset as usize) < 24 << 10);
+        }
+        fs::write(&path, good).unwrap();
+    }
+}
+
+#[test]
+fn every_kind_of_read_raises_the_alarm_for_pages_that_changed_places() {
+    let dir = tempfile::tempdir().unwrap();
+    let model = small_store(dir.path());
+    for name in file_names(dir.path()).into_iter().filter(|name| name != "manifest") {
+        let mut bytes = fs::read(dir.path().join(&name)).unwrap();
+        bytes[..8192].rotate_left(4096);
+        fs::write(dir.path().join(name), bytes).unwrap();
+    }
+    let (keys, tag) = (|| model.entries.keys(), model.postings.first().unwrap().tag);
+    let reads = [
+        &(|store: &Store| keys().find_map(|key| get(store, key).err())) as &dyn Fn(&Store) -> _,
+        &|store| keys().find_map(|key| store.get_blocking(key, Priority::Query).err()),
+        &|store| bucket(store, 0, 0).err(),
+        &|store| store.postings(tag, 0..=1, 1).err(),
+        &|store| scan(store).err(),
+    ];
+    for read in reads {
+        let (store, (sender, alarms)) = (open(dir.path(), SMALL), mpsc::channel());
+        store.on_damage(move |error| sender.send(error.clone()).unwrap());
+        assert!(matches!(read(&store), Some(Error::Damaged { .. })));
+        assert!(matches!(alarms.recv().unwrap(), Error::Damaged { .. }));
+    }
+}
+
+#[test]
+fn a_short_or_missing_part_is_named() {
+    let dir = tempfile::tempdir().unwrap();
+    small_store(dir.path());
+    let (name, size) = Checkpoint::read(dir.path()).unwrap().files.remove(0);
+    let error = || Store::open(dir.path(), Disk::new(DiskModel::None).unwrap(), SMALL).err();
+    let path = dir.path().join(&name);
+    fs::File::options().write(true).open(&path).unwrap().set_len(size - 4096).unwrap();
+    assert!(error().unwrap().to_string().contains(&name));
+    fs::remove_file(path).unwrap();
+    assert!(error().unwrap().to_string().contains(&name));
+}
+
+fn decode_all<T: Table>(payload: &[u8]) {
+    let (mut at, mut key) = (0, T::Key::default());
+    while let Ok(Some(value)) = T::decode(payload, &mut at, &mut key) {
+        assert!(payload.get(value).is_some());
+        T::probe(&key);
+    }
+    T::span(payload, 0, &(T::prefix(&key)..=u32::MAX));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(3_000))]
+
+    /// Small bytes are likelier, so that counts and lengths often fit.
+    #[test]
+    fn decoders_never_panic(
+        bytes in prop::collection::vec(prop_oneof![3 => 0..2u8, 1 => any::<u8>()], 0..200),
+        spot: u64,
+    ) {
+        decode_all::<Entries>(&bytes);
+        decode_all::<Postings>(&bytes);
+        if let Ok(filter) = Filter::decode(&bytes) {
+            filter.may_hold(Probe { spot, mark: 0 });
+            filter.may_hold_any(&ALL_PREFIXES);
+        }
+        let mut manifest = [b"FWSTOR\x01\0", &bytes[..]].concat();
+        manifest.extend(crc32fast::hash(&manifest).to_le_bytes());
+        let _ = Manifest::decode(&manifest);
+    }
+}
