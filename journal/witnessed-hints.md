@@ -1,0 +1,64 @@
+# Witnessed hints
+
+**Problem.** Prefetching hides latency but adds no IOPS. At seven cold reads a payment, the leader's `gp3` disk stops at
+11,000 payments a second, although a follower has just read the same values. The leader should use those values without
+trusting them.
+
+## Why it is sound
+
+**Construction.** An account or slot with a value is an *entry*: the byte string `key ‖ value`, in the encodings that
+the state commitment uses. Absent keys and code have none. A key's *bucket* is the top bits of its place in the store.
+Each node draws a 128-bit secret, and keeps for each bucket
+
+    sum[b] = Σ SipHash-2-4(secret, entry)  mod 2^64,   over the entries of committed state in bucket b.
+
+A *witness* is a list of byte strings in strictly ascending order. To fill key `k`, the leader works out `k`'s bucket
+itself, sums the witness's strings, and compares. If they are equal, `k`'s value is the rest of the string that starts
+with `k`, or absent if there is none. Otherwise it reads its disk.
+
+**Claim 1: a witness that is not exactly the bucket's contents passes with probability 2^-64.** Treat SipHash as a random
+function. Let `T` be the set of strings in the sum, and `W` the witness's. Strict order makes `W` a set too. If `W ≠ T`,
+some string is in exactly one of them, so the difference of the sums has that string's hash with coefficient ±1, and is
+uniform whatever the other terms are. The sender sees nothing of the secret but which witnesses pass, and until a
+forgery has passed, it can predict that from the state alone. So `q` tries succeed with probability at most `q · 2^-64`,
+plus SipHash's distance from a random function. Clients who choose the state gain nothing, for the same reason.
+
+The argument is about byte strings, so the leader parses nothing before the comparison. A changed value, values swapped
+between keys, a missing or added entry, a second value for one key, another bucket's entry, a non-canonical encoding and
+an old version of the bucket all just make `W ≠ T`. Order is the one thing that must be checked: 2^j copies of a string
+would give it an even coefficient, and cost j bits. Once `W = T`, keys are prefix-free, so exactly one string or none starts with `k`.
+
+**Claim 2: `T` is committed state, current enough.** `apply` handles a committed block in three steps: (1) the store;
+(2) the sums, with one atomic addition of `hash(new) - hash(old)` for each write; (3) the cache's entries, each under
+its shard's lock. So at any instant each key is in its sum with its value from before or from after the block being
+applied. The leader reads the sum and fills the entry *in one hold of that key's shard lock*, which is a lease too short
+to be voided. For a block that writes `k`:
+
+- If the sum has the old value, step 2 had not reached `k`, so step 3 has yet to take the lock, and will overwrite the fill.
+- If it has the new value, step 1 is done, so a disk read would have returned the same.
+
+That is the same contract as a fill from the disk. Writes to the bucket's other keys can only make a witness fail.
+
+**Uncommitted state.** Only committed blocks reach `apply`. A discarded block never touched a sum, and the executor reads
+its own uncommitted writes from its overlay before it looks at the cache. A new leader has its own secret and sums, kept
+up while it followed. A witness made for the old one is true or false on its own merits.
+
+**Claim 3: sums are used only when complete.** At start-up the store is at some block `P`. From then on `apply` adds
+every change, and a background thread adds the sums at `P`. Addition commutes, so they need no lock between them. Until
+that thread has finished, every witness is ignored: an unbuilt sum is zero, and would prove any key absent. The sums at `P` come from
+a scan of a snapshot at `P`, or from the saved table. That is saved a chunk at a time, between blocks, each chunk with its
+block number, and the log's write sets move each chunk forwards or backwards to `P`. The file is refused unless its
+checksum, the store's salt and the hash of its newest block all match.
+
+**Tries.** Each follower has 64 tries. A witness that fails takes one, four that pass give one back, and time gives back
+eight a second. With none left, its witnesses are not looked at. A pure forger thus gets eight tries a second. One that
+hides among 400,000 true witnesses a second gets 100,000, and needs about six million years. Honest witnesses fail too,
+when their bucket is written on the way, so a failure is no accusation.
+
+**Assumptions.**
+
+- The secret and the sums stay on the node. They are in one file, readable by its owner only, that no checkpoint or
+  rejoin copies. Whoever copies a data folder by hand must leave that file out.
+- A write's old value is right. If it were not, the sum would hold a string with coefficient -1, and match no witness:
+  that costs speed, not correctness.
+- The leader's memory is not corrupted, as for the cache itself.
