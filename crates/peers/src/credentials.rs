@@ -2,7 +2,7 @@
 //!
 //! A cluster has one certificate authority, made at set-up. A node's certificate names it
 //! `node-ID.forewarn`, whatever its host is called, so a node can move without a new certificate.
-//! Only adding a node needs the authority's key.
+//! Only operators' commands need the authority's key.
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
@@ -46,9 +46,13 @@ impl Authority {
     }
 
     pub fn issue(&self, id: NodeId) -> io::Result<Credentials> {
+        self.issue_to(&node_name(id))
+    }
+
+    pub(crate) fn issue_to(&self, name: &ServerName) -> io::Result<Credentials> {
         let key = KeyPair::generate().map_err(io::Error::other)?;
         let issuer = Issuer::new(Self::parameters(&self.key), &self.key);
-        let certificate = CertificateParams::new([node_name(id).to_str().into_owned()])
+        let certificate = CertificateParams::new([name.to_str().into_owned()])
             .and_then(|parameters| parameters.signed_by(&key, &issuer))
             .map_err(io::Error::other)?;
         Ok(Credentials {
@@ -97,16 +101,19 @@ impl Credentials {
         })
     }
 
-    /// TLS 1.3 settings for dialling and for accepting as node `id`.
-    pub(crate) fn tls(&self, id: NodeId) -> io::Result<(ClientConfig, ServerConfig)> {
+    /// TLS 1.3 settings for dialling and for accepting as `name`.
+    pub(crate) fn tls(&self, name: &ServerName) -> io::Result<(ClientConfig, ServerConfig)> {
         let authority = CertificateDer::from_pem_slice(self.authority.as_bytes())
             .map_err(|error| unusable(AUTHORITY_CERTIFICATE, error))?;
         let certificate = CertificateDer::from_pem_slice(self.certificate.as_bytes())
             .map_err(|error| unusable(NODE_CERTIFICATE, error))?;
         let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes())
             .map_err(|error| unusable(NODE_KEY, error))?;
-        if !names_node(&certificate, id) {
-            return Err(unusable(NODE_CERTIFICATE, format!("it was not issued to node {id}")));
+        if !names(&certificate, name) {
+            return Err(unusable(
+                NODE_CERTIFICATE,
+                format!("it was not issued to {}", name.to_str()),
+            ));
         }
         let mut roots = RootCertStore::empty();
         roots.add(authority).map_err(|error| unusable(AUTHORITY_CERTIFICATE, error))?;
@@ -141,9 +148,9 @@ pub(crate) fn node_name(id: NodeId) -> ServerName<'static> {
     format!("node-{id}.forewarn").try_into().expect("a valid DNS name")
 }
 
-pub(crate) fn names_node(certificate: &CertificateDer, id: NodeId) -> bool {
+pub(crate) fn names(certificate: &CertificateDer, name: &ServerName) -> bool {
     ParsedCertificate::try_from(certificate)
-        .and_then(|parsed| rustls::client::verify_server_name(&parsed, &node_name(id)))
+        .and_then(|parsed| rustls::client::verify_server_name(&parsed, name))
         .is_ok()
 }
 

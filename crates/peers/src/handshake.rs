@@ -19,7 +19,7 @@ use forewarn_types::wire::{DecodeError, Reader, Wire};
 use rustls::{AlertDescription, CertificateError, ClientConfig, ServerConfig};
 
 use crate::connection::{Connection, Socket};
-use crate::credentials::{names_node, node_name};
+use crate::credentials::{names, node_name};
 use crate::{Channel, Credentials, SILENCE_MAX};
 
 const MAGIC: [u8; 4] = *b"FWPR";
@@ -54,7 +54,7 @@ pub(crate) enum Answer {
 
 impl Identity {
     pub fn new(id: NodeId, genesis: B256, credentials: &Credentials) -> io::Result<Self> {
-        let (client, server) = credentials.tls(id)?;
+        let (client, server) = credentials.tls(&node_name(id))?;
         Ok(Self { id, genesis, client: client.into(), server: server.into() })
     }
 
@@ -88,7 +88,9 @@ impl Identity {
             Err(error) => return Err(error),
             Ok(hello) => {
                 let certificate = connection.tls().peer_certificates().and_then(<[_]>::first);
-                if !certificate.is_some_and(|certificate| names_node(certificate, hello.from)) {
+                if !certificate
+                    .is_some_and(|certificate| names(certificate, &node_name(hello.from)))
+                {
                     format!("the certificate was not issued to node {}", hello.from)
                 } else if hello.genesis != self.genesis {
                     format!(
@@ -106,7 +108,7 @@ impl Identity {
 }
 
 /// Resolves the name afresh, since a replaced machine keeps its name and changes its address.
-fn connect(address: &str) -> io::Result<Socket> {
+pub(crate) fn connect(address: &str) -> io::Result<Socket> {
     let mut failure = io::Error::other(format!("{address} resolves to no address"));
     for candidate in address.to_socket_addrs()? {
         match TcpStream::connect_timeout(&candidate, CONNECT_TIMEOUT) {
@@ -122,12 +124,12 @@ fn receive<T: Wire>(connection: &mut Connection) -> io::Result<T> {
     T::from_bytes(&frame).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
 }
 
-fn refused(reason: impl Into<String>) -> io::Error {
+pub(crate) fn refused(reason: impl Into<String>) -> io::Error {
     io::Error::new(ErrorKind::PermissionDenied, reason.into())
 }
 
 /// Puts a failed TLS handshake in an operator's terms.
-fn explain(error: io::Error) -> io::Error {
+pub(crate) fn explain(error: io::Error) -> io::Error {
     use rustls::Error::{AlertReceived, InvalidCertificate};
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         Some(

@@ -15,6 +15,7 @@ mod credentials;
 mod handshake;
 mod link;
 mod listener;
+mod operator;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -29,6 +30,7 @@ pub use credentials::{Authority, Credentials};
 use forewarn_types::{Members, NodeId};
 use handshake::Identity;
 use link::Link;
+pub use operator::{Operator, serve_operators};
 use parking_lot::RwLock;
 
 /// Far above any block, and small enough that a wrong length cannot exhaust memory.

@@ -10,8 +10,8 @@ use forewarn_types::wire::Wire;
 use parking_lot::Mutex;
 
 use crate::Shared;
-use crate::connection::Socket;
-use crate::handshake::Answer;
+use crate::connection::{Connection, Socket};
+use crate::handshake::{Answer, Hello};
 
 /// Room for every link of the largest cluster to be made at once. Past it the oldest handshake is
 /// ended, so strangers that connect and say nothing cannot keep a member out.
@@ -24,9 +24,15 @@ struct Door {
     last_refusal: Mutex<String>,
 }
 
-pub(crate) fn accept_until_stopped(shared: &Arc<Shared>, listener: &TcpListener) {
+/// Runs `handshake` and then `serve` for each connection, on a thread of its own.
+pub(crate) fn accept_until<T>(
+    listener: &TcpListener,
+    stopped: impl Fn() -> bool,
+    handshake: impl Fn(Socket) -> io::Result<T> + Clone + Send + 'static,
+    serve: impl Fn(T) -> io::Result<()> + Clone + Send + 'static,
+) {
     let door = Arc::new(Door::default());
-    while !shared.registry.read().stopped {
+    while !stopped() {
         let (stream, from) = match listener.accept() {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -42,8 +48,16 @@ pub(crate) fn accept_until_stopped(shared: &Arc<Shared>, listener: &TcpListener)
             handshaking.pop_front().iter().for_each(Socket::close);
         }
         drop(handshaking);
-        let (shared, door) = (shared.clone(), door.clone());
-        crate::spawn("link-in".into(), move || match serve(&shared, &door, socket) {
+        let (door, handshake, serve) = (door.clone(), handshake.clone(), serve.clone());
+        let converse = {
+            let door = door.clone();
+            move || {
+                let accepted = handshake(socket.clone());
+                door.handshaking.lock().retain(|other| !Arc::ptr_eq(&other.0, &socket.0));
+                serve(accepted?)
+            }
+        };
+        crate::spawn("link-in".into(), move || match converse() {
             Err(error) if error.kind() == ErrorKind::PermissionDenied => {
                 let reason = error.to_string();
                 if std::mem::replace(&mut *door.last_refusal.lock(), reason.clone()) != reason {
@@ -56,10 +70,17 @@ pub(crate) fn accept_until_stopped(shared: &Arc<Shared>, listener: &TcpListener)
     }
 }
 
-fn serve(shared: &Arc<Shared>, door: &Door, socket: Socket) -> io::Result<()> {
-    let accepted = shared.identity.accept(socket.clone());
-    door.handshaking.lock().retain(|other| !Arc::ptr_eq(&other.0, &socket.0));
-    let (mut connection, hello) = accepted?;
+pub(crate) fn accept_until_stopped(shared: &Arc<Shared>, listener: &TcpListener) {
+    let (greeter, server) = (shared.clone(), shared.clone());
+    accept_until(
+        listener,
+        || shared.registry.read().stopped,
+        move |socket| greeter.identity.accept(socket),
+        move |(connection, hello)| serve(&server, connection, hello),
+    );
+}
+
+fn serve(shared: &Arc<Shared>, mut connection: Connection, hello: Hello) -> io::Result<()> {
     let accept = [Answer::Accepted.to_bytes()];
     if let Some(channel) = hello.channel {
         let link = shared.registry.write().link(shared, hello.from, channel, &hello.address);
