@@ -110,10 +110,8 @@ impl Credentials {
         let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes())
             .map_err(|error| unusable(NODE_KEY, error))?;
         if !names(&certificate, name) {
-            return Err(unusable(
-                NODE_CERTIFICATE,
-                format!("it was not issued to {}", name.to_str()),
-            ));
+            let holder = name.to_str().trim_end_matches(".forewarn").replace('-', " ");
+            return Err(unusable(NODE_CERTIFICATE, format!("it was not issued to {holder}")));
         }
         let mut roots = RootCertStore::empty();
         roots.add(authority).map_err(|error| unusable(AUTHORITY_CERTIFICATE, error))?;
