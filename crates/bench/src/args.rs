@@ -15,10 +15,10 @@ use crate::scenario::Scenario;
 use crate::workload::Kind;
 use crate::world::{Recipe, name_of};
 
-const QUILLMARK: &str = "--wallets 1500000 --slots 400000000 --cache 1GiB --nodes 9 --disk io2 \
+const QUILLMARK: &str = "--wallets 1500000 --slots 371000000 --cache 1GiB --nodes 9 --disk io2 \
                          --rate 20000 --seconds 60 --fill-cache 20000";
 /// About what a slot takes on disk.
-const SLOT_BYTES: u64 = 50;
+const SLOT_BYTES: u64 = 55;
 const CACHE_MIN: ByteSize = ByteSize::mib(16);
 
 /// Load a ledger with signed payments, time the receipts, and check every answer.
@@ -41,7 +41,7 @@ pub(crate) struct Options {
     /// Funded senders.
     #[arg(long, default_value_t = 50_000, value_parser = value_parser!(u32).range(100..=100_000_000), help_heading = "State")]
     pub wallets: u32,
-    /// Storage slots for each workload, at about 50 bytes each.
+    /// Storage slots for each workload, at about 55 bytes each.
     #[arg(long, default_value_t = 4_000_000, value_parser = value_parser!(u64).range(1..=u32::MAX.into()), help_heading = "State")]
     pub slots: u64,
     /// The state is a function of this, the workloads and the two sizes.
