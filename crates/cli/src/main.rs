@@ -6,10 +6,11 @@ mod process;
 mod progress;
 mod setup;
 
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Parser;
 use forewarn_config::NodeFolder;
 
@@ -64,5 +65,12 @@ fn main() -> ExitCode {
 
 fn run_node(dir: &Path) -> Result<()> {
     process::start_logging(&NodeFolder::new(dir).load_config()?.logging);
-    forewarn_node::run(dir)
+    match forewarn_node::run(dir)? {
+        forewarn_node::Exit::Signalled => Ok(()),
+        // The process keeps its id, so a supervisor need not notice.
+        forewarn_node::Exit::MustRestart => {
+            let mut again = std::process::Command::new(std::env::current_exe()?);
+            Err(again.args(["node", "--dir"]).arg(dir).exec()).context("cannot restart the node")
+        }
+    }
 }

@@ -14,6 +14,7 @@ const CACHE_MIN: ByteSize = ByteSize::kib(64);
 /// Followers read a little behind the head to audit a block, and so does any slow client.
 const HISTORY_BLOCKS_MIN: u64 = 4096;
 const WORKER_THREADS_MAX: usize = 1024;
+const SEGMENT_SIZES: std::ops::RangeInclusive<ByteSize> = ByteSize::kib(4)..=ByteSize::gib(1);
 const LOG_LEVELS: [&str; 5] = ["error", "warn", "info", "debug", "trace"];
 
 impl NodeConfig {
@@ -59,6 +60,18 @@ impl NodeConfig {
             (
                 "listen.admin",
                 require(listen.admin != listen.rpc && listen.admin != listen.peers, taken),
+            ),
+            ("upkeep.copy_rate", require(self.upkeep.copy_rate.as_u64() > 0, "must be above zero")),
+            (
+                "upkeep.segment",
+                require(SEGMENT_SIZES.contains(&self.upkeep.segment), "must be from 4KiB to 1GiB"),
+            ),
+            (
+                "upkeep.archive",
+                require(
+                    self.upkeep.archive.as_ref().is_none_or(|path| path.is_absolute()),
+                    "must be an absolute path",
+                ),
             ),
             ("cluster.members", check_members(&cluster.members)),
             ("id", require(cluster.members.contains(self.id), "is not in cluster.members")),

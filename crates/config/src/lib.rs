@@ -13,7 +13,7 @@ pub use bytesize::ByteSize;
 pub use check::{check_address, check_members, parse_cache, parse_share};
 pub use folder::{FolderLock, NodeFolder, replace_file};
 pub use operator::{Host, OperatorFolder, Roster};
-pub use settings::{Cluster, Faults, Listen, LogFormat, Logging, NodeConfig};
+pub use settings::{Cluster, Faults, Listen, LogFormat, Logging, NodeConfig, Upkeep};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {

@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use humantime_serde::re::humantime::format_duration;
 use serde::Serialize;
 
-use crate::{Faults, NodeConfig};
+use crate::{Faults, NodeConfig, Upkeep};
 
 impl Display for NodeConfig {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
@@ -16,6 +16,7 @@ impl Display for NodeConfig {
         let worker_threads = optional("worker_threads", self.worker_threads, "4");
         let (rpc, peers, admin) = (value(&listen.rpc), value(&listen.peers), value(&listen.admin));
         let (format, level) = (value(logging.format), value(&logging.level));
+        let upkeep = &self.upkeep;
         let genesis = cluster.genesis;
         let members = cluster.members.0.iter();
         let members: Vec<_> = members
@@ -68,6 +69,7 @@ members = [
 {members}
 ]
 
+{upkeep}
 [logging]
 # "text", or "json" for one object a line. Logs go to standard error.
 format = {format}
@@ -76,6 +78,29 @@ level = {level}
 "#
         )?;
         if *faults == Faults::default() { Ok(()) } else { faults.fmt(out) }
+    }
+}
+
+impl Display for Upkeep {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        let [copy_rate, scrub_rate, segment, archive_after] =
+            [self.copy_rate, self.scrub_rate, self.segment, self.archive_after].map(exact);
+        let archive = optional("archive", self.archive.as_ref(), "\"/mnt/archive\"");
+        write!(
+            out,
+            r#"[upkeep]
+# The most copied in a second, from a peer in a rejoin or a repair, or to the archive.
+copy_rate = "{copy_rate}"
+# Read each second only to find damage, which is then repaired from peers. "0B" turns it off.
+scrub_rate = "{scrub_rate}"
+# The size of one file of the log.
+segment = "{segment}"
+# A folder on a second volume. Old files of the log move there, and are still served.
+{archive}
+# How much of the newest log stays out of the archive.
+archive_after = "{archive_after}"
+"#
+        )
     }
 }
 
@@ -126,7 +151,9 @@ fn exact(size: ByteSize) -> String {
         (1_000_000, "MB"),
         (1 << 10, "KiB"),
     ];
-    let (unit, name) =
-        units.into_iter().find(|(unit, _)| bytes.is_multiple_of(*unit)).unwrap_or((1, "B"));
+    let (unit, name) = units
+        .into_iter()
+        .find(|(unit, _)| bytes > 0 && bytes.is_multiple_of(*unit))
+        .unwrap_or((1, "B"));
     format!("{}{name}", bytes / unit)
 }

@@ -1,5 +1,6 @@
 //! What `forewarn.toml` can say. An unknown key is a mistake, so a typo never passes for a default.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use alloy_primitives::B256;
@@ -28,6 +29,8 @@ pub struct NodeConfig {
     pub worker_threads: Option<usize>,
     pub listen: Listen,
     pub cluster: Cluster,
+    #[serde(default)]
+    pub upkeep: Upkeep,
     #[serde(default)]
     pub logging: Logging,
     /// Always the default, except in a cluster that was made for testing.
@@ -69,6 +72,21 @@ pub enum LogFormat {
     Json,
 }
 
+/// Background work on the data folder.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Upkeep {
+    /// Bytes a second, from a peer or to the archive.
+    pub copy_rate: ByteSize,
+    /// Bytes a second read only to find damage. Zero turns that off.
+    pub scrub_rate: ByteSize,
+    /// The size at which a segment of the log is sealed.
+    pub segment: ByteSize,
+    /// Where sealed segments move once `archive_after` bytes of newer ones follow them.
+    pub archive: Option<PathBuf>,
+    pub archive_after: ByteSize,
+}
+
 /// Switches that make a node worse on purpose.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -98,6 +116,7 @@ impl NodeConfig {
             worker_threads: None,
             listen,
             cluster,
+            upkeep: Upkeep::default(),
             logging: Logging::default(),
             faults: Faults::default(),
         }
@@ -120,6 +139,20 @@ impl Faults {
 impl Default for Faults {
     fn default() -> Self {
         Self { hint: None, hint_period: None, hint_lag_blocks: 100, fill_delay: None }
+    }
+}
+
+impl Default for Upkeep {
+    fn default() -> Self {
+        Self {
+            copy_rate: ByteSize::mib(200),
+            scrub_rate: ByteSize::mib(2),
+            // Small enough to walk in a fraction of a second at each start, and large enough that
+            // a terabyte is only four thousand files.
+            segment: ByteSize::mib(256),
+            archive: None,
+            archive_after: ByteSize::gib(16),
+        }
     }
 }
 

@@ -18,6 +18,7 @@ pub struct Core {
     pub(crate) id: NodeId,
     pub(crate) nonce: u64,
     pub(crate) force: bool,
+    pub(crate) copied: bool,
     pub(crate) now_ms: u64,
     /// When a leader next sends heartbeats, or any other node next campaigns.
     pub(crate) deadline_ms: u64,
@@ -58,7 +59,7 @@ pub(crate) enum Seat {
 impl Core {
     /// `now_ms` is any monotonic clock, the same one in every call.
     pub fn new(config: Config, boot: Boot, now_ms: u64) -> Self {
-        let Boot { id, nonce, term, log, applied, force } = boot;
+        let Boot { id, nonce, term, log, applied, force, copied } = boot;
         let term = term.max(log.last().term);
         let commit = applied.min(log.last_index);
         let mut core = Self {
@@ -67,6 +68,7 @@ impl Core {
             id,
             nonce,
             force,
+            copied,
             now_ms,
             term,
             writes: Writes::new(Stored { term, index: log.last_index }),

@@ -280,7 +280,7 @@ impl Core {
             nonce: self.nonce,
             last: self.log.last(),
             trusted: self.is_trusted(),
-            empty: self.term == 0 || self.log.last_index == 0,
+            empty: self.term == 0 || self.copied && !self.is_trusted() || self.log.last_index == 0,
             led: hears_leader || matches!(self.seat, Seat::Leading(_)),
             force: self.force && !self.is_trusted(),
         }

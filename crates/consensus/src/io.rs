@@ -19,6 +19,9 @@ pub struct Boot {
     /// The operator accepts losing commits that no running node holds: a muster may go ahead with
     /// a bare majority. One node's flag is enough, and it lapses when that node has recovered.
     pub force: bool,
+    /// The log was copied from a peer after the disk was emptied. It holds nothing that this node
+    /// once promised, so a muster counts the disk as empty until the node is trusted again.
+    pub copied: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

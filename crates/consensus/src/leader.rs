@@ -12,9 +12,6 @@ use crate::message::{Ack, Body};
 use crate::progress::{Progress, Trust};
 use crate::{ChangeError, FollowerStatus, Message, Output};
 
-/// What an entry is taken to cost in a window besides its block.
-const ENTRY_OVERHEAD_BYTES: u64 = 64;
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Leadership {
     /// The blank entry that opens the term.
@@ -99,7 +96,7 @@ impl Core {
             return;
         };
         let previous = self.log.id_at(progress.next - 1);
-        progress.sent(last.id.index, entries.iter().map(cost_bytes).sum());
+        progress.sent(last.id.index, entries.iter().map(|entry| entry.weight_bytes() as u64).sum());
         progress.commit_sent = self.commit;
         self.send(to, Body::Append { previous, commit: self.commit, entries });
     }
@@ -336,12 +333,5 @@ impl Core {
             let previous = self.log.id_at(next - 1);
             self.send(to, Body::Append { previous, commit: self.commit, entries: Vec::new() });
         }
-    }
-}
-
-fn cost_bytes(entry: &Entry) -> u64 {
-    match &entry.payload {
-        Payload::Block { bytes, .. } => ENTRY_OVERHEAD_BYTES + bytes.len() as u64,
-        Payload::Blank | Payload::Members(_) => ENTRY_OVERHEAD_BYTES,
     }
 }

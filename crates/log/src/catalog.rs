@@ -107,13 +107,14 @@ impl Catalog {
         }
         loop {
             let mut walk = Walk::new(disk, dir, segments[at], Priority::Needed)?;
+            walk.check_version()?;
             let has_magic = walk.has_magic()?;
             while has_magic && let Some(entry) = walk.step()? {
                 shape.push(&entry);
             }
             let end = walk.segment.end();
             let cause = match segments.get(at + 1) {
-                _ if !has_magic => Some("the file is not a segment of this version"),
+                _ if !has_magic => Some("the magic is wrong"),
                 Some(&next) if next == end => {
                     at += 1;
                     continue;

@@ -29,9 +29,6 @@ use forewarn_types::{Entry, LogId, Members, Payload, Position};
 pub use reader::LogReader;
 pub use writer::LogWriter;
 
-/// Small enough to walk in a fraction of a second at each start, and large enough that a terabyte
-/// is only four thousand files.
-pub const SEGMENT_BYTES: u64 = 256 << 20;
 const TERM_FILE: &str = "term";
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -42,6 +39,8 @@ pub enum Error {
     Missing(PathBuf),
     #[error("the log is damaged at entry {index}, in {}: {cause}", path.display())]
     Damaged { path: PathBuf, index: u64, cause: &'static str },
+    #[error("{} is a log of version {version}, which this build cannot read", path.display())]
+    Version { path: PathBuf, version: u8 },
     #[error("the log has no block {0}")]
     NoBlock(u64),
     #[error("{entry:?}, or its block's number, does not continue a log that ends at {end:?}")]

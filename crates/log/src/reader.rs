@@ -1,6 +1,7 @@
 //! Look-ups by index and by block number. Each takes one disk read, and two more the first time
 //! that it enters a sealed segment.
 
+use std::fs;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use forewarn_disk::{Priority, ReadFile};
 use forewarn_types::{Entry, Payload, Position};
 
 use crate::catalog::Shared;
-use crate::segment::{Segment, damaged};
+use crate::segment::{Segment, damaged, path};
 use crate::{Error, Result, format};
 
 /// Damaged segments remembered for repair. Any more are found again by a later read.
@@ -47,6 +48,24 @@ impl LogReader {
 
     pub fn shape(&self) -> LogShape {
         self.shared.catalog.read().shape.clone()
+    }
+
+    /// The first index of each segment.
+    pub fn segments(&self) -> Vec<u64> {
+        let catalog = self.shared.catalog.read();
+        catalog.sealed.iter().chain([&catalog.open.after]).map(|after| after.index + 1).collect()
+    }
+
+    /// The size of the segments that start after `index`, which is within one segment of the size
+    /// of the entries after it.
+    pub fn bytes_after(&self, index: u64) -> u64 {
+        let catalog = self.shared.catalog.read();
+        let sealed =
+            catalog.sealed[catalog.sealed.partition_point(|it| it.index < index)..].to_vec();
+        let open = if catalog.open.after.index < index { 0 } else { catalog.open.table.end() };
+        drop(catalog);
+        let size = |after| fs::metadata(path(&self.shared.dir, after)).map_or(0, |it| it.len());
+        open + sealed.into_iter().map(size).sum::<u64>()
     }
 
     /// The encoded block `number`. Block 0 is not in the log.

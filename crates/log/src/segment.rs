@@ -129,6 +129,17 @@ impl<'a> Walk<'a> {
         Ok(self.bytes(0, SEGMENT_MAGIC.len())?.is_some_and(|magic| magic == SEGMENT_MAGIC[..]))
     }
 
+    /// Fails if another version wrote the file. That is not damage, and must not be cut as such.
+    pub fn check_version(&mut self) -> Result<()> {
+        let (known, name) = SEGMENT_MAGIC.split_last().expect("not empty");
+        match self.bytes(0, SEGMENT_MAGIC.len())?.as_ref().and_then(|magic| magic.split_last()) {
+            Some((&version, found)) if found == name && version != *known => {
+                Err(Error::Version { path: self.segment.file.path().into(), version })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Steps over the next entry, unless the bytes there are anything else.
     pub fn step(&mut self) -> Result<Option<Entry>> {
         let record = self.record(self.segment.table.end())?;

@@ -13,7 +13,7 @@ use forewarn_types::{Entry, Position};
 use crate::catalog::Shared;
 use crate::format::{self, SEGMENT_MAGIC, Table};
 use crate::segment::{self, Segment};
-use crate::{Error, Result, SEGMENT_BYTES, TERM_FILE};
+use crate::{Error, Result, TERM_FILE};
 
 /// Bounds a segment's table when blocks are tiny.
 const SEGMENT_ENTRIES_MAX: usize = 1 << 16;
@@ -34,13 +34,13 @@ pub struct LogWriter {
 impl LogWriter {
     pub(crate) fn new(shared: Arc<Shared>, term: u64, dropped: Vec<Position>) -> Result<Self> {
         let (file, buffer) = (None, Vec::new());
-        let mut writer = Self { shared, file, dropped, term, segment_bytes: SEGMENT_BYTES, buffer };
+        let mut writer = Self { shared, file, dropped, term, segment_bytes: u64::MAX, buffer };
         // A killed process leaves unsynced writes in the page cache, where they look durable.
         writer.file = Some(writer.take_file()?);
         Ok(writer)
     }
 
-    /// The size past which a segment is sealed, in place of [`SEGMENT_BYTES`].
+    /// The size past which a segment is sealed. Until it is set, only the number of entries counts.
     pub fn set_segment_bytes(&mut self, bytes: u64) {
         self.segment_bytes = bytes;
     }

@@ -304,3 +304,11 @@ fn archived_segments_are_still_served() {
     drop(archive);
     assert!(matches!(subject.reader.block(1), Err(Error::Io(_))));
 }
+
+#[test]
+fn another_versions_log_is_left_alone() {
+    let subject = Subject::new();
+    flip(&subject.segments()[0], 7);
+    let salvaged = Log::salvage(subject.dir.path(), subject.disk.clone());
+    assert!(matches!(salvaged, Err(Error::Version { version: 5, .. })));
+}

@@ -10,6 +10,7 @@ use forewarn_sequencer::Sequencer;
 use forewarn_types::{Entry, Payload};
 
 use crate::replica::Replica;
+use crate::retry::patiently;
 use crate::router::Term;
 use crate::{Node, workers};
 
@@ -34,6 +35,7 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
                 tracing::info!(term, leader, "following");
             }
             Event::CaughtUp => {
+                node.site.caught_up();
                 replica.caught_up.store(true, Ordering::Release);
                 tracing::info!(head = replica.ledger.head_number(), "caught up");
             }
@@ -55,7 +57,9 @@ fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<()> {
         }
         decoded = Some(block);
     }
-    if let Some(block) = replica.ledger.apply(entry, decoded)? {
+    if let Some(block) =
+        patiently(&replica.replication, || replica.ledger.apply(entry, decoded.clone()))?
+    {
         if let Some(sequencer) = sequencer {
             sequencer.applied(block.number());
         }
@@ -72,7 +76,7 @@ fn lead(node: &Node, replica: &Replica, term: u64) -> anyhow::Result<()> {
         warmers: workers(&node.config),
     };
     let cluster = Arc::new(Term { term, router: router.clone(), replication: replication.clone() });
-    let tip = ledger.tip()?;
+    let tip = patiently(replication, || ledger.tip())?;
     Ok(router
         .lead(|| Sequencer::start(options, ledger.clone(), tip, node.disk.clone(), cluster))?)
 }

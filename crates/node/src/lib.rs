@@ -6,6 +6,7 @@ mod applier;
 mod audit;
 mod backend;
 mod replica;
+mod retry;
 mod router;
 
 use std::path::Path;
@@ -16,9 +17,10 @@ use anyhow::Context;
 use forewarn_config::{NodeConfig, NodeFolder};
 use forewarn_disk::Disk;
 use forewarn_peers::{Credentials, Peers};
+use forewarn_rejoin::Site;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::replica::Replica;
 
@@ -32,11 +34,22 @@ struct Node {
     config: NodeConfig,
     disk: Disk,
     peers: Peers,
+    site: Arc<Site>,
+    /// Set once a part of the store has been found damaged, and unlinked.
+    damaged: watch::Sender<bool>,
     replica: OnceLock<Arc<Replica>>,
 }
 
+/// Why a node ended without an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Signalled,
+    /// Its store is damaged. Run again in a fresh process, it fetches a sound copy from a peer.
+    MustRestart,
+}
+
 /// Runs the node in `dir` until SIGINT or SIGTERM, or until it cannot go on safely.
-pub fn run(dir: &Path) -> anyhow::Result<()> {
+pub fn run(dir: &Path) -> anyhow::Result<Exit> {
     let folder = NodeFolder::new(dir);
     let (config, _lock) = folder.open()?;
     forewarn_rpc::install_metrics();
@@ -67,19 +80,33 @@ impl Node {
         };
         let peers = Peers::start(options)
             .with_context(|| format!("cannot listen for peers on {}", config.listen.peers))?;
-        Ok(Self { folder, config, disk, peers, replica: OnceLock::new() })
+        let (genesis, upkeep) = (config.cluster.genesis, config.upkeep.clone());
+        let site = Site::new(&folder.data(), disk.clone(), peers.clone(), genesis, upkeep).into();
+        let damaged = watch::Sender::new(false);
+        Ok(Self { folder, config, disk, peers, site, damaged, replica: OnceLock::new() })
     }
 }
 
-async fn serve(node: Arc<Node>) -> anyhow::Result<()> {
+async fn serve(node: Arc<Node>) -> anyhow::Result<Exit> {
     let address = &node.config.listen.rpc;
     let listener = TcpListener::bind(address)
         .await
         .with_context(|| format!("cannot listen for clients on {address}"))?;
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let signalled = async move {
-        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+    // Caught, a limit on file sizes fails a write as a full disk does. Otherwise it kills the node.
+    drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
+    let (mut exit, mut damaged) = (Exit::Signalled, node.damaged.subscribe());
+    let signalled = async {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+            _ = damaged.changed() => exit = Exit::MustRestart,
+        }
+        // A leader that cannot read its state must not keep the cluster waiting for its clients.
+        if let Some(replica) = node.replica.get().filter(|_| exit == Exit::MustRestart) {
+            let _ = tokio::task::block_in_place(|| replica.replication.transfer_leadership(None));
+        }
         tracing::info!("stopping");
     };
     let api =
@@ -94,14 +121,16 @@ async fn serve(node: Arc<Node>) -> anyhow::Result<()> {
     })?;
 
     tokio::select! {
-        Some(error) = failure.recv() => return Err(error),
+        Some(error) = failure.recv() => {
+            return if *node.damaged.borrow() { Ok(Exit::MustRestart) } else { Err(error) };
+        }
         served = api => served?,
     }
     // The API has answered its last client, so nothing is lost by handing over now.
     if let Some(replica) = node.replica.get() {
         tokio::task::block_in_place(|| replica.replication.stop());
     }
-    Ok(())
+    Ok(exit)
 }
 
 /// The most threads for each of the node's pools.

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use anyhow::Context;
 use forewarn_audit::Auditor;
 use forewarn_gateway::Gateway;
-use forewarn_ledger::{Folders, Ledger};
-use forewarn_log::Log;
-use forewarn_replication::{Events, Replication};
+use forewarn_ledger::Ledger;
+use forewarn_rejoin::{Opened, Standing};
+use forewarn_replication::{Events, Replication, Role};
 
 use crate::router::Router;
 use crate::{Node, audit, workers};
@@ -24,16 +23,17 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn open(node: &Node) -> anyhow::Result<(Self, Events)> {
-        let Node { folder, config, disk, peers, .. } = node;
-        let (writer, reader) = Log::salvage(&Folders::new(&folder.data()).log, disk.clone())
-            .context("cannot open the log")?;
+        let Node { config, disk, peers, site, .. } = node;
         let options = forewarn_ledger::Options {
             cache_bytes: config.cache_bytes(),
             history_blocks: config.history_blocks,
             ..Default::default()
         };
-        let ledger = Ledger::open(&folder.data(), disk.clone(), reader.clone(), options)
-            .context("cannot open the ledger")?;
+        let Opened { writer, reader, ledger, copied } = site.open(&options)?;
+        let damaged = node.damaged.clone();
+        site.keep_up(&ledger, &reader, move || {
+            damaged.send_replace(true);
+        })?;
         let options =
             forewarn_gateway::Options { workers: workers(config), faults: config.faults.clone() };
         let router = Router::start(peers.clone(), |link| {
@@ -44,8 +44,14 @@ impl Replica {
             &reader,
             peers.clone(),
             ledger.position(),
-            Default::default(),
+            forewarn_replication::Options { copied, ..Default::default() },
         );
+        let consensus = replication.clone();
+        site.serve(ledger.clone(), &reader, move || match consensus.status().role {
+            Role::Follower => Standing::Follower,
+            Role::Leader => Standing::Leader,
+            Role::Recovering => Standing::Recovering,
+        });
         let auditor = audit::start(node, &ledger, &replication, &router)?;
         Ok((
             Self { ledger, replication, router, auditor, caught_up: AtomicBool::new(false) },

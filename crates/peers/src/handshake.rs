@@ -1,7 +1,7 @@
 //! How two nodes meet: mutual TLS, then a hello from the dialler and an answer.
 //!
 //! ```text
-//! hello    "FWPR", version, node id, purpose (a channel, or 255 for a call), genesis hash,
+//! hello    "FWPR", version, node id, purpose (a channel, or 255 for a call), genesis identity,
 //!          the dialler's own address (text; empty if it is no member)
 //! answer   0 (accepted), 1 (not listening for that yet), or 2 and the reason for refusing (text)
 //! ```

@@ -278,9 +278,17 @@ fn address(members: &Members, id: NodeId) -> Option<&str> {
 /// heartbeats and acknowledges blocks. It takes effect only with `CAP_SYS_NICE` or a raised
 /// `RLIMIT_NICE`.
 pub fn raise_thread_priority() {
-    const NICENESS: libc::c_int = -10;
+    set_niceness(-10);
+}
+
+/// Leaves the calling thread, and those that it starts, only the time that others do not want.
+pub fn lower_thread_priority() {
+    set_niceness(19);
+}
+
+fn set_niceness(niceness: libc::c_int) {
     // SAFETY: no pointers are passed. On Linux, 0 names the calling thread alone.
-    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, NICENESS) };
+    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) };
 }
 
 fn spawn(name: String, work: impl FnOnce() + Send + 'static) {

@@ -38,6 +38,8 @@ pub struct Options {
     /// The operator accepts losing commits that no running node holds, so that a cluster can start
     /// with a bare majority.
     pub force: bool,
+    /// The log is a peer's copy, and this node has not caught up since it was made.
+    pub copied: bool,
 }
 
 /// One node's part in replication. It runs until [`Self::stop`].
@@ -64,6 +66,7 @@ impl Replication {
             log: reader.shape(),
             applied: applied.index,
             force: options.force,
+            copied: options.copied,
         };
         let core = Core::new(options.config, boot, 0);
         let driver = Arc::new(Driver::new(core, peers, reader.with_priority(Priority::Needed)));

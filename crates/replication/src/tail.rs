@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use forewarn_types::{Entry, Payload};
+use forewarn_types::Entry;
 
 /// Of durable entries: a few hundred milliseconds of the heaviest load.
 const TAIL_BYTES_MAX: usize = 16 << 20;
@@ -14,24 +14,15 @@ pub struct Tail {
     bytes: usize,
 }
 
-/// What holding `entry` costs.
-pub fn weight_bytes(entry: &Entry) -> usize {
-    const OVERHEAD_BYTES: usize = 128;
-    match &entry.payload {
-        Payload::Block { bytes, .. } => OVERHEAD_BYTES + bytes.len(),
-        Payload::Blank | Payload::Members(_) => OVERHEAD_BYTES,
-    }
-}
-
 impl Tail {
     pub fn append(&mut self, entries: &[Entry]) {
-        self.bytes += entries.iter().map(weight_bytes).sum::<usize>();
+        self.bytes += entries.iter().map(Entry::weight_bytes).sum::<usize>();
         self.entries.extend(entries.iter().cloned());
     }
 
     pub fn truncate_after(&mut self, index: u64) {
         while let Some(entry) = self.entries.pop_back_if(|entry| entry.id.index > index) {
-            self.bytes -= weight_bytes(&entry);
+            self.bytes -= entry.weight_bytes();
         }
     }
 
@@ -40,7 +31,7 @@ impl Tail {
         while self.bytes > TAIL_BYTES_MAX
             && let Some(entry) = self.entries.pop_front_if(|entry| entry.id.index <= durable)
         {
-            self.bytes -= weight_bytes(&entry);
+            self.bytes -= entry.weight_bytes();
         }
     }
 
@@ -51,7 +42,7 @@ impl Tail {
         let mut bytes = 0;
         let fits = |entry: &&Entry| {
             let room = bytes < bytes_max;
-            bytes += weight_bytes(entry);
+            bytes += entry.weight_bytes();
             room && entry.id.index <= last
         };
         Some(self.entries.iter().skip(skipped).take_while(fits).cloned().collect())

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use forewarn_consensus::LogWrite;
 use forewarn_log::LogWriter;
+use forewarn_types::Entry;
 use metrics::{counter, histogram};
 use parking_lot::MutexGuard;
 
 use crate::driver::Driver;
-use crate::tail::weight_bytes;
 
 /// Of entries in one write. A longer one would hold back the acknowledgement of its first.
 const GROUP_BYTES_MAX: usize = 4 << 20;
@@ -35,7 +35,7 @@ struct Group {
 impl WriteQueue {
     pub fn push(&mut self, ticket: u64, write: LogWrite) {
         let bytes = match &write {
-            LogWrite::Append(entries) => entries.iter().map(weight_bytes).sum(),
+            LogWrite::Append(entries) => entries.iter().map(Entry::weight_bytes).sum(),
             LogWrite::Term(_) | LogWrite::TruncateAfter(_) => 0,
         };
         self.bytes += bytes;

@@ -146,7 +146,8 @@ impl World {
         }
         let (image, nonce) = (&node.disk.durable, self.rng.random());
         let applied = image.applied;
-        let boot = Boot { id, nonce, term: image.term, log: image.shape(), applied, force };
+        let boot =
+            Boot { id, nonce, term: image.term, log: image.shape(), applied, force, copied: false };
         node.process = Some(Process {
             core: Core::new(self.setup.consensus.clone(), boot, self.now_ms),
             nonce,

@@ -6,8 +6,10 @@ use std::path::Path;
 
 use forewarn_disk::{Disk, DiskModel};
 use forewarn_types::Position;
+use forewarn_types::wire::DecodeError;
 
 use crate::manifest::{self, Manifest};
+use crate::page::{PageFile, PageReader, page_bytes};
 use crate::{Error, Result};
 
 /// The files of a closed store. Copied to any folder, they open as that store.
@@ -52,4 +54,18 @@ impl Checkpoint {
         let itself = (manifest::FILE_NAME.into(), manifest.encode().len() as u64);
         Self { position: manifest.position, files: manifest.files().chain([itself]).collect() }
     }
+}
+
+/// Checks every page of one part, whose file's name must still start with its id. `pace` is told
+/// each page's length.
+pub fn check_part(disk: &Disk, path: &Path, mut pace: impl FnMut(u64)) -> Result<()> {
+    const CHUNK_BYTES: usize = 1 << 20;
+    let id = path.file_prefix().and_then(|id| u64::from_str_radix(id.to_str()?, 16).ok());
+    let id = id.ok_or(DecodeError("not the name of a part")).map_err(Error::damaged(path, 0))?;
+    let file = PageFile { id, file: disk.open(path)? };
+    let mut pages = PageReader::new(0..file.file.size()?);
+    while pages.advance(disk, &file, CHUNK_BYTES)? {
+        pace(page_bytes(pages.payload().len()) as u64);
+    }
+    Ok(())
 }

@@ -37,7 +37,7 @@ mod table;
 mod tests;
 mod workers;
 
-pub use checkpoint::Checkpoint;
+pub use checkpoint::{Checkpoint, check_part};
 pub use error::{Conflict, Error, Result};
 pub use import::{ImportWriter, Importer};
 pub use options::Options;

@@ -54,6 +54,18 @@ pub struct Member {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Members(pub Vec<Member>);
 
+impl Entry {
+    /// What it counts for against a bound in bytes: never less than its encoding, unless it lists
+    /// members.
+    pub fn weight_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 64;
+        match &self.payload {
+            Payload::Block { bytes, .. } => OVERHEAD_BYTES + bytes.len(),
+            Payload::Blank | Payload::Members(_) => OVERHEAD_BYTES,
+        }
+    }
+}
+
 impl Members {
     /// The fewest voters whose majority is three: the leader and the two promised followers.
     pub const VOTERS_MIN: usize = 4;

@@ -1,0 +1,274 @@
+//! Real nodes that lose or damage their data, and get it back from their peers.
+
+mod harness;
+
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use alloy_primitives::{Address, U256, keccak256};
+use forewarn_config::{ByteSize, NodeFolder, Upkeep};
+use harness::{Devnet, Signal, Wallet, eventually, succeeds};
+use serde_json::json;
+
+const PAYEE: Address = Address::repeat_byte(0x77);
+
+/// A cluster whose log has several segments, and whose stores have parts of their own.
+struct Cluster {
+    devnet: Devnet,
+    wallet: Wallet,
+    paid: u64,
+}
+
+impl Cluster {
+    fn start(adjust: impl Fn(&mut Upkeep, &Path)) -> Self {
+        let mut devnet = Devnet::start(5, &["--cache", "256KiB"]);
+        devnet.stop();
+        for id in 0..5 {
+            configure(&devnet, id, |upkeep| {
+                upkeep.segment = ByteSize::kib(4);
+                adjust(upkeep, devnet.scratch());
+            });
+            // A devnet's nodes share the genesis files, and one flipped bit must not hit them all.
+            for part in parts(&devnet.node_dir(id).join("data/genesis")) {
+                let in_store =
+                    devnet.node_dir(id).join("data/store").join(part.file_name().unwrap());
+                let bytes = fs::read(&part).unwrap();
+                fs::remove_file(&part).and_then(|()| fs::write(&part, bytes)).unwrap();
+                if fs::remove_file(&in_store).is_ok() {
+                    fs::hard_link(&part, &in_store).unwrap();
+                }
+            }
+        }
+        devnet.open(&[]);
+        let mut cluster = Self { devnet, wallet: Wallet::new(0), paid: 0 };
+        cluster.pay(150);
+        cluster
+    }
+
+    fn pay(&mut self, count: u64) {
+        let client = self.devnet.client(self.devnet.leader());
+        for _ in 0..count {
+            assert_eq!(client.send(&self.wallet.pay(PAYEE, 1))["status"], "0x1");
+        }
+        self.paid += count;
+    }
+
+    fn data(&self, id: u8) -> PathBuf {
+        self.devnet.node_dir(id).join("data")
+    }
+
+    fn log(&self, id: u8) -> String {
+        fs::read_to_string(self.devnet.node_dir(id).join("node.log")).unwrap()
+    }
+
+    fn await_log(&self, id: u8, words: &str) {
+        eventually(&format!("node {id} logs '{words}'"), || {
+            self.log(id).contains(words).then_some(())
+        });
+    }
+
+    fn stop_follower(&mut self) -> u8 {
+        let id = self.devnet.follower();
+        self.devnet.end_node(id, Signal::KILL);
+        id
+    }
+
+    fn wipe(&mut self, id: u8) {
+        self.devnet.end_node(id, Signal::KILL);
+        fs::remove_dir_all(self.data(id)).unwrap();
+    }
+
+    /// The node takes a payment, serves the present and the past, and passes `verify`.
+    fn check(&mut self, id: u8) {
+        self.devnet.wait_until_serving(id);
+        let client = self.devnet.client(id);
+        client.send(&self.wallet.pay(PAYEE, 1));
+        self.paid += 1;
+        assert_eq!(client.balance(PAYEE, &json!("latest")), U256::from(self.paid));
+        assert_eq!(client.balance(PAYEE, &json!("0x3")), U256::from(3));
+        self.devnet.end_node(id, Signal::TERM);
+        succeeds(&mut self.devnet.node_command(id, &["verify"]));
+        assert!(!self.data(id).join("rejoin").exists() && !self.data(id).join("copied").exists());
+    }
+}
+
+fn configure(devnet: &Devnet, id: u8, change: impl FnOnce(&mut Upkeep)) {
+    let folder = NodeFolder::new(devnet.node_dir(id));
+    let mut config = folder.load_config().unwrap();
+    change(&mut config.upkeep);
+    folder.save_config(&config).unwrap();
+}
+
+fn files(dir: &Path, wanted: impl Fn(&str) -> bool) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).into_iter().flatten().map(|file| file.unwrap().path());
+    let has_extension =
+        |path: &PathBuf| path.extension().is_some_and(|it| wanted(it.to_str().unwrap()));
+    let mut paths: Vec<_> = paths.filter(has_extension).collect();
+    paths.sort();
+    paths
+}
+
+fn parts(dir: &Path) -> Vec<PathBuf> {
+    files(dir, |extension| !["tmp", "partial"].contains(&extension))
+}
+
+fn segments(data: &Path) -> Vec<PathBuf> {
+    files(&data.join("log"), |extension| extension == "log")
+}
+
+fn flip(path: &Path, offset: u64) {
+    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 0x10], offset).unwrap();
+}
+
+#[test]
+fn an_emptied_node_rejoins_from_a_follower_and_resumes_after_a_crash() {
+    let mut cluster = Cluster::start(|_, _| {});
+    let (leader, id) = (cluster.devnet.leader(), cluster.devnet.follower());
+    cluster.wipe(id);
+    configure(&cluster.devnet, id, |upkeep| upkeep.copy_rate = ByteSize::kib(8));
+    cluster.devnet.start_node(id);
+    let pool = cluster.data(id).join("rejoin/parts");
+    let first = eventually("a part has been copied", || parts(&pool).pop());
+    let client = cluster.devnet.client(id);
+    assert_eq!(client.role().unwrap(), "recovering");
+    assert!(client.try_call("eth_blockNumber", json!([])).is_err());
+    cluster.pay(5);
+
+    cluster.devnet.end_node(id, Signal::KILL);
+    let witness = cluster.devnet.scratch().join("witness");
+    fs::hard_link(&first, &witness).unwrap();
+    configure(&cluster.devnet, id, |upkeep| upkeep.copy_rate = ByteSize::mib(100));
+    cluster.devnet.start_node(id);
+    cluster.check(id);
+    assert!(!cluster.log(leader).contains("offering a checkpoint"));
+    succeeds(&mut cluster.devnet.node_command(id, &["replay"]));
+    for dir in ["genesis", "store"] {
+        // A part that is still in use is the very file that the first attempt fetched.
+        if let Ok(kept) = fs::metadata(cluster.data(id).join(dir).join(first.file_name().unwrap()))
+        {
+            assert_eq!(kept.ino(), fs::metadata(&witness).unwrap().ino());
+        }
+    }
+}
+
+#[test]
+fn a_cluster_starts_cold_with_a_minority_emptied_but_not_with_a_majority() {
+    let mut cluster = Cluster::start(|_, _| {});
+    for emptied in [2, 3] {
+        (0..emptied).for_each(|id| cluster.wipe(id));
+        (emptied..5).for_each(|id| cluster.devnet.end_node(id, Signal::KILL));
+        (0..5).for_each(|id| cluster.devnet.start_node(id));
+        if emptied == 2 {
+            (0..5).for_each(|id| cluster.devnet.wait_until_serving(id));
+            cluster.pay(1);
+            let balance = cluster.devnet.client(0).balance(PAYEE, &json!("latest"));
+            assert_eq!(balance, U256::from(cluster.paid));
+        }
+    }
+    // The three may have been a commit's only holders, however well they copy the other two.
+    let copied = |id| cluster.data(id).join("store/manifest").exists();
+    eventually("all three have copied", || (0..3).all(copied).then_some(()));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    (0..5).for_each(|id| assert_eq!(cluster.devnet.client(id).role().unwrap(), "recovering"));
+}
+
+#[test]
+fn damage_found_at_the_start_is_repaired() {
+    let mut cluster = Cluster::start(|_, _| {});
+    let id = cluster.stop_follower();
+    type Fault = fn(&Path);
+    let faults: [(&str, Fault); 7] = [
+        ("a sealed segment", |data| flip(&segments(data)[1], 100)),
+        ("the open segment", |data| flip(segments(data).last().unwrap(), 2)),
+        ("the log's end, behind the store", |data| {
+            segments(data)[2..].iter().for_each(|path| fs::remove_file(path).unwrap());
+        }),
+        ("the term", |data| fs::write(data.join("log/term"), "torn").unwrap()),
+        ("the store's manifest", |data| flip(&data.join("store/manifest"), 30)),
+        ("every part of the store", |data| {
+            parts(&data.join("store")).iter().for_each(|path| fs::write(path, "cut").unwrap());
+        }),
+        ("the genesis record", |data| flip(&data.join("genesis/chain"), 30)),
+    ];
+    for (what, fault) in faults {
+        eprintln!("damaging {what}");
+        fault(&cluster.data(id));
+        cluster.devnet.start_node(id);
+        cluster.check(id);
+    }
+}
+
+#[test]
+fn damage_to_a_running_leader_is_found_and_repaired() {
+    let mut cluster = Cluster::start(|_, _| {});
+    let id = cluster.devnet.leader();
+    flip(&segments(&cluster.data(id))[0], 200);
+    flip(&parts(&cluster.data(id).join("genesis"))[0], 100);
+    cluster.await_log(id, "it will be replaced from a peer");
+    cluster.await_log(id, "repaired the log");
+    cluster.check(id);
+}
+
+#[test]
+fn a_node_far_behind_copies_a_followers_store() {
+    let mut cluster = Cluster::start(|_, _| {});
+    let id = cluster.stop_follower();
+    let client = cluster.devnet.client(cluster.devnet.leader());
+    let mut bulky = Wallet::new(1);
+    for _ in 0..20 {
+        let noise: Vec<u8> =
+            (0..1250).flat_map(|at| keccak256(format!("{} {at}", bulky.nonce)).0).collect();
+        client.send(&bulky.sign(Address::ZERO.into(), U256::ZERO, &noise));
+    }
+    let before = cluster.log(id).len();
+    cluster.devnet.start_node(id);
+    cluster.check(id);
+    let log = &cluster.log(id)[before..];
+    assert!(log.contains("the copy matches its state root"));
+}
+
+#[test]
+fn old_segments_move_to_the_archive_and_are_still_served() {
+    let mut cluster = Cluster::start(|upkeep, scratch| {
+        upkeep.archive = Some(scratch.into());
+        upkeep.archive_after = ByteSize::kib(8);
+    });
+    let (id, emptied) = (cluster.devnet.follower(), cluster.devnet.leader());
+    for id in 0..5 {
+        eventually("segments move", || {
+            let kept = segments(&cluster.data(id)).iter().filter(|path| !path.is_symlink()).count();
+            (kept <= 4).then_some(())
+        });
+    }
+    assert!(
+        !files(&cluster.devnet.scratch().join(format!("node-{id}")), |it| it == "log").is_empty()
+    );
+    cluster.wipe(emptied);
+    cluster.devnet.start_node(emptied);
+    cluster.check(emptied);
+    cluster.check(id);
+}
+
+/// A limit on file sizes stands in for a full disk: writes fail, some of them half done.
+#[test]
+fn a_leader_with_a_full_disk_steps_down_and_carries_on_once_there_is_room() {
+    use rustix::process::{Resource, Rlimit, prlimit};
+    let mut cluster = Cluster::start(|_, _| {});
+    let id = cluster.devnet.leader();
+    let limit = |cluster: &Cluster, current| {
+        prlimit(Some(cluster.devnet.pid(id)), Resource::Fsize, Rlimit { current, maximum: None })
+    };
+    let client = cluster.devnet.client(cluster.devnet.follower());
+    limit(&cluster, Some(1000)).unwrap();
+    for _ in 0..100 {
+        client.send(&cluster.wallet.pay(PAYEE, 1));
+    }
+    cluster.paid += 100;
+    assert_ne!(cluster.devnet.leader(), id);
+    limit(&cluster, None).unwrap();
+    cluster.check(id);
+}

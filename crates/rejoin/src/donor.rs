@@ -1,0 +1,103 @@
+//! The asker's side of a call: finding donors, and fetching from one at the configured pace.
+
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use forewarn_peers::{Connection, Peers};
+use forewarn_types::wire::Wire;
+use forewarn_types::{Entry, NodeId};
+use metrics::{Counter, counter};
+use rand::seq::SliceRandom;
+
+use crate::Site;
+use crate::pace::Pace;
+use crate::protocol::{Chunk, Description, Offer, Reply, Request, Standing};
+
+/// Long enough for a donor to flush its store, or for the asker to check a part.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long a search waits for any peer, and then for the rest once a follower has answered. Every
+/// start searches, so a dead host must not hold it up for long.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(1);
+const STRAGGLER_PATIENCE: Duration = Duration::from_millis(50);
+
+pub struct Donor {
+    pub id: NodeId,
+    pub description: Description,
+    call: Connection,
+    pace: Pace,
+    copied_bytes: Counter,
+}
+
+/// The peers that answer, best first. Equals come in random order, so a donor that
+/// fails is unlikely to be chosen twice.
+pub fn find(site: &Site, applied: u64) -> Vec<Donor> {
+    let (sender, answers) = mpsc::channel();
+    for id in site.peers.members().ids().filter(|&id| id != site.peers.id()) {
+        let (peers, sender, rate) = (site.peers.clone(), sender.clone(), site.upkeep.copy_rate);
+        std::thread::spawn(move || match Donor::call(&peers, id, applied, rate.as_u64()) {
+            Ok(donor) => drop(sender.send(donor)),
+            Err(error) if is_refusal(&error) => tracing::error!(peer = id, "refused: {error}"),
+            Err(error) => tracing::debug!(peer = id, "no donor: {error:#}"),
+        });
+    }
+    drop(sender);
+    let (mut donors, mut deadline) = (Vec::<Donor>::new(), Instant::now() + SEARCH_PATIENCE);
+    while let Ok(donor) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+        if donor.description.standing == Standing::Follower {
+            deadline = deadline.min(Instant::now() + STRAGGLER_PATIENCE);
+        }
+        donors.push(donor);
+    }
+    donors.shuffle(&mut rand::rng());
+    donors.sort_by_key(|Donor { description, .. }| {
+        let recovering = description.standing == Standing::Recovering;
+        (description.standing, std::cmp::Reverse(recovering.then_some(description.position)))
+    });
+    donors
+}
+
+fn is_refusal(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(std::io::Error::kind);
+    kind == Some(std::io::ErrorKind::PermissionDenied)
+}
+
+impl Donor {
+    fn call(peers: &Peers, id: NodeId, applied: u64, bytes_per_second: u64) -> Result<Self> {
+        let mut call = peers.call(id)?;
+        let (description, _) = exchange(&mut call, &Request::Describe { applied })?;
+        call.set_timeout(CALL_TIMEOUT)?;
+        let copied_bytes = counter!("forewarn_copied_bytes_total");
+        Ok(Self { id, description, call, pace: Pace::new(bytes_per_second), copied_bytes })
+    }
+
+    pub fn offer(&mut self) -> Result<Offer> {
+        self.ask(&Request::Offer)
+    }
+
+    pub fn read(&mut self, name: &str, offset: u64) -> Result<Bytes> {
+        self.ask(&Request::Read { name: name.into(), offset }).map(|Chunk(bytes)| bytes)
+    }
+
+    pub fn entries(&mut self, first: u64, committed: bool) -> Result<Vec<Entry>> {
+        self.ask(&Request::Entries { first, committed })
+    }
+
+    fn ask<T: Wire>(&mut self, request: &Request) -> Result<T> {
+        let (answer, bytes) = exchange(&mut self.call, request)
+            .with_context(|| format!("cannot copy from node {}", self.id))?;
+        self.copied_bytes.increment(bytes);
+        self.pace.pay(bytes);
+        Ok(answer)
+    }
+}
+
+/// The answer, and its length.
+fn exchange<T: Wire>(call: &mut Connection, request: &Request) -> Result<(T, u64)> {
+    call.send(&[request.to_bytes()])?;
+    let bytes = call.receive()?;
+    let Reply(answer) = Reply::from_bytes(&bytes)?;
+    Ok((answer.map_err(|reason| anyhow!(reason))?, bytes.len() as u64))
+}

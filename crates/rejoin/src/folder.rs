@@ -1,0 +1,67 @@
+//! Looking at, and completing, a closed store's folder.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use forewarn_disk::Disk;
+use forewarn_store::Checkpoint;
+
+use crate::protocol::{Listing, Part};
+
+pub const MANIFEST: &str = "manifest";
+
+pub fn parts(checkpoint: Checkpoint) -> Vec<Part> {
+    let parts = checkpoint.files.into_iter().filter(|(name, _)| name != MANIFEST);
+    parts.map(|(name, bytes)| Part { name, bytes }).collect()
+}
+
+pub fn listing(dir: &Path) -> Result<Listing> {
+    let parts = parts(Checkpoint::read(dir)?);
+    Ok(Listing { manifest: fs::read(dir.join(MANIFEST))?.into(), parts })
+}
+
+pub fn holds(dir: &Path, part: &Part) -> bool {
+    fs::metadata(dir.join(&part.name)).is_ok_and(|file| file.len() == part.bytes)
+}
+
+pub fn lacking(dir: &Path, parts: &[Part]) -> Vec<Part> {
+    parts.iter().filter(|part| !holds(dir, part)).cloned().collect()
+}
+
+/// Durably gives `dir` those of `parts` that it lacks, as hard links to the files in `from`.
+pub fn link(disk: &Disk, from: &Path, dir: &Path, parts: &[Part]) -> Result<()> {
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    for Part { name, .. } in lacking(dir, parts) {
+        let path = dir.join(&name);
+        remove(&path)?;
+        fs::hard_link(from.join(&name), &path)
+            .with_context(|| format!("cannot link {}", path.display()))?;
+    }
+    disk.sync_dir(dir)?;
+    Ok(disk.sync_dir(dir.join(".."))?)
+}
+
+/// Makes `dir` the listed store. The manifest goes last, so it never names a part that is absent.
+pub fn assemble(disk: &Disk, from: &Path, dir: &Path, listing: &Listing) -> Result<()> {
+    link(disk, from, dir, &listing.parts)?;
+    Ok(disk.replace(dir.join(MANIFEST), &listing.manifest)?)
+}
+
+/// Removes a file, if it is there.
+pub fn remove(path: &Path) -> Result<()> {
+    unless_absent(fs::remove_file(path), path)
+}
+
+/// Removes a folder, if it is there.
+pub fn remove_all(dir: &Path) -> Result<()> {
+    unless_absent(fs::remove_dir_all(dir), dir)
+}
+
+fn unless_absent(removed: std::io::Result<()>, path: &Path) -> Result<()> {
+    match removed {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}

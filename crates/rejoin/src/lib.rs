@@ -1,0 +1,127 @@
+//! Keeps a node's `data/` whole, with copies from its peers.
+//!
+//! There is one mechanism for an empty folder, a lost file and a flipped bit. Whatever is damaged
+//! is unlinked, and [`Site::open`] fetches whatever is missing:
+//!
+//! | Missing | Fetched |
+//! |---|---|
+//! | A part that a donor also has, as genesis parts are | That part |
+//! | Any other part of the store, or its manifest | The donor's checkpoint, less the parts held here |
+//! | Log entries | Those entries |
+//!
+//! Each part is checked against its checksums, and a new store is scanned against its block's state
+//! root before it is used. Donors are followers where possible, and send only what is committed.
+//!
+//! ```text
+//! data/rejoin/parts/   parts gathered so far      data/offers/   checkpoints on offer to peers
+//! data/rejoin/store/   the candidate store        data/copied    see `Opened::copied`
+//! ```
+
+mod donor;
+mod folder;
+mod log;
+mod open;
+mod pace;
+mod pool;
+mod protocol;
+mod serve;
+mod upkeep;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use alloy_primitives::B256;
+use forewarn_config::Upkeep;
+use forewarn_disk::Disk;
+use forewarn_ledger::Folders;
+use forewarn_peers::Peers;
+use metrics::counter;
+pub use open::Opened;
+pub use protocol::Standing;
+
+/// One node's data folder, and the means to fill it.
+pub struct Site {
+    data: PathBuf,
+    folders: Folders,
+    disk: Disk,
+    peers: Peers,
+    /// The genesis's identity.
+    genesis: B256,
+    upkeep: Upkeep,
+}
+
+impl Site {
+    pub fn new(data: &Path, disk: Disk, peers: Peers, genesis: B256, upkeep: Upkeep) -> Self {
+        Self { data: data.into(), folders: Folders::new(data), disk, peers, genesis, upkeep }
+    }
+
+    /// Records that the node has caught up, so its log is its own again.
+    pub fn caught_up(&self) {
+        if let Err(error) = folder::remove(&self.copied_mark()) {
+            tracing::warn!("{error:#}");
+        }
+    }
+
+    /// If `error` is damage, unlinks the file wherever it is held, and says whether that worked.
+    /// It needs no free space, and an open store can still read the file.
+    fn discard_damaged(&self, error: &forewarn_store::Error) -> bool {
+        let forewarn_store::Error::Damaged { path, .. } = error else { return false };
+        tracing::error!("{error}; it will be replaced from a peer");
+        counter!("forewarn_repairs_total", "of" => "store").increment(1);
+        let mut links = vec![path.to_path_buf()];
+        if let Some(name) = path.file_name().filter(|&name| name != folder::MANIFEST) {
+            let dirs = [&self.folders.genesis, &self.folders.store, &self.pool()];
+            links.extend(dirs.map(|dir| dir.join(name)));
+        }
+        let removed = links.iter().try_for_each(|link| folder::remove(link));
+        removed.inspect_err(|error| tracing::error!("{error:#}")).is_ok()
+    }
+
+    fn staging(&self) -> PathBuf {
+        self.data.join("rejoin")
+    }
+
+    fn pool(&self) -> PathBuf {
+        self.staging().join("parts")
+    }
+
+    fn candidate(&self) -> PathBuf {
+        self.staging().join("store")
+    }
+
+    fn offers(&self) -> PathBuf {
+        self.data.join("offers")
+    }
+
+    fn copied_mark(&self) -> PathBuf {
+        self.data.join("copied")
+    }
+}
+
+/// Logs the progress of long work now and then.
+struct Report {
+    work: &'static str,
+    unit: &'static str,
+    /// 0 if unknown.
+    total: u64,
+    shown: Instant,
+}
+
+impl Report {
+    const INTERVAL: Duration = Duration::from_secs(5);
+
+    fn new(work: &'static str, unit: &'static str, total: u64) -> Self {
+        Self { work, unit, total, shown: Instant::now() }
+    }
+
+    fn show(&mut self, done: u64) {
+        if self.shown.elapsed() >= Self::INTERVAL {
+            self.shown = Instant::now();
+            let Self { work, unit, total, .. } = *self;
+            match total {
+                0 => tracing::info!("{work}: {done} {unit}"),
+                _ => tracing::info!("{work}: {done} of {} {unit}", total.max(done)),
+            }
+        }
+    }
+}

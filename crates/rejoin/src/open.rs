@@ -1,0 +1,285 @@
+//! Opening a node's data, after fetching whatever it lacks.
+//!
+//! Every attempt starts by looking at the folder, and every step leaves it fit for that look, so a
+//! crash or a lost donor costs only the step under way.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use forewarn_audit::{Progress, check_store};
+use forewarn_block::Genesis;
+use forewarn_ledger::{self as ledger, Ledger, decode_block, read_genesis};
+use forewarn_log::{Log, LogReader, LogWriter};
+use forewarn_store::{Checkpoint, Store};
+use forewarn_types::wire::Wire;
+
+use crate::donor::{self, Donor};
+use crate::folder;
+use crate::pool::Pool;
+use crate::protocol::{Offer, Part};
+use crate::{Report, Site, log};
+
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A node this far behind copies the log from a follower, to spare the leader.
+const FAR_BEHIND_SEGMENTS: u64 = 2;
+/// More would take memory bandwidth from anything else on the machine, and wait for the disk.
+const CHECK_THREADS_MAX: usize = 8;
+
+pub struct Opened {
+    pub writer: LogWriter,
+    pub reader: LogReader,
+    pub ledger: Ledger,
+    /// The log came from a peer, and this node has not caught up since. It vouches for nothing
+    /// that the node once promised, so consensus must count the disk as empty.
+    pub copied: bool,
+}
+
+/// What is in the genesis and store folders. `None` is a manifest or record that is lost.
+struct Survey {
+    genesis: Option<Genesis>,
+    genesis_is_whole: bool,
+    store: Option<OwnStore>,
+}
+
+struct OwnStore {
+    applied: u64,
+    bytes: u64,
+    lacking: Vec<Part>,
+}
+
+impl Site {
+    /// Blocks until the data is whole, however long its peers take to appear. It fails only on
+    /// what no peer can put right. The process may end at any point meanwhile.
+    pub fn open(&self, options: &ledger::Options) -> Result<Opened> {
+        folder::remove_all(&self.offers())?;
+        let survey = self.survey()?;
+        let (mut writer, reader) = self.open_log()?;
+        writer.set_segment_bytes(self.upkeep.segment.as_u64());
+        if let Some(applied) = survey.applied_if_whole(&reader)
+            && let Some(donor) = donor::find(self, applied).into_iter().next()
+            && self.is_far_behind(&donor)
+            && let Err(error) = self.fetch(donor, &survey, &mut writer, &reader)
+        {
+            tracing::warn!("the leader will have to send the log: {error:#}");
+        }
+        let mut last_failure = String::new();
+        loop {
+            let survey = self.survey()?;
+            let attempt = if survey.applied_if_whole(&reader).is_none() {
+                let applied = survey.store.as_ref().map_or(0, |store| store.applied);
+                let donor = donor::find(self, applied).into_iter().next();
+                donor
+                    .context("no peer answers")
+                    .and_then(|it| self.fetch(it, &survey, &mut writer, &reader))
+            } else {
+                match Ledger::open(&self.data, self.disk.clone(), reader.clone(), options.clone()) {
+                    Ok(ledger) => {
+                        folder::remove_all(&self.staging())?;
+                        let copied = self.copied_mark().exists();
+                        return Ok(Opened { writer, reader, ledger, copied });
+                    }
+                    Err(ledger::Error::Log(forewarn_log::Error::Damaged { index, .. })) => {
+                        log::repair(self, &reader, index)
+                    }
+                    Err(ledger::Error::Store(error)) if self.discard_damaged(&error) => Ok(()),
+                    Err(error) => return Err(error).context("cannot open the ledger"),
+                }
+            };
+            if let Err(error) = attempt {
+                let failure = format!("{error:#}");
+                if failure != last_failure {
+                    tracing::warn!("the data folder is not whole yet: {failure}");
+                    last_failure = failure;
+                }
+                std::thread::sleep(RETRY_DELAY);
+            }
+        }
+    }
+
+    fn survey(&self) -> Result<Survey> {
+        let genesis = match read_genesis(&self.data) {
+            Ok(genesis) => Some(self.own_genesis(genesis)?),
+            Err(_) => None,
+        };
+        let genesis_parts = manifest(&self.folders.genesis)?.map(folder::parts);
+        let genesis_is_whole = genesis.is_some()
+            && genesis_parts
+                .is_some_and(|it| folder::lacking(&self.folders.genesis, &it).is_empty());
+        let store = manifest(&self.folders.store)?.map(|checkpoint| {
+            let (applied, parts) = (checkpoint.position.index, folder::parts(checkpoint));
+            let bytes = parts.iter().map(|part| part.bytes).sum();
+            OwnStore { applied, bytes, lacking: folder::lacking(&self.folders.store, &parts) }
+        });
+        Ok(Survey { genesis, genesis_is_whole, store })
+    }
+
+    fn own_genesis(&self, genesis: Genesis) -> Result<Genesis> {
+        let (found, configured) = (genesis.identity(), self.genesis);
+        ensure!(
+            found == configured,
+            "the data is of another genesis, {found}; the configuration names {configured}"
+        );
+        Ok(genesis)
+    }
+
+    fn open_log(&self) -> Result<(LogWriter, LogReader)> {
+        let dir = &self.folders.log;
+        let opened = match Log::salvage(dir, self.disk.clone()) {
+            Err(forewarn_log::Error::Missing(_)) => {
+                tracing::warn!("there is no log: this node will copy its data from a peer");
+                fs::create_dir_all(&self.data)?;
+                self.disk.replace(self.copied_mark(), b"")?;
+                Log::create_empty(dir).and_then(|()| Log::open(dir, self.disk.clone()))
+            }
+            opened => opened,
+        };
+        opened.context("cannot open the log")
+    }
+
+    fn is_far_behind(&self, donor: &Donor) -> bool {
+        donor.description.unapplied_bytes > FAR_BEHIND_SEGMENTS * self.upkeep.segment.as_u64()
+    }
+
+    /// One attempt with one donor.
+    fn fetch(
+        &self,
+        mut donor: Donor,
+        survey: &Survey,
+        writer: &mut LogWriter,
+        reader: &LogReader,
+    ) -> Result<()> {
+        tracing::info!(donor = donor.id, block = donor.description.position.block, "copying");
+        let applied = survey.store.as_ref().map_or(0, |store| store.applied);
+        // Applying a byte of log takes longer than copying and checking a byte of store.
+        let kept = survey.store.as_ref().filter(|store| {
+            !self.is_far_behind(&donor) || donor.description.unapplied_bytes < store.bytes
+        });
+        let whole = survey.genesis_is_whole && kept.is_some_and(|store| store.lacking.is_empty());
+        let candidate = if whole { None } else { self.fetch_parts(&mut donor, survey, kept)? };
+        log::copy(&mut donor, writer, reader, applied)?;
+        let Some(genesis) = candidate else {
+            ensure!(reader.end().index >= applied.max(1), "node {} is too far behind", donor.id);
+            return Ok(());
+        };
+        // Ending the call lets the donor free its checkpoint.
+        drop(donor);
+        self.check_candidate(&genesis, reader)?;
+        folder::remove_all(&self.folders.store)?;
+        fs::rename(self.candidate(), &self.folders.store)?;
+        self.disk.sync_dir(&self.data)?;
+        match donor::find(self, reader.end().index).first_mut() {
+            Some(donor) => log::copy(donor, writer, reader, reader.end().index),
+            None => Ok(()),
+        }
+    }
+
+    /// Completes the genesis, and the `kept` store if the donor has every part that it lacks.
+    /// Otherwise the donor's store becomes the candidate, and this returns its genesis.
+    fn fetch_parts(
+        &self,
+        donor: &mut Donor,
+        survey: &Survey,
+        kept: Option<&OwnStore>,
+    ) -> Result<Option<Genesis>> {
+        let Offer { genesis_record, genesis: first, store } = donor.offer()?;
+        let genesis = self.own_genesis(Genesis::from_bytes(&genesis_record)?)?;
+        let offered = |part| first.parts.contains(part) || store.parts.contains(part);
+        let kept = kept.filter(|kept| kept.lacking.iter().all(offered));
+        let for_store = kept.map_or(&store.parts, |kept| &kept.lacking);
+        let wanted: BTreeSet<Part> = first.parts.iter().chain(for_store).cloned().collect();
+
+        folder::remove_all(&self.candidate())?;
+        let pool = Pool::open(self, &wanted)?;
+        if kept.is_none() && survey.store.as_ref().is_none_or(|own| !own.lacking.is_empty()) {
+            // It can never be opened again, and the copy may need its room.
+            folder::remove_all(&self.folders.store)?;
+        }
+        pool.fill(donor, &wanted)?;
+        if !survey.genesis_is_whole {
+            folder::assemble(&self.disk, &pool.dir, &self.folders.genesis, &first)?;
+        }
+        if survey.genesis.is_none() {
+            self.disk.replace(self.folders.genesis_record(), &genesis_record)?;
+        }
+        match kept {
+            Some(kept) => folder::link(&self.disk, &pool.dir, &self.folders.store, &kept.lacking)?,
+            None => folder::assemble(&self.disk, &pool.dir, &self.candidate(), &store)?,
+        }
+        Ok(kept.is_none().then_some(genesis))
+    }
+
+    /// Scans the whole candidate against the state root of the block that it claims to hold.
+    fn check_candidate(&self, genesis: &Genesis, log: &LogReader) -> Result<()> {
+        let checked = || {
+            let store = Store::open(&self.candidate(), self.disk.clone(), Default::default())?;
+            let position = store.position();
+            ensure!(position.index <= log.end().index, "the log does not reach the copied store");
+            let state_root = match position.block {
+                0 => genesis.lattice.digest(),
+                number => {
+                    decode_block(&genesis.spec, number, &log.block(number)?)?.header.state_root
+                }
+            };
+            let entries = scan(&store, state_root)?;
+            tracing::info!(block = position.block, entries, "the copy matches its state root");
+            Ok(())
+        };
+        let Err(error) = checked() else { return Ok(()) };
+        if let Some(forewarn_log::Error::Damaged { index, .. }) = error.downcast_ref() {
+            log::repair(self, log, *index)?;
+        }
+        let audit = error.downcast_ref::<forewarn_audit::Error>();
+        if let Some(cause) = error.downcast_ref().or(audit.and_then(store_error)) {
+            self.discard_damaged(cause);
+        }
+        bail!("the copied store is rejected: {error:#}")
+    }
+}
+
+impl Survey {
+    /// The index that the store has applied, if the ledger has all that it needs to open.
+    fn applied_if_whole(&self, log: &LogReader) -> Option<u64> {
+        let store = self.store.as_ref().filter(|store| store.lacking.is_empty())?;
+        (self.genesis_is_whole && log.end().index >= store.applied.max(1)).then_some(store.applied)
+    }
+}
+
+/// `None` if it is missing or damaged. Any other failure says nothing of the store, which is kept.
+fn manifest(dir: &Path) -> Result<Option<Checkpoint>> {
+    match Checkpoint::read(dir) {
+        Ok(checkpoint) => Ok(Some(checkpoint)),
+        Err(forewarn_store::Error::Damaged { .. }) => Ok(None),
+        Err(forewarn_store::Error::Io(error)) if error.kind() == std::io::ErrorKind::NotFound => {
+            Ok(None)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn store_error(error: &forewarn_audit::Error) -> Option<&forewarn_store::Error> {
+    if let forewarn_audit::Error::Store(cause) = error { Some(cause) } else { None }
+}
+
+fn scan(store: &Store, state_root: alloy_primitives::B256) -> forewarn_audit::Result<u64> {
+    let threads =
+        std::thread::available_parallelism().map_or(1, usize::from).min(CHECK_THREADS_MAX);
+    let (progress, (sender, result)) = (Progress::default(), mpsc::sync_channel(1));
+    std::thread::scope(|scope| {
+        let progress = &progress;
+        scope.spawn(move || {
+            forewarn_peers::lower_thread_priority();
+            sender.send(check_store(store, state_root, threads, progress))
+        });
+        let mut report = Report::new("checking the copy", "entries", 0);
+        loop {
+            match result.recv_timeout(Duration::from_secs(1)) {
+                Err(RecvTimeoutError::Timeout) => report.show(progress.now().1),
+                result => return result.expect("the scan does not panic"),
+            }
+        }
+    })
+}

@@ -1,0 +1,111 @@
+//! The donor's side. The asker sets the pace, and reads queue behind this node's own work.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use forewarn_disk::Priority;
+use forewarn_ledger::Ledger;
+use forewarn_log::LogReader;
+use forewarn_peers::Connection;
+use forewarn_store::Checkpoint;
+use forewarn_types::wire::Wire;
+use forewarn_types::{Entry, NodeId};
+
+use crate::Site;
+use crate::donor::CALL_TIMEOUT;
+use crate::folder::{self, listing};
+use crate::protocol::{CHUNK_BYTES, Chunk, Description, Offer, Reply, Request, Standing};
+
+pub struct Server {
+    pub site: Arc<Site>,
+    pub ledger: Ledger,
+    pub log: LogReader,
+    pub standing: Box<dyn Fn() -> Standing + Send + Sync>,
+}
+
+/// What one call has been offered. The checkpoint's hard links keep its files from compaction.
+struct Offered {
+    checkpoint: PathBuf,
+    /// Each part's path and length, by name.
+    parts: BTreeMap<String, (PathBuf, u64)>,
+}
+
+impl Drop for Offered {
+    fn drop(&mut self) {
+        if let Err(error) = folder::remove_all(&self.checkpoint) {
+            tracing::warn!("a checkpoint stays until the next start: {error:#}");
+        }
+    }
+}
+
+impl Server {
+    pub fn serve(&self, from: NodeId, call: &mut Connection) -> io::Result<()> {
+        call.set_timeout(CALL_TIMEOUT)?;
+        let mut offered = None;
+        loop {
+            let request = match call.receive() {
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(()),
+                bytes => Request::from_bytes(&bytes?).map_err(io::Error::other)?,
+            };
+            let reply = match request {
+                Request::Describe { applied } => reply(self.describe(applied)),
+                Request::Offer => reply(self.offer(from, &mut offered)),
+                Request::Read { name, offset } => reply(self.read(offered.as_ref(), &name, offset)),
+                Request::Entries { first, committed } => reply(self.entries(first, committed)),
+            };
+            call.send(&[reply])?;
+        }
+    }
+
+    fn describe(&self, applied: u64) -> Result<Description> {
+        Ok(Description {
+            standing: (self.standing)(),
+            position: self.ledger.position(),
+            unapplied_bytes: self.log.bytes_after(applied),
+        })
+    }
+
+    fn offer(&self, to: NodeId, offered: &mut Option<Offered>) -> Result<Offer> {
+        let Site { folders, .. } = &*self.site;
+        let checkpoint = self.site.offers().join(format!("{to}-{:08x}", rand::random::<u32>()));
+        let offered = offered.insert(Offered { checkpoint, parts: BTreeMap::new() });
+        let Checkpoint { position, .. } = self.ledger.store().checkpoint(&offered.checkpoint)?;
+        tracing::info!(to, block = position.block, "offering a checkpoint");
+        let mut list = |dir: &Path| {
+            listing(dir).inspect(|listing| {
+                let located = listing.parts.iter().map(|it| (it, dir.join(&it.name)));
+                offered.parts.extend(located.map(|(it, path)| (it.name.clone(), (path, it.bytes))));
+            })
+        };
+        Ok(Offer {
+            genesis_record: self.ledger.genesis().to_bytes(),
+            genesis: list(&folders.genesis)?,
+            store: list(&offered.checkpoint)?,
+        })
+    }
+
+    fn read(&self, offered: Option<&Offered>, name: &str, offset: u64) -> Result<Chunk> {
+        let part = offered.and_then(|offered| offered.parts.get(name));
+        let (path, bytes) = part.with_context(|| format!("{name} was not offered"))?;
+        ensure!(offset < *bytes, "{name} ends before offset {offset}");
+        let (disk, length) = (&self.site.disk, (bytes - offset).min(CHUNK_BYTES as u64) as usize);
+        Ok(Chunk(
+            disk.read_blocking(&disk.open(path)?, offset, length, Priority::Background)?.into(),
+        ))
+    }
+
+    fn entries(&self, first: u64, committed: bool) -> Result<Vec<Entry>> {
+        // Taken first: an entry read before it committed may since have been replaced.
+        let last = if committed { self.ledger.position().index } else { u64::MAX };
+        let mut entries = self.log.entries(first, CHUNK_BYTES)?;
+        entries.retain(|entry| entry.id.index <= last);
+        Ok(entries)
+    }
+}
+
+fn reply(answer: Result<impl Wire>) -> bytes::Bytes {
+    Reply(answer.map_err(|error| format!("{error:#}"))).to_bytes()
+}
