@@ -117,7 +117,7 @@ impl Driver {
             if worked {
                 continue;
             }
-            if self.executor.open_len() > 0 || self.host.refusals.len() > 0 && !self.confirming {
+            if self.executor.open_len() > 0 || !self.host.refusals.is_empty() && !self.confirming {
                 thread::sleep(NAP);
             } else if let Ok(input) = self.inputs.recv_timeout(IDLE_WAIT) {
                 self.accept(input);
@@ -182,11 +182,11 @@ impl Driver {
             self.executor.cut(&mut self.host);
         }
         let host = &mut self.host;
-        if host.notices.len() > 0 {
+        if !host.notices.is_empty() {
             host.shared.outlet.send_batch(take(&mut host.notices));
         }
         let no_block_coming = self.executor.open_len() == 0 && host.unapplied.is_empty();
-        if host.refusals.len() > 0
+        if !host.refusals.is_empty()
             && no_block_coming
             && !self.confirming
             && now >= host.cut_at + BLOCK_INTERVAL

@@ -16,7 +16,7 @@ mod admission;
 mod driver;
 pub mod executor;
 mod job;
-mod outlet;
+pub mod outlet;
 pub mod protocol;
 mod sealer;
 mod trust;

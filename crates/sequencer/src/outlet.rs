@@ -18,11 +18,11 @@ use crate::protocol::{Message, Reply, Round};
 const QUESTIONS_PER_BLOCK_MAX: usize = 16_384;
 
 /// Where a reply goes.
-pub(crate) type Route = (NodeId, Round);
+pub type Route = (NodeId, Round);
 
 /// Replies, gathered so that each gateway gets one message.
 #[derive(Default)]
-pub(crate) struct Batch {
+pub struct Batch {
     replies: HashMap<Route, Vec<Reply>>,
     len: usize,
 }
@@ -36,6 +36,10 @@ impl Batch {
     pub fn len(&self) -> usize {
         self.len
     }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
 }
 
 struct Waiting {
@@ -44,7 +48,7 @@ struct Waiting {
     batches: VecDeque<Batch>,
 }
 
-pub(crate) struct Outlet {
+pub struct Outlet {
     cluster: Arc<dyn Cluster>,
     waiting: Mutex<Waiting>,
 }

@@ -15,6 +15,13 @@ pub enum Promise {
     OneLeader,
     /// A node that reports itself recovered has all that was committed before it started.
     CaughtUpFirst,
+    /// Plain execution of the committed blocks gives the results that they record.
+    Replayable,
+    AtMostOnce,
+    /// A node serves only committed blocks, and their exact state.
+    ExactReads,
+    /// A refusal rests on committed state that is no older than the submission.
+    TrueRefusals,
     /// The cluster commits again once a majority is well.
     Live,
 }
@@ -26,14 +33,14 @@ pub struct Violation {
     pub detail: String,
 }
 
-pub(crate) type Checked = Result<(), Violation>;
+pub type Checked = Result<(), Violation>;
 
-pub(crate) fn require(holds: bool, promise: Promise, detail: impl FnOnce() -> String) -> Checked {
+pub fn require(holds: bool, promise: Promise, detail: impl FnOnce() -> String) -> Checked {
     if holds { Ok(()) } else { Err(Violation { promise, detail: detail() }) }
 }
 
 /// The one true log, as far as any node has announced it.
-pub(crate) struct History {
+pub struct History {
     /// Each committed entry, with the term of the node that first announced it.
     committed: Vec<(Entry, u64)>,
     pub members: Members,
@@ -55,6 +62,10 @@ impl History {
 
     pub fn terms_led(&self) -> usize {
         self.leaders.len()
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.committed.iter().map(|(entry, _)| entry)
     }
 
     /// For an operator's override, which gives up what no running node holds.

@@ -23,13 +23,13 @@ impl Image {
         self.applied = self.applied.min(index);
     }
 
-    pub(crate) fn shape(&self) -> LogShape {
+    pub fn shape(&self) -> LogShape {
         let mut shape = LogShape::default();
         self.log.iter().for_each(|entry| shape.push(entry));
         shape
     }
 
-    pub(crate) fn apply(&mut self, write: &LogWrite) {
+    pub fn apply(&mut self, write: &LogWrite) {
         match write {
             LogWrite::Term(term) => self.term = *term,
             LogWrite::TruncateAfter(index) => self.log.truncate(*index as usize),
@@ -39,7 +39,7 @@ impl Image {
 }
 
 #[derive(Default)]
-pub(crate) struct Disk {
+pub struct Disk {
     pub durable: Image,
     /// What reads see: `durable` and then `unsynced`.
     pub written: Image,

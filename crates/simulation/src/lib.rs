@@ -1,18 +1,33 @@
-//! A seeded simulation of a whole cluster. The deciding code is the product's own; clocks, disks,
-//! the network and the threads between them are simulated. One seed gives one run, exactly.
+//! A seeded simulation of a whole cluster. One seed gives one run, exactly.
 //!
-//! [`run`] draws a cluster and a storm of faults from a seed. Tests that need a particular story
-//! drive a [`World`] themselves. Either way, every step is checked against each [`Promise`].
+//! | The product's own code | Simulated |
+//! |---|---|
+//! | The consensus core and its codec | Clocks, disks, the network, and the threads of the driver |
+//! | The executor, its scouts, and the outlet that holds refusals back | Clients, gateways, warmers and the cache |
+//! | The EVM, sealing and the block codec | The state store: a map in memory |
+//!
+//! `storm` draws a cluster and its faults from a seed. Tests that need a particular story drive a
+//! `World` themselves. Either way, every step is checked against each `Promise`. `model` stands
+//! apart: it tries every short history instead of a sample of long ones.
+//!
+//! ```text
+//! SEEDS=0..10000 cargo test --release -p forewarn-simulation storms_break -- --nocapture
+//! SEEDS=4711..4712 TRACE=1 cargo test -p forewarn-simulation storms_break -- --nocapture
+//! ```
+#![cfg(test)]
 
+mod applier;
 mod checkers;
 mod disk;
+mod model;
 mod network;
 mod node;
+mod payments;
 mod storm;
+mod tests;
 mod world;
 
-pub use checkers::{Promise, Violation};
-pub use disk::Image;
-pub use network::Weather;
-pub use storm::{Report, run};
-pub use world::{Crash, Setup, World};
+/// Threads for a long run. More would crowd out the other tests.
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+}

@@ -22,7 +22,7 @@ impl Weather {
 }
 
 #[derive(Default)]
-pub(crate) struct Network {
+pub struct Network {
     /// Messages from the first node to the second vanish.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     /// When each connection last delivers, to keep its messages in order.

@@ -8,17 +8,18 @@ use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
 use crate::disk::Disk;
+use crate::payments::{Fill, Replica, Sequencer, WiringBug};
 use crate::world::World;
 
 #[derive(Default)]
-pub(crate) struct Node {
+pub struct Node {
     pub disk: Disk,
     pub process: Option<Process>,
     pub alarm: Option<Alarm>,
 }
 
 /// Everything that a crash loses.
-pub(crate) struct Process {
+pub struct Process {
     pub core: Core,
     pub nonce: u64,
     pub paused_until_ms: u64,
@@ -26,10 +27,12 @@ pub(crate) struct Process {
     pub flushing: bool,
     pub announced: u64,
     pub committed_at_boot: u64,
-    pub leading: Option<u64>,
+    pub applied: u64,
+    pub replica: Replica,
+    pub sequencer: Option<Box<Sequencer>>,
 }
 
-pub(crate) enum Input {
+pub enum Input {
     Timer,
     /// Encoded, so that the codec is under test too.
     Message {
@@ -46,13 +49,17 @@ pub(crate) enum Input {
         entries: Vec<Entry>,
     },
     Applied(u64),
-    Propose {
+    Turn {
         term: u64,
+    },
+    Filled {
+        term: u64,
+        fill: Fill,
     },
 }
 
 impl World {
-    pub(crate) fn handle(&mut self, id: NodeId, input: Input) -> Checked {
+    pub fn handle(&mut self, id: NodeId, input: Input) -> Checked {
         let now_ms = self.now_ms;
         let Node { disk, process: Some(process), .. } = &mut self.nodes[usize::from(id)] else {
             return Ok(());
@@ -78,29 +85,23 @@ impl World {
                 }
                 process.flushing = false;
                 core.flushed(now_ms, ticket);
+                if self.setup.wiring_bug == Some(WiringBug::ReadUncommitted) {
+                    let index = disk.durable.log.len() as u64;
+                    self.schedule(now_ms + 1, id, Input::Applied(index));
+                }
             }
             Input::WriteFailed if process.flushing => core.write_failed(now_ms),
             Input::WriteFailed => {}
             Input::Loaded { to, entries } => core.loaded(to, entries),
-            Input::Applied(index) => {
-                core.applied(index);
-                if self.rng.random_bool(0.2) {
-                    disk.durable.applied = disk.durable.applied.max(index);
-                }
-            }
-            Input::Propose { term } => {
-                let bytes = Bytes::copy_from_slice(&self.rng.random::<[u8; 8]>());
-                if core.propose(now_ms, term, 0, bytes) {
-                    let at_ms = now_ms + self.rng.random_range(0..=self.setup.block_gap_ms_max);
-                    self.schedule(at_ms, id, Input::Propose { term });
-                }
-            }
+            Input::Applied(index) => self.apply_through(id, index)?,
+            Input::Turn { term } => self.take_turn(id, term)?,
+            Input::Filled { term, fill } => self.fill(id, term, fill),
         }
         self.drain(id)
     }
 
     /// Does all that a core asks for.
-    pub(crate) fn drain(&mut self, id: NodeId) -> Checked {
+    pub fn drain(&mut self, id: NodeId) -> Checked {
         let now_ms = self.now_ms;
         if let Some(process) = self.process(id) {
             process.core.tick(now_ms);
@@ -187,16 +188,18 @@ impl World {
             Event::Committed(index) => {
                 let Disk { written, durable, .. } = &node.disk;
                 for entry in &written.log[process.announced as usize..index as usize] {
+                    let is_news = entry.id.index > self.history.last_index();
                     self.history.announced(id, written.term, entry, &durable.log)?;
+                    if is_news {
+                        self.books.commit(entry)?;
+                    }
                 }
                 process.announced = index;
-                self.schedule(self.now_ms + 1, id, Input::Applied(index));
+                let at_ms = self.now_ms + self.rng.random_range(0..=self.weather.flush_ms_max);
+                self.schedule(at_ms, id, Input::Applied(index));
             }
-            Event::Leading { term } => {
-                process.leading = Some(term);
-                self.schedule(self.now_ms, id, Input::Propose { term });
-            }
-            Event::Following { .. } => process.leading = None,
+            Event::Leading { term } => self.start_sequencing(id, term)?,
+            Event::Following { .. } => process.sequencer = None,
             Event::CaughtUp => {
                 let (has, needs) = (process.announced, process.committed_at_boot);
                 require(has >= needs, Promise::CaughtUpFirst, || {

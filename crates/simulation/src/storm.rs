@@ -14,7 +14,9 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::checkers::{Checked, Violation};
-use crate::{Crash, Image, Setup, Weather, World};
+use crate::disk::Image;
+use crate::network::Weather;
+use crate::world::{Crash, Setup, World};
 
 const STORM_MS: u64 = 12_000;
 /// Pauses, stalls and stragglers end within this long.
@@ -28,6 +30,8 @@ pub struct Report {
     pub old_disks: u64,
     pub terms_led: u64,
     pub committed: u64,
+    pub transactions: u64,
+    pub refusals: u64,
     pub settle_ms: u64,
 }
 
@@ -103,7 +107,7 @@ impl Storm {
         setup.spares = 2;
         setup.block_gap_ms_max = [10, 40, 400][pick(3, 2 << 40) as usize];
         if pick(2, 3 << 40) == 0 {
-            (setup.consensus.window_bytes, setup.consensus.message_bytes) = (2_000, 200);
+            (setup.consensus.window_bytes, setup.consensus.message_bytes) = (8_000, 1_000);
             setup.consensus.lag_entries_max = 8;
         }
         let minority = usize::from(setup.members - 1) / 2;
@@ -176,7 +180,15 @@ impl Storm {
         self.world.ids().for_each(|id| self.world.start(id));
         self.world.settle(OUTAGE_MS_MAX + SETTLE_MS_MAX)?;
         let terms_led = self.world.history.terms_led() as u64;
-        Ok(Report { terms_led, committed: self.world.committed(), ..self.report })
+        let (transactions, refusals) =
+            (self.world.books.transactions() as u64, self.world.books.refusals);
+        Ok(Report {
+            terms_led,
+            committed: self.world.committed(),
+            transactions,
+            refusals,
+            ..self.report
+        })
     }
 
     fn act(&mut self, act: Act) -> Checked {

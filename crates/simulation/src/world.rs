@@ -11,6 +11,7 @@ use crate::checkers::{Checked, History, Promise, Violation, require};
 use crate::disk::{Disk, Image};
 use crate::network::{Network, Weather};
 use crate::node::{Input, Node, Process};
+use crate::payments::{Books, Replica, WiringBug};
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -20,6 +21,7 @@ pub struct Setup {
     pub spares: NodeId,
     pub block_gap_ms_max: u64,
     pub consensus: Config,
+    pub wiring_bug: Option<WiringBug>,
     /// Prints faults and events as they happen.
     pub trace: bool,
 }
@@ -27,7 +29,15 @@ pub struct Setup {
 impl Setup {
     pub fn nine(seed: u64) -> Self {
         let consensus = Config::default();
-        Self { seed, members: 9, spares: 0, block_gap_ms_max: 20, consensus, trace: false }
+        Self {
+            seed,
+            members: 9,
+            spares: 0,
+            block_gap_ms_max: 20,
+            consensus,
+            wiring_bug: None,
+            trace: false,
+        }
     }
 }
 
@@ -41,16 +51,17 @@ pub enum Crash {
 
 pub struct World {
     pub weather: Weather,
-    pub(crate) setup: Setup,
-    pub(crate) now_ms: u64,
-    pub(crate) rng: SmallRng,
-    pub(crate) nodes: Vec<Node>,
-    pub(crate) network: Network,
-    pub(crate) history: History,
+    pub setup: Setup,
+    pub now_ms: u64,
+    pub rng: SmallRng,
+    pub nodes: Vec<Node>,
+    pub network: Network,
+    pub history: History,
+    pub books: Books,
     /// Running nodes that have reported `CaughtUp`.
-    pub(crate) recovered: BTreeSet<NodeId>,
-    pub(crate) overridden: bool,
-    pub(crate) messages: u64,
+    pub recovered: BTreeSet<NodeId>,
+    pub overridden: bool,
+    pub messages: u64,
     /// Keyed by time, then by the order of scheduling.
     agenda: BTreeMap<(u64, u64), (NodeId, Input)>,
     scheduled: u64,
@@ -73,6 +84,7 @@ impl World {
             nodes: (0..setup.members + setup.spares).map(node).collect(),
             network: Network::default(),
             history: History::new(first, members),
+            books: Books::default(),
             recovered: BTreeSet::new(),
             overridden: false,
             messages: 0,
@@ -90,17 +102,9 @@ impl World {
         0..self.nodes.len() as NodeId
     }
 
-    pub fn now_ms(&self) -> u64 {
-        self.now_ms
-    }
-
     /// The last index that any node has announced as committed.
     pub fn committed(&self) -> u64 {
         self.history.last_index()
-    }
-
-    pub fn messages(&self) -> u64 {
-        self.messages
     }
 
     pub fn status(&self, id: NodeId) -> Option<Status> {
@@ -113,7 +117,9 @@ impl World {
 
     /// The node that leads the newest term, among those that believe they lead.
     pub fn leader(&self) -> Option<NodeId> {
-        let term = |id: NodeId| self.nodes[usize::from(id)].process.as_ref()?.leading;
+        let term = |id: NodeId| {
+            self.nodes[usize::from(id)].process.as_ref()?.sequencer.as_ref().map(|it| it.term)
+        };
         self.ids().filter(|&id| term(id).is_some()).max_by_key(|&id| term(id))
     }
 
@@ -133,6 +139,11 @@ impl World {
     pub fn start_forced(&mut self, id: NodeId, kept: u64) {
         self.overridden = true;
         self.history.forget_after(kept);
+        self.books = Books::default();
+        self.history
+            .entries()
+            .try_for_each(|entry| self.books.commit(entry))
+            .expect("it passed before");
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
             process.committed_at_boot = process.committed_at_boot.min(kept);
         }
@@ -160,7 +171,9 @@ impl World {
             } else {
                 0
             },
-            leading: None,
+            applied: 0,
+            replica: Replica::default(),
+            sequencer: None,
         });
         self.schedule(self.now_ms, id, Input::Timer);
     }
@@ -303,12 +316,12 @@ impl World {
         Ok(took_ms.unwrap_or(limit_ms))
     }
 
-    pub(crate) fn process(&mut self, id: NodeId) -> Option<&mut Process> {
+    pub fn process(&mut self, id: NodeId) -> Option<&mut Process> {
         self.nodes[usize::from(id)].process.as_mut()
     }
 
     /// Only a message outlasts the run of the node that it was meant for.
-    pub(crate) fn schedule(&mut self, at_ms: u64, id: NodeId, input: Input) {
+    pub fn schedule(&mut self, at_ms: u64, id: NodeId, input: Input) {
         if self.is_up(id) || matches!(input, Input::Message { .. }) {
             self.scheduled += 1;
             self.agenda.insert((at_ms, self.scheduled), (id, input));

@@ -12,7 +12,7 @@
 //! Every sequence of steps up to a length is tried. To go further than the quick default:
 //!
 //! ```text
-//! MODEL_NODES=3 MODEL_STEPS=6 cargo test --release -p forewarn-simulation --test model -- --nocapture holds
+//! MODEL_NODES=3 MODEL_STEPS=4 cargo test --release -p forewarn-simulation recovery_holds -- --nocapture
 //! ```
 
 use std::collections::BTreeMap;
@@ -21,9 +21,12 @@ use std::sync::Arc;
 use forewarn_consensus::{
     Boot, Bug, Config, Core, Event, LogShape, LogWrite, Message, Output, Role,
 };
-use forewarn_simulation::{Promise, World};
+
 use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
 use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use crate::checkers::Promise;
+use crate::world::World;
 
 const SAFE: &str = "no promise is broken";
 const LIVE: &str = "a healed cluster commits again";
@@ -280,7 +283,7 @@ impl Model for Cluster {
 }
 
 fn check(cluster: Cluster) -> impl Checker<Cluster> {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let threads = crate::threads();
     cluster.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join()
 }
 

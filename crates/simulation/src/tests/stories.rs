@@ -2,10 +2,12 @@
 //! test the protocol's timers and not the machine. `--nocapture` prints them.
 
 use forewarn_consensus::{ChangeError, Role};
-use forewarn_simulation::{Crash, Image, Setup, Violation, World};
+
 use forewarn_types::NodeId;
 
-type Outcome = Result<(), Violation>;
+use crate::checkers::{Checked, Violation};
+use crate::disk::Image;
+use crate::world::{Crash, Setup, World};
 
 const SEEDS: u64 = 50;
 
@@ -108,7 +110,7 @@ fn leadership_moves_to_the_chosen_node() {
 }
 
 #[test]
-fn leadership_does_not_move_to_a_dead_node() -> Outcome {
+fn leadership_does_not_move_to_a_dead_node() -> Checked {
     let (mut world, leader) = running(Setup::nine(0))?;
     let dead = others(leader)[0];
     world.crash(dead, Crash::Kill);
@@ -145,7 +147,7 @@ fn five_restarts_at_once_need_no_operator() {
 }
 
 #[test]
-fn troubled_followers_never_unseat_the_leader() -> Outcome {
+fn troubled_followers_never_unseat_the_leader() -> Checked {
     let (mut world, leader) = running(Setup::nine(1))?;
     let (before, followers) = (term(&world, leader), others(leader));
     world.isolate(followers[0]);
@@ -164,7 +166,7 @@ fn troubled_followers_never_unseat_the_leader() -> Outcome {
 }
 
 #[test]
-fn a_node_far_behind_in_applying_does_not_stand_first() -> Outcome {
+fn a_node_far_behind_in_applying_does_not_stand_first() -> Checked {
     let (mut world, leader) = running(Setup::nine(2))?;
     world.run_for(3_000)?;
     world.crash(leader, Crash::Kill);
@@ -179,17 +181,17 @@ fn a_node_far_behind_in_applying_does_not_stand_first() -> Outcome {
 }
 
 #[test]
-fn an_idle_cluster_sends_only_heartbeats() -> Outcome {
+fn an_idle_cluster_sends_only_heartbeats() -> Checked {
     let (mut world, _) = running(Setup { block_gap_ms_max: u32::MAX.into(), ..Setup::nine(3) })?;
     world.run_for(200)?;
-    let before = world.messages();
+    let before = world.messages;
     world.run_for(1_000)?;
-    assert!(world.messages() - before <= 21 * 8 * 2);
+    assert!(world.messages - before <= 21 * 8 * 2);
     Ok(())
 }
 
 #[test]
-fn seven_nodes_start_after_a_minute_and_six_do_not() -> Outcome {
+fn seven_nodes_start_after_a_minute_and_six_do_not() -> Checked {
     let (mut world, _) = running(Setup::nine(4))?;
     world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
     (0..6).for_each(|id| world.start(id));
@@ -202,7 +204,7 @@ fn seven_nodes_start_after_a_minute_and_six_do_not() -> Outcome {
 }
 
 #[test]
-fn five_empty_disks_wait_for_the_operator() -> Outcome {
+fn five_empty_disks_wait_for_the_operator() -> Checked {
     let (mut world, _) = running(Setup::nine(5))?;
     world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
     (0..5).for_each(|id| world.restore(id, Image::default()));
@@ -215,7 +217,7 @@ fn five_empty_disks_wait_for_the_operator() -> Outcome {
 }
 
 #[test]
-fn after_a_forced_restore_a_node_from_the_lost_history_raises_the_alarm() -> Outcome {
+fn after_a_forced_restore_a_node_from_the_lost_history_raises_the_alarm() -> Checked {
     let (mut world, _) = running(Setup::nine(6))?;
     let backups: Vec<_> = (0..5).map(|id| world.backup(id)).collect();
     let kept = backups.iter().map(|image| image.log.len() as u64).max().expect("five backups");
@@ -235,7 +237,7 @@ fn after_a_forced_restore_a_node_from_the_lost_history_raises_the_alarm() -> Out
 }
 
 #[test]
-fn a_new_node_counts_only_once_it_has_caught_up() -> Outcome {
+fn a_new_node_counts_only_once_it_has_caught_up() -> Checked {
     let (mut world, leader) = running(Setup { spares: 1, ..Setup::nine(7) })?;
     let members = |world: &World| world.status(leader).expect("it runs").members.0.len();
     world.isolate(9);
@@ -254,7 +256,7 @@ fn a_new_node_counts_only_once_it_has_caught_up() -> Outcome {
 }
 
 #[test]
-fn members_are_removed_down_to_four_and_no_further() -> Outcome {
+fn members_are_removed_down_to_four_and_no_further() -> Checked {
     let (mut world, leader) = running(Setup::nine(8))?;
     for (count, id) in others(leader).into_iter().enumerate().take(6) {
         let expected = if count < 5 { Ok(()) } else { Err(ChangeError::TooFew) };

@@ -1,0 +1,133 @@
+//! The checkers of what clients see. They replay the committed log with no hints, scouts or cache,
+//! and judge receipts, reads and refusals by the result.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use alloy_primitives::{Address, B256};
+use forewarn_block::Block;
+use forewarn_evm::{Checks, Machine};
+use forewarn_ledger::testing::SPEC;
+use forewarn_types::{Account, Entry, Key, LogId, Payload, Refusal, Transaction, Write};
+
+use super::Replica;
+use super::workload::WORKLOAD;
+use crate::checkers::{Checked, Promise, require};
+
+pub struct Books {
+    machine: Machine,
+    replay: Replica,
+    applied: BTreeSet<B256>,
+    /// Each value that an account has had, with how many transactions had been applied by then.
+    accounts: BTreeMap<Address, Vec<(usize, Account)>>,
+    decoded: BTreeMap<LogId, Arc<Block>>,
+    pub refusals: u64,
+}
+
+/// A transaction that a client has sent.
+#[derive(Clone)]
+pub struct Submission {
+    pub transaction: Arc<Transaction>,
+    pub sender: Address,
+    /// How many transactions were committed at the time.
+    pub after: usize,
+}
+
+impl Default for Books {
+    fn default() -> Self {
+        let replay = Replica::default();
+        let opening =
+            |address| (address, vec![(0, replay.value(&Key::Account(address)).account())]);
+        Self {
+            machine: Machine::new(&SPEC),
+            applied: BTreeSet::new(),
+            accounts: WORKLOAD.senders.iter().map(|sender| opening(sender.address)).collect(),
+            decoded: BTreeMap::new(),
+            refusals: 0,
+            replay,
+        }
+    }
+}
+
+impl Books {
+    pub fn transactions(&self) -> usize {
+        self.applied.len()
+    }
+
+    pub fn nonce(&self, sender: Address) -> u64 {
+        self.replay.value(&Key::Account(sender)).account().nonce
+    }
+
+    /// The block in an entry, decoded once for all nodes.
+    pub fn block(&mut self, entry: &Entry) -> Option<Arc<Block>> {
+        let Payload::Block { bytes, .. } = &entry.payload else { return None };
+        let decode = || Arc::new(Block::decode(&SPEC, bytes).expect("a leader sealed it"));
+        Some(self.decoded.entry(entry.id).or_insert_with(decode).clone())
+    }
+
+    /// Takes the next committed entry.
+    pub fn commit(&mut self, entry: &Entry) -> Checked {
+        let Some(block) = self.block(entry) else { return Ok(()) };
+        let differs = |what: &str| format!("{what} of block {} differs on replay", block.number());
+        let linked = block.header.parent_hash == self.replay.head().hash;
+        require(linked, Promise::Replayable, || differs("the parent"))?;
+        let mut net = BTreeMap::<Key, Write>::new();
+        for included in &block.transactions {
+            require(self.applied.insert(included.hash), Promise::AtMostOnce, || {
+                format!("block {} applies {} again", block.number(), included.hash)
+            })?;
+            let transaction =
+                Transaction::decode(included.raw.clone()).expect("a client signed it");
+            let (state, env) = (&mut self.replay, block.env());
+            let executed =
+                self.machine.execute(state, &env, &transaction, included.sender, Checks::All);
+            let executed = executed.ok().filter(|it| it.outcome == included.outcome);
+            require(executed.is_some(), Promise::Replayable, || differs("an outcome"))?;
+            let writes = executed.map(|it| it.writes).unwrap_or_default();
+            self.replay.state.apply(&writes);
+            for write in writes {
+                if let Key::Account(address) = write.key {
+                    let value = (self.applied.len(), write.new.account());
+                    self.accounts.entry(address).or_default().push(value);
+                }
+                net.entry(write.key).and_modify(|it| it.new = write.new.clone()).or_insert(write);
+            }
+        }
+        let same = net.values().filter(|write| write.old != write.new).eq(&block.writes);
+        require(same, Promise::Replayable, || differs("the write set"))?;
+        self.replay.blocks.push(block);
+        Ok(())
+    }
+
+    /// A node now serves reads, and receipts, from `replica`.
+    pub fn check_served(&self, replica: &Replica) -> Checked {
+        let head = replica.head();
+        let is_newest = head.number() == self.replay.head().number();
+        let exact = self.replay.hash(head.number()) == Ok(head.hash)
+            && (!is_newest || replica.state.0 == self.replay.state.0);
+        require(exact, Promise::ExactReads, || {
+            format!("block {} is not as committed", head.number())
+        })
+    }
+
+    /// The verdict must be true of some committed state that is no older than the submission.
+    pub fn check_refusal(&mut self, submission: &Submission, refusal: &Refusal) -> Checked {
+        self.refusals += 1;
+        let Submission { transaction, sender, after } = submission;
+        let history = &self.accounts[sender];
+        let since = &history[history.partition_point(|(at, _)| at <= after) - 1..];
+        let justifies = |(_, account): &(usize, Account)| match refusal {
+            Refusal::NonceTooLow { expected, .. } | Refusal::NonceTooHigh { expected, .. } => {
+                account.nonce == *expected
+            }
+            Refusal::Invalid(message) => {
+                account.nonce == transaction.nonce()
+                    && message.contains(&format!("have {} ", account.balance))
+            }
+            Refusal::Overloaded => true,
+        };
+        require(since.iter().any(justifies), Promise::TrueRefusals, || {
+            format!("no committed state since the submission justifies \"{refusal}\"")
+        })
+    }
+}

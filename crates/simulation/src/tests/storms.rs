@@ -1,0 +1,130 @@
+//! Random storms, and proof that the checkers catch planted bugs.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{env, thread};
+
+use forewarn_consensus::Bug;
+
+use crate::checkers::Promise;
+use crate::payments::WiringBug;
+use crate::storm::{Report, run};
+use crate::world::Setup;
+
+#[test]
+fn storms_break_no_promise() {
+    let seeds = env::var("SEEDS").unwrap_or("0..100".into());
+    let parse = |(first, end): (&str, &str)| first.parse().ok().zip(end.parse::<u64>().ok());
+    let (first, end) = seeds.split_once("..").and_then(parse).expect("SEEDS is FIRST..END");
+    let (next, trace) = (AtomicU64::new(first), env::var_os("TRACE").is_some());
+    let work = || {
+        let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        let passed = seeds.take_while(|seed| *seed < end).filter_map(|seed| {
+            match catch_unwind(|| run(seed, |setup| setup.trace = trace)) {
+                Ok(Ok(report)) => return Some(report),
+                Ok(Err(violation)) => println!("seed {seed}: {violation}"),
+                Err(_) => println!("seed {seed}: panicked"),
+            }
+            None
+        });
+        passed.collect::<Vec<_>>()
+    };
+    let reports: Vec<Report> = thread::scope(|scope| {
+        let workers: Vec<_> = (0..crate::threads()).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().expect("panics are caught")).collect()
+    });
+    let sum = |field: fn(&Report) -> u64| reports.iter().map(field).sum::<u64>();
+    println!(
+        "{} seeds passed: {} faults ({} old or empty disks), {} terms led, {} entries, {} \
+         transactions, {} refusals; the slowest settled in {} ms",
+        reports.len(),
+        sum(|report| report.faults),
+        sum(|report| report.old_disks),
+        sum(|report| report.terms_led),
+        sum(|report| report.committed),
+        sum(|report| report.transactions),
+        sum(|report| report.refusals),
+        reports.iter().map(|report| report.settle_ms).max().unwrap_or(0),
+    );
+    assert_eq!(reports.len() as u64, end - first, "some seeds failed");
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    for seed in 0..5 {
+        assert_eq!(run(seed, |_| {}), run(seed, |_| {}));
+    }
+}
+
+/// A bug may also trip the product's own assertions, which proves nothing about the checkers.
+fn assert_caught(plant: impl Fn(&mut Setup), by: Promise) {
+    let broken = |seed| {
+        let outcome = catch_unwind(AssertUnwindSafe(|| run(seed, &plant)));
+        outcome.ok()?.err().filter(|it| it.promise == by).map(|it| (seed, it))
+    };
+    let (seed, violation) = (0..2_000).find_map(broken).expect("no seed caught the bug");
+    println!("caught by seed {seed}: {violation}");
+}
+
+fn in_core(bug: Bug) -> impl Fn(&mut Setup) {
+    move |setup| setup.consensus.bug = Some(bug)
+}
+
+fn in_wiring(bug: WiringBug) -> impl Fn(&mut Setup) {
+    move |setup| setup.wiring_bug = Some(bug)
+}
+
+#[test]
+fn a_commit_before_the_leaders_flush_is_caught() {
+    assert_caught(in_core(Bug::CommitBeforeLeaderFlush), Promise::Durable);
+}
+
+#[test]
+fn an_acknowledgement_before_the_flush_is_caught() {
+    assert_caught(in_core(Bug::AckBeforeFlush), Promise::Durable);
+}
+
+#[test]
+fn a_vote_from_an_emptied_node_is_caught() {
+    assert_caught(in_core(Bug::RecoveringNodeVotes), Promise::NeverLost);
+}
+
+#[test]
+fn counting_a_recovering_nodes_copy_is_caught() {
+    assert_caught(in_core(Bug::RecoveringAckCounts), Promise::NeverLost);
+}
+
+#[test]
+fn an_early_admission_is_caught() {
+    assert_caught(in_core(Bug::AdmitBeforeBarrierCommits), Promise::CaughtUpFirst);
+}
+
+#[test]
+fn a_cold_start_by_a_bare_majority_is_caught() {
+    assert_caught(in_core(Bug::MusterOfMajority), Promise::NeverLost);
+}
+
+#[test]
+fn a_read_of_uncommitted_state_is_caught() {
+    assert_caught(in_wiring(WiringBug::ReadUncommitted), Promise::ExactReads);
+}
+
+#[test]
+fn a_refusal_from_uncommitted_state_is_caught() {
+    assert_caught(in_wiring(WiringBug::RefuseAtOnce), Promise::TrueRefusals);
+}
+
+#[test]
+fn a_refusal_from_a_deposed_leader_is_caught() {
+    assert_caught(in_wiring(WiringBug::RefuseUnconfirmed), Promise::TrueRefusals);
+}
+
+#[test]
+fn a_payment_applied_twice_is_caught() {
+    assert_caught(in_wiring(WiringBug::ForgetWritesEarly), Promise::AtMostOnce);
+}
+
+#[test]
+fn a_stale_fill_is_caught() {
+    assert_caught(in_wiring(WiringBug::StaleFill), Promise::Replayable);
+}
