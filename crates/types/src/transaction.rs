@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
+use alloy_consensus::{Signed, Transaction as _, TxEnvelope, TxLegacy, TxType};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_primitives::{Address, B256, Log, Signature, keccak256};
 use bytes::Bytes;
@@ -37,7 +37,7 @@ pub struct Outcome {
 impl Transaction {
     /// Decodes a transaction of a supported type, whatever chain it is for.
     pub fn decode(raw: Bytes) -> Result<Self, Refusal> {
-        match raw.first() {
+        let decoded = match raw.first() {
             None => return Err(invalid("rlp: the transaction is empty")),
             Some(&kind) if kind == TxType::Eip4844 as u8 => {
                 return Err(invalid("transaction type not supported: blob transactions"));
@@ -46,10 +46,12 @@ impl Transaction {
             Some(kind @ (0 | 5..0xc0)) => {
                 return Err(invalid(format!("transaction type not supported: {kind:#04x}")));
             }
-            Some(_) => {}
-        }
-        let envelope = TxEnvelope::decode_2718_exact(&raw)
-            .map_err(|error| invalid(format!("rlp: malformed transaction: {error}")))?;
+            // The envelope would report any fault in a legacy transaction as an unexpected type.
+            Some(0xc0..) => Signed::<TxLegacy>::decode_2718_exact(&raw).map(TxEnvelope::from),
+            Some(_) => TxEnvelope::decode_2718_exact(&raw),
+        };
+        let envelope =
+            decoded.map_err(|error| invalid(format!("rlp: malformed transaction: {error}")))?;
         Ok(Self { hash: keccak256(&raw), raw, envelope, authorities: OnceLock::new() })
     }
 
