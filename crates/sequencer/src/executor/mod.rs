@@ -145,6 +145,11 @@ impl<T> Executor<T> {
         }
     }
 
+    /// For test suites that dictate what our chains keep constant.
+    pub fn machine_mut(&mut self) -> &mut Machine {
+        &mut self.machine
+    }
+
     /// Sets the time since the Unix epoch, which must not go back, and reviews the holds.
     pub fn tick(&mut self, now: Duration, host: &mut impl Host<Tag = T>) {
         self.now = now;
