@@ -4,9 +4,9 @@
 pub struct Config {
     /// How often a leader shows that it lives, and an unanswered poll or probe is repeated.
     pub heartbeat_ms: u64,
-    /// A follower stands after between one and one and a half times this much silence.
+    /// A follower stands after this much silence, and then its turn.
     pub election_ms: u64,
-    /// When the leader is known to be gone, followers stand in turn, this far apart.
+    /// Followers stand in turn, this far apart.
     pub turn_ms: u64,
     /// A leader resigns after hearing no majority for this long.
     pub quorum_ms: u64,

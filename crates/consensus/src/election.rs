@@ -63,18 +63,25 @@ impl Core {
     /// Restarts the election timer.
     pub(crate) fn await_leader(&mut self) {
         let timeout_ms = self.backed_off(self.config.election_ms);
-        self.deadline_ms =
-            self.now_ms + timeout_ms + self.draw(timeout_ms / 2) + self.handicap_ms();
+        let spread_ms = match self.following.leader {
+            Some(leader) => self.turn_ms(leader),
+            None => self.draw(timeout_ms / 2),
+        };
+        self.deadline_ms = self.now_ms + timeout_ms + spread_ms + self.handicap_ms();
     }
 
-    /// All followers learn at about the same time that the leader is gone. They take turns, since
-    /// timeouts this short, drawn at random, would collide.
+    /// Gives up a leader that is known to be gone, without waiting for a timeout.
     pub(crate) fn lose_leader(&mut self, leader: NodeId, delay_ms: u64) {
         self.following.leader = None;
-        let distance = |id: NodeId| id.wrapping_sub(leader).wrapping_sub(1);
+        self.deadline_ms = self.now_ms + delay_ms + self.turn_ms(leader) + self.handicap_ms();
+    }
+
+    /// Nodes that start a timer at about the same moment take turns, in the order of their ids from
+    /// `after` on. Random waits would collide, and with four nodes dead any split vote fails.
+    fn turn_ms(&self, after: NodeId) -> u64 {
+        let distance = |id: NodeId| id.wrapping_sub(after).wrapping_sub(1);
         let ahead = self.log.voters().ids().filter(|&id| distance(id) < distance(self.id)).count();
-        let turn_ms = self.config.turn_ms / 3 + self.config.turn_ms * ahead as u64;
-        self.deadline_ms = self.now_ms + delay_ms + turn_ms + self.handicap_ms();
+        self.config.turn_ms / 3 + self.config.turn_ms * ahead as u64
     }
 
     pub(crate) fn time_out(&mut self) {
@@ -224,8 +231,7 @@ impl Core {
     }
 
     pub(crate) fn on_vote(&mut self, from: NodeId, term: u64, candidate: u64, granted: bool) {
-        let retry_ms = self.backed_off(self.config.heartbeat_ms);
-        let retry_ms = self.now_ms + retry_ms + self.draw(2 * retry_ms);
+        let retry_ms = self.now_ms + self.backed_off(self.config.heartbeat_ms + self.turn_ms(0));
         let Seat::Canvassing(canvass) = &mut self.seat else { return };
         // An old disk can make a node stand twice in one term, with different logs.
         if candidate != self.nonce {

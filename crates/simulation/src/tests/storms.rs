@@ -96,7 +96,7 @@ fn counting_a_recovering_nodes_copy_is_caught() {
 
 #[test]
 fn an_early_admission_is_caught() {
-    assert_caught(in_core(Bug::AdmitBeforeBarrierCommits), Promise::CaughtUpFirst);
+    assert_caught(in_core(Bug::AdmitBeforeBarrierCommits), Promise::NeverLost);
 }
 
 #[test]
