@@ -9,7 +9,7 @@ use crate::buffer::Buffer;
 use crate::entries::Entries;
 use crate::postings::Postings;
 use crate::run::{Part, PartWriter, Run};
-use crate::shared::{Shared, release, remove};
+use crate::shared::{Shared, reclaim, remove};
 use crate::table::{ALL_PREFIXES, Table};
 use crate::{Posting, Result};
 
@@ -28,7 +28,13 @@ pub fn run(shared: &Shared) {
         }
         let (buffer, position) = shared.version().frozen.last().expect("one is frozen").clone();
         let result = shared.using(buffer.postings.bytes(), || flush(shared, &buffer, position));
-        release(result.is_ok().then_some(buffer).into_iter().collect());
+        if result.is_ok()
+            && buffer.bytes() <= shared.options.buffer_bytes()
+            && let Some(mut buffer) = reclaim(buffer)
+        {
+            buffer.clear();
+            *shared.spare.lock() = Some(buffer);
+        }
         shared.announce(|progress| {
             progress.flushed += u64::from(result.is_ok());
             progress.flush_error = result.clone().err();

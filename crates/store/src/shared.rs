@@ -80,6 +80,8 @@ pub struct Shared {
     pub version: RwLock<Arc<Version>>,
     /// Held while the manifest is replaced, and while its parts must stay in the folder.
     pub editing: Mutex<()>,
+    /// A flushed buffer, emptied. Reusing it saves the applier a page fault for every 50 writes.
+    pub spare: Mutex<Option<Buffer>>,
     pub progress: Mutex<Progress>,
     pub changed: Condvar,
     pub closing: AtomicBool,
@@ -195,7 +197,9 @@ impl Shared {
         drop((editing, before, replaced));
 
         gone.iter().for_each(remove);
-        release(gone.into_iter().map(|part| part.open).collect());
+        // Closing a removed file takes milliseconds, which its last reader, perhaps a disk thread,
+        // would otherwise pay.
+        gone.into_iter().for_each(|part| drop(reclaim(part.open)));
         Ok(())
     }
 
@@ -231,13 +235,13 @@ pub fn remove(part: &Part) {
     }
 }
 
-/// Frees buffers or files on this thread if their readers finish soon. That takes milliseconds,
-/// which the last reader, perhaps a disk thread, would otherwise pay.
-pub fn release<T>(garbage: Vec<Arc<T>>) {
+/// Takes back what readers can no longer find, if those that still have it finish soon.
+pub fn reclaim<T>(item: Arc<T>) -> Option<T> {
     let deadline = Instant::now() + Duration::from_millis(20);
-    while garbage.iter().any(|item| Arc::strong_count(item) > 1) && Instant::now() < deadline {
+    while Arc::strong_count(&item) > 1 && Instant::now() < deadline {
         thread::sleep(Duration::from_millis(1));
     }
+    Arc::into_inner(item)
 }
 
 /// Keeps in memory the newest filters that fit. A part without its filter costs reads, never

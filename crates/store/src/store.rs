@@ -76,6 +76,7 @@ impl Store {
             salt: manifest.salt,
             version: Arc::new(version).into(),
             editing: Default::default(),
+            spare: Default::default(),
             progress: Default::default(),
             changed: Default::default(),
             closing: Default::default(),
@@ -141,8 +142,7 @@ impl Store {
     pub fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()> {
         let applier = &mut *self.0.applier.lock();
         applier.batch.set(&self.shared().salt, writes);
-        if !applier.active.entries.has_room(&applier.batch)
-            || !applier.active.postings.has_room(postings.len())
+        if !applier.active.has_room(&applier.batch, postings.len())
             || applier.applies == BUFFER_APPLIES_MAX
         {
             self.freeze(applier, postings.len())?;
@@ -214,14 +214,17 @@ impl Store {
         let filtered = parts(&version.tables).filter(|part| part.filter.is_some());
         let filters: usize = filtered.map(|part| length(&part.summary.filter_page())).sum();
         let rest = index_bytes(&version.tables) + self.shared().working_bytes.load(Relaxed);
-        buffers + filters + rest as usize
+        let spare = self.shared().spare.lock().as_ref().map_or(0, Buffer::bytes);
+        buffers + spare + filters + rest as usize
     }
 
     /// Hands the active buffer to the flusher, and starts one with room for the block in hand.
     fn freeze(&self, applier: &mut Applier, postings: usize) -> Result<()> {
         let shared = self.shared();
         self.await_flushes((self.frozen() + 1).saturating_sub(FROZEN_MAX as u64))?;
-        applier.active = Buffer::new(&shared.options, &applier.batch, postings).into();
+        let spare = shared.spare.lock().take().filter(|it| it.has_room(&applier.batch, postings));
+        let fresh = || Buffer::new(&shared.options, &applier.batch, postings);
+        applier.active = spare.unwrap_or_else(fresh).into();
         applier.applies = 0;
         let position = self.position();
         let mut current = shared.version.write();

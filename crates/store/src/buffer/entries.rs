@@ -89,6 +89,11 @@ impl EntryBuffer {
         size_of_val(&*self.heads.0) + size_of_val(&*self.arena)
     }
 
+    pub fn clear(&mut self) {
+        self.heads.clear();
+        *self.filled.get_mut() = Filled::default();
+    }
+
     /// The number of distinct keys.
     pub fn keys(&self) -> u64 {
         self.filled.lock().keys

@@ -30,6 +30,15 @@ impl Buffer {
         }
     }
 
+    pub fn has_room(&self, batch: &Batch, postings: usize) -> bool {
+        self.entries.has_room(batch) && self.postings.has_room(postings)
+    }
+
+    pub fn clear(&mut self) {
+        self.entries.clear();
+        self.postings.clear();
+    }
+
     pub fn bytes(&self) -> usize {
         self.entries.bytes() + self.postings.bytes()
     }
@@ -47,6 +56,10 @@ const LOOKAHEAD: usize = 8;
 impl Heads {
     fn new(count: usize) -> Self {
         Self((0..count.max(1)).map(|_| AtomicU32::new(END)).collect())
+    }
+
+    fn clear(&mut self) {
+        self.0.fill_with(|| AtomicU32::new(END));
     }
 
     #[inline]

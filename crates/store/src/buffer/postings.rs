@@ -34,6 +34,11 @@ impl PostingBuffer {
         size_of_val(&*self.heads.0) + self.postings.len() * POSTING_BYTES
     }
 
+    pub fn clear(&mut self) {
+        self.heads.clear();
+        *self.filled.get_mut() = 0;
+    }
+
     pub fn has_room(&self, count: usize) -> bool {
         self.filled.load(Relaxed) + count <= self.postings.len()
     }
