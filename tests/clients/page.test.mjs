@@ -1,0 +1,53 @@
+// The status page, in a real browser, through the load balancer.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+
+import { launch } from "./support/browser.mjs";
+import { roles, until } from "./support/rpc.mjs";
+import { balancer, connect, followers, newAccount, nodes, whilePaused } from "./support/setting.mjs";
+
+const browser = await launch();
+after(() => browser.close());
+
+async function open(url) {
+  const [page, errors] = [await browser.newPage(), []];
+  page.on("pageerror", (error) => errors.push(error));
+  await page.goto(url);
+  const shows = async (selector, pattern) => pattern.test((await page.locator(selector).allInnerTexts()).join("\n"));
+  const waitFor = (selector, pattern) => until(`${pattern} in ${selector}`, () => shows(selector, pattern));
+  return { page, errors, shows, waitFor };
+}
+
+test("shows who leads, every node, and the traffic", async () => {
+  const { page, errors, shows, waitFor } = await open(balancer);
+  await waitFor("#summary", /5 of 5 nodes serving/);
+  const { leader } = await roles(nodes);
+  await waitFor("#summary", new RegExp(`^Node ${leader.id} leads`));
+  assert.equal(await page.locator("#nodes tr", { hasText: "follower" }).count(), 4);
+
+  const client = connect(balancer);
+  for (const [tile, pattern] of Object.entries({
+    payments: /^[1-9]/,
+    latency: /\d ms/,
+    cache: /\d%/,
+    hints: /\d%/,
+    disk: /\d%/,
+  })) {
+    await until(`a figure for ${tile}`, async () => {
+      await client.sendTransaction({ to: newAccount().address, value: 1n });
+      return shows(`#${tile} .value`, pattern);
+    });
+  }
+  assert.deepEqual(errors, []);
+});
+
+test("shows a node that stops answering, its own too, and their return", async () => {
+  const [own, other] = followers;
+  const { errors, waitFor } = await open(own.rpc);
+  await waitFor("#summary", /5 of 5/);
+  await whilePaused(other, () => waitFor("#nodes tr", new RegExp(`^${other.id}\\s+unreachable`, "m")));
+  await whilePaused(own, () => waitFor("#summary", /does not answer/));
+  await waitFor("#summary", /5 of 5/);
+  assert.deepEqual(errors, []);
+});

@@ -1,0 +1,61 @@
+// A real five-node cluster, and a load balancer that sends each request to a different follower.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, readFileSync } from "node:fs";
+import http from "node:http";
+import net from "node:net";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { roles } from "./rpc.mjs";
+
+const HOST = "127.0.0.1";
+const DEVNET_PORTS = 100;
+
+async function isFree(port) {
+  const server = net.createServer().listen(port, HOST);
+  const free = await once(server, "listening").then(Boolean, () => false);
+  await new Promise((closed) => server.close(closed));
+  return free;
+}
+
+async function freeBasePort() {
+  for (let base = 17000; base < 18000; base += DEVNET_PORTS) {
+    const ports = Array.from({ length: DEVNET_PORTS }, (_, offset) => base + offset);
+    if ((await Promise.all(ports.map(isFree))).every(Boolean)) return base;
+  }
+  throw new Error("no hundred free ports from 17000 up");
+}
+
+export async function startDevnet(binary, dir) {
+  const options = ["--dir", dir, "--nodes", 5, "--cache", "64MiB", "--base-port", await freeBasePort()];
+  const devnet = spawn(binary, ["devnet", ...options], { stdio: ["ignore", "ignore", "inherit"] });
+  await once(devnet, "spawn");
+  const exited = once(devnet, "exit");
+  const manifest = join(dir, "cluster.json");
+  while (!existsSync(manifest)) {
+    if (devnet.exitCode !== null || devnet.signalCode) throw new Error("the devnet did not start");
+    await sleep(50);
+  }
+  const stop = () => (devnet.kill("SIGTERM"), exited);
+  return { nodes: JSON.parse(readFileSync(manifest)).nodes, stop };
+}
+
+export async function startBalancer(nodes) {
+  const { followers } = await roles(nodes);
+  const agent = new http.Agent({ keepAlive: true });
+  let turn = 0;
+  const server = http.createServer((request, response) => {
+    const { method, headers, url: path } = request;
+    const upstream = http.request(followers[turn++ % followers.length].rpc, { agent, method, headers, path });
+    upstream.on("response", (reply) => reply.pipe(response.writeHead(reply.statusCode, reply.headers)));
+    upstream.on("error", (error) => response.destroy(error));
+    request.pipe(upstream);
+  });
+  // The clients, not the balancer, decide when a connection has been idle too long.
+  server.keepAliveTimeout = 0;
+  await once(server.listen(0, HOST), "listening");
+  const stop = () => (server.close(), server.closeAllConnections(), agent.destroy());
+  return { url: `http://${HOST}:${server.address().port}`, stop };
+}
