@@ -130,6 +130,10 @@ pub(crate) struct Options {
     /// With --kill-at, kill this many followers instead.
     #[arg(long, requires = "kill_at", value_name = "COUNT", help_heading = "Cluster")]
     pub kill_followers: Option<usize>,
+    /// Empty one follower's data and restart it, this many seconds after the steady phase begins.
+    /// It gets no load, as behind a load balancer, and is one of the two nodes checked.
+    #[arg(long, conflicts_with_all = ["kill_at", "endpoints", "search", "sweep"], value_name = "SECOND", help_heading = "Cluster")]
+    pub rejoin_at: Option<u64>,
     /// The first of the cluster's 100 ports.
     #[arg(long, default_value_t = 18_545, help_heading = "Cluster")]
     pub base_port: u16,

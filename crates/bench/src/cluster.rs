@@ -87,6 +87,9 @@ fn spawn(command: &mut Command) -> Result<Child> {
 /// Stops when dropped, or when the thread that started it ends.
 pub struct Cluster {
     devnet: Child,
+    binary: PathBuf,
+    /// The nodes that were started again, which the devnet does not look after.
+    restarted: Vec<Child>,
     /// Those that have not been killed.
     pub nodes: Vec<Node>,
 }
@@ -108,7 +111,12 @@ impl Cluster {
         let mut command = Command::new(binary);
         command.arg("devnet").arg("--dir").arg(&home).arg("--genesis-from").arg(state).args(flags);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let mut cluster = Self { devnet: spawn(&mut command)?, nodes: Vec::new() };
+        let mut cluster = Self {
+            devnet: spawn(&mut command)?,
+            binary: binary.into(),
+            restarted: Vec::new(),
+            nodes: Vec::new(),
+        };
         let deadline = Instant::now() + START_TIMEOUT;
         loop {
             if let Ok(listing) = fs::read(home.join("cluster.json")) {
@@ -147,13 +155,30 @@ impl Cluster {
     pub fn kill(&mut self, place: usize) {
         system::signal(self.nodes.remove(place).pid, libc::SIGKILL);
     }
+
+    /// Kills the node at that place in `nodes`, deletes its data, and starts it again.
+    pub fn empty(&mut self, place: usize) -> Result<()> {
+        let node = &mut self.nodes[place];
+        system::signal(node.pid, libc::SIGKILL);
+        // Its folder's lock is free once it has gone.
+        File::open(node.dir.join("lock"))?.lock()?;
+        fs::remove_dir_all(node.dir.join("data"))?;
+        let log = File::options().append(true).open(node.dir.join("node.log"))?;
+        let mut command = Command::new(&self.binary);
+        let child = spawn(command.args(["node", "--dir"]).arg(&node.dir).stderr(log))?;
+        node.pid = child.id();
+        self.restarted.push(child);
+        Ok(())
+    }
 }
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        if matches!(self.devnet.try_wait(), Ok(None)) {
-            system::signal(self.devnet.id(), libc::SIGTERM);
-            let _ = self.devnet.wait();
+        for child in self.restarted.iter_mut().chain([&mut self.devnet]) {
+            if matches!(child.try_wait(), Ok(None)) {
+                system::signal(child.id(), libc::SIGTERM);
+                let _ = child.wait();
+            }
         }
     }
 }

@@ -16,6 +16,7 @@ mod latency;
 pub mod load;
 pub mod model;
 mod plot;
+mod rejoin;
 mod report;
 mod scenario;
 mod session;

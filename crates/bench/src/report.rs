@@ -24,6 +24,8 @@ pub(crate) struct Report {
     /// The measured phases, or the steps of a search or sweep.
     pub phases: Vec<Span>,
     pub failover: Option<Failover>,
+    /// From emptying a follower until it served again, if it did so under the load.
+    pub rejoin_seconds: Option<u64>,
     pub errors: BTreeMap<String, u64>,
     pub checked: Checked,
     /// Whether `replay` and `verify` were run. A failure counts among the wrong answers.
@@ -121,6 +123,9 @@ impl fmt::Display for Report {
                 out,
                 "  after the kill: a pause of {pause_ms:.0} ms, p99 back in {recovery_ms:.0} ms"
             )?;
+        }
+        if let Some(seconds) = self.rejoin_seconds {
+            writeln!(out, "  the emptied follower served again within {seconds} s")?;
         }
         if let Some(rate) = self.highest_rate {
             writeln!(out, "  highest rate offered with p99 within 100 ms: {rate:.0}/s")?;

@@ -15,6 +15,7 @@ use crate::cluster::{self, Cluster, Node, Role};
 use crate::costs::{Costs, Probe, Sample};
 use crate::latency::{Failover, Outcomes, P99_LIMIT_MS, arrivals};
 use crate::load::{Confirm, Load, Phase, SECOND_US, Settings, Stream};
+use crate::rejoin::Rejoin;
 use crate::report::{Report, Span};
 use crate::system;
 use crate::wallets::CHAIN_ID;
@@ -111,6 +112,7 @@ struct Session<'a> {
     phases: Vec<Span>,
     series: Vec<Span>,
     failover: Option<Failover>,
+    rejoin: Option<Rejoin>,
 }
 
 impl<'a> Session<'a> {
@@ -126,12 +128,19 @@ impl<'a> Session<'a> {
         let probe = Probe::new(nodes.iter().copied());
         let mut endpoints: Vec<_> =
             nodes.into_iter().map(|(endpoint, _)| endpoint.clone()).collect();
+        let rejoin = cluster.as_deref().zip(options.rejoin_at);
+        let rejoin = rejoin
+            .map(|(cluster, at)| Rejoin::plan(cluster, options.warm_up.saturating_add(at)))
+            .transpose()?;
+        if let Some(rejoin) = &rejoin {
+            endpoints.remove(rejoin.place);
+        }
         if endpoints.len() > 1 {
             endpoints.retain(|endpoint| Client::new(endpoint).role() != Some(Role::Leader));
         }
         let load = Load::new(world.clone(), settings(options, &world, endpoints)?)?;
         let (phases, series) = Default::default();
-        Ok(Self { options, world, cluster, load, probe, phases, series, failover: None })
+        Ok(Self { options, world, cluster, load, probe, phases, series, failover: None, rejoin })
     }
 
     fn run(mut self, name: &str) -> Result<Report> {
@@ -182,6 +191,7 @@ impl<'a> Session<'a> {
             series: self.series,
             phases: self.phases,
             failover: self.failover,
+            rejoin_seconds: self.rejoin.and_then(|rejoin| rejoin.seconds),
             errors: self.load.errors(),
             checked,
             replayed: false,
@@ -251,6 +261,11 @@ impl<'a> Session<'a> {
         let start_us = self.load.run(&phases, |second| {
             if let Some(cluster) = self.cluster.as_mut().filter(|_| Some(second) == kill_second) {
                 killed = kill(cluster, options.kill_followers);
+            }
+            if let Some((rejoin, cluster)) = self.rejoin.as_mut().zip(self.cluster.as_mut())
+                && let Err(error) = rejoin.advance(cluster, second)
+            {
+                killed = Err(error);
             }
             samples.push(self.probe.sample());
         })?;

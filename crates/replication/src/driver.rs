@@ -198,12 +198,10 @@ impl Driver {
         match event {
             consensus::Event::Committed(index) => state.mailbox.commit(index),
             consensus::Event::Leading { term } => {
-                tracing::info!(term, "leading");
                 state.mailbox.post(Event::Leading { term });
                 self.wake.role.notify_all();
             }
             consensus::Event::Following { term, leader } => {
-                tracing::info!(term, leader, "following");
                 state.mailbox.post(Event::Following { term, leader });
                 self.wake.role.notify_all();
             }
