@@ -1,18 +1,23 @@
 //! The `forewarn` command. It parses arguments, prepares the process, and calls the libraries.
 
 mod check;
+mod client;
 mod devnet;
+mod export;
+mod node;
+mod operate;
+mod pay;
 mod process;
 mod progress;
 mod setup;
 
-use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
 use clap::Parser;
-use forewarn_config::NodeFolder;
+
+use crate::operate::{backup, init, members, restart, status};
+use crate::process::{print, say};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,20 +27,42 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "forewarn", version)]
 enum Command {
     /// Run a whole cluster on this machine, one process for each node.
-    Devnet(Box<devnet::Args>),
-    /// Run one node. With an empty data folder, it rejoins its cluster by itself.
-    Node(NodeDir),
-    /// Execute a stopped node's chain again from genesis, with no hints, and compare every block.
-    Replay(NodeDir),
-    /// Scan a stopped node's whole state and log against their commitments.
-    Verify(NodeDir),
+    Devnet(devnet::Args),
+    /// Send one payment, and print its receipt.
+    Pay(pay::Args),
     /// Load a cluster, time its receipts and check every answer. The last line is JSON.
     Bench(Box<forewarn_bench::Args>),
+    /// Make a folder for each node of a new cluster, from a list of hosts and a genesis.
+    Init(init::Args),
+    /// Run one node. With an empty data folder, it rejoins its cluster by itself.
+    Node(node::Args),
+    /// Show each node's role and height. Fails if none leads.
+    Status(status::StatusArgs),
+    /// Hand leadership to another node.
+    MoveLeader(status::MoveLeaderArgs),
+    /// Restart nodes one at a time, with the program and configuration now on their disks.
+    Restart(restart::Args),
+    /// Make a folder for a new node, wait for it to start, and make it a member.
+    AddNode(members::AddArgs),
+    /// Add a node, and then remove the one that it replaces.
+    ReplaceNode(members::ReplaceArgs),
+    /// Take a node out of the cluster.
+    RemoveNode(members::RemoveArgs),
+    /// Copy the chain from a running node. Later runs copy only what is new.
+    Backup(backup::BackupArgs),
+    /// Make the folders of a new cluster from a backup.
+    Restore(backup::RestoreArgs),
+    /// Print blocks with their transactions and receipts, as JSON Lines.
+    Export(export::Args),
+    /// Execute a stopped node's chain again from genesis, with no hints, and compare every block.
+    Replay(StoppedDir),
+    /// Scan a stopped node's whole state and log against their commitments.
+    Verify(StoppedDir),
 }
 
 #[derive(clap::Args)]
-struct NodeDir {
-    /// The node's folder, which holds forewarn.toml
+struct StoppedDir {
+    /// A stopped node's folder, or a backup
     #[arg(long, value_name = "NODE_DIR")]
     dir: PathBuf,
 }
@@ -45,32 +72,27 @@ fn main() -> ExitCode {
     process::raise_open_files_limit();
     let result = match command {
         Command::Devnet(args) => devnet::run(&args),
-        Command::Node(NodeDir { dir }) => run_node(&dir),
-        Command::Replay(NodeDir { dir }) => {
-            check::run(forewarn_audit::replay, &dir).map(process::print)
-        }
-        Command::Verify(NodeDir { dir }) => {
-            check::run(forewarn_audit::verify, &dir).map(process::print)
-        }
+        Command::Pay(args) => pay::run(&args),
         Command::Bench(args) => forewarn_bench::run(*args),
+        Command::Init(args) => init::run(&args),
+        Command::Node(args) => node::run(&args),
+        Command::Status(args) => status::status(&args),
+        Command::MoveLeader(args) => status::move_leader(&args),
+        Command::Restart(args) => restart::run(&args),
+        Command::AddNode(args) => members::add(&args),
+        Command::ReplaceNode(args) => members::replace(&args),
+        Command::RemoveNode(args) => members::remove(&args),
+        Command::Backup(args) => backup::backup(&args),
+        Command::Restore(args) => backup::restore(&args),
+        Command::Export(args) => export::run(&args),
+        Command::Replay(StoppedDir { dir }) => check::run(forewarn_audit::replay, &dir).map(print),
+        Command::Verify(StoppedDir { dir }) => check::run(forewarn_audit::verify, &dir).map(print),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            process::say(format_args!("error: {error:#}"));
+            say(format_args!("error: {error:#}"));
             ExitCode::FAILURE
-        }
-    }
-}
-
-fn run_node(dir: &Path) -> Result<()> {
-    process::start_logging(&NodeFolder::new(dir).load_config()?.logging);
-    match forewarn_node::run(dir)? {
-        forewarn_node::Exit::Signalled => Ok(()),
-        // The process keeps its id, so a supervisor need not notice.
-        forewarn_node::Exit::MustRestart => {
-            let mut again = std::process::Command::new(std::env::current_exe()?);
-            Err(again.args(["node", "--dir"]).arg(dir).exec()).context("cannot restart the node")
         }
     }
 }

@@ -1,11 +1,14 @@
 //! Shows that long work is moving: in place on a terminal, and as occasional lines in a log.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use indicatif::ProgressBar;
 
 use crate::process::say;
 
+const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 const LOG_INTERVAL: Duration = Duration::from_secs(3);
 
 pub struct ProgressLine {
@@ -21,6 +24,21 @@ impl ProgressLine {
             started: Instant::now(),
             logged: Instant::now(),
         }
+    }
+
+    /// Runs `work`, and meanwhile shows what `describe` says.
+    pub fn during<T>(describe: impl Fn() -> String + Send, work: impl FnOnce() -> T) -> T {
+        let (working, ended) = mpsc::channel::<()>();
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                let mut line = Self::new();
+                while ended.recv_timeout(REDRAW_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    line.show(&describe());
+                }
+            });
+            let _working = working;
+            work()
+        })
     }
 
     pub fn show(&mut self, message: &str) {

@@ -13,8 +13,8 @@ use std::{fs, io, thread};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_block::Genesis;
 use forewarn_config::{
-    ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster, check_members,
-    parse_cache, parse_share,
+    ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster, parse_cache,
+    parse_share,
 };
 use forewarn_disk::DiskModel;
 use forewarn_genesis::{GenesisFile, Progress, StateSource};
@@ -26,6 +26,9 @@ use indicatif::{HumanBytes, HumanCount};
 
 use crate::process::{StopSignals, say};
 use crate::progress::ProgressLine;
+
+pub const RPC_PORT_DEFAULT: u16 = 8545;
+const INTERRUPTED: &str = "interrupted; nothing was made";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Genesis")]
@@ -72,10 +75,17 @@ impl Settings {
     }
 }
 
+/// What a new cluster's chain starts from.
+pub enum Origin<'a> {
+    Genesis(&'a GenesisArgs),
+    /// A backup's data folder.
+    Backup(&'a Path),
+}
+
 pub struct Plan<'a> {
     pub hosts: Vec<Host>,
     pub for_testing: bool,
-    pub genesis: &'a GenesisArgs,
+    pub origin: Origin<'a>,
     pub settings: &'a Settings,
 }
 
@@ -106,11 +116,11 @@ impl Drop for ClusterLock {
 }
 
 /// A folder that is removed, with whatever is still in it, when this is dropped.
-pub struct Scratch(pub PathBuf);
+struct Scratch(PathBuf);
 
 impl Scratch {
     /// Also clears what a killed process left there.
-    pub fn new(dir: PathBuf) -> Result<Self> {
+    fn new(dir: PathBuf) -> Result<Self> {
         let _ = fs::remove_dir_all(&dir);
         fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
         Ok(Self(dir))
@@ -130,7 +140,7 @@ impl Drop for Scratch {
 
 pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> Result<Roster> {
     let members = Members(plan.hosts.iter().map(Host::member).collect());
-    check_members(&members).map_err(|why| anyhow!(why))?;
+    Roster::check(&plan.hosts).map_err(|why| anyhow!(why))?;
     let cluster = OperatorFolder::new(&lock.dir);
     let parts = |folder: &OperatorFolder| -> Vec<PathBuf> {
         // The operator's folder comes last: it is what makes the rest a cluster.
@@ -142,21 +152,38 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
 
     let scratch = Scratch::new(lock.dir.join(".creating"))?;
     let draft = OperatorFolder::new(&scratch.0);
-    let (genesis, imported) = match &plan.genesis.genesis_from {
-        Some(dir) => find_genesis(dir)?,
-        None => {
-            let imported = scratch.0.join("genesis");
-            (import(plan.genesis, &imported, signals)?, imported)
+    let data: Vec<_> = members.ids().map(|id| draft.node(id).data()).collect();
+    let genesis = match plan.origin {
+        Origin::Backup(backup) => {
+            ProgressLine::during(
+                || "copying the backup".into(),
+                || forewarn_rejoin::restore(backup, &data, &members),
+            )?;
+            forewarn_ledger::read_genesis(backup)?
+        }
+        Origin::Genesis(args) => {
+            let fresh = scratch.0.join("genesis");
+            let (genesis, imported) = match &args.genesis_from {
+                Some(dir) => find_genesis(dir)?,
+                None => (import(args, &fresh, signals)?, fresh),
+            };
+            for data in &data {
+                Checkpoint::link(&imported, &Folders::new(data).genesis)?;
+                forewarn_ledger::create(data, &genesis, &members)?;
+            }
+            genesis
         }
     };
+    ensure!(!signals.arrives_within(Duration::ZERO), INTERRUPTED);
+
+    let Plan { hosts, for_testing, settings, .. } = plan;
     let roster =
-        Roster { genesis: genesis.identity(), for_testing: plan.for_testing, nodes: plan.hosts };
+        Roster { genesis: genesis.identity(), for_testing, retired: Vec::new(), nodes: hosts };
     let authority = Authority::generate()?;
     for host in &roster.nodes {
-        let folder = draft.node(host.id);
-        create_node(&folder, &roster, host, &authority, plan.settings)?;
-        Checkpoint::link(&imported, &Folders::new(&folder.data()).genesis)?;
-        forewarn_ledger::create(&folder.data(), &genesis, &members)?;
+        let mut config = roster.node_config(host);
+        settings.apply(&mut config);
+        create_node(&draft.node(host.id), &config, &authority, for_testing)?;
     }
     authority.save(&draft.keys())?;
     draft.save_roster(&roster)?;
@@ -171,16 +198,13 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
 /// A node's keys and configuration. Started with no more than these, it fetches its data from peers.
 pub fn create_node(
     folder: &NodeFolder,
-    roster: &Roster,
-    host: &Host,
+    config: &NodeConfig,
     authority: &Authority,
-    settings: &Settings,
+    for_testing: bool,
 ) -> Result<()> {
-    let mut config = roster.node_config(host);
-    settings.apply(&mut config);
-    folder.save_config(&config)?;
-    authority.issue(host.id)?.save(&folder.keys())?;
-    if roster.for_testing {
+    folder.save_config(config)?;
+    authority.issue(config.id)?.save(&folder.keys())?;
+    if for_testing {
         folder.allow_faults()?;
     }
     Ok(())
@@ -218,10 +242,7 @@ fn import(args: &GenesisArgs, dir: &Path, signals: &StopSignals) -> Result<Genes
     });
     let mut line = ProgressLine::new();
     while !importer.is_finished() {
-        ensure!(
-            !signals.arrives_within(Duration::from_millis(20)),
-            "interrupted; nothing was made"
-        );
+        ensure!(!signals.arrives_within(Duration::from_millis(20)), INTERRUPTED);
         let read = HumanCount(progress.entries_read.load(Relaxed));
         line.show(&match progress.entries_written.load(Relaxed) {
             0 => format!(

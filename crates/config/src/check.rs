@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use bytesize::ByteSize;
 use forewarn_types::Members;
@@ -33,7 +34,13 @@ impl NodeConfig {
     fn verdicts(&self, faults_allowed: bool) -> Vec<(&'static str, Result<(), String>)> {
         let require =
             |holds: bool, message: &str| if holds { Ok(()) } else { Err(message.to_owned()) };
-        let Self { listen, cluster, .. } = self;
+        let Self { listen, cluster, limits, .. } = self;
+        let within = |value: usize, range: RangeInclusive<usize>| {
+            require(
+                range.contains(&value),
+                &format!("must be from {} to {}", range.start(), range.end()),
+            )
+        };
         let taken = "another listener has this address";
         vec![
             ("cache", check_cache(self.cache)),
@@ -53,6 +60,12 @@ impl NodeConfig {
                     &format!("must be from 1 to {WORKER_THREADS_MAX}"),
                 ),
             ),
+            ("limits.connections_max", within(limits.connections_max, 1..=1 << 20)),
+            ("limits.request_bytes_max", within(limits.request_bytes_max, 1 << 10..=128 << 20)),
+            ("limits.batch_calls_max", within(limits.batch_calls_max, 1..=1 << 20)),
+            ("limits.call_gas_max", within(limits.call_gas_max as usize, 21_000..=1 << 32)),
+            ("limits.logs_max", within(limits.logs_max, 1..=1 << 24)),
+            ("limits.log_blocks_max", within(limits.log_blocks_max, 1..=1 << 24)),
             ("listen.rpc", check_address(&listen.rpc)),
             ("listen.peers", check_address(&listen.peers)),
             ("listen.admin", check_address(&listen.admin)),

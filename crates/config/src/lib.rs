@@ -2,6 +2,7 @@
 
 mod check;
 mod folder;
+mod limits;
 mod operator;
 mod render;
 mod settings;
@@ -10,8 +11,10 @@ use std::io;
 use std::path::PathBuf;
 
 pub use bytesize::ByteSize;
-pub use check::{check_address, check_members, parse_cache, parse_share};
+use check::{check_address, check_members};
+pub use check::{parse_cache, parse_share};
 pub use folder::{FolderLock, NodeFolder, replace_file};
+pub use limits::Limits;
 pub use operator::{Host, OperatorFolder, Roster};
 pub use settings::{Cluster, Faults, Listen, LogFormat, Logging, NodeConfig, Upkeep};
 

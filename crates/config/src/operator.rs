@@ -6,6 +6,7 @@
 //! node0/, node1/, ...      the nodes' folders, until they are moved to their hosts
 //! ```
 
+use std::collections::HashSet;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -15,7 +16,9 @@ use forewarn_types::{Member, Members, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{failed, replace_file};
-use crate::{Cluster, ConfigError, Listen, NodeConfig, NodeFolder, check_address, from_toml};
+use crate::{
+    Cluster, ConfigError, Listen, NodeConfig, NodeFolder, check_address, check_members, from_toml,
+};
 
 /// The distance from a node's RPC port to its peer port, and from there to its admin port. It lets
 /// the largest cluster share one host within a hundred ports.
@@ -30,6 +33,9 @@ pub struct Roster {
     pub genesis: B256,
     /// Whether the nodes accept fault switches.
     pub for_testing: bool,
+    /// Ids that were members once, and are not given out again.
+    #[serde(default)]
+    pub retired: Vec<NodeId>,
     pub nodes: Vec<Host>,
 }
 
@@ -92,6 +98,16 @@ impl Roster {
         Members(self.nodes.iter().map(Host::member).collect())
     }
 
+    /// Whether these nodes can be a cluster.
+    pub fn check(nodes: &[Host]) -> Result<(), String> {
+        check_members(&Members(nodes.iter().map(Host::member).collect()))?;
+        let mut seen = HashSet::new();
+        match nodes.iter().flat_map(Host::addresses).find(|address| !seen.insert(*address)) {
+            Some(address) => Err(format!("two nodes would listen on {address}")),
+            None => Ok(()),
+        }
+    }
+
     /// The default configuration of the node at `host`.
     pub fn node_config(&self, host: &Host) -> NodeConfig {
         NodeConfig::new(
@@ -111,6 +127,10 @@ impl Host {
         Ok(Self { id, rpc, peers, admin })
     }
 
+    pub fn addresses(&self) -> [&String; 3] {
+        [&self.rpc, &self.peers, &self.admin]
+    }
+
     pub fn member(&self) -> Member {
         Member { id: self.id, address: self.peers.clone() }
     }
@@ -118,7 +138,7 @@ impl Host {
     /// A host's public address may not be one of its own, so it listens on all of them. A loopback
     /// host stays on loopback.
     pub fn listen(&self) -> Listen {
-        let [rpc, peers, admin] = [&self.rpc, &self.peers, &self.admin].map(|address| {
+        let [rpc, peers, admin] = self.addresses().map(|address| {
             let (name, port) = address.rsplit_once(':').unwrap_or_default();
             match name.trim_matches(['[', ']']).parse::<IpAddr>() {
                 Ok(ip) if ip.is_loopback() => address.clone(),

@@ -77,6 +77,7 @@ format = {format}
 level = {level}
 "#
         )?;
+        self.limits.fmt(out)?;
         if *faults == Faults::default() { Ok(()) } else { faults.fmt(out) }
     }
 }

@@ -9,6 +9,8 @@ use forewarn_disk::DiskModel;
 use forewarn_types::{HintFault, Members, NodeId, Warming};
 use serde::{Deserialize, Serialize};
 
+use crate::Limits;
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
@@ -29,6 +31,8 @@ pub struct NodeConfig {
     pub worker_threads: Option<usize>,
     pub listen: Listen,
     pub cluster: Cluster,
+    #[serde(default)]
+    pub limits: Limits,
     #[serde(default)]
     pub upkeep: Upkeep,
     #[serde(default)]
@@ -116,6 +120,7 @@ impl NodeConfig {
             worker_threads: None,
             listen,
             cluster,
+            limits: Limits::default(),
             upkeep: Upkeep::default(),
             logging: Logging::default(),
             faults: Faults::default(),

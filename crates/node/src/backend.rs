@@ -19,7 +19,7 @@ const SILENCE_MS_MAX: u64 = 1000;
 
 impl Node {
     /// The replica, once clients may see it.
-    fn serving(&self) -> Option<&Replica> {
+    pub(crate) fn serving(&self) -> Option<&Replica> {
         self.replica
             .get()
             .map(AsRef::as_ref)

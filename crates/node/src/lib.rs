@@ -2,6 +2,7 @@
 //!
 //! The public port opens first, and says "recovering" until the [`Replica`] has caught up.
 
+mod admin;
 mod applier;
 mod audit;
 mod backend;
@@ -9,24 +10,29 @@ mod replica;
 mod retry;
 mod router;
 
+use std::net::{TcpListener, ToSocketAddrs};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::thread;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use forewarn_config::{NodeConfig, NodeFolder};
 use forewarn_disk::Disk;
 use forewarn_peers::{Credentials, Peers};
 use forewarn_rejoin::Site;
-use tokio::net::TcpListener;
+
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 use crate::replica::Replica;
 
 /// More workers than this would only contend for their queue.
 const WORKERS_MAX: usize = 16;
 const API_THREADS_MAX: usize = 4;
+/// After a restart in place, clients wait this long for the node to catch up before they are told
+/// that it is recovering.
+const RESTART_GRACE: Duration = Duration::from_secs(10);
 
 /// What a node has even while its data folder is empty.
 struct Node {
@@ -37,19 +43,34 @@ struct Node {
     site: Arc<Site>,
     /// Set once a part of the store has been found damaged, and unlinked.
     damaged: watch::Sender<bool>,
+    restart_asked: Notify,
+    force: bool,
+    /// Unix time.
+    started_ms: u64,
     replica: OnceLock<Arc<Replica>>,
 }
 
+/// What a run of a node is given, besides its folder.
+#[derive(Debug)]
+pub struct Start {
+    /// The operator accepts losing blocks that only absent nodes hold, so that a bare majority can
+    /// start a stopped cluster.
+    pub force: bool,
+    /// From [`Exit::Restart`].
+    pub listener: Option<TcpListener>,
+}
+
 /// Why a node ended without an error.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub enum Exit {
     Signalled,
-    /// Its store is damaged. Run again in a fresh process, it fetches a sound copy from a peer.
-    MustRestart,
+    /// It must run again in a fresh process, because an operator asked, or to replace a damaged
+    /// store with a peer's. Clients queue at its public socket meanwhile.
+    Restart(TcpListener),
 }
 
 /// Runs the node in `dir` until SIGINT or SIGTERM, or until it cannot go on safely.
-pub fn run(dir: &Path) -> anyhow::Result<Exit> {
+pub fn run(dir: &Path, start: Start) -> anyhow::Result<Exit> {
     let folder = NodeFolder::new(dir);
     let (config, _lock) = folder.open()?;
     forewarn_rpc::install_metrics();
@@ -58,14 +79,15 @@ pub fn run(dir: &Path) -> anyhow::Result<Exit> {
         .thread_name("api")
         .enable_all()
         .build()?;
-    let result = runtime.block_on(serve(Arc::new(Node::new(folder, config)?)));
+    let result =
+        runtime.block_on(serve(Arc::new(Node::new(folder, config, start.force)?), start.listener));
     // A slow read for a client that has gone must not hold up the exit.
     runtime.shutdown_background();
     result
 }
 
 impl Node {
-    fn new(folder: NodeFolder, config: NodeConfig) -> anyhow::Result<Self> {
+    fn new(folder: NodeFolder, config: NodeConfig, force: bool) -> anyhow::Result<Self> {
         let disk = Disk::new(config.disk)?;
         if let Some(delay) = config.faults.fill_delay {
             disk.delay_reads(delay);
@@ -82,35 +104,63 @@ impl Node {
             .with_context(|| format!("cannot listen for peers on {}", config.listen.peers))?;
         let (genesis, upkeep) = (config.cluster.genesis, config.upkeep.clone());
         let site = Site::new(&folder.data(), disk.clone(), peers.clone(), genesis, upkeep).into();
-        let damaged = watch::Sender::new(false);
-        Ok(Self { folder, config, disk, peers, site, damaged, replica: OnceLock::new() })
+        let (damaged, restart_asked) = (watch::Sender::new(false), Notify::new());
+        let started_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Ok(Self {
+            folder,
+            config,
+            disk,
+            peers,
+            site,
+            damaged,
+            restart_asked,
+            force,
+            started_ms,
+            replica: OnceLock::new(),
+        })
     }
 }
 
-async fn serve(node: Arc<Node>) -> anyhow::Result<Exit> {
+async fn serve(node: Arc<Node>, inherited: Option<TcpListener>) -> anyhow::Result<Exit> {
+    let grace = if inherited.is_some() { RESTART_GRACE } else { Duration::ZERO };
     let address = &node.config.listen.rpc;
-    let listener = TcpListener::bind(address)
-        .await
+    let listener = listen(address, inherited)
         .with_context(|| format!("cannot listen for clients on {address}"))?;
+    admin::start(&node)?;
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // Caught, a limit on file sizes fails a write as a full disk does. Otherwise it kills the node.
     drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
-    let (mut exit, mut damaged) = (Exit::Signalled, node.damaged.subscribe());
+    let (accepting, mut damaged) = (listener.try_clone()?, node.damaged.subscribe());
+    // Held open only for a restart. Otherwise the port closes as soon as the API stops accepting.
+    let mut kept = Some(listener);
     let signalled = async {
         tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-            _ = damaged.changed() => exit = Exit::MustRestart,
+            _ = interrupt.recv() => kept = None,
+            _ = terminate.recv() => kept = None,
+            _ = damaged.changed() => {}
+            () = node.restart_asked.notified() => {}
         }
         // A leader that cannot read its state must not keep the cluster waiting for its clients.
-        if let Some(replica) = node.replica.get().filter(|_| exit == Exit::MustRestart) {
+        if let Some(replica) = node.replica.get().filter(|_| *node.damaged.borrow()) {
             let _ = tokio::task::block_in_place(|| replica.replication.transfer_leadership(None));
         }
         tracing::info!("stopping");
     };
-    let api =
-        forewarn_rpc::serve(listener, node.clone(), forewarn_rpc::Limits::default(), signalled);
+    let api = async {
+        let mut signalled = Box::pin(signalled);
+        let caught_up = async {
+            while node.serving().is_none() {
+                tokio::time::sleep(Duration::from_millis(2)).await;
+            }
+        };
+        tokio::select! {
+            () = &mut signalled => return Ok(()),
+            _ = tokio::time::timeout(grace, caught_up) => {}
+        }
+        let listener = tokio::net::TcpListener::from_std(accepting)?;
+        forewarn_rpc::serve(listener, node.clone(), node.config.limits.clone(), signalled).await
+    };
 
     let (failed, mut failure) = mpsc::channel(1);
     let for_applier = node.clone();
@@ -121,16 +171,29 @@ async fn serve(node: Arc<Node>) -> anyhow::Result<Exit> {
     })?;
 
     tokio::select! {
-        Some(error) = failure.recv() => {
-            return if *node.damaged.borrow() { Ok(Exit::MustRestart) } else { Err(error) };
+            Some(error) = failure.recv() => {
+                if !*node.damaged.borrow() {
+    return Err(error);
+    }
+            }
+            served = api => {
+                served?;
+                // The API has answered its last client, so nothing is lost by handing over now.
+                if let Some(replica) = node.replica.get() {
+                    tokio::task::block_in_place(|| replica.replication.stop());
+                }
+            }
         }
-        served = api => served?,
-    }
-    // The API has answered its last client, so nothing is lost by handing over now.
-    if let Some(replica) = node.replica.get() {
-        tokio::task::block_in_place(|| replica.replication.stop());
-    }
-    Ok(exit)
+    Ok(kept.map_or(Exit::Signalled, Exit::Restart))
+}
+
+/// The inherited socket, unless the configuration has moved the port since.
+fn listen(address: &str, inherited: Option<TcpListener>) -> std::io::Result<TcpListener> {
+    let wanted: Vec<_> = address.to_socket_addrs()?.collect();
+    let fits = |listener: &TcpListener| listener.local_addr().is_ok_and(|at| wanted.contains(&at));
+    let listener = inherited.filter(fits).map_or_else(|| TcpListener::bind(&wanted[..]), Ok)?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
 }
 
 /// The most threads for each of the node's pools.

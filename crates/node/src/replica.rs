@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use forewarn_audit::Auditor;
 use forewarn_gateway::Gateway;
 use forewarn_ledger::Ledger;
-use forewarn_rejoin::{Opened, Standing};
+use forewarn_rejoin::{Opened, Server, Standing};
 use forewarn_replication::{Events, Replication, Role};
 
 use crate::router::Router;
@@ -17,6 +17,7 @@ pub(crate) struct Replica {
     pub replication: Replication,
     pub router: Arc<Router>,
     pub auditor: Arc<Auditor>,
+    pub donor: Arc<Server>,
     /// Until this is set the ledger may be old, and no client sees it.
     pub caught_up: AtomicBool,
 }
@@ -44,17 +45,17 @@ impl Replica {
             &reader,
             peers.clone(),
             ledger.position(),
-            forewarn_replication::Options { copied, ..Default::default() },
+            forewarn_replication::Options { copied, force: node.force, ..Default::default() },
         );
         let consensus = replication.clone();
-        site.serve(ledger.clone(), &reader, move || match consensus.status().role {
+        let donor = site.serve(ledger.clone(), &reader, move || match consensus.status().role {
             Role::Follower => Standing::Follower,
             Role::Leader => Standing::Leader,
             Role::Recovering => Standing::Recovering,
         });
         let auditor = audit::start(node, &ledger, &replication, &router)?;
         Ok((
-            Self { ledger, replication, router, auditor, caught_up: AtomicBool::new(false) },
+            Self { ledger, replication, router, auditor, donor, caught_up: AtomicBool::new(false) },
             events,
         ))
     }

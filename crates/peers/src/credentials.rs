@@ -62,6 +62,11 @@ impl Authority {
         })
     }
 
+    /// As PEM. It is public, and tells this cluster from any other.
+    pub fn certificate(&self) -> &str {
+        &self.certificate
+    }
+
     /// Writes `authority.pem` and `authority.key`.
     pub fn save(&self, dir: &Path) -> io::Result<()> {
         write_private(dir, AUTHORITY_CERTIFICATE, &self.certificate)?;

@@ -66,11 +66,25 @@ fn is_refusal(error: &anyhow::Error) -> bool {
 
 impl Donor {
     fn call(peers: &Peers, id: NodeId, applied: u64, bytes_per_second: u64) -> Result<Self> {
-        let mut call = peers.call(id)?;
+        Self::over(peers.call(id)?, id, applied, bytes_per_second)
+    }
+
+    pub fn over(
+        mut call: Connection,
+        id: NodeId,
+        applied: u64,
+        bytes_per_second: u64,
+    ) -> Result<Self> {
         let (description, _) = exchange(&mut call, &Request::Describe { applied })?;
         call.set_timeout(CALL_TIMEOUT)?;
         let copied_bytes = counter!("forewarn_copied_bytes_total");
         Ok(Self { id, description, call, pace: Pace::new(bytes_per_second), copied_bytes })
+    }
+
+    /// Brings [`Self::description`] up to date.
+    pub fn describe(&mut self, applied: u64) -> Result<()> {
+        self.description = self.ask(&Request::Describe { applied })?;
+        Ok(())
     }
 
     pub fn offer(&mut self) -> Result<Offer> {

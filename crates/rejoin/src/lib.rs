@@ -17,6 +17,7 @@
 //! data/rejoin/store/   the candidate store        data/copied    see `Opened::copied`
 //! ```
 
+mod backup;
 mod donor;
 mod folder;
 mod log;
@@ -31,6 +32,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
+pub use backup::{back_up, restore};
 use forewarn_config::Upkeep;
 use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
@@ -38,6 +40,7 @@ use forewarn_peers::Peers;
 use metrics::counter;
 pub use open::Opened;
 pub use protocol::Standing;
+pub use serve::Server;
 
 /// One node's data folder, and the means to fill it.
 pub struct Site {

@@ -193,7 +193,7 @@ impl Site {
         let wanted: BTreeSet<Part> = first.parts.iter().chain(for_store).cloned().collect();
 
         folder::remove_all(&self.candidate())?;
-        let pool = Pool::open(self, &wanted)?;
+        let pool = Pool::open(&self.disk, self.pool(), &self.folders, &wanted)?;
         if kept.is_none() && survey.store.as_ref().is_none_or(|own| !own.lacking.is_empty()) {
             // It can never be opened again, and the copy may need its room.
             folder::remove_all(&self.folders.store)?;

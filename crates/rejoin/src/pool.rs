@@ -8,22 +8,27 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use forewarn_disk::Priority;
+use forewarn_disk::{Disk, Priority};
+use forewarn_ledger::Folders;
 
+use crate::Report;
 use crate::donor::Donor;
 use crate::folder::{self, holds};
 use crate::protocol::Part;
-use crate::{Report, Site};
 
 pub struct Pool<'a> {
-    site: &'a Site,
+    disk: &'a Disk,
     pub dir: PathBuf,
 }
 
 impl<'a> Pool<'a> {
     /// Keeps, and takes from the node's own folders, what it can of `wanted`, and drops the rest.
-    pub fn open(site: &'a Site, wanted: &BTreeSet<Part>) -> Result<Self> {
-        let dir = site.pool();
+    pub fn open(
+        disk: &'a Disk,
+        dir: PathBuf,
+        own: &Folders,
+        wanted: &BTreeSet<Part>,
+    ) -> Result<Self> {
         fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let names: BTreeSet<&str> = wanted.iter().map(|part| &*part.name).collect();
         for file in fs::read_dir(&dir)? {
@@ -32,11 +37,11 @@ impl<'a> Pool<'a> {
                 folder::remove(&file.path())?;
             }
         }
-        for own in [&site.folders.genesis, &site.folders.store] {
+        for own in [&own.genesis, &own.store] {
             let held: Vec<Part> = wanted.iter().filter(|part| holds(own, part)).cloned().collect();
-            folder::link(&site.disk, own, &dir, &held)?;
+            folder::link(disk, own, &dir, &held)?;
         }
-        Ok(Self { site, dir })
+        Ok(Self { disk, dir })
     }
 
     pub fn fill(&self, donor: &mut Donor, wanted: &BTreeSet<Part>) -> Result<()> {
@@ -48,11 +53,11 @@ impl<'a> Pool<'a> {
             self.fetch(donor, part, |offset| report.show((copied + offset) >> 20))?;
             copied += part.bytes;
         }
-        Ok(self.site.disk.sync_dir(&self.dir)?)
+        Ok(self.disk.sync_dir(&self.dir)?)
     }
 
     fn fetch(&self, donor: &mut Donor, part: &Part, mut reached: impl FnMut(u64)) -> Result<()> {
-        let (disk, path) = (&self.site.disk, self.dir.join(&part.name));
+        let (disk, path) = (self.disk, self.dir.join(&part.name));
         let partial = path.with_added_extension("partial");
         let (file, mut offset) = match fs::metadata(&partial) {
             Ok(found) => (disk.open_for_write(&partial, Priority::Background)?, found.len()),

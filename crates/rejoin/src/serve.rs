@@ -19,11 +19,12 @@ use crate::donor::CALL_TIMEOUT;
 use crate::folder::{self, listing};
 use crate::protocol::{CHUNK_BYTES, Chunk, Description, Offer, Reply, Request, Standing};
 
+/// Gives copies of this node's data, to peers and to backups.
 pub struct Server {
-    pub site: Arc<Site>,
-    pub ledger: Ledger,
-    pub log: LogReader,
-    pub standing: Box<dyn Fn() -> Standing + Send + Sync>,
+    pub(crate) site: Arc<Site>,
+    pub(crate) ledger: Ledger,
+    pub(crate) log: LogReader,
+    pub(crate) standing: Box<dyn Fn() -> Standing + Send + Sync>,
 }
 
 /// What one call has been offered. The checkpoint's hard links keep its files from compaction.

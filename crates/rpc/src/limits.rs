@@ -1,40 +1,9 @@
-//! Every bound on what a client may ask of a node, with what happens past it.
+//! Every bound on what a client may ask of a node, with what happens past it. Those that an
+//! operator may move are the configuration's [`Limits`].
 
 use std::time::Duration;
 
-/// The bounds that an operator may want to move.
-#[derive(Clone, Debug)]
-pub struct Limits {
-    /// Open connections, WebSockets included. One more is answered 503 and closed.
-    pub connections_max: usize,
-    /// One HTTP body or WebSocket message. A larger one is answered 413.
-    pub request_bytes_max: usize,
-    /// Calls in one batch. A longer batch is refused whole.
-    pub batch_calls_max: usize,
-    /// Gas for one `eth_call` or trace. A call that asks for more gets this much.
-    pub call_gas_max: u64,
-    /// Logs in one reply. A range with more is refused, unless it is a single block.
-    pub logs_max: usize,
-    /// Blocks that one log query may have to open. The index skips the others for free.
-    pub log_blocks_max: usize,
-    /// How long a read at `latest` waits to catch up with the leader before it settles for the
-    /// local head. Zero never asks the leader.
-    pub latest_wait: Duration,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self {
-            connections_max: 16_384,
-            request_bytes_max: 5 << 20,
-            batch_calls_max: 1_000,
-            call_gas_max: 50_000_000,
-            logs_max: 20_000,
-            log_blocks_max: 10_000,
-            latest_wait: Duration::from_millis(250),
-        }
-    }
-}
+pub use forewarn_config::Limits;
 
 /// The results of one request's reads. Those that no longer fit are replaced by an error.
 pub(crate) const REPLY_BYTES_MAX: usize = 30 << 20;

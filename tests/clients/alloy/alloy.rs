@@ -25,12 +25,15 @@ async fn deploys_a_token_pays_and_reads_its_events_and_history() -> Result<()> {
     let provider = ProviderBuilder::new().wallet(signer).connect_http(text("/balancer")?.parse()?);
 
     let code = [text("/token/bytecode")?.parse::<Bytes>()?.into(), 1000u64.abi_encode()].concat();
-    let deployment = provider.send_transaction(TransactionRequest::default().with_deploy_code(code));
+    let deployment =
+        provider.send_transaction(TransactionRequest::default().with_deploy_code(code));
     let token = deployment.await?.get_receipt().await?.contract_address.context("no contract")?;
     let to_token = |input: Vec<u8>| TransactionRequest::default().to(token).with_input(input);
     let payee = Address::repeat_byte(0xa1);
-    let pay = |value: u64| to_token(transferCall { to: payee, value: U256::from(value) }.abi_encode());
-    let filter = Filter::new().address(token).event(Transfer::SIGNATURE).topic2(payee).from_block(0);
+    let pay =
+        |value: u64| to_token(transferCall { to: payee, value: U256::from(value) }.abi_encode());
+    let filter =
+        Filter::new().address(token).event(Transfer::SIGNATURE).topic2(payee).from_block(0);
     let changes = provider.new_filter(&filter).await?;
 
     let receipts = [
@@ -50,7 +53,8 @@ async fn deploys_a_token_pays_and_reads_its_events_and_history() -> Result<()> {
     assert_eq!(provider.get_filter_changes::<Log>(changes).await?, logs);
 
     let error = provider.call(pay(1000)).await.unwrap_err();
-    let revert = error.as_error_resp().and_then(|e| e.as_decoded_error::<ERC20InsufficientBalance>());
+    let revert =
+        error.as_error_resp().and_then(|e| e.as_decoded_error::<ERC20InsufficientBalance>());
     assert_eq!(revert.context("not the token's error")?.balance, U256::from(997));
     Ok(())
 }

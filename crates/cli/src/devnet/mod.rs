@@ -15,12 +15,16 @@ use humantime_serde::re::humantime::parse_duration;
 use serde_json::{Value, json};
 
 use self::children::Children;
+use crate::client::Client;
 use crate::process::{StopSignals, print, say};
 use crate::progress::ProgressLine;
-use crate::setup::{ClusterLock, GenesisArgs, Plan, Settings, create_cluster, find_genesis};
+use crate::setup::{
+    ClusterLock, GenesisArgs, Origin, Plan, RPC_PORT_DEFAULT, Settings, create_cluster,
+    find_genesis,
+};
 
 const NODES_DEFAULT: u8 = 9;
-const BASE_PORT_DEFAULT: u16 = 8545;
+
 /// How long a cluster that has a leader is held back for a node that is still catching up.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(30);
 
@@ -126,12 +130,17 @@ fn hosts(ids: impl Iterator<Item = NodeId>, base_port: u16) -> Result<Vec<Host>>
 
 fn create(args: &Args, lock: &ClusterLock, signals: &StopSignals) -> Result<Roster> {
     let hosts =
-        hosts(0..args.nodes.unwrap_or(NODES_DEFAULT), args.base_port.unwrap_or(BASE_PORT_DEFAULT))?;
+        hosts(0..args.nodes.unwrap_or(NODES_DEFAULT), args.base_port.unwrap_or(RPC_PORT_DEFAULT))?;
     // Before the import, which may take minutes.
     check_hosts(args, &hosts)?;
     create_cluster(
         lock,
-        Plan { hosts, for_testing: true, genesis: &args.genesis, settings: &args.settings },
+        Plan {
+            hosts,
+            for_testing: true,
+            origin: Origin::Genesis(&args.genesis),
+            settings: &args.settings,
+        },
         signals,
     )
 }
@@ -187,7 +196,7 @@ fn check_hosts(args: &Args, hosts: &[Host]) -> Result<()> {
         bail!("--hint-fault-nodes: there is no node {id}");
     }
     if !args.create_only {
-        for address in hosts.iter().flat_map(|host| [&host.rpc, &host.peers, &host.admin]) {
+        for address in hosts.iter().flat_map(Host::addresses) {
             TcpListener::bind(address).with_context(|| {
                 format!("cannot listen on {address}; choose another --base-port")
             })?;
@@ -219,13 +228,10 @@ fn wait_until_ready(
     children: &mut Children,
     signals: &StopSignals,
 ) -> Result<bool> {
-    let config =
-        ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(1)));
-    let agent = config.build().new_agent();
-    let role = |host: &Host| -> Option<String> {
-        let request = json!({"jsonrpc": "2.0", "id": 1, "method": "forewarn_status", "params": []});
-        let mut response = agent.post(format!("http://{}", host.rpc)).send_json(request).ok()?;
-        Some(response.body_mut().read_json::<Value>().ok()?["result"]["role"].as_str()?.into())
+    let clients: Vec<_> =
+        roster.nodes.iter().map(|host| Client::new(&host.rpc, Duration::from_secs(1))).collect();
+    let role = |client: &Client| {
+        Some(client.call::<Value>("forewarn_status", json!([])).ok()?["role"].take())
     };
     let (mut line, mut led_since) = (ProgressLine::new(), None);
     loop {
@@ -235,7 +241,7 @@ fn wait_until_ready(
         if let Some(death) = children.reap() {
             bail!("{death}");
         }
-        let roles: Vec<_> = roster.nodes.iter().filter_map(role).collect();
+        let roles: Vec<_> = clients.iter().filter_map(role).collect();
         let count = |wanted: &str| roles.iter().filter(|role| *role == wanted).count();
         let (answering, recovering) = (roles.len(), count("recovering"));
         if answering == roster.nodes.len() && count("leader") == 1 {

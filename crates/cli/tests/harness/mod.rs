@@ -210,9 +210,14 @@ impl Devnet {
 
     /// Starts a stopped node, and does not wait for it.
     pub fn start_node(&mut self, id: u8) {
+        self.start_node_with(id, &[]);
+    }
+
+    pub fn start_node_with(&mut self, id: u8, flags: &[&str]) {
         let log =
             File::options().create(true).append(true).open(self.node_dir(id).join("node.log"));
-        let child = self.node_command(id, &["node"]).stderr(log.unwrap()).spawn().unwrap();
+        let child =
+            self.node_command(id, &["node"]).args(flags).stderr(log.unwrap()).spawn().unwrap();
         self.pids.insert(id, Pid::from_child(&child));
         self.restarted.insert(id, child);
     }

@@ -1,0 +1,122 @@
+//! What an operator can ask of a running node, over its admin port.
+//!
+//! A connection carries one request and one reply, each a frame of JSON. `forewarn-peers` has
+//! authenticated both ends by then. After the reply to [`Request::Backup`], the connection goes on
+//! in the protocol of `forewarn-rejoin`.
+
+use std::io;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use forewarn_peers::{Connection, Operator};
+use forewarn_types::{Member, Members, NodeId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Well within the two seconds of silence that end a connection.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Answered by a [`Report`].
+    Status,
+    /// To the leader. Answered by the id of the node that then leads.
+    MoveLeader {
+        to: Option<NodeId>,
+    },
+    /// To the leader. Answered once the node has caught up and the change has committed.
+    AddMember(Member),
+    /// To the leader. Answered once the change has committed.
+    RemoveMember(NodeId),
+    /// Stop in good order, and start again in the same process from the program and the
+    /// configuration now on disk. Answered before the stop begins.
+    Restart,
+    Backup,
+}
+
+/// One node's account of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub role: Role,
+    pub head: u64,
+    pub term: u64,
+    /// Committed log entries that it has yet to apply.
+    pub lag: u64,
+    pub alarm: Option<String>,
+    /// The voters, by its log. Empty while it has none.
+    pub members: Members,
+    pub version: String,
+    /// Unix time. It tells a restarted node from one that has yet to stop.
+    pub started_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Leader,
+    Follower,
+    Recovering,
+}
+
+/// A node's reason for not doing what it was asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Declined {
+    /// Asking again, of whoever leads by then, may work.
+    #[error("{0}")]
+    ForNow(String),
+    #[error("{0}")]
+    ForGood(String),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Unreachable(#[from] io::Error),
+    #[error(transparent)]
+    Declined(#[from] Declined),
+}
+
+/// Asks node `id`, and waits for as long as it says that it is working.
+pub fn ask<T: DeserializeOwned>(
+    operator: &Operator,
+    id: NodeId,
+    address: &str,
+    request: &Request,
+) -> Result<(T, Connection), Error> {
+    let mut connection = operator.connect(id, address)?;
+    send(&mut connection, request)?;
+    let reply: Result<T, Declined> =
+        serde_json::from_slice(&connection.receive()?).map_err(io::Error::from)?;
+    Ok((reply?, connection))
+}
+
+/// The node's side: reads a request, and replies with what `work` makes of it. Returns the request
+/// if it was granted.
+pub fn answer(
+    connection: &mut Connection,
+    work: impl FnOnce(&Request) -> Result<serde_json::Value, Declined> + Send,
+) -> io::Result<Option<Request>> {
+    let Ok(request) = serde_json::from_slice::<Request>(&connection.receive()?) else {
+        let unknown = Declined::ForGood("this node's version does not know that request".into());
+        return send(connection, &Err::<(), _>(unknown)).map(|()| None);
+    };
+    let (sender, outcome) = mpsc::sync_channel(1);
+    let reply = std::thread::scope(|scope| {
+        let request = &request;
+        scope.spawn(move || sender.send(work(request)));
+        loop {
+            match outcome.recv_timeout(KEEPALIVE_INTERVAL) {
+                Err(RecvTimeoutError::Timeout) => connection.send_keepalive()?,
+                reply => return reply.map_err(io::Error::other),
+            }
+        }
+    })?;
+    send(connection, &reply)?;
+    Ok(reply.is_ok().then_some(request))
+}
+
+fn send(connection: &mut Connection, message: &impl Serialize) -> io::Result<()> {
+    connection.send(&[serde_json::to_vec(message)?])
+}

@@ -1,0 +1,56 @@
+//! JSON-RPC to a node's public port.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+/// Far above the largest block with its receipts.
+const REPLY_BYTES_MAX: u64 = 1 << 30;
+
+#[derive(clap::Args)]
+pub struct Endpoint {
+    /// Any node's JSON-RPC address
+    #[arg(long, value_name = "URL", default_value = "http://127.0.0.1:8545")]
+    pub rpc: String,
+}
+
+pub struct Client {
+    url: String,
+    agent: ureq::Agent,
+}
+
+#[derive(Deserialize)]
+struct Reply {
+    result: Option<Box<RawValue>>,
+    error: Option<Value>,
+}
+
+impl Client {
+    /// `address` is a URL or `host:port`.
+    pub fn new(address: &str, timeout: Duration) -> Self {
+        let url =
+            if address.contains("://") { address.into() } else { format!("http://{address}") };
+        let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+        Self { url, agent: config.timeout_global(Some(timeout)).build().new_agent() }
+    }
+
+    pub fn call<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T> {
+        let request = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params});
+        let response = self.agent.post(&self.url).send_json(request);
+        let body = response.and_then(|mut response| {
+            response.body_mut().with_config().limit(REPLY_BYTES_MAX).read_to_vec()
+        });
+        let body = body.with_context(|| format!("no answer from {}", self.url))?;
+        let unreadable = || format!("{} gave no JSON-RPC answer to {method}", self.url);
+        let Reply { result, error } = serde_json::from_slice(&body).with_context(unreadable)?;
+        if let Some(error) = error {
+            bail!("{method}: {}", error["message"].as_str().unwrap_or("an error with no message"));
+        }
+        serde_json::from_str(result.as_deref().map_or("null", RawValue::get))
+            .with_context(unreadable)
+    }
+}

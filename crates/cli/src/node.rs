@@ -1,0 +1,58 @@
+//! `forewarn node`, and its restart in place.
+//!
+//! A restart replaces the program but keeps the process, so a supervisor need not notice, and keeps
+//! the public socket, so clients wait in its backlog instead of being refused.
+
+use std::net::TcpListener;
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, RawFd};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use forewarn_config::NodeFolder;
+use forewarn_node::{Exit, Start};
+use rustix::io::{FdFlags, fcntl_setfd};
+
+use crate::process::start_logging;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's folder, which holds forewarn.toml
+    #[arg(long, value_name = "NODE_DIR")]
+    dir: PathBuf,
+    /// After the whole cluster has stopped, start with a bare majority instead of waiting for the
+    /// rest. Receipted blocks that only the absent nodes hold are lost
+    #[arg(long)]
+    force_start: bool,
+    /// The public socket, from the run before a restart
+    #[arg(long, hide = true, value_parser = clap::value_parser!(RawFd).range(3..))]
+    listener: Option<RawFd>,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let listener = args.listener.map(inherit).transpose()?;
+    start_logging(&NodeFolder::new(&args.dir).load_config()?.logging);
+    // Now, because once an upgrade has replaced the file this names a deleted one.
+    let program = std::env::current_exe().context("cannot find this program's file")?;
+    let Exit::Restart(listener) =
+        forewarn_node::run(&args.dir, Start { force: args.force_start, listener })?
+    else {
+        return Ok(());
+    };
+    fcntl_setfd(&listener, FdFlags::empty())?;
+    let mut again = Command::new(&program);
+    again
+        .args(["node", "--dir"])
+        .arg(&args.dir)
+        .arg(format!("--listener={}", listener.as_raw_fd()));
+    Err(again.exec()).with_context(|| format!("cannot restart as {}", program.display()))
+}
+
+fn inherit(descriptor: RawFd) -> Result<TcpListener> {
+    // SAFETY: the borrow lasts for one system call, which fails harmlessly if nothing is open there.
+    let open = fcntl_setfd(unsafe { BorrowedFd::borrow_raw(descriptor) }, FdFlags::CLOEXEC).is_ok();
+    ensure!(open, "--listener {descriptor} is not an open descriptor");
+    // SAFETY: it is open, and came through exec: this process has opened nothing yet that could own it.
+    Ok(unsafe { TcpListener::from_raw_fd(descriptor) })
+}

@@ -1,0 +1,158 @@
+//! Operators' commands. Each takes the folder that `init` or `devnet` made, and reaches the nodes
+//! over their admin ports with the keys in its `operator/`.
+
+pub mod backup;
+pub mod init;
+pub mod members;
+pub mod restart;
+pub mod status;
+
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use forewarn_admin::{Declined, Error, Report, Request, Role};
+use forewarn_config::{Host, OperatorFolder, Roster};
+use forewarn_peers::{Authority, Connection, Operator};
+use forewarn_types::NodeId;
+use serde::de::DeserializeOwned;
+
+use crate::progress::ProgressLine;
+
+/// Many elections long.
+const LEADER_PATIENCE: Duration = Duration::from_secs(15);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct ClusterDir {
+    /// The cluster's folder, as made by init, restore or devnet
+    #[arg(long, env = "FOREWARN_CLUSTER", value_name = "CLUSTER_DIR")]
+    dir: PathBuf,
+}
+
+/// A running cluster, as its operator sees it.
+struct Cluster {
+    folder: OperatorFolder,
+    roster: Roster,
+    authority: Authority,
+    operator: Operator,
+}
+
+/// What each node in the roster said, or why it said nothing.
+struct Survey(Vec<(Host, Result<Report, Error>)>);
+
+impl Cluster {
+    fn open(ClusterDir { dir }: &ClusterDir) -> Result<Self> {
+        let folder = OperatorFolder::new(dir);
+        let (roster, authority) = (folder.load_roster()?, Authority::load(&folder.keys())?);
+        Ok(Self { operator: Operator::new(&authority)?, folder, roster, authority })
+    }
+
+    fn host(&self, id: NodeId) -> Result<&Host> {
+        let host = self.roster.nodes.iter().find(|host| host.id == id);
+        host.with_context(|| {
+            format!("the cluster in {} has no node {id}", self.folder.cluster_dir().display())
+        })
+    }
+
+    fn call<T: DeserializeOwned>(
+        &self,
+        host: &Host,
+        request: &Request,
+    ) -> Result<(T, Connection), Error> {
+        forewarn_admin::ask(&self.operator, host.id, &host.admin, request)
+    }
+
+    fn ask<T: DeserializeOwned>(&self, host: &Host, request: &Request) -> Result<T, Error> {
+        self.call(host, request).map(|(reply, _)| reply)
+    }
+
+    /// Asks all at once, so that silent nodes cost one timeout between them.
+    fn survey(&self) -> Survey {
+        thread::scope(|scope| {
+            let ask =
+                |host| scope.spawn(move || (Host::clone(host), self.ask(host, &Request::Status)));
+            let askers: Vec<_> = self.roster.nodes.iter().map(ask).collect();
+            Survey(
+                askers
+                    .into_iter()
+                    .map(|asker| asker.join().expect("asking does not panic"))
+                    .collect(),
+            )
+        })
+    }
+
+    fn find_leader(&self) -> Result<(Host, Report), Error> {
+        let survey = self.survey();
+        let leader = survey.leader().map(|(host, report)| (host.clone(), report.clone()));
+        leader.ok_or_else(|| Declined::ForNow(survey.why_leaderless()).into())
+    }
+
+    fn leader(&self) -> Result<(Host, Report)> {
+        retry("looking for the leader", LEADER_PATIENCE, || self.find_leader())
+    }
+
+    /// Sends a request that is safe to repeat to whoever leads, until it is granted or refused.
+    fn ask_leader<T: DeserializeOwned>(&self, doing: &str, request: &Request) -> Result<T> {
+        retry(doing, LEADER_PATIENCE, || {
+            let (leader, _) = self.find_leader()?;
+            ProgressLine::during(|| doing.into(), || self.ask(&leader, request))
+        })
+    }
+
+    /// Waits until `host` gives a report that `ready` accepts.
+    fn wait_for(
+        &self,
+        host: &Host,
+        patience: Duration,
+        ready: impl Fn(&Report) -> Result<(), String>,
+    ) -> Result<()> {
+        retry(&format!("waiting for node {} at {}", host.id, host.admin), patience, || {
+            Ok(ready(&self.ask(host, &Request::Status)?).map_err(Declined::ForNow)?)
+        })
+    }
+}
+
+impl Survey {
+    fn reports(&self) -> impl Iterator<Item = (&Host, &Report)> {
+        self.0.iter().filter_map(|(host, report)| Some((host, report.as_ref().ok()?)))
+    }
+
+    /// A deposed leader may not know it yet, so the highest term decides.
+    fn leader(&self) -> Option<(&Host, &Report)> {
+        self.reports()
+            .filter(|(_, report)| report.role == Role::Leader)
+            .max_by_key(|(_, report)| report.term)
+    }
+
+    fn why_leaderless(&self) -> String {
+        format!(
+            "no node leads, and {} of {} answer; see `forewarn status`",
+            self.reports().count(),
+            self.0.len()
+        )
+    }
+}
+
+/// Repeats `attempt`, showing its last failure, until it works, is declined for good, or time is up.
+fn retry<T>(
+    doing: &str,
+    patience: Duration,
+    mut attempt: impl FnMut() -> Result<T, Error>,
+) -> Result<T> {
+    let (started, mut line) = (Instant::now(), ProgressLine::new());
+    loop {
+        match attempt() {
+            Ok(value) => return Ok(value),
+            Err(error)
+                if started.elapsed() > patience
+                    || matches!(error, Error::Declined(Declined::ForGood(_))) =>
+            {
+                return Err(anyhow!("{doing}: {error}"));
+            }
+            Err(error) => line.show(&format!("{doing}: {error}")),
+        }
+        thread::sleep(RETRY_DELAY);
+    }
+}

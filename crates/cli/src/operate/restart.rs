@@ -1,0 +1,67 @@
+//! `forewarn restart`: restarts nodes one at a time, each only while the rest can commit without it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use forewarn_admin::{Report, Request, Role};
+use forewarn_config::Host;
+use forewarn_types::NodeId;
+use humantime_serde::re::humantime::parse_duration;
+
+use super::{Cluster, ClusterDir};
+use crate::process::print;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterDir,
+    /// The nodes to restart [default: all]
+    ids: Vec<NodeId>,
+    /// Give up, and leave the rest alone, if a node is not serving again after this long
+    #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_duration)]
+    timeout: Duration,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let cluster = Cluster::open(&args.cluster)?;
+    let mut hosts = match args.ids.is_empty() {
+        true => cluster.roster.nodes.iter().collect(),
+        false => args.ids.iter().map(|id| cluster.host(*id)).collect::<Result<Vec<_>>>()?,
+    };
+    // The leader goes last, so that leadership moves once.
+    let (leader, _) = cluster.leader()?;
+    hosts.sort_by_key(|host| host.id == leader.id);
+    for host in hosts {
+        check_strength(&cluster, host)?;
+        if cluster.leader()?.0.id == host.id {
+            cluster.ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
+        }
+        let failed = || format!("cannot restart node {}", host.id);
+        let before: Report = cluster.ask(host, &Request::Status).with_context(failed)?;
+        cluster.ask::<()>(host, &Request::Restart).with_context(failed)?;
+        cluster.wait_for(host, args.timeout, |report| match report {
+            _ if report.started_ms == before.started_ms => Err("it is stopping".into()),
+            Report { role: Role::Recovering, .. } => Err("it is recovering".into()),
+            _ => Ok(()),
+        })?;
+        print(format_args!("node {} is serving again", host.id));
+    }
+    Ok(())
+}
+
+/// Refuses to stop a node without which too few would be left to commit.
+fn check_strength(cluster: &Cluster, stopping: &Host) -> Result<()> {
+    let members = cluster.leader()?.1.members;
+    let survey = cluster.survey();
+    let counts = |(host, report): &(&Host, &Report)| {
+        host.id != stopping.id && members.contains(host.id) && report.role != Role::Recovering
+    };
+    if survey.reports().filter(counts).count() < members.majority() {
+        bail!(
+            "restarting node {} would leave no majority:\n{}",
+            stopping.id,
+            survey.problems().join("\n")
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,103 @@
+//! `forewarn status` and `forewarn move-leader`.
+
+use anyhow::{Result, ensure};
+use forewarn_admin::{Report, Request, Role};
+use forewarn_config::Host;
+use forewarn_types::NodeId;
+use serde_json::json;
+
+use super::{Cluster, ClusterDir, Survey};
+use crate::process::print;
+
+#[derive(clap::Args)]
+pub struct StatusArgs {
+    #[command(flatten)]
+    cluster: ClusterDir,
+    /// Print JSON instead of a table
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct MoveLeaderArgs {
+    #[command(flatten)]
+    cluster: ClusterDir,
+    /// The node to lead [default: the healthiest follower]
+    #[arg(long, value_name = "ID")]
+    to: Option<NodeId>,
+}
+
+/// Fails if no node leads.
+pub fn status(args: &StatusArgs) -> Result<()> {
+    let survey = Cluster::open(&args.cluster)?.survey();
+    let (leader, problems) = (survey.leader().map(|(host, _)| host.id), survey.problems());
+    if args.json {
+        let nodes = survey.0.iter().map(|(host, report)| {
+            json!({"id": host.id, "rpc": format!("http://{}", host.rpc), "status": report.as_ref().ok()})
+        });
+        print(json!({"leader": leader, "problems": problems, "nodes": nodes.collect::<Vec<_>>()}));
+    } else {
+        print(row(["node", "role", "term", "head", "lag", "version", "rpc"].map(String::from)));
+        survey.0.iter().for_each(|(host, report)| print(describe(host, report.as_ref().ok())));
+        problems.iter().for_each(print);
+    }
+    ensure!(leader.is_some(), "no node leads");
+    Ok(())
+}
+
+pub fn move_leader(args: &MoveLeaderArgs) -> Result<()> {
+    let cluster = Cluster::open(&args.cluster)?;
+    args.to.map(|id| cluster.host(id)).transpose()?;
+    let leader: NodeId =
+        cluster.ask_leader("moving leadership", &Request::MoveLeader { to: args.to })?;
+    ensure!(
+        args.to.is_none_or(|to| to == leader),
+        "node {leader} won the election instead; try again"
+    );
+    print(format_args!("node {leader} leads"));
+    Ok(())
+}
+
+impl Survey {
+    /// Everything that keeps the cluster from being at full strength.
+    pub(super) fn problems(&self) -> Vec<String> {
+        let members = self.leader().map(|(_, leader)| &leader.members);
+        let of_hosts = self.0.iter().filter_map(|(Host { id, admin, .. }, report)| match report {
+            _ if members.is_some_and(|members| !members.contains(*id)) => {
+                Some(format!("node {id} is not a member: finish its add-node, or remove-node it"))
+            }
+            Err(error) => Some(format!("node {id} does not answer at {admin}: {error}")),
+            Ok(Report { alarm: Some(alarm), .. }) => {
+                Some(format!("node {id} has an alarm: {alarm}"))
+            }
+            Ok(Report { role: Role::Recovering, .. }) => Some(format!("node {id} is recovering")),
+            Ok(_) => None,
+        });
+        let unlisted = members.into_iter().flat_map(|members| members.ids());
+        let unlisted = unlisted.filter(|id| self.0.iter().all(|(host, _)| host.id != *id));
+        of_hosts
+            .chain(
+                unlisted
+                    .map(|id| format!("node {id} is a member, but not in operator/cluster.toml")),
+            )
+            .collect()
+    }
+}
+
+fn describe(host: &Host, report: Option<&Report>) -> String {
+    let [role, term, head, lag, version] = match report {
+        None => ["down", "-", "-", "-", "-"].map(String::from),
+        Some(Report { role, term, head, lag, version, .. }) => [
+            format!("{role:?}").to_lowercase(),
+            term.to_string(),
+            head.to_string(),
+            lag.to_string(),
+            version.clone(),
+        ],
+    };
+    row([host.id.to_string(), role, term, head, lag, version, host.rpc.clone()])
+}
+
+fn row([id, role, term, head, lag, version, rpc]: [String; 7]) -> String {
+    format!("{id:<5} {role:<10} {term:>5} {head:>11} {lag:>5}  {version:<8} {rpc}")
+}

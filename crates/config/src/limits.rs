@@ -1,0 +1,77 @@
+//! The `[limits]` section.
+
+use std::fmt::{self, Display, Formatter};
+use std::time::Duration;
+
+use humantime_serde::re::humantime::format_duration;
+use serde::Deserialize;
+
+/// Bounds on what clients may ask of the public port.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Limits {
+    /// Open connections, WebSockets included. One more is answered 503 and closed.
+    pub connections_max: usize,
+    /// One HTTP body or WebSocket message. A larger one is answered 413.
+    pub request_bytes_max: usize,
+    /// Calls in one batch. A longer batch is refused whole.
+    pub batch_calls_max: usize,
+    /// Gas for one `eth_call` or trace. A call that asks for more gets this much.
+    pub call_gas_max: u64,
+    /// Logs in one reply. A range with more is refused, unless it is a single block.
+    pub logs_max: usize,
+    /// Blocks that one log query may have to open. The index skips the others for free.
+    pub log_blocks_max: usize,
+    /// How long a read at `latest` waits to catch up with the leader before it settles for the
+    /// local head. Zero never asks the leader.
+    #[serde(with = "humantime_serde")]
+    pub latest_wait: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections_max: 16_384,
+            request_bytes_max: 5 << 20,
+            batch_calls_max: 1_000,
+            call_gas_max: 50_000_000,
+            logs_max: 20_000,
+            log_blocks_max: 10_000,
+            latest_wait: Duration::from_millis(250),
+        }
+    }
+}
+
+impl Display for Limits {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        let Self {
+            connections_max,
+            request_bytes_max,
+            batch_calls_max,
+            call_gas_max,
+            logs_max,
+            log_blocks_max,
+            latest_wait,
+        } = self;
+        let latest_wait = format_duration(*latest_wait);
+        write!(
+            out,
+            r#"
+# What clients may ask of the public port. Past a limit they get an error that names it.
+[limits]
+# Open connections, WebSockets included.
+connections_max = {connections_max}
+# One HTTP body or WebSocket message.
+request_bytes_max = {request_bytes_max}
+batch_calls_max = {batch_calls_max}
+# Gas for one eth_call or trace.
+call_gas_max = {call_gas_max}
+# Logs in one reply, and the blocks that one log query may have to open.
+logs_max = {logs_max}
+log_blocks_max = {log_blocks_max}
+# How long a read at "latest" waits to catch up with the leader. "0s" never asks the leader.
+latest_wait = "{latest_wait}"
+"#
+        )
+    }
+}

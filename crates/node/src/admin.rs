@@ -1,0 +1,105 @@
+//! The node, as its operator sees it.
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use anyhow::Context;
+use forewarn_admin::{Declined, Report, Request, Role};
+use forewarn_peers::{Connection, Credentials, serve_operators};
+use forewarn_replication::ChangeError;
+use forewarn_rpc::Backend;
+use serde_json::{Value, json};
+
+use crate::Node;
+
+/// Opens the admin port, for the life of the process.
+pub(crate) fn start(node: &Arc<Node>) -> anyhow::Result<()> {
+    let (address, credentials) =
+        (&node.config.listen.admin, Credentials::load(&node.folder.keys())?);
+    let listener = TcpListener::bind(address)
+        .with_context(|| format!("cannot listen for operators on {address}"))?;
+    let node = node.clone();
+    Ok(serve_operators(listener, node.config.id, &credentials, move |call| {
+        node.serve_operator(call)
+    })?)
+}
+
+impl Node {
+    fn serve_operator(&self, mut call: Connection) -> io::Result<()> {
+        match (
+            forewarn_admin::answer(&mut call, |request| self.grant(request))?,
+            self.replica.get(),
+        ) {
+            (Some(Request::Restart), _) => self.restart_asked.notify_one(),
+            (Some(Request::Backup), Some(replica)) => {
+                replica.donor.serve(self.config.id, &mut call)?
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn grant(&self, request: &Request) -> Result<Value, Declined> {
+        if *request != Request::Status {
+            tracing::info!(?request, "an operator asks");
+        }
+        let replica = || {
+            self.replica
+                .get()
+                .ok_or_else(|| Declined::ForNow("the node has no data open yet".into()))
+        };
+        let changed = match request {
+            Request::Status => return Ok(json!(self.report())),
+            // A mistake in the file must stop the restart, not the node.
+            Request::Restart => {
+                let config = self.folder.load_config();
+                return config
+                    .map(|_| Value::Null)
+                    .map_err(|error| Declined::ForGood(error.to_string()));
+            }
+            Request::Backup => return replica().map(|_| Value::Null),
+            Request::MoveLeader { to } => {
+                replica()?.replication.transfer_leadership(*to).map(Value::from)
+            }
+            Request::AddMember(member) => {
+                replica()?.replication.add_member(member.clone()).map(Value::from)
+            }
+            Request::RemoveMember(id) => replica()?.replication.remove_member(*id).map(Value::from),
+        };
+        changed.or_else(|error| match (request, &error) {
+            // An earlier attempt got there.
+            (_, ChangeError::AlreadyMember(_))
+            | (Request::RemoveMember(_), ChangeError::NotMember(_)) => Ok(Value::Null),
+            (
+                _,
+                ChangeError::NotMember(_)
+                | ChangeError::TooFew
+                | ChangeError::TooMany
+                | ChangeError::RemovesLeader,
+            ) => Err(Declined::ForGood(error.to_string())),
+            _ => Err(Declined::ForNow(error.to_string())),
+        })
+    }
+
+    fn report(&self) -> Report {
+        let forewarn_rpc::Status { role, head, term, lag, alarm, .. } = self.status();
+        let role = match role {
+            forewarn_rpc::Role::Leader => Role::Leader,
+            forewarn_rpc::Role::Follower => Role::Follower,
+            forewarn_rpc::Role::Recovering => Role::Recovering,
+        };
+        let members = self.replica.get().map(|replica| replica.replication.status().members);
+        let version = env!("CARGO_PKG_VERSION").into();
+        Report {
+            role,
+            head,
+            term,
+            lag,
+            alarm,
+            members: members.unwrap_or_default(),
+            version,
+            started_ms: self.started_ms,
+        }
+    }
+}
