@@ -12,6 +12,8 @@ pub struct Config {
     pub quorum_ms: u64,
     /// A disk that finishes no waiting write for this long is stalled.
     pub stall_ms: u64,
+    /// A leader that applies nothing for this long hands over, if a follower is doing better.
+    pub apply_stall_ms: u64,
     /// How long a muster waits for every member before it does without a few.
     pub muster_patience_ms: u64,
     /// The same wait under [`Boot::force`](crate::Boot::force).
@@ -48,6 +50,7 @@ impl Default for Config {
             turn_ms: 15,
             quorum_ms: 600,
             stall_ms: 1_500,
+            apply_stall_ms: 3_000,
             muster_patience_ms: 60_000,
             forced_patience_ms: 3_000,
             joiner_silence_ms: 10_000,

@@ -26,12 +26,17 @@ pub struct Core {
     pub(crate) log: LogShape,
     pub(crate) writes: Writes,
     pub(crate) commit: u64,
+    /// The boot's commit mark. It only guards against overwriting: until a leader confirms them,
+    /// those entries may belong to a history that the cluster has lost.
+    pub(crate) marked: u64,
     pub(crate) standing: Standing,
     pub(crate) seat: Seat,
     pub(crate) following: Following,
     pub(crate) campaign: Campaign,
     pub(crate) outputs: VecDeque<Output>,
     applied: u64,
+    /// When the applier last moved, or was last given work while idle.
+    applying_since_ms: u64,
     announced_commit: u64,
     announced_role: Event,
 }
@@ -59,9 +64,10 @@ pub(crate) enum Seat {
 impl Core {
     /// `now_ms` is any monotonic clock, the same one in every call.
     pub fn new(config: Config, boot: Boot, now_ms: u64) -> Self {
-        let Boot { id, nonce, term, log, applied, force, copied } = boot;
+        let Boot { id, nonce, term, log, applied, commit_mark, force, copied } = boot;
         let term = term.max(log.last().term);
         let commit = applied.min(log.last_index);
+        let marked = commit_mark.filter(|id| log.contains(*id)).map_or(0, |id| id.index);
         let mut core = Self {
             deadline_ms: now_ms + config.turn_ms,
             config,
@@ -74,12 +80,14 @@ impl Core {
             writes: Writes::new(Stored { term, index: log.last_index }),
             log,
             commit,
+            marked,
             standing: Standing::Recovering,
             seat: Seat::Follower,
             following: Following::default(),
             campaign: Campaign::default(),
             outputs: VecDeque::new(),
             applied,
+            applying_since_ms: now_ms,
             announced_commit: commit,
             announced_role: Event::Following { term, leader: None },
         };
@@ -183,7 +191,9 @@ impl Core {
 
     /// How far the node's state has got. It only steers the choice of leader.
     pub fn applied(&mut self, index: u64) {
-        self.applied = index;
+        if index != self.applied {
+            (self.applied, self.applying_since_ms) = (index, self.now_ms);
+        }
     }
 
     pub fn status(&self) -> Status {
@@ -219,6 +229,14 @@ impl Core {
 
     pub(crate) fn lags_in_applying(&self) -> bool {
         self.commit.saturating_sub(self.applied) > self.config.lag_entries_max
+            || self.is_applier_stalled()
+    }
+
+    /// A full or hung disk may stop the store first. The proposer then waits, and no write to the
+    /// log is left to fail.
+    pub(crate) fn is_applier_stalled(&self) -> bool {
+        self.applied < self.announced_commit
+            && self.now_ms > self.applying_since_ms + self.config.apply_stall_ms
     }
 
     pub(crate) fn send(&mut self, to: NodeId, body: Body) {
@@ -285,6 +303,9 @@ impl Core {
             self.announce_role(role.clone());
         }
         if committed > self.announced_commit {
+            if self.applied >= self.announced_commit {
+                self.applying_since_ms = self.now_ms;
+            }
             self.announced_commit = committed;
             self.outputs.push_back(Output::Event(Event::Committed(committed)));
         }

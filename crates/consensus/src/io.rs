@@ -16,6 +16,8 @@ pub struct Boot {
     pub log: LogShape,
     /// The index that the node's state has applied, which is therefore committed.
     pub applied: u64,
+    /// An entry that an earlier run announced as committed. It is ignored unless the log holds it.
+    pub commit_mark: Option<LogId>,
     /// The operator accepts losing commits that no running node holds: a muster may go ahead with
     /// a bare majority. One node's flag is enough, and it lapses when that node has recovered.
     pub force: bool,

@@ -130,6 +130,10 @@ impl Core {
     pub(crate) fn beat(&mut self) {
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
         self.resign_if_unhealthy();
+        if self.is_applier_stalled() {
+            // With no fit successor it stays, and tries again at the next beat.
+            let _ = self.transfer_leadership(self.now_ms, None);
+        }
         self.advance_transfer();
         self.advance_change();
         let Seat::Leading(leadership) = &self.seat else { return };

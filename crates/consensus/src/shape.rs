@@ -43,7 +43,7 @@ impl LogShape {
     }
 
     /// Index 0 names the empty prefix that all logs share.
-    pub(crate) fn id_at(&self, index: u64) -> LogId {
+    pub fn id_at(&self, index: u64) -> LogId {
         assert!(index <= self.last_index, "entry {index} is past the log's end");
         let runs = self.term_starts.partition_point(|start| start.index <= index);
         LogId { term: self.term_starts[..runs].last().map_or(0, |start| start.term), index }

@@ -3,6 +3,7 @@
 //! ```text
 //! log/0000000000000001-0000000000000001.log   a segment, named for its first entry and block
 //! log/term                                    the highest term seen; absent until there is one
+//! log/committed                               a recent committed entry; see `mark.rs`
 //! ```
 //!
 //! Entries are appended to the last segment. A full one is *sealed* with a footer that locates its
@@ -14,6 +15,7 @@
 
 mod catalog;
 mod format;
+mod mark;
 mod reader;
 mod segment;
 mod upkeep;

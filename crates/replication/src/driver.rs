@@ -167,12 +167,24 @@ impl Driver {
         }
     }
 
-    /// Reads old entries for followers that lag.
+    /// Reads old entries for followers that lag, and keeps the commit mark, which must delay no
+    /// thread on a receipt's path.
     pub fn run_loader(&self) {
+        const MARK_INTERVAL: Duration = Duration::from_millis(100);
         let mut state = self.state.lock();
+        let mut marked = state.core.status().committed;
         while !state.stopped {
             let Some(Load { to, first, bytes_max }) = state.loads.pop_front() else {
-                self.wake.loader.wait(&mut state);
+                let committed = state.core.status().committed;
+                if committed > marked
+                    && MutexGuard::unlocked(&mut state, || self.log.set_commit_mark(committed))
+                        .is_ok()
+                {
+                    marked = committed;
+                }
+                if state.loads.is_empty() && !state.stopped {
+                    self.wake.loader.wait_for(&mut state, MARK_INTERVAL);
+                }
                 continue;
             };
             let entries = MutexGuard::unlocked(&mut state, || {

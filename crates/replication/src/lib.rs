@@ -65,6 +65,7 @@ impl Replication {
             term: writer.term(),
             log: reader.shape(),
             applied: applied.index,
+            commit_mark: reader.commit_mark(),
             force: options.force,
             copied: options.copied,
         };

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use forewarn_consensus::{LogShape, LogWrite};
-use forewarn_types::Entry;
+use forewarn_types::{Entry, LogId};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
@@ -14,6 +14,7 @@ pub struct Image {
     pub log: Vec<Entry>,
     /// How far the state store had got when it last flushed.
     pub applied: u64,
+    pub commit_mark: Option<LogId>,
 }
 
 impl Image {

@@ -102,7 +102,16 @@ impl Cluster {
     fn boot(&self, id: NodeId, nonce: u64, term: u64, log: Vec<Entry>, state: &State) -> Node {
         let mut shape = LogShape::default();
         log.iter().for_each(|entry| shape.push(entry));
-        let boot = Boot { id, nonce, term, log: shape, applied: 0, force: false, copied: false };
+        let boot = Boot {
+            id,
+            nonce,
+            term,
+            log: shape,
+            applied: 0,
+            commit_mark: None,
+            force: false,
+            copied: false,
+        };
         let core = Core::new(self.config.clone(), boot, 0);
         let committed_at_boot = state.committed.len();
         Node { core, nonce, term, log, announced: 0, committed_at_boot, old: false }

@@ -23,6 +23,7 @@ pub struct Process {
     pub core: Core,
     pub nonce: u64,
     pub paused_until_ms: u64,
+    pub applier_stalled_until_ms: u64,
     pub timer_ms: u64,
     pub flushing: bool,
     pub announced: u64,
@@ -93,6 +94,10 @@ impl World {
             Input::WriteFailed if process.flushing => core.write_failed(now_ms),
             Input::WriteFailed => {}
             Input::Loaded { to, entries } => core.loaded(to, entries),
+            Input::Applied(_) if now_ms < process.applier_stalled_until_ms => {
+                let at_ms = process.applier_stalled_until_ms;
+                self.schedule(at_ms, id, input);
+            }
             Input::Applied(index) => self.apply_through(id, index)?,
             Input::Turn { term } => self.take_turn(id, term)?,
             Input::Filled { term, fill } => self.fill(id, term, fill),
@@ -195,6 +200,9 @@ impl World {
                     }
                 }
                 process.announced = index;
+                if self.rng.random_bool(0.2) {
+                    node.disk.durable.commit_mark = Some(written.log[index as usize - 1].id);
+                }
                 let at_ms = self.now_ms + self.rng.random_range(0..=self.weather.flush_ms_max);
                 self.schedule(at_ms, id, Input::Applied(index));
             }

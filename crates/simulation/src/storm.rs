@@ -108,7 +108,7 @@ impl Storm {
         setup.block_gap_ms_max = [10, 40, 400][pick(3, 2 << 40) as usize];
         if pick(2, 3 << 40) == 0 {
             (setup.consensus.window_bytes, setup.consensus.message_bytes) = (8_000, 1_000);
-            setup.consensus.lag_entries_max = 8;
+            (setup.consensus.lag_entries_max, setup.consensus.apply_stall_ms) = (8, 500);
         }
         let minority = usize::from(setup.members - 1) / 2;
         let mut old_max = minority;
@@ -239,6 +239,9 @@ impl Storm {
         self.report.faults += 1;
         match fault {
             Act::Pause => self.world.pause(id, outage_ms),
+            Act::StallDisk if outage_ms.is_multiple_of(3) => {
+                self.world.stall_applier(id, outage_ms)
+            }
             Act::StallDisk => self.world.stall_disk(id, outage_ms, coin),
             Act::Isolate => {
                 self.cut_off.insert(id);

@@ -157,12 +157,21 @@ impl World {
         }
         let (image, nonce) = (&node.disk.durable, self.rng.random());
         let applied = image.applied;
-        let boot =
-            Boot { id, nonce, term: image.term, log: image.shape(), applied, force, copied: false };
+        let boot = Boot {
+            id,
+            nonce,
+            term: image.term,
+            log: image.shape(),
+            applied,
+            commit_mark: image.commit_mark,
+            force,
+            copied: false,
+        };
         node.process = Some(Process {
             core: Core::new(self.setup.consensus.clone(), boot, self.now_ms),
             nonce,
             paused_until_ms: 0,
+            applier_stalled_until_ms: 0,
             timer_ms: self.now_ms,
             flushing: false,
             announced: applied,
@@ -233,6 +242,13 @@ impl World {
                 id,
                 Input::WriteFailed,
             );
+        }
+    }
+
+    pub fn stall_applier(&mut self, id: NodeId, for_ms: u64) {
+        let until_ms = self.now_ms + for_ms;
+        if let Some(process) = self.process(id) {
+            process.applier_stalled_until_ms = until_ms;
         }
     }
 

@@ -97,6 +97,14 @@ fn a_leader_whose_write_fails_resigns_at_once() {
 }
 
 #[test]
+fn a_leader_that_cannot_apply_hands_over() {
+    assert_within(3_500, "leader's store hung", |world, leader| {
+        world.stall_applier(leader, 60_000);
+        succession_ms(world, leader)
+    });
+}
+
+#[test]
 fn leadership_moves_to_the_chosen_node() {
     assert_within(50, "transfer", |world, leader| {
         let to = others(leader)[4];
@@ -229,6 +237,8 @@ fn after_a_forced_restore_a_node_from_the_lost_history_raises_the_alarm() -> Che
     world.settle(5_000)?;
 
     let leader = world.leader();
+    // Its store never flushed, so only the mark shows what was committed.
+    world.restore(8, Image { applied: 0, ..world.backup(8) });
     world.start(8);
     world.run_for(1_000)?;
     assert_eq!(world.alarm(8).map(|alarm| alarm.index), Some(kept + 1));

@@ -1,0 +1,62 @@
+//! The commit mark: a recent entry that this node saw committed.
+//!
+//! ```text
+//! magic "FWCOMMT", version 1;  u64 term, u64 index, u32 CRC of all before it (little-endian)
+//! ```
+//!
+//! The store says what is committed only as far as its last flush, which may be hours back. With
+//! the mark, a node that returns to a cluster which lost its later blocks raises the alarm instead
+//! of overwriting them. It is never synced: a stale, torn or missing mark only claims less.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use forewarn_types::LogId;
+
+use crate::{LogReader, Result};
+
+const MARK_FILE: &str = "committed";
+const MAGIC: [u8; 8] = *b"FWCOMMT\x01";
+
+impl LogReader {
+    pub fn commit_mark(&self) -> Option<LogId> {
+        decode(&fs::read(self.shared.dir.join(MARK_FILE)).ok()?)
+    }
+
+    /// `index` must be committed, and durable here.
+    pub fn set_commit_mark(&self, index: u64) -> Result<()> {
+        let id = self.shared.catalog.read().shape.id_at(index);
+        let path = self.shared.dir.join(MARK_FILE);
+        let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
+        Ok(file.write_all_at(&encode(id), 0)?)
+    }
+}
+
+fn encode(id: LogId) -> Vec<u8> {
+    let mut out = [MAGIC, id.term.to_le_bytes(), id.index.to_le_bytes()].concat();
+    out.extend(crc32fast::hash(&out).to_le_bytes());
+    out
+}
+
+fn decode(bytes: &[u8]) -> Option<LogId> {
+    let number = |at: usize| Some(u64::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
+    let id = LogId { term: number(8)?, index: number(16)? };
+    (encode(id) == bytes).then_some(id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_or_torn_mark_claims_nothing() {
+        let id = LogId { term: 3, index: 77 };
+        assert_eq!(decode(&encode(id)), Some(id));
+        for at in 0..encode(id).len() {
+            let mut bytes = encode(id);
+            assert_eq!(decode(&bytes[..at]), None);
+            bytes[at] ^= 1;
+            assert_eq!(decode(&bytes), None);
+        }
+    }
+}
