@@ -4,16 +4,19 @@
 //! ```text
 //! magic "FB", version 1
 //! varint    size of the contents            -+ the BLAKE3 digest of all this, from
-//! bytes     the contents, as one LZ4 block  -+ the magic on, is the header's extraData
+//! bytes     the contents, as one zstd frame -+ the magic on, is the header's extraData
 //! 32        parent hash
 //! 32        state root
 //! 8         the start of the block's own hash, so that the newest block is checked too
 //! 0 or 2048 the lattice after the block
 //! ```
 
+use std::cell::RefCell;
+
 use alloy_primitives::B256;
 use bytes::Bytes;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::Lattice;
 
@@ -21,8 +24,18 @@ const MAGIC: [u8; 2] = *b"FB";
 const VERSION: u8 = 1;
 const HASH_PREFIX_BYTES: usize = 8;
 const TRAILER_BYTES: usize = 2 * size_of::<B256>() + HASH_PREFIX_BYTES;
-/// LZ4 cannot do better, so a larger claim is refused before anything is allocated for it.
-const EXPANSION_MAX: u64 = 255;
+/// A block ends with the transaction that takes it past 1 MiB, and 2^24 gas buys 2 MiB of logs. A
+/// claim far beyond that is refused before anything is allocated for it.
+const CONTENTS_BYTES_MAX: usize = 32 << 20;
+/// Most of a block is signatures and hashes, so higher levels gain under 2%.
+const COMPRESSION_LEVEL: i32 = -1;
+
+// A context costs more to set up than a small block does to compress.
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        Compressor::new(COMPRESSION_LEVEL).expect("zstd has this level").into();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// The header fields that depend on the blocks before.
 pub(crate) struct Link {
@@ -39,7 +52,9 @@ pub(crate) struct Packed {
 impl Packed {
     pub fn new(contents: &[u8]) -> Self {
         const PREAMBLE_BYTES_MAX: usize = 24;
-        let packed = lz4_flex::block::compress(contents);
+        assert!(contents.len() <= CONTENTS_BYTES_MAX, "no node could decode this block");
+        let packed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(contents));
+        let packed = packed.expect("zstd compresses anything");
         let mut bytes = Vec::with_capacity(PREAMBLE_BYTES_MAX + packed.len() + TRAILER_BYTES);
         bytes.extend_from_slice(&MAGIC);
         bytes.push(VERSION);
@@ -83,8 +98,8 @@ impl<'a> Frame<'a> {
             return Err(DecodeError("a block of an unknown version"));
         }
         let (plain_bytes, packed) = (reader.varint()?, reader.bytes()?);
-        if plain_bytes > packed.len() as u64 * EXPANSION_MAX {
-            return Err(DecodeError("a block claims more contents than it can hold"));
+        if plain_bytes > CONTENTS_BYTES_MAX as u64 {
+            return Err(DecodeError("a block claims more contents than a block may have"));
         }
         let digested = &bytes[..bytes.len() - reader.remaining()];
         let link = Link { parent_hash: reader.array()?.into(), state_root: reader.array()?.into() };
@@ -99,7 +114,7 @@ impl<'a> Frame<'a> {
     }
 
     pub fn unpack(&self) -> Result<Bytes, DecodeError> {
-        match lz4_flex::block::decompress(self.packed, self.plain_bytes) {
+        match DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(self.packed, self.plain_bytes)) {
             Ok(contents) if contents.len() == self.plain_bytes => Ok(contents.into()),
             _ => Err(DecodeError("a block's contents do not decompress")),
         }

@@ -82,11 +82,11 @@ fn writes() -> impl Strategy<Value = Vec<Write>> {
 fn with_contents(encoded: &[u8], change: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     let mut reader = Reader::new(&encoded[3..]);
     let size = reader.varint().unwrap() as usize;
-    let mut contents = lz4_flex::block::decompress(reader.bytes().unwrap(), size).unwrap();
+    let mut contents = zstd::bulk::decompress(reader.bytes().unwrap(), size).unwrap();
     change(&mut contents);
     let mut out = encoded[..3].to_vec();
     put_varint(&mut out, contents.len() as u64);
-    put_bytes(&mut out, &lz4_flex::block::compress(&contents));
+    put_bytes(&mut out, &zstd::bulk::compress(&contents, 1).unwrap());
     out.extend_from_slice(reader.take(reader.remaining()).unwrap());
     out
 }
