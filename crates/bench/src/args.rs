@@ -1,6 +1,7 @@
 //! The command line. A preset or a scenario is more command line, placed before the user's.
 
 use std::ffi::OsString;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -11,7 +12,7 @@ use serde::Serialize;
 
 use crate::client::Endpoint;
 use crate::load::{Confirm, Shard};
-use crate::scenario::Scenario;
+use crate::scenario::{self, Scenario};
 use crate::workload::Kind;
 use crate::world::{Recipe, name_of};
 
@@ -118,6 +119,9 @@ pub(crate) struct Options {
     /// Spoil the followers' hints, as `forewarn devnet` does.
     #[arg(long, value_name = "KIND", help_heading = "Cluster")]
     pub hint_fault: Option<String>,
+    /// Spoil only this many followers' hints.
+    #[arg(long, requires = "hint_fault", value_parser = value_parser!(u32).range(1..), value_name = "COUNT", help_heading = "Cluster")]
+    pub faulty_followers: Option<u32>,
     /// More flags for `forewarn devnet`, in one quoted string. May be repeated.
     #[arg(long, allow_hyphen_values = true, value_name = "FLAGS", help_heading = "Cluster")]
     pub devnet: Vec<String>,
@@ -234,13 +238,21 @@ impl Options {
         self.cache.unwrap_or(CACHE_MIN.max(ByteSize(state_bytes / 20)))
     }
 
+    /// The nodes to give the hint fault to. Empty if it is for every follower.
+    pub fn faulty_nodes(&self) -> Range<u32> {
+        let some = self.faulty_followers.filter(|&count| count < self.nodes.saturating_sub(1));
+        self.nodes - some.unwrap_or(0)..self.nodes
+    }
+
     /// The flags for `forewarn devnet` that do not depend on where it lives.
     pub fn devnet_flags(&self) -> Vec<String> {
         let (nodes, cache, disk) = (self.nodes, self.cache().as_u64(), name_of(&self.disk));
         let warming = &self.warming[0];
         let own = format!("--nodes {nodes} --cache {cache} --disk {disk} --warming {warming}");
-        let fault = self.hint_fault.iter().map(|kind| format!("--hint-fault {kind}"));
-        let all: Vec<_> = [own].into_iter().chain(fault).chain(self.devnet.clone()).collect();
+        let mut all = vec![own];
+        all.extend(self.hint_fault.iter().map(|kind| format!("--hint-fault {kind}")));
+        all.extend(self.faulty_nodes().map(|id| format!("--hint-fault-nodes {id}")));
+        all.extend(self.devnet.clone());
         all.join(" ").split_whitespace().map(str::to_owned).collect()
     }
 }
@@ -258,10 +270,15 @@ pub struct Args {
 }
 
 impl Args {
-    /// `preset`, then `--quillmark`'s flags if it was asked for, then the user's own.
+    /// Later flags win: a scenario's size, `--quillmark`'s flags, `preset`, then the user's own.
     pub(crate) fn options(&self, preset: &str) -> Result<Options> {
-        let quillmark = self.words.iter().any(|word| word == "--quillmark").then_some(QUILLMARK);
-        let presets = quillmark.into_iter().chain([preset]).flat_map(str::split_whitespace);
+        let given = Options::try_parse_from(&self.words)?;
+        let presets = [
+            given.scenario.map(|_| scenario::SIZE),
+            given.quillmark.then_some(QUILLMARK),
+            Some(preset),
+        ];
+        let presets = presets.into_iter().flatten().flat_map(str::split_whitespace);
         Ok(Options::try_parse_from(presets.map(OsString::from).chain(self.words.clone()))?)
     }
 
@@ -269,7 +286,7 @@ impl Args {
         let options = self.options("")?;
         let mut variants = Vec::new();
         if let Some(scenario) = options.scenario {
-            for (name, preset) in scenario.runs(options.quillmark) {
+            for (name, preset) in scenario.runs() {
                 variants.push(Variant { name, options: self.options(&preset)? });
             }
         } else {

@@ -97,6 +97,7 @@ pub(crate) struct Costs {
     pub cold_reads_per_payment: f64,
     /// Of the leader's uses of state, the share that found it in the cache before any prefetch.
     pub cache_hit_rate: f64,
+    pub cache_uses_per_payment: f64,
     pub cache_fill: f64,
     /// The leader's cold reads, as a share of its disk's operations a second.
     pub ceiling_share: f64,
@@ -104,6 +105,8 @@ pub(crate) struct Costs {
     pub wasted_read_share: f64,
     /// Of the hinted keys that the leader acted on, the share that execution used.
     pub hint_accuracy: f64,
+    /// Of the cold keys in the followers' hints, the share that the leader would not read.
+    pub hints_ignored_share: f64,
     pub unhinted_misses_per_payment: f64,
     pub leader_cpu_us_per_payment: f64,
     /// For one follower, on average.
@@ -129,7 +132,7 @@ impl Costs {
         let pair = |at: usize| first.nodes[at].as_ref().zip(last.nodes[at].as_ref());
         let leader = last.leader()?;
         let (before, after) = pair(leader)?;
-        let moved = |name, label| after.sum(name, label) - before.sum(name, label);
+        let moved = |name: &str, label: &str| after.sum(name, label) - before.sum(name, label);
         let seconds = (last.at - first.at).as_secs_f64();
         // The leader's count includes other generators' payments.
         let payments =
@@ -149,20 +152,26 @@ impl Costs {
 
         let cold_reads = moved("forewarn_cold_reads_total", "");
         let hits = moved("forewarn_cache_hits_total", "");
-        let [used, wasted] = [r#"outcome="used""#, r#"outcome="wasted""#]
-            .map(|outcome| moved("forewarn_hint_keys_total", outcome));
+        let uses = hits + moved("forewarn_cache_misses_total", "");
+        // The leader scores its own guesses too, as a follower called "self".
+        let [used, wasted, ignored] = ["used", "wasted", "ignored"].map(|outcome| {
+            let keys = |labels: String| moved("forewarn_hint_keys_total", &labels);
+            keys(format!(r#"outcome="{outcome}""#)) - keys(format!(r#""self",outcome="{outcome}""#))
+        });
         let counters = after.metrics.iter().filter(|(series, _)| series.contains("_total"));
         let counters = counters.map(|(series, value)| {
             (series.clone(), value - before.metrics.get(series).unwrap_or(&0.0))
         });
         Some(Self {
             cold_reads_per_payment: cold_reads / payments,
-            cache_hit_rate: hits / (hits + moved("forewarn_cache_misses_total", "")),
+            cache_hit_rate: hits / uses,
+            cache_uses_per_payment: uses / payments,
             cache_fill: last.cache_fill()?,
             ceiling_share: cold_reads / seconds / disk_operations.unwrap_or(f64::NAN),
             wasted_read_share: (1.0 - cold_reads / moved("forewarn_cache_fills_total", ""))
                 .clamp(0.0, 1.0),
             hint_accuracy: used / (used + wasted),
+            hints_ignored_share: ignored / (used + wasted + ignored),
             unhinted_misses_per_payment: moved("forewarn_unhinted_misses_total", "") / payments,
             leader_cpu_us_per_payment: 1e6 * leader_cpu / payments,
             follower_cpu_us_per_payment: 1e6 * followers_cpu / followers.len() as f64 / payments,

@@ -19,6 +19,7 @@ mod plot;
 mod rejoin;
 mod report;
 mod scenario;
+pub mod scratch;
 mod session;
 mod system;
 pub mod wallets;
@@ -31,6 +32,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 pub use crate::args::Args;
+use crate::scratch::Scratch;
 use crate::world::World;
 
 /// Prints a report whose last line is JSON. Fails if any answer was wrong.
@@ -41,10 +43,14 @@ pub fn run(args: Args) -> Result<()> {
         println!("{}", json!({"written": dir}));
         return Ok(());
     }
+    // Hard links tie a run to the file system of its state.
+    let home = options.states.clone().unwrap_or_else(std::env::temp_dir);
+    let scratch = Scratch::new(&home)?;
+    let states = options.states.as_deref().unwrap_or(scratch.path());
     let mut reports = Vec::new();
     for variant in args.variants()? {
         let world = Arc::new(World::new(variant.options.recipe()));
-        let report = session::measure(&variant, world)?;
+        let report = session::measure(&variant, world, &home, states)?;
         print!("{report}");
         reports.push(report);
     }

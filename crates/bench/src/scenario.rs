@@ -1,16 +1,42 @@
 //! Named sets of runs, each reproducing one way in which hints could hurt, and the conditions that
-//! their results must meet.
+//! their results must meet. Runs in `self` and `off` mode are there for comparison.
 
 use std::fmt;
 
 use serde::Serialize;
 
-use crate::report::Report;
+use crate::costs::Costs;
+use crate::latency::{Outcomes, P99_LIMIT_MS};
+use crate::report::{Report, Span};
+
+/// 0.8 GB for each workload, unless `--quillmark` is given.
+pub(crate) const SIZE: &str = "--wallets 100000 --slots 15000000 --warm-up 8";
+/// Twice the ceiling of `gp3`, at `heavy`'s eight cold reads and `pay`'s three.
+const SATURATED_HEAVY: &str = "--workload heavy --disk gp3 --rate 19000";
+const SATURATED_PAY: &str = "--workload pay --disk gp3 --rate 50000";
+const TOGGLE_SECONDS: u64 = 5;
+/// Of the keys that `pay` uses, those outside its hot set: the payee's three records.
+const PAY_COLD_KEYS: f64 = 3.0;
+const NONCE_RUN: u16 = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum Scenario {
+    /// One, four or all followers hint from 100 or 1,000 blocks back; and trust must come back.
+    Lagging,
+    /// gp3 is offered twice its ceiling.
+    Saturated,
+    /// 60,000 hints a second, honest or flooding, must not evict the hot set.
+    Eviction,
+    /// Every hint fault, from one follower or all, steady or toggled, on a saturated disk.
+    HintFaults,
     /// A hot value picks the cold slot, beside other traffic.
     Hot,
+    /// Speculation reverts early, because the record it needs is still in flight.
+    ShortHints,
+    /// One sender's 1,000 nonces arrive shuffled over all followers.
+    NonceRun,
+    /// Transactions with 4,000 cold reads, or a flood from unfunded senders, beside other traffic.
+    Greedy,
 }
 
 #[derive(Debug, Serialize)]
@@ -27,16 +53,216 @@ impl fmt::Display for Condition {
 
 impl Scenario {
     /// Each run's name and flags.
-    pub fn runs(self, _quillmark: bool) -> Vec<(String, String)> {
-        let flags = |kind| format!("--workload {kind} --rate 20000 --beside pay:2000");
-        ["hot", "hot-chain"].map(|kind| (kind.to_owned(), flags(kind))).into()
+    pub fn runs(self) -> Vec<(String, String)> {
+        let mut runs = Vec::new();
+        let mut add = |name: &str, flags: &str, modes: &str| {
+            for mode in modes.split(' ') {
+                runs.push((format!("{name}/{mode}"), format!("{flags} --warming {mode}")));
+            }
+        };
+        let toggled = format!("--devnet=--hint-fault-period={TOGGLE_SECONDS}s");
+        match self {
+            Self::Lagging => {
+                for workload in ["pay", "hot"] {
+                    let load = format!("--workload {workload} --rate 10000");
+                    add(workload, &load, "self off");
+                    for (blocks, followers) in
+                        [100, 1_000].into_iter().flat_map(|it| [(it, 1), (it, 4), (it, 8)])
+                    {
+                        let fault = format!(
+                            "lagging --devnet=--hint-lag={blocks} --faulty-followers {followers}"
+                        );
+                        let name = format!("{workload}-{blocks}-blocks-{followers}-followers");
+                        add(&name, &format!("{load} --hint-fault {fault}"), "hints");
+                    }
+                }
+                let flags =
+                    format!("--rate 10000 --seconds 20 --series --hint-fault wrong {toggled}");
+                add("trust-returns", &flags, "hints");
+            }
+            Self::Saturated => {
+                // A batch is answered whole, which would hide how soon a refusal comes.
+                add(
+                    "heavy",
+                    &format!("{SATURATED_HEAVY} --batch 1 --seconds 20 --series"),
+                    "hints self off",
+                );
+                add("pay", &format!("{SATURATED_PAY} --seconds 20 --series"), "hints self off");
+            }
+            Self::Eviction => {
+                add("honest", "--rate 60000", "self hints");
+                add("flood", "--rate 60000 --hint-fault flood", "hints");
+            }
+            Self::HintFaults => {
+                add("honest", SATURATED_HEAVY, "self off hints");
+                for fault in ["missing", "late", "lagging", "wrong", "flood"] {
+                    for (who, followers) in [("one", "--faulty-followers 1"), ("all", "")] {
+                        for (when, period) in [("steady", ""), ("toggled", &toggled)] {
+                            let flags = format!(
+                                "{SATURATED_HEAVY} --hint-fault {fault} {followers} {period}"
+                            );
+                            add(&format!("{fault}-{who}-{when}"), &flags, "hints");
+                        }
+                    }
+                }
+            }
+            Self::Hot => {
+                for workload in ["hot", "hot-chain"] {
+                    let flags = format!("--workload {workload} --rate 20000 --beside pay:2000");
+                    add(workload, &flags, "hints self off");
+                }
+            }
+            Self::ShortHints => add("escrow", "--workload escrow --rate 20000", "hints self off"),
+            Self::NonceRun => {
+                add("pay", &format!("--beside pay:{NONCE_RUN}:{NONCE_RUN}"), "hints self off")
+            }
+            Self::Greedy => {
+                for (workload, rate) in [("wide", 2), ("deep", 1), ("unfunded", 20_000)] {
+                    add(
+                        workload,
+                        &format!("--rate 10000 --beside {workload}:{rate}"),
+                        "hints self off",
+                    );
+                }
+            }
+        }
+        runs
     }
 
+    /// A condition that compares with a run that was left out is left out too.
     pub fn judge(self, reports: &[Report]) -> Vec<Condition> {
-        let condition = |report: &Report| Condition {
-            text: format!("{}: p99 is {:.1} ms, at most 100", report.name, report.p99_ms),
-            held: report.p99_ms <= 100.0,
-        };
-        reports.iter().map(condition).collect()
+        let run = |name: &str| reports.iter().find(|report| report.name == name);
+        let mut conditions = Vec::new();
+        for report in reports.iter().filter(|report| report.name.ends_with("/hints")) {
+            let mut judge = Judge { run: &report.name, conditions: &mut conditions };
+            let Span { main, beside, .. } = steady(report);
+            let beside = &beside.clone().unwrap_or_default();
+            let undecided = |it: &Outcomes| (it.lost + it.unsent) as f64;
+            match self {
+                Self::Lagging if !report.series.is_empty() => {
+                    let distrusted = |second: &Span| {
+                        second.costs.as_ref().is_some_and(|it| it.hints_ignored_share > 0.1)
+                    };
+                    let spells = report.series.split(|second| !distrusted(second));
+                    let longest = spells.map(<[_]>::len).max().unwrap_or(0) as u64;
+                    let after = longest.saturating_sub(TOGGLE_SECONDS);
+                    judge.at_most("seconds of distrust after the fault", after as f64, 3.0);
+                }
+                Self::Lagging => judge.at_most(
+                    "share of reads wasted",
+                    cost(report, |it| it.wasted_read_share),
+                    0.1,
+                ),
+                Self::Saturated => {
+                    judge.at_least(
+                        "share of the ceiling",
+                        cost(report, |it| it.ceiling_share),
+                        0.9,
+                    );
+                    judge.at_most("p99 of accepted payments, ms", main.receipted_p99_ms, 250.0);
+                    judge.at_most("payments with no verdict", undecided(main), 0.0);
+                    let other =
+                        report.errors.iter().filter(|(message, _)| *message != "txpool is full");
+                    judge.at_most(
+                        "errors other than overload",
+                        other.map(|(_, count)| count).sum::<u64>() as f64,
+                        0.0,
+                    );
+                    if report.name.starts_with("heavy") {
+                        judge.at_most("p99 of refusals, ms", main.refused_p99_ms, P99_LIMIT_MS);
+                    }
+                    let resident = |at: usize| {
+                        let bytes = report.series[at]
+                            .costs
+                            .as_ref()
+                            .and_then(|it| it.leader_resident_bytes);
+                        bytes.map_or(f64::NAN, |bytes| bytes as f64)
+                    };
+                    let last = report.series.len() - 1;
+                    judge.at_most(
+                        "memory at the end over halfway",
+                        resident(last) / resident(last / 2),
+                        1.1,
+                    );
+                }
+                Self::Eviction => {
+                    if let Some(rival) = run("honest/self") {
+                        let floor = cost(rival, hot_hit_rate) - 0.01;
+                        judge.at_least("the hot set's hit rate", cost(report, hot_hit_rate), floor);
+                    }
+                }
+                Self::HintFaults => {
+                    for (rival, share) in [("honest/self", 0.9), ("honest/off", 1.0)] {
+                        if let Some(rival) = run(rival) {
+                            let what = format!("receipts a second, against {}", rival.name);
+                            judge.at_least(
+                                &what,
+                                main.receipts_per_second,
+                                share * rival.receipts_per_second,
+                            );
+                        }
+                    }
+                }
+                Self::Hot => {
+                    judge.at_most("p99, ms", main.p99_ms, P99_LIMIT_MS);
+                    judge.at_most("p99 of other traffic, ms", beside.p99_ms, P99_LIMIT_MS);
+                }
+                Self::ShortHints => judge.at_most("p99, ms", main.p99_ms, P99_LIMIT_MS),
+                Self::NonceRun => {
+                    let rate = 1e3 * f64::from(NONCE_RUN) / beside.max_ms;
+                    judge.at_least(
+                        "runs sent",
+                        (beside.offered / usize::from(NONCE_RUN)) as f64,
+                        1.0,
+                    );
+                    judge.at_least("nonces a second in the slowest run", rate, 5_000.0);
+                }
+                Self::Greedy => {
+                    judge.at_most("everyone else's p99, ms", main.p99_ms, P99_LIMIT_MS);
+                    let due = if report.name.starts_with("unfunded") {
+                        beside.refused
+                    } else {
+                        beside.receipted
+                    };
+                    let what = "greedy transactions with their due verdict";
+                    judge.at_least(what, due as f64, beside.offered.max(1) as f64);
+                }
+            }
+        }
+        conditions
+    }
+}
+
+fn steady(report: &Report) -> &Span {
+    &report.phases[0]
+}
+
+fn cost(report: &Report, figure: impl Fn(&Costs) -> f64) -> f64 {
+    steady(report).costs.as_ref().map_or(f64::NAN, figure)
+}
+
+fn hot_hit_rate(costs: &Costs) -> f64 {
+    let uses = costs.cache_uses_per_payment;
+    costs.cache_hit_rate * uses / (uses - PAY_COLD_KEYS)
+}
+
+struct Judge<'a> {
+    run: &'a str,
+    conditions: &'a mut Vec<Condition>,
+}
+
+impl Judge<'_> {
+    fn at_most(&mut self, what: &str, value: f64, limit: f64) {
+        self.note(what, value, "at most", limit, value <= limit);
+    }
+
+    fn at_least(&mut self, what: &str, value: f64, limit: f64) {
+        self.note(what, value, "at least", limit, value >= limit);
+    }
+
+    fn note(&mut self, what: &str, value: f64, relation: &str, limit: f64, held: bool) {
+        let [value, limit] = [value, limit].map(|number| (number * 1e3).round() / 1e3);
+        let text = format!("{}: {what}: {value} ({relation} {limit})", self.run);
+        self.conditions.push(Condition { text, held });
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use alloy_primitives::U64;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
 
 use crate::args::{Options, Variant};
@@ -17,11 +17,13 @@ use crate::latency::{Failover, Outcomes, P99_LIMIT_MS, arrivals};
 use crate::load::{Confirm, Load, Phase, SECOND_US, Settings, Stream};
 use crate::rejoin::Rejoin;
 use crate::report::{Report, Span};
+use crate::scratch::Scratch;
 use crate::system;
 use crate::wallets::CHAIN_ID;
 use crate::world::World;
 
 const RATE_PER_THREAD: u32 = 40_000;
+const ELECTIONS_MAX: usize = 30;
 const FILL_STEP_SECONDS: u64 = 5;
 const FILL_STEPS_MAX: usize = 60;
 /// A search stops when its bounds are this close.
@@ -30,37 +32,55 @@ const SEARCH_STEPS_MAX: usize = 20;
 const SWEEP_P99_MAX_MS: f64 = 1_000.0;
 const NO_SUCH_METHOD: i64 = -32601;
 
-pub(crate) fn measure(variant: &Variant, world: Arc<World>) -> Result<Report> {
+/// The chain gets a folder in `home`, and starts from a state in `states`.
+pub(crate) fn measure(
+    variant: &Variant,
+    world: Arc<World>,
+    home: &Path,
+    states: &Path,
+) -> Result<Report> {
     let options = &variant.options;
     if !options.endpoints.is_empty() {
         return Session::new(options, world, None)?.run(&variant.name);
     }
     let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
-    // Hard links tie a run to the file system of its state.
-    let home = options.states.clone().unwrap_or_else(std::env::temp_dir);
-    let dir = std::fs::create_dir_all(&home)
-        .and_then(|()| tempfile::Builder::new().prefix("forewarn-bench-").tempdir_in(&home));
-    let dir = dir.with_context(|| format!("cannot make a folder in {}", home.display()))?;
+    let state = cluster::import(&binary, &world, states)?;
+    let (cluster, dir) = start(options, &binary, &state, home)?;
     let all_cores = system::cores();
-    let report = measure_on_devnet(variant, world, &binary, dir.path());
+    let report = measure_on(cluster, variant, world, &binary);
     system::pin(std::process::id(), &all_cores)?;
-    if options.keep || report.as_ref().is_ok_and(|report| report.checked.wrong.count > 0) {
+    if options.keep || !report.as_ref().is_ok_and(|report| report.checked.wrong.count == 0) {
         eprintln!("The cluster's folder is kept: {}", dir.keep().display());
     }
     report
 }
 
-fn measure_on_devnet(
+/// Faults are set before the election, so it is held again if a faulty node wins.
+fn start(
+    options: &Options,
+    binary: &Path,
+    state: &Path,
+    home: &Path,
+) -> Result<(Cluster, Scratch)> {
+    let mut flags = options.devnet_flags();
+    flags.push(format!("--base-port={}", options.base_port));
+    for _ in 0..ELECTIONS_MAX {
+        let dir = Scratch::new(home)?;
+        let cluster = Cluster::start(binary, state, dir.path(), &flags)?;
+        if !options.faulty_nodes().contains(&cluster.nodes[cluster.leader()?].id) {
+            return Ok((cluster, dir));
+        }
+    }
+    bail!("one of the --faulty-followers became the leader {ELECTIONS_MAX} times");
+}
+
+fn measure_on(
+    mut cluster: Cluster,
     variant: &Variant,
     world: Arc<World>,
     binary: &Path,
-    dir: &Path,
 ) -> Result<Report> {
     let options = &variant.options;
-    let state = cluster::import(binary, &world, options.states.as_deref().unwrap_or(dir))?;
-    let mut flags = options.devnet_flags();
-    flags.push(format!("--base-port={}", options.base_port));
-    let mut cluster = Cluster::start(binary, &state, dir, &flags)?;
     if let Some(count) = options.leader_cores {
         give_leader_cores(&cluster, count.into())?;
     }
@@ -76,7 +96,7 @@ fn measure_on_devnet(
     let grown = system::stored_bytes(&data(&witnesses[0])).saturating_sub(bytes_before);
     report.stored_bytes_per_payment = Some(grown as f64 / report.checked.receipts as f64);
     report.state_bytes = Some(state_bytes);
-    report.devnet_flags = Some(flags.join(" "));
+    report.devnet_flags = Some(options.devnet_flags().join(" "));
     report.replayed = options.replay;
     for node in witnesses.iter().filter(|_| options.replay) {
         for subcommand in ["replay", "verify"] {
@@ -207,15 +227,13 @@ impl<'a> Session<'a> {
             rate: self.options.fill_cache.into(),
             seconds: FILL_STEP_SECONDS,
         }];
-        let (mut peak, mut steps) = (0.0, 0);
-        while steps < FILL_STEPS_MAX {
+        let (mut peak, mut steps, mut flat_steps) = (0.0, 0, 0);
+        while steps < FILL_STEPS_MAX && flat_steps < 2 {
             let before = peak;
             self.load
                 .run(&step, |_| peak = self.probe.sample().cache_fill().unwrap_or(0.0).max(peak))?;
             steps += 1;
-            if peak - before < 0.01 {
-                break;
-            }
+            flat_steps = if peak - before < 0.01 { flat_steps + 1 } else { 0 };
         }
         println!(
             "  the cache reached {:.0}% in {} s",

@@ -193,12 +193,12 @@ impl Kind {
 /// Above every amount.
 const LIMIT: u64 = 1 << 16;
 
-/// A number below `count`: 30% of draws are among the lowest 2%, 50% among the lowest 20%, and the
+/// A number below `count`: 25% of draws are among the lowest 2%, 50% among the lowest 20%, and the
 /// rest among all.
 pub fn uneven(count: u64, random: &mut SmallRng) -> u64 {
-    let among = match random.random_range(0..10) {
-        0..3 => count / 50,
-        3..8 => count / 5,
+    let among = match random.random_range(0..4) {
+        0 => count / 50,
+        1 | 2 => count / 5,
         _ => count,
     };
     random.random_range(0..among.max(1))

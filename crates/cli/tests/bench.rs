@@ -1,0 +1,66 @@
+//! `forewarn bench`, small: every workload agrees with its model, and a wrong state is caught.
+
+mod harness;
+
+use std::fs;
+
+use harness::{Devnet, Ports, fails, forewarn, succeeds};
+use serde_json::Value;
+
+const SMALL: &str = "bench --wallets 500 --slots 20000 --rate 200 --seconds 1 --warm-up 0 \
+                     --timeout 60 --check-values 2000";
+
+fn bench(flags: &str) -> std::process::Command {
+    forewarn(SMALL.split_whitespace().chain(flags.split_whitespace()))
+}
+
+/// Runs on a cluster of its own, and returns the last line.
+fn report(flags: &str) -> Value {
+    let ports = Ports::take();
+    let output = succeeds(&mut bench(&format!("--nodes 5 --base-port {} {flags}", ports.base())));
+    serde_json::from_str(output.lines().last().unwrap()).unwrap()
+}
+
+#[track_caller]
+fn assert_checked(report: &Value) {
+    let checked = &report["checked"];
+    assert_eq!(checked["against_model"], true);
+    assert_eq!(checked["wrong"]["count"], 0);
+    assert!(checked["receipts"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
+fn pay_is_right_in_every_mode_and_replays() {
+    let report = report("--warming hints,self,off --lookups 3 --replay");
+    assert_eq!(report["runs"].as_array().unwrap().len(), 3);
+    report["runs"].as_array().unwrap().iter().for_each(assert_checked);
+}
+
+#[test]
+fn the_other_workloads_agree_with_their_models() {
+    for flags in [
+        "--workload transfer --beside heavy:100 --confirm poll",
+        "--workload hot --beside hot-chain:100 --batch 1",
+        "--workload contended --beside escrow:100:20 --cache 4MiB --devnet=--fill-delay=5ms",
+        "--workload wide --rate 3 --beside contended:100",
+        "--beside unfunded:100",
+    ] {
+        assert_checked(&report(flags));
+    }
+}
+
+#[test]
+fn one_wrong_slot_fails_the_run() {
+    let files = tempfile::tempdir().unwrap();
+    let [genesis, state] = ["genesis.json", "state.jsonl"].map(|name| files.path().join(name));
+    succeeds(bench("--workload hot --write-genesis").arg(files.path()));
+    // The hot value is in slot 1. With another, each deposit succeeds, but into the wrong pool.
+    let (text, slot) = (fs::read_to_string(&state).unwrap(), format!(r#""0x{:064x}":"0x"#, 1));
+    let (before, after) = text.split_once(&slot).unwrap();
+    fs::write(&state, format!("{before}{slot}{}", &after[2..])).unwrap();
+
+    let [genesis, state] = [&genesis, &state].map(|path| path.to_str().unwrap());
+    let devnet = Devnet::start(5, &["--genesis", genesis, "--state", state]);
+    let flags = format!("--workload hot --endpoints {}", devnet.url(devnet.follower()));
+    assert!(fails(&mut bench(&flags)).contains("answers were wrong"));
+}
