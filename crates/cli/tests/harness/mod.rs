@@ -222,8 +222,12 @@ impl Devnet {
         self.restarted.insert(id, child);
     }
 
+    pub fn url(&self, id: u8) -> String {
+        format!("http://127.0.0.1:{}", self.ports.base() + u16::from(id))
+    }
+
     pub fn client(&self, id: u8) -> Client {
-        Client::new(format!("http://127.0.0.1:{}", self.ports.base() + u16::from(id)))
+        Client::new(self.url(id))
     }
 
     pub fn leader(&self) -> u8 {
