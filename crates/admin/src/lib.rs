@@ -29,6 +29,8 @@ pub enum Request {
     AddMember(Member),
     /// To the leader. Answered once the change has committed.
     RemoveMember(NodeId),
+    /// Lifts the audit's halt, on every node.
+    ClearHalt,
     /// Stop in good order, and start again in the same process from the program and the
     /// configuration now on disk. Answered before the stop begins.
     Restart,

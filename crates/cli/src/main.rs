@@ -40,6 +40,8 @@ enum Command {
     Status(status::StatusArgs),
     /// Hand leadership to another node.
     MoveLeader(status::MoveLeaderArgs),
+    /// Resume commits after the audit has halted them, accepting the chain as it is.
+    ClearHalt(operate::ClusterDir),
     /// Restart nodes one at a time, with the program and configuration now on their disks.
     Restart(restart::Args),
     /// Make a folder for a new node, wait for it to start, and make it a member.
@@ -77,6 +79,7 @@ fn main() -> ExitCode {
         Command::Init(args) => init::run(&args),
         Command::Node(args) => node::run(&args),
         Command::Status(args) => status::status(&args),
+        Command::ClearHalt(dir) => status::clear_halt(&dir),
         Command::MoveLeader(args) => status::move_leader(&args),
         Command::Restart(args) => restart::run(&args),
         Command::AddNode(args) => members::add(&args),

@@ -59,6 +59,12 @@ impl Node {
                     .map_err(|error| Declined::ForGood(error.to_string()));
             }
             Request::Backup => return replica().map(|_| Value::Null),
+            Request::ClearHalt => {
+                let halted = replica()?.auditor.clear_halt();
+                return halted
+                    .map(|cause| cause.to_string().into())
+                    .ok_or_else(|| Declined::ForGood("commits are not halted".into()));
+            }
             Request::MoveLeader { to } => {
                 replica()?.replication.transfer_leadership(*to).map(Value::from)
             }

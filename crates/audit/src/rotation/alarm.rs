@@ -24,7 +24,7 @@ const MAGIC: [u8; 9] = *b"FWALARMS\x01";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Alarm {
-    #[error("commits are halted, because two followers found that {0}")]
+    #[error("commits are halted until `forewarn clear-halt`, because two followers found that {0}")]
     Halted(Difference),
     #[error(
         "this replica is damaged: it found that {0}, and a second follower did not; stop it, empty \

@@ -125,13 +125,17 @@ impl Examiner {
         });
         let verdict = conclude(&block, old_values.and_then(|()| self.examine(machine, &block)));
         self.turn_bytes.fetch_sub(block.memory_bytes(), Relaxed);
-        let question = Question { block: block.number(), hash: block.hash, doubted };
+        let head = self.ledger.head_number();
+        let question = Question { block: block.number(), hash: block.hash, head, doubted };
         Some(Event::Found { question, difference: verdict?.err()? })
     }
 
     fn answer(&self, machine: &mut Machine, asker: NodeId, question: Question) -> Option<Event> {
         let block = self.ledger.block(question.block).ok()??;
-        if block.hash != question.hash || block.number() == 0 {
+        if block.hash != question.hash
+            || block.number() == 0
+            || self.ledger.head_number() < question.head
+        {
             return None;
         }
         let old_value = match question.doubted.and_then(|key| block.write(&key)) {

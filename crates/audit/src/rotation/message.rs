@@ -1,7 +1,7 @@
 //! What auditors say to each other.
 //!
 //! ```text
-//! 0 ask     varint block, 32 its hash, list of at most one key
+//! 0 ask     varint block, 32 its hash, varint head, list of at most one key
 //! 1 sound   varint block
 //! 2 halt    as in the alarm file
 //! ```
@@ -27,6 +27,9 @@ pub enum Message {
 pub struct Question {
     pub block: u64,
     pub hash: B256,
+    /// The asker's head. Its view of the past rested on the old values in blocks up to there, so
+    /// a node that lacks some of them could blame the asker for their mistake.
+    pub head: u64,
     /// A key whose old value in the block is not what the asker held.
     pub doubted: Option<Key>,
 }
@@ -34,10 +37,11 @@ pub struct Question {
 impl Wire for Message {
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Ask(Question { block, hash, doubted }) => {
+            Self::Ask(Question { block, hash, head, doubted }) => {
                 out.push(0);
                 put_varint(out, *block);
                 out.extend_from_slice(hash.as_slice());
+                put_varint(out, *head);
                 Vec::from_iter(*doubted).encode(out);
             }
             Self::Sound { block } => {
@@ -56,6 +60,7 @@ impl Wire for Message {
             0 => Self::Ask(Question {
                 block: reader.varint()?,
                 hash: reader.array()?.into(),
+                head: reader.varint()?,
                 doubted: reader.list(1)?.pop(),
             }),
             1 => Self::Sound { block: reader.varint()? },

@@ -35,7 +35,7 @@ use tokio::sync::watch;
 use self::alarm::AlarmFile;
 use self::dispute::{Dispute, Event, Output};
 use self::examiner::{Examiner, Questions, Turns};
-use crate::{Error, Result};
+use crate::{Difference, Error, Result};
 
 /// Every message is sent again until it has its effect, so one that finds the queue full is dropped.
 const EVENTS_MAX: usize = 256;
@@ -143,9 +143,11 @@ impl Auditor {
     }
 
     /// An operator accepts the chain as it is up to this node's head, which lifts a halt on every
-    /// node. Damage is not cleared: that takes an emptied `data/`.
-    pub fn clear_halt(&self) {
+    /// node. Returns the halt's cause, if there was one. Damage takes an emptied `data/` instead.
+    pub fn clear_halt(&self) -> Option<Difference> {
+        let Some(Alarm::Halted(cause)) = self.alarm() else { return None };
         let _ = self.events.send(Event::Clear { head: self.ledger.head_number() });
+        Some(cause)
     }
 }
 

@@ -1,0 +1,93 @@
+//! The rotating audit on real nodes, one of which holds a balance that the chain never gave it.
+
+mod harness;
+
+use std::fs;
+
+use alloy_primitives::{Address, U256, hex};
+use forewarn_disk::Disk;
+use forewarn_store::Store;
+use forewarn_types::{Account, Key, Value, Write};
+use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
+use serde_json::json;
+
+const PAYEE: Address = Address::repeat_byte(0x77);
+const CORRUPT: u8 = 2;
+
+/// Five nodes, led by `leader`. The corrupt one's checksums are right.
+fn cluster(leader: u8) -> Devnet {
+    let mut devnet = Devnet::start(5, &[]);
+    devnet.end_node(CORRUPT, Signal::TERM);
+    let dir = devnet.node_dir(CORRUPT).join("data/store");
+    let store = Store::open(&dir, Disk::cached().unwrap(), Default::default()).unwrap();
+    let new = Value::Account(Account { balance: U256::from(1000), ..Account::default() });
+    let write = Write { key: Key::Account(PAYEE), old: Value::Absent, new };
+    store.apply(store.position(), &[write], &[]).unwrap();
+    store.flush().unwrap();
+    drop(store);
+    devnet.start_node(CORRUPT);
+    devnet.wait_until_serving(CORRUPT);
+    succeeds(&mut devnet.command(&["move-leader", "--to", &leader.to_string()]));
+    for id in devnet.ids() {
+        let led = || (status(&devnet, id)?["leader"] == leader).then_some(());
+        eventually("every node knows its leader", led);
+    }
+    devnet
+}
+
+fn status(devnet: &Devnet, id: u8) -> Option<serde_json::Value> {
+    devnet.client(id).role()?;
+    Some(devnet.client(id).call("forewarn_status", json!([])))
+}
+
+fn alarm(devnet: &Devnet, id: u8) -> Option<String> {
+    Some(status(devnet, id)?["alarm"].as_str()?.to_owned())
+}
+
+#[test]
+fn a_corrupt_leader_halts_the_cluster_until_an_operator_clears_it() {
+    let (mut devnet, mut wallet) = (cluster(CORRUPT), Wallet::new(0));
+    assert!(fails(&mut devnet.command(&["clear-halt"])).contains("not halted"));
+    devnet.client(0).send(&wallet.pay(PAYEE, 1));
+    let next = wallet.pay(Address::repeat_byte(0x78), 1);
+    for restart in [false, true] {
+        if restart {
+            devnet.stop();
+            devnet.open(&[]);
+        }
+        for id in devnet.ids() {
+            let alarm = eventually("the node halts", || alarm(&devnet, id));
+            assert!(alarm.contains("halted") && alarm.contains(&PAYEE.to_string()), "{alarm}");
+            let client = devnet.client(id);
+            let sent =
+                client.try_call("eth_sendRawTransactionSync", json!([hex::encode_prefixed(&next)]));
+            assert!(sent.is_err());
+            assert_eq!(client.call("eth_blockNumber", json!([])), "0x1");
+        }
+    }
+
+    succeeds(&mut devnet.command(&["clear-halt"]));
+    for id in devnet.ids() {
+        eventually("the node resumes", || alarm(&devnet, id).is_none().then_some(()));
+    }
+    assert_eq!(devnet.client(0).send(&next)["status"], "0x1");
+    devnet.stop();
+    assert!(fails(&mut devnet.node_command(0, &["replay"])).contains("block 1 differs"));
+}
+
+#[test]
+fn a_corrupt_follower_withdraws_and_rejoins_once_it_is_emptied() {
+    let (mut devnet, mut wallet) = (cluster(0), Wallet::new(0));
+    // Block 1 is the turn of the second of the followers.
+    devnet.client(0).send(&wallet.pay(PAYEE, 1));
+    assert!(eventually("it finds itself damaged", || alarm(&devnet, CORRUPT)).contains("damaged"));
+    assert!(devnet.client(CORRUPT).try_call("eth_blockNumber", json!([])).is_err());
+    assert_eq!(devnet.client(1).send(&wallet.pay(PAYEE, 1))["status"], "0x1");
+    assert_eq!(alarm(&devnet, 0), None);
+
+    devnet.end_node(CORRUPT, Signal::TERM);
+    fs::remove_dir_all(devnet.node_dir(CORRUPT).join("data")).unwrap();
+    devnet.start_node(CORRUPT);
+    devnet.wait_until_serving(CORRUPT);
+    assert_eq!(devnet.client(CORRUPT).balance(PAYEE, &json!("latest")), U256::from(2));
+}
