@@ -269,6 +269,9 @@ fn a_leader_with_a_full_disk_steps_down_and_carries_on_once_there_is_room() {
     }
     cluster.paid += 100;
     assert_ne!(cluster.devnet.leader(), id);
+    let alarm = || cluster.devnet.client(id).call("forewarn_status", json!([]))["alarm"].take();
+    assert!(alarm().as_str().unwrap().contains("disk is full"));
     limit(&cluster, None).unwrap();
+    eventually("the alarm ends", || alarm().is_null().then_some(()));
     cluster.check(id);
 }

@@ -61,7 +61,7 @@ impl Backend for Node {
             term: consensus.term,
             leader: consensus.leader,
             lag: consensus.committed.saturating_sub(position.index),
-            alarm: replica.auditor.alarm().map(|alarm| alarm.to_string()),
+            alarm: replica.alarm(),
             nodes,
         }
     }
@@ -72,7 +72,7 @@ impl Backend for Node {
         wait: Wait,
         timeout: Duration,
     ) -> BoxFuture<'static, Result<Submitted, SubmitError>> {
-        match self.serving().filter(|replica| replica.auditor.alarm().is_none()) {
+        match self.serving().filter(|replica| replica.alarm().is_none()) {
             Some(replica) => replica.router.gateway().submit(raw, wait, timeout).boxed(),
             None => ready(Err(SubmitError::Unavailable)).boxed(),
         }

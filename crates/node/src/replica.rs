@@ -59,4 +59,11 @@ impl Replica {
             events,
         ))
     }
+
+    /// Why this node can give no receipts, and so takes no transactions.
+    pub fn alarm(&self) -> Option<String> {
+        let stalled = || "the log's disk is full, failing or hung".into();
+        let audit = self.auditor.alarm().map(|alarm| alarm.to_string());
+        audit.or_else(|| self.replication.is_stalled().then(stalled))
+    }
 }

@@ -281,9 +281,9 @@ pub fn raise_thread_priority() {
     set_niceness(-10);
 }
 
-/// Leaves the calling thread, and those that it starts, only the time that others do not want.
+/// Makes the calling thread, and those that it starts, yield to others without starving.
 pub fn lower_thread_priority() {
-    set_niceness(19);
+    set_niceness(5);
 }
 
 fn set_niceness(niceness: libc::c_int) {

@@ -5,6 +5,7 @@
 //! lock may block.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicU64;
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,8 @@ pub struct Driver {
     pub peers: Peers,
     pub log: LogReader,
     started: Instant,
+    /// When the write under way will count as stalled: at once if it has failed, never if none is.
+    pub stalled_at_ms: AtomicU64,
     pub wake: Wakers,
 }
 
@@ -73,7 +76,14 @@ impl Driver {
             stopped: false,
         };
         let wake = Wakers::default();
-        Self { state: Mutex::new(state), peers, log, started: Instant::now(), wake }
+        Self {
+            state: Mutex::new(state),
+            peers,
+            log,
+            started: Instant::now(),
+            stalled_at_ms: u64::MAX.into(),
+            wake,
+        }
     }
 
     pub fn now_ms(&self) -> u64 {

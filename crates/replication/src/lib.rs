@@ -14,6 +14,7 @@ mod events;
 mod tail;
 mod writer;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -107,6 +108,12 @@ impl Replication {
     /// The core's view, which the applier may not have reached yet.
     pub fn status(&self) -> Status {
         self.driver.state.lock().core.status()
+    }
+
+    /// Whether the log's disk is full, failing or hung, so that nothing more can be applied here.
+    /// It takes no lock.
+    pub fn is_stalled(&self) -> bool {
+        self.driver.stalled_at_ms.load(Relaxed) <= self.driver.now_ms()
     }
 
     /// Hands over to `to`, or to the best follower, and waits to learn who leads.

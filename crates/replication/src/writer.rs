@@ -2,6 +2,7 @@
 //! share the next.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use forewarn_consensus::LogWrite;
@@ -17,6 +18,8 @@ const GROUP_BYTES_MAX: usize = 4 << 20;
 /// Past this a follower takes no more entries. A leader is bounded by its proposer, and resigns
 /// when its disk stalls.
 const QUEUE_BYTES_MAX: usize = 64 << 20;
+/// Far longer than a leader waits before it resigns, because a stalled node turns clients away.
+const HUNG_MS: u64 = 10_000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -76,6 +79,7 @@ impl Driver {
                 continue;
             };
             let result = MutexGuard::unlocked(&mut state, || {
+                self.stalled_at_ms.fetch_min(self.now_ms() + HUNG_MS, Relaxed);
                 let started = Instant::now();
                 match &group.write {
                     LogWrite::Term(term) => log.set_term(*term),
@@ -84,6 +88,7 @@ impl Driver {
                 }
                 .inspect(|()| durations.record(started.elapsed()))
             });
+            self.stalled_at_ms.store(if result.is_ok() { u64::MAX } else { 0 }, Relaxed);
             match result {
                 Ok(()) => {
                     if std::mem::take(&mut failing) {
