@@ -5,6 +5,8 @@
 //! the part in hand. The half-merged runs that a crash leaves are ordinary runs.
 
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
@@ -71,10 +73,10 @@ fn claim(shared: &Shared, claims: &mut Vec<Claim>) -> Option<Job> {
         let running = claims.iter().filter(|claim| claim.table == table);
         let bytes_max = running.map(|claim| claim.bytes / 2).min().unwrap_or(u64::MAX);
         let chosen = if table == Entries::NUMBER {
-            let (_, newer) = runs.split_last()?;
-            let unfiltered = newer.iter().flat_map(|run| &run.parts).any(|it| it.filter.is_none());
-            choose_with_oldest(&sizes, unfiltered, bytes_max)
-                .or_else(|| choose(&sizes[..newer.len()], bytes_max))
+            let (oldest, newer) = runs.split_last()?;
+            let lacks_filter = |run: &&Run| run.parts.iter().any(|part| part.filter.is_none());
+            let unfiltered = newer.iter().filter(lacks_filter).count();
+            choose_entries(&sizes, unfiltered, unfiltered > 0 && is_linked(oldest), bytes_max)
         } else {
             choose(&sizes, bytes_max)
         }?;
@@ -100,19 +102,40 @@ fn choose(sizes: &[Option<u64>], bytes_max: u64) -> Option<Range<usize>> {
     })
 }
 
-/// The oldest run of entries is the genesis, which nodes share, and then most of the state. It is
-/// rewritten only once newer runs equal it, or a quarter of it if their filters no longer fit in
-/// memory and so cold keys have begun to cost a second read.
-fn choose_with_oldest(
+/// The oldest run of entries is the genesis, and later most of the state, so it is normally left
+/// until newer runs equal it. But each of the `unfiltered` newer runs, whose filters no longer fit
+/// in memory, adds a read to every cold key, and rewriting is cheaper than that. While the oldest
+/// run is `linked`, rewriting it also takes new space, so they are first folded into one.
+fn choose_entries(
     sizes: &[Option<u64>],
-    unfiltered: bool,
+    unfiltered: usize,
+    linked: bool,
     bytes_max: u64,
 ) -> Option<Range<usize>> {
+    let ratio = match (unfiltered, linked) {
+        (0, _) => 1,
+        (_, true) => 4,
+        (_, false) => 64,
+    };
+    let (_, newer) = sizes.split_last()?;
+    fold(sizes, ratio, bytes_max)
+        .or_else(|| fold(newer, 16, bytes_max).filter(|_| unfiltered > 1))
+        .or_else(|| choose(newer, bytes_max))
+}
+
+/// The last run and those before it, if it is at most `ratio` times their size.
+fn fold(sizes: &[Option<u64>], ratio: u64, bytes_max: u64) -> Option<Range<usize>> {
     let free: Vec<u64> = sizes.iter().rev().take(WIDTH.end - 1).map_while(|&size| size).collect();
-    let (&oldest, newer) = free.split_first()?;
+    let (&last, newer) = free.split_first()?;
     let newer: u64 = newer.iter().sum();
-    let rivals = newer * if unfiltered { 4 } else { 1 } >= oldest;
-    (rivals && oldest + newer <= bytes_max).then(|| sizes.len() - free.len()..sizes.len())
+    let worthwhile = newer * ratio >= last && last + newer <= bytes_max;
+    worthwhile.then(|| sizes.len() - free.len()..sizes.len())
+}
+
+/// Whether the genesis folder, another node or a checkpoint shares the run's files.
+fn is_linked(run: &Run) -> bool {
+    let metadata = run.parts.last().and_then(|part| part.file().file.path().metadata().ok());
+    metadata.is_some_and(|metadata| metadata.nlink() > 1)
 }
 
 struct Job {
@@ -135,7 +158,7 @@ impl Job {
                 let oldest = self.has_oldest;
                 self.merge::<Entries>(shared, !oldest, |_, value| !oldest || value != ABSENT)
             } else {
-                let from = shared.keys_kept_from.load(std::sync::atomic::Ordering::Relaxed);
+                let from = shared.keys_kept_from.load(Relaxed);
                 let keep = |tag, block| block >= from || !TagKind::Key.marks(tag);
                 self.merge::<Postings>(shared, true, |key, _| keep(key.tag, key.block))
             }
@@ -221,11 +244,20 @@ mod tests {
     }
 
     #[test]
-    fn the_oldest_run_waits_for_a_rival() {
-        let choose = |newer, unfiltered| {
-            choose_with_oldest(&[Some(1), None, Some(newer), Some(100)], unfiltered, u64::MAX)
-        };
-        assert_eq!((choose(99, false), choose(100, false)), (None, Some(2..4)));
-        assert_eq!((choose(24, true), choose(25, true)), (None, Some(2..4)));
+    fn the_oldest_run_waits_for_a_rival_or_for_filters_to_run_out() {
+        for (unfiltered, linked, enough) in [(0, false, 6400), (1, true, 1600), (1, false, 100)] {
+            let choose = |newer| {
+                let sizes = [Some(1), None, Some(newer), Some(6400)];
+                choose_entries(&sizes, unfiltered, linked, u64::MAX)
+            };
+            assert_eq!((choose(enough - 1), choose(enough)), (None, Some(2..4)));
+        }
+    }
+
+    #[test]
+    fn unfiltered_runs_are_folded_into_one() {
+        let sizes = [Some(10), Some(100), Some(6400)];
+        assert_eq!(choose_entries(&sizes, 1, true, u64::MAX), None);
+        assert_eq!(choose_entries(&sizes, 2, true, u64::MAX), Some(0..2));
     }
 }

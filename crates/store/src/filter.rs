@@ -3,7 +3,7 @@
 //! A Bloom filter cannot answer the second question. This one keeps the keys' order: the top bits
 //! of a key's spot choose a cell of 8 to 16 keys, which stores the next 10 bits and a 6-bit mark.
 //! That takes 18 to 20 bits a key. It is wrong about at most one absent key in 4,000, and one
-//! empty range in 30.
+//! empty range in 60.
 //!
 //! ```text
 //! payload   cell bits u8 | first cell u32 | start count u32 | starts u32... | remainders u16...
