@@ -1,6 +1,6 @@
 # shellcheck shell=bash
-# Sourced by every script: strict mode, the repository's root as the working folder, and the
-# installers. Each installer does nothing when what it installs is already there.
+# Sourced by every script: strict mode, the repository's root as the working folder, and shared
+# steps. Each `need_` step does nothing when what it installs is already there.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 PATH="$HOME/.cargo/bin:$PATH"
@@ -74,6 +74,23 @@ build_release() {
     need_rust
     say "Building (several minutes the first time)"
     cargo build --release --locked --package forewarn
-    # shellcheck disable=SC2034 # For the caller.
     forewarn=$target/release/forewarn
+}
+
+# Starts `$forewarn devnet` in the folder $1, with the other arguments as its flags, and returns
+# once it is ready. Sets `followers` to their URLs. The caller runs stop_cluster when it exits.
+start_cluster() {
+    local line output
+    exec {output}< <(exec "$forewarn" devnet --dir "$@")
+    cluster_pid=$!
+    while IFS= read -r line <&"$output" || exit 1; do
+        echo "$line"
+        [[ $line != "The cluster is ready"* ]] || break
+    done
+    # shellcheck disable=SC2034 # For the caller.
+    mapfile -t followers < <("$forewarn" status --dir "$1" | awk '$2 == "follower" { print "http://" $NF }')
+}
+
+stop_cluster() {
+    if [[ -n ${cluster_pid:-} ]] && kill "$cluster_pid" 2>/dev/null; then wait "$cluster_pid"; fi
 }

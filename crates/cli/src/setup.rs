@@ -254,6 +254,9 @@ fn import(args: &GenesisArgs, dir: &Path, signals: &StopSignals) -> Result<Genes
     }
     drop(line);
     let genesis = importer.join().map_err(|_| anyhow!("the import panicked"))??;
+    if args.state.is_some() && progress.bytes_read.load(Relaxed) == 0 {
+        say("warning: --state is empty; did the program that writes it fail?");
+    }
     let entries = HumanCount(progress.entries_written.load(Relaxed));
     say(format_args!(
         "imported {entries} entries of state in {:.1} s",

@@ -38,7 +38,7 @@ impl AccountFields {
         let Some(name) = &self.unknown else { return Ok(()) };
         let name = scalar::quoted(name);
         Err(format!(
-            "unknown field {name}: an account has address, balance, nonce, code and storage"
+            "unknown field {name}: an account has address, balance, nonce, code and storage, and ignores names that start with _"
         ))
     }
 }

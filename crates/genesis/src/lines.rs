@@ -145,7 +145,11 @@ fn parse_line(line: &[u8]) -> Result<Option<(Address, AccountFields)>, String> {
         return Ok(None);
     }
     let fields: AccountFields = serde_json::from_str(line).map_err(|error| {
-        let advice = if error.is_data() { "" } else { "; each line must be one whole object" };
+        let advice = if error.is_data() && line.starts_with('{') {
+            ""
+        } else {
+            "; each line must be one whole object"
+        };
         format!("{} (column {}){advice}", json_message(&error), error.column())
     })?;
     fields.refuse_unknown()?;

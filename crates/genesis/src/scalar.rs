@@ -53,7 +53,7 @@ pub(crate) fn small_quantity(text: &str) -> Result<u64, String> {
 
 pub(crate) fn address(text: &str) -> Result<Address, String> {
     let digits = hex_digits(text)?;
-    if digits.len() != 40 {
+    if digits.len() != 40 && digits.bytes().all(|digit| digit.is_ascii_hexdigit()) {
         return Err(format!("{} has {} digits, and an address has 40", quoted(text), digits.len()));
     }
     hex::decode_to_array(digits).map(Address::new).map_err(|_| not_hex(text))
