@@ -6,8 +6,7 @@ use alloy_consensus::{Signed, Transaction as _, TxEnvelope, TxLegacy, TxType};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_primitives::{Address, B256, Log, Signature, keccak256};
 use bytes::Bytes;
-use secp256k1::Message;
-use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
+use forewarn_recovery::{Signed, recover, recover_all};
 
 use crate::Refusal;
 
@@ -92,7 +91,26 @@ impl Transaction {
 
     /// Also recovers the [`Self::authorities`], so that the executor's thread never has to.
     pub fn recover_sender(&self) -> Result<Address, Refusal> {
-        let sender = recover(self.envelope.signature(), self.envelope.signature_hash())
+        self.accept_signer(recover(&self.signed()))
+    }
+
+    /// [`Self::recover_sender`] for each, several times faster for eight or more.
+    pub fn recover_senders(transactions: &[&Self]) -> Vec<Result<Address, Refusal>> {
+        let signed: Vec<_> = transactions.iter().map(|transaction| transaction.signed()).collect();
+        transactions
+            .iter()
+            .zip(recover_all(&signed))
+            .map(|(transaction, signer)| transaction.accept_signer(signer))
+            .collect()
+    }
+
+    fn signed(&self) -> Signed {
+        (*self.envelope.signature(), self.envelope.signature_hash())
+    }
+
+    fn accept_signer(&self, signer: Option<Address>) -> Result<Address, Refusal> {
+        let sender = signer
+            .filter(|_| is_canonical(self.envelope.signature()))
             .ok_or_else(|| invalid("invalid sender: invalid transaction v, r, s values"))?;
         self.authorities();
         Ok(sender)
@@ -103,21 +121,17 @@ impl Transaction {
         let Some(list) = self.envelope.authorization_list() else { return &[] };
         self.authorities.get_or_init(|| {
             list.iter()
-                .map(|item| recover(&item.signature().ok()?, item.signature_hash()))
+                .map(|item| {
+                    recover(&(item.signature().ok().filter(is_canonical)?, item.signature_hash()))
+                })
                 .collect()
         })
     }
 }
 
-fn recover(signature: &Signature, hash: B256) -> Option<Address> {
-    // EIP-2: the mirrored signature would give one signed transaction two hashes.
-    if signature.normalize_s().is_some() {
-        return None;
-    }
-    let id = if signature.v() { RecoveryId::One } else { RecoveryId::Zero };
-    let signature = RecoverableSignature::from_compact(&signature.as_bytes()[..64], id).ok()?;
-    let key = signature.recover(Message::from_digest(hash.0)).ok()?;
-    Some(Address::from_raw_public_key(&key.serialize_uncompressed()[1..]))
+/// EIP-2: the mirrored signature would give one signed transaction two hashes.
+fn is_canonical(signature: &Signature) -> bool {
+    signature.normalize_s().is_none()
 }
 
 fn invalid(message: impl Into<String>) -> Refusal {
