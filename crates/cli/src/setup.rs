@@ -14,7 +14,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_block::Genesis;
 use forewarn_config::{
     ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster, parse_cache,
-    parse_share,
+    parse_share, parse_witness_share,
 };
 use forewarn_disk::DiskModel;
 use forewarn_genesis::{GenesisFile, Progress, StateSource};
@@ -57,6 +57,9 @@ pub struct Settings {
     /// How the leader gets cold state into its cache [default: hints]
     #[arg(long)]
     warming: Option<Warming>,
+    /// The most of the cache for checking witnessed hints, up to 0.5; 0 leaves plain key hints [default: 0]
+    #[arg(long, value_name = "SHARE", value_parser = parse_witness_share)]
+    witness_share: Option<f64>,
     /// The share of blocks that followers execute again, from 0 to 1 [default: 0.05]
     #[arg(long, value_name = "SHARE", value_parser = parse_share)]
     audit_share: Option<f64>,
@@ -70,6 +73,7 @@ impl Settings {
         config.cache = self.cache.unwrap_or(config.cache);
         config.disk = self.disk.unwrap_or(config.disk);
         config.warming = self.warming.unwrap_or(config.warming);
+        config.witness_share = self.witness_share.unwrap_or(config.witness_share);
         config.audit_share = self.audit_share.unwrap_or(config.audit_share);
         config.worker_threads = self.worker_threads.map(usize::from).or(config.worker_threads);
     }

@@ -44,6 +44,7 @@ impl NodeConfig {
         let taken = "another listener has this address";
         vec![
             ("cache", check_cache(self.cache)),
+            ("witness_share", check_witness_share(self.witness_share)),
             ("audit_share", check_share(self.audit_share)),
             (
                 "history_blocks",
@@ -163,6 +164,17 @@ fn check_cache(cache: ByteSize) -> Result<(), String> {
 
 fn check_share(share: f64) -> Result<(), String> {
     if (0.0..=1.0).contains(&share) { Ok(()) } else { Err("must be from 0 to 1".into()) }
+}
+
+/// The store and the cache's entries need the rest.
+fn check_witness_share(share: f64) -> Result<(), String> {
+    if (0.0..=0.5).contains(&share) { Ok(()) } else { Err("must be from 0 to 0.5".into()) }
+}
+
+/// Parses a command line's `witness_share` by the file's rules.
+pub fn parse_witness_share(text: &str) -> Result<f64, String> {
+    let share = text.parse().map_err(|_| "must be a number from 0 to 0.5")?;
+    check_witness_share(share).map(|()| share)
 }
 
 /// Parses a command line's cache size by the file's rules.

@@ -10,7 +10,7 @@ use crate::{Faults, NodeConfig, Upkeep};
 
 impl Display for NodeConfig {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
-        let Self { id, audit_share, listen, cluster, logging, faults, .. } = self;
+        let Self { id, witness_share, audit_share, listen, cluster, logging, faults, .. } = self;
         let (cache, disk, warming) = (exact(self.cache), value(self.disk), value(self.warming));
         let history_blocks = optional("history_blocks", self.history_blocks, "25_000_000");
         let worker_threads = optional("worker_threads", self.worker_threads, "4");
@@ -41,6 +41,10 @@ disk = {disk}
 # How this node warms its cache when it leads: "hints" from followers, "self" by speculating on its
 # own threads, or "off", which waits for each cold read.
 warming = {warming}
+
+# When this node leads and its disk is busy, followers send it the values that they have read. This is
+# the most of the cache that goes to checking them, from 0 (hints carry keys only) to 0.5.
+witness_share = {witness_share:?}
 
 # The share of committed blocks that followers execute again to check the leader, from 0 to 1.
 audit_share = {audit_share:?}

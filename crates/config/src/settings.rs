@@ -22,6 +22,9 @@ pub struct NodeConfig {
     pub disk: DiskModel,
     #[serde(default)]
     pub warming: Warming,
+    /// The most of the cache that goes to checking witnessed hints. Zero leaves plain key hints.
+    #[serde(default = "default_witness_share")]
+    pub witness_share: f64,
     /// The share of committed blocks that the followers, between them, execute again.
     #[serde(default = "default_audit_share")]
     pub audit_share: f64,
@@ -115,6 +118,7 @@ impl NodeConfig {
             cache: default_cache(),
             disk: DiskModel::default(),
             warming: Warming::default(),
+            witness_share: default_witness_share(),
             audit_share: default_audit_share(),
             history_blocks: None,
             worker_threads: None,
@@ -169,6 +173,10 @@ impl Default for Logging {
 
 fn default_cache() -> ByteSize {
     ByteSize::gib(1)
+}
+
+fn default_witness_share() -> f64 {
+    0.0
 }
 
 fn default_audit_share() -> f64 {

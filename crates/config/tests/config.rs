@@ -25,6 +25,7 @@ fn faulty() -> NodeConfig {
         faults,
         warming: Warming::Own,
         worker_threads: Some(3),
+        witness_share: 0.25,
         audit_share: 1.0,
         ..example()
     }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, U256};
 use forewarn_config::Faults;
 use forewarn_disk::Priority;
 use forewarn_ledger::{Ledger, View};
-use forewarn_types::{HINT_KEYS_MAX, Hint, HintFault, Key};
+use forewarn_types::wire::Reader;
+use forewarn_types::{Account, HINT_KEYS_MAX, Hint, HintFault, Key, Value, Witness};
 use parking_lot::Mutex;
 
 /// About as many as a payment touches.
@@ -66,6 +67,34 @@ impl Spoiler {
                 samples.keys.extend(entries.into_iter().map(|(key, _)| key));
             },
         );
+    }
+
+    /// Makes each witness lie about the hinted keys, in a way that would change a result.
+    pub fn forge(hint: &mut Hint) {
+        for witness in &mut hint.witnesses {
+            let mut entries: Vec<(Key, Value)> = Vec::new();
+            let decoded = witness.visit(|entry| {
+                let mut reader = Reader::new(entry);
+                entries.extend(reader.read().ok().zip(reader.read().ok()));
+            });
+            decoded.expect("this node made the witness");
+            let hinted = entries.iter().position(|(key, _)| hint.keys.contains(key));
+            match hinted.map(|at| (at, entries[at].1.clone())) {
+                Some((at, _)) if rand::random_ratio(1, 3) => drop(entries.swap_remove(at)),
+                Some((at, Value::Account(account))) => {
+                    entries[at].1 = Value::Account(Account { balance: !account.balance, ..account })
+                }
+                Some((at, slot)) => {
+                    entries[at].1 = Value::Slot(slot.word().wrapping_add(U256::ONE))
+                }
+                // The key is absent, so every hinted slot is claimed to exist.
+                None => {
+                    let slots = hint.keys.iter().filter(|key| matches!(key, Key::Slot(..)));
+                    entries.extend(slots.map(|key| (*key, Value::slot(U256::MAX))));
+                }
+            }
+            *witness = Witness::new(witness.bucket, &entries).unwrap_or_default();
+        }
     }
 
     /// Fills the hint with as many cold keys as it may hold.

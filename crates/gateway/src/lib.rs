@@ -15,6 +15,7 @@ mod faults;
 mod heads;
 mod prepare;
 mod undecided;
+mod witnesses;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -29,7 +30,7 @@ use forewarn_ledger::Ledger;
 use forewarn_rpc::{SubmitError, Submitted, Wait};
 use forewarn_sequencer::protocol::{Message, Reply, Round};
 use forewarn_speculation::Pool;
-use forewarn_types::{NodeId, Refusal};
+use forewarn_types::{NodeId, Refusal, WitnessRequest};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -70,6 +71,8 @@ struct Shared {
     link: Link,
     submissions: Mutex<VecDeque<Submission>>,
     undecided: Mutex<Undecided>,
+    /// The last that any leader asked for.
+    witnesses: Mutex<WitnessRequest>,
 }
 
 impl Shared {
@@ -101,8 +104,14 @@ impl Gateway {
         link: Link,
     ) -> std::io::Result<Self> {
         let undecided = Mutex::new(Undecided::new(rand::random(), Instant::now()));
-        let shared =
-            Arc::new(Shared { ledger, disk, link, submissions: Mutex::default(), undecided });
+        let shared = Arc::new(Shared {
+            ledger,
+            disk,
+            link,
+            submissions: Mutex::default(),
+            witnesses: Mutex::default(),
+            undecided,
+        });
         let spoiler = Arc::new(faults::Spoiler::new(options.faults));
         let for_workers = shared.clone();
         let workers = Pool::start("gateway", options.workers, move || {
@@ -187,7 +196,8 @@ impl Gateway {
     }
 
     /// Takes a leader's announcement.
-    pub fn open(&self, leader: NodeId, term: u64) {
+    pub fn open(&self, leader: NodeId, term: u64, witnesses: WitnessRequest) {
+        *self.shared.witnesses.lock() = witnesses;
         self.shared.undecided.lock().open(leader, term, Instant::now());
         self.shared.forward();
         let unanswered = self.heads.lock().unanswered();

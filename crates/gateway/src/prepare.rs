@@ -10,11 +10,12 @@ use forewarn_disk::Priority;
 use forewarn_evm::{Speculator, precheck};
 use forewarn_ledger::View;
 use forewarn_speculation::{Progress, Speculations, Subject, Work, next_env};
-use forewarn_state::Use;
+use forewarn_state::{Fetch, State, Use, Waiter};
 use forewarn_types::{HINT_KEYS_MAX, Hint, HintFault, Key, Refusal, Transaction, Value};
 
 use crate::faults::Spoiler;
 use crate::undecided::{Prepared, Verdict};
+use crate::witnesses::Gathering;
 use crate::{Shared, Submission};
 
 /// How long after its submission a transaction goes on with whatever hint it has.
@@ -24,6 +25,8 @@ const SPECULATION_GAS_MAX: u64 = 2_000_000;
 /// Past either of these a transaction goes without a hint, rather than add to the queue.
 const DISK_BACKLOG_MAX: Duration = Duration::from_millis(10);
 const PARKED_MAX: usize = 1024;
+/// A bucket can take several reads, so past this the disk is kept for making hints at all.
+const WITNESS_BACKLOG_MAX: Duration = Duration::from_millis(2);
 
 /// A transaction whose hint is being made.
 struct Hinting {
@@ -33,6 +36,9 @@ struct Hinting {
     cost: U256,
     /// The old state that [`HintFault::Lagging`] speculates on.
     lagging: Option<View>,
+    gathering: Option<Gathering>,
+    /// Under [`HintFault::Forged`].
+    forges: bool,
 }
 
 impl Subject for Hinting {
@@ -41,6 +47,19 @@ impl Subject for Hinting {
 
     fn on_cold(&mut self, _: &Key, ordinal: usize) -> Option<Priority> {
         (ordinal + 1 < HINT_KEYS_MAX && !self.prepared.hint.unfunded).then_some(Priority::Needed)
+    }
+
+    fn fetch(
+        &mut self,
+        state: &State,
+        key: &Key,
+        priority: Priority,
+        waiter: &Arc<dyn Waiter>,
+    ) -> Fetch {
+        match &mut self.gathering {
+            Some(gathering) => gathering.fetch(state, key, priority, waiter),
+            None => state.fetch(key, priority, waiter),
+        }
     }
 
     fn on_read(&mut self, key: &Key, value: Value) -> Value {
@@ -88,8 +107,9 @@ impl Preparer {
         let mut prepared = Prepared { hash: transaction.hash, raw, hint, client, room };
         let deadline = at + SPECULATION_TIME_MAX;
         let mut lagging = None;
-        match self.spoiler.fault(at) {
-            None => {}
+        let fault = self.spoiler.fault(at);
+        match fault {
+            None | Some(HintFault::Forged) => {}
             Some(HintFault::Lagging) => {
                 lagging = self.spoiler.old_state(ledger, &mut prepared.hint)
             }
@@ -104,14 +124,25 @@ impl Preparer {
                 return self.prepared.push(prepared);
             }
         }
-        if self.speculations.parked() >= PARKED_MAX || self.shared.disk.backlog() > DISK_BACKLOG_MAX
-        {
+        let backlog = self.shared.disk.backlog();
+        if self.speculations.parked() >= PARKED_MAX || backlog > DISK_BACKLOG_MAX {
             return self.prepared.push(prepared);
         }
+        let (request, forges) = (*self.shared.witnesses.lock(), fault == Some(HintFault::Forged));
+        let wanted =
+            rand::random_range(0..u8::MAX) < request.share && backlog <= WITNESS_BACKLOG_MAX;
+        let gathering =
+            (request.bits > 0 && (wanted || forges)).then(|| Gathering::new(request.bits));
         let envelope = &transaction.envelope;
         let fee = U256::from(envelope.max_fee_per_gas()) * U256::from(envelope.gas_limit());
-        let hinting =
-            Hinting { prepared, sender, cost: fee.saturating_add(envelope.value()), lagging };
+        let hinting = Hinting {
+            prepared,
+            sender,
+            cost: fee.saturating_add(envelope.value()),
+            lagging,
+            gathering,
+            forges,
+        };
         self.speculations.start(hinting, env, Arc::new(transaction), sender, Some(deadline));
     }
 }
@@ -131,10 +162,16 @@ impl Work for Preparer {
     }
 
     fn advance(&mut self) -> Progress {
-        for (Hinting { mut prepared, .. }, mut trace) in self.speculations.advance() {
+        for (Hinting { mut prepared, gathering, forges, .. }, mut trace) in
+            self.speculations.advance()
+        {
             prepared.hint.complete = trace.complete && trace.keys.len() <= HINT_KEYS_MAX;
             trace.keys.truncate(HINT_KEYS_MAX);
             prepared.hint.keys = trace.keys;
+            prepared.hint.witnesses = gathering.map(Gathering::finish).unwrap_or_default();
+            if forges {
+                Spoiler::forge(&mut prepared.hint);
+            }
             self.prepared.push(prepared);
         }
         let now = Instant::now();

@@ -92,7 +92,7 @@ impl Undecided {
     }
 
     pub fn insert(&mut self, prepared: Prepared, now: Instant) {
-        let Prepared { hash, raw, hint, client, room } = prepared;
+        let Prepared { hash, raw, mut hint, client, room } = prepared;
         match self.kept.entry(hash) {
             Entry::Occupied(kept) if kept.get().held && client.wait == Wait::Accepted => {
                 client.tell(Verdict::Held)
@@ -103,9 +103,14 @@ impl Undecided {
                 kept.clients.push(client);
             }
             Entry::Vacant(place) => {
+                // Witnesses go with the first copy only. Kept, they would multiply the memory that
+                // a failover needs, and be stale by its end.
+                let witnesses = std::mem::take(&mut hint.witnesses);
                 let forwarded = Forwarded { hash, raw, hint, patient: false };
                 let sent = self.leader.map(|_| now);
-                self.outbox.extend(sent.map(|_| forwarded.clone()));
+                if sent.is_some() {
+                    self.outbox.push_mut(forwarded.clone()).hint.witnesses = witnesses;
+                }
                 place.insert(Box::new(Kept {
                     forwarded,
                     clients: smallvec![client],

@@ -18,6 +18,8 @@ pub struct Folders {
     pub genesis: PathBuf,
     pub store: PathBuf,
     pub log: PathBuf,
+    /// The file of sums that check witnesses. It holds a secret, so it is never copied.
+    pub sums: PathBuf,
 }
 
 impl Folders {
@@ -26,6 +28,7 @@ impl Folders {
             genesis: data_dir.join("genesis"),
             store: data_dir.join("store"),
             log: data_dir.join("log"),
+            sums: data_dir.join("sums"),
         }
     }
 

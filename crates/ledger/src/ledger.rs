@@ -1,14 +1,15 @@
 //! Opening the ledger, applying entries, and finding blocks and transactions.
 
+use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
 use alloy_primitives::B256;
 use forewarn_block::{Block, Genesis, Lattice, Tip};
-use forewarn_disk::Disk;
+use forewarn_disk::{Disk, Priority};
 use forewarn_log::LogReader;
-use forewarn_state::State;
+use forewarn_state::{History, State, Witnessing};
 use forewarn_store::{Salt, Store, TagKind};
 use forewarn_types::wire::DecodeError;
 use forewarn_types::{ChainSpec, Entry, Payload, Position};
@@ -29,6 +30,8 @@ const OLD_BLOCKS_SHARE: usize = 8;
 pub struct Options {
     /// Everything that holds state: the cache's entries, and the store's buffers and indexes.
     pub cache_bytes: usize,
+    /// The most of that which may go to checking witnesses. With zero, none are checked.
+    pub witness_share: f64,
     /// Decoded blocks. The default holds about five seconds of them at 20,000 payments a second.
     pub blocks_bytes: usize,
     /// Serve state only this many blocks back, and let the store drop the postings for the rest.
@@ -37,7 +40,12 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { cache_bytes: 1 << 30, blocks_bytes: 192 << 20, history_blocks: None }
+        Self {
+            cache_bytes: 1 << 30,
+            witness_share: 0.0,
+            blocks_bytes: 192 << 20,
+            history_blocks: None,
+        }
     }
 }
 
@@ -63,7 +71,13 @@ impl Ledger {
     /// Opens at the store's last flush. The caller applies the entries after [`Self::position`].
     pub fn open(data_dir: &Path, disk: Disk, log: LogReader, options: Options) -> Result<Self> {
         let genesis = read_genesis(data_dir)?;
-        let state = State::open(&Folders::new(data_dir).store, disk, options.cache_bytes)?;
+        let folders = Folders::new(data_dir);
+        let witnessing = (options.witness_share > 0.0).then(|| Witnessing {
+            file: folders.sums,
+            bytes_max: (options.cache_bytes as f64 * options.witness_share) as usize,
+            history: history(genesis.clone(), log.with_priority(Priority::Background)),
+        });
+        let state = State::open(&folders.store, disk, options.cache_bytes, witnessing)?;
         let position = state.store().position();
         let old_bytes = options.blocks_bytes / OLD_BLOCKS_SHARE;
         let shared = Shared {
@@ -298,6 +312,15 @@ pub fn decode_block(spec: &ChainSpec, number: u64, bytes: &[u8]) -> Result<Block
         return Err(damaged(DecodeError("the entry holds a block of another number")));
     }
     Ok(block)
+}
+
+/// Reads the log directly, because the state that keeps it is part of the ledger.
+fn history(genesis: Genesis, log: LogReader) -> History {
+    let read = move |number| match number {
+        0 => Ok(genesis.block()),
+        _ => decode_block(&genesis.spec, number, &log.block(number)?),
+    };
+    Box::new(move |number| read(number).map(|it| (it.hash, it.writes)).map_err(io::Error::other))
 }
 
 /// Fails unless `block` is the child of `head`.

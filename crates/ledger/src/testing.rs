@@ -162,8 +162,12 @@ impl Default for TestChain {
 }
 
 impl TestChain {
-    pub const OPTIONS: Options =
-        Options { cache_bytes: 48 << 20, blocks_bytes: 16 << 20, history_blocks: None };
+    pub const OPTIONS: Options = Options {
+        cache_bytes: 48 << 20,
+        witness_share: 0.0,
+        blocks_bytes: 16 << 20,
+        history_blocks: None,
+    };
 
     /// A chain of [`SPEC`] whose genesis holds the wallets, [`REGISTER`] and `state`.
     pub fn new(state: impl IntoIterator<Item = (Key, Value)>, options: Options) -> Self {

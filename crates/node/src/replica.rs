@@ -8,6 +8,7 @@ use forewarn_gateway::Gateway;
 use forewarn_ledger::Ledger;
 use forewarn_rejoin::{Opened, Server, Standing};
 use forewarn_replication::{Events, Replication, Role};
+use forewarn_types::Warming;
 
 use crate::router::Router;
 use crate::{Node, audit, workers};
@@ -27,6 +28,11 @@ impl Replica {
         let Node { config, disk, peers, site, .. } = node;
         let options = forewarn_ledger::Options {
             cache_bytes: config.cache_bytes(),
+            witness_share: if config.warming == Warming::Hints {
+                config.witness_share
+            } else {
+                0.0
+            },
             history_blocks: config.history_blocks,
             ..Default::default()
         };

@@ -82,7 +82,7 @@ impl Router {
     /// What comes for a sequencer that is gone is dropped. Its gateway sends it to the next leader.
     fn deliver(&self, from: NodeId, message: Message) {
         match message {
-            Message::Open { term } => self.gateway().open(from, term),
+            Message::Open { term, witnesses } => self.gateway().open(from, term, witnesses),
             Message::Replies { round, replies } => self.gateway().replies(round, replies),
             Message::Forward { round, transactions } => match self.sequencer() {
                 Some(sequencer) if self.halted.load(Ordering::Relaxed) => {

@@ -14,7 +14,7 @@ use forewarn_block::Block;
 use forewarn_disk::Priority;
 use forewarn_evm::Unavailable;
 use forewarn_state::Use;
-use forewarn_types::{Key, Refusal, Value, Warming};
+use forewarn_types::{Key, Refusal, Value, Warming, WitnessRequest};
 use metrics::{Counter, counter};
 
 use crate::admission::Class;
@@ -25,6 +25,7 @@ use crate::protocol::{Message, Reply};
 use crate::sealer::Sealers;
 use crate::trust::{Call, Trust};
 use crate::warmer::{Ready, fetch_all};
+use crate::witnesses::Demand;
 use crate::{Cluster, Shared};
 
 /// The least time between blocks. Every block costs each node a write, an fsync and several
@@ -83,6 +84,7 @@ pub(crate) fn start(
             warmed: VecDeque::new(),
             confirming: false,
             beacon_due: now,
+            demand: Demand::new(),
             clock: Duration::ZERO,
         };
         drop(head);
@@ -100,6 +102,7 @@ struct Driver {
     warmed: VecDeque<Ready>,
     confirming: bool,
     beacon_due: Instant,
+    demand: Demand,
     clock: Duration,
 }
 
@@ -199,7 +202,11 @@ impl Driver {
         }
         if now >= self.beacon_due {
             self.beacon_due = now + BEACON_INTERVAL;
-            self.cluster.broadcast(Message::Open { term: host.shared.options.term });
+            let Shared { options, ledger, disk, .. } = &*host.shared;
+            let share = self.demand.steer(disk.load());
+            let witnesses = ledger.state().bucket_bits().map(|bits| WitnessRequest { bits, share });
+            let witnesses = witnesses.unwrap_or_default();
+            self.cluster.broadcast(Message::Open { term: options.term, witnesses });
         }
     }
 }

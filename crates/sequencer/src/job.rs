@@ -14,6 +14,7 @@ use crate::admission::Class;
 use crate::outlet::Route;
 use crate::protocol::Forwarded;
 use crate::trust::{Claim, Trust};
+use crate::witnesses::Tries;
 
 /// Everything in the pipeline together, from admission to the verdict. Ordinary transactions may
 /// take half, which leaves room for those that come again after a failover.
@@ -24,6 +25,7 @@ const OVERHEAD_BYTES: usize = 768;
 /// What the leader knows about one node's hints.
 pub(crate) struct Follower {
     pub trust: Trust,
+    pub tries: Tries,
     /// Hints that were not finished when their transaction had to go.
     pub late: Counter,
 }
@@ -33,6 +35,7 @@ impl Follower {
         let name = id.to_string();
         Self {
             trust: Trust::new(&name),
+            tries: Tries::new(&name, Instant::now()),
             late: counter!("forewarn_hints_late_total", "follower" => name),
         }
     }
@@ -66,6 +69,14 @@ impl Origin {
 pub(crate) struct Charge {
     pub origin: Arc<Origin>,
     bytes: usize,
+}
+
+impl Charge {
+    /// Gives back the share of something that the job has let go of.
+    pub fn release(&mut self, bytes: usize) {
+        self.bytes -= bytes;
+        self.origin.pipeline_bytes.fetch_sub(bytes, Ordering::Relaxed);
+    }
 }
 
 impl Drop for Charge {

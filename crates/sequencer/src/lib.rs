@@ -21,6 +21,7 @@ pub mod protocol;
 mod sealer;
 mod trust;
 mod warmer;
+mod witnesses;
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -118,6 +119,7 @@ impl Sequencer {
     ) -> std::io::Result<Self> {
         let (to_executor, inputs) = crossbeam_channel::unbounded();
         let head = ledger.head();
+        ledger.state().expect_witnesses();
         let shared = Arc::new(Shared {
             options,
             ledger,

@@ -10,7 +10,7 @@
 use alloy_primitives::B256;
 use bytes::Bytes;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
-use forewarn_types::{Hint, Key, Refusal};
+use forewarn_types::{Hint, Key, Refusal, WitnessRequest};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Round {
@@ -36,7 +36,7 @@ pub struct Forwarded {
 impl Forwarded {
     /// Roughly its bytes, in memory and in a message.
     pub fn size(&self) -> usize {
-        self.raw.len() + self.hint.keys.len() * size_of::<Key>()
+        self.raw.len() + self.hint.keys.len() * size_of::<Key>() + self.hint.witness_bytes()
     }
 }
 
@@ -56,7 +56,7 @@ pub enum Message {
     Forward { round: Round, transactions: Vec<Forwarded> },
     AskHead { round: Round, question: u64 },
     // From the leader.
-    Open { term: u64 },
+    Open { term: u64, witnesses: WitnessRequest },
     Replies { round: Round, replies: Vec<Reply> },
 }
 
@@ -138,9 +138,10 @@ impl Wire for Message {
                 round.encode(out);
                 put_varint(out, *question);
             }
-            Self::Open { term } => {
+            Self::Open { term, witnesses } => {
                 out.push(2);
                 put_varint(out, *term);
+                witnesses.encode(out);
             }
             Self::Replies { round, replies } => {
                 out.push(3);
@@ -154,7 +155,7 @@ impl Wire for Message {
         Ok(match reader.byte()? {
             0 => Self::Forward { round: reader.read()?, transactions: reader.read()? },
             1 => Self::AskHead { round: reader.read()?, question: reader.varint()? },
-            2 => Self::Open { term: reader.varint()? },
+            2 => Self::Open { term: reader.varint()?, witnesses: reader.read()? },
             3 => Self::Replies { round: reader.read()?, replies: reader.read()? },
             _ => return Err(DecodeError("unknown kind of gateway message")),
         })

@@ -212,6 +212,9 @@ impl Warmer {
         // executor's scouts find the rest.
         let enough = candidate.tag.class == Class::Doubtful
             || warming == Warming::Hints && self.follow(&hint, &mut candidate, &mut reads);
+        let charge = &mut candidate.tag.charge;
+        charge.origin.follower.tries.spare_reads(state, &hint, &mut reads);
+        charge.release(hint.witness_bytes());
         if enough {
             let to_executor = self.shared.to_executor.clone();
             fetch_all(state, &reads, move || drop(to_executor.send(Input::Warmed(candidate))));

@@ -4,7 +4,7 @@ use alloy_primitives::{Address, B256};
 use bytes::Bytes;
 use forewarn_sequencer::protocol::{Forwarded, Message, Reply, Round};
 use forewarn_types::wire::Wire;
-use forewarn_types::{HINT_KEYS_MAX, Hint, Key, Refusal};
+use forewarn_types::{Bucket, HINT_KEYS_MAX, Hint, Key, Refusal, Witness, WitnessRequest};
 use proptest::prelude::*;
 
 fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 4] {
@@ -15,7 +15,8 @@ fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 4] 
         .cycle()
         .take(keys)
         .collect();
-    let hint = Hint { seen_at: number, keys, complete: true, ..Hint::default() };
+    let witnesses = vec![Witness { bucket: Bucket::of(number, 24), entries: raw.clone().into() }];
+    let hint = Hint { seen_at: number, keys, witnesses, complete: true, ..Hint::default() };
     let replies = vec![
         Reply::Held { hash },
         Reply::Refused {
@@ -36,7 +37,7 @@ fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 4] 
             transactions: vec![Forwarded { hash, raw: raw.into(), hint, patient: true }],
         },
         Message::AskHead { round, question: number },
-        Message::Open { term: number },
+        Message::Open { term: number, witnesses: WitnessRequest { bits: 24, share: number as u8 } },
         Message::Replies { round, replies },
     ]
 }

@@ -21,6 +21,17 @@ pub trait Subject {
     /// number of keys read before.
     fn on_cold(&mut self, key: &Key, ordinal: usize) -> Option<Priority>;
 
+    /// Starts the read of a cold key.
+    fn fetch(
+        &mut self,
+        state: &State,
+        key: &Key,
+        priority: Priority,
+        waiter: &Arc<dyn Waiter>,
+    ) -> Fetch {
+        state.fetch(key, priority, waiter)
+    }
+
     /// Sees each value that is read, and returns the one that the run gets.
     fn on_read(&mut self, key: &Key, value: Value) -> Value;
 }
@@ -142,7 +153,7 @@ impl<S: Subject> Speculations<S> {
             // The cache is asked even about a value that just arrived, so that it sees the use.
             let value = self.state.resident(key, S::USE).or(arrived).or_else(|| {
                 let priority = subject.on_cold(key, keys.len() - 1)?;
-                match self.state.fetch(key, priority, waiter) {
+                match subject.fetch(&self.state, key, priority, waiter) {
                     Fetch::Resident(value) => Some(value),
                     Fetch::Started | Fetch::Joined => {
                         reading = true;

@@ -54,7 +54,7 @@ impl Kinds {
 /// How much an entry has been used, which is all that eviction knows about it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Heat {
-    /// Read from the disk, and not yet really used.
+    /// Read from the disk or a witness, and not yet really used.
     Cold,
     /// Not yet really used, and cost no read.
     Unused,

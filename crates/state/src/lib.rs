@@ -23,7 +23,9 @@ mod shard;
 mod shards;
 #[cfg(test)]
 mod stale_fill_tests;
+mod sums;
 mod sync;
+mod witnesses;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -36,9 +38,12 @@ use forewarn_types::{Key, Position, Value, Write};
 use futures::channel::oneshot;
 
 pub use crate::report::Usage;
-use crate::shard::{Claim, Source};
+use crate::shard::{Claim, Lease, Source};
 pub use crate::shards::Pin;
 use crate::shards::Shards;
+use crate::sums::Sums;
+pub use crate::sums::upkeep::{History, Witnessing};
+pub use crate::witnesses::Witnessed;
 
 /// Why a value is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +110,7 @@ pub struct State<B = Store>(Arc<Inner<B>>);
 struct Inner<B> {
     store: B,
     shards: Arc<Shards>,
+    sums: Option<Arc<Sums>>,
     /// The store's memory at the last `apply`, for the metrics.
     store_bytes: Arc<AtomicUsize>,
 }
@@ -116,22 +122,35 @@ impl<B> Clone for State<B> {
 }
 
 impl State {
-    /// Opens the store in `dir`, and shares `cache_bytes` between it and the cache's entries.
+    /// Opens the store in `dir`, and shares `cache_bytes` among it, the cache's entries, and the
+    /// sums that check witnesses.
     /// Install the metrics recorder first.
-    pub fn open(dir: &Path, disk: Disk, cache_bytes: usize) -> Result<Self> {
+    pub fn open(
+        dir: &Path,
+        disk: Disk,
+        cache_bytes: usize,
+        witnessing: Option<Witnessing>,
+    ) -> Result<Self> {
         let memory_bytes = cache_bytes / 3;
-        let store = Store::open(dir, disk, Options { memory_bytes, ..Options::default() })?;
-        let state = Self::over(store, cache_bytes - memory_bytes);
+        let store = Store::open(dir, disk.clone(), Options { memory_bytes, ..Options::default() })?;
+        let sums = witnessing.map_or(Ok(None), |it| sums::upkeep::start(&store, disk, it))?;
+        let taken_bytes = memory_bytes + sums.as_ref().map_or(0, |sums| sums.bytes());
+        let state = Self::assemble(store, cache_bytes.saturating_sub(taken_bytes), sums);
         report::publish_while_open(&state, cache_bytes);
         Ok(state)
     }
 }
 
 impl<B: Backing> State<B> {
-    /// A cache of `entry_bytes` over an open store, without metrics.
+    /// A cache of `entry_bytes` over an open store, without metrics or witnesses.
     pub fn over(store: B, entry_bytes: usize) -> Self {
+        Self::assemble(store, entry_bytes, None)
+    }
+
+    fn assemble(store: B, entry_bytes: usize, sums: Option<Arc<Sums>>) -> Self {
         let store_bytes = Arc::new(store.memory_bytes().into());
-        Self(Arc::new(Inner { store, shards: Arc::new(Shards::new(entry_bytes)), store_bytes }))
+        let shards = Arc::new(Shards::new(entry_bytes));
+        Self(Arc::new(Inner { store, shards, sums, store_bytes }))
     }
 
     /// For everything but writing, which must go through [`Self::apply`].
@@ -149,6 +168,19 @@ impl<B: Backing> State<B> {
     /// Brings `key` into the cache, without waiting and without counting as a use. Unless the
     /// answer is [`Fetch::Resident`], `waiter` is called exactly once.
     pub fn fetch(&self, key: &Key, priority: Priority, waiter: &Arc<dyn Waiter>) -> Fetch {
+        self.fetch_by(key, priority, waiter, |filler| {
+            self.0.store.get(key, priority, move |loaded| filler.fill(loaded))
+        })
+    }
+
+    /// `read` looks at the store, under a lease. It returns the value, or else uses the filler.
+    fn fetch_by(
+        &self,
+        key: &Key,
+        priority: Priority,
+        waiter: &Arc<dyn Waiter>,
+        read: impl FnOnce(Filler) -> Option<Value>,
+    ) -> Fetch {
         let (shard, hash) = self.0.shards.locate(key);
         let claim = shard.lock().claim(key, hash, priority, waiter);
         let (lease, granted) = match claim {
@@ -157,14 +189,7 @@ impl<B: Backing> State<B> {
             Claim::Granted(lease) => (lease, true),
             Claim::Overtake(lease) => (lease, false),
         };
-        let done = {
-            let shard = shard.clone();
-            move |loaded: Result<Value>| {
-                let waiters = shard.lock().fill(&lease, &loaded, Source::Disk);
-                waiters.iter().for_each(|waiter| waiter.loaded(&lease.key, loaded.clone()));
-            }
-        };
-        let Some(value) = self.0.store.get(key, priority, done) else {
+        let Some(value) = read(Filler { shard: shard.clone(), lease }) else {
             return Fetch::Started;
         };
         let loaded = Ok(value.clone());
@@ -204,9 +229,10 @@ impl<B: Backing> State<B> {
 
     /// Applies a committed block. One thread at a time. On an error nothing has changed.
     pub fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()> {
-        // The other order would let a lease, granted just after its entry was visited, read the
-        // old value from the store and keep it.
+        // Entries come last. Otherwise a lease, granted just after its entry was visited, could get
+        // the old value from the store or from a witness, and keep it.
         self.0.store.apply(position, writes, postings)?;
+        self.0.sums.iter().for_each(|sums| sums.apply(position.block, writes));
         for Write { key, new, .. } in writes {
             let (shard, hash) = self.0.shards.locate(key);
             let waiters = shard.lock().write(key, hash, new);
@@ -224,6 +250,19 @@ impl<B: Backing> State<B> {
     /// Locks each shard in turn, so it is not for a hot path.
     pub fn usage(&self) -> Usage {
         self.0.shards.usage()
+    }
+}
+
+/// Ends a lease with what the disk returned.
+struct Filler {
+    shard: shards::Shared,
+    lease: Lease,
+}
+
+impl Filler {
+    fn fill(self, loaded: Result<Value>) {
+        let waiters = self.shard.lock().fill(&self.lease, &loaded, Source::Disk);
+        waiters.iter().for_each(|waiter| waiter.loaded(&self.lease.key, loaded.clone()));
     }
 }
 

@@ -24,6 +24,8 @@ pub struct Usage {
     pub cold_reads: u64,
     /// Disk reads, whether or not they were ever used.
     pub disk_fills: u64,
+    /// Disk reads that a witness saved.
+    pub witness_fills: u64,
 }
 
 impl Usage {
@@ -34,6 +36,7 @@ impl Usage {
             misses: self.misses + other.misses,
             cold_reads: self.cold_reads + other.cold_reads,
             disk_fills: self.disk_fills + other.disk_fills,
+            witness_fills: self.witness_fills + other.witness_fills,
         }
     }
 }
@@ -45,17 +48,20 @@ pub(crate) fn publish_while_open(state: &State, cache_bytes: usize) {
     let misses = counter!("forewarn_cache_misses_total");
     let cold_reads = counter!("forewarn_cold_reads_total");
     let disk_fills = counter!("forewarn_cache_fills_total", "source" => "disk");
+    let witness_fills = counter!("forewarn_cache_fills_total", "source" => "witness");
+    let sums_bytes = state.0.sums.as_ref().map_or(0, |sums| sums.bytes());
     // The thread never holds the store, whose folder must be free as soon as the state is dropped.
     let shards = Arc::downgrade(&state.0.shards);
     let store_bytes = state.0.store_bytes.clone();
     let publish = move || {
         let mut last = Usage::default();
         while let Some(usage) = shards.upgrade().map(|shards| shards.usage()) {
-            bytes.set((usage.bytes + store_bytes.load(Ordering::Relaxed)) as f64);
+            bytes.set((usage.bytes + sums_bytes + store_bytes.load(Ordering::Relaxed)) as f64);
             hits.increment(usage.hits - last.hits);
             misses.increment(usage.misses - last.misses);
             cold_reads.increment(usage.cold_reads - last.cold_reads);
             disk_fills.increment(usage.disk_fills - last.disk_fills);
+            witness_fills.increment(usage.witness_fills - last.witness_fills);
             last = usage;
             thread::sleep(PUBLISH_EVERY);
         }

@@ -181,6 +181,18 @@ impl Shard {
         }
     }
 
+    /// Takes a value that was proved current while this shard was locked. It ends any lease.
+    pub fn fill_witnessed(&mut self, key: &Key, hash: u32, value: &Value) -> Waiters {
+        let place = self.find_or_add(key, hash);
+        let entry = self.table.entry(place);
+        if !matches!(entry.content(), Content::Unknown | Content::Leased(_)) {
+            return Waiters::new();
+        }
+        entry.heat = Heat::Cold;
+        self.usage.witness_fills += 1;
+        self.put(place, value)
+    }
+
     /// Updates the key's entry, if it has one, and returns the waiters of the lease this voids.
     pub fn write(&mut self, key: &Key, hash: u32, value: &Value) -> Waiters {
         self.table.find(key, hash).map(|place| self.put(place, value)).unwrap_or_default()

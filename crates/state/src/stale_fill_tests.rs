@@ -9,12 +9,13 @@ use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, U256};
 use forewarn_disk::Priority;
-use forewarn_store::Posting;
-use forewarn_types::{Key, Position, Value, Write};
+use forewarn_store::{Posting, Salt};
+use forewarn_types::{Key, Position, Value, Witness, Write};
 use shuttle::thread;
 
+use crate::sums::Sums;
 use crate::sync::Mutex;
-use crate::{Backing, Fetch, Result, State, Use, Waiter};
+use crate::{Backing, Fetch, Result, State, Use, Waiter, Witnessed};
 
 const KEY: Key = Key::Slot(Address::ZERO, B256::ZERO);
 const OTHER: Key = Key::Account(Address::ZERO);
@@ -98,8 +99,12 @@ struct Race {
 impl Race {
     /// A cache of no bytes keeps its newest entry, and evicts it for the next.
     fn new(versions: Versions, planted: bool) -> Self {
+        let sums = Sums::new([7; 16], Salt::default(), 0, 0);
+        sums.add_entry(&KEY, &versions.value(0));
+        sums.declare_complete();
         let layers = Mutex::new(Layers { buffered: None, flushed: versions.value(0) });
-        let state = State::over(SlowStore { layers, reads: Default::default() }, 0);
+        let state =
+            State::assemble(SlowStore { layers, reads: Default::default() }, 0, Some(sums.into()));
         state.0.shards.iter().for_each(|shard| shard.lock().skips_lease_check = planted);
         Self { state, versions, planted, applied: 0.into(), readings: Default::default() }
     }
@@ -122,6 +127,15 @@ impl Race {
     fn finish_read(&self) {
         let completion = self.state.store().reads.lock().remove(&thread::current().id());
         completion.into_iter().for_each(|complete| complete());
+    }
+
+    /// Offers a witness that the key has `value`, and reads what the cache then holds.
+    fn testify(&self, value: Value) {
+        let entries = Vec::from_iter((!value.is_absent()).then_some((KEY, value)));
+        let witness = Witness::new(Default::default(), &entries).unwrap();
+        if self.state.fill_from(&KEY, &[witness]) == Witnessed::Filled {
+            self.read(Priority::Needed);
+        }
     }
 
     fn write(&self) {
@@ -241,4 +255,29 @@ fn a_deposed_leaders_prefetch_never_outlives_the_new_leaders_blocks() {
         write_flush_evict(race);
     }
     holds_only_by_the_lease(REWRITTEN, &[step_down_and_follow, prefetch]);
+}
+
+#[test]
+fn a_witness_never_outlives_a_write_to_its_bucket() {
+    for versions in [REWRITTEN, DELETED, CREATED] {
+        let old_witness: &[fn(&Race)] =
+            &[write_flush_evict, |race| race.testify(race.versions.value(0))];
+        holds_only_by_the_lease(versions, old_witness);
+    }
+}
+
+#[test]
+fn a_witness_from_a_follower_that_is_ahead_fills_nothing_early() {
+    fn testify_early(race: &Race) {
+        race.testify(race.versions.value(1));
+        if race.state.resident(&KEY, Use::Speculative) == Some(race.versions.value(1)) {
+            assert!(race.state.store().layers.lock().buffered.is_some(), "ahead of the store");
+        }
+    }
+    println!("{} schedules", explore(REWRITTEN, false, &[Race::write, testify_early]));
+}
+
+#[test]
+fn a_key_is_never_provably_absent_while_it_is_rewritten() {
+    explore(REWRITTEN, false, &[write_flush_evict, |race| race.testify(Value::Absent)]);
 }

@@ -1,8 +1,14 @@
-//! The lock that guards a shard. In this crate's unit tests it is shuttle's, which explores the
-//! orders in which threads can take it.
+//! What the cache's threads share. In this crate's unit tests these are shuttle's, which explores
+//! the orders in which threads can reach them.
+
+#[cfg(not(test))]
+pub(crate) use std::sync::atomic::AtomicU64;
 
 #[cfg(not(test))]
 pub(crate) use parking_lot::Mutex;
+
+#[cfg(test)]
+pub(crate) use shuttle::sync::atomic::AtomicU64;
 
 #[cfg(test)]
 pub(crate) struct Mutex<T>(shuttle::sync::Mutex<T>);

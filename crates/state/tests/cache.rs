@@ -2,12 +2,11 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, U256};
 use forewarn_disk::Priority;
-use forewarn_state::{Backing, Error, Fetch, Result, State, Use, Waiter};
+use forewarn_state::{Backing, Fetch, Result, State, Use, Waiter};
 use forewarn_store::Posting;
 use forewarn_types::{Account, Key, Position, Value, Write};
 use parking_lot::Mutex;
@@ -159,7 +158,7 @@ fn a_failed_read_reaches_every_waiter_and_is_not_remembered() {
     let fetch = || state.fetch(&slot(1), Priority::Needed, &(answers.clone() as _));
     assert_eq!([fetch(), fetch()], [Fetch::Started, Fetch::Joined]);
     let (_, done) = state.store().reads.lock().pop().unwrap();
-    done(Err(Error::Io { path: Path::new("run").into(), cause: io::Error::other("bad").into() }));
+    done(Err(io::Error::other("bad").into()));
     assert!(matches!(answers.0.lock()[..], [Err(_), Err(_)]));
     assert_eq!(fetch(), Fetch::Started);
 }

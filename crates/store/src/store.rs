@@ -11,11 +11,13 @@ use forewarn_types::{Key, Position, Write};
 use parking_lot::Mutex;
 
 use crate::buffer::{Batch, Buffer};
+use crate::entries::Entries;
 use crate::manifest::Manifest;
 use crate::options::{BUFFER_APPLIES_MAX, FROZEN_MAX};
 use crate::page::length;
 use crate::run::{Part, Run, Tables};
 use crate::shared::{Shared, Version, fit_filters, index_bytes, parts, report};
+use crate::table::Table;
 use crate::{Checkpoint, Error, Options, Posting, Result, Salt, Snapshot, TagKind};
 use crate::{compaction, flush};
 
@@ -205,6 +207,11 @@ impl Store {
         } else {
             damage.alarm = Some(Arc::new(alarm));
         }
+    }
+
+    /// About how large the state is on disk.
+    pub fn entry_bytes(&self) -> u64 {
+        self.shared().version().tables[Entries::NUMBER].iter().map(Run::bytes).sum()
     }
 
     /// The memory in use now, which [`Options::memory_bytes`] bounds.

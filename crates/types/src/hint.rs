@@ -2,11 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Key;
 use crate::wire::{DecodeError, Reader, Wire, put_varint};
+use crate::{Key, Witness};
 
 /// Keys in one hint. A wider transaction travels with a partial hint.
 pub const HINT_KEYS_MAX: usize = 256;
+/// Witnesses in one hint. The leader reads any further cold keys itself.
+pub const HINT_WITNESSES_MAX: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Hint {
@@ -18,6 +20,15 @@ pub struct Hint {
     pub complete: bool,
     /// Whether the sender could not have paid, at that block.
     pub unfunded: bool,
+    /// The buckets of the keys that the follower read from its disk, if the leader asked for them.
+    pub witnesses: Vec<Witness>,
+}
+
+impl Hint {
+    /// Roughly what its witnesses take, in memory and in a message.
+    pub fn witness_bytes(&self) -> usize {
+        self.witnesses.iter().map(|witness| size_of::<Witness>() + witness.entries.len()).sum()
+    }
 }
 
 impl Wire for Hint {
@@ -26,6 +37,7 @@ impl Wire for Hint {
         out.push(self.complete.into());
         out.push(self.unfunded.into());
         self.keys.encode(out);
+        self.witnesses.encode(out);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -34,7 +46,30 @@ impl Wire for Hint {
             complete: reader.flag()?,
             unfunded: reader.flag()?,
             keys: reader.list(HINT_KEYS_MAX)?,
+            witnesses: reader.list(HINT_WITNESSES_MAX)?,
         })
+    }
+}
+
+/// The witnesses that a leader wants.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WitnessRequest {
+    /// The size of its buckets, as in [`crate::Bucket`]. Zero if it cannot check witnesses.
+    pub bits: u8,
+    /// The share of hints that should carry them, in 255ths.
+    pub share: u8,
+}
+
+impl Wire for WitnessRequest {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend([self.bits, self.share]);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        match reader.array()? {
+            [bits @ 0..=32, share] => Ok(Self { bits, share }),
+            _ => Err(DecodeError("a bucket has over 32 bits")),
+        }
     }
 }
 
@@ -67,4 +102,6 @@ pub enum HintFault {
     Wrong,
     /// As many cold keys as a hint may hold.
     Flood,
+    /// The right keys, with witnesses that lie about them.
+    Forged,
 }

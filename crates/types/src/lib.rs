@@ -7,10 +7,12 @@ mod refusal;
 mod state;
 mod transaction;
 pub mod wire;
+mod witness;
 
 pub use chain::{BlockEnv, ChainSpec, Fork};
 pub use entry::{Entry, LogId, Member, Members, NodeId, Payload, Position};
-pub use hint::{HINT_KEYS_MAX, Hint, HintFault, Warming};
+pub use hint::{HINT_KEYS_MAX, HINT_WITNESSES_MAX, Hint, HintFault, Warming, WitnessRequest};
 pub use refusal::Refusal;
 pub use state::{Account, Key, Value, Write};
 pub use transaction::{Outcome, TRANSACTION_BYTES_MAX, TRANSACTION_GAS_MAX, Transaction};
+pub use witness::{Bucket, WITNESS_BYTES_MAX, Witness};

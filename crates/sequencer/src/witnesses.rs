@@ -1,0 +1,145 @@
+//! When the leader asks for witnesses, and whose it looks at.
+
+use std::time::{Duration, Instant};
+
+use forewarn_disk::Priority;
+use forewarn_state::{State, Witnessed};
+use forewarn_types::{Hint, Key};
+use metrics::{Counter, counter};
+use parking_lot::Mutex;
+
+/// A witness costs both ends more CPU than the read that it saves, so the leader's own disk does
+/// as much as it comfortably can.
+const LOAD_WANTED: f32 = 0.8;
+/// At this load there is a queue, and no telling how far demand exceeds the disk.
+const LOAD_SATURATED: f32 = 0.95;
+const UNWITNESSED_MIN: f32 = 1.0 / 64.0;
+const GROWTH_MAX: f32 = 1.1;
+
+/// Time gives a follower one more try this often.
+const TRY_INTERVAL: Duration = Duration::from_millis(125);
+const TRIES_MAX: u32 = 64;
+/// Honest witnesses fail when their bucket is written on the way, so passes earn tries too.
+const PASSES_PER_TRY: u32 = 4;
+
+/// The share of transactions that should come with witnesses.
+pub(crate) struct Demand {
+    /// The leader's reads are roughly proportional to this, so it is steered by ratios.
+    unwitnessed: f32,
+}
+
+impl Demand {
+    pub fn new() -> Self {
+        Self { unwitnessed: 1.0 }
+    }
+
+    /// Takes the disk's load, about ten times a second. Returns the share, in 255ths.
+    pub fn steer(&mut self, load: f32) -> u8 {
+        // The root damps it, since the load is an average over the last period.
+        let factor = (LOAD_WANTED / load).sqrt().min(GROWTH_MAX);
+        let unwitnessed = if load < LOAD_SATURATED { self.unwitnessed * factor } else { 0.0 };
+        self.unwitnessed = unwitnessed.clamp(UNWITNESSED_MIN, 1.0);
+        ((1.0 - self.unwitnessed) * 255.0) as u8
+    }
+}
+
+/// One follower's allowance of failed witnesses. Each is a 2^-64 chance at a forgery.
+pub(crate) struct Tries {
+    /// When time alone will have given back every try.
+    whole_at: Mutex<Instant>,
+    passed: Counter,
+    failed: Counter,
+    bytes: Counter,
+}
+
+impl Tries {
+    pub fn new(follower: &str, now: Instant) -> Self {
+        let outcome = |outcome: &'static str| counter!("forewarn_witnesses_total", "follower" => follower.to_owned(), "outcome" => outcome);
+        Self {
+            whole_at: Mutex::new(now),
+            passed: outcome("passed"),
+            failed: outcome("failed"),
+            bytes: counter!("forewarn_witness_bytes_total", "follower" => follower.to_owned()),
+        }
+    }
+
+    /// Fills what it can from the hint's witnesses, and leaves in `reads` what the disk must bring.
+    pub fn spare_reads(&self, state: &State, hint: &Hint, reads: &mut Vec<(Key, Priority)>) {
+        if !hint.witnesses.is_empty() {
+            self.bytes.increment(hint.witness_bytes() as u64);
+            self.spend(Instant::now(), reads, |(key, _)| state.fill_from(key, &hint.witnesses));
+        }
+    }
+
+    /// Warmers that spend side by side can overdraw, which time then has to repay.
+    fn spend<R>(&self, now: Instant, reads: &mut Vec<R>, mut fill: impl FnMut(&R) -> Witnessed) {
+        let owed = self.whole_at.lock().saturating_duration_since(now);
+        let left = TRIES_MAX.saturating_sub(owed.div_duration_f32(TRY_INTERVAL).ceil() as u32);
+        let (mut passed, mut failed) = (0, 0);
+        reads.retain(|read| {
+            let outcome = if failed < left { fill(read) } else { Witnessed::Untried };
+            passed += u32::from(outcome == Witnessed::Filled);
+            failed += u32::from(outcome == Witnessed::Failed);
+            outcome != Witnessed::Filled
+        });
+        self.passed.increment(passed.into());
+        if failed > 0 || !owed.is_zero() {
+            self.failed.increment(failed.into());
+            let mut whole_at = self.whole_at.lock();
+            let owed = whole_at.saturating_duration_since(now) + TRY_INTERVAL * failed;
+            *whole_at = now + owed.saturating_sub(TRY_INTERVAL * passed / PASSES_PER_TRY);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers a hint of ten witnesses each millisecond. Returns how many were looked at.
+    fn looked_at(tries: &Tries, from: Instant, hints: u32, is_true: fn(u32) -> bool) -> u32 {
+        let mut count = 0;
+        for hint in 0..hints {
+            let now = from + Duration::from_millis(hint.into());
+            tries.spend(now, &mut (0..10).collect(), |index| {
+                count += 1;
+                if is_true(*index) { Witnessed::Filled } else { Witnessed::Failed }
+            });
+        }
+        count
+    }
+
+    #[test]
+    fn a_forger_is_soon_down_to_eight_tries_a_second_and_recovers_when_honest() {
+        let (start, second) = (Instant::now(), Duration::from_secs(1));
+        let tries = Tries::new("3", start);
+        assert_eq!(looked_at(&tries, start, 100, |_| false), TRIES_MAX);
+        assert_eq!(looked_at(&tries, start + second / 10, 1000, |_| false), 8);
+        assert_eq!(looked_at(&tries, start + 2 * second, 1000, |_| true), 10_000);
+    }
+
+    #[test]
+    fn a_follower_whose_witnesses_are_sometimes_stale_keeps_its_tries() {
+        let start = Instant::now();
+        assert_eq!(looked_at(&Tries::new("3", start), start, 5000, |index| index > 0), 50_000);
+    }
+
+    #[test]
+    fn witnesses_are_asked_for_only_while_the_disk_needs_them() {
+        let (mut demand, mut share) = (Demand::new(), 0);
+        // The loads seen while execution needs `needed` times what the disk can do.
+        let mut run = |needed: f32| -> Vec<_> {
+            let tick = |_| {
+                let load = (needed * (1.0 - f32::from(share) / 255.0)).min(1.0);
+                share = demand.steer(load);
+                (load, share)
+            };
+            (0..100).map(tick).collect()
+        };
+        assert!(run(0.7).iter().all(|(_, share)| *share == 0));
+        let burst = run(4.0);
+        assert!(burst[1..].iter().all(|(load, _)| *load < 0.85));
+        assert!(burst[99].0 > 0.75);
+        assert_eq!(run(0.0)[20].1, 0);
+    }
+}

@@ -1,0 +1,167 @@
+//! For each bucket of committed state, the sum of a keyed hash over its entries. A witness with
+//! the same sum is the bucket's contents, but for a chance of 2^-64: journal/witnessed-hints.md
+//! has the argument.
+//!
+//! The sums start at zero when the store opens. From then on `apply` adds every change, while
+//! [`upkeep`] adds the state at the opening. Until it has, they prove nothing.
+//!
+//! Neither the secret nor a sum may ever leave the node.
+
+mod saved;
+pub(crate) mod upkeep;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use forewarn_store::{Salt, prefetch};
+use forewarn_types::wire::{Reader, Wire};
+use forewarn_types::{Bucket, Key, Value, Witness, Write};
+use parking_lot::Mutex;
+use siphasher::sip::SipHasher24;
+
+use crate::sync::AtomicU64;
+
+pub(crate) struct Sums {
+    secret: [u8; 16],
+    salt: Salt,
+    bits: u8,
+    /// Each is read and changed alone, so relaxed order is enough. The shard's lock orders a sum
+    /// with the entries that it covers.
+    sums: Box<[AtomicU64]>,
+    complete: AtomicBool,
+    /// This node has led, so a scan should hurry.
+    wanted: AtomicBool,
+    /// Locked while a block is added, so that whoever holds it sees sums between two blocks.
+    applied: Mutex<Applied>,
+}
+
+#[derive(Clone, Copy)]
+struct Applied {
+    block: u64,
+    /// Since the opening.
+    writes: u64,
+}
+
+/// What a witness says of one key, if its sum turns out to be the bucket's.
+pub(crate) struct Testimony<'a> {
+    ours: &'a AtomicU64,
+    theirs: u64,
+    /// Left encoded until it is believed. Empty if the key has no entry.
+    value: Vec<u8>,
+}
+
+impl Testimony<'_> {
+    /// The key's committed value, if the witness is true at this instant.
+    pub fn verify(&self) -> Option<Value> {
+        (self.ours.load(Ordering::Relaxed) == self.theirs).then(|| match &self.value[..] {
+            [] => Value::Absent,
+            value => Value::decode(&mut Reader::new(value)).expect("this node encoded it too"),
+        })
+    }
+}
+
+impl Sums {
+    /// Incomplete sums, for a store that is at `block`.
+    pub fn new(secret: [u8; 16], salt: Salt, bits: u8, block: u64) -> Self {
+        Self {
+            secret,
+            salt,
+            bits,
+            sums: (0..1usize << bits).map(|_| AtomicU64::new(0)).collect(),
+            complete: AtomicBool::new(false),
+            wanted: AtomicBool::new(false),
+            applied: Mutex::new(Applied { block, writes: 0 }),
+        }
+    }
+
+    pub fn bits(&self) -> u8 {
+        self.bits
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.sums.len() * size_of::<u64>()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.complete.load(Ordering::Acquire)
+    }
+
+    pub fn declare_wanted(&self) {
+        self.wanted.store(true, Ordering::Relaxed);
+    }
+
+    pub fn declare_complete(&self) {
+        self.complete.store(true, Ordering::Release);
+    }
+
+    /// `None` for code, which is in no bucket.
+    #[inline]
+    pub fn bucket(&self, key: &Key) -> Option<Bucket> {
+        (!matches!(key, Key::Code(_))).then(|| Bucket::of(self.salt.place(key), self.bits))
+    }
+
+    /// Adds a block that the store has just taken.
+    pub fn apply(&self, block: u64, writes: &[Write]) {
+        let changes = self.changes(writes);
+        let mut applied = self.applied.lock();
+        changes.into_iter().for_each(|(bucket, change)| self.add(bucket, change));
+        *applied = Applied { block, writes: applied.writes + writes.len() as u64 };
+    }
+
+    /// `None` if the witness is malformed. `bucket` is the key's.
+    pub fn hear(&self, key: &Key, bucket: Bucket, witness: &Witness) -> Option<Testimony<'_>> {
+        let ours = &self.sums[bucket.number as usize];
+        prefetch(ours);
+        let mut prefix = Vec::with_capacity(64);
+        key.encode(&mut prefix);
+        let mut testimony = Testimony { ours, theirs: 0, value: Vec::new() };
+        let visited = witness.visit(|entry| {
+            testimony.theirs = testimony.theirs.wrapping_add(self.hash(entry));
+            if let Some(value) = entry.strip_prefix(&prefix[..]) {
+                testimony.value = value.into();
+            }
+        });
+        visited.ok().map(|()| testimony)
+    }
+
+    /// One number for each write. Taking the old value out in a step of its own would leave a sum
+    /// that proves the key absent.
+    fn changes(&self, writes: &[Write]) -> Vec<(Bucket, u64)> {
+        let mut scratch = Vec::new();
+        let change = |Write { key, old, new }: &Write| {
+            let bucket = self.bucket(key)?;
+            prefetch(&self.sums[bucket.number as usize]);
+            let [old, new] = [old, new].map(|value| self.term(&mut scratch, key, value));
+            Some((bucket, new.wrapping_sub(old)))
+        };
+        writes.iter().filter_map(change).collect()
+    }
+
+    /// What a key with this value adds to its bucket's sum.
+    #[inline]
+    fn term(&self, scratch: &mut Vec<u8>, key: &Key, value: &Value) -> u64 {
+        if value.is_absent() {
+            return 0;
+        }
+        scratch.clear();
+        Witness::put_entry(scratch, key, value);
+        self.hash(scratch)
+    }
+
+    #[inline]
+    fn hash(&self, entry: &[u8]) -> u64 {
+        SipHasher24::new_with_key(&self.secret).hash(entry)
+    }
+
+    #[inline]
+    fn add(&self, bucket: Bucket, change: u64) {
+        self.sums[bucket.number as usize].fetch_add(change, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+impl Sums {
+    /// Adds an entry of the state at the opening.
+    pub fn add_entry(&self, key: &Key, value: &Value) {
+        self.add(self.bucket(key).unwrap(), self.term(&mut Vec::new(), key, value));
+    }
+}

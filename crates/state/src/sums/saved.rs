@@ -1,0 +1,207 @@
+//! The sums on disk, which save a restart from scanning the state.
+//!
+//! ```text
+//! file    "FWSUMS" | version u16 | bits u8 | the store's salt, 16 | secret, 16 | chunks | trailer
+//! chunk   block number u64 | up to 32,768 sums, u64 each
+//! trailer hash of the last chunk's block, 32 | CRC-32 of all that came before, u32
+//! ```
+//!
+//! Numbers are little-endian. Blocks go on being applied during a save, so each chunk is as of a
+//! block of its own. The file is replaced atomically, and losing it costs only a scan.
+
+use std::fs::{self, File};
+use std::io::{self, Write as _};
+use std::ops::RangeInclusive;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use forewarn_disk::{Disk, Priority};
+use forewarn_store::Salt;
+use forewarn_types::wire::{DecodeError, Reader};
+use forewarn_types::{Bucket, Write};
+
+use super::Sums;
+
+const MAGIC: [u8; 8] = *b"FWSUMS\x01\0";
+const HEADER_BYTES: usize = MAGIC.len() + 1 + 16 + 16;
+const CHUNK_BITS: u8 = 15;
+const CHUNKS_PER_READ: usize = 16;
+/// With a sync each, this keeps a save near 20 MB a second, and out of the way of the log's fsync.
+const CHUNKS_PER_WRITE: usize = 4;
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// Sums as they were saved, not yet moved to the store's block.
+pub(super) struct Saved {
+    /// Each chunk's block, ascending.
+    blocks: Vec<u64>,
+    pub last_hash: B256,
+}
+
+impl Saved {
+    pub fn blocks(&self) -> RangeInclusive<u64> {
+        self.blocks[0]..=self.blocks[self.blocks.len() - 1]
+    }
+
+    /// The blocks that lie between some chunk and `target`.
+    pub fn gap(&self, target: u64) -> RangeInclusive<u64> {
+        let (first, last) = self.blocks().into_inner();
+        first.min(target) + 1..=last.max(target)
+    }
+
+    /// Adds `block` to the chunks that need it to reach `target`, and takes it out of those that
+    /// are past `target` by it.
+    pub fn close_gap(&self, sums: &Sums, target: u64, block: u64, writes: &[Write]) {
+        for (bucket, change) in sums.changes(writes) {
+            match (block <= self.block_of(bucket), block <= target) {
+                (false, true) => sums.add(bucket, change),
+                (true, false) => sums.add(bucket, change.wrapping_neg()),
+                _ => {}
+            }
+        }
+    }
+
+    fn block_of(&self, bucket: Bucket) -> u64 {
+        self.blocks[(bucket.number >> CHUNK_BITS) as usize]
+    }
+}
+
+/// Reads a file that has this `salt` and some of `bits`, for a store that is at `block`.
+pub(super) fn load(
+    disk: &Disk,
+    path: &Path,
+    salt: Salt,
+    bits: RangeInclusive<u8>,
+    block: u64,
+) -> io::Result<(Sums, Saved)> {
+    let file = disk.open(path)?;
+    let (mut offset, mut checksum) = (0, crc32fast::Hasher::new());
+    let mut next = |length: usize| {
+        let bytes = disk.read_blocking(&file, offset, length, Priority::Background)?;
+        let before = checksum.clone().finalize();
+        offset += length as u64;
+        checksum.update(&bytes);
+        io::Result::Ok((bytes, before))
+    };
+    let (saved_bits, secret) =
+        parse_header(&next(HEADER_BYTES)?.0, salt, bits).map_err(io::Error::other)?;
+    let sums = Sums::new(secret, salt, saved_bits, block);
+    let mut blocks = Vec::new();
+    for some in sums.sums.chunks(CHUNKS_PER_READ << CHUNK_BITS) {
+        let chunks = some.chunks(1 << CHUNK_BITS);
+        let (bytes, _) = next((some.len() + chunks.len()) * size_of::<u64>())?;
+        let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        for chunk in chunks {
+            blocks.extend(words.next());
+            chunk.iter().zip(&mut words).for_each(|(sum, word)| sum.store(word, Relaxed));
+        }
+    }
+    let last_hash = B256::from_slice(&next(B256::len_bytes())?.0);
+    let (stored, computed) = next(size_of::<u32>())?;
+    if stored != computed.to_le_bytes() || !blocks.is_sorted() {
+        return Err(io::Error::other("its checksum is wrong"));
+    }
+    Ok((sums, Saved { blocks, last_hash }))
+}
+
+fn parse_header(
+    bytes: &[u8],
+    salt: Salt,
+    wanted_bits: RangeInclusive<u8>,
+) -> Result<(u8, [u8; 16]), DecodeError> {
+    let mut reader = Reader::new(bytes);
+    if reader.array()? != MAGIC {
+        return Err(DecodeError("not a file of sums, or of another version"));
+    }
+    let bits = reader.byte()?;
+    if !wanted_bits.contains(&bits) || reader.array()? != salt.0 {
+        return Err(DecodeError("the sums are for another size or another store"));
+    }
+    Ok((bits, reader.array()?))
+}
+
+/// Saves complete sums, slowly. `hash` gives a block's.
+pub(super) fn save(
+    disk: &Disk,
+    path: &Path,
+    sums: &Sums,
+    hash: impl FnOnce(u64) -> io::Result<B256>,
+) -> io::Result<()> {
+    let draft = path.with_added_extension("tmp");
+    // A draft left by a crash may have other permissions, or another writer.
+    let _ = fs::remove_file(&draft);
+    File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+    let mut file = disk.open_for_write(&draft, Priority::Background)?;
+    let mut checksum = crc32fast::Hasher::new();
+    let mut out = [&MAGIC[..], &[sums.bits], &sums.salt.0, &sums.secret].concat();
+    let mut block = 0;
+    for (index, chunk) in sums.sums.chunks(1 << CHUNK_BITS).enumerate() {
+        if index > 0 && index.is_multiple_of(CHUNKS_PER_WRITE) {
+            checksum.update(&out);
+            file.write_all(&out)?;
+            file.sync()?;
+            out.clear();
+            thread::sleep(PAUSE);
+        }
+        let applied = sums.applied.lock();
+        block = applied.block;
+        out.extend(block.to_le_bytes());
+        out.extend(chunk.iter().flat_map(|sum| sum.load(Relaxed).to_le_bytes()));
+    }
+    out.extend(hash(block)?);
+    checksum.update(&out);
+    out.extend(checksum.finalize().to_le_bytes());
+    file.write_all(&out)?;
+    file.sync()?;
+    fs::rename(draft, path)
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::{Address, U256};
+    use forewarn_types::{Key, Value};
+
+    use super::*;
+
+    /// Block `number` sets 64 slots, each in a place of its own, to `number`.
+    fn writes(number: u64) -> Vec<Write> {
+        let [old, new] = [number - 1, number].map(|word| Value::slot(U256::from(word)));
+        let key = |slot: u64| Key::Slot(Address::ZERO, U256::from(slot << 5).into());
+        (0..64).map(|slot| Write { key: key(slot), old: old.clone(), new: new.clone() }).collect()
+    }
+
+    fn sums_at(block: u64) -> Sums {
+        let sums = Sums::new([1; 16], Salt::default(), CHUNK_BITS + 2, 0);
+        (1..=block).for_each(|number| sums.apply(number, &writes(number)));
+        sums
+    }
+
+    fn numbers(sums: &Sums) -> Vec<u64> {
+        sums.sums.iter().map(|sum| sum.load(Relaxed)).collect()
+    }
+
+    #[test]
+    fn chunks_of_different_blocks_all_move_to_the_stores_block() {
+        // The sums' atomics are shuttle's here, and work only inside it.
+        let scheduler = shuttle::scheduler::RoundRobinScheduler::new(1);
+        let mut config = shuttle::Config::new();
+        config.max_steps = shuttle::MaxSteps::None;
+        shuttle::Runner::new(scheduler, config).run(move_chunks);
+    }
+
+    fn move_chunks() {
+        let saved = Saved { blocks: vec![2, 2, 3, 6], last_hash: B256::ZERO };
+        for target in 0..9 {
+            let mut mixed = sums_at(0);
+            for (chunk, block) in saved.blocks.iter().enumerate() {
+                let span = chunk << CHUNK_BITS..(chunk + 1) << CHUNK_BITS;
+                mixed.sums[span.clone()].swap_with_slice(&mut sums_at(*block).sums[span]);
+            }
+            saved.gap(target).for_each(|at| saved.close_gap(&mixed, target, at, &writes(at)));
+            assert!(numbers(&mixed) == numbers(&sums_at(target)), "moving to {target}");
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Sizes the sums, completes them in the background, and saves them now and then.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use alloy_primitives::B256;
+use forewarn_disk::Disk;
+use forewarn_store::{Snapshot, Store};
+use forewarn_types::{Bucket, Write};
+use metrics::gauge;
+
+use super::Sums;
+use super::saved::{self, Saved};
+use crate::Result;
+
+/// About eight entries. Smaller buckets would cost memory, and save little of a witness.
+const BUCKET_BYTES_WANTED: u64 = 512;
+/// Past this a follower reads several pages for each witness, and many are too large to send.
+const BUCKET_BYTES_MAX: u64 = 3 << 10;
+/// Leaves a small state room to grow to 200 MB.
+const BITS_WANTED_MIN: u8 = 16;
+const SCAN_THREADS: usize = 4;
+/// Until the sums are wanted, each thread pauses after this many entries. A scan then takes about a
+/// tenth of a core, and half a minute for each gigabyte.
+const SCAN_STRIDE: u64 = 4096;
+const SCAN_PAUSE: Duration = Duration::from_millis(25);
+/// Saved sums that are further than this from the store take longer to move than to build.
+const GAP_BLOCKS_MAX: u64 = 200_000;
+/// Writes between saves. A save then adds about 2% to what the log has written.
+const WRITES_PER_SUM_SAVED: u64 = 2;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Gives the hash and the writes of a committed block that the log holds. It may block.
+pub type History = Box<dyn Fn(u64) -> io::Result<(B256, Vec<Write>)> + Send>;
+
+/// What a node needs in order to check witnesses when it leads.
+pub struct Witnessing {
+    /// Holds this node's secret. It must never be copied to another.
+    pub file: PathBuf,
+    /// The most that the sums may take out of the cache.
+    pub bytes_max: usize,
+    pub history: History,
+}
+
+/// Whether a witness of one of these buckets is worth making.
+pub(crate) fn are_small_enough(store: &Store, bits: u8) -> bool {
+    store.entry_bytes() >> bits <= BUCKET_BYTES_MAX
+}
+
+/// Where the state at the opening comes from.
+enum Opening {
+    Scan(Snapshot),
+    Saved(Saved),
+}
+
+/// Call it before anything is applied. `None` if the sums would be of no use in that memory.
+pub(crate) fn start(store: &Store, disk: Disk, options: Witnessing) -> Result<Option<Arc<Sums>>> {
+    let Witnessing { file, bytes_max, history } = options;
+    let bits_max = (bytes_max / size_of::<u64>()).max(1).ilog2().min(32) as u8;
+    let wanted = (store.entry_bytes() / BUCKET_BYTES_WANTED).max(1).ilog2() as u8;
+    let bits = wanted.max(BITS_WANTED_MIN).min(bits_max);
+    if !are_small_enough(store, bits) {
+        tracing::warn!("witnessed hints are off: the state is too large for their share of cache");
+        return Ok(None);
+    }
+    let upkeep = Upkeep { disk, file, history, opened_at: store.position().block };
+    let (sums, opening) = match upkeep.load(store, bits, bits_max) {
+        Ok((sums, saved)) => (sums, Opening::Saved(saved)),
+        Err(error) => {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::warn!(%error, file = %upkeep.file.display(), "not using the saved sums");
+            }
+            let sums = Sums::new(rand::random(), store.salt(), bits, upkeep.opened_at);
+            (sums, Opening::Scan(store.snapshot()?))
+        }
+    };
+    let sums = Arc::new(sums);
+    let weak = Arc::downgrade(&sums);
+    thread::Builder::new().name("sums".into()).spawn(move || upkeep.run(&weak, opening))?;
+    Ok(Some(sums))
+}
+
+struct Upkeep {
+    disk: Disk,
+    file: PathBuf,
+    history: History,
+    opened_at: u64,
+}
+
+impl Upkeep {
+    fn load(&self, store: &Store, bits: u8, bits_max: u8) -> io::Result<(Sums, Saved)> {
+        // A state that has grown only a little keeps its sums.
+        let least = bits.saturating_sub(u8::from(are_small_enough(store, bits.saturating_sub(1))));
+        let (sums, saved) =
+            saved::load(&self.disk, &self.file, store.salt(), least..=bits_max, self.opened_at)?;
+        let gap = saved.gap(self.opened_at);
+        if gap.end().saturating_sub(*gap.start()) > GAP_BLOCKS_MAX {
+            return Err(io::Error::other("they are too old"));
+        }
+        if (self.history)(*saved.blocks().end())?.0 != saved.last_hash {
+            return Err(io::Error::other("they are of another chain"));
+        }
+        Ok((sums, saved))
+    }
+
+    fn run(self, weak: &Weak<Sums>, opening: Opening) {
+        let (ready, started) = (gauge!("forewarn_witness_sums_ready"), Instant::now());
+        ready.set(0);
+        let Some(sums) = weak.upgrade() else { return };
+        let scanned = matches!(opening, Opening::Scan(_));
+        let completed = match opening {
+            Opening::Scan(snapshot) => scan(&sums, &snapshot).map(|()| 0),
+            Opening::Saved(saved) => self.close_gap(&sums, &saved),
+        };
+        let unsaved_writes = match completed {
+            Ok(writes) => writes,
+            Err(error) => {
+                tracing::warn!(%error, "witnessed hints are off until a restart");
+                // The next start then scans, and does not meet the same damaged block.
+                let _ = std::fs::remove_file(&self.file);
+                return;
+            }
+        };
+        sums.declare_complete();
+        ready.set(1);
+        tracing::info!(scanned, bits = sums.bits, took = ?started.elapsed(), "ready for witnesses");
+        let period = WRITES_PER_SUM_SAVED << sums.bits;
+        let mut due = if scanned { 0 } else { period.saturating_sub(unsaved_writes) };
+        drop(sums);
+        while let Some(sums) = weak.upgrade() {
+            let writes = sums.applied.lock().writes;
+            if writes >= due {
+                due = writes + period;
+                let hash = |block| Ok((self.history)(block)?.0);
+                if let Err(error) = saved::save(&self.disk, &self.file, &sums, hash) {
+                    tracing::warn!(%error, file = %self.file.display(), "cannot save the sums");
+                }
+            }
+            drop(sums);
+            thread::sleep(LOOK_EVERY);
+        }
+    }
+
+    /// Returns the number of writes that it took.
+    fn close_gap(&self, sums: &Sums, saved: &Saved) -> io::Result<u64> {
+        saved.gap(self.opened_at).try_fold(0, |count, block| {
+            let (_, writes) = (self.history)(block)?;
+            saved.close_gap(sums, self.opened_at, block, &writes);
+            Ok(count + writes.len() as u64)
+        })
+    }
+}
+
+/// The entries of one bucket come together, so they are added together.
+#[derive(Default)]
+struct Tally {
+    bucket: Bucket,
+    sum: u64,
+    entries: u64,
+    scratch: Vec<u8>,
+}
+
+fn scan(sums: &Arc<Sums>, snapshot: &Snapshot) -> io::Result<()> {
+    let tallies = snapshot.scan(SCAN_THREADS, |tally: &mut Tally, key, value| {
+        let Some(bucket) = sums.bucket(key) else { return };
+        if bucket != tally.bucket {
+            sums.add(tally.bucket, std::mem::take(&mut tally.sum));
+            tally.bucket = bucket;
+        }
+        tally.sum = tally.sum.wrapping_add(sums.term(&mut tally.scratch, key, value));
+        tally.entries += 1;
+        // A state that was closed should not be kept waiting for its memory either.
+        let may_dawdle = || !sums.wanted.load(Relaxed) && Arc::strong_count(sums) > 1;
+        if tally.entries.is_multiple_of(SCAN_STRIDE) && may_dawdle() {
+            thread::sleep(SCAN_PAUSE);
+        }
+    });
+    tallies.map_err(io::Error::other)?.iter().for_each(|tally| sums.add(tally.bucket, tally.sum));
+    Ok(())
+}
