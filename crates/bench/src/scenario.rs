@@ -95,7 +95,7 @@ impl Scenario {
             }
             Self::HintFaults => {
                 add("honest", SATURATED_HEAVY, "self off hints");
-                for fault in ["missing", "late", "lagging", "wrong", "flood"] {
+                for fault in ["missing", "late", "lagging", "wrong", "flood", "forged"] {
                     for (who, followers) in [("one", "--faulty-followers 1"), ("all", "")] {
                         for (when, period) in [("steady", ""), ("toggled", &toggled)] {
                             let flags = format!(

@@ -69,9 +69,10 @@ impl Spoiler {
         );
     }
 
-    /// Makes each witness lie about the hinted keys, in a way that would change a result.
+    /// Makes half of the witnesses lie about the hinted keys, in a way that would change a result.
+    /// The true ones among them earn the forger more tries.
     pub fn forge(hint: &mut Hint) {
-        for witness in &mut hint.witnesses {
+        for witness in hint.witnesses.iter_mut().filter(|_| rand::random()) {
             let mut entries: Vec<(Key, Value)> = Vec::new();
             let decoded = witness.visit(|entry| {
                 let mut reader = Reader::new(entry);

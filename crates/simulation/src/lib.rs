@@ -4,7 +4,7 @@
 //! |---|---|
 //! | The consensus core and its codec | Clocks, disks, the network, and the threads of the driver |
 //! | The executor, its scouts, and the outlet that holds refusals back | Clients, gateways, warmers and the cache |
-//! | The EVM, sealing and the block codec | The state store: a map in memory |
+//! | The EVM, sealing, the block codec, and the sums that check witnesses | The state store: a map in memory |
 //!
 //! `storm` draws a cluster and its faults from a seed. Tests that need a particular story drive a
 //! `World` themselves. Either way, every step is checked against each `Promise`. `model` stands

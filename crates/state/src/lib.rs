@@ -41,8 +41,8 @@ pub use crate::report::Usage;
 use crate::shard::{Claim, Lease, Source};
 pub use crate::shards::Pin;
 use crate::shards::Shards;
-use crate::sums::Sums;
 pub use crate::sums::upkeep::{History, Witnessing};
+pub use crate::sums::{Sums, Testimony};
 pub use crate::witnesses::Witnessed;
 
 /// Why a value is wanted.

@@ -100,7 +100,7 @@ impl Race {
     /// A cache of no bytes keeps its newest entry, and evicts it for the next.
     fn new(versions: Versions, planted: bool) -> Self {
         let sums = Sums::new([7; 16], Salt::default(), 0, 0);
-        sums.add_entry(&KEY, &versions.value(0));
+        sums.apply(0, &[Write { key: KEY, old: Value::Absent, new: versions.value(0) }]);
         sums.declare_complete();
         let layers = Mutex::new(Layers { buffered: None, flushed: versions.value(0) });
         let state =

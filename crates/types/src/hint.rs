@@ -102,6 +102,6 @@ pub enum HintFault {
     Wrong,
     /// As many cold keys as a hint may hold.
     Flood,
-    /// The right keys, with witnesses that lie about them.
+    /// The right keys, with witnesses of which half lie about them.
     Forged,
 }

@@ -4,6 +4,7 @@
 mod books;
 mod replica;
 mod sequencer;
+mod witnesses;
 mod workload;
 
 pub use books::Books;
@@ -23,4 +24,6 @@ pub enum WiringBug {
     ForgetWritesEarly,
     /// A fill installs the value from when its read began, as if there were no lease.
     StaleFill,
+    /// A witness is believed without comparing its sum.
+    TrustWitness,
 }

@@ -15,7 +15,7 @@ use forewarn_sequencer::Cluster;
 use forewarn_sequencer::executor::{Candidate, Cut, Executor, Host, Miss, Ticket};
 use forewarn_sequencer::outlet::{Batch, Outlet};
 use forewarn_sequencer::protocol::{Message, Reply};
-use forewarn_state::Use;
+use forewarn_state::{Sums, Use};
 use forewarn_types::{Key, NodeId, Refusal, Value, Write};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -23,6 +23,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use super::books::Submission;
+use super::witnesses::{self, Witnessed};
 use super::workload::{NONCES, WORKLOAD};
 use super::{Books, Replica, WiringBug};
 use crate::checkers::Checked;
@@ -46,6 +47,7 @@ pub struct Sequencer {
 /// Reads under way, with the values that their keys had at the start.
 pub struct Fill {
     reads: Vec<(Key, Value)>,
+    witnessed: Option<Witnessed>,
     ticket: Option<Ticket>,
 }
 
@@ -59,6 +61,7 @@ pub struct Turn {
 struct Desk {
     bug: Option<WiringBug>,
     cache: BTreeMap<Key, Value>,
+    sums: Sums,
     tip: Tip,
     sealed: BTreeMap<u64, B256>,
     outlet: Arc<Outlet>,
@@ -97,6 +100,7 @@ impl Sequencer {
         let desk = Desk {
             bug,
             cache: BTreeMap::new(),
+            sums: witnesses::sums(term, replica),
             tip: replica.tip(),
             sealed: BTreeMap::new(),
             outlet: Arc::new(Outlet::new(postbox.clone(), head.number())),
@@ -151,7 +155,10 @@ impl Sequencer {
             1 => WORKLOAD.keys.sample(rng, 8).copied().collect(),
             _ => vec![Key::Account(sender.address), Key::Account(SPEC.coinbase)],
         };
-        self.desk.fills.push(Fill::start(hint, None, replica));
+        let witnessed = hint.choose(rng).filter(|_| rng.random_bool(0.5));
+        let witnessed =
+            witnessed.and_then(|key| Witnessed::new(*key, &self.desk.sums, replica, rng));
+        self.desk.fills.push(Fill { witnessed, ..Fill::start(hint, None, replica) });
         let tag = self.submissions.len();
         self.executor.admit(Candidate::new(transaction.clone(), sender.address, tag));
         let after = books.transactions();
@@ -159,6 +166,13 @@ impl Sequencer {
     }
 
     pub fn filled(&mut self, fill: Fill, replica: &Replica) {
+        if let Some(witnessed) = fill.witnessed {
+            let planted = self.desk.bug == Some(WiringBug::TrustWitness);
+            let value = witnessed.verify(&self.desk.sums).or(planted.then_some(witnessed.claim));
+            value
+                .into_iter()
+                .for_each(|value| _ = self.desk.cache.entry(witnessed.key).or_insert(value));
+        }
         for (key, stale) in fill.reads {
             let planted = self.desk.bug == Some(WiringBug::StaleFill);
             self.desk.cache.entry(key).or_insert(if planted { stale } else { replica.value(&key) });
@@ -181,6 +195,7 @@ impl Sequencer {
 
     /// The replica has applied the entry at `index`, which made these writes.
     pub fn applied(&mut self, index: u64, writes: &[Write], replica: &Replica) {
+        self.desk.sums.apply(replica.head().number(), writes);
         for write in writes {
             self.desk.cache.entry(write.key).and_modify(|value| *value = write.new.clone());
         }
@@ -204,7 +219,11 @@ impl Sequencer {
 
 impl Fill {
     fn start(keys: Vec<Key>, ticket: Option<Ticket>, replica: &Replica) -> Self {
-        Self { reads: keys.into_iter().map(|key| (key, replica.value(&key))).collect(), ticket }
+        Self {
+            reads: keys.into_iter().map(|key| (key, replica.value(&key))).collect(),
+            witnessed: None,
+            ticket,
+        }
     }
 }
 

@@ -125,6 +125,11 @@ fn a_payment_applied_twice_is_caught() {
 }
 
 #[test]
+fn a_witness_taken_on_trust_is_caught() {
+    assert_caught(in_wiring(WiringBug::TrustWitness), Promise::Replayable);
+}
+
+#[test]
 fn a_stale_fill_is_caught() {
     assert_caught(in_wiring(WiringBug::StaleFill), Promise::Replayable);
 }

@@ -20,7 +20,8 @@ use siphasher::sip::SipHasher24;
 
 use crate::sync::AtomicU64;
 
-pub(crate) struct Sums {
+/// [`crate::State`] keeps its own. Only a simulation needs to make one.
+pub struct Sums {
     secret: [u8; 16],
     salt: Salt,
     bits: u8,
@@ -42,7 +43,7 @@ struct Applied {
 }
 
 /// What a witness says of one key, if its sum turns out to be the bucket's.
-pub(crate) struct Testimony<'a> {
+pub struct Testimony<'a> {
     ours: &'a AtomicU64,
     theirs: u64,
     /// Left encoded until it is believed. Empty if the key has no entry.
@@ -155,13 +156,5 @@ impl Sums {
     #[inline]
     fn add(&self, bucket: Bucket, change: u64) {
         self.sums[bucket.number as usize].fetch_add(change, Ordering::Relaxed);
-    }
-}
-
-#[cfg(test)]
-impl Sums {
-    /// Adds an entry of the state at the opening.
-    pub fn add_entry(&self, key: &Key, value: &Value) {
-        self.add(self.bucket(key).unwrap(), self.term(&mut Vec::new(), key, value));
     }
 }
