@@ -108,13 +108,13 @@ With 340 MiB for the store:
 
 - The state is 71 GB of slots like these, and its index 69 MB. Filters cover about 32 M written
   keys. At 66,000 new keys a second, the oldest run is rewritten every eight minutes, for about
-  290 MB/s of reading and writing. Tripling the store's memory makes that five times rarer. Before
+  290 MB/s of reading and writing. Tripling the store's memory makes that four times rarer. Before
   the first rewrite, a cold key costs up to two reads.
 - 600 billion transactions at eight postings each take 38 TB. A test of the merge policy over five
   million flushes never has more than 34 runs, and rewrites a posting at most 11 times.
 - Memory stays within the budget. The price is that **an unknown hash costs about 30 reads** by
   then, and a key's next posting up to that (`ours-small` measured 6-8 and 6-7). Only the last
-  12 M or so transactions are filtered. Polls for pending transactions must be answered from memory.
+  10 M or so transactions are filtered. Polls for pending transactions must be answered from memory.
 - The history window drops postings only when their run is next merged, so an old run's can linger.
 
 ## Not tested
