@@ -22,7 +22,6 @@ const NOT_SERVED = {
   eth_config: "it describes fork schedules and system contracts, and there are none",
   eth_capabilities: "not written",
   eth_fillTransaction: "not written",
-  eth_getStorageValues: "not written",
   eth_simulateV1: "not written",
 };
 
@@ -71,6 +70,7 @@ async function calls() {
     ["eth_feeHistory", "0x4", "latest", [10, 90]],
     ["eth_getBlockByNumber", "earliest", false],
     ["eth_getStorageAt", token.address, "0x2", "latest"],
+    ["eth_getStorageValues", { [token.address]: ["0x02"] }],
     ["eth_sendRawTransaction", raw],
     ...["eth_getBalance", "eth_getTransactionCount", "eth_getCode"].map((method) => [method, token.address, "latest"]),
     ...["eth_call", "eth_estimateGas", "eth_createAccessList"].map((method) => [method, { from, ...transfer(1n) }]),

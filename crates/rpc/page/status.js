@@ -74,10 +74,10 @@ function cacheHits(node) {
   return hits / (hits + rate(node, "forewarn_cache_misses_total"));
 }
 
-/** What became of hinted keys at the leader: one follower's, or everyone's. */
-function hints(leader, labels = {}) {
+/** What became of the keys that these followers hinted. The leader's own guesses are "self"'s. */
+function hints(leader, followers) {
   const [used, wasted, ignored] = ["used", "wasted", "ignored"].map((outcome) =>
-    rate(leader, HINT_KEYS, { ...labels, outcome }),
+    followers.reduce((keys, follower) => keys + rate(leader, HINT_KEYS, { follower, outcome }), 0),
   );
   return { used, wasted, ignored, all: used + wasted + ignored };
 }
@@ -137,7 +137,7 @@ function row(id, node, leader) {
   // The leader knows what a node has not received, and the node what it has not applied.
   const lags = [leader?.nodes.find((seen) => seen.id === id)?.lag, node?.lag];
   const load = total(node, "forewarn_disk_load");
-  const { used, wasted, ignored, all } = hints(leader, { follower: id });
+  const { used, wasted, ignored, all } = hints(leader, id === leader?.id ? [id, "self"] : [id]);
   const cells = [
     [`${id}`],
     [element("span", look, role)],
@@ -177,7 +177,7 @@ function show(reports) {
   const payments = rate(front, "forewarn_transactions_applied_total");
   const latency = receiptMs(nodes, 0.99);
   const refused = sum(nodes.map((node) => rate(node, "forewarn_refusals_total")));
-  const { used, wasted, all } = hints(leader);
+  const { used, wasted, all } = hints(leader, members);
   showTile("payments", format(payments), `${format(refused)} refused a second`);
   showTile("latency", ms(latency), `median ${ms(receiptMs(nodes, 0.5))}`);
   showTile("head", format(front.head), `${format(growth(front, ({ head }) => head))} blocks a second`);

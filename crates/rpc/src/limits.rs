@@ -38,11 +38,16 @@ pub(crate) const WORK_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) const FEE_HISTORY_BLOCKS_MAX: u64 = 1_024;
 pub(crate) const FEE_HISTORY_PERCENTILES_MAX: usize = 100;
-/// Addresses, or alternatives for one topic, in a log filter.
+/// Addresses and topics in one log filter, all together.
 pub(crate) const FILTER_TERMS_MAX: usize = 1_000;
-/// Filters that one node keeps, and how long it keeps one that nobody polls.
-pub(crate) const FILTERS_MAX: usize = 4_096;
+/// Filters and subscriptions that one node keeps. Each counts once more for every
+/// [`WATCH_TERMS`] of its terms, which bounds their memory to some tens of megabytes.
+pub(crate) const WATCHES_MAX: usize = 16_384;
+pub(crate) const WATCH_TERMS: usize = 32;
+/// How long a filter that nobody polls is kept.
 pub(crate) const FILTER_LIFETIME: Duration = Duration::from_secs(300);
+/// Slots in one `eth_getStorageValues`, as in geth.
+pub(crate) const STORAGE_VALUES_MAX: usize = 1_024;
 
 /// Subscriptions on one WebSocket.
 pub(crate) const SUBSCRIPTIONS_MAX: usize = 128;

@@ -1,13 +1,20 @@
 //! JSON-RPC 2.0 framing: splits a body into calls without copying it, and wraps their answers.
 
 use std::borrow::Cow;
+use std::fmt;
 
+use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
 use crate::error::{Error, Result};
 use crate::json::Json;
+
+/// One more than any method takes, which is enough to say "too many".
+const PARAMS_KEPT: usize = 5;
+
+type Elements<'a> = SmallVec<[&'a RawValue; PARAMS_KEPT]>;
 
 pub(crate) enum Body<'a> {
     Single(Call<'a>),
@@ -40,8 +47,8 @@ impl<'a> Body<'a> {
         if !text.starts_with('[') {
             return Call::parse(text).map(Self::Single);
         }
-        let calls: Vec<&RawValue> = serde_json::from_str(text).map_err(Error::parse)?;
-        match calls.len() {
+        let (calls, count) = elements(text, calls_max).map_err(Error::parse)?;
+        match count {
             0 => Err(Error::invalid_request("empty batch")),
             count if count > calls_max => Err(Error::invalid_request(format_args!(
                 "batch too large: {count} calls, limit {calls_max}"
@@ -73,9 +80,8 @@ impl<'a> Call<'a> {
         if self.id.is_some_and(|id| id.get().starts_with(['{', '[', 't', 'f'])) {
             return Err(invalid("the id must be a string, a number or null"));
         }
-        let params = self.params.map_or(Ok(SmallVec::new()), |params| {
-            serde_json::from_str(params.get()).map_err(|_| Error::invalid_params("non-array args"))
-        })?;
+        let params = elements(self.params.map_or("[]", RawValue::get), PARAMS_KEPT);
+        let (params, _) = params.map_err(|_| Error::invalid_params("non-array args"))?;
         Ok((method, Params(params)))
     }
 
@@ -105,6 +111,38 @@ pub(crate) fn refusal(error: Error) -> Json {
     json
 }
 
+/// The first `kept` elements of an array, and how many it has. Keeping them all would let a body
+/// of `1,1,1…` take eight times its size.
+fn elements(text: &str, kept: usize) -> serde_json::Result<(Elements<'_>, usize)> {
+    struct First(usize);
+
+    impl<'a> Visitor<'a> for First {
+        type Value = (Elements<'a>, usize);
+
+        fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
+            out.write_str("an array")
+        }
+
+        fn visit_seq<A: SeqAccess<'a>>(
+            self,
+            mut array: A,
+        ) -> std::result::Result<Self::Value, A::Error> {
+            let (mut first, mut count) = (Elements::new(), 0);
+            while let Some(element) = array.next_element()? {
+                count += 1;
+                if count <= self.0 {
+                    first.push(element);
+                }
+            }
+            Ok((first, count))
+        }
+    }
+
+    let mut parser = serde_json::Deserializer::from_str(text);
+    let elements = parser.deserialize_seq(First(kept))?;
+    parser.end().map(|()| elements)
+}
+
 fn string(value: &RawValue) -> Option<Cow<'_, str>> {
     let text = value.get().strip_prefix('"')?.strip_suffix('"')?;
     if text.contains('\\') {
@@ -115,7 +153,7 @@ fn string(value: &RawValue) -> Option<Cow<'_, str>> {
 }
 
 /// A call's arguments, by position.
-pub(crate) struct Params<'a>(SmallVec<[&'a RawValue; 4]>);
+pub(crate) struct Params<'a>(Elements<'a>);
 
 impl<'a> Params<'a> {
     pub fn at_most(&self, count: usize) -> Result<&Self> {

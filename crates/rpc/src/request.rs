@@ -60,7 +60,7 @@ impl Api {
             limits,
             pools: Pools::new(),
             relay: Relay::start(backend.clone(), api.clone()),
-            filters: Filters::default(),
+            filters: Filters::new(),
             feeds,
             submit_metrics: SubmitMetrics::new(),
             leader_head: LeaderHead::start(backend.clone()),

@@ -67,6 +67,7 @@ pub struct Sandbox<'v> {
     block: BlockOverrides,
     state: Overlay<'v>,
     gas_max: u64,
+    traced_bytes: usize,
 }
 
 impl<'v> Sandbox<'v> {
@@ -79,7 +80,14 @@ impl<'v> Sandbox<'v> {
         deadline: Instant,
     ) -> Self {
         let state = Overlay::new(view, deadline);
-        Self { spec: spec.clone(), env, block: BlockOverrides::default(), state, gas_max }
+        Self {
+            spec: spec.clone(),
+            env,
+            block: BlockOverrides::default(),
+            state,
+            gas_max,
+            traced_bytes: 0,
+        }
     }
 
     pub fn override_state(&mut self, overrides: StateOverride) -> Result<()> {

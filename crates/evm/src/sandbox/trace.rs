@@ -18,7 +18,7 @@ use super::{CallError, Result, Sandbox};
 use crate::environment::transaction_env;
 use crate::writes::net_writes;
 
-/// What one trace may record. Gas does not bound it: a few hundred gas can pass a megabyte to a
+/// What one sandbox's traces may record. Gas does not bound it: a few hundred gas can pass a megabyte to a
 /// call, and the opcode logger copies the stack at every step.
 const TRACE_BYTES_MAX: usize = 32 << 20;
 /// Roughly what a tracer keeps for a step or a call, besides its data.
@@ -64,8 +64,9 @@ impl Sandbox<'_> {
     ) -> Result<(GethTrace, ResultAndState)> {
         let mut tracer = DebugInspector::new(options)
             .map_err(|error| CallError::BadRequest(error.to_string()))?;
-        let mut meter = Meter::for_tracer(&tracer)?;
+        let mut meter = Meter { bytes: self.traced_bytes, ..Meter::for_tracer(&tracer)? };
         let ran = self.inspect(tx.clone(), (&mut meter, &mut tracer))?;
+        self.traced_bytes = meter.bytes;
         if meter.is_exhausted() {
             let limit = TRACE_BYTES_MAX >> 20;
             return Err(CallError::Failed(format!(

@@ -6,8 +6,10 @@ use alloy_eips::BlockId;
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::state::StateOverride;
 use alloy_rpc_types_eth::{BlockOverrides, TransactionRequest};
-use alloy_rpc_types_trace::geth::{GethDebugTracingCallOptions, GethDebugTracingOptions};
-use forewarn_block::Included;
+use alloy_rpc_types_trace::geth::{
+    GethDebugTracingCallOptions, GethDebugTracingOptions, TraceResult,
+};
+use forewarn_block::{Block, Included};
 use forewarn_evm::{CallError, Sandbox};
 use forewarn_types::{BlockEnv, Transaction};
 use serde::Serialize;
@@ -60,12 +62,8 @@ pub(super) async fn trace_transaction(request: &Request<'_>, params: &Params<'_>
     let options: GethDebugTracingOptions = params.at_most(2)?.optional(1)?.unwrap_or_default();
     let found = request.find_transaction(params.required(0)?).await?;
     let (block, index) = found.ok_or_else(|| Error::failed("transaction not found"))?;
-    let setting =
-        Setting { height: block.number() - 1, env: block.env(), state: None, block: None };
+    let setting = Setting::before(&block);
     let trace = move |sandbox: &mut Sandbox| {
-        let decode = |included: &Included| {
-            Transaction::decode(included.raw.clone()).expect("a committed transaction decodes")
-        };
         for earlier in &block.transactions[..index] {
             sandbox.replay(&decode(earlier), earlier.sender)?;
         }
@@ -73,6 +71,25 @@ pub(super) async fn trace_transaction(request: &Request<'_>, params: &Params<'_>
         sandbox.trace_transaction(&decode(traced), traced.sender, options)
     };
     run(request, &request.api.pools.scans, setting, trace).await
+}
+
+pub(super) async fn trace_block(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let options: GethDebugTracingOptions = params.at_most(2)?.optional(1)?.unwrap_or_default();
+    let block = request.find_block(params.required(0)?).await?.ok_or_else(Error::no_such_block)?;
+    let setting = Setting::before(&block);
+    let trace = move |sandbox: &mut Sandbox| {
+        let traces = block.transactions.iter().map(|traced| {
+            let result =
+                sandbox.trace_transaction(&decode(traced), traced.sender, options.clone())?;
+            Ok(TraceResult::Success { result, tx_hash: Some(traced.hash) })
+        });
+        traces.collect::<std::result::Result<Vec<_>, _>>()
+    };
+    run(request, &request.api.pools.scans, setting, trace).await
+}
+
+fn decode(included: &Included) -> Transaction {
+    Transaction::decode(included.raw.clone()).expect("a committed transaction decodes")
 }
 
 /// The arguments of `eth_call`: a call, a block, state overrides and block overrides.
@@ -105,6 +122,16 @@ fn next_block(head: BlockEnv) -> BlockEnv {
 }
 
 impl Setting {
+    /// Where `block`'s first transaction started.
+    fn before(block: &Block) -> Self {
+        Self {
+            height: block.number().saturating_sub(1),
+            env: block.env(),
+            state: None,
+            block: None,
+        }
+    }
+
     async fn at(request: &Request<'_>, id: BlockId) -> Result<Self> {
         let block = request.find_block(id).await?.ok_or_else(Error::no_such_block)?;
         let env = if id.is_pending() { next_block(block.env()) } else { block.env() };

@@ -15,11 +15,13 @@ use alloy_rpc_types_eth::Filter;
 use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::sleep;
 
 use super::logs;
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::limits::{FILTER_LIFETIME, FILTERS_MAX, WORK_TIMEOUT};
+use crate::limits::{FILTER_LIFETIME, WATCH_TERMS, WATCHES_MAX, WORK_TIMEOUT};
 use crate::protocol::Params;
 use crate::request::{Origin, Request, read_block};
 
@@ -37,13 +39,18 @@ pub(super) enum Topic {
     Logs(Arc<Filter>),
 }
 
-#[derive(Default)]
-pub(crate) struct Filters(Mutex<HashMap<U128, (Instant, Arc<Cursor>)>>);
+pub(crate) struct Filters {
+    /// Each with the time of its last poll.
+    cursors: Mutex<HashMap<U128, (Instant, Arc<Cursor>)>>,
+    /// Shared with the subscriptions.
+    room: Arc<Semaphore>,
+}
 
 struct Cursor {
     topic: Topic,
     /// The first block not yet delivered. Held during a poll, so two polls never overlap.
     next: tokio::sync::Mutex<u64>,
+    _room: OwnedSemaphorePermit,
 }
 
 /// Random, but for the low byte. The top bit is set because clients differ on leading zeros.
@@ -52,24 +59,32 @@ pub(super) fn new_id(owner: NodeId) -> U128 {
 }
 
 impl Filters {
-    fn insert(&self, id: U128, cursor: Cursor) -> Result<()> {
-        let mut filters = self.0.lock();
-        if filters.len() >= FILTERS_MAX {
-            filters.retain(|_, (polled, _)| polled.elapsed() < FILTER_LIFETIME);
+    pub fn new() -> Self {
+        Self { cursors: Mutex::default(), room: Arc::new(Semaphore::new(WATCHES_MAX)) }
+    }
+
+    /// Room on this node for one more filter or subscription.
+    pub(super) fn reserve(&self, topic: &Topic) -> Result<OwnedSemaphorePermit> {
+        let terms = if let Topic::Logs(filter) = topic { logs::terms(filter) } else { 0 };
+        let weight = (1 + terms / WATCH_TERMS) as u32;
+        self.room.clone().try_acquire_many_owned(weight).map_err(|_| {
+            Error::limit(format_args!("too many filters and subscriptions: limit {WATCHES_MAX}"))
+        })
+    }
+
+    /// Forgets the filters that nobody polls. Never returns.
+    pub async fn expire(&self) {
+        loop {
+            sleep(FILTER_LIFETIME / 10).await;
+            self.cursors.lock().retain(|_, (polled, _)| polled.elapsed() < FILTER_LIFETIME);
         }
-        if filters.len() >= FILTERS_MAX {
-            return Err(Error::limit(format_args!("too many filters: limit {FILTERS_MAX} a node")));
-        }
-        filters.insert(id, (Instant::now(), Arc::new(cursor)));
-        Ok(())
     }
 
     fn poll(&self, id: U128) -> Option<Arc<Cursor>> {
-        let mut filters = self.0.lock();
-        let entry =
-            filters.get_mut(&id).filter(|(polled, _)| polled.elapsed() < FILTER_LIFETIME)?;
-        entry.0 = Instant::now();
-        Some(entry.1.clone())
+        let mut cursors = self.cursors.lock();
+        let (polled, cursor) = cursors.get_mut(&id)?;
+        *polled = Instant::now();
+        Some(cursor.clone())
     }
 }
 
@@ -91,8 +106,10 @@ pub(super) async fn new_transactions(request: &Request<'_>, params: &Params<'_>)
 }
 
 async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
-    let (id, next) = (new_id(request.api.id), request.latest().await? + 1);
-    request.api.filters.insert(id, Cursor { topic, next: next.into() })?;
+    let (filters, id) = (&request.api.filters, new_id(request.api.id));
+    let next = (request.latest().await? + 1).into();
+    let cursor = Cursor { _room: filters.reserve(&topic)?, topic, next };
+    filters.cursors.lock().insert(id, (Instant::now(), Arc::new(cursor)));
     Ok(Json::of(id))
 }
 
@@ -110,7 +127,7 @@ pub(super) async fn use_filter(
         return answer;
     }
     if method == "eth_uninstallFilter" {
-        return Ok(Json::of(api.filters.0.lock().remove(&id).is_some()));
+        return Ok(Json::of(api.filters.cursors.lock().remove(&id).is_some()));
     }
     match (method, api.filters.poll(id).as_deref()) {
         ("eth_getFilterChanges", Some(cursor)) => changes(request, cursor).await,

@@ -38,9 +38,12 @@ pub(super) async fn get(request: &Request<'_>, filter: Filter) -> Result<Json> {
     Err(Error::limit(message).with_data(json!({"from": U64::from(from), "to": U64::from(through)})))
 }
 
+pub(super) fn terms(filter: &Filter) -> usize {
+    filter.address.len() + filter.topics.iter().map(|any| any.len()).sum::<usize>()
+}
+
 pub(super) fn check(filter: &Filter) -> Result<()> {
-    let topics = filter.topics.iter().map(|any| any.len());
-    if topics.chain([filter.address.len()]).any(|terms| terms > FILTER_TERMS_MAX) {
+    if terms(filter) > FILTER_TERMS_MAX {
         let message = format_args!("exceed max addresses or topics: limit {FILTER_TERMS_MAX}");
         return Err(Error::invalid_params(message));
     }

@@ -72,6 +72,7 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
         "eth_getTransactionCount" => state::nonce(request, params).await,
         "eth_getCode" => state::code(request, params).await,
         "eth_getStorageAt" => state::slot(request, params).await,
+        "eth_getStorageValues" => state::slots(request, params).await,
 
         "eth_getBlockByNumber" | "eth_getBlockByHash" => blocks::block(request, params).await,
         "eth_getBlockReceipts" => blocks::receipts(request, params).await,
@@ -93,6 +94,9 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
         "eth_createAccessList" => execute::access_list(request, params).await,
         "debug_traceCall" => execute::trace_call(request, params).await,
         "debug_traceTransaction" => execute::trace_transaction(request, params).await,
+        "debug_traceBlockByNumber" | "debug_traceBlockByHash" => {
+            execute::trace_block(request, params).await
+        }
 
         "eth_getLogs" => logs::get(request, params.at_most(1)?.required(0)?).await,
         "eth_newFilter" => filters::new_logs(request, params).await,

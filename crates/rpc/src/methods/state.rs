@@ -1,11 +1,14 @@
 //! Balances, nonces, code and storage, exactly as they were after a block.
 
+use std::collections::BTreeMap;
+
 use alloy_eips::BlockId;
-use alloy_primitives::{B256, U256};
+use alloy_primitives::{Address, B256, U256};
 use forewarn_types::{Account, Key, Value};
 
 use crate::error::{Error, Result};
 use crate::json::Json;
+use crate::limits::STORAGE_VALUES_MAX;
 use crate::protocol::Params;
 use crate::request::Request;
 
@@ -32,6 +35,25 @@ pub(super) async fn slot(request: &Request<'_>, params: &Params<'_>) -> Result<J
     let key = Key::Slot(params.at_most(3)?.required(0)?, params.required::<U256>(1)?.into());
     let height = height(request, params.optional(2)?.unwrap_or_default()).await?;
     Ok(Json::of(B256::from(read(request, height, key).await?.word())))
+}
+
+pub(super) async fn slots(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let wanted: BTreeMap<Address, Vec<U256>> = params.at_most(2)?.required(0)?;
+    if wanted.values().map(Vec::len).sum::<usize>() > STORAGE_VALUES_MAX {
+        return Err(Error::limit(format_args!("too many slots: limit {STORAGE_VALUES_MAX}")));
+    }
+    let height = height(request, params.optional(1)?.unwrap_or_default()).await?;
+    let view = request.ledger()?.at(height)?;
+    let work = move || {
+        let mut words = BTreeMap::new();
+        for (address, slots) in wanted {
+            let word =
+                |slot: &U256| Ok(view.value(&Key::Slot(address, B256::from(*slot)))?.word().into());
+            words.insert(address, slots.iter().map(word).collect::<Result<Vec<B256>>>()?);
+        }
+        Ok(Json::of(words))
+    };
+    request.api.pools.calls.run(work).await
 }
 
 async fn account(request: &Request<'_>, params: &Params<'_>) -> Result<(u64, Account)> {

@@ -15,7 +15,7 @@ use forewarn_block::Block;
 use forewarn_ledger::Ledger;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::filters::{Topic, new_id};
@@ -139,6 +139,7 @@ pub(super) fn subscribe(request: &Request, params: &Params) -> Result<Json> {
             format_args!("too many subscriptions: limit {SUBSCRIPTIONS_MAX} a connection");
         return Err(Error::limit(message));
     }
+    let room = request.api.filters.reserve(&topic)?;
     let (id, ended) = (new_id(request.api.id), CancellationToken::new());
     active.insert(id, ended.clone().drop_guard());
     let feed = Feed {
@@ -147,6 +148,7 @@ pub(super) fn subscribe(request: &Request, params: &Params) -> Result<Json> {
         next: ledger.head_number() + 1,
         heads: request.api.feeds.heads(ledger),
         outbox: subscriber.subscriptions.outbox.clone(),
+        _room: room,
     };
     subscriber.new.lock().push((feed, ended));
     Ok(Json::of(id))
@@ -163,6 +165,7 @@ struct Feed {
     next: u64,
     heads: watch::Receiver<u64>,
     outbox: mpsc::Sender<Notice>,
+    _room: OwnedSemaphorePermit,
 }
 
 impl Feed {

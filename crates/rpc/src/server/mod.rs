@@ -93,6 +93,7 @@ pub async fn serve(
     tokio::select! {
         () = shutdown => {}
         () = accept => {}
+        () = server.api.filters.expire() => {}
     }
 
     drop(listener);

@@ -68,6 +68,11 @@ async fn old_blocks_are_served_exactly_after_they_leave_memory() {
             assert_eq!(nonce, quantity(2 * number));
             let word = node.ask("eth_getStorageAt", json!([REGISTER, "0x7", id])).await;
             assert_eq!(word, json!(B256::from(U256::from(number))));
+            let slots = json!([{hex(REGISTER): ["0x7", "0x8"]}, id]);
+            assert_eq!(
+                node.ask("eth_getStorageValues", slots).await[hex(REGISTER)],
+                json!([word, B256::ZERO])
+            );
         }
         let receipt = node.ask("eth_getTransactionReceipt", json!([block.transactions[1].hash]));
         assert_eq!(receipt.await["blockHash"], json!(block.hash));

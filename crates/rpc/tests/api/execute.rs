@@ -130,6 +130,9 @@ async fn a_trace_starts_from_the_state_just_before_its_transaction() {
     assert_eq!(before[hex(REGISTER)]["storage"][word(5).as_str().unwrap()], word(1));
     assert_eq!(trace(Value::Null).await["structLogs"][0]["op"], "PUSH1");
 
+    let all = node.ask("debug_traceBlockByNumber", json!(["0x1", {"tracer": "prestateTracer"}]));
+    assert_eq!(all.await[1], json!({"txHash": traced.hash, "result": before}));
+
     let unknown = node.error("debug_traceTransaction", json!([B256::ZERO])).await;
     assert_error(&unknown, -32000, "transaction not found");
     let script = node.error("debug_traceTransaction", json!([traced.hash, {"tracer": "{}"}])).await;

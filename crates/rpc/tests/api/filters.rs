@@ -1,5 +1,6 @@
 //! Polled filters, with every call sent to a different node.
 
+use alloy_primitives::Address;
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
 use serde_json::json;
@@ -48,4 +49,20 @@ async fn a_backlog_comes_over_several_polls_and_stops_at_the_filters_end() {
     for expected in [vec![2, 3], vec![4, 5], vec![6], vec![]] {
         assert_eq!(values(&node.ask(CHANGES, json!([id])).await), expected);
     }
+}
+
+#[tokio::test]
+async fn a_node_keeps_only_so_many_filters_and_large_ones_count_for_more() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let addresses: Vec<_> =
+        (0..1_000u64).map(|n| Address::left_padding_from(&n.to_be_bytes())).collect();
+    let large = json!([{"address": addresses}]);
+    let mut last = json!(null);
+    for _ in 0..512 {
+        last = node.ask("eth_newFilter", large.clone()).await;
+    }
+    assert_error(&node.error("eth_newBlockFilter", json!([])).await, -32005, "too many filters");
+    node.ask("eth_uninstallFilter", json!([last])).await;
+    node.ask("eth_newFilter", large).await;
 }
