@@ -22,14 +22,20 @@ test("deploys a token, pays, and reads its events and history", async () => {
   const { contractAddress } = await send("--create", token.bytecode, "constructor(uint256)", 1000);
   const pay = (amount, ...options) => send(...options, contractAddress, "transfer(address,uint256)", payee, amount);
   const receipts = [await pay(1), await pay(2, "--legacy"), await pay(3, "--sync")];
-  assert.deepEqual(receipts.map(({ status }) => status), ["0x1", "0x1", "0x1"]);
+  assert.deepEqual(
+    receipts.map(({ status }) => status),
+    ["0x1", "0x1", "0x1"],
+  );
 
   const balance = (...options) => cast("call", ...options, contractAddress, "balanceOf(address)(uint256)", payee);
   assert.equal(await balance(), "6");
   assert.equal(await balance("--block", Number(receipts[1].blockNumber)), "3");
   const transfer = "Transfer(address indexed from, address indexed to, uint256 value)";
   const logs = await cast("logs", "--json", "--from-block", 0, "--address", contractAddress, transfer, "", payee);
-  assert.deepEqual(JSON.parse(logs).map(({ data }) => Number(data)), [1, 2, 3]);
+  assert.deepEqual(
+    JSON.parse(logs).map(({ data }) => Number(data)),
+    [1, 2, 3],
+  );
 });
 
 test("pays ether, inspects the payment and replays it", async () => {
@@ -39,5 +45,5 @@ test("pays ether, inspects the payment and replays it", async () => {
   assert.equal(await cast("tx", transactionHash, "to"), payee);
   assert.equal(await cast("receipt", transactionHash, "gasUsed"), "21000");
   assert.equal(await cast("block", "latest", "--field", "hash"), blockHash);
-  assert.match(await cast("run", transactionHash), /successfully executed[^]*Gas used: 21000/);
+  assert.match(await cast("run", transactionHash), /successfully executed.*Gas used: 21000/s);
 });

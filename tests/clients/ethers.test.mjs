@@ -21,7 +21,10 @@ test("deploys a token, pays back to back, and reads its events and history", asy
   assert.equal(await contract.balanceOf(payee), 6n);
   assert.equal(await contract.balanceOf(payee, { blockTag: receipts[1].blockNumber }), 3n);
   const events = await contract.queryFilter(contract.filters.Transfer(null, payee));
-  assert.deepEqual(events.map(({ args }) => args.value), [1n, 2n, 3n]);
+  assert.deepEqual(
+    events.map(({ args }) => args.value),
+    [1n, 2n, 3n],
+  );
 
   const block = await provider.getBlock(receipts[0].blockHash, true);
   assert.ok(Math.abs(block.date - Date.now()) < 600_000);
@@ -38,7 +41,10 @@ test("pays back to back with its default cache, given a nonce manager", async (c
 
 test("recognises reverts and refusals", async () => {
   const [contract, to] = [await deploy(1), newAddress()];
-  await assert.rejects(contract.transfer.staticCall(to, 2), (error) => error.revert.name === "ERC20InsufficientBalance");
+  await assert.rejects(
+    contract.transfer.staticCall(to, 2),
+    (error) => error.revert.name === "ERC20InsufficientBalance",
+  );
   await assert.rejects(wallet.sendTransaction({ to, nonce: 0 }), { code: "NONCE_EXPIRED" });
   const poor = Wallet.createRandom(provider);
   await assert.rejects(poor.sendTransaction({ to }), { code: "INSUFFICIENT_FUNDS" });
@@ -59,7 +65,10 @@ test("hears each event once, by a polled filter and over a WebSocket", async (co
     await listener.on(contract.filters.Transfer(null, payee), ({ args }) => heard[index].push(args.value));
   }
   // ethers does not say when it has subscribed, so pay until both have heard something.
-  await until("both listeners", async () => (await contract.transfer(payee, 0), heard.every(({ length }) => length)));
+  await until("both listeners", async () => {
+    await contract.transfer(payee, 0);
+    return heard.every(({ length }) => length);
+  });
   for (const amount of [1, 2, 3]) await contract.transfer(payee, amount);
   await until("the last event", () => heard.every((amounts) => amounts.includes(3n)));
   for (const amounts of heard) assert.deepEqual(amounts.filter(Boolean), [1n, 2n, 3n]);

@@ -28,7 +28,10 @@ test("the pending nonce is right on every follower as soon as any has accepted a
   for (let nonce = 0; nonce < 40; nonce++) {
     await rpc(follower(nonce), "eth_sendRawTransaction", await sign(nonce));
     const counts = followers.map((node) => rpc(node.rpc, "eth_getTransactionCount", from, "pending"));
-    assert.deepEqual(await Promise.all(counts), followers.map(() => toHex(nonce + 1)));
+    assert.deepEqual(
+      await Promise.all(counts),
+      followers.map(() => toHex(nonce + 1)),
+    );
   }
 });
 

@@ -92,7 +92,11 @@ async function calls() {
 test("every reply fits its schema", { skip: !root && "FOREWARN_CONFORMANCE is not set" }, async () => {
   const components = { schemas: Object.assign({}, ...load("schemas")) };
   const ajv = new Ajv({ strict: false, validateSchema: false, logger: false });
-  const methods = new Map(load("eth").flat().map(({ name, result }) => [name, result.schema]));
+  const methods = new Map(
+    load("eth")
+      .flat()
+      .map(({ name, result }) => [name, result.schema]),
+  );
   const checked = new Set();
   for (const [method, ...params] of await calls()) {
     const result = await rpc(balancer, method, ...params);

@@ -4,11 +4,13 @@ import asyncio
 import json
 import os
 import unittest
+from typing import Any, cast
 
 from eth_account import Account
 from web3 import AsyncWeb3, Web3, WebSocketProvider
 from web3.exceptions import ContractCustomError
 from web3.middleware import SignAndSendRawMiddlewareBuilder
+from web3.types import Wei
 
 SETTING = json.loads(os.environ["FOREWARN_CLIENTS"])
 
@@ -26,9 +28,7 @@ class Web3Test(unittest.TestCase):
         factory = self.w3.eth.contract(**SETTING["token"])
         token = factory(wait(factory.constructor(1000).transact())["contractAddress"])
         to_payee = {"to": self.payee}
-        changes = token.events.Transfer.create_filter(
-            from_block="latest", argument_filters=to_payee
-        )
+        changes = token.events.Transfer.create_filter(from_block="latest", argument_filters=to_payee)
         blocks = []
         for amount in (1, 2, 3):
             receipt = wait(token.functions.transfer(self.payee, amount).transact())
@@ -43,13 +43,13 @@ class Web3Test(unittest.TestCase):
             token.functions.transfer(self.payee, 1000).transact()
 
     def test_reads_whole_blocks_and_fees_in_a_batch(self) -> None:
-        sent = self.w3.eth.send_transaction({"to": self.payee, "value": 9})
+        sent = self.w3.eth.send_transaction({"to": self.payee, "value": Wei(9)})
         number = self.w3.eth.wait_for_transaction_receipt(sent)["blockNumber"]
         with self.w3.batch_requests() as batch:
             batch.add(self.w3.eth.get_block(number, full_transactions=True))
             batch.add(self.w3.eth.get_balance(self.payee))
             batch.add(self.w3.eth.fee_history(1, number, [50]))
-            block, balance, fees = batch.execute()
+            block, balance, fees = cast(list[Any], batch.execute())
         self.assertEqual(block["transactions"][0]["hash"], sent)
         self.assertEqual(balance, 9)
         self.assertEqual(fees["baseFeePerGas"][0], block["baseFeePerGas"])
@@ -59,7 +59,7 @@ class Web3Test(unittest.TestCase):
             url = SETTING["nodes"][0]["rpc"].replace("http", "ws")
             async with AsyncWeb3(WebSocketProvider(url)) as watcher:
                 await watcher.eth.subscribe("newHeads")
-                sent = self.w3.eth.send_transaction({"to": self.payee, "value": 1})
+                sent = self.w3.eth.send_transaction({"to": self.payee, "value": Wei(1)})
                 block_hash = self.w3.eth.wait_for_transaction_receipt(sent)["blockHash"]
                 async for notice in watcher.socket.process_subscriptions():
                     if notice["result"]["hash"] == block_hash:

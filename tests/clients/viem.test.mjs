@@ -52,12 +52,23 @@ test("deploys a token, pays, and reads its events and history", async () => {
     const { request } = await client.simulateContract({ ...token, functionName: "transfer", args: [payee, amount] });
     const hash = await client.writeContract(request);
     blocks.push((await client.waitForTransactionReceipt({ hash })).blockNumber);
-    assert.deepEqual((await client.getFilterChanges({ filter })).map(({ args }) => args.value), [amount]);
+    assert.deepEqual(
+      (await client.getFilterChanges({ filter })).map(({ args }) => args.value),
+      [amount],
+    );
   }
   assert.equal(await balance(), 6n);
   assert.deepEqual(await Promise.all(blocks.map(balance)), [1n, 3n, 6n]);
-  const events = await client.getContractEvents({ ...token, eventName: "Transfer", args: { to: payee }, fromBlock: 0n });
-  assert.deepEqual(events.map(({ blockNumber }) => blockNumber), blocks);
+  const events = await client.getContractEvents({
+    ...token,
+    eventName: "Transfer",
+    args: { to: payee },
+    fromBlock: 0n,
+  });
+  assert.deepEqual(
+    events.map(({ blockNumber }) => blockNumber),
+    blocks,
+  );
   assert.equal(await client.uninstallFilter({ filter }), true);
 });
 
@@ -94,5 +105,8 @@ test("follows heads and events over a WebSocket", async (context) => {
 
   const hash = await client.writeContract({ ...token, functionName: "transfer", args: [newAccount().address, 7n] });
   const { blockNumber } = await watcher.waitForTransactionReceipt({ hash });
-  await until("the head and the event", () => heads.includes(blockNumber) && events.some(({ args }) => args.value === 7n));
+  await until(
+    "the head and the event",
+    () => heads.includes(blockNumber) && events.some(({ args }) => args.value === 7n),
+  );
 });

@@ -21,11 +21,13 @@ async function fetchReports() {
   }));
   const signal = AbortSignal.timeout(TIMEOUT_MS);
   const response = await fetch(".", { method: "POST", body: JSON.stringify(calls), signal });
-  const reports = (await response.json()).filter((reply) => reply.result).map(({ result }) => ({
-    ...result.status,
-    series: parseMetrics(result.metrics),
-    seconds: result.uptimeMillis / 1000,
-  }));
+  const reports = (await response.json())
+    .filter((reply) => reply.result)
+    .map(({ result }) => ({
+      ...result.status,
+      series: parseMetrics(result.metrics),
+      seconds: result.uptimeMillis / 1000,
+    }));
   if (reports.length === 0) throw new Error("no node reported");
   return new Map(reports.map((report) => [report.id, report]));
 }

@@ -38,7 +38,10 @@ export async function startDevnet(binary, dir) {
     if (devnet.exitCode !== null || devnet.signalCode) throw new Error("the devnet did not start");
     await sleep(50);
   }
-  const stop = () => (devnet.kill("SIGTERM"), exited);
+  const stop = () => {
+    devnet.kill("SIGTERM");
+    return exited;
+  };
   return { nodes: JSON.parse(readFileSync(manifest)).nodes, stop };
 }
 
@@ -56,6 +59,10 @@ export async function startBalancer(nodes) {
   // The clients, not the balancer, decide when a connection has been idle too long.
   server.keepAliveTimeout = 0;
   await once(server.listen(0, HOST), "listening");
-  const stop = () => (server.close(), server.closeAllConnections(), agent.destroy());
+  const stop = () => {
+    server.close();
+    server.closeAllConnections();
+    agent.destroy();
+  };
   return { url: `http://${HOST}:${server.address().port}`, stop };
 }
