@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use alloy_consensus::{Signed, Transaction as _, TxEnvelope, TxLegacy, TxType};
+use alloy_consensus::{Transaction as _, TxEnvelope, TxLegacy, TxType};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_primitives::{Address, B256, Log, Signature, keccak256};
 use bytes::Bytes;
@@ -46,7 +46,9 @@ impl Transaction {
                 return Err(invalid(format!("transaction type not supported: {kind:#04x}")));
             }
             // The envelope would report any fault in a legacy transaction as an unexpected type.
-            Some(0xc0..) => Signed::<TxLegacy>::decode_2718_exact(&raw).map(TxEnvelope::from),
+            Some(0xc0..) => {
+                alloy_consensus::Signed::<TxLegacy>::decode_2718_exact(&raw).map(TxEnvelope::from)
+            }
             Some(_) => TxEnvelope::decode_2718_exact(&raw),
         };
         let envelope =
