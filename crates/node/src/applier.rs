@@ -57,9 +57,7 @@ fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<()> {
         }
         decoded = Some(block);
     }
-    if let Some(block) =
-        patiently(&replica.replication, || replica.ledger.apply(entry, decoded.clone()))?
-    {
+    if let Some(block) = patiently(replica, || replica.ledger.apply(entry, decoded.clone()))? {
         if let Some(sequencer) = sequencer {
             sequencer.applied(block.number());
         }
@@ -76,7 +74,7 @@ fn lead(node: &Node, replica: &Replica, term: u64) -> anyhow::Result<()> {
         warmers: workers(&node.config),
     };
     let cluster = Arc::new(Term { term, router: router.clone(), replication: replication.clone() });
-    let tip = patiently(replication, || ledger.tip())?;
+    let tip = patiently(replica, || ledger.tip())?;
     Ok(router
         .lead(|| Sequencer::start(options, ledger.clone(), tip, node.disk.clone(), cluster))?)
 }

@@ -1,7 +1,7 @@
 //! The parts of a node that need its data: the ledger, replication and the gateway.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use forewarn_audit::Auditor;
 use forewarn_gateway::Gateway;
@@ -21,6 +21,8 @@ pub(crate) struct Replica {
     pub donor: Arc<Server>,
     /// Until this is set the ledger may be old, and no client sees it.
     pub caught_up: AtomicBool,
+    /// The applier is waiting out a fault.
+    pub stuck: AtomicBool,
 }
 
 impl Replica {
@@ -61,15 +63,24 @@ impl Replica {
         });
         let auditor = audit::start(node, &ledger, &replication, &router)?;
         Ok((
-            Self { ledger, replication, router, auditor, donor, caught_up: AtomicBool::new(false) },
+            Self {
+                ledger,
+                replication,
+                router,
+                auditor,
+                donor,
+                caught_up: false.into(),
+                stuck: false.into(),
+            },
             events,
         ))
     }
 
     /// Why this node can give no receipts, and so takes no transactions.
     pub fn alarm(&self) -> Option<String> {
-        let stalled = || "the log's disk is full, failing or hung".into();
+        let stalled = || "the disk is full, failing or hung".into();
+        let is_stalled = self.replication.is_stalled() || self.stuck.load(Ordering::Relaxed);
         let audit = self.auditor.alarm().map(|alarm| alarm.to_string());
-        audit.or_else(|| self.replication.is_stalled().then(stalled))
+        audit.or_else(|| is_stalled.then(stalled))
     }
 }
