@@ -36,6 +36,7 @@ pub struct Config {
 pub enum Bug {
     CommitBeforeLeaderFlush,
     AckBeforeFlush,
+    VoteTwice,
     RecoveringNodeVotes,
     RecoveringAckCounts,
     AdmitBeforeBarrierCommits,

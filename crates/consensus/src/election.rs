@@ -226,7 +226,8 @@ impl Core {
         } else if term == self.term && self.following.voted_for == Some((from, candidate)) {
             self.send_vote();
         } else if entitled {
-            self.send(from, Body::Vote { candidate, granted: false });
+            let granted = planted!(self.config, VoteTwice) && self.following.voted_for.is_some();
+            self.send(from, Body::Vote { candidate, granted });
         }
     }
 

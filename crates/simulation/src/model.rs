@@ -313,6 +313,11 @@ fn assert_caught(bug: Bug) {
 }
 
 #[test]
+fn a_second_vote_in_one_term_is_caught() {
+    assert_caught(Bug::VoteTwice);
+}
+
+#[test]
 fn a_vote_from_an_emptied_node_is_caught() {
     assert_caught(Bug::RecoveringNodeVotes);
 }

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use forewarn_types::NodeId;
+use forewarn_types::{NodeId, Payload};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -29,6 +29,7 @@ pub struct Report {
     pub faults: u64,
     pub old_disks: u64,
     pub terms_led: u64,
+    pub member_changes: u64,
     pub committed: u64,
     pub transactions: u64,
     pub refusals: u64,
@@ -116,6 +117,8 @@ impl Storm {
             setup.consensus.muster_patience_ms = 300;
             old_max -= minority / 2;
         }
+        // Turns shorter than a round trip make rival candidates common.
+        setup.consensus.turn_ms = [1, setup.consensus.turn_ms][pick(2, 6 << 40) as usize];
         // Safety must not rest on a deposed leader's clock.
         setup.consensus.quorum_ms *= 1 + 2 * pick(2, 5 << 40);
         adjust(&mut setup);
@@ -179,14 +182,15 @@ impl Storm {
         self.report.settle_ms = self.world.settle(OUTAGE_MS_MAX + SETTLE_MS_MAX)?;
         self.world.ids().for_each(|id| self.world.start(id));
         self.world.settle(OUTAGE_MS_MAX + SETTLE_MS_MAX)?;
-        let terms_led = self.world.history.terms_led() as u64;
-        let (transactions, refusals) =
-            (self.world.books.transactions() as u64, self.world.books.refusals);
+        let World { history, books, .. } = &self.world;
+        let changes =
+            history.entries().skip(1).filter(|it| matches!(it.payload, Payload::Members(_)));
         Ok(Report {
-            terms_led,
-            committed: self.world.committed(),
-            transactions,
-            refusals,
+            terms_led: history.terms_led() as u64,
+            member_changes: changes.count() as u64,
+            committed: history.last_index(),
+            transactions: books.transactions() as u64,
+            refusals: books.refusals,
             ..self.report
         })
     }

@@ -35,12 +35,13 @@ fn storms_break_no_promise() {
     });
     let sum = |field: fn(&Report) -> u64| reports.iter().map(field).sum::<u64>();
     println!(
-        "{} seeds passed: {} faults ({} old or empty disks), {} terms led, {} entries, {} \
-         transactions, {} refusals; the slowest settled in {} ms",
+        "{} seeds passed: {} faults ({} old or empty disks), {} terms led, {} changes of members, \
+         {} entries, {} transactions, {} refusals; the slowest settled in {} ms",
         reports.len(),
         sum(|report| report.faults),
         sum(|report| report.old_disks),
         sum(|report| report.terms_led),
+        sum(|report| report.member_changes),
         sum(|report| report.committed),
         sum(|report| report.transactions),
         sum(|report| report.refusals),
@@ -82,6 +83,11 @@ fn a_commit_before_the_leaders_flush_is_caught() {
 #[test]
 fn an_acknowledgement_before_the_flush_is_caught() {
     assert_caught(in_core(Bug::AckBeforeFlush), Promise::Durable);
+}
+
+#[test]
+fn a_second_vote_in_one_term_is_caught() {
+    assert_caught(in_core(Bug::VoteTwice), Promise::OneLeader);
 }
 
 #[test]
