@@ -16,7 +16,7 @@ round trip, and no queueing.
 | The same, with four followers dead | | | 1.60 | 3.06 |
 
 Two more followers cost 0.14 ms at the median and nothing at p99, so the small quorum buys almost nothing and gives up
-half the tolerance. We expected the followers to be the price. It is the leader: waiting for one particular disk puts
+half the tolerance. The price is the leader: waiting for one particular disk puts
 that disk's whole tail on every receipt, 0.8 ms at p99. The promise asks for it.
 
 ## What follows from it

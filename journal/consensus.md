@@ -52,8 +52,9 @@ receipts paused for 42, 53 and 68 ms. Nine nodes overloaded on two shared cores 
 - **Random timeouts lost to taking turns.** With four nodes dead every split vote fails. Timeouts drawn from 300-450 ms
   (commit 4230ec4) had a better median, 325 ms, but two splits in a row took one seed of 50 past 800 ms. Followers hear
   the leader at the same moment, so they can stand 15 ms apart in id order: median 356 ms, worst of 1,000 seeds 361.
-- **Votes are asked for again.** With 10% loss, clusters passed 15 terms without a leader, because a muster needs all 16
-  of its messages.
+- **Votes are asked for again.** Under message loss, clusters passed 15 terms without a leader, because a muster needs all 16
+  of its messages. (Those first 50 failures in 2,000 seeds also showed a mistake in the storm, which killed nodes for
+  good before the first start was over.)
 - **A leader that resigns for want of a majority polls at once.** It has the best log, so everyone waited out its timeout.
   Five restarts went from 449 to 205 ms.
 

@@ -166,8 +166,14 @@ impl Driver {
         /// its own pause for its peers' silence.
         const GRACE: Duration = Duration::from_millis(5);
         let mut state = self.state.lock();
+        let mut reported_absent = Vec::new();
         while !state.stopped {
             self.step(&mut state, |state, now_ms| state.core.tick(now_ms));
+            let absent = state.core.status().absent;
+            if absent != reported_absent && !absent.is_empty() {
+                tracing::warn!("there is no leader, and the members {absent:?} do not answer");
+            }
+            reported_absent = absent;
             state.alarm_ms = state.core.deadline_ms().max(self.now_ms() + 1);
             let alarm = self.started + Duration::from_millis(state.alarm_ms);
             self.wake.timer.wait_until(&mut state, alarm);
