@@ -8,11 +8,17 @@ use alloy_eips::eip2718::Decodable2718;
 use alloy_primitives::{Log, logs_bloom};
 use alloy_rlp::{Encodable, length_of_length};
 use forewarn_block::{Block, Included};
+use forewarn_types::Transaction;
 
 use crate::json::Json;
 
 pub(crate) fn envelope(included: &Included) -> TxEnvelope {
     TxEnvelope::decode_2718_exact(&included.raw).expect("a committed transaction decodes")
+}
+
+/// Like [`envelope`], for running it. This one hashes the transaction too.
+pub(crate) fn decode(included: &Included) -> Transaction {
+    Transaction::decode(included.raw.clone()).expect("a committed transaction decodes")
 }
 
 /// A little more than the length of a receipt's JSON.

@@ -13,7 +13,7 @@ use alloy_consensus::TxType;
 use alloy_primitives::{Bytes, TxKind, U256};
 use alloy_rpc_types_eth::state::StateOverride;
 use alloy_rpc_types_eth::{AccessListResult, BlockOverrides, TransactionRequest};
-use forewarn_types::{BlockEnv, ChainSpec, Key, TRANSACTION_GAS_MAX};
+use forewarn_types::{BlockEnv, ChainSpec, Key, TRANSACTION_GAS_MAX, Value};
 use revm::context::TxEnv;
 use revm::context::result::{EVMError, ExecutionResult, HaltReason, ResultAndState};
 use revm::context_interface::either::Either;
@@ -88,6 +88,11 @@ impl<'v> Sandbox<'v> {
             gas_max,
             traced_bytes: 0,
         }
+    }
+
+    /// Values that the view would give, to save asking it. Call this before anything else.
+    pub fn preload(&mut self, values: impl IntoIterator<Item = (Key, Value)>) {
+        self.state.extend(values);
     }
 
     pub fn override_state(&mut self, overrides: StateOverride) -> Result<()> {

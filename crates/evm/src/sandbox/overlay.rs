@@ -8,7 +8,7 @@ use std::time::Instant;
 use alloy_primitives::map::{AddressSet, HashMap};
 use alloy_primitives::{Address, B256, U256, keccak256};
 use alloy_rpc_types_eth::state::AccountOverride;
-use forewarn_types::{Key, Value, Write};
+use forewarn_types::{Key, Value};
 use revm::bytecode::Bytecode;
 use revm::state::AccountInfo;
 use revm::{Database, DatabaseRef};
@@ -37,8 +37,8 @@ impl<'v> Overlay<'v> {
         self.get(key).map_err(|Unavailable| self.failure())
     }
 
-    pub fn apply(&mut self, writes: Vec<Write>) {
-        self.values.extend(writes.into_iter().map(|write| (write.key, write.new)));
+    pub fn extend(&mut self, values: impl IntoIterator<Item = (Key, Value)>) {
+        self.values.extend(values);
     }
 
     pub fn set(&mut self, address: Address, changes: AccountOverride) -> Result<()> {

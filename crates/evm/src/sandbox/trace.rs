@@ -53,7 +53,7 @@ impl Sandbox<'_> {
 
     fn keep(&mut self, ran: &ResultAndState) -> Result<()> {
         let writes = net_writes(&ran.state, &mut self.state).map_err(|_| self.state.failure())?;
-        self.state.apply(writes);
+        self.state.extend(writes.into_iter().map(|write| (write.key, write.new)));
         Ok(())
     }
 

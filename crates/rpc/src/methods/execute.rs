@@ -1,5 +1,6 @@
 //! The methods that run the EVM: calls, estimates, access lists and traces.
 
+use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use alloy_eips::BlockId;
@@ -9,25 +10,30 @@ use alloy_rpc_types_eth::{BlockOverrides, TransactionRequest};
 use alloy_rpc_types_trace::geth::{
     GethDebugTracingCallOptions, GethDebugTracingOptions, TraceResult,
 };
-use forewarn_block::{Block, Included};
+use forewarn_block::Block;
 use forewarn_evm::{CallError, Sandbox};
-use forewarn_types::{BlockEnv, Transaction};
+use forewarn_types::BlockEnv;
 use serde::Serialize;
 
+use super::prefetch::prefetch;
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::WORK_TIMEOUT;
+use crate::objects::decode;
 use crate::pool::Pool;
 use crate::protocol::Params;
 use crate::request::Request;
 
 /// Where a sandbox starts.
+#[derive(Default)]
 struct Setting {
     /// The block whose state it reads.
     height: u64,
     env: BlockEnv,
     state: Option<StateOverride>,
     block: Option<BlockOverrides>,
+    /// The next block, and how many of its transactions will be run again.
+    replay: Option<(Arc<Block>, usize)>,
 }
 
 pub(super) async fn call(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
@@ -62,7 +68,7 @@ pub(super) async fn trace_transaction(request: &Request<'_>, params: &Params<'_>
     let options: GethDebugTracingOptions = params.at_most(2)?.optional(1)?.unwrap_or_default();
     let found = request.find_transaction(params.required(0)?).await?;
     let (block, index) = found.ok_or_else(|| Error::failed("transaction not found"))?;
-    let setting = Setting::before(&block);
+    let setting = Setting::replaying(&block, index + 1);
     let trace = move |sandbox: &mut Sandbox| {
         for earlier in &block.transactions[..index] {
             sandbox.replay(&decode(earlier), earlier.sender)?;
@@ -76,7 +82,7 @@ pub(super) async fn trace_transaction(request: &Request<'_>, params: &Params<'_>
 pub(super) async fn trace_block(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let options: GethDebugTracingOptions = params.at_most(2)?.optional(1)?.unwrap_or_default();
     let block = request.find_block(params.required(0)?).await?.ok_or_else(Error::no_such_block)?;
-    let setting = Setting::before(&block);
+    let setting = Setting::replaying(&block, block.transactions.len());
     let trace = move |sandbox: &mut Sandbox| {
         let traces = block.transactions.iter().map(|traced| {
             let result =
@@ -86,10 +92,6 @@ pub(super) async fn trace_block(request: &Request<'_>, params: &Params<'_>) -> R
         traces.collect::<std::result::Result<Vec<_>, _>>()
     };
     run(request, &request.api.pools.scans, setting, trace).await
-}
-
-fn decode(included: &Included) -> Transaction {
-    Transaction::decode(included.raw.clone()).expect("a committed transaction decodes")
 }
 
 /// The arguments of `eth_call`: a call, a block, state overrides and block overrides.
@@ -122,20 +124,16 @@ fn next_block(head: BlockEnv) -> BlockEnv {
 }
 
 impl Setting {
-    /// Where `block`'s first transaction started.
-    fn before(block: &Block) -> Self {
-        Self {
-            height: block.number().saturating_sub(1),
-            env: block.env(),
-            state: None,
-            block: None,
-        }
+    /// For running the first `count` of `block`'s transactions again.
+    fn replaying(block: &Arc<Block>, count: usize) -> Self {
+        let (height, replay) = (block.number().saturating_sub(1), Some((block.clone(), count)));
+        Self { height, env: block.env(), replay, ..Self::default() }
     }
 
     async fn at(request: &Request<'_>, id: BlockId) -> Result<Self> {
         let block = request.find_block(id).await?.ok_or_else(Error::no_such_block)?;
         let env = if id.is_pending() { next_block(block.env()) } else { block.env() };
-        Ok(Self { height: block.number(), env, state: None, block: None })
+        Ok(Self { height: block.number(), env, ..Self::default() })
     }
 }
 
@@ -149,6 +147,9 @@ async fn run<T: Serialize>(
     let work = move || {
         let (mut view, deadline) = (ledger.at(setting.height)?, Instant::now() + WORK_TIMEOUT);
         let mut sandbox = Sandbox::new(ledger.spec(), setting.env, &mut view, gas_max, deadline);
+        if let Some((block, count)) = setting.replay {
+            sandbox.preload(prefetch(&ledger, &block, count, deadline));
+        }
         sandbox.override_block(setting.block.unwrap_or_default());
         let overridden = sandbox.override_state(setting.state.unwrap_or_default());
         let result = overridden.and_then(|()| job(&mut sandbox));

@@ -6,6 +6,7 @@ mod fees;
 mod filters;
 mod logs;
 mod node;
+mod prefetch;
 mod state;
 mod submit;
 mod subscribe;
