@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
 use forewarn_disk::Priority;
-use forewarn_evm::{Speculator, precheck};
+use forewarn_evm::Speculator;
 use forewarn_ledger::View;
-use forewarn_speculation::{Progress, Speculations, Subject, Work, next_env};
+use forewarn_speculation::{Checked, Progress, Speculations, Subject, Work, check_all, next_env};
 use forewarn_state::{Fetch, State, Use, Waiter};
-use forewarn_types::{HINT_KEYS_MAX, Hint, HintFault, Key, Refusal, Transaction, Value};
+use forewarn_types::{HINT_KEYS_MAX, Hint, HintFault, Key, Value};
 
 use crate::faults::Spoiler;
 use crate::undecided::{Prepared, Verdict};
@@ -87,16 +87,8 @@ impl Preparer {
         Self { shared, spoiler, speculations, late: VecDeque::new(), prepared: Vec::new() }
     }
 
-    fn check(&self, submission: &Submission) -> Result<(Transaction, Address), Refusal> {
-        let spec = self.shared.ledger.spec();
-        let transaction = Transaction::decode_submitted(submission.raw.clone(), spec.chain_id)?;
-        precheck(spec, &transaction)?;
-        let sender = transaction.recover_sender()?;
-        Ok((transaction, sender))
-    }
-
-    fn prepare(&mut self, submission: Submission) {
-        let (transaction, sender) = match self.check(&submission) {
+    fn prepare(&mut self, submission: Submission, checked: Checked) {
+        let (transaction, sender) = match checked {
             Ok(checked) => checked,
             Err(refusal) => return submission.client.tell(Verdict::Refused(refusal, 0)),
         };
@@ -143,7 +135,7 @@ impl Preparer {
             gathering,
             forges,
         };
-        self.speculations.start(hinting, env, Arc::new(transaction), sender, Some(deadline));
+        self.speculations.start(hinting, env, transaction, sender, Some(deadline));
     }
 }
 
@@ -157,7 +149,14 @@ impl Work for Preparer {
         let count = count.min(submissions.len());
         let taken: Vec<_> = submissions.drain(..count).collect();
         drop(submissions);
-        taken.into_iter().for_each(|submission| self.prepare(submission));
+        let checked = check_all(
+            self.shared.ledger.spec(),
+            taken.iter().map(|submission| submission.raw.clone()),
+        );
+        taken
+            .into_iter()
+            .zip(checked)
+            .for_each(|(submission, checked)| self.prepare(submission, checked));
         count > 0
     }
 

@@ -8,23 +8,25 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
+use alloy_consensus::Transaction as _;
 use alloy_primitives::B256;
 use crossbeam_channel::Receiver;
 use forewarn_block::Block;
 use forewarn_disk::Priority;
 use forewarn_evm::Unavailable;
 use forewarn_state::Use;
-use forewarn_types::{Key, Refusal, Value, Warming, WitnessRequest};
+use forewarn_types::{Key, Refusal, Value, Warming, WitnessRequest, prefetch};
 use metrics::{Counter, counter};
 
 use crate::admission::Class;
 use crate::executor::{Cut, Executor, Host, Miss, Ticket};
+use crate::fetch::fetch_all;
 use crate::job::Notes;
 use crate::outlet::Batch;
 use crate::protocol::{Message, Reply};
-use crate::sealer::Sealers;
+use crate::sealer::{Chores, Sealers};
 use crate::trust::{Call, Trust};
-use crate::warmer::{Ready, fetch_all};
+use crate::warmer::Ready;
 use crate::witnesses::Demand;
 use crate::{Cluster, Shared};
 
@@ -75,6 +77,7 @@ pub(crate) fn start(
                 unhinted_misses: counter!("forewarn_unhinted_misses_total"),
                 notices: Batch::default(),
                 refusals: Batch::default(),
+                chores: Chores::default(),
                 unapplied: VecDeque::new(),
                 first_block: head.number() + 1,
                 cut_at: now,
@@ -160,6 +163,7 @@ impl Driver {
         for _ in 0..steps {
             if !self.executor.step(&mut self.host) {
                 let Some(candidate) = self.warmed.pop_front() else { break };
+                self.look_ahead();
                 entered += 1;
                 if candidate.tag.class != Class::Doubtful {
                     departed += 1;
@@ -177,6 +181,21 @@ impl Driver {
             shared.admission.departed(departed, now - admitted, now);
         }
         worked
+    }
+
+    /// Other cores wrote the next candidates, so each line of them is a slow miss. This fetches the
+    /// one after next, and what the next one points to.
+    fn look_ahead(&self) {
+        if let Some(candidate) = self.warmed.get(1) {
+            prefetch(&*candidate.transaction);
+            prefetch(&*candidate.tag);
+            candidate.packed.prefetch();
+        }
+        if let Some(candidate) = self.warmed.front() {
+            let input = candidate.transaction.envelope.input();
+            prefetch(&input[..input.len().min(512)]);
+            prefetch(&*candidate.tag.hinted);
+        }
     }
 
     /// Sends what is due: a block, replies, the beacon.
@@ -222,6 +241,7 @@ struct Surroundings {
     notices: Batch,
     /// Refusals since the last cut.
     refusals: Batch,
+    chores: Chores,
     /// The number of each block that is cut but not applied, and when it was cut.
     unapplied: VecDeque<(u64, Instant)>,
     first_block: u64,
@@ -231,12 +251,13 @@ struct Surroundings {
 impl Host for Surroundings {
     type Tag = Box<Notes>;
 
-    fn resident(&mut self, key: &Key, usage: Use) -> Option<Value> {
+    fn resident(&mut self, key: &Key) -> Option<Value> {
         let state = self.shared.ledger.state();
-        state.resident(key, usage).or_else(|| match self.shared.options.warming {
+        match self.shared.options.warming {
             Warming::Off => state.load_blocking(*key, Priority::Needed).ok(),
-            Warming::Hints | Warming::Own => None,
-        })
+            // Only an attempt that stands is a real use, and a sealer reports those.
+            Warming::Hints | Warming::Own => state.resident(key, Use::Speculative),
+        }
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
@@ -258,9 +279,13 @@ impl Host for Surroundings {
             notes.scouted.extend(scored.then_some(claim));
         }
         let to_executor = self.shared.to_executor.clone();
-        fetch_all(self.shared.ledger.state(), &reads, move || {
-            drop(to_executor.send(Input::Loaded(ticket)))
-        });
+        fetch_all(
+            self.shared.ledger.state(),
+            &reads,
+            (),
+            |_, _, _| {},
+            move |()| drop(to_executor.send(Input::Loaded(ticket))),
+        );
     }
 
     fn withdrawn(&self, candidate: &Ready) -> bool {
@@ -276,6 +301,10 @@ impl Host for Surroundings {
         }
         self.shared.own_trust.settle(&notes.speculated, reads);
         self.scout_trust.settle(&notes.scouted, reads);
+        if self.shared.options.warming != Warming::Off {
+            self.chores.reads.extend_from_slice(reads);
+        }
+        self.chores.candidates.push(candidate);
     }
 
     fn refused(&mut self, candidate: Ready, refusal: Refusal, basis: u64) {
@@ -312,6 +341,11 @@ impl Host for Surroundings {
         self.cut_at = Instant::now();
         self.unapplied.push_back((cut.env.number, self.cut_at));
         self.shared.outlet.cut(take(&mut self.refusals));
-        self.sealers.seal(cut);
+        let Chores { reads, candidates } = &self.chores;
+        let next = Chores {
+            reads: Vec::with_capacity(reads.len()),
+            candidates: Vec::with_capacity(candidates.len()),
+        };
+        self.sealers.seal(cut, std::mem::replace(&mut self.chores, next));
     }
 }

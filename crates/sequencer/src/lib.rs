@@ -15,6 +15,7 @@
 mod admission;
 mod driver;
 pub mod executor;
+mod fetch;
 mod job;
 pub mod outlet;
 pub mod protocol;

@@ -10,25 +10,37 @@ use std::thread;
 use alloy_primitives::B256;
 use crossbeam_channel::{Sender, bounded};
 use forewarn_block::{Block, Body, Tip};
+use forewarn_state::Use;
+use forewarn_types::Key;
 use parking_lot::{Condvar, Mutex};
 
 use crate::executor::Cut;
+use crate::warmer::Ready;
 use crate::{Cluster, Shared};
 
 const SEALERS: usize = 2;
 /// Cuts that wait for each sealer before the executor does.
 const CUTS_QUEUED_MAX: usize = 4;
 
+/// A block's chores, which need not cost the executor's time.
+#[derive(Default)]
+pub(crate) struct Chores {
+    /// The keys that its transactions read. The cache has yet to count those uses.
+    pub reads: Vec<Key>,
+    /// To be freed.
+    pub candidates: Vec<Ready>,
+}
+
 /// The executor's end of the ring. Dropping it ends the sealers.
 pub(crate) struct Sealers {
-    cuts: Vec<Sender<Cut>>,
+    cuts: Vec<Sender<(Cut, Chores)>>,
     turn: usize,
 }
 
 impl Sealers {
-    pub fn seal(&mut self, cut: Cut) {
+    pub fn seal(&mut self, cut: Cut, chores: Chores) {
         // It fails only when the term is over.
-        let _ = self.cuts[self.turn].send(cut);
+        let _ = self.cuts[self.turn].send((cut, chores));
         self.turn = (self.turn + 1) % SEALERS;
     }
 }
@@ -43,11 +55,11 @@ pub(crate) fn start(
     passes.rotate_left(1);
     let mut senders = Vec::new();
     for (rank, (pass, tips)) in passes.into_iter().zip(tips).enumerate() {
-        let (sender, cuts) = bounded::<Cut>(CUTS_QUEUED_MAX);
+        let (sender, cuts) = bounded::<(Cut, Chores)>(CUTS_QUEUED_MAX);
         senders.push(sender);
         let (shared, cluster) = (shared.clone(), cluster.clone());
         thread::Builder::new().name(format!("sealer-{rank}")).spawn(move || {
-            for cut in cuts {
+            for (cut, chores) in cuts {
                 let body = Body::new(cut.env, cut.timestamp_ms, cut.transactions, cut.writes);
                 let Ok(mut tip) = tips.recv() else { return };
                 let (block, bytes) = tip.seal(body);
@@ -56,6 +68,9 @@ pub(crate) fn start(
                 cluster.propose(number, bytes);
                 if pass.send(tip).is_err() {
                     return;
+                }
+                for key in &chores.reads {
+                    shared.ledger.state().resident(key, Use::Real);
                 }
             }
         })?;

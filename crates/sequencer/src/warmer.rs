@@ -11,15 +11,16 @@ use std::time::{Duration, Instant};
 
 use forewarn_disk::Priority;
 use forewarn_evm::Speculator;
-use forewarn_speculation::{Progress, Speculations, Subject, Work};
-use forewarn_state::{Fetch, State, Use, Waiter};
-use forewarn_types::{BlockEnv, Hint, Key, Refusal, Transaction, Value, Warming};
+use forewarn_speculation::{Checked, Progress, Speculations, Subject, Work, check_all, next_env};
+use forewarn_state::{State, Use};
+use forewarn_types::{BlockEnv, Hint, Key, Refusal, Value, Warming};
 use parking_lot::Mutex;
 
 use crate::Shared;
 use crate::admission::Class;
 use crate::driver::Input;
-use crate::executor::Candidate;
+use crate::executor::{Candidate, Packed};
+use crate::fetch::fetch_all;
 use crate::job::{Job, Notes};
 use crate::protocol::Reply;
 use crate::trust::Call;
@@ -71,49 +72,6 @@ impl WideQueue {
     }
 }
 
-/// Runs a closure when a set of reads is in. A failed read counts as in: whoever needs the key
-/// will miss it again.
-struct Countdown<F> {
-    remaining: AtomicUsize,
-    done: Mutex<Option<F>>,
-}
-
-impl<F: FnOnce() + Send> Countdown<F> {
-    fn count(&self, reads: usize) {
-        if self.remaining.fetch_sub(reads, Ordering::AcqRel) == reads {
-            let done = self.done.lock().take();
-            done.expect("the count reaches zero once")();
-        }
-    }
-}
-
-impl<F: FnOnce() + Send> Waiter for Countdown<F> {
-    fn loaded(&self, _: &Key, _: forewarn_store::Result<Value>) {
-        self.count(1);
-    }
-}
-
-/// Reads keys side by side, then calls `done`, here or on a disk's thread.
-pub(crate) fn fetch_all(
-    state: &State,
-    keys: &[(Key, Priority)],
-    done: impl FnOnce() + Send + 'static,
-) {
-    if keys.is_empty() {
-        return done();
-    }
-    // One more than the reads, so that the count cannot end while they are being started.
-    let countdown = Arc::new(Countdown {
-        remaining: AtomicUsize::new(keys.len() + 1),
-        done: Mutex::new(Some(done)),
-    });
-    let waiter: Arc<dyn Waiter> = countdown.clone();
-    let resident = keys.iter().filter(|(key, priority)| {
-        matches!(state.fetch(key, *priority, &waiter), Fetch::Resident(_))
-    });
-    countdown.count(resident.count() + 1);
-}
-
 /// The leader's own speculation of an ordinary transaction.
 struct Own {
     candidate: Ready,
@@ -138,7 +96,8 @@ impl Subject for Own {
         followed.then_some(Priority::Needed)
     }
 
-    fn on_read(&mut self, _: &Key, value: Value) -> Value {
+    fn on_read(&mut self, key: &Key, value: Value) -> Value {
+        self.candidate.packed.set(key, value.clone());
         value
     }
 }
@@ -187,15 +146,11 @@ impl Warmer {
         }
     }
 
-    fn warm(&mut self, job: Job) {
-        let Job { raw, hint, notes } = job;
-        let spec = self.shared.ledger.spec();
-        let checked = Transaction::decode_submitted(raw, spec.chain_id).and_then(|transaction| {
-            let sender = transaction.recover_sender()?;
-            Ok((transaction, sender))
-        });
+    /// `head` was applied before this call.
+    fn warm(&mut self, job: Job, checked: Checked, head: u64) {
+        let Job { hint, notes, .. } = job;
         let mut candidate = match checked {
-            Ok((transaction, sender)) => Candidate::new(Arc::new(transaction), sender, notes),
+            Ok((transaction, sender)) => Candidate::new(transaction, sender, notes),
             Err(refusal) => return self.refuse(&notes, refusal),
         };
         let warming = self.shared.options.warming;
@@ -204,24 +159,30 @@ impl Warmer {
         }
         let state = self.shared.ledger.state();
         let sender = Key::Account(candidate.sender);
-        let mut reads = Vec::new();
-        if state.resident(&sender, Use::Speculative).is_none() {
-            reads.push((sender, Priority::Needed));
-        }
+        let mut reads = Vec::with_capacity(8);
+        let account = state.resident(&sender, Use::Speculative);
+        reads.extend(account.is_none().then_some((sender, Priority::Needed)));
+        candidate.packed = Packed::new(head, hint.keys.len());
+        candidate.packed.push(sender, account);
         // A doubtful transaction gets its sender and no more. If the money has come after all, the
         // executor's scouts find the rest.
         let enough = candidate.tag.class == Class::Doubtful
             || warming == Warming::Hints && self.follow(&hint, &mut candidate, &mut reads);
         let charge = &mut candidate.tag.charge;
-        charge.origin.follower.tries.spare_reads(state, &hint, &mut reads);
+        charge.origin.follower.tries.spare_reads(state, &hint, &mut reads, &mut candidate.packed);
         charge.release(hint.witness_bytes());
+        let pack = |candidate: &mut Ready, key: &Key, value| candidate.packed.set(key, value);
         if enough {
             let to_executor = self.shared.to_executor.clone();
-            fetch_all(state, &reads, move || drop(to_executor.send(Input::Warmed(candidate))));
+            fetch_all(state, &reads, candidate, pack, move |candidate| {
+                drop(to_executor.send(Input::Warmed(candidate)))
+            });
         } else {
             let hinted = self.hinted.clone();
             self.hinted_expected += 1;
-            fetch_all(state, &reads, move || hinted.lock().push(candidate));
+            fetch_all(state, &reads, candidate, pack, move |candidate| {
+                hinted.lock().push(candidate)
+            });
         }
     }
 
@@ -243,11 +204,18 @@ impl Warmer {
             return false;
         }
         let state = self.shared.ledger.state();
-        let cold =
-            hint.keys.iter().enumerate().filter(|(_, key)| {
-                **key != sender && state.resident(key, Use::Speculative).is_none()
-            });
-        for (ordinal, key) in cold.take(COLD_KEYS_MAX) {
+        for (ordinal, key) in hint.keys.iter().enumerate().filter(|(_, key)| **key != sender) {
+            if hinted.len() == COLD_KEYS_MAX {
+                break;
+            }
+            let value = state.resident(key, Use::Speculative);
+            let is_cold = value.is_none();
+            if trusted {
+                candidate.packed.push(*key, value);
+            }
+            if !is_cold {
+                continue;
+            }
             let claim = follower.trust.claim(call, ordinal, *key, trusted);
             reads.extend(claim.followed.then_some((*key, Priority::Needed)));
             hinted.push(claim);
@@ -289,7 +257,7 @@ impl Warmer {
                 Some(if matches!(key, Key::Slot(..)) { last_slot.clone() } else { Value::Absent })
             })
         });
-        fetch_all(&state, &reads, || {});
+        fetch_all(&state, &reads, (), |_, _, _| {}, drop);
         candidate.tag.pins.clear();
         self.wide.start(Wide { candidate, state }, env, transaction, sender, None);
     }
@@ -311,9 +279,11 @@ impl Work for Warmer {
         shared.warming.fetch_add(jobs.len(), Ordering::Relaxed);
         let wide = (self.wide.parked() < WIDE_PARKED_MAX).then(|| shared.wide.pop()).flatten();
         let took = !jobs.is_empty() || wide.is_some();
-        jobs.into_iter().for_each(|job| self.warm(job));
+        let checked = check_all(shared.ledger.spec(), jobs.iter().map(|job| job.raw.clone()));
+        let head = shared.ledger.head_number();
+        jobs.into_iter().zip(checked).for_each(|(job, checked)| self.warm(job, checked, head));
         if let Some(candidate) = wide {
-            self.warm_wide(candidate, forewarn_speculation::next_env(&self.shared.ledger));
+            self.warm_wide(candidate, next_env(&self.shared.ledger));
         }
         took
     }
@@ -322,7 +292,7 @@ impl Work for Warmer {
         if self.hinted_expected > 0 {
             let hinted = std::mem::take(&mut *self.hinted.lock());
             self.hinted_expected -= hinted.len();
-            let env = forewarn_speculation::next_env(&self.shared.ledger);
+            let env = next_env(&self.shared.ledger);
             for candidate in hinted {
                 let (transaction, sender) = (candidate.transaction.clone(), candidate.sender);
                 self.own.start(

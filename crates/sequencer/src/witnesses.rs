@@ -3,10 +3,12 @@
 use std::time::{Duration, Instant};
 
 use forewarn_disk::Priority;
-use forewarn_state::{State, Witnessed};
+use forewarn_state::{State, Use, Witnessed};
 use forewarn_types::{Hint, Key};
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
+
+use crate::executor::Packed;
 
 /// A witness costs both ends more CPU than the read that it saves, so the leader's own disk does
 /// as much as it comfortably can.
@@ -64,10 +66,24 @@ impl Tries {
     }
 
     /// Fills what it can from the hint's witnesses, and leaves in `reads` what the disk must bring.
-    pub fn spare_reads(&self, state: &State, hint: &Hint, reads: &mut Vec<(Key, Priority)>) {
+    pub fn spare_reads(
+        &self,
+        state: &State,
+        hint: &Hint,
+        reads: &mut Vec<(Key, Priority)>,
+        packed: &mut Packed,
+    ) {
         if !hint.witnesses.is_empty() {
             self.bytes.increment(hint.witness_bytes() as u64);
-            self.spend(Instant::now(), reads, |(key, _)| state.fill_from(key, &hint.witnesses));
+            self.spend(Instant::now(), reads, |(key, _)| {
+                let witnessed = state.fill_from(key, &hint.witnesses);
+                if witnessed == Witnessed::Filled
+                    && let Some(value) = state.resident(key, Use::Speculative)
+                {
+                    packed.set(key, value);
+                }
+                witnessed
+            });
         }
     }
 

@@ -1,6 +1,7 @@
 //! Worker threads that run transactions ahead of time, on committed state, to find the keys that
 //! they touch. Followers use them to make hints, and the leader to warm what no hint covers.
 
+mod check;
 mod pool;
 mod speculations;
 
@@ -9,6 +10,7 @@ use std::time::SystemTime;
 use forewarn_ledger::Ledger;
 use forewarn_types::BlockEnv;
 
+pub use check::{Checked, check_all};
 pub use pool::{Pool, Progress, Work};
 pub use speculations::{Speculations, Subject, Trace};
 

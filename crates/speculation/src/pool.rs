@@ -8,11 +8,13 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-/// Jobs that a worker takes in one turn.
+/// Jobs that a worker takes in one turn: as many signatures as are recovered at once.
 const BATCH: usize = 8;
-const NAP: Duration = Duration::from_micros(200);
+/// The least time between turns that take less than a batch, which cost as much as full ones.
+const GATHER: Duration = Duration::from_micros(700);
+const NAP: Duration = Duration::from_micros(250);
 
 /// One worker's share of a pool's work. It lives on its thread, so it need not be `Send`.
 pub trait Work {
@@ -84,10 +86,15 @@ impl Drop for Pool {
 }
 
 fn run(roster: &Roster, rank: usize, mut work: impl Work) {
+    let mut gathered_at = Instant::now();
     while !roster.stopped.load(Ordering::Acquire) {
         let backlog = work.backlog();
         let wanted = backlog > rank * BATCH;
-        let took = wanted && work.take(BATCH);
+        let took =
+            wanted && (backlog >= BATCH || Instant::now() >= gathered_at) && work.take(BATCH);
+        if took {
+            gathered_at = Instant::now() + GATHER;
+        }
         if took && work.backlog() > (rank + 1) * BATCH {
             roster.wake(rank + 1);
         }

@@ -100,8 +100,8 @@ impl StateView for Leader<'_> {
 impl Host for Leader<'_> {
     type Tag = ();
 
-    fn resident(&mut self, key: &Key, usage: Use) -> Option<Value> {
-        self.state.resident(key, usage)
+    fn resident(&mut self, key: &Key) -> Option<Value> {
+        self.state.resident(key, Use::Real)
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {

@@ -5,10 +5,11 @@ use std::mem::discriminant;
 use alloy_primitives::B256;
 use foldhash::HashMap;
 use forewarn_evm::{Checks, Executed, Failure, StateView, Unavailable};
-use forewarn_state::Use;
+
 use forewarn_types::{Key, Refusal, Value};
 
 use super::lanes::{LaneId, Lanes};
+use super::packed::Unpacking;
 use super::pending::Pending;
 use super::{Candidate, Executor, Host, Miss};
 use crate::trust::Call;
@@ -68,6 +69,7 @@ impl<T> Executor<T> {
             lanes: &self.lanes,
             front_of,
             pending: &self.pending,
+            packed: candidate.packed.open(self.pending.forgotten_through()),
             scratch: &mut self.scratch,
             host,
             sender: None,
@@ -93,6 +95,7 @@ struct View<'a, H: Host> {
     lanes: &'a Lanes<H::Tag>,
     front_of: Option<LaneId>,
     pending: &'a Pending,
+    packed: Unpacking<'a>,
     scratch: &'a mut Scratch,
     host: &'a mut H,
     /// The sender's account, from the nonce check.
@@ -116,7 +119,7 @@ impl<H: Host> View<'_, H> {
         }
     }
 
-    /// Looks through the plans, the uncommitted writes and the cache, and records a miss.
+    /// Looks through the plans, the recent writes, the pack and the cache, and records a miss.
     fn look_up(&mut self, key: &Key) -> Option<Value> {
         let ordinal = self.scratch.reads.len();
         self.scratch.reads.push(*key);
@@ -131,8 +134,7 @@ impl<H: Host> View<'_, H> {
         if let Some(value) = self.pending.get(key) {
             return Some(value.clone());
         }
-        let usage = if self.scratch.is_real() { Use::Real } else { Use::Speculative };
-        let Some(value) = self.host.resident(key, usage) else {
+        let Some(value) = self.packed.get(key).or_else(|| self.host.resident(key)) else {
             self.scratch.misses.push(Miss { key: *key, ordinal });
             return None;
         };

@@ -10,6 +10,7 @@
 mod attempt;
 mod holds;
 mod lanes;
+mod packed;
 mod pending;
 
 use std::collections::VecDeque;
@@ -19,12 +20,13 @@ use std::time::Duration;
 use alloy_primitives::{Address, B256};
 use forewarn_block::Included;
 use forewarn_evm::{Machine, Unavailable};
-use forewarn_state::Use;
+
 use forewarn_types::{BlockEnv, ChainSpec, Key, Refusal, Transaction, Value, Write};
 
 use self::attempt::{Attempt, Scratch};
 use self::holds::Holds;
 use self::lanes::{LaneId, Lanes};
+pub use self::packed::Packed;
 use self::pending::Pending;
 
 /// Times that a candidate may miss at the front of its lane before it is sent to a warmer.
@@ -40,6 +42,7 @@ const LANE_DELAY_MAX: Duration = Duration::from_millis(500);
 pub struct Candidate<T> {
     pub transaction: Arc<Transaction>,
     pub sender: Address,
+    pub packed: Packed,
     /// The host's own notes.
     pub tag: T,
     /// The first cold key of the last attempt.
@@ -57,6 +60,7 @@ impl<T> Candidate<T> {
         Self {
             transaction,
             sender,
+            packed: Packed::default(),
             tag,
             missed: None,
             misses: 0,
@@ -88,7 +92,7 @@ pub trait Host {
     type Tag;
 
     /// A key's committed value, if it is in memory.
-    fn resident(&mut self, key: &Key, usage: Use) -> Option<Value>;
+    fn resident(&mut self, key: &Key) -> Option<Value>;
     /// The hash of an earlier block, which may have been cut but not yet committed.
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable>;
     /// Starts reads, and later calls [`Executor::loaded`] with the ticket. The first miss must be

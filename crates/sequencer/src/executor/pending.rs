@@ -1,7 +1,8 @@
 //! Uncommitted state: the open block, and the writes of blocks that are cut but not yet applied.
 //!
 //! It lies over the cache and dies with the executor, so a lost leadership leaves no trace. A write
-//! stays here until the cache has it, so no read can fall between the two.
+//! stays here until the cache has it, so no read can fall between the two, and a little longer,
+//! for the sake of [`Packed`](super::Packed) values.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -18,6 +19,9 @@ use super::Cut;
 /// A block ends once it has passed this size, by a rough count.
 const BLOCK_BYTES_MAX: usize = 1 << 20;
 
+/// Applied blocks whose writes are kept. A candidate that has waited longer reads the cache.
+const APPLIED_BLOCKS_KEPT: u64 = 8;
+
 struct Written {
     value: Value,
     block: u64,
@@ -28,8 +32,9 @@ struct Written {
 pub(super) struct Pending {
     gas_limit: u64,
     written: HashMap<Key, Written>,
-    /// The keys of each block that is cut but not applied, oldest first.
-    unapplied: VecDeque<(u64, Vec<Key>)>,
+    /// The keys of each block that is cut and not forgotten, oldest first.
+    remembered: VecDeque<(u64, Vec<Key>)>,
+    forgotten_through: u64,
     // The open block.
     number: u64,
     timestamp_ms: u64,
@@ -44,7 +49,8 @@ impl Pending {
         Self {
             gas_limit,
             written: HashMap::default(),
-            unapplied: VecDeque::new(),
+            remembered: VecDeque::new(),
+            forgotten_through: head,
             number: head + 1,
             timestamp_ms: head_timestamp_ms,
             transactions: Vec::new(),
@@ -56,6 +62,11 @@ impl Pending {
 
     pub fn get(&self, key: &Key) -> Option<&Value> {
         self.written.get(key).map(|written| &written.value)
+    }
+
+    /// Every write of a later block is here.
+    pub fn forgotten_through(&self) -> u64 {
+        self.forgotten_through
     }
 
     pub fn open_len(&self) -> usize {
@@ -113,7 +124,7 @@ impl Pending {
         let transactions = take(&mut self.transactions);
         self.writes.reserve(writes.len());
         self.transactions.reserve(transactions.len());
-        self.unapplied.push_back((self.number, writes.iter().map(|write| write.key).collect()));
+        self.remembered.push_back((self.number, writes.iter().map(|write| write.key).collect()));
         writes.retain(|write| write.old != write.new);
         let cut =
             Cut { env: self.fixed_env(), timestamp_ms: self.timestamp_ms, transactions, writes };
@@ -124,7 +135,10 @@ impl Pending {
     }
 
     pub fn committed(&mut self, number: u64) {
-        while let Some((block, keys)) = self.unapplied.pop_front_if(|(block, _)| *block <= number) {
+        while let Some((block, keys)) =
+            self.remembered.pop_front_if(|(block, _)| *block + APPLIED_BLOCKS_KEPT <= number)
+        {
+            self.forgotten_through = block;
             for key in keys {
                 if let Entry::Occupied(entry) = self.written.entry(key)
                     && entry.get().block == block

@@ -9,8 +9,7 @@ use alloy_primitives::{Address, B256, U256};
 use bytes::Bytes;
 use forewarn_evm::{Checks, Machine, MemoryState, StateView, Unavailable};
 use forewarn_ledger::testing::{SPEC, Wallet, contract};
-use forewarn_sequencer::executor::{Candidate, Cut, Executor, Host, Miss, Ticket};
-use forewarn_state::Use;
+use forewarn_sequencer::executor::{Candidate, Cut, Executor, Host, Miss, Packed, Ticket};
 use forewarn_types::{Account, Key, Refusal, Transaction, Value};
 
 pub const CONTRACT: Address = Address::repeat_byte(0xcc);
@@ -36,7 +35,7 @@ pub struct World {
 impl Host for World {
     type Tag = usize;
 
-    fn resident(&mut self, key: &Key, _: Use) -> Option<Value> {
+    fn resident(&mut self, key: &Key) -> Option<Value> {
         let cold = matches!(key, Key::Slot(_, slot) if (1..=SLOTS).contains(&U256::from_be_bytes(slot.0).saturating_to()));
         (!cold || self.warm.contains(key)).then(|| self.committed.get(key).unwrap())
     }
@@ -78,6 +77,7 @@ pub struct Rig {
     pub world: World,
     executor: Executor<usize>,
     submitted: usize,
+    head: u64,
     now: Duration,
 }
 
@@ -96,7 +96,13 @@ impl Rig {
         let state = accounts.chain((1..=SLOTS).map(slot)).chain(contract(CONTRACT, code));
         let world = World { committed: MemoryState(state.collect()), ..World::default() };
         (
-            Self { world, executor: Executor::new(&SPEC, 0, 0), submitted: 0, now: Duration::ZERO },
+            Self {
+                world,
+                executor: Executor::new(&SPEC, 0, 0),
+                submitted: 0,
+                head: 0,
+                now: Duration::ZERO,
+            },
             wallets,
         )
     }
@@ -104,7 +110,13 @@ impl Rig {
     pub fn submit(&mut self, raw: Bytes) {
         let transaction = Transaction::decode(raw).unwrap();
         let sender = transaction.recover_sender().unwrap();
-        self.executor.admit(Candidate::new(Arc::new(transaction), sender, self.submitted));
+        let mut candidate = Candidate::new(Arc::new(transaction), sender, self.submitted);
+        // Both go stale while the candidate waits.
+        candidate.packed = Packed::new(self.head, 2);
+        for key in [Key::Account(sender), Key::Slot(CONTRACT, B256::ZERO)] {
+            candidate.packed.push(key, self.world.resident(&key));
+        }
+        self.executor.admit(candidate);
         self.submitted += 1;
     }
 
@@ -155,6 +167,7 @@ impl Rig {
             changed,
             cut.writes.iter().map(|write| (write.key, write.new.clone())).collect()
         );
-        self.executor.committed(cut.env.number);
+        self.head = cut.env.number;
+        self.executor.committed(self.head);
     }
 }

@@ -12,10 +12,10 @@ use forewarn_block::{Body, Tip};
 use forewarn_evm::Unavailable;
 use forewarn_ledger::testing::SPEC;
 use forewarn_sequencer::Cluster;
-use forewarn_sequencer::executor::{Candidate, Cut, Executor, Host, Miss, Ticket};
+use forewarn_sequencer::executor::{Candidate, Cut, Executor, Host, Miss, Packed, Ticket};
 use forewarn_sequencer::outlet::{Batch, Outlet};
 use forewarn_sequencer::protocol::{Message, Reply};
-use forewarn_state::{Sums, Use};
+use forewarn_state::Sums;
 use forewarn_types::{Key, NodeId, Refusal, Value, Write};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -158,9 +158,13 @@ impl Sequencer {
         let witnessed = hint.choose(rng).filter(|_| rng.random_bool(0.5));
         let witnessed =
             witnessed.and_then(|key| Witnessed::new(*key, &self.desk.sums, replica, rng));
+        let mut packed = Packed::new(replica.head().number(), hint.len());
+        hint.iter().for_each(|key| packed.push(*key, Some(replica.value(key))));
         self.desk.fills.push(Fill { witnessed, ..Fill::start(hint, None, replica) });
         let tag = self.submissions.len();
-        self.executor.admit(Candidate::new(transaction.clone(), sender.address, tag));
+        let mut candidate = Candidate::new(transaction.clone(), sender.address, tag);
+        candidate.packed = packed;
+        self.executor.admit(candidate);
         let after = books.transactions();
         self.submissions.push(Submission { transaction, sender: sender.address, after });
     }
@@ -237,7 +241,7 @@ impl Host for Surroundings<'_> {
     /// The submission's number.
     type Tag = usize;
 
-    fn resident(&mut self, key: &Key, _: Use) -> Option<Value> {
+    fn resident(&mut self, key: &Key) -> Option<Value> {
         self.desk.cache.get(key).cloned()
     }
 

@@ -1,0 +1,27 @@
+//! The checks that hold or fail in any state. Followers make them, and the leader makes them again.
+
+use std::sync::Arc;
+
+use alloy_primitives::Address;
+use bytes::Bytes;
+use forewarn_evm::precheck;
+use forewarn_types::{ChainSpec, Refusal, Transaction};
+
+/// A transaction and its sender, or why it can never be applied.
+pub type Checked = Result<(Arc<Transaction>, Address), Refusal>;
+
+/// Checks transactions together, which makes recovering their senders several times cheaper.
+pub fn check_all(spec: &ChainSpec, raws: impl Iterator<Item = Bytes>) -> Vec<Checked> {
+    let decode = |raw| {
+        let transaction = Transaction::decode_submitted(raw, spec.chain_id)?;
+        precheck(spec, &transaction)?;
+        Ok(Arc::new(transaction))
+    };
+    let decoded: Vec<Result<_, Refusal>> = raws.map(decode).collect();
+    let well_formed: Vec<_> = decoded.iter().flatten().map(Arc::as_ref).collect();
+    let mut senders = Transaction::recover_senders(&well_formed).into_iter();
+    decoded
+        .into_iter()
+        .map(|decoded| Ok((decoded?, senders.next().expect("one for each that decoded")?)))
+        .collect()
+}
