@@ -11,6 +11,8 @@ use alloy_primitives::B256;
 use forewarn_types::wire::{DecodeError, Reader, Wire};
 use forewarn_types::{Key, Value, Write};
 
+use crate::stretch::stretch;
+
 const LANES: usize = 1024;
 const ELEMENT_DOMAIN: &[u8; 32] = b"forewarn lattice element, v1    ";
 const DIGEST_DOMAIN: &[u8; 32] = b"forewarn lattice digest, v1     ";
@@ -66,8 +68,7 @@ impl Lattice {
             element.clear();
             key.encode(element);
             value.encode(element);
-            let mut hasher = blake3::Hasher::new_keyed(ELEMENT_DOMAIN);
-            hasher.update(element).finalize_xof().fill(&mut stretched);
+            stretch(ELEMENT_DOMAIN, element, &mut stretched);
         });
         for (lane, bytes) in self.0.iter_mut().zip(stretched.as_chunks().0) {
             *lane = operation(*lane, u16::from_le_bytes(*bytes));

@@ -11,6 +11,7 @@ mod header;
 mod lattice;
 mod roots;
 mod seal;
+mod stretch;
 mod writes;
 
 pub use block::{Block, Included, Preceding};
