@@ -1,0 +1,32 @@
+//! What peers send and the log stores. The first byte picks the decoder.
+#![no_main]
+
+use bytes::Bytes;
+use forewarn_types::wire::Wire;
+use forewarn_types::{Entry, Hint, Key, Refusal, Value};
+
+/// Whatever is accepted has an encoding that decodes to itself.
+fn check<T: Wire>(bytes: &Bytes) {
+    if let Ok(value) = T::from_bytes(bytes) {
+        let encoded = value.to_bytes();
+        assert_eq!(T::from_bytes(&encoded).map(|again| again.to_bytes()), Ok(encoded));
+    }
+}
+
+const DECODERS: [fn(&Bytes); 9] = [
+    check::<Key>,
+    check::<Value>,
+    check::<Hint>,
+    check::<Entry>,
+    check::<Refusal>,
+    check::<forewarn_audit::Message>,
+    check::<forewarn_block::Genesis>,
+    check::<forewarn_consensus::Message>,
+    check::<forewarn_sequencer::protocol::Message>,
+];
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    if let Some((&choice, rest)) = input.split_first() {
+        DECODERS[usize::from(choice) % DECODERS.len()](&Bytes::copy_from_slice(rest));
+    }
+});
