@@ -97,6 +97,22 @@ fn a_node_with_no_blocks_or_a_store_at_a_blank_entry_passes() {
 }
 
 #[test]
+fn a_chain_of_several_batches_passes() {
+    let (mut chain, mut wallet) = (TestChain::default(), Wallet::new(0));
+    for round in 1..=3 {
+        // Stores the hash of the block 200 before.
+        let constructor = hex!("60c8 43 03 40 5f 55");
+        chain.commit([
+            wallet.register(1, round),
+            wallet.sign(TxKind::Create, U256::ZERO, &constructor),
+        ]);
+        let empty: Vec<_> = (0..5600).map(|_| chain.seal(Vec::new(), Vec::new())).collect();
+        chain.commit_entries(&empty);
+    }
+    assert_eq!(replay(chain.stop().node_dir(), &Progress::default()).unwrap().blocks, 3 * 5601);
+}
+
+#[test]
 fn a_running_node_is_refused() {
     let node = crashed_node();
     let _running = FolderLock::take(node.node_dir()).unwrap();

@@ -61,6 +61,11 @@ impl Block {
         Ok(block)
     }
 
+    /// The size of an encoded block's contents, which may be thousands of times its own.
+    pub fn plain_bytes(bytes: &[u8]) -> Result<usize, DecodeError> {
+        Ok(Frame::parse(bytes)?.plain_bytes)
+    }
+
     pub(crate) fn assemble(
         header: Header,
         contents: Contents,

@@ -81,7 +81,7 @@ impl Packed {
 
 pub(crate) struct Frame<'a> {
     digested: &'a [u8],
-    plain_bytes: usize,
+    pub plain_bytes: usize,
     packed: &'a [u8],
     pub link: Link,
     pub hash_prefix: [u8; HASH_PREFIX_BYTES],

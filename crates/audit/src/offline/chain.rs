@@ -12,6 +12,11 @@ use rayon::prelude::*;
 use crate::Result;
 use crate::execute::{check_header, check_state_root, difference};
 
+/// A batch ends once its blocks' contents pass this. Decoded, they take about four times as much.
+const BATCH_BYTES: usize = 48 << 20;
+/// What a block takes besides its contents: its header, and its change to the lattice.
+const BLOCK_BYTES: usize = 4096;
+
 pub(super) struct Chain {
     spec: ChainSpec,
     position: Position,
@@ -50,7 +55,18 @@ impl Chain {
         self.transactions
     }
 
-    pub fn extend(&mut self, entries: &[Entry]) -> Result<Batch> {
+    /// Takes and checks as many of the next entries as fit in a batch.
+    pub fn extend(&mut self, unchecked: &mut Vec<Entry>) -> Result<Batch> {
+        let mut room = BATCH_BYTES;
+        let last = unchecked.iter().position(|entry| {
+            if let Payload::Block { bytes, .. } = &entry.payload {
+                // A malformed block is reported when it is decoded.
+                room = room.saturating_sub(BLOCK_BYTES + Block::plain_bytes(bytes).unwrap_or(0));
+            }
+            room == 0
+        });
+        let entries: Vec<_> =
+            unchecked.drain(..last.map_or(unchecked.len(), |last| last + 1)).collect();
         let examined: Vec<_> = entries.par_iter().map(|entry| self.examine(entry)).collect();
         let mut batch = Batch::default();
         for (entry, examined) in entries.iter().zip(examined) {

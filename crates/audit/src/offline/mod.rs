@@ -26,8 +26,8 @@ use self::scan::{PostingSum, check_postings};
 use crate::scratch::Scratch;
 use crate::{Error, Progress, Result};
 
-/// Encoded blocks checked at a time. Decoded, they take about six times as much.
-const BATCH_BYTES: usize = 24 << 20;
+/// The log is read in pieces of this size, which for payments is about one batch.
+const READ_BYTES: usize = 16 << 20;
 
 /// What a check that found no difference covered.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,8 +84,12 @@ fn check(node_dir: &Path, execute: bool, progress: &Progress) -> Result<Report> 
     let mut rerun = execute.then(|| Rerun::new(&genesis, &oldest.store));
     let mut postings = PostingSum::default();
     let mut stored_root = (stored == Position::default()).then(|| genesis.lattice.digest());
+    let mut unchecked = Vec::new();
     while chain.position().index < log.end().index {
-        let batch = chain.extend(&log.entries(chain.position().index + 1, BATCH_BYTES)?)?;
+        if unchecked.is_empty() {
+            unchecked = log.entries(chain.position().index + 1, READ_BYTES)?;
+        }
+        let batch = chain.extend(&mut unchecked)?;
         if let Some(rerun) = &mut rerun {
             rerun.run(&batch.blocks, chain.position())?;
         }
