@@ -1,0 +1,44 @@
+# Catching a leader's mistake
+
+**Problem.** Followers apply write sets without executing, which is what lets nine nodes share one machine. A leader with a
+bug or a bad store would be copied silently.
+
+## The first design missed the bug that matters most
+
+The obvious audit executes block N on `ledger.at(N - 1)`. But history is served from write sets, so that view returns
+block N's own claim for every key that N wrote. A leader that executed on a stale value, the very fault that the cache's
+leases exist to prevent, would agree with itself. We saw this while writing it, not in a test; the test came after
+(`MISTAKES` in `crates/audit/tests/support`). The old values need a witness of their own:
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Look up each key's previous write, or the genesis | A search of the postings and an old block for each key | Too slow for every turn (reasoned). Kept for the second follower, who is asked after the fact about one key |
+| Audit before applying | The applier waits for the whole audit | Rejected (reasoned) |
+| **Start the reads before applying** | 3.1 µs of the applier for each cold key (measured): about 1 ms for 84 payments, on one block in 256 | Kept. The store answers as of the call, however late the read ends |
+
+In a 30 s run at 20,000 a second on five nodes, with the default share of 1/32, the followers audited 248 of 7,562 blocks
+and skipped none. Reads of keys that a block does not write are made one at a time, so a follower will skip turns on
+read-heavy load at a high share; that was not measured.
+
+## Halting
+
+A halt is two numbers that only rise: the highest block with a confirmed difference, and the block through which an operator
+has accepted the chain. Nodes store them, repeat them every second while halted, and merge by maximum. A flag that each
+node clears would let one that slept through the clearing halt the others again; a log entry would need the suspect leader
+to commit it. The halt stops admission and lets the pipeline drain, rather than stopping the sequencer, so reads at `latest`
+still have a leader to ask and clearing needs no election.
+
+The question carries the asker's head. Without it, a wrong old value in a *later* block could spoil the asker's view of the
+past, a slower follower would find nothing, and a sound replica would be blamed.
+
+`crates/cli/tests/audit.rs` gives one real node a balance that the chain never had, with sound checksums. As leader it halts
+the cluster; as follower it withdraws.
+
+## Replay in parallel
+
+Replay "with hints off" in arrival order would wait for each read and each signature. Instead every block of a batch runs at
+once, on the state before the batch plus the earlier blocks' *claimed* writes. By induction that proves the same, and the
+first mismatch is a true one. On 639,030 real payments: 4.8 s and 6.4 s (133,000 and 100,000 a second) on 32 cores that
+others were also filling, at about 80 µs of CPU each, most of it signatures. `verify` took 0.8 s for the same log.
+
+Replay alone would pass on a node whose store was altered, since it never reads that store. So it includes all of `verify`.
