@@ -63,8 +63,9 @@ then waits, the idle log has no write to fail, and the leader looks healthy for 
 
 ## What the simulation is worth
 
-Seeds 0-9,999 pass: 862,000 faults (102,000 old or empty disks), 80,000 terms led, 13,900 changes of members, 1.5 M
-transactions and 4.5 M checked refusals. It found no broken safety promise in the product, so its worth rests on the
+Seeds 0-49,999 pass: 4.3 M faults (510,000 old or empty disks), 406,000 terms led, 69,000 changes of members, 7.2 M
+transactions and 22 M checked refusals. The slowest cluster took 5.4 s to settle, counting up to 2.5 s of faults still
+running; we did not look into it. The simulation found no broken safety promise in the product, so its worth rests on the
 twelve planted bugs that it catches. Three of them first went unnoticed:
 
 - Counting a recovering node's copy, and admitting it early, survived 5,000 seeds of independent faults. They need a

@@ -61,7 +61,7 @@ state is checked for one leader a term, no lost commit and no early recovery, an
 | 5 | 2 | 213,499 | 4 s |
 | 5 | 3 | 33,427,343 | 17 min |
 
-All pass; the three longer runs were on the core of commit 54a5b51. Five planted bugs are each caught within four steps:
+All pass; the five-node runs were on the core of commit 54a5b51. Five planted bugs are each caught within four steps:
 a second vote in a term, a vote from a recovering node, counting its copy, admitting it before the blank entry commits,
 and a muster of a bare majority.
 
