@@ -6,6 +6,9 @@ use super::alarm::{Halt, Record};
 use super::message::{Message, Question};
 use crate::Difference;
 
+/// A question that nobody can answer must not keep later differences from being raised.
+const ASKS_BEFORE_YIELDING: u32 = 8;
+
 pub(super) enum Event {
     /// In this node's own turn.
     Found {
@@ -44,6 +47,7 @@ struct Open {
     question: Question,
     difference: Difference,
     last_asked: NodeId,
+    asks: u32,
 }
 
 impl Dispute {
@@ -66,9 +70,11 @@ impl Dispute {
         let before = self.record.halt.clone();
         let (mut ask, mut announce) = (false, false);
         match event {
-            Event::Found { question, difference } if self.open.is_none() => {
+            Event::Found { question, difference }
+                if self.open.as_ref().is_none_or(|open| open.asks >= ASKS_BEFORE_YIELDING) =>
+            {
                 tracing::warn!("the audit found that {difference}; asking a second follower");
-                self.open = Some(Open { question, difference, last_asked: self.id });
+                self.open = Some(Open { question, difference, last_asked: self.id, asks: 0 });
                 ask = true;
             }
             Event::Found { .. } => {}
@@ -129,6 +135,24 @@ impl Dispute {
         let open = self.open.as_mut()?;
         let mut others = followers.iter().copied().filter(|&id| id != self.id);
         open.last_asked = others.clone().find(|&id| id > open.last_asked).or(others.next())?;
+        open.asks = open.asks.saturating_add(1);
         Some(Output::Send { to: open.last_asked, message: Message::Ask(open.question) })
     }
+}
+
+#[test]
+fn an_unanswerable_question_yields_to_a_later_one() {
+    let mut dispute = Dispute::new(1, Record::default());
+    let mut asked_about = |event| match dispute.handle(event, &[0, 1, 2], &[1, 2])[..] {
+        [Output::Send { to: 2, message: Message::Ask(question) }] => Some(question.block),
+        _ => None,
+    };
+    let found = |block| Event::Found {
+        question: Question { block, hash: Default::default(), head: block, doubted: None },
+        difference: Difference { block, what: String::new() },
+    };
+    assert_eq!(asked_about(found(1)), Some(1));
+    assert_eq!(asked_about(found(2)), None);
+    (0..ASKS_BEFORE_YIELDING).for_each(|_| assert_eq!(asked_about(Event::Tick), Some(1)));
+    assert_eq!(asked_about(found(3)), Some(3));
 }
