@@ -268,6 +268,11 @@ impl Ledger {
         self.0.recent.read().transaction(&hash)
     }
 
+    /// False if memory alone shows that no block holds the transaction.
+    pub fn may_have_transaction(&self, hash: B256) -> bool {
+        self.store().may_have_postings(self.0.salt.tag(TagKind::Transaction, hash.as_slice()))
+    }
+
     /// The transaction's block and its index there.
     pub fn find_transaction(&self, hash: B256) -> Result<Option<(Arc<Block>, usize)>> {
         // One lock for both, so that no block slips between the two searches.

@@ -184,6 +184,13 @@ impl Store {
         }
     }
 
+    /// False if the filters show that no block has `tag`. Never waits for the disk.
+    pub fn may_have_postings(&self, tag: u64) -> bool {
+        let (version, any) = (self.shared().version(), Posting { tag, block: 0 });
+        version.tables[Postings::NUMBER].iter().any(|run| run.part_for::<Postings>(&any).is_some())
+            || version.buffers().any(|buffer| buffer.postings.blocks(tag).next().is_some())
+    }
+
     /// The first `limit` of `blocks` that have `tag`, ascending. Blocks, at [`Priority::Query`].
     ///
     /// Two things can share a tag, so the caller checks each block for itself.

@@ -181,6 +181,7 @@ impl Model {
             let limit = [0, 1, 3, usize::MAX][random.random_range(0..4)];
             let found = store.postings(tag, first..=last, limit).unwrap();
             assert_eq!(found, self.blocks(tag, first, last, limit));
+            assert!(found.is_empty() || store.may_have_postings(tag));
         }
         for bits in [0, 3, 7, 12, 32] {
             let top = |key: &Key| SALT.place(key) >> 32 >> (32 - bits);
