@@ -64,3 +64,16 @@ fn one_wrong_slot_fails_the_run() {
     let flags = format!("--workload hot --endpoints {}", devnet.url(devnet.follower()));
     assert!(fails(&mut bench(&flags)).contains("answers were wrong"));
 }
+
+#[test]
+fn true_witnesses_fill_the_leaders_cache_and_forged_ones_change_nothing() {
+    let report = report(
+        "--workload heavy --beside contended:100 --warm-up 1 --seconds 2 --cache 2MiB --replay \
+         --hint-fault forged --devnet=--witness-share=0.125",
+    );
+    assert_checked(&report);
+    let counters = report["phases"][0]["costs"]["leader_counters"].as_object().unwrap();
+    for moved in [r#"outcome="failed""#, r#"source="witness""#] {
+        assert!(counters.keys().any(|series| series.contains(moved)), "{moved}: {counters:?}");
+    }
+}

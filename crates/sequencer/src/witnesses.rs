@@ -12,10 +12,11 @@ use crate::executor::Packed;
 
 /// A witness costs both ends more CPU than the read that it saves, so the leader's own disk does
 /// as much as it comfortably can.
-const LOAD_WANTED: f32 = 0.8;
+const LOAD_WANTED: f32 = 0.85;
 /// At this load there is a queue, and no telling how far demand exceeds the disk.
 const LOAD_SATURATED: f32 = 0.95;
 const UNWITNESSED_MIN: f32 = 1.0 / 64.0;
+const SATURATED_FACTOR: f32 = 0.25;
 const GROWTH_MAX: f32 = 1.1;
 
 /// Time gives a follower one more try this often.
@@ -38,9 +39,9 @@ impl Demand {
     /// Takes the disk's load, about ten times a second. Returns the share, in 255ths.
     pub fn steer(&mut self, load: f32) -> u8 {
         // The root damps it, since the load is an average over the last period.
-        let factor = (LOAD_WANTED / load).sqrt().min(GROWTH_MAX);
-        let unwitnessed = if load < LOAD_SATURATED { self.unwitnessed * factor } else { 0.0 };
-        self.unwitnessed = unwitnessed.clamp(UNWITNESSED_MIN, 1.0);
+        let gentle = (LOAD_WANTED / load).sqrt().min(GROWTH_MAX);
+        let factor = if load < LOAD_SATURATED { gentle } else { SATURATED_FACTOR };
+        self.unwitnessed = (self.unwitnessed * factor).clamp(UNWITNESSED_MIN, 1.0);
         ((1.0 - self.unwitnessed) * 255.0) as u8
     }
 }
@@ -154,8 +155,8 @@ mod tests {
         };
         assert!(run(0.7).iter().all(|(_, share)| *share == 0));
         let burst = run(4.0);
-        assert!(burst[1..].iter().all(|(load, _)| *load < 0.85));
-        assert!(burst[99].0 > 0.75);
+        assert!(burst[2..].iter().all(|(load, _)| *load < 0.9));
+        assert!(burst[99].0 > 0.8);
         assert_eq!(run(0.0)[20].1, 0);
     }
 }
