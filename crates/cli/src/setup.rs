@@ -60,7 +60,7 @@ pub struct Settings {
     /// The most of the cache for checking witnessed hints, up to 0.5; 0 leaves plain key hints [default: 0]
     #[arg(long, value_name = "SHARE", value_parser = parse_witness_share)]
     witness_share: Option<f64>,
-    /// The share of blocks that followers execute again, from 0 to 1 [default: 0.05]
+    /// The share of blocks that followers execute again, from 0 to 1 [default: 0.03125]
     #[arg(long, value_name = "SHARE", value_parser = parse_share)]
     audit_share: Option<f64>,
     /// Threads for requests, signatures and speculation [default: by the number of cores]
