@@ -8,6 +8,10 @@ use std::path::{Path, PathBuf};
 
 use alloy_primitives::{Address, U256, keccak256};
 use forewarn_config::{ByteSize, NodeFolder, Upkeep};
+use forewarn_disk::Disk;
+use forewarn_log::Log;
+use forewarn_store::Store;
+use forewarn_types::{Entry, Key, LogId, Payload, Value, Write};
 use harness::{Devnet, Signal, Wallet, eventually, succeeds};
 use serde_json::json;
 
@@ -229,6 +233,53 @@ fn a_node_far_behind_copies_a_followers_store() {
     cluster.check(id);
     let log = &cluster.log(id)[before..];
     assert!(log.contains("the copy matches its state root"));
+}
+
+#[test]
+fn a_copy_replaces_an_uncommitted_end_of_the_log() {
+    let mut cluster = Cluster::start(|_, _| {});
+    let (leader, id) = (cluster.devnet.leader(), cluster.devnet.follower());
+    assert_eq!(
+        cluster.devnet.client(id).balance(PAYEE, &json!("latest")),
+        U256::from(cluster.paid)
+    );
+    cluster.devnet.end_node(id, Signal::KILL);
+    // As if the leader had sent this node alone a few more entries, and died.
+    let (mut writer, reader) =
+        Log::open(&cluster.data(id).join("log"), Disk::cached().unwrap()).unwrap();
+    let LogId { term, index } = reader.shape().last();
+    let blank = |index| Entry { id: LogId { term, index }, payload: Payload::Blank };
+    writer.append(&(index + 1..index + 4).map(blank).collect::<Vec<_>>()).unwrap();
+    cluster.devnet.end_node(leader, Signal::KILL);
+    cluster.pay(10);
+
+    fs::remove_dir_all(cluster.data(id).join("store")).unwrap();
+    cluster.devnet.start_node(id);
+    cluster.await_log(id, "the copy matches its state root");
+    cluster.check(id);
+}
+
+#[test]
+fn a_copy_that_does_not_match_its_state_root_is_never_used() {
+    let mut cluster = Cluster::start(|_, _| {});
+    let id = cluster.devnet.follower();
+    cluster.devnet.stop();
+    fs::remove_dir_all(cluster.data(id)).unwrap();
+    // The only donor has a store whose checksums are sound, and which holds one slot too many.
+    let donor = (id + 1) % 5;
+    let dir = cluster.data(donor).join("store");
+    let store = Store::open(&dir, Disk::cached().unwrap(), Default::default()).unwrap();
+    let (key, new) = (Key::Slot(PAYEE, Default::default()), Value::slot(U256::ONE));
+    store.apply(store.position(), &[Write { key, old: Value::Absent, new }], &[]).unwrap();
+    store.flush().unwrap();
+    drop(store);
+    [donor, id].into_iter().for_each(|id| cluster.devnet.start_node(id));
+    cluster.await_log(id, "does not match its state root");
+    assert!(!cluster.data(id).join("store/manifest").exists());
+
+    cluster.wipe(donor);
+    (0..5).filter(|&other| other != id).for_each(|other| cluster.devnet.start_node(other));
+    cluster.check(id);
 }
 
 #[test]

@@ -56,16 +56,17 @@ impl LogReader {
         catalog.sealed.iter().chain([&catalog.open.after]).map(|after| after.index + 1).collect()
     }
 
-    /// The size of the segments that start after `index`, which is within one segment of the size
-    /// of the entries after it.
+    /// About how much of the log follows `index`, counted in whole segments.
     pub fn bytes_after(&self, index: u64) -> u64 {
+        /// The sizes of the rest are guessed from these, so a long log takes no longer.
+        const SAMPLED_MAX: usize = 64;
         let catalog = self.shared.catalog.read();
-        let sealed =
-            catalog.sealed[catalog.sealed.partition_point(|it| it.index < index)..].to_vec();
+        let later = &catalog.sealed[catalog.sealed.partition_point(|after| after.index < index)..];
+        let (count, sample) = (later.len(), later[..later.len().min(SAMPLED_MAX)].to_vec());
         let open = if catalog.open.after.index < index { 0 } else { catalog.open.table.end() };
         drop(catalog);
-        let size = |after| fs::metadata(path(&self.shared.dir, after)).map_or(0, |it| it.len());
-        open + sealed.into_iter().map(size).sum::<u64>()
+        let size = |&after| fs::metadata(path(&self.shared.dir, after)).map_or(0, |it| it.len());
+        open + sample.iter().map(size).sum::<u64>() * count as u64 / sample.len().max(1) as u64
     }
 
     /// The encoded block `number`. Block 0 is not in the log.

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use forewarn_block::Genesis;
+use forewarn_config::Upkeep;
 use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
 use forewarn_log::Log;
@@ -39,6 +40,7 @@ pub fn back_up(
         opened => opened,
     }
     .context("cannot open the backup's log")?;
+    writer.set_segment_bytes(Upkeep::default().segment.as_u64());
     let held = reader.end().index;
 
     let mut donor = Donor::over(call, id, held, bytes_per_second)?;
@@ -47,8 +49,6 @@ pub fn back_up(
     let wanted: BTreeSet<Part> = genesis.parts.iter().chain(&store.parts).cloned().collect();
     let pool = Pool::open(&disk, data.join("incoming"), &folders, &wanted)?;
     pool.fill(&mut donor, &wanted)?;
-    // Asked again, so that the log is copied at least as far as the offered store.
-    donor.describe(held)?;
     log::copy(&mut donor, &mut writer, &reader, held)?;
 
     folder::assemble(&disk, &pool.dir, &folders.genesis, &genesis)?;

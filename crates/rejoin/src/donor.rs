@@ -3,8 +3,7 @@
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
-use bytes::Bytes;
+use anyhow::{Context, Result, anyhow, ensure};
 use forewarn_peers::{Connection, Peers};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, NodeId};
@@ -13,10 +12,12 @@ use rand::seq::SliceRandom;
 
 use crate::Site;
 use crate::pace::Pace;
-use crate::protocol::{Chunk, Description, Offer, Reply, Request, Standing};
+use crate::protocol::{CHUNK_BYTES, Chunk, Description, Offer, Part, Reply, Request, Standing};
 
 /// Long enough for a donor to flush its store, or for the asker to check a part.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Lets the donor's reads, the network and this node's writes overlap.
+const READS_AHEAD: usize = 4;
 
 /// How long a search waits for any peer, and then for the rest once a follower has answered. Every
 /// start searches, so a dead host must not hold it up for long.
@@ -75,7 +76,8 @@ impl Donor {
         applied: u64,
         bytes_per_second: u64,
     ) -> Result<Self> {
-        let (description, _) = exchange(&mut call, &Request::Describe { applied })?;
+        call.send(&[Request::Describe { applied }.to_bytes()])?;
+        let (description, _) = receive(&mut call)?;
         call.set_timeout(CALL_TIMEOUT)?;
         let copied_bytes = counter!("forewarn_copied_bytes_total");
         Ok(Self { id, description, call, pace: Pace::new(bytes_per_second), copied_bytes })
@@ -91,8 +93,25 @@ impl Donor {
         self.ask(&Request::Offer)
     }
 
-    pub fn read(&mut self, name: &str, offset: u64) -> Result<Bytes> {
-        self.ask(&Request::Read { name: name.into(), offset }).map(|Chunk(bytes)| bytes)
+    /// Hands `write` each chunk of `part` from `offset` on. After a failure the call is useless,
+    /// since replies may still be on their way.
+    pub fn read(
+        &mut self,
+        part: &Part,
+        offset: u64,
+        mut write: impl FnMut(u64, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let offsets = || (offset..part.bytes).step_by(CHUNK_BYTES);
+        let mut unasked = offsets().map(|offset| Request::Read { name: part.name.clone(), offset });
+        unasked.by_ref().take(READS_AHEAD).try_for_each(|request| self.send(&request))?;
+        for offset in offsets() {
+            let Chunk(bytes) = self.answer()?;
+            let expected = (part.bytes - offset).min(CHUNK_BYTES as u64);
+            ensure!(bytes.len() as u64 == expected, "node {} sent a short chunk", self.id);
+            unasked.next().map_or(Ok(()), |request| self.send(&request))?;
+            write(offset, &bytes)?;
+        }
+        Ok(())
     }
 
     pub fn entries(&mut self, first: u64, committed: bool) -> Result<Vec<Entry>> {
@@ -100,17 +119,28 @@ impl Donor {
     }
 
     fn ask<T: Wire>(&mut self, request: &Request) -> Result<T> {
-        let (answer, bytes) = exchange(&mut self.call, request)
-            .with_context(|| format!("cannot copy from node {}", self.id))?;
+        self.send(request)?;
+        self.answer()
+    }
+
+    fn send(&mut self, request: &Request) -> Result<()> {
+        self.call.send(&[request.to_bytes()]).with_context(|| self.failure())
+    }
+
+    fn answer<T: Wire>(&mut self) -> Result<T> {
+        let (answer, bytes) = receive(&mut self.call).with_context(|| self.failure())?;
         self.copied_bytes.increment(bytes);
         self.pace.pay(bytes);
         Ok(answer)
     }
+
+    fn failure(&self) -> String {
+        format!("cannot copy from node {}", self.id)
+    }
 }
 
 /// The answer, and its length.
-fn exchange<T: Wire>(call: &mut Connection, request: &Request) -> Result<(T, u64)> {
-    call.send(&[request.to_bytes()])?;
+fn receive<T: Wire>(call: &mut Connection) -> Result<(T, u64)> {
     let bytes = call.receive()?;
     let Reply(answer) = Reply::from_bytes(&bytes)?;
     Ok((answer.map_err(|reason| anyhow!(reason))?, bytes.len() as u64))

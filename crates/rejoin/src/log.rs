@@ -2,35 +2,57 @@
 
 use std::io;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use forewarn_log::{LogReader, LogWriter};
+use forewarn_types::Entry;
 use metrics::counter;
 
 use crate::donor::{self, Donor};
-use crate::protocol::CHUNK_BYTES;
 use crate::{Report, Site};
 
-/// Makes the log hold all that `donor` has applied. Entries up to `applied` are known here to be
-/// committed. Later ones give way to the donor's, as they would to a leader's.
+const LEFT_TO_THE_LEADER_BYTES: usize = 16 << 20;
+
+/// Makes the log hold all that `donor` has applied. Entries up to `applied`, or the commit mark, are
+/// known here to be committed. Later ones give way to the donor's, as to a leader's.
 pub fn copy(
     donor: &mut Donor,
     writer: &mut LogWriter,
     reader: &LogReader,
     applied: u64,
 ) -> Result<()> {
-    let mut shape = reader.shape();
-    let mut report = Report::new("copying the log", "entries", donor.description.position.index);
-    // One shared entry proves that all before it are. Each miss goes back a whole term.
-    let mut next = shape.last_index.min(donor.description.position.index);
-    while next > 0 && !donor.entries(next, true)?.first().is_some_and(|it| shape.contains(it.id)) {
-        let earlier = shape.term_starts.iter().rfind(|start| start.index <= next);
-        next = earlier.map_or(0, |start| start.index - 1);
-    }
-    next += 1;
+    let mark = reader.commit_mark().filter(|&mark| reader.shape().contains(mark));
+    let applied = mark.map_or(applied, |mark| mark.index.max(applied));
+    // The donor's end moves on under load, so each round copies what came during the last. They
+    // end when the rest is little for the leader to send, or when they stop getting shorter.
+    let mut previous = usize::MAX;
     loop {
-        let entries = donor.entries(next, true)?;
-        let Some(last) = entries.last() else { return Ok(()) };
-        next = last.id.index + 1;
+        donor.describe(u64::MAX)?;
+        let bytes = copy_described(donor, writer, reader, applied)?;
+        if bytes <= LEFT_TO_THE_LEADER_BYTES || bytes >= std::mem::replace(&mut previous, bytes) {
+            return Ok(());
+        }
+    }
+}
+
+/// Copies as far as the donor's description says, and returns how many bytes that was.
+fn copy_described(
+    donor: &mut Donor,
+    writer: &mut LogWriter,
+    reader: &LogReader,
+    applied: u64,
+) -> Result<usize> {
+    let (mut shape, end) = (reader.shape(), donor.description.position.index);
+    // One shared entry proves that all before it are. Each miss goes back a whole term.
+    let mut held = shape.last_index.min(end);
+    while held > 0 && !donor.entries(held, true)?.first().is_some_and(|it| shape.contains(it.id)) {
+        let term_start = shape.term_starts.iter().rfind(|start| start.index <= held);
+        held = term_start.map_or(0, |start| start.index - 1);
+    }
+    let (mut report, mut bytes) = (Report::new("copying the log", "entries", end), 0);
+    while held < end {
+        let entries = donor.entries(held + 1, true)?;
+        held =
+            entries.last().with_context(|| format!("node {} sent no entries", donor.id))?.id.index;
         let shared = entries.iter().take_while(|it| shape.contains(it.id)).count();
         if let Some(first) = entries.get(shared).map(|entry| entry.id.index) {
             if first <= reader.end().index {
@@ -44,13 +66,10 @@ pub fn copy(
             }
             writer.append(&entries[shared..])?;
         }
-        report.show(next - 1);
-        // The donor's end moves on under load. Within a chunk of it, the leader can send the rest.
-        let bytes: usize = entries.iter().map(forewarn_types::Entry::weight_bytes).sum();
-        if next > donor.description.position.index && bytes < CHUNK_BYTES {
-            return Ok(());
-        }
+        bytes += entries.iter().map(Entry::weight_bytes).sum::<usize>();
+        report.show(held);
     }
+    Ok(bytes)
 }
 
 /// Mends the segment that holds `index`. What one donor lacks is asked of the next.

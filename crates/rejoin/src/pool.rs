@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use forewarn_disk::{Disk, Priority};
 use forewarn_ledger::Folders;
 
@@ -15,6 +15,9 @@ use crate::Report;
 use crate::donor::Donor;
 use crate::folder::{self, holds};
 use crate::protocol::Part;
+
+/// More unsynced writes than this would hold back every other sync on the device.
+const SYNC_BYTES: u64 = 4 << 20;
 
 pub struct Pool<'a> {
     disk: &'a Disk,
@@ -59,19 +62,18 @@ impl<'a> Pool<'a> {
     fn fetch(&self, donor: &mut Donor, part: &Part, mut reached: impl FnMut(u64)) -> Result<()> {
         let (disk, path) = (self.disk, self.dir.join(&part.name));
         let partial = path.with_added_extension("partial");
-        let (file, mut offset) = match fs::metadata(&partial) {
+        let (file, start) = match fs::metadata(&partial) {
             Ok(found) => (disk.open_for_write(&partial, Priority::Background)?, found.len()),
             Err(_) => (disk.create(&partial, Priority::Background)?, 0),
         };
-        while offset < part.bytes {
-            let chunk = donor.read(&part.name, offset)?;
-            ensure!(!chunk.is_empty(), "node {} sent nothing of {}", donor.id, part.name);
-            file.write_all_at(&chunk, offset)?;
-            // Unsynced writes would pile up, and then hold back every other sync on the device.
-            file.sync()?;
-            offset += chunk.len() as u64;
+        donor.read(part, start, |offset, chunk| {
+            file.write_all_at(chunk, offset)?;
+            if offset % SYNC_BYTES < chunk.len() as u64 {
+                file.sync()?;
+            }
             reached(offset);
-        }
+            Ok(())
+        })?;
         file.sync()?;
         if let Err(error) = forewarn_store::check_part(disk, &partial, |_| {}) {
             folder::remove(&partial)?;
