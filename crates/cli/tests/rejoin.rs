@@ -93,7 +93,9 @@ impl Cluster {
         assert_eq!(client.balance(PAYEE, &json!("0x3")), U256::from(3));
         self.devnet.end_node(id, Signal::TERM);
         succeeds(&mut self.devnet.node_command(id, &["verify"]));
-        assert!(!self.data(id).join("rejoin").exists() && !self.data(id).join("copied").exists());
+        for leftover in ["rejoin", "damaged", "copied"] {
+            assert!(!self.data(id).join(leftover).exists(), "{leftover} is still there");
+        }
     }
 }
 

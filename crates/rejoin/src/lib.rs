@@ -13,8 +13,11 @@
 //! root before it is used. Donors are followers where possible, and send only what is committed.
 //!
 //! ```text
-//! data/rejoin/parts/   parts gathered so far      data/offers/   checkpoints on offer to peers
-//! data/rejoin/store/   the candidate store        data/copied    see `Opened::copied`
+//! data/rejoin/parts/   parts gathered so far
+//! data/rejoin/store/   the candidate store
+//! data/damaged/        unlinked files, kept until they have been replaced
+//! data/offers/         checkpoints on offer to peers
+//! data/copied          see `Opened::copied`
 //! ```
 
 mod backup;
@@ -28,6 +31,7 @@ mod protocol;
 mod serve;
 mod upkeep;
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -71,6 +75,9 @@ impl Site {
         let forewarn_store::Error::Damaged { path, .. } = error else { return false };
         tracing::error!("{error}; it will be replaced from a peer");
         counter!("forewarn_repairs_total", "of" => "store").increment(1);
+        // If every node finds the same fault, this may be the last copy of the rest of the file.
+        let kept = self.set_aside().join(path.file_name().unwrap_or_default());
+        let _ = fs::create_dir_all(self.set_aside()).and_then(|()| fs::hard_link(path, kept));
         let mut links = vec![path.to_path_buf()];
         if let Some(name) = path.file_name().filter(|&name| name != folder::MANIFEST) {
             let dirs = [&self.folders.genesis, &self.folders.store, &self.pool()];
@@ -90,6 +97,10 @@ impl Site {
 
     fn candidate(&self) -> PathBuf {
         self.staging().join("store")
+    }
+
+    fn set_aside(&self) -> PathBuf {
+        self.data.join("damaged")
     }
 
     fn offers(&self) -> PathBuf {

@@ -79,6 +79,7 @@ impl Site {
                 match Ledger::open(&self.data, self.disk.clone(), reader.clone(), options.clone()) {
                     Ok(ledger) => {
                         folder::remove_all(&self.staging())?;
+                        folder::remove_all(&self.set_aside())?;
                         let copied = self.copied_mark().exists();
                         return Ok(Opened { writer, reader, ledger, copied });
                     }
