@@ -173,6 +173,9 @@ pub(crate) struct Options {
     /// Draw p99 against offered load, as SVG, with a line for each run.
     #[arg(long, value_name = "FILE", help_heading = "Results")]
     pub plot: Option<PathBuf>,
+
+    #[command(flatten)]
+    pub faults: crate::faults::Flags,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]

@@ -11,6 +11,7 @@ pub mod check;
 pub mod client;
 pub mod cluster;
 mod costs;
+mod faults;
 pub mod genesis;
 mod latency;
 pub mod load;
@@ -38,6 +39,9 @@ use crate::world::World;
 /// Prints a report whose last line is JSON. Fails if any answer was wrong.
 pub fn run(args: Args) -> Result<()> {
     let options = args.options("")?;
+    if options.faults.are_given() {
+        return faults::run(&options);
+    }
     if let Some(dir) = &options.write_genesis {
         genesis::write_files(&World::new(options.recipe()), dir, options.inline_state)?;
         println!("{}", json!({"written": dir}));

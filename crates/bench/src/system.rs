@@ -17,10 +17,14 @@ pub(crate) fn signal(pid: u32, signal: i32) {
 
 /// Has the child sent SIGTERM when the calling thread ends, however it ends.
 pub(crate) fn stop_with_us(command: &mut Command) -> &mut Command {
+    signal_when_we_end(command, libc::SIGTERM)
+}
+
+pub(crate) fn signal_when_we_end(command: &mut Command, signal: i32) -> &mut Command {
     // SAFETY: `prctl` is safe between fork and exec.
     unsafe {
-        command.pre_exec(|| {
-            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGTERM);
+        command.pre_exec(move || {
+            libc::prctl(libc::PR_SET_PDEATHSIG, signal);
             Ok(())
         })
     }

@@ -1,0 +1,322 @@
+//! Draws faults and does them, overlapping, to fewer than half the nodes at once.
+//!
+//! A node counts as faulty from its fault until it serves again. The seed fixes the draws, but who
+//! leads and who is back depend on timing, so a seed repeats a run only roughly.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use clap::ValueEnum;
+use futures::future::join_all;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use serde::Deserialize;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use super::COMEBACK;
+use super::network::{Cut, Network};
+use super::nodes::Node;
+use super::ports::{Ports, RETRY};
+use super::record::Event;
+use crate::cluster::Role;
+use crate::world::name_of;
+
+const STATUS_TIMEOUT: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub(crate) enum Kind {
+    /// SIGKILL.
+    Kill,
+    /// SIGTERM.
+    Stop,
+    /// SIGSTOP for about an election timeout.
+    Stall,
+    /// SIGSTOP for seconds.
+    Pause,
+    /// Cut off from the other nodes, both ways.
+    Partition,
+    /// Heard by nobody.
+    Mute,
+    /// Hears nobody.
+    Deafen,
+    /// Cut off from some nodes only.
+    Bridge,
+    /// Killed, and started on an old copy of its data.
+    RollBack,
+    /// Killed, and started with no data.
+    Empty,
+    /// Bits flipped in its files, running or not.
+    Flip,
+    /// All killed together. Up to four lose their data, or get an old copy.
+    Blackout,
+    /// A bare majority commits; one of it loses its data and joins the minority, still cut off.
+    Amnesia,
+}
+
+enum Health {
+    Serving,
+    Struck { until: Instant, cuts: Vec<Cut>, stopping: bool },
+    Returning,
+}
+
+pub(super) struct Injector {
+    pub nodes: Vec<Node>,
+    health: Vec<Health>,
+    leader: Option<usize>,
+    /// Its own, so that asking for status does not queue behind the clients.
+    ports: Ports,
+    network: Arc<Network>,
+    random: SmallRng,
+}
+
+impl Injector {
+    /// Starts the nodes, and waits until all serve.
+    pub async fn start(
+        mut nodes: Vec<Node>,
+        ports: Ports,
+        network: Arc<Network>,
+        seed: u64,
+    ) -> Result<Self> {
+        nodes.iter_mut().try_for_each(Node::resume)?;
+        let health = nodes.iter().map(|_| Health::Returning).collect();
+        let random = SmallRng::seed_from_u64(!seed);
+        let mut injector = Self { nodes, health, leader: None, ports, network, random };
+        injector.await_room(injector.tolerated()).await?;
+        Ok(injector)
+    }
+
+    /// Ends with every fault undone and every node serving, or fails.
+    pub async fn run(&mut self, count: u32, kinds: &[Kind]) -> Result<()> {
+        let mut deck = Vec::new();
+        for _ in 0..count {
+            let gap = self.random.random_range(100..1_200);
+            self.pass(Duration::from_millis(gap)).await?;
+            if deck.is_empty() {
+                deck = if kinds.is_empty() { Kind::value_variants() } else { kinds }.to_vec();
+                deck.shuffle(&mut self.random);
+            }
+            self.strike(deck.pop().expect("just filled")).await?;
+        }
+        self.await_room(self.tolerated()).await
+    }
+
+    fn tolerated(&self) -> usize {
+        (self.nodes.len() - 1) / 2
+    }
+
+    fn serving(&self) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&at| matches!(self.health[at], Health::Serving)).collect()
+    }
+
+    /// How many more nodes may fail.
+    fn room(&self) -> usize {
+        self.tolerated().saturating_sub(self.nodes.len() - self.serving().len())
+    }
+
+    async fn strike(&mut self, kind: Kind) -> Result<()> {
+        let count = match kind {
+            Kind::Amnesia => self.tolerated(),
+            _ => [1, 1, 1, 2, 2, 3, 4, 4][self.random.random_range(0..8)].min(self.tolerated()),
+        };
+        self.await_room(count).await?;
+        let victims = self.choose(kind, count);
+        let held = Duration::from_millis(self.random.random_range(match kind {
+            Kind::Stall => 20..600,
+            Kind::Kill | Kind::Stop | Kind::RollBack | Kind::Empty | Kind::Flip => 0..1_500,
+            Kind::Blackout => 0..500,
+            Kind::Amnesia => 2_000..4_000,
+            _ => 500..5_000,
+        }));
+        let (at, name, held_ms) = (self.ports.recorder.now(), name_of(&kind), held.as_millis());
+        let leader = self.leader.map_or("nobody".into(), |id| id.to_string());
+        eprintln!("{:7.1} s  {name} {victims:?} for {held_ms} ms; {leader} led", at as f64 / 1e6);
+        let fault =
+            Event::Fault { at, kind: name, nodes: victims.clone(), held_ms: held_ms as u64 };
+        self.ports.recorder.put(fault);
+        match kind {
+            Kind::Blackout => self.black_out(&victims, held),
+            Kind::Amnesia => self.amnesia(&victims, held).await,
+            _ => self.hit(kind, &victims, held),
+        }
+    }
+
+    /// Nodes that serve. Half the time, the leader is among them.
+    fn choose(&mut self, kind: Kind, count: usize) -> Vec<usize> {
+        let mut victims = self.serving();
+        victims.shuffle(&mut self.random);
+        let leader_first = kind != Kind::Amnesia && self.random.random();
+        victims.sort_by_key(|&at| (Some(at) == self.leader) != leader_first);
+        if kind == Kind::Flip {
+            // Damage can lie unnoticed for the rest of the run, so only a minority ever gets any.
+            victims.retain(|&at| at < self.tolerated());
+        }
+        victims.truncate(count);
+        victims
+    }
+
+    fn hit(&mut self, kind: Kind, victims: &[usize], held: Duration) -> Result<()> {
+        let others = self.all_but(victims);
+        if matches!(kind, Kind::Kill | Kind::RollBack | Kind::Empty) {
+            victims.iter().for_each(|&at| self.nodes[at].signal(libc::SIGKILL));
+        }
+        for &at in victims {
+            let (node, mut cuts) = (&mut self.nodes[at], Vec::new());
+            match kind {
+                Kind::Kill => {
+                    node.kill();
+                    node.keep_old_copy()?;
+                }
+                Kind::Stop => node.signal(libc::SIGTERM),
+                Kind::Stall | Kind::Pause => node.signal(libc::SIGSTOP),
+                Kind::Partition => cuts = both_ways(at, &others),
+                Kind::Mute => cuts = others.iter().map(|&other| (at, other)).collect(),
+                Kind::Deafen => cuts = others.iter().map(|&other| (other, at)).collect(),
+                Kind::Bridge => {
+                    let count = self.random.random_range(1..others.len());
+                    let some: Vec<_> = others.sample(&mut self.random, count).copied().collect();
+                    cuts = both_ways(at, &some);
+                }
+                Kind::RollBack => node.roll_back()?,
+                Kind::Empty => node.empty()?,
+                Kind::Flip => {
+                    if self.random.random() {
+                        node.kill();
+                    }
+                    node.flip_bits(&mut self.random)?;
+                }
+                Kind::Blackout | Kind::Amnesia => unreachable!("these are made of the others"),
+            }
+            let (until, stopping) = (Instant::now() + held, kind == Kind::Stop);
+            self.health[at] = Health::Struck { until, cuts, stopping };
+        }
+        self.apply_cuts();
+        Ok(())
+    }
+
+    fn black_out(&mut self, losers: &[usize], held: Duration) -> Result<()> {
+        self.nodes.iter().for_each(|node| node.signal(libc::SIGKILL));
+        self.nodes.iter_mut().for_each(Node::kill);
+        for health in &mut self.health {
+            let until = Instant::now() + held.mul_f64(self.random.random());
+            *health = Health::Struck { until, cuts: Vec::new(), stopping: false };
+        }
+        losers.iter().try_for_each(|&at| {
+            let kind = [Kind::Kill, Kind::RollBack, Kind::Empty][self.random.random_range(0..3)];
+            self.hit(kind, &[at], held)
+        })
+    }
+
+    /// If the node that forgot were to vote, the stale side would have a majority.
+    async fn amnesia(&mut self, stale: &[usize], held: Duration) -> Result<()> {
+        let mut fresh = self.all_but(stale);
+        self.hit(Kind::Partition, stale, COMEBACK)?;
+        self.pass(held / 3).await?;
+        let forgetful = fresh.swap_remove(self.random.random_range(0..fresh.len()));
+        let kind = if self.random.random() { Kind::RollBack } else { Kind::Empty };
+        self.hit(kind, &[forgetful], Duration::ZERO)?;
+        stale.iter().for_each(|&at| self.health[at] = Health::Returning);
+        self.hit(Kind::Partition, &fresh, held)
+    }
+
+    fn all_but(&self, some: &[usize]) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|at| !some.contains(at)).collect()
+    }
+
+    fn apply_cuts(&self) {
+        let cuts = self.health.iter().flat_map(|health| match health {
+            Health::Struck { cuts, .. } => &cuts[..],
+            _ => &[],
+        });
+        self.network.cut(cuts.copied().collect());
+    }
+
+    async fn pass(&mut self, time: Duration) -> Result<()> {
+        let end = Instant::now() + time;
+        while Instant::now() < end {
+            self.tend().await?;
+        }
+        Ok(())
+    }
+
+    async fn await_room(&mut self, count: usize) -> Result<()> {
+        let deadline = Instant::now() + COMEBACK;
+        while self.room() < count {
+            if Instant::now() > deadline {
+                let absent = self.all_but(&self.serving());
+                bail!("nodes {absent:?} did not come back within {} s", COMEBACK.as_secs());
+            }
+            self.tend().await?;
+        }
+        Ok(())
+    }
+
+    /// Undoes the faults whose time is up, and sees who serves and who leads.
+    async fn tend(&mut self) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Status {
+            role: Role,
+        }
+        for (id, (node, health)) in self.nodes.iter_mut().zip(&mut self.health).enumerate() {
+            let stopping = matches!(health, Health::Struck { stopping: true, .. });
+            if let Some(status) = node.reap().filter(|status| !(stopping && status.success())) {
+                let words = node.last_words();
+                self.ports.recorder.outage(format!("node {id} ended with {status}: {words}"));
+                let until = Instant::now() + Duration::from_secs(2);
+                *health = Health::Struck { until, cuts: Vec::new(), stopping: false };
+            } else if matches!(health, Health::Struck { until, .. } if *until <= Instant::now())
+                && !(stopping && node.is_running())
+            {
+                node.resume()?;
+                *health = Health::Returning;
+            }
+        }
+        self.apply_cuts();
+        let call = [("forewarn_status", json!([]))];
+        let role = async |at: usize| {
+            if matches!(self.health[at], Health::Struck { .. }) {
+                return None;
+            }
+            let status = timeout(STATUS_TIMEOUT, self.ports.results::<Status>(at, &call)).await;
+            Some(status.ok()??.1[0].role)
+        };
+        let roles = join_all((0..self.nodes.len()).map(role)).await;
+        self.leader = roles.iter().position(|&role| role == Some(Role::Leader));
+        for (health, role) in self.health.iter_mut().zip(roles) {
+            match role {
+                Some(Role::Recovering) => *health = Health::Returning,
+                Some(_) => *health = Health::Serving,
+                None => {}
+            }
+        }
+        sleep(RETRY).await;
+        Ok(())
+    }
+
+    /// Stops the nodes as an operator would, and has each checked: one by replay, the rest by verify.
+    pub async fn stop_and_audit(mut self) -> Result<()> {
+        self.nodes.iter().for_each(|node| node.signal(libc::SIGTERM));
+        let deadline = Instant::now() + COMEBACK;
+        for (id, node) in self.nodes.iter_mut().enumerate() {
+            while node.is_running() && node.reap().is_none() {
+                if Instant::now() > deadline {
+                    self.ports.recorder.outage(format!("node {id} does not stop on SIGTERM"));
+                    node.kill();
+                }
+                sleep(RETRY).await;
+            }
+        }
+        let (last, rest) = self.nodes.split_last().expect("a cluster has nodes");
+        std::thread::scope(|scope| {
+            let replay = scope.spawn(|| last.audit("replay"));
+            rest.iter().try_for_each(|node| node.audit("verify"))?;
+            replay.join().expect("an audit does not panic")
+        })
+    }
+}
+
+fn both_ways(node: usize, others: &[usize]) -> Vec<Cut> {
+    others.iter().flat_map(|&other| [(node, other), (other, node)]).collect()
+}

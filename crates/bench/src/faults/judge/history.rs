@@ -1,0 +1,230 @@
+//! What the record establishes: the final chain, each value of the corner after each transaction,
+//! and how far the chain was known to have got at each moment.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use foldhash::HashMap;
+
+use super::{Promise, Verdict};
+use crate::faults::record::{
+    Action, Answer, Block, Event, Item, Opening, Receipt, Sent, Signed, Span, TransactionId,
+};
+
+pub(super) struct History<'a> {
+    pub opening: &'a Opening,
+    pub blocks: BTreeMap<u64, &'a Block>,
+    pub transactions: HashMap<TransactionId, Transaction<'a>>,
+    /// In the chain's order, so a block may have several for one item.
+    changes: HashMap<Item, Vec<Change>>,
+    pub fees: u128,
+    /// The newest block in a receipt from any node.
+    pub receipted: Progress,
+    /// For each node, the newest block in any of its answers.
+    served: HashMap<usize, Progress>,
+}
+
+pub(super) struct Transaction<'a> {
+    pub signed: &'a Signed,
+    pub sends: Vec<&'a Sent>,
+    pub receipts: Vec<(Span, &'a Receipt)>,
+    /// The block, and the index in it.
+    pub place: Option<(u64, u64)>,
+}
+
+impl Transaction<'_> {
+    pub fn first_sent(&self) -> u64 {
+        self.sends.iter().map(|sent| sent.span.start).min().unwrap_or(u64::MAX)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Change {
+    pub block: u64,
+    pub value: u128,
+    /// When the transaction that made it was first sent.
+    pub not_before: u64,
+}
+
+/// Pairs of a time and a block known by then.
+#[derive(Default)]
+pub(super) struct Progress(pub Vec<(u64, u64)>);
+
+impl Progress {
+    /// Sorts by time, and keeps only the advances.
+    fn settle(&mut self) {
+        self.0.sort_unstable();
+        self.0.dedup_by(|later, kept| later.1 <= kept.1);
+    }
+
+    pub fn before(&self, time: u64) -> u64 {
+        self.0[..self.0.partition_point(|&(at, _)| at < time)].last().map_or(0, |&(_, block)| block)
+    }
+}
+
+impl<'a> History<'a> {
+    /// Executes the chain's order on a model of the corner, and judges that order as it goes.
+    pub fn new(opening: &'a Opening, events: &'a [Event], verdict: &mut Verdict) -> Result<Self> {
+        let mut history = Self {
+            opening,
+            blocks: BTreeMap::new(),
+            transactions: HashMap::default(),
+            changes: HashMap::default(),
+            fees: 0,
+            receipted: Progress::default(),
+            served: HashMap::default(),
+        };
+        for event in events {
+            if let Event::Signed(signed) = event {
+                let (sends, receipts) = (Vec::new(), Vec::new());
+                let transaction = Transaction { signed, sends, receipts, place: None };
+                history.transactions.insert(signed.id, transaction);
+            }
+        }
+        events.iter().try_for_each(|event| history.index(event))?;
+        history.served.values_mut().chain([&mut history.receipted]).for_each(Progress::settle);
+
+        let numbers = history.blocks.keys().copied();
+        ensure!(
+            !history.blocks.is_empty() && numbers.zip(opening.block..).all(|(it, due)| it == due),
+            "the record does not hold the whole chain: its run did not finish"
+        );
+        let blocks: Vec<_> = history.blocks.values().copied().collect();
+        for pair in blocks.windows(2) {
+            verdict.check(Promise::ExactReads, pair[1].parent == pair[0].hash, || {
+                format!("the nodes' block {} does not follow the one before", pair[1].number)
+            });
+        }
+        for block in blocks {
+            for &(index, id) in &block.ours {
+                history.execute(id, (block.number, index), verdict)?;
+            }
+        }
+        Ok(history)
+    }
+
+    fn transaction(&mut self, id: TransactionId) -> Result<&mut Transaction<'a>> {
+        self.transactions.get_mut(&id).with_context(|| format!("the record never signs {id}"))
+    }
+
+    fn index(&mut self, event: &'a Event) -> Result<()> {
+        let (id, span, receipt) = match event {
+            Event::Sent(sent) => {
+                self.transaction(sent.id)?.sends.push(sent);
+                let Answer::Receipt(receipt) = &sent.answer else { return Ok(()) };
+                (sent.id, sent.span, receipt)
+            }
+            Event::LookedUp(looked) => {
+                let Some(receipt) = &looked.receipt else { return Ok(()) };
+                (looked.id, looked.span, receipt)
+            }
+            Event::Read(read) => {
+                let served = self.served.entry(read.span.node).or_default();
+                served.0.extend(read.block.map(|(number, _)| (read.span.end, number)));
+                return Ok(());
+            }
+            Event::Block(block) => {
+                self.blocks.insert(block.number, block);
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        self.transaction(id)?.receipts.push((span, receipt));
+        self.receipted.0.push((span.end, receipt.block));
+        self.served.entry(span.node).or_default().0.push((span.end, receipt.block));
+        Ok(())
+    }
+
+    fn execute(
+        &mut self,
+        id: TransactionId,
+        place: (u64, u64),
+        verdict: &mut Verdict,
+    ) -> Result<()> {
+        let transaction = self.transaction(id)?;
+        let earlier = transaction.place;
+        transaction.place = earlier.or(Some(place));
+        let (signed, not_before) = (transaction.signed, transaction.first_sent());
+        let receipts = transaction.receipts.iter().map(|&(_, receipt)| receipt);
+        let receipt = receipts.max_by_key(|it| (it.block, it.index) == place);
+        let receipt = receipt.with_context(|| format!("the record has no receipt for {id}"))?;
+        let Signed { wallet, value, action, .. } = *signed;
+        let (block, gas_price) = (place.0, self.opening.gas_price);
+
+        let nonce = self.value(Item::Nonce(wallet), block);
+        verdict.check(
+            Promise::AtMostOnce,
+            earlier.is_none() && nonce == signed.nonce.into(),
+            || {
+                format!(
+                    "{signed:?} is at {place:?}, at nonce {nonce}; before, it was at {earlier:?}"
+                )
+            },
+        );
+        let balance = self.value(Item::Balance(wallet), block);
+        verdict.check(Promise::MoneyConserved, balance >= self.cost(signed), || {
+            format!("{signed:?} is at {place:?}, where its sender had only {balance}")
+        });
+
+        let mut edit = |item, edit: &dyn Fn(u128) -> u128| {
+            let old = self.value(item, block);
+            let change = Change { block, value: edit(old), not_before };
+            self.changes.entry(item).or_default().push(change);
+            old
+        };
+        let fee = u128::from(receipt.gas).saturating_mul(gas_price);
+        edit(Item::Nonce(wallet), &|_| u128::from(signed.nonce) + 1);
+        edit(Item::Balance(wallet), &|it| it.saturating_sub(value).saturating_sub(fee));
+        let logged = match action {
+            Action::Pay { to } => {
+                edit(Item::Balance(to), &|it| it.saturating_add(value));
+                Vec::new()
+            }
+            Action::Sweep { from, to } => {
+                edit(Item::Deposits, &|it| it.saturating_add(value));
+                let moved = edit(Item::Locker(from), &|_| 0).saturating_add(value);
+                let held = edit(Item::Locker(to), &|it| it.saturating_add(moved));
+                vec![moved, held.saturating_add(moved)]
+            }
+        };
+        self.fees = self.fees.saturating_add(fee);
+        let plausible = (21_000..=action.gas_limit()).contains(&receipt.gas);
+        let right = receipt.succeeded && receipt.logged == logged && plausible;
+        verdict.check(Promise::AdvisoryHints, right, || {
+            format!("{signed:?} must succeed and log {logged:?} in this order, but got {receipt:?}")
+        });
+        Ok(())
+    }
+
+    /// What the sender must have for the transaction to be valid.
+    pub fn cost(&self, signed: &Signed) -> u128 {
+        let fee_max = u128::from(signed.action.gas_limit()).saturating_mul(self.opening.gas_price);
+        signed.value.saturating_add(fee_max)
+    }
+
+    pub fn served_before(&self, span: Span) -> u64 {
+        self.served.get(&span.node).map_or(0, |served| served.before(span.start))
+    }
+
+    /// The item's changes up to the end of `block`, and those after.
+    fn split(&self, item: Item, block: u64) -> (&[Change], &[Change]) {
+        let changes = self.changes.get(&item).map_or(&[][..], Vec::as_slice);
+        changes.split_at(changes.partition_point(|change| change.block <= block))
+    }
+
+    /// At the end of `block`.
+    pub fn value(&self, item: Item, block: u64) -> u128 {
+        match (self.split(item, block).0.last(), item) {
+            (Some(change), _) => change.value,
+            (None, Item::Balance(wallet)) => self.opening.wallets.get(wallet).map_or(0, |it| it.1),
+            (None, _) => 0,
+        }
+    }
+
+    /// Whether the final chain gives the item this value at the end of `block` or later, by a
+    /// transaction that had been sent by `time`.
+    pub fn had(&self, item: Item, value: u128, block: u64, time: u64) -> bool {
+        let mut later = self.split(item, block).1.iter().take_while(|it| it.not_before <= time);
+        self.value(item, block) == value || later.any(|change| change.value == value)
+    }
+}

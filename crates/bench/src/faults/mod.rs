@@ -1,0 +1,134 @@
+//! `forewarn bench --faults`: do nodes harm under load, and judge what clients saw by the promises.
+//!
+//! ```text
+//! injector -> nodes, network      does the faults, unless someone else does
+//! clients  -> ports               send and read, in a corner of the chain that is theirs alone
+//! closing                         fetches the chain as it stands at the end
+//!          => record => judge     a file, and a pure function of it
+//! ```
+
+mod clients;
+mod closing;
+mod corner;
+mod injector;
+mod judge;
+mod network;
+mod nodes;
+mod ports;
+mod record;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use anyhow::{Context, Result, ensure};
+use tokio::time::{sleep, timeout};
+
+use self::clients::Clients;
+use self::corner::Corner;
+use self::injector::{Injector, Kind};
+use self::network::Network;
+use self::ports::Ports;
+use self::record::Recorder;
+use crate::args::Options;
+use crate::scratch::Scratch;
+
+/// How long nodes get to serve again. A cold start may wait a minute by design.
+const COMEBACK: Duration = Duration::from_secs(90);
+/// Hardhat's first account, which the built-in genesis funds.
+const FUNDER: &str = "0xac0974bec39a17e36ba4a6b4d238ff944bacb478cbed5efcae784d7bf4f2ff80";
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+pub(crate) struct Flags {
+    /// Do this many faults to a cluster under awkward clients, and judge every promise. With
+    /// --endpoints, give 0: the clients then run for --seconds, and the faults are yours to do.
+    #[arg(long, value_name = "COUNT", conflicts_with_all = ["scenario", "quillmark", "search", "sweep", "burst", "kill_at", "rejoin_at"], help_heading = "Faults")]
+    faults: Option<u32>,
+    /// Only these kinds of fault [default: all]
+    #[arg(long, requires = "faults", value_delimiter = ',', action = clap::ArgAction::Set, value_name = "KINDS", help_heading = "Faults")]
+    fault_kinds: Vec<Kind>,
+    /// Keep the record of all that clients sent and received in this file.
+    #[arg(long, requires = "faults", value_name = "FILE", help_heading = "Faults")]
+    record: Option<PathBuf>,
+    /// The key of an account that funds the clients, with one transaction [default: Hardhat's first]
+    #[arg(long, default_value = FUNDER, hide_default_value = true, value_name = "KEY", help_heading = "Faults")]
+    funder: B256,
+    /// Only judge this record.
+    #[arg(long, conflicts_with = "faults", value_name = "FILE", help_heading = "Faults")]
+    judge: Option<PathBuf>,
+}
+
+impl Flags {
+    pub fn are_given(&self) -> bool {
+        self.faults.is_some() || self.judge.is_some()
+    }
+}
+
+/// Prints a verdict whose last line is JSON. Fails if a promise broke, and then keeps the evidence.
+pub(crate) fn run(options: &Options) -> Result<()> {
+    if let Some(path) = &options.faults.judge {
+        return judge_file(path);
+    }
+    ensure!(
+        options.endpoints.is_empty() || options.faults.faults == Some(0),
+        "no fault can be done to --endpoints from here: give --faults 0, and do them yourself"
+    );
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let scratch = Scratch::new(&options.states.clone().unwrap_or_else(std::env::temp_dir))?;
+    let path = options.faults.record.clone().unwrap_or(scratch.path().join("record.jsonl"));
+    eprintln!("Seed {seed}, in {}", scratch.path().display());
+    let recorder = Arc::new(Recorder::create(&path)?);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
+    let recorded = runtime?.block_on(record(options, seed, scratch.path(), &recorder));
+    let outcome = recorder.flush().and(recorded).and_then(|()| judge_file(&path));
+    if outcome.is_err() || options.keep {
+        eprintln!("Kept {}", scratch.keep().display());
+    }
+    outcome
+}
+
+async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorder>) -> Result<()> {
+    let (mut endpoints, mut injector) = (options.endpoints.clone(), None);
+    if endpoints.is_empty() {
+        let network = Arc::new(Network::default());
+        let nodes = nodes::create(options, &dir.join("devnet"), &network, recorder).await?;
+        endpoints = nodes.iter().map(|node| node.endpoint.clone()).collect();
+        let ports = Ports::new(endpoints.clone(), recorder.clone());
+        injector = Some(Injector::start(nodes, ports, network, seed).await?);
+    }
+    let ports = Ports::new(endpoints, recorder.clone());
+    let corner = timeout(COMEBACK, Corner::open(&ports, options.faults.funder, seed)).await;
+    let corner = corner.context("no node would fund the clients")??;
+    eprintln!("The clients are funded, and begin");
+
+    let clients = Arc::new(Clients::new(ports, corner));
+    let running = tokio::spawn(clients.clone().run(options.rate));
+    match (&mut injector, options.faults.faults) {
+        (Some(injector), Some(count @ 1..)) => {
+            if let Err(error) = injector.run(count, &options.faults.fault_kinds).await {
+                recorder.outage(format!("{error:#}"));
+            }
+        }
+        _ => sleep(Duration::from_secs(options.seconds)).await,
+    }
+    clients.stop.store(true, Relaxed);
+    running.await?;
+    eprintln!("The clients have stopped");
+    closing::record(&clients).await?;
+    match injector {
+        Some(injector) => injector.stop_and_audit().await,
+        None => Ok(()),
+    }
+}
+
+fn judge_file(path: &Path) -> Result<()> {
+    let verdict = judge::judge(&record::load(path)?)?;
+    println!("{verdict}{}", serde_json::to_string(&verdict)?);
+    let broken = verdict.broken();
+    ensure!(broken.is_empty(), "broken, on seed {}: {broken:?}", verdict.seed);
+    Ok(())
+}

@@ -1,0 +1,198 @@
+//! A devnet whose nodes are our own children, and the things that can be done to one of them.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use super::network::Network;
+use super::record::{Event, Recorder};
+use crate::args::Options;
+use crate::client::Endpoint;
+use crate::{cluster, system};
+
+/// From the base port. The devnet's own peer ports go to the proxies, and the nodes move up.
+const PUBLIC_PEERS: u16 = 33;
+const PRIVATE_PEERS: u16 = 49;
+
+pub(super) struct Node {
+    id: usize,
+    pub endpoint: Endpoint,
+    binary: PathBuf,
+    dir: PathBuf,
+    process: Option<Child>,
+    /// Whether its files, or its old copy, may hold damage that it has had no cause to find.
+    flipped: bool,
+    network: Arc<Network>,
+    recorder: Arc<Recorder>,
+}
+
+/// Makes a devnet in `dir` on the built-in genesis, with proxies between its nodes. None is started.
+pub(super) async fn create(
+    options: &Options,
+    dir: &Path,
+    network: &Arc<Network>,
+    recorder: &Arc<Recorder>,
+) -> Result<Vec<Node>> {
+    let nodes_max = PRIVATE_PEERS - PUBLIC_PEERS;
+    ensure!(options.nodes <= nodes_max.into(), "a fault run has at most {nodes_max} nodes");
+    let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
+    let mut devnet = Command::new(&binary);
+    devnet.args(["devnet", "--create-only", "--base-port", &options.base_port.to_string()]);
+    let made = devnet.arg("--dir").arg(dir).args(options.devnet_flags()).output();
+    let made = made.with_context(|| format!("cannot run {}", binary.display()))?;
+    ensure!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr).trim());
+    let mut nodes = Vec::new();
+    for id in 0..options.nodes as usize {
+        let (dir, rpc) = (dir.join(format!("node{id}")), options.base_port + id as u16);
+        let (public, private) = (rpc + PUBLIC_PEERS, rpc + PRIVATE_PEERS);
+        let [old, new] = [public, private].map(|port| format!("peers = \"127.0.0.1:{port}\""));
+        let settings = fs::read_to_string(dir.join("forewarn.toml"))?;
+        ensure!(settings.contains(&old), "node {id}'s forewarn.toml lacks `{old}`");
+        fs::write(dir.join("forewarn.toml"), settings.replace(&old, &new))?;
+        network.proxy(id, public, private).await?;
+        let node = Node {
+            id,
+            endpoint: format!("http://127.0.0.1:{rpc}").parse()?,
+            binary: binary.clone(),
+            dir,
+            process: None,
+            flipped: false,
+            network: network.clone(),
+            recorder: recorder.clone(),
+        };
+        node.keep_old_copy()?;
+        nodes.push(node);
+    }
+    Ok(nodes)
+}
+
+impl Node {
+    /// Starts it if it is stopped, and wakes it if it is paused.
+    pub fn resume(&mut self) -> Result<()> {
+        if self.process.is_some() {
+            self.signal(libc::SIGCONT);
+            return Ok(());
+        }
+        let at = self.recorder.now();
+        self.recorder.put(Event::Started { at, node: self.id });
+        let mut log = File::options().create(true).append(true).open(self.dir.join("node.log"))?;
+        writeln!(log, "--- started at {:.1} s of the fault run", at as f64 / 1e6)?;
+        let mut command = Command::new(&self.binary);
+        command.args(["node", "--dir"]).arg(&self.dir).stdin(Stdio::null()).stderr(log);
+        // A paused process ignores any gentler signal.
+        let process = system::signal_when_we_end(&mut command, libc::SIGKILL).spawn()?;
+        self.network.runs_as(self.id, process.id());
+        self.process = Some(process);
+        Ok(())
+    }
+
+    pub fn signal(&self, signal: i32) {
+        self.process.iter().for_each(|process| system::signal(process.id(), signal));
+    }
+
+    pub fn kill(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            let _ = process.kill();
+            let _ = process.wait();
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// How its process ended, if it has since the last call.
+    pub fn reap(&mut self) -> Option<ExitStatus> {
+        let status = self.process.as_mut()?.try_wait().ok()??;
+        self.process = None;
+        Some(status)
+    }
+
+    pub fn last_words(&self) -> String {
+        let log = fs::read_to_string(self.dir.join("node.log")).unwrap_or_default();
+        log.lines().next_back().unwrap_or_default().to_owned()
+    }
+
+    /// Saves the stopped node's data for [`Self::roll_back`].
+    pub fn keep_old_copy(&self) -> Result<()> {
+        mirror(&self.dir.join("data"), &self.dir.join("old-data"))
+    }
+
+    pub fn roll_back(&mut self) -> Result<()> {
+        self.kill();
+        mirror(&self.dir.join("old-data"), &self.dir.join("data"))
+    }
+
+    pub fn empty(&mut self) -> Result<()> {
+        self.kill();
+        remove(&self.dir.join("data"))
+    }
+
+    /// Flips one bit in each of a few files, under the node's feet if it is running.
+    pub fn flip_bits(&mut self, random: &mut SmallRng) -> Result<()> {
+        self.flipped = true;
+        let files = files_under(&self.dir.join("data"));
+        for path in files.sample(random, 3).collect::<Vec<_>>() {
+            // A running node deletes files as it goes.
+            let Ok(mut file) = File::options().read(true).write(true).open(path) else { continue };
+            let metadata = file.metadata()?;
+            // Other nodes share the genesis's files, and are not to be damaged with this one.
+            if metadata.nlink() > 1 {
+                if self.is_running() {
+                    continue;
+                }
+                let own = self.dir.join("unshared");
+                fs::copy(path, &own).and_then(|_| fs::rename(&own, path))?;
+                file = File::options().read(true).write(true).open(path)?;
+            }
+            let (at, mut byte) = (random.random_range(0..metadata.len().max(1)), [0]);
+            if file.read_at(&mut byte, at)? == 1 {
+                file.write_all_at(&[byte[0] ^ 1 << random.random_range(0..8)], at)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `forewarn replay` or `forewarn verify` on the stopped node, and records the outcome.
+    pub fn audit(&self, subcommand: &str) -> Result<()> {
+        let (id, endpoint, dir) = (self.id as u32, self.endpoint.clone(), self.dir.clone());
+        let listed = cluster::Node { id, endpoint, pid: 0, dir };
+        let complaint = cluster::audit(&self.binary, subcommand, &listed)?.err();
+        self.recorder.put(Event::Audited { node: self.id, flipped: self.flipped, complaint });
+        Ok(())
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+fn remove(dir: &Path) -> Result<()> {
+    let removed = if dir.exists() { fs::remove_dir_all(dir) } else { Ok(()) };
+    removed.with_context(|| format!("cannot remove {}", dir.display()))
+}
+
+fn mirror(from: &Path, to: &Path) -> Result<()> {
+    remove(to)?;
+    for file in files_under(from) {
+        let copy = to.join(file.strip_prefix(from)?);
+        fs::create_dir_all(copy.parent().expect("it is under `to`"))?;
+        fs::copy(&file, &copy).with_context(|| format!("cannot copy {}", file.display()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,228 @@
+//! The record of a fault run: all that clients sent and got back, and what was done to the nodes.
+//!
+//! A file of JSON Lines, one [`Event`] each, written when its answer came or its deed was done.
+//! Times are microseconds on the recorder's one monotonic clock.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::Instant;
+
+use alloy_primitives::{Address, B256};
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+pub(super) const VERSION: u32 = 1;
+
+/// Numbers the transactions of one record.
+pub(super) type TransactionId = u64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Event {
+    Opening(Opening),
+    Signed(Signed),
+    Sent(Sent),
+    LookedUp(LookedUp),
+    Read(Read),
+    /// A block of the chain as it stood at the end.
+    Block(Block),
+    /// One node's whole state at the end.
+    Closing(Read),
+    Fault {
+        at: u64,
+        kind: String,
+        nodes: Vec<usize>,
+        held_ms: u64,
+    },
+    /// A new process of this node began no sooner than `at`.
+    Started {
+        at: u64,
+        node: usize,
+    },
+    /// A node stopped by itself, or did not come back when it could have.
+    Outage {
+        at: u64,
+        what: String,
+    },
+    /// The outcome of `forewarn replay` or `forewarn verify`. `flipped`: we damaged its files.
+    Audited {
+        node: usize,
+        flipped: bool,
+        complaint: Option<String>,
+    },
+}
+
+/// The recorder's own corner of the chain, which nobody else touches, once it is funded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Opening {
+    pub version: u32,
+    pub seed: u64,
+    pub block: u64,
+    pub gas_price: u128,
+    /// The contract of [`Action::Sweep`]. It starts with no money and no storage.
+    pub lockers: Address,
+    /// Each starts at nonce zero, with this balance.
+    pub wallets: Vec<(Address, u128)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Signed {
+    pub id: TransactionId,
+    pub hash: B256,
+    pub wallet: usize,
+    pub nonce: u64,
+    pub value: u128,
+    pub action: Action,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Action {
+    Pay {
+        to: usize,
+    },
+    /// Adds the value to locker `from`, and empties that into locker `to`. It logs what moved and
+    /// what `to` then holds.
+    Sweep {
+        from: u64,
+        to: u64,
+    },
+}
+
+impl Action {
+    pub fn gas_limit(self) -> u64 {
+        match self {
+            Self::Pay { .. } => 21_000,
+            Self::Sweep { .. } => 100_000,
+        }
+    }
+}
+
+/// Whom a request went to, a time before it left, and one after its answer came or was given up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Span {
+    pub node: usize,
+    pub start: u64,
+    pub end: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Sent {
+    pub id: TransactionId,
+    pub span: Span,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Answer {
+    Receipt(Receipt),
+    /// From `eth_sendRawTransaction`.
+    Hash(B256),
+    Error {
+        code: i64,
+        message: String,
+    },
+    Silence,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Receipt {
+    pub hash: B256,
+    pub block: u64,
+    pub block_hash: B256,
+    pub index: u64,
+    pub succeeded: bool,
+    pub gas: u64,
+    pub logged: Vec<u128>,
+}
+
+/// An answered `eth_getTransactionReceipt`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct LookedUp {
+    pub id: TransactionId,
+    pub span: Span,
+    pub receipt: Option<Receipt>,
+}
+
+/// An answered batch of reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Read {
+    pub span: Span,
+    /// The number and hash of the block that was asked for, or that `latest` named. None for
+    /// `pending`.
+    pub block: Option<(u64, B256)>,
+    pub latest: bool,
+    pub values: Vec<(Item, u128)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Item {
+    Balance(usize),
+    Nonce(usize),
+    Locker(u64),
+    /// The contract's own balance.
+    Deposits,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Block {
+    pub number: u64,
+    pub hash: B256,
+    pub parent: B256,
+    /// The recorder's own transactions, each after its index in the block.
+    pub ours: Vec<(u64, TransactionId)>,
+}
+
+pub(super) struct Recorder {
+    began: Instant,
+    /// After a failed write, its error: a record with a hole proves nothing.
+    file: Mutex<std::io::Result<BufWriter<File>>>,
+}
+
+impl Recorder {
+    pub fn create(path: &Path) -> Result<Self> {
+        let file =
+            File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let file = Mutex::new(Ok(BufWriter::with_capacity(1 << 18, file)));
+        Ok(Self { began: Instant::now(), file })
+    }
+
+    pub fn now(&self) -> u64 {
+        self.began.elapsed().as_micros() as u64
+    }
+
+    pub fn put(&self, event: Event) {
+        let mut line = serde_json::to_vec(&event).expect("an event is plain data");
+        line.push(b'\n');
+        let mut file = self.file.lock().expect("writers do not panic");
+        if let Ok(Err(error)) = file.as_mut().map(|file| file.write_all(&line)) {
+            *file = Err(error);
+        }
+    }
+
+    pub fn outage(&self, what: String) {
+        eprintln!("{:7.1} s  {what}", self.now() as f64 / 1e6);
+        self.put(Event::Outage { at: self.now(), what });
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        match &mut *self.file.lock().expect("writers do not panic") {
+            Ok(file) => file.flush().context("cannot write the record"),
+            Err(error) => anyhow::bail!("cannot write the record: {error}"),
+        }
+    }
+}
+
+pub(super) fn load(path: &Path) -> Result<Vec<Event>> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let events = BufReader::new(file).lines().enumerate().map(|(at, line)| {
+        serde_json::from_str(&line?).with_context(|| format!("{}, line {}", path.display(), at + 1))
+    });
+    let events = events.collect::<Result<Vec<_>>>()?;
+    ensure!(
+        events.iter().any(|it| matches!(it, Event::Opening(Opening { version: VERSION, .. }))),
+        "{} is not a fault record of version {VERSION}",
+        path.display()
+    );
+    Ok(events)
+}
