@@ -157,6 +157,9 @@ pub(crate) struct Options {
     /// Be generator INDEX, from 0, of COUNT that split the senders.
     #[arg(long, default_value = "0/1", value_parser = parse_shard, value_name = "INDEX/COUNT", help_heading = "Another ledger")]
     pub shard: Shard,
+    /// The chain also carries transactions that touch none of this state, such as --faults' own.
+    #[arg(long, requires = "endpoints", help_heading = "Another ledger")]
+    pub other_traffic: bool,
     /// Wait for this Unix time before sending, so that several generators start together.
     #[arg(long, value_name = "SECONDS", help_heading = "Another ledger")]
     pub start_at: Option<u64>,

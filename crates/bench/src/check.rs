@@ -64,12 +64,14 @@ struct Expected {
     value: U256,
 }
 
-/// Reads up to about `values_max` values, chosen at random, from each of `nodes`.
+/// Reads up to about `values_max` values, chosen at random, from each of `nodes`. Unless the load
+/// was `alone` on the chain, its receipts may have gaps between them.
 pub fn check(
     world: &World,
     load: &mut Load,
     nodes: &[Endpoint],
     values_max: usize,
+    alone: bool,
 ) -> Result<Checked> {
     let block = common_head(nodes)?;
     let mut wrong = load.wrong();
@@ -99,7 +101,7 @@ pub fn check(
         if against_model && logs != inclusion.logs {
             flag("has other logs than the model's");
         }
-        if against_model && !inclusion.follows(previous.replace(inclusion)) {
+        if against_model && alone && !inclusion.follows(previous.replace(inclusion)) {
             flag("does not come straight after the receipt before it");
         }
     }

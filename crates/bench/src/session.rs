@@ -194,7 +194,13 @@ impl<'a> Session<'a> {
             Some(cluster) => witnesses(cluster)?.map(|node| node.endpoint).into(),
             None => options.endpoints.iter().take(2).cloned().collect::<Vec<_>>(),
         };
-        let checked = check(&self.world, &mut self.load, &nodes, options.check_values)?;
+        let checked = check(
+            &self.world,
+            &mut self.load,
+            &nodes,
+            options.check_values,
+            !options.other_traffic,
+        )?;
         let within = self.phases.iter().filter(|phase| phase.main.p99_ms <= P99_LIMIT_MS);
         let stepped = options.search || !options.sweep.is_empty();
         let best = within.max_by(|a, b| a.rate.total_cmp(&b.rate)).filter(|_| stepped);
