@@ -5,7 +5,8 @@ mod harness;
 use std::fs;
 
 use alloy_primitives::{Address, U256};
-use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
+use forewarn_config::FolderLock;
+use harness::{Devnet, Ports, Signal, Wallet, eventually, fails, succeeds};
 use rustix::process::test_kill_process;
 use serde_json::json;
 
@@ -54,6 +55,22 @@ fn a_dead_node_is_reaped_and_left_for_its_operator_to_start() {
     devnet.start_node(victim);
     devnet.wait_until_serving(victim);
     assert_eq!(devnet.client(victim).balance(PAYEE, &receipt["blockNumber"]), U256::from(7));
+}
+
+#[test]
+fn a_killed_devnet_leaves_no_node_and_reopens_on_other_ports() {
+    let (mut devnet, mut wallet) = (Devnet::start(4, &[]), Wallet::new(0));
+    devnet.client(0).send(&wallet.pay(PAYEE, 7));
+    devnet.kill_supervisor();
+    for id in devnet.ids() {
+        eventually("the node ends", || FolderLock::take(&devnet.node_dir(id)).ok().map(drop));
+    }
+    // Its process ids are stale, and the test must not mistake it for the new devnet's.
+    fs::remove_file(devnet.dir().join("cluster.json")).unwrap();
+    let _old_ports = std::mem::replace(&mut devnet.ports, Ports::take());
+    devnet.open(&[]);
+    let receipt = devnet.client(1).send(&wallet.pay(PAYEE, 1));
+    assert_eq!(devnet.client(1).balance(PAYEE, &receipt["blockNumber"]), U256::from(8));
 }
 
 #[test]

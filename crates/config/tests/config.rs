@@ -75,6 +75,23 @@ fn faults_copied_into_a_production_folder_are_refused() {
 }
 
 #[test]
+fn the_manual_names_every_setting() {
+    let manual = include_str!("../../../docs/configuration.md");
+    let file: toml::Table = faulty().to_string().parse().unwrap();
+    for (name, value) in &file {
+        let keys = match value.as_table() {
+            None => vec![name.clone()],
+            Some(section) if name == "faults" => section.keys().cloned().collect(),
+            Some(_) if name == "limits" => vec!["limits.*".into()],
+            Some(section) => section.keys().map(|key| format!("{name}.{key}")).collect(),
+        };
+        for key in keys {
+            assert!(manual.contains(&format!("| `{key}` |")), "docs/configuration.md lacks {key}");
+        }
+    }
+}
+
+#[test]
 fn a_periodic_fault_starts_on_and_alternates() {
     let at = |ms| faulty().faults.hint_at(Duration::from_millis(ms)).is_some();
     assert_eq!([0, 1499, 1500, 2999, 3000].map(at), [true, true, false, false, true]);

@@ -22,6 +22,7 @@ use forewarn_disk::Disk;
 use forewarn_peers::{Credentials, Peers};
 use forewarn_rejoin::Site;
 
+use futures::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
 
@@ -171,19 +172,23 @@ async fn serve(node: Arc<Node>, inherited: Option<TcpListener>) -> anyhow::Resul
     })?;
 
     tokio::select! {
-            Some(error) = failure.recv() => {
-                if !*node.damaged.borrow() {
-    return Err(error);
-    }
-            }
-            served = api => {
-                served?;
-                // The API has answered its last client, so nothing is lost by handing over now.
-                if let Some(replica) = node.replica.get() {
-                    tokio::task::block_in_place(|| replica.replication.stop());
-                }
+        Some(error) = failure.recv() => {
+            if !*node.damaged.borrow() {
+                return Err(error);
             }
         }
+        served = api => {
+            served?;
+            // The API has answered its last client, so nothing is lost by handing over now.
+            if let Some(replica) = node.replica.get() {
+                tokio::task::block_in_place(|| replica.replication.stop());
+            }
+        }
+    }
+    // A signal that came during a restart still means stop.
+    if interrupt.recv().now_or_never().or(terminate.recv().now_or_never()).is_some() {
+        kept = None;
+    }
     Ok(kept.map_or(Exit::Signalled, Exit::Restart))
 }
 

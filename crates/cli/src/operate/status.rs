@@ -41,7 +41,11 @@ pub fn status(args: &StatusArgs) -> Result<()> {
         survey.0.iter().for_each(|(host, report)| print(describe(host, report.as_ref().ok())));
         problems.iter().for_each(print);
     }
-    ensure!(leader.is_some(), "no node leads");
+    ensure!(
+        leader.is_some(),
+        "no node leads. An election takes under a second, but a cluster that has stopped waits for \
+         its nodes to return; see --force-start in `forewarn node --help`"
+    );
     Ok(())
 }
 

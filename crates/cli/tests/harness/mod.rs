@@ -156,6 +156,11 @@ impl Devnet {
         self.pids.clear();
     }
 
+    pub fn kill_supervisor(&mut self) {
+        let mut supervisor = self.supervisor.take().unwrap();
+        supervisor.kill().and_then(|()| supervisor.wait()).unwrap();
+    }
+
     /// A `forewarn` command with this cluster's `--dir`.
     pub fn command(&self, args: &[&str]) -> Command {
         let mut command = forewarn(args);
