@@ -177,7 +177,9 @@ impl Costs {
             follower_cpu_us_per_payment: 1e6 * followers_cpu / followers.len() as f64 / payments,
             generator_cpu_us_per_payment: 1e6 * generator_cpu / receipts as f64,
             busy_cores: machine_cpu / seconds,
-            foreign_cores: (machine_cpu - leader_cpu - followers_cpu - generator_cpu) / seconds,
+            // The machine's total is sampled at timer ticks, and can come out a core or two short.
+            foreign_cores: ((machine_cpu - leader_cpu - followers_cpu - generator_cpu) / seconds)
+                .clamp(0.0, f64::MAX),
             leader_resident_bytes: after.usage.map(|usage| usage.resident_bytes),
             leader_changed: before.role != Role::Leader,
             leader_counters: counters.filter(|&(_, moved)| moved != 0.0).collect(),
