@@ -17,6 +17,10 @@ const STANDING_DELAY: Duration = Duration::from_millis(30);
 const PATIENCE: Duration = Duration::from_millis(250);
 /// The delay that a standing queue is held to.
 const DELAY_MAX: Duration = Duration::from_millis(110);
+/// Once something has been refused, patience returns only after this long without a refusal.
+const WARINESS: Duration = Duration::from_secs(1);
+/// A job that has waited this long is refused after all: the capacity fell after it was admitted.
+const STALE: Duration = Duration::from_millis(1500);
 /// How long the backlog of a failover may take to drain without refusals.
 const GRACE: Duration = Duration::from_secs(4);
 /// The period over which capacity is measured.
@@ -37,13 +41,15 @@ pub(crate) enum Class {
 }
 
 struct Queues<J> {
-    ordinary: VecDeque<J>,
+    /// Each with the time at which it turns stale.
+    ordinary: VecDeque<(Option<Instant>, J)>,
     doubtful: VecDeque<(Instant, J)>,
     turn: usize,
     /// Ordinary jobs admitted that have not reached the executor.
     backlog: usize,
     /// When the delay was last seen to be short.
     calm_at: Instant,
+    wary_until: Instant,
     grace_until: Instant,
     period_start: Instant,
     period_departures: usize,
@@ -65,6 +71,7 @@ impl<J> Admission<J> {
             turn: 0,
             backlog: 0,
             calm_at: now,
+            wary_until: now,
             grace_until: now,
             period_start: now,
             period_departures: 0,
@@ -94,7 +101,8 @@ impl<J> Admission<J> {
             queues.calm_at = now;
         }
         queues.measure(now);
-        let standing = now > queues.calm_at + PATIENCE && now > queues.grace_until;
+        let patience = if now < queues.wary_until { STANDING_DELAY } else { PATIENCE };
+        let standing = now > queues.calm_at + patience && now > queues.grace_until;
         let backlog_max = (queues.rate * DELAY_MAX.as_secs_f64()) as usize;
         let doubtful_full =
             queues.doubtful.front().is_some_and(|(since, _)| now > *since + DOUBTFUL_DELAY_MAX);
@@ -103,10 +111,16 @@ impl<J> Admission<J> {
             match class {
                 Class::Doubtful if doubtful_full => refused.push(job),
                 Class::Doubtful => queues.doubtful.push_back((now, job)),
-                Class::Ordinary if standing && queues.backlog > backlog_max => refused.push(job),
+                Class::Ordinary if standing && queues.backlog > backlog_max => {
+                    queues.wary_until = now + WARINESS;
+                    refused.push(job);
+                }
                 Class::Ordinary | Class::Patient => {
                     queues.backlog += 1;
-                    queues.ordinary.push_back(job);
+                    let stale_at = now.max(queues.grace_until) + STALE;
+                    queues
+                        .ordinary
+                        .push_back(((class == Class::Ordinary).then_some(stale_at), job));
                 }
             }
         }
@@ -114,11 +128,17 @@ impl<J> Admission<J> {
         refused
     }
 
-    pub fn take(&self, count: usize) -> Vec<J> {
+    /// Returns up to `count` jobs to run, and the stale ones that were before them.
+    pub fn take(&self, count: usize, now: Instant) -> (Vec<J>, Vec<J>) {
         let mut queues = self.queues.lock();
+        let is_stale =
+            |(stale_at, _): &mut (Option<Instant>, J)| stale_at.is_some_and(|at| now > at);
+        let stale = std::iter::from_fn(|| queues.ordinary.pop_front_if(is_stale))
+            .map(|(_, job)| job)
+            .collect();
         let jobs = std::iter::from_fn(|| queues.pop()).take(count).collect();
         self.waiting.store(queues.ordinary.len() + queues.doubtful.len(), Relaxed);
-        jobs
+        (jobs, stale)
     }
 
     /// Reports that `count` jobs that were not doubtful have left the backlog, the last of them
@@ -142,7 +162,7 @@ impl<J> Queues<J> {
         {
             self.doubtful.pop_front().map(|(_, job)| job)
         } else {
-            self.ordinary.pop_front()
+            self.ordinary.pop_front().map(|(_, job)| job)
         }
     }
 
@@ -175,7 +195,7 @@ mod tests {
         for tick in 0..ticks {
             let now = start + TICK * tick;
             refused += admission.offer(vec![(Class::Ordinary, now); offered(tick)], now).len();
-            for since in admission.take(capacity(tick)) {
+            for since in admission.take(capacity(tick), now).0 {
                 delays.push(now - since);
                 admission.departed(1, now - since, now);
             }
@@ -199,12 +219,20 @@ mod tests {
     }
 
     #[test]
+    fn a_job_goes_stale_unless_it_waited_out_a_failover() {
+        let now = Instant::now();
+        let admission = Admission::new(now);
+        admission.offer(vec![(Class::Ordinary, 1), (Class::Patient, 2)], now);
+        assert_eq!(admission.take(8, now + 2 * STALE), (vec![2], vec![1]));
+    }
+
+    #[test]
     fn doubtful_jobs_get_a_turn_but_do_not_delay_the_rest() {
         let now = Instant::now();
         let admission = Admission::new(now);
         admission.offer(vec![(Class::Doubtful, false); 1000], now);
         admission.offer(vec![(Class::Ordinary, true); 150], now);
-        assert_eq!(admission.take(160).iter().filter(|ordinary| **ordinary).count(), 150);
+        assert_eq!(admission.take(160, now).0.iter().filter(|ordinary| **ordinary).count(), 150);
         let late = now + 2 * DOUBTFUL_DELAY_MAX;
         assert_eq!(
             admission.offer(vec![(Class::Doubtful, false), (Class::Patient, true)], late),

@@ -38,6 +38,8 @@ const BLOCK_INTERVAL: Duration = Duration::from_millis(4);
 const UNAPPLIED_AGE_MAX: Duration = Duration::from_millis(100);
 /// Refusals that may wait for a commit before execution pauses.
 const REFUSALS_WAITING_MAX: usize = 8192;
+/// About 50 ms of a burst. A candidate that has waited longer reads the cache, not its pack.
+const REMEMBERED_KEYS: usize = 12_000;
 const BEACON_INTERVAL: Duration = Duration::from_millis(100);
 /// Under load the executor naps between bursts, so that nobody pays to wake it.
 const NAP: Duration = Duration::from_micros(100);
@@ -50,7 +52,7 @@ const WIDE_ROUNDS_MAX: u8 = 4;
 pub(crate) enum Input {
     /// From admission, by way of a warmer.
     Warmed(Ready),
-    /// A wide transaction, back from a warmer.
+    /// Sent back to a warmer, and now warmed again.
     Rewarmed(Ready),
     Loaded(Ticket),
     Applied(u64),
@@ -69,7 +71,12 @@ pub(crate) fn start(
     let run = move || {
         let now = Instant::now();
         let driver = Driver {
-            executor: Executor::new(shared.ledger.spec(), head.number(), head.timestamp_ms),
+            executor: Executor::new(
+                shared.ledger.spec(),
+                head.number(),
+                head.timestamp_ms,
+                REMEMBERED_KEYS,
+            ),
             host: Surroundings {
                 shared,
                 sealers,
@@ -248,6 +255,16 @@ struct Surroundings {
     cut_at: Instant,
 }
 
+impl Surroundings {
+    /// Follows up on sending a candidate back to the warmers.
+    fn returned(&mut self, turned_away: Option<Ready>) {
+        match turned_away {
+            Some(candidate) => self.refused(candidate, Refusal::Overloaded, 0),
+            None => self.shared.wake_warmers(),
+        }
+    }
+}
+
 impl Host for Surroundings {
     type Tag = Box<Notes>;
 
@@ -269,7 +286,7 @@ impl Host for Surroundings {
         self.unhinted_misses.increment(1);
         let call = Call::of(&candidate.transaction);
         let notes = &mut candidate.tag;
-        notes.hint_sufficed = notes.hint_sufficed.and(Some(false));
+        notes.settle_hint(call, false);
         let mut reads = vec![(misses[0].key, Priority::Needed)];
         // Only the first guesses are scored, so that a long chain cannot pile up claims.
         let scored = notes.scouted.is_empty();
@@ -292,13 +309,10 @@ impl Host for Surroundings {
         candidate.tag.charge.origin.is_withdrawn()
     }
 
-    fn applied(&mut self, candidate: Ready, reads: &[Key]) {
-        let notes = &candidate.tag;
-        let trust = &notes.charge.origin.follower.trust;
-        trust.settle(&notes.hinted, reads);
-        if let Some(sufficed) = notes.hint_sufficed {
-            trust.settle_sufficiency(Call::of(&candidate.transaction), sufficed);
-        }
+    fn applied(&mut self, mut candidate: Ready, reads: &[Key]) {
+        let notes = &mut candidate.tag;
+        notes.charge.origin.follower.trust.settle(&notes.hinted, reads);
+        notes.settle_hint(Call::of(&candidate.transaction), true);
         self.shared.own_trust.settle(&notes.speculated, reads);
         self.scout_trust.settle(&notes.scouted, reads);
         if self.shared.options.warming != Warming::Off {
@@ -324,17 +338,18 @@ impl Host for Surroundings {
             .push(candidate.tag.charge.origin.route, Reply::Held { hash: candidate.tag.hash });
     }
 
+    fn hint_fell_short(&mut self, mut candidate: Ready) {
+        self.unhinted_misses.increment(1);
+        candidate.tag.settle_hint(Call::of(&candidate.transaction), false);
+        let turned_away = self.shared.short.push(candidate);
+        self.returned(turned_away);
+    }
+
     fn too_wide(&mut self, mut candidate: Ready) {
         candidate.tag.wide_rounds += 1;
-        let turned_away = if candidate.tag.wide_rounds > WIDE_ROUNDS_MAX {
-            Some(candidate)
-        } else {
-            self.shared.wide.push(candidate)
-        };
-        match turned_away {
-            Some(candidate) => self.refused(candidate, Refusal::Overloaded, 0),
-            None => self.shared.wake_warmers(),
-        }
+        let given_up = candidate.tag.wide_rounds > WIDE_ROUNDS_MAX;
+        let turned_away = if given_up { Some(candidate) } else { self.shared.wide.push(candidate) };
+        self.returned(turned_away);
     }
 
     fn cut(&mut self, cut: Cut) {

@@ -13,7 +13,7 @@ use metrics::{Counter, counter};
 use crate::admission::Class;
 use crate::outlet::Route;
 use crate::protocol::Forwarded;
-use crate::trust::{Claim, Trust};
+use crate::trust::{Call, Claim, Trust};
 use crate::witnesses::Tries;
 
 /// Everything in the pipeline together, from admission to the verdict. Ordinary transactions may
@@ -96,11 +96,21 @@ pub(crate) struct Notes {
     pub hinted: Vec<Claim>,
     pub speculated: Vec<Claim>,
     pub scouted: Vec<Claim>,
-    /// Whether its hint has covered every cold key so far. `None` if the hint was not followed.
-    pub hint_sufficed: Option<bool>,
+    /// Its hint was followed, and has covered every cold key so far.
+    pub hint_on_trial: bool,
     /// Times that it has been warmed as a wide transaction, and what the last time loaded.
     pub wide_rounds: u8,
     pub pins: Vec<Pin>,
+}
+
+impl Notes {
+    /// Scores, once, whether following the hint left nothing else to read. A failure is scored as
+    /// soon as it shows, so that the next transaction is already warmed better.
+    pub fn settle_hint(&mut self, call: Call, sufficed: bool) {
+        if std::mem::take(&mut self.hint_on_trial) {
+            self.charge.origin.follower.trust.settle_sufficiency(call, sufficed);
+        }
+    }
 }
 
 /// A transaction that was admitted and not yet looked at.
@@ -135,7 +145,7 @@ impl Job {
             hinted: Vec::new(),
             speculated: Vec::new(),
             scouted: Vec::new(),
-            hint_sufficed: None,
+            hint_on_trial: false,
             wide_rounds: 0,
             pins: Vec::new(),
         };

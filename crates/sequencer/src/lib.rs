@@ -4,7 +4,7 @@
 //! receive     the link's thread   refuse, or queue                          admission.rs
 //! warm        a pool              recover the sender; read the hinted keys  warmer.rs, trust.rs
 //! execute     one thread          order and results, from the cache only    executor/, driver.rs
-//! seal        two threads         roots, commitment and hash; propose       sealer.rs
+//! seal        four threads         roots, commitment and hash; propose       sealer.rs
 //! reply       on commit           refusals, once what they rest on is safe  outlet.rs
 //! ```
 //!
@@ -19,6 +19,7 @@ mod fetch;
 mod job;
 pub mod outlet;
 pub mod protocol;
+mod returns;
 mod sealer;
 mod trust;
 mod warmer;
@@ -44,9 +45,14 @@ use crate::driver::Input;
 use crate::job::{Follower, Job, Origin};
 use crate::outlet::Outlet;
 use crate::protocol::{Forwarded, Message, Reply, Round};
+use crate::returns::Returns;
 use crate::sealer::Sealed;
 use crate::trust::Trust;
-use crate::warmer::{Warmer, WideQueue};
+use crate::warmer::Warmer;
+
+/// Warmers take these before any new job, so there are never more than their window holds.
+const SHORT_QUEUED_MAX: usize = 4096;
+const WIDE_QUEUED_MAX: usize = 256;
 
 /// What the sequencer needs from the rest of the cluster. No method may block for long.
 pub trait Cluster: Send + Sync + 'static {
@@ -74,7 +80,9 @@ struct Shared {
     ledger: Ledger,
     disk: Disk,
     admission: Admission<Job>,
-    wide: WideQueue,
+    /// Candidates that the executor sent back: because their hint fell short, and for being wide.
+    short: Returns,
+    wide: Returns,
     /// Set once, right after the start. Weak, so that the warmers end with the [`Sequencer`].
     warmers: OnceLock<Weak<Pool>>,
     /// Jobs between admission's queue and the executor.
@@ -126,7 +134,8 @@ impl Sequencer {
             ledger,
             disk,
             admission: Admission::new(Instant::now()),
-            wide: WideQueue::default(),
+            short: Returns::new(SHORT_QUEUED_MAX),
+            wide: Returns::new(WIDE_QUEUED_MAX),
             warmers: OnceLock::new(),
             warming: AtomicUsize::new(0),
             own_trust: Trust::new("self"),

@@ -18,9 +18,10 @@ use crate::executor::Cut;
 use crate::warmer::Ready;
 use crate::{Cluster, Shared};
 
-const SEALERS: usize = 2;
+/// Sealing a payment can cost three times what executing it does.
+const SEALERS: usize = 4;
 /// Cuts that wait for each sealer before the executor does.
-const CUTS_QUEUED_MAX: usize = 4;
+const CUTS_QUEUED_MAX: usize = 2;
 
 /// A block's chores, which need not cost the executor's time.
 #[derive(Default)]

@@ -6,8 +6,7 @@
 //! being read while the rest of the hint is followed. Claims that are not followed are scored
 //! all the same, which is how trust comes back at no cost in reads.
 //!
-//! The executor writes the scores and the warmers read them. They only steer reads, so relaxed
-//! atomics and colliding sites are harmless.
+//! Scores only steer reads, so lost updates and colliding sites are harmless.
 
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicI16, Ordering::Relaxed};

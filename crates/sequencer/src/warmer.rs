@@ -4,9 +4,9 @@
 //! warmer then speculates for itself, one cold read after another. Nothing here is a result.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use forewarn_disk::Priority;
@@ -28,6 +28,8 @@ use crate::trust::Call;
 /// Jobs between admission's queue and the executor. It covers 100,000 a second that each wait
 /// 20 ms for the disk.
 const WINDOW: usize = 2048;
+/// The same for an executor that blocks on each read, for which that would be seconds of work.
+const WINDOW_BLOCKING: usize = 32;
 /// No job is started while a new read would queue for longer than this. The disk stays busy, and
 /// the real queue forms at admission.
 const DISK_BACKLOG_MAX: Duration = Duration::from_millis(3);
@@ -36,45 +38,17 @@ const DISK_BACKLOG_MAX: Duration = Duration::from_millis(3);
 const COLD_KEYS_MAX: usize = 32;
 /// One in this many hints from a distrusted follower is scored.
 const PROBATION_SAMPLE: usize = 8;
-/// Wide transactions that wait for a warmer.
-const WIDE_QUEUED_MAX: usize = 256;
+
 /// Speculations on one warmer beyond which it takes no wide transaction.
 const WIDE_PARKED_MAX: usize = 8;
 
 pub(crate) type Ready = Candidate<Box<Notes>>;
 
-/// Transactions that the executor found too wide to scout.
-#[derive(Default)]
-pub(crate) struct WideQueue {
-    queue: Mutex<VecDeque<Ready>>,
-    len: AtomicUsize,
-}
-
-impl WideQueue {
-    /// Gives the candidate back if the queue is full.
-    pub fn push(&self, candidate: Ready) -> Option<Ready> {
-        let mut queue = self.queue.lock();
-        if queue.len() >= WIDE_QUEUED_MAX {
-            return Some(candidate);
-        }
-        queue.push_back(candidate);
-        self.len.store(queue.len(), Ordering::Relaxed);
-        None
-    }
-
-    fn pop(&self) -> Option<Ready> {
-        if self.len.load(Ordering::Relaxed) == 0 {
-            return None;
-        }
-        let mut queue = self.queue.lock();
-        self.len.store(queue.len().saturating_sub(1), Ordering::Relaxed);
-        queue.pop_front()
-    }
-}
-
 /// The leader's own speculation of an ordinary transaction.
 struct Own {
     candidate: Ready,
+    /// It has been to the executor before.
+    returned: bool,
     shared: Arc<Shared>,
 }
 
@@ -82,15 +56,10 @@ impl Subject for Own {
     const USE: Use = Use::Speculative;
 
     fn on_cold(&mut self, key: &Key, ordinal: usize) -> Option<Priority> {
-        let notes = &mut self.candidate.tag;
-        notes.hint_sufficed = notes.hint_sufficed.and(Some(false));
+        let (call, notes) = (Call::of(&self.candidate.transaction), &mut self.candidate.tag);
+        notes.settle_hint(call, false);
         let affordable = notes.speculated.len() < COLD_KEYS_MAX;
-        let claim = self.shared.own_trust.claim(
-            Call::of(&self.candidate.transaction),
-            ordinal,
-            *key,
-            affordable,
-        );
+        let claim = self.shared.own_trust.claim(call, ordinal, *key, affordable);
         let followed = claim.followed;
         notes.speculated.push(claim);
         followed.then_some(Priority::Needed)
@@ -165,13 +134,14 @@ impl Warmer {
         candidate.packed = Packed::new(head, hint.keys.len());
         candidate.packed.push(sender, account);
         // A doubtful transaction gets its sender and no more. If the money has come after all, the
-        // executor's scouts find the rest.
+        // executor sends it back.
         let enough = candidate.tag.class == Class::Doubtful
             || warming == Warming::Hints && self.follow(&hint, &mut candidate, &mut reads);
         let charge = &mut candidate.tag.charge;
         charge.origin.follower.tries.spare_reads(state, &hint, &mut reads, &mut candidate.packed);
         charge.release(hint.witness_bytes());
         let pack = |candidate: &mut Ready, key: &Key, value| candidate.packed.set(key, value);
+        candidate.only_hinted = enough;
         if enough {
             let to_executor = self.shared.to_executor.clone();
             fetch_all(state, &reads, candidate, pack, move |candidate| {
@@ -189,7 +159,7 @@ impl Warmer {
     /// Adds the hinted keys that deserve a read. Returns whether that should be enough.
     fn follow(&self, hint: &Hint, candidate: &mut Ready, reads: &mut Vec<(Key, Priority)>) -> bool {
         let (call, sender) = (Call::of(&candidate.transaction), Key::Account(candidate.sender));
-        let Notes { charge, hinted, hint_sufficed, .. } = &mut *candidate.tag;
+        let Notes { charge, hinted, hint_on_trial, .. } = &mut *candidate.tag;
         let follower = &charge.origin.follower;
         let trusted = follower.trust.is_trusted();
         if !hint.complete {
@@ -220,11 +190,21 @@ impl Warmer {
             reads.extend(claim.followed.then_some((*key, Priority::Needed)));
             hinted.push(claim);
         }
-        *hint_sufficed = (trusted && hint.complete).then_some(true);
-        hint_sufficed.is_some() && follower.trust.suffices(call)
+        *hint_on_trial = trusted && hint.complete;
+        *hint_on_trial && follower.trust.suffices(call)
     }
 
-    /// Refuses a transaction that is invalid in any state.
+    fn speculate(&mut self, candidates: Vec<Ready>, returned: bool) {
+        let mut env = None;
+        for candidate in candidates {
+            let env = *env.get_or_insert_with(|| next_env(&self.shared.ledger));
+            let (transaction, sender) = (candidate.transaction.clone(), candidate.sender);
+            let own = Own { candidate, returned, shared: self.shared.clone() };
+            self.own.start(own, env, transaction, sender, None);
+        }
+    }
+
+    /// Refuses a transaction for a reason that rests on no state.
     fn refuse(&self, notes: &Notes, refusal: Refusal) {
         self.shared.warming.fetch_sub(1, Ordering::Relaxed);
         let now = Instant::now();
@@ -265,20 +245,27 @@ impl Warmer {
 
 impl Work for Warmer {
     fn backlog(&self) -> usize {
-        self.shared.admission.waiting() + self.shared.wide.len.load(Ordering::Relaxed)
+        self.shared.admission.waiting() + self.shared.short.len() + self.shared.wide.len()
     }
 
     fn take(&mut self, count: usize) -> bool {
-        let shared = &self.shared;
-        if shared.warming.load(Ordering::Relaxed) >= WINDOW
-            || shared.disk.backlog() > DISK_BACKLOG_MAX
-        {
+        if self.shared.disk.backlog() > DISK_BACKLOG_MAX {
             return false;
         }
-        let jobs = shared.admission.take(count);
-        shared.warming.fetch_add(jobs.len(), Ordering::Relaxed);
+        let shared = self.shared.clone();
+        let short: Vec<_> = std::iter::from_fn(|| shared.short.pop()).take(count).collect();
+        let window = if shared.options.warming == Warming::Off { WINDOW_BLOCKING } else { WINDOW };
+        let has_room = short.is_empty() && shared.warming.load(Ordering::Relaxed) < window;
+        let (jobs, stale) = if has_room {
+            shared.admission.take(count, Instant::now())
+        } else {
+            Default::default()
+        };
+        shared.warming.fetch_add(jobs.len() + stale.len(), Ordering::Relaxed);
         let wide = (self.wide.parked() < WIDE_PARKED_MAX).then(|| shared.wide.pop()).flatten();
-        let took = !jobs.is_empty() || wide.is_some();
+        let took = short.len() + jobs.len() + stale.len() > 0 || wide.is_some();
+        stale.iter().for_each(|job| self.refuse(&job.notes, Refusal::Overloaded));
+        self.speculate(short, true);
         let checked = check_all(shared.ledger.spec(), jobs.iter().map(|job| job.raw.clone()));
         let head = shared.ledger.head_number();
         jobs.into_iter().zip(checked).for_each(|(job, checked)| self.warm(job, checked, head));
@@ -292,21 +279,15 @@ impl Work for Warmer {
         if self.hinted_expected > 0 {
             let hinted = std::mem::take(&mut *self.hinted.lock());
             self.hinted_expected -= hinted.len();
-            let env = next_env(&self.shared.ledger);
-            for candidate in hinted {
-                let (transaction, sender) = (candidate.transaction.clone(), candidate.sender);
-                self.own.start(
-                    Own { candidate, shared: self.shared.clone() },
-                    env,
-                    transaction,
-                    sender,
-                    None,
-                );
-            }
+            self.speculate(hinted, false);
         }
-        self.own
-            .advance()
-            .for_each(|(own, _)| self.shared.to_executor(Input::Warmed(own.candidate)));
+        for (Own { candidate, returned, .. }, _) in self.own.advance() {
+            self.shared.to_executor(if returned {
+                Input::Rewarmed(candidate)
+            } else {
+                Input::Warmed(candidate)
+            });
+        }
         self.wide
             .advance()
             .for_each(|(wide, _)| self.shared.to_executor(Input::Rewarmed(wide.candidate)));

@@ -60,7 +60,7 @@ impl Attempt<'_> {
         hint.iter().for_each(|key| drop(leader.load(key)));
 
         let now = Duration::from_secs(self.env.timestamp);
-        let mut executor = Executor::new(self.spec, self.env.number - 1, 0);
+        let mut executor = Executor::new(self.spec, self.env.number - 1, 0, 16);
         executor.machine_mut().block_mut().prevrandao = Some(self.prevrandao);
         executor.tick(now, &mut leader);
         executor.admit(Candidate::new(self.transaction.clone(), self.sender, ()));

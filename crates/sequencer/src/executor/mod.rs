@@ -43,6 +43,9 @@ pub struct Candidate<T> {
     pub transaction: Arc<Transaction>,
     pub sender: Address,
     pub packed: Packed,
+    /// Only a hint has warmed it. If that falls short, a warmer can do better than a scout: it
+    /// waits for each value instead of guessing, and not on the executor's time.
+    pub only_hinted: bool,
     /// The host's own notes.
     pub tag: T,
     /// The first cold key of the last attempt.
@@ -61,6 +64,7 @@ impl<T> Candidate<T> {
             transaction,
             sender,
             packed: Packed::default(),
+            only_hinted: false,
             tag,
             missed: None,
             misses: 0,
@@ -106,6 +110,10 @@ pub trait Host {
     fn refused(&mut self, candidate: Candidate<Self::Tag>, refusal: Refusal, basis: u64);
     /// The candidate has waited a while for an earlier nonce, and goes on waiting.
     fn held(&mut self, candidate: &Candidate<Self::Tag>);
+    /// The candidate was only hinted, and missed. The host warms it and admits it again.
+    fn hint_fell_short(&mut self, candidate: Candidate<Self::Tag>) {
+        self.too_wide(candidate);
+    }
     /// The candidate reads too much to be scouted. The host warms it and admits it again.
     fn too_wide(&mut self, candidate: Candidate<Self::Tag>);
     /// The open block has ended.
@@ -134,12 +142,18 @@ pub struct Executor<T> {
 }
 
 impl<T> Executor<T> {
-    /// Continues the chain after its committed block `head`.
-    pub fn new(spec: &ChainSpec, head: u64, head_timestamp_ms: u64) -> Self {
+    /// Continues the chain after its committed block `head`. It remembers about `remembered_keys`
+    /// writes of applied blocks, and a [`Packed`] serves for as long as that reaches back.
+    pub fn new(
+        spec: &ChainSpec,
+        head: u64,
+        head_timestamp_ms: u64,
+        remembered_keys: usize,
+    ) -> Self {
         Self {
             machine: Machine::new(spec),
             coinbase: Key::Account(spec.coinbase),
-            pending: Pending::new(spec.block_gas_limit, head, head_timestamp_ms),
+            pending: Pending::new(spec.block_gas_limit, head, head_timestamp_ms, remembered_keys),
             ready: VecDeque::new(),
             lanes: Lanes::default(),
             holds: Holds::default(),
@@ -244,6 +258,10 @@ impl<T> Executor<T> {
     ) {
         if matches!(attempt, Err(Some(Refusal::NonceTooHigh { .. }))) && !candidate.overdue {
             return self.holds.insert(candidate, self.now);
+        }
+        if candidate.only_hinted && !self.scratch.misses.is_empty() {
+            candidate.only_hinted = false;
+            return host.hint_fell_short(candidate);
         }
         match self.lanes.merge(&self.scratch.lanes) {
             Some(lane) if returning || self.lanes.has_room_in_plan(lane) => {

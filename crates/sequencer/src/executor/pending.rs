@@ -19,9 +19,6 @@ use super::Cut;
 /// A block ends once it has passed this size, by a rough count.
 const BLOCK_BYTES_MAX: usize = 1 << 20;
 
-/// Applied blocks whose writes are kept. A candidate that has waited longer reads the cache.
-const APPLIED_BLOCKS_KEPT: u64 = 8;
-
 struct Written {
     value: Value,
     block: u64,
@@ -34,6 +31,8 @@ pub(super) struct Pending {
     written: HashMap<Key, Written>,
     /// The keys of each block that is cut and not forgotten, oldest first.
     remembered: VecDeque<(u64, Vec<Key>)>,
+    remembered_keys: usize,
+    remembered_keys_max: usize,
     forgotten_through: u64,
     // The open block.
     number: u64,
@@ -45,11 +44,18 @@ pub(super) struct Pending {
 }
 
 impl Pending {
-    pub fn new(gas_limit: u64, head: u64, head_timestamp_ms: u64) -> Self {
+    pub fn new(
+        gas_limit: u64,
+        head: u64,
+        head_timestamp_ms: u64,
+        remembered_keys_max: usize,
+    ) -> Self {
         Self {
             gas_limit,
             written: HashMap::default(),
             remembered: VecDeque::new(),
+            remembered_keys: 0,
+            remembered_keys_max,
             forgotten_through: head,
             number: head + 1,
             timestamp_ms: head_timestamp_ms,
@@ -124,6 +130,7 @@ impl Pending {
         let transactions = take(&mut self.transactions);
         self.writes.reserve(writes.len());
         self.transactions.reserve(transactions.len());
+        self.remembered_keys += writes.len();
         self.remembered.push_back((self.number, writes.iter().map(|write| write.key).collect()));
         writes.retain(|write| write.old != write.new);
         let cut =
@@ -135,9 +142,10 @@ impl Pending {
     }
 
     pub fn committed(&mut self, number: u64) {
-        while let Some((block, keys)) =
-            self.remembered.pop_front_if(|(block, _)| *block + APPLIED_BLOCKS_KEPT <= number)
-        {
+        while let Some((block, keys)) = self.remembered.pop_front_if(|(block, _)| {
+            *block <= number && self.remembered_keys > self.remembered_keys_max
+        }) {
+            self.remembered_keys -= keys.len();
             self.forgotten_through = block;
             for key in keys {
                 if let Entry::Occupied(entry) = self.written.entry(key)

@@ -98,7 +98,7 @@ impl Rig {
         (
             Self {
                 world,
-                executor: Executor::new(&SPEC, 0, 0),
+                executor: Executor::new(&SPEC, 0, 0, 16),
                 submitted: 0,
                 head: 0,
                 now: Duration::ZERO,

@@ -111,7 +111,7 @@ impl Sequencer {
         };
         Self {
             term,
-            executor: Executor::new(&SPEC, head.number(), head.timestamp_ms),
+            executor: Executor::new(&SPEC, head.number(), head.timestamp_ms, 16),
             desk,
             submissions: Vec::new(),
             told: head.number(),
