@@ -7,6 +7,7 @@
 //! request    one body: its height and its budget
 //! methods/   one file for each family of methods  from memory, or through `pool`
 //! objects    blocks, receipts and logs as JSON
+//! reply      the answers, wrapped and sent
 //! ```
 //!
 //! The threads that run [`serve`] carry payments, so nothing on them blocks or runs long. Whatever
@@ -24,6 +25,7 @@ mod pool;
 mod prometheus;
 mod protocol;
 mod relay;
+mod reply;
 mod request;
 mod server;
 

@@ -1,4 +1,4 @@
-//! JSON-RPC 2.0 framing: splits a body into calls without copying it, and wraps their answers.
+//! JSON-RPC 2.0 framing: splits a body into calls without copying it.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -9,7 +9,6 @@ use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
 use crate::error::{Error, Result};
-use crate::json::Json;
 
 /// One more than any method takes, which is enough to say "too many".
 const PARAMS_KEPT: usize = 5;
@@ -95,20 +94,10 @@ impl<'a> Call<'a> {
         self.params.is_some_and(|params| params.get().contains("\"pending\""))
     }
 
-    pub fn write_reply<'j>(&self, json: &'j mut Json, answer: &Result<Json>) -> &'j mut Json {
-        json.raw(r#"{"jsonrpc":"2.0","id":"#).raw(self.id.map_or("null", RawValue::get));
-        match answer {
-            Ok(result) => json.raw(r#","result":"#).raw(&result.0).raw("}"),
-            Err(error) => json.raw(r#","error":"#).value(error).raw("}"),
-        }
+    /// As JSON.
+    pub fn id(&self) -> &'a str {
+        self.id.map_or("null", RawValue::get)
     }
-}
-
-/// The reply to a request that could not be split into calls.
-pub(crate) fn refusal(error: Error) -> Json {
-    let mut json = Json::default();
-    Call::default().write_reply(&mut json, &Err(error));
-    json
 }
 
 /// The first `kept` elements of an array, and how many it has. Keeping them all would let a body
@@ -187,6 +176,8 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::json::Json;
+    use crate::reply::ReplyWriter;
 
     proptest! {
         #[test]
@@ -206,9 +197,9 @@ mod tests {
             };
             for call in calls {
                 let answer = call.open().and_then(|(_, params)| params.required::<String>(0));
-                let mut json = Json::default();
-                call.write_reply(&mut json, &answer.map(Json::of));
-                prop_assert!(serde_json::from_slice::<&RawValue>(&json.0).is_ok());
+                let mut writer = ReplyWriter::default();
+                writer.answer(call.id(), answer.map(Json::of));
+                prop_assert!(serde_json::from_slice::<&RawValue>(&writer.finish(None).concat()).is_ok());
             }
         }
     }

@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::B256;
-use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
@@ -31,8 +30,9 @@ use crate::limits::{
 };
 use crate::methods::{self, Feeds, Filters, SubmitMetrics, Subscriber};
 use crate::pool::Pools;
-use crate::protocol::{Body, Call, refusal};
+use crate::protocol::{Body, Call};
 use crate::relay::Relay;
+use crate::reply::{Reply, ReplyWriter};
 use crate::{Backend, Limits};
 
 /// What all requests to one node share.
@@ -106,35 +106,40 @@ impl<'a> Request<'a> {
     }
 
     /// Empty if the body holds only notifications.
-    pub async fn reply(mut self, body: &[u8]) -> Bytes {
-        let reply = match Body::parse(body, self.api.limits.batch_calls_max) {
-            Err(error) => refusal(error),
+    pub async fn reply(mut self, body: &[u8]) -> Reply {
+        let writer = match Body::parse(body, self.api.limits.batch_calls_max) {
+            Err(error) => return Reply::refusal(error),
             Ok(Body::Single(call)) => {
                 self.api.calls.increment(1);
                 self.strict = call.names_pending();
                 let answer = self.answer(&call).await;
-                let mut reply = Json::with_capacity(reply_bytes(&answer));
+                let mut writer = ReplyWriter::for_answers([&answer]);
                 if !call.is_notification() {
-                    call.write_reply(&mut reply, &answer);
+                    writer.answer(call.id(), answer);
                 }
-                reply
+                writer
             }
             Ok(Body::Batch(calls)) => {
                 self.api.calls.increment(calls.len() as u64);
                 self.strict = calls.iter().any(Call::names_pending);
-                // Tokio's fairness budget would make a long batch poll its calls many times over.
-                let answers = unconstrained(join_all(calls.iter().map(|call| self.answer(call))));
-                let answers = answers.await;
-                let mut reply = Json::with_capacity(answers.iter().map(reply_bytes).sum());
-                if !calls.iter().all(Call::is_notification) {
-                    let replies = calls.iter().zip(&answers);
-                    let replies = replies.filter(|(call, _)| !call.is_notification());
-                    reply.array(replies, |json, (call, answer)| call.write_reply(json, answer));
-                }
-                reply
+                self.answer_batch(&calls).await
             }
         };
-        self.results.into_inner().attach(reply.0)
+        writer.finish(Some(self.results.into_inner()))
+    }
+
+    async fn answer_batch(&self, calls: &[Call<'_>]) -> ReplyWriter {
+        // Tokio's fairness budget would make a long batch poll its calls many times over.
+        let answers = unconstrained(join_all(calls.iter().map(|call| self.answer(call)))).await;
+        let (mut writer, mut opened) = (ReplyWriter::for_answers(&answers), false);
+        for (call, answer) in calls.iter().zip(answers).filter(|(call, _)| !call.is_notification())
+        {
+            writer.punctuation(if opened { "," } else { "[" });
+            writer.answer(call.id(), answer);
+            opened = true;
+        }
+        writer.punctuation(if opened { "]" } else { "" });
+        writer
     }
 
     pub async fn answer(&self, call: &Call<'_>) -> Result<Json> {
@@ -298,8 +303,4 @@ pub(crate) fn read_block(ledger: &Ledger, number: u64) -> Result<Arc<Block>> {
 /// Waits until `ledger` has block `number`. False if it never will.
 pub(crate) async fn reach(ledger: &Ledger, number: u64) -> bool {
     ledger.heads().wait_for(|&head| head >= number).await.is_ok()
-}
-
-fn reply_bytes(answer: &Result<Json>) -> usize {
-    64 + answer.as_ref().map_or(128, Json::len)
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
+use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode};
@@ -16,11 +16,11 @@ use tokio::time::timeout;
 use super::Server;
 use crate::error::Error;
 use crate::limits::{HEALTHY_LAG_MAX, STALL_TIMEOUT, UNCOUNTED_BYTES_MAX};
-use crate::protocol::refusal;
+use crate::reply::Reply;
 use crate::request::{Origin, Request};
 use crate::{Role, Status, prometheus};
 
-pub(super) type Response = hyper::Response<Full<Bytes>>;
+pub(super) type Response = hyper::Response<Reply>;
 
 /// A connection's read buffer, and so the longest request head.
 pub(super) const BUFFER_BYTES_MAX: usize = UNCOUNTED_BYTES_MAX;
@@ -37,8 +37,8 @@ impl Server {
     ) -> Result<Response, Infallible> {
         let mut response = match (request.method(), request.uri().path()) {
             (&Method::POST, _) => match self.read_body(request.into_body()).await {
-                Ok(body) => ok(JSON, Request::new(&self.api, Origin::Http).reply(&body).await),
-                Err((status, error)) => with_status(status, ok(JSON, refusal(error).0)),
+                Ok(body) => typed(JSON, Request::new(&self.api, Origin::Http).reply(&body).await),
+                Err((status, error)) => with_status(status, typed(JSON, Reply::refusal(error))),
             },
             (&Method::GET, _) if request.headers().contains_key(header::SEC_WEBSOCKET_KEY) => {
                 return Ok(self.upgrade(request));
@@ -140,7 +140,11 @@ fn preflight(request: &hyper::Request<Incoming>) -> Response {
 }
 
 fn ok(content_type: &'static str, body: impl Into<Bytes>) -> Response {
-    let mut response = Response::new(Full::new(body.into()));
+    typed(content_type, Reply::of(body))
+}
+
+fn typed(content_type: &'static str, body: Reply) -> Response {
+    let mut response = Response::new(body);
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
     response
 }

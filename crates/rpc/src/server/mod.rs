@@ -26,7 +26,7 @@ use self::socket::Socket;
 use crate::budget::Budget;
 use crate::error::Error;
 use crate::limits::{DRAIN_TIMEOUT, IDLE_TIMEOUT};
-use crate::protocol::refusal;
+use crate::reply::Reply;
 use crate::request::Api;
 use crate::{Backend, Limits};
 
@@ -128,7 +128,8 @@ impl Server {
 }
 
 async fn refuse(mut stream: TcpStream, limit: usize) -> io::Result<()> {
-    let body = refusal(Error::limit(format_args!("too many connections: limit {limit}")));
+    let body =
+        Reply::refusal(Error::limit(format_args!("too many connections: limit {limit}"))).concat();
     let head = format!(
         "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\n\
          content-type: application/json\r\ncontent-length: {}\r\n\r\n",
@@ -138,7 +139,7 @@ async fn refuse(mut stream: TcpStream, limit: usize) -> io::Result<()> {
     // would reset the connection and lose the reply.
     let mut request = [0; 4096];
     let _ = stream.read(&mut request).await?;
-    stream.write_all(&[head.as_bytes(), &body.0].concat()).await?;
+    stream.write_all(&[head.as_bytes(), &body].concat()).await?;
     stream.shutdown().await?;
     while stream.read(&mut request).await? > 0 {}
     Ok(())

@@ -1,5 +1,6 @@
 //! JSON-RPC over WebSocket. Each message is a request of its own, and they run concurrently.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, interval_at};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
-use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
+use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{Error as SocketError, Message};
 
@@ -23,7 +25,7 @@ use super::http::{Response, with_status};
 use crate::error::Error;
 use crate::limits::{SOCKET_REQUESTS_MAX, UNCOUNTED_BYTES_MAX};
 use crate::methods::{Notice, Subscriber, Subscriptions};
-use crate::protocol::refusal;
+use crate::reply::Reply;
 use crate::request::{Origin, Request};
 
 /// Keeps a quiet socket open through a load balancer, and finds out when its client has gone.
@@ -37,7 +39,7 @@ impl Server {
         let response = match create_response_with_body(&request, Default::default) {
             Ok(response) => response,
             Err(error) => {
-                let body = format!("{error}\n").into();
+                let body = Reply::of(format!("{error}\n"));
                 return with_status(StatusCode::BAD_REQUEST, Response::new(body));
             }
         };
@@ -86,14 +88,12 @@ impl Server {
                 Some((reply, subscriber)) = requests.next() => {
                     // Only now, so that no notification overtakes the reply that gives its id.
                     subscriber.start_feeds(&self.api);
-                    if !reply.is_empty() {
-                        stream.send(text(reply)).await?;
-                    }
+                    send(stream, reply).await?;
                 }
                 Some(notice) = notices.recv() => match notice {
                     Notice::Messages(messages) => {
                         for message in messages {
-                            stream.feed(text(message)).await?;
+                            stream.feed(Message::Text(message.try_into()?)).await?;
                         }
                         stream.flush().await?;
                     }
@@ -106,18 +106,24 @@ impl Server {
         Ok((CloseCode::Away, "the node is stopping".into()))
     }
 
-    async fn answer(&self, body: Bytes, subscriptions: &Arc<Subscriptions>) -> (Bytes, Subscriber) {
+    async fn answer(&self, body: Bytes, subscriptions: &Arc<Subscriptions>) -> (Reply, Subscriber) {
         let subscriber = Subscriber::new(subscriptions.clone());
         let mut hold = self.bodies.hold();
         let reply = if hold.grow(body.len()) {
             Request::new(&self.api, Origin::Socket(&subscriber)).reply(&body).await
         } else {
-            refusal(Error::limit("server busy: too many large requests; retry")).0.into()
+            Reply::refusal(Error::limit("server busy: too many large requests; retry"))
         };
         (reply, subscriber)
     }
 }
 
-fn text(json: Bytes) -> Message {
-    Message::Text(json.try_into().expect("JSON is UTF-8"))
+/// Sends one message, in a frame for each of the reply's slices.
+async fn send(stream: &mut Stream, mut reply: Reply) -> Result<(), SocketError> {
+    let mut kind = Data::Text;
+    while let Some((slice, last)) = poll_fn(|context| reply.poll_slice(context)).await {
+        stream.feed(Message::Frame(Frame::message(slice, OpCode::Data(kind), last))).await?;
+        kind = Data::Continue;
+    }
+    stream.flush().await
 }

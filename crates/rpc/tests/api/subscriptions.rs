@@ -85,6 +85,8 @@ async fn a_subscriber_that_stops_reading_holds_up_no_payment_and_misses_nothing(
     for number in 1..=80u64 {
         assert_eq!(stalled.next().await["params"]["result"]["blockNumber"], quantity(number));
     }
+    let some = json!([{"fromBlock": "0x4e"}]);
+    assert_eq!(stalled.ask("eth_getLogs", some.clone()).await, node.ask("eth_getLogs", some).await);
 }
 
 #[tokio::test]
