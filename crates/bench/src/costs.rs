@@ -153,10 +153,12 @@ impl Costs {
         let cold_reads = moved("forewarn_cold_reads_total", "");
         let hits = moved("forewarn_cache_hits_total", "");
         let uses = hits + moved("forewarn_cache_misses_total", "");
-        // The leader scores its own guesses too, as a follower called "self".
+        // The leader scores its own guesses too, under names instead of ids.
         let [used, wasted, ignored] = ["used", "wasted", "ignored"].map(|outcome| {
             let keys = |labels: String| moved("forewarn_hint_keys_total", &labels);
-            keys(format!(r#"outcome="{outcome}""#)) - keys(format!(r#""self",outcome="{outcome}""#))
+            let own =
+                ["self", "scout"].map(|name| keys(format!(r#""{name}",outcome="{outcome}""#)));
+            keys(format!(r#"outcome="{outcome}""#)) - own.iter().sum::<f64>()
         });
         let counters = after.metrics.iter().filter(|(series, _)| series.contains("_total"));
         let counters = counters.map(|(series, value)| {
