@@ -7,9 +7,12 @@ use std::ptr::NonNull;
 
 use alloy_primitives::{Address, B256, U256};
 use forewarn_types::{BlockEnv, ChainSpec, Fork, Key, Outcome, Refusal, Transaction, Value, Write};
+use revm::bytecode::opcode::REVERT;
 use revm::context::result::{EVMError, ExecutionResult};
 use revm::context::{self, JournalTr, Transaction as _, TxEnv};
 use revm::handler::{Handler, MainnetHandler};
+use revm::interpreter::Instruction;
+use revm::interpreter::instructions::control;
 
 use crate::environment::{Evm, new_evm, transaction_env};
 use crate::refusal::{intrinsic_gas, refusal};
@@ -60,6 +63,14 @@ impl Machine {
     pub fn new(spec: &ChainSpec) -> Self {
         let evm = new_evm(spec, &BlockEnv::default(), LentView(None), ());
         Self { evm: Box::new(evm), fork: spec.fork }
+    }
+
+    /// A machine on which `REVERT` returns successfully. A run that trips a check only because of a
+    /// guessed value then still shows what it wrote before. Its results are never true.
+    pub fn heedless(spec: &ChainSpec) -> Self {
+        let mut machine = Self::new(spec);
+        machine.evm.instruction.insert_instruction(REVERT, Instruction::new(control::ret), 0);
+        machine
     }
 
     /// Everything that a contract can ask about its block, for test suites that dictate what our

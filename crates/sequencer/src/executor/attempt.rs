@@ -60,6 +60,29 @@ impl<T> Executor<T> {
         if !self.pending.has_room(&candidate.transaction) {
             self.cut(host);
         }
+        let attempt = self.run(candidate, front_of, false, host);
+        let reverted = attempt.as_ref().is_ok_and(|executed| !executed.outcome.success);
+        let Some(&miss) = self.scratch.misses.first().filter(|_| reverted) else {
+            return Some(attempt);
+        };
+        // No guess passes a check like `require(record.id == id)`, and the revert would hide the
+        // hot write that the plan needs.
+        let attempt = self.run(candidate, front_of, true, host);
+        // The key may have come in meanwhile, but this run must never pass for real.
+        if self.scratch.misses.is_empty() {
+            self.scratch.misses.push(miss);
+        }
+        Some(attempt)
+    }
+
+    fn run(
+        &mut self,
+        candidate: &Candidate<T>,
+        front_of: Option<LaneId>,
+        heedless: bool,
+        host: &mut impl Host<Tag = T>,
+    ) -> Attempt {
+        let machine = if heedless { &mut self.heedless } else { &mut self.machine };
         let env = self.pending.env(self.now);
         self.scratch.reads.clear();
         self.scratch.misses.clear();
@@ -74,8 +97,8 @@ impl<T> Executor<T> {
             host,
             sender: None,
         };
-        Some(view.check_nonce().and_then(|()| {
-            let result = self.machine.execute(
+        view.check_nonce().and_then(|()| {
+            let result = machine.execute(
                 &mut view,
                 &env,
                 &candidate.transaction,
@@ -86,7 +109,7 @@ impl<T> Executor<T> {
                 Failure::Refused(refusal) => Some(refusal),
                 Failure::Unavailable => None,
             })
-        }))
+        })
     }
 }
 

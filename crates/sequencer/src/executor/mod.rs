@@ -130,6 +130,8 @@ pub struct Cut {
 
 pub struct Executor<T> {
     machine: Machine,
+    /// For scouts whose guess made them revert.
+    heedless: Machine,
     coinbase: Key,
     pending: Pending,
     ready: VecDeque<Candidate<T>>,
@@ -152,6 +154,7 @@ impl<T> Executor<T> {
     ) -> Self {
         Self {
             machine: Machine::new(spec),
+            heedless: Machine::heedless(spec),
             coinbase: Key::Account(spec.coinbase),
             pending: Pending::new(spec.block_gas_limit, head, head_timestamp_ms, remembered_keys),
             ready: VecDeque::new(),

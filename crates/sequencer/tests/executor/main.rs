@@ -15,6 +15,9 @@ use rig::{CONTRACT, Rig};
 const STIR: &[u8] = &hex!("5f54 5f52 33 602052 6040 5f 20 80 5f55");
 /// Replaces the top of the stack with the cold slot that it picks, and reverts if that is zero.
 const PICK: &[u8] = &hex!("61ffff 16 6001 01 54 80 6009 58 01 57 5f5f fd 0000 00 5b");
+/// The same, but reverts unless the slot holds the one value that belongs in it.
+const PICK_AND_CHECK: &[u8] =
+    &hex!("61ffff 16 6001 01 80 54 90 611eef 02 61ffff 16 6001 01 81 14 6006 58 01 57 5f5f fd 5b");
 /// Mixes the hot value into the top of the stack.
 const MIX: &[u8] = &hex!("5f54 01");
 /// Stores the top of the stack for the caller.
@@ -44,6 +47,13 @@ fn stream_calls(code: &[&[u8]]) -> (Rig, usize) {
 #[test]
 fn reads_behind_a_hot_value_overlap() {
     let (rig, rounds) = stream_calls(&[STIR, PICK, KEEP]);
+    assert_eq!(rig.world.applied.len(), 1000);
+    assert!(rounds <= 2 && rig.world.reads < 1200, "{rounds} rounds, {} reads", rig.world.reads);
+}
+
+#[test]
+fn they_do_even_when_every_guess_trips_a_check() {
+    let (rig, rounds) = stream_calls(&[STIR, PICK_AND_CHECK, KEEP]);
     assert_eq!(rig.world.applied.len(), 1000);
     assert!(rounds <= 2 && rig.world.reads < 1200, "{rounds} rounds, {} reads", rig.world.reads);
 }

@@ -1,0 +1,44 @@
+# Which hints get the disk, and who gets refused
+
+## The problem
+
+A hint costs its sender nothing and the leader up to 256 reads. Even an honest one can hold a key that is always wrong.
+
+## Options
+
+Five nodes, 4 s, one run each on a machine with 19-26 other cores busy. The losers are in `experiments/warming`.
+
+| Design | `hot`, 10,000 a second: reads wasted | `heavy` on a saturated `gp3`, one follower of four flooding |
+|---|---|---|
+| Follow every hint, up to 32 cold keys | 48% | 5,418 a second; 41% wasted |
+| Score each follower | 34% | 8,874; 0.3% |
+| Score each follower, and each position in each kind of call | 0% | 8,495; 0.9% |
+
+Scoring by follower handles a liar. On `hot` it distrusts all of them for one bad key, and the leader's own speculation
+then wastes the same read. Scoring by position drops just that key, and the same table stops the leader's speculation and
+its scouts from repeating the mistake. The gap between 8,874 and 8,495 is within this machine's noise.
+
+Only cold keys are scored, so a follower cannot pad its record with hot ones. Unfollowed predictions are scored too (one
+hint in eight from a distrusted follower), so no probing reads are needed to restore trust. A miss costs a follower ten
+hits, which puts the line near 10% waste.
+
+I first meant to score in the cache, by tagging each fill with its follower. That cannot score a hint that was not
+followed.
+
+## Admission
+
+Warmers take work only while the disk's own backlog is under 3 ms and fewer than 2,048 transactions are warming. So the
+only standing queue is the first one, where a refusal has cost nothing.
+
+| Rule | Why not |
+|---|---|
+| Refuse when the oldest job is older than the limit | At twice the capacity the queue holds twice the limit by then (reasoned) |
+| Refuse when backlog ÷ recent rate passes the limit | After a quiet spell the recent rate is tiny, and any batch is refused (reasoned; a unit test keeps the case) |
+| Both: the queue has stood for 250 ms, so the recent rate is the capacity | Chosen |
+
+The first version forgot that it was overloaded whenever one job passed quickly, and gave another 250 ms of patience.
+Accepted p99 at twice the ceiling was 400-450 ms in three of four runs. It now stays wary for a second after each refusal,
+and the same scenario gave 160-184 ms.
+
+With warming off, 250 ms of patience admitted 20 s of work, and those clients timed out. Jobs are now refused after all
+if they wait 1.5 s.
