@@ -41,7 +41,6 @@ use forewarn_config::Upkeep;
 use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
 use forewarn_peers::Peers;
-use metrics::counter;
 pub use open::Opened;
 pub use protocol::Standing;
 pub use serve::Server;
@@ -74,7 +73,6 @@ impl Site {
     fn discard_damaged(&self, error: &forewarn_store::Error) -> bool {
         let forewarn_store::Error::Damaged { path, .. } = error else { return false };
         tracing::error!("{error}; it will be replaced from a peer");
-        counter!("forewarn_repairs_total", "of" => "store").increment(1);
         // If every node finds the same fault, this may be the last copy of the rest of the file.
         let kept = self.set_aside().join(path.file_name().unwrap_or_default());
         let _ = fs::create_dir_all(self.set_aside()).and_then(|()| fs::hard_link(path, kept));

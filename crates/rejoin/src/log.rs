@@ -81,7 +81,7 @@ pub fn repair(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
         };
         match reader.repair(index, fetch) {
             Ok(entries) => {
-                counter!("forewarn_repairs_total", "of" => "log").increment(1);
+                counter!("forewarn_log_repairs_total").increment(1);
                 tracing::warn!(segment = index, entries, donor = donor.id, "repaired the log");
                 return Ok(());
             }
