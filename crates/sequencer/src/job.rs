@@ -14,7 +14,7 @@ use crate::admission::Class;
 use crate::outlet::Route;
 use crate::protocol::Forwarded;
 use crate::trust::{Call, Claim, Trust};
-use crate::witnesses::Tries;
+use crate::witnesses::{Queued, Tries};
 
 /// Everything in the pipeline together, from admission to the verdict. Ordinary transactions may
 /// take half, which leaves room for those that come again after a failover.
@@ -71,14 +71,6 @@ pub(crate) struct Charge {
     bytes: usize,
 }
 
-impl Charge {
-    /// Gives back the share of something that the job has let go of.
-    pub fn release(&mut self, bytes: usize) {
-        self.bytes -= bytes;
-        self.origin.pipeline_bytes.fetch_sub(bytes, Ordering::Relaxed);
-    }
-}
-
 impl Drop for Charge {
     fn drop(&mut self) {
         self.origin.pipeline_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
@@ -116,18 +108,21 @@ impl Notes {
 /// A transaction that was admitted and not yet looked at.
 pub(crate) struct Job {
     pub raw: Bytes,
+    /// Without its witnesses.
     pub hint: Hint,
+    pub witnesses: Option<Queued>,
     pub notes: Box<Notes>,
 }
 
 impl Job {
     /// Fails with the transaction's name if the pipeline is full.
     pub fn new(
-        forwarded: Forwarded,
+        mut forwarded: Forwarded,
         class: Class,
         origin: Arc<Origin>,
         now: Instant,
     ) -> Result<Self, B256> {
+        let witnesses = origin.follower.tries.queue(&mut forwarded.hint);
         let bytes = forwarded.size() + OVERHEAD_BYTES;
         let Forwarded { hash, raw, hint, .. } = forwarded;
         let before = origin.pipeline_bytes.fetch_add(bytes, Ordering::Relaxed);
@@ -149,6 +144,6 @@ impl Job {
             wide_rounds: 0,
             pins: Vec::new(),
         };
-        Ok(Self { raw, hint, notes: Box::new(notes) })
+        Ok(Self { raw, hint, witnesses, notes: Box::new(notes) })
     }
 }

@@ -117,7 +117,7 @@ impl Warmer {
 
     /// `head` was applied before this call.
     fn warm(&mut self, job: Job, checked: Checked, head: u64) {
-        let Job { hint, notes, .. } = job;
+        let Job { hint, witnesses, notes, .. } = job;
         let mut candidate = match checked {
             Ok((transaction, sender)) => Candidate::new(transaction, sender, notes),
             Err(refusal) => return self.refuse(&notes, refusal),
@@ -137,9 +137,10 @@ impl Warmer {
         // executor sends it back.
         let enough = candidate.tag.class == Class::Doubtful
             || warming == Warming::Hints && self.follow(&hint, &mut candidate, &mut reads);
-        let charge = &mut candidate.tag.charge;
-        charge.origin.follower.tries.spare_reads(state, &hint, &mut reads, &mut candidate.packed);
-        charge.release(hint.witness_bytes());
+        if let Some(witnesses) = witnesses {
+            let tries = &candidate.tag.charge.origin.follower.tries;
+            tries.spare_reads(state, &witnesses, &mut reads, &mut candidate.packed);
+        }
         let pack = |candidate: &mut Ready, key: &Key, value| candidate.packed.set(key, value);
         candidate.only_hinted = enough;
         if enough {

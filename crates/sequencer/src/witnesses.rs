@@ -1,10 +1,12 @@
 //! When the leader asks for witnesses, and whose it looks at.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use forewarn_disk::Priority;
 use forewarn_state::{State, Use, Witnessed};
-use forewarn_types::{Hint, Key};
+use forewarn_types::{Hint, Key, Witness};
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 
@@ -24,6 +26,9 @@ const TRY_INTERVAL: Duration = Duration::from_millis(125);
 const TRIES_MAX: u32 = 64;
 /// Honest witnesses fail when their bucket is written on the way, so passes earn tries too.
 const PASSES_PER_TRY: u32 = 4;
+/// One follower's witnesses that wait for a warmer: about 100 ms of its busiest traffic. They have
+/// room of their own, so that huge ones cannot crowd out the transactions of other followers.
+const QUEUED_BYTES_MAX: usize = 12 << 20;
 
 /// The share of transactions that should come with witnesses.
 pub(crate) struct Demand {
@@ -46,10 +51,24 @@ impl Demand {
     }
 }
 
-/// One follower's allowance of failed witnesses. Each is a 2^-64 chance at a forgery.
+/// A hint's witnesses, and their share of its follower's room, given back when they are dropped.
+pub(crate) struct Queued {
+    witnesses: Vec<Witness>,
+    bytes: usize,
+    of: Arc<AtomicUsize>,
+}
+
+impl Drop for Queued {
+    fn drop(&mut self) {
+        self.of.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// One follower's allowance of failed witnesses, each a 2^-64 chance at a forgery, and of memory.
 pub(crate) struct Tries {
     /// When time alone will have given back every try.
     whole_at: Mutex<Instant>,
+    queued_bytes: Arc<AtomicUsize>,
     passed: Counter,
     failed: Counter,
     bytes: Counter,
@@ -57,35 +76,47 @@ pub(crate) struct Tries {
 
 impl Tries {
     pub fn new(follower: &str, now: Instant) -> Self {
-        let outcome = |outcome: &'static str| counter!("forewarn_witnesses_total", "follower" => follower.to_owned(), "outcome" => outcome);
+        let outcome = |outcome: &str| {
+            let labels = [("follower", follower.to_owned()), ("outcome", outcome.to_owned())];
+            counter!("forewarn_witnesses_total", &labels)
+        };
         Self {
             whole_at: Mutex::new(now),
+            queued_bytes: Arc::default(),
             passed: outcome("passed"),
             failed: outcome("failed"),
             bytes: counter!("forewarn_witness_bytes_total", "follower" => follower.to_owned()),
         }
     }
 
-    /// Fills what it can from the hint's witnesses, and leaves in `reads` what the disk must bring.
+    /// Takes the witnesses out of a hint that is about to wait. `None` if it has none, or they do
+    /// not fit in this follower's room: its transaction goes on without them.
+    pub fn queue(&self, hint: &mut Hint) -> Option<Queued> {
+        let bytes = Some(hint.witness_bytes()).filter(|bytes| *bytes > 0)?;
+        self.bytes.increment(bytes as u64);
+        let before = self.queued_bytes.fetch_add(bytes, Relaxed);
+        let witnesses = std::mem::take(&mut hint.witnesses);
+        let queued = Queued { witnesses, bytes, of: self.queued_bytes.clone() };
+        (before + bytes <= QUEUED_BYTES_MAX).then_some(queued)
+    }
+
+    /// Fills what it can from witnesses, and leaves in `reads` what the disk must bring.
     pub fn spare_reads(
         &self,
         state: &State,
-        hint: &Hint,
+        queued: &Queued,
         reads: &mut Vec<(Key, Priority)>,
         packed: &mut Packed,
     ) {
-        if !hint.witnesses.is_empty() {
-            self.bytes.increment(hint.witness_bytes() as u64);
-            self.spend(Instant::now(), reads, |(key, _)| {
-                let witnessed = state.fill_from(key, &hint.witnesses);
-                if witnessed == Witnessed::Filled
-                    && let Some(value) = state.resident(key, Use::Speculative)
-                {
-                    packed.set(key, value);
-                }
-                witnessed
-            });
-        }
+        self.spend(Instant::now(), reads, |(key, _)| {
+            let witnessed = state.fill_from(key, &queued.witnesses);
+            if witnessed == Witnessed::Filled
+                && let Some(value) = state.resident(key, Use::Speculative)
+            {
+                packed.set(key, value);
+            }
+            witnessed
+        });
     }
 
     /// Warmers that spend side by side can overdraw, which time then has to repay.
@@ -139,6 +170,22 @@ mod tests {
     fn a_follower_whose_witnesses_are_sometimes_stale_keeps_its_tries() {
         let start = Instant::now();
         assert_eq!(looked_at(&Tries::new("3", start), start, 5000, |index| index > 0), 50_000);
+    }
+
+    #[test]
+    fn witnesses_beyond_a_followers_room_are_dropped_until_there_is_room_again() {
+        let tries = Tries::new("3", Instant::now());
+        let witness = Witness { entries: vec![0; 6000].into(), ..Witness::default() };
+        let queue = || {
+            let mut hint = Hint { witnesses: vec![witness.clone(); 32], ..Hint::default() };
+            let queued = tries.queue(&mut hint);
+            assert!(hint.witnesses.is_empty());
+            queued
+        };
+        let mut queued: Vec<_> = (0..1000).filter_map(|_| queue()).collect();
+        assert_eq!(queued.len(), QUEUED_BYTES_MAX / queued[0].bytes);
+        queued.pop();
+        assert!(queue().is_some());
     }
 
     #[test]

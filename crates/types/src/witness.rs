@@ -95,10 +95,12 @@ impl Wire for Witness {
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let (bits, number, entries) = (reader.byte()?, reader.varint()?, reader.shared_bytes()?);
+        let (bits, number, entries) = (reader.byte()?, reader.varint()?, reader.bytes()?);
         if bits > 32 || number >> bits > 0 || entries.len() > WITNESS_BYTES_MAX {
             return Err(DecodeError("a witness is out of range"));
         }
+        // Copied, because a small witness must not keep a large message alive.
+        let entries = Bytes::copy_from_slice(entries);
         Ok(Self { bucket: Bucket { bits, number: number as u32 }, entries })
     }
 }
