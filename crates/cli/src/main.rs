@@ -12,7 +12,6 @@ mod progress;
 mod setup;
 
 use std::path::PathBuf;
-use std::process::ExitCode;
 
 use clap::Parser;
 
@@ -69,7 +68,7 @@ struct StoppedDir {
     dir: PathBuf,
 }
 
-fn main() -> ExitCode {
+fn main() {
     let command = Command::parse();
     process::raise_open_files_limit();
     let result = match command {
@@ -91,11 +90,8 @@ fn main() -> ExitCode {
         Command::Replay(StoppedDir { dir }) => check::run(forewarn_audit::replay, &dir).map(print),
         Command::Verify(StoppedDir { dir }) => check::run(forewarn_audit::verify, &dir).map(print),
     };
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            say(format_args!("error: {error:#}"));
-            ExitCode::FAILURE
-        }
+    if let Err(error) = &result {
+        say(format_args!("error: {error:#}"));
     }
+    process::exit(result.is_err().into());
 }

@@ -68,3 +68,11 @@ impl StopSignals {
         self.0.recv_timeout(time).is_ok()
     }
 }
+
+/// Ends the process without running C destructors. The TLS library's frees its random generator,
+/// and a thread that is still in a handshake would then abort the process.
+pub fn exit(status: i32) -> ! {
+    let _ = std::io::Write::flush(&mut std::io::stdout());
+    // SAFETY: `_exit` takes an integer and does not return.
+    unsafe { libc::_exit(status) }
+}
