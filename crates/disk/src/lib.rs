@@ -183,7 +183,8 @@ impl Disk {
     }
 
     /// For tests: holds each later [`Self::read`] back by a random time of up to `delay_max`, so
-    /// that writes overtake cache fills. Only a modelled disk obeys.
+    /// that writes overtake cache fills. Only a modelled disk obeys, and not for background reads,
+    /// which fill nothing.
     pub fn delay_reads(&self, delay_max: Duration) {
         if let Device::Modelled(device) = &self.0.device {
             device.delay_reads(delay_max);

@@ -109,7 +109,9 @@ impl Shared {
     fn submit(&self, priority: Priority, bytes: usize, job: Job) {
         let mut inner = self.inner.lock();
         let delay_ns = match job {
-            Job::Read(_) if inner.delay_max_ns > 0 => rand::random_range(0..inner.delay_max_ns),
+            Job::Read(_) if inner.delay_max_ns > 0 && priority != Priority::Background => {
+                rand::random_range(0..inner.delay_max_ns)
+            }
             _ => 0,
         };
         inner.schedule.submit(self.now_ns(), priority, bytes, delay_ns, job);
