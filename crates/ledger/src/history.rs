@@ -39,6 +39,10 @@ impl Ledger {
     pub fn resident_at(&self, number: u64, key: &Key) -> Option<Value> {
         self.check_committed(number).ok()?;
         self.check_window(number).ok()?;
+        #[cfg(feature = "planted-bugs")]
+        if let Some(value) = crate::planted::uncommitted_value(self.head_number(), key) {
+            return Some(value);
+        }
         let newest = self.state().resident(key, Use::Speculative);
         let tag = self.0.salt.key_tag(key);
         match self.0.recent.read().before(key, tag, number + 1).ok()? {

@@ -15,6 +15,8 @@ mod ledger;
 mod logs;
 mod old;
 mod overlay;
+#[cfg(feature = "planted-bugs")]
+pub mod planted;
 mod postings;
 mod recent;
 #[cfg(feature = "testing")]

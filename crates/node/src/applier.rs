@@ -18,6 +18,8 @@ use crate::{Node, workers};
 pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
     let (replica, events) = Replica::open(node)?;
     let replica = node.replica.get_or_init(|| Arc::new(replica));
+    #[cfg(feature = "planted-bugs")]
+    replica.caught_up.store(forewarn_types::planted("serve-while-recovering"), Ordering::Release);
     for event in events {
         match event {
             Event::Committed(entries) => {

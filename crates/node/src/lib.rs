@@ -6,6 +6,8 @@ mod admin;
 mod applier;
 mod audit;
 mod backend;
+#[cfg(feature = "planted-bugs")]
+mod planted;
 mod replica;
 mod retry;
 mod router;

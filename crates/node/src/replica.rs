@@ -48,13 +48,15 @@ impl Replica {
         let router = Router::start(peers.clone(), |link| {
             Gateway::start(options, ledger.clone(), disk.clone(), link)
         })?;
-        let (replication, events) = Replication::start(
-            writer,
-            &reader,
-            peers.clone(),
-            ledger.position(),
-            forewarn_replication::Options { copied, force: node.force, ..Default::default() },
+        let options =
+            forewarn_replication::Options { copied, force: node.force, ..Default::default() };
+        #[cfg(feature = "planted-bugs")]
+        let (options, writer) = (
+            crate::planted::in_consensus(options),
+            crate::planted::lose_unsynced_writes(node, writer, reader.end(), ledger.position())?,
         );
+        let (replication, events) =
+            Replication::start(writer, &reader, peers.clone(), ledger.position(), options);
         let consensus = replication.clone();
         let donor = site.serve(ledger.clone(), &reader, move || match consensus.status().role {
             Role::Follower => Standing::Follower,

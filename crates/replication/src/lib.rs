@@ -22,6 +22,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use driver::Driver;
 pub use events::{Event, Events};
+#[cfg(feature = "planted-bugs")]
+pub use forewarn_consensus::Bug;
 pub use forewarn_consensus::{Alarm, ChangeError, Config, FollowerStatus, Role, Status};
 use forewarn_consensus::{Boot, Core};
 use forewarn_disk::Priority;

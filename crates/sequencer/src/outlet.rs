@@ -71,6 +71,11 @@ impl Outlet {
 
     /// Notes that the next block was cut. `refusals` leave when it is applied.
     pub fn cut(&self, refusals: Batch) {
+        #[cfg(feature = "planted-bugs")]
+        if forewarn_types::planted("uncommitted-refusal") {
+            self.send_batch(refusals);
+            return self.waiting.lock().batches.push_back(Batch::default());
+        }
         self.waiting.lock().batches.push_back(refusals);
     }
 

@@ -65,6 +65,8 @@ pub(crate) fn start(
                 let Ok(mut tip) = tips.recv() else { return };
                 let (block, bytes) = tip.seal(body);
                 let number = block.number();
+                #[cfg(feature = "planted-bugs")]
+                forewarn_ledger::planted::note_sealed(&block);
                 shared.sealed.insert(block);
                 cluster.propose(number, bytes);
                 if pass.send(tip).is_err() {

@@ -18,3 +18,11 @@ pub use refusal::Refusal;
 pub use state::{Account, Key, Value, Write};
 pub use transaction::{Outcome, TRANSACTION_BYTES_MAX, TRANSACTION_GAS_MAX, Transaction};
 pub use witness::{Bucket, WITNESS_BYTES_MAX, Witness};
+
+/// Whether `FOREWARN_PLANTED_BUG` names this bug.
+#[cfg(feature = "planted-bugs")]
+pub fn planted(bug: &str) -> bool {
+    static CHOSEN: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("FOREWARN_PLANTED_BUG").unwrap_or_default());
+    *CHOSEN == bug
+}

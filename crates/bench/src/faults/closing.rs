@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use alloy_primitives::{U64, U256};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use super::COMEBACK;
 use super::clients::Clients;
 use super::corner::{CLIENTS, Header, LOCKERS, header_call};
 use super::ports::RETRY;
@@ -19,27 +18,31 @@ const BATCH: usize = 32;
 const FETCHES: usize = 16;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub(super) async fn record(clients: &Clients) -> Result<()> {
+/// Each node gets `patience` to serve, and as long again to read its state.
+pub(super) async fn record(clients: &Clients, patience: Duration) -> Result<()> {
     let Clients { ports, corner, .. } = clients;
     // Only a node that has a leader answers at `pending`, and its head then covers every receipt.
     let calls = [
         ("eth_blockNumber", json!([])),
         ("eth_getBalance", json!([corner.opening.lockers, "pending"])),
     ];
-    let ask = |node| timeout(COMEBACK, ports.insist::<U256>(node..node + 1, &calls));
-    let (mut serving, mut last) = (Vec::new(), corner.opening.block);
-    for (node, head) in join_all((0..ports.count()).map(ask)).await.into_iter().enumerate() {
-        match head {
-            Ok((_, head)) => {
-                serving.push(node);
-                last = last.max(head[0].saturating_to());
-            }
-            Err(_) => ports.recorder.outage(format!("node {node} does not serve at the end")),
+    let head_of = async |node: usize| {
+        let mut head = timeout(patience, ports.insist::<U256>(node..node + 1, &calls)).await.ok();
+        if head.is_none() {
+            ports.recorder.outage(format!("node {node} does not serve at the end"));
+            // It may still show its chain, and with it what went wrong.
+            head = ports.results(node, &calls[..1]).await;
         }
-    }
-    anyhow::ensure!(!serving.is_empty(), "no node serves, so there is no chain to judge by");
+        Some((node, head?.1[0].saturating_to::<u64>()))
+    };
+    let heads = join_all((0..ports.count()).map(head_of)).await;
+    let (serving, heads): (Vec<_>, Vec<_>) = heads.into_iter().flatten().unzip();
+    let last =
+        heads.into_iter().max().context("no node answers, so there is no chain to judge by")?;
+    let first = corner.opening.block;
+    ensure!(last >= first, "the chain ends at block {last}, though {first} was receipted");
 
-    let numbers: Vec<_> = (corner.opening.block..=last).collect();
+    let numbers: Vec<_> = (first..=last).collect();
     let fetches = numbers.chunks(BATCH).enumerate().map(|(turn, numbers)| {
         let mut nodes = serving.clone();
         nodes.rotate_left(turn % serving.len());
@@ -51,7 +54,7 @@ pub(super) async fn record(clients: &Clients) -> Result<()> {
     stream::iter(fetches).buffer_unordered(FETCHES).try_collect::<()>().await?;
 
     join_all(serving.iter().map(|&node| async move {
-        match timeout(COMEBACK, whole_state(clients, node, last)).await {
+        match timeout(patience, whole_state(clients, node, last)).await {
             Ok(read) => ports.recorder.put(Event::Closing(read)),
             Err(_) => ports.recorder.outage(format!("node {node} cannot read block {last}")),
         }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use futures::future::join_all;
 use rand::rngs::SmallRng;
@@ -24,6 +24,8 @@ use super::record::Event;
 use crate::cluster::Role;
 use crate::world::name_of;
 
+/// One fails the run, which still goes on to see what else breaks.
+const DEATHS_MAX: u32 = 4;
 const STATUS_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -66,6 +68,8 @@ pub(super) struct Injector {
     pub nodes: Vec<Node>,
     health: Vec<Health>,
     leader: Option<usize>,
+    /// Processes that ended with no cause from us.
+    deaths: u32,
     /// Its own, so that asking for status does not queue behind the clients.
     ports: Ports,
     network: Arc<Network>,
@@ -83,7 +87,7 @@ impl Injector {
         nodes.iter_mut().try_for_each(Node::resume)?;
         let health = nodes.iter().map(|_| Health::Returning).collect();
         let random = SmallRng::seed_from_u64(!seed);
-        let mut injector = Self { nodes, health, leader: None, ports, network, random };
+        let mut injector = Self { nodes, health, leader: None, deaths: 0, ports, network, random };
         injector.await_room(injector.tolerated()).await?;
         Ok(injector)
     }
@@ -264,6 +268,8 @@ impl Injector {
             if let Some(status) = node.reap().filter(|status| !(stopping && status.success())) {
                 let words = node.last_words();
                 self.ports.recorder.outage(format!("node {id} ended with {status}: {words}"));
+                self.deaths += 1;
+                ensure!(self.deaths < DEATHS_MAX, "nodes keep dying, so the run ends here");
                 let until = Instant::now() + Duration::from_secs(2);
                 *health = Health::Struck { until, cuts: Vec::new(), stopping: false };
             } else if matches!(health, Health::Struck { until, .. } if *until <= Instant::now())

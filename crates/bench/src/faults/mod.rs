@@ -37,6 +37,8 @@ use crate::scratch::Scratch;
 
 /// How long nodes get to serve again. A cold start may wait a minute by design.
 const COMEBACK: Duration = Duration::from_secs(90);
+/// What they get at the end, once the run has already failed.
+const AFTER_FAILURE: Duration = Duration::from_secs(10);
 /// Hardhat's first account, which the built-in genesis funds.
 const FUNDER: &str = "0xac0974bec39a17e36ba4a6b4d238ff944bacb478cbed5efcae784d7bf4f2ff80";
 
@@ -107,10 +109,12 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
 
     let clients = Arc::new(Clients::new(ports, corner));
     let running = tokio::spawn(clients.clone().run(options.rate));
+    let mut patience = COMEBACK;
     match (&mut injector, options.faults.faults) {
         (Some(injector), Some(count @ 1..)) => {
             if let Err(error) = injector.run(count, &options.faults.fault_kinds).await {
                 recorder.outage(format!("{error:#}"));
+                patience = AFTER_FAILURE;
             }
         }
         _ => sleep(Duration::from_secs(options.seconds)).await,
@@ -118,7 +122,7 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
     clients.stop.store(true, Relaxed);
     running.await?;
     eprintln!("The clients have stopped");
-    closing::record(&clients).await?;
+    closing::record(&clients, patience).await?;
     match injector {
         Some(injector) => injector.stop_and_audit().await,
         None => Ok(()),

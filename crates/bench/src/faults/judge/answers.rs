@@ -151,8 +151,10 @@ pub(super) fn totals(history: &History, closing: &Read, verdict: &mut Verdict) {
         format!("on node {node} the lockers hold {lockers}, and their contract {deposits}")
     });
     let funded = history.opening.wallets.iter().fold(0, |sum, it| it.1.saturating_add(sum));
+    let paid = history.fees.iter().filter(|it| Some(it.0) <= closing.block.map(|block| block.0));
+    let fees = paid.fold(0, |sum, it| it.1.saturating_add(sum));
     let held = sum(|item| matches!(item, Item::Balance(_) | Item::Deposits));
-    verdict.check(Promise::MoneyConserved, held.saturating_add(history.fees) == funded, || {
-        format!("on node {node}, {held} is left of {funded} after fees of {}", history.fees)
+    verdict.check(Promise::MoneyConserved, held.saturating_add(fees) == funded, || {
+        format!("on node {node}, {held} is left of {funded} after fees of {fees}")
     });
 }

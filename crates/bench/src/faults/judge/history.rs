@@ -17,7 +17,8 @@ pub(super) struct History<'a> {
     pub transactions: HashMap<TransactionId, Transaction<'a>>,
     /// In the chain's order, so a block may have several for one item.
     changes: HashMap<Item, Vec<Change>>,
-    pub fees: u128,
+    /// Each fee paid, after its block.
+    pub fees: Vec<(u64, u128)>,
     /// The newest block in a receipt from any node.
     pub receipted: Progress,
     /// For each node, the newest block in any of its answers.
@@ -70,7 +71,7 @@ impl<'a> History<'a> {
             blocks: BTreeMap::new(),
             transactions: HashMap::default(),
             changes: HashMap::default(),
-            fees: 0,
+            fees: Vec::new(),
             receipted: Progress::default(),
             served: HashMap::default(),
         };
@@ -187,7 +188,7 @@ impl<'a> History<'a> {
                 vec![moved, held.saturating_add(moved)]
             }
         };
-        self.fees = self.fees.saturating_add(fee);
+        self.fees.push((block, fee));
         let plausible = (21_000..=action.gas_limit()).contains(&receipt.gas);
         let right = receipt.succeeded && receipt.logged == logged && plausible;
         verdict.check(Promise::AdvisoryHints, right, || {

@@ -1,1 +1,215 @@
+//! An honest record passes, and each way of doctoring it breaks the promise that it should.
 
+use alloy_primitives::{Address, B256};
+
+use super::Promise::{self, *};
+use super::judge;
+use crate::faults::record::{
+    Action, Answer, Block, Event, Item, LookedUp, Opening, Read, Receipt, Sent, Signed, Span,
+    VERSION,
+};
+
+const WEALTH: u128 = 1_000_000;
+const GAS: u128 = 21_000;
+/// Wallet 0's balance at the end.
+const LEFT: u128 = WEALTH - 2 * GAS - 507;
+
+fn hash(of: u64) -> B256 {
+    B256::with_last_byte(of as u8)
+}
+
+fn signed(id: u64, wallet: usize, nonce: u64, value: u128, action: Action) -> Event {
+    Event::Signed(Signed { id, hash: hash(100 + id), wallet, nonce, value, action })
+}
+
+fn span(node: usize, start: u64) -> Span {
+    Span { node, start, end: start + 5 }
+}
+
+fn sent(id: u64, node: usize, start: u64, answer: Answer) -> Event {
+    Event::Sent(Sent { id, span: span(node, start), answer })
+}
+
+fn receipt(id: u64, block: u64, logged: &[u128]) -> Answer {
+    let (block_hash, logged) = (hash(block), logged.to_vec());
+    let (hash, gas) = (hash(100 + id), GAS as u64);
+    Answer::Receipt(Receipt { hash, block, block_hash, index: 0, succeeded: true, gas, logged })
+}
+
+fn error(code: i64, message: &str) -> Answer {
+    Answer::Error { code, message: message.into() }
+}
+
+fn too_low(state: u64) -> Answer {
+    error(-32_000, &format!("nonce too low: address 0x01, tx: 0 state: {state}"))
+}
+
+fn too_poor(have: u128) -> Answer {
+    error(-32_000, &format!("insufficient funds for gas * price + value: have {have} want 9"))
+}
+
+fn read(node: usize, start: u64, block: Option<u64>, values: &[(Item, u128)]) -> Read {
+    let block = block.map(|number| (number, hash(number)));
+    Read { span: span(node, start), block, latest: block.is_some(), values: values.to_vec() }
+}
+
+fn block(number: u64, ours: &[u64]) -> Event {
+    let ours = (0..).zip(ours.iter().copied()).collect();
+    Event::Block(Block { number, hash: hash(number), parent: hash(number - 1), ours })
+}
+
+fn closing(balance: u128, locker: u128) -> Event {
+    let wallets = [(Item::Balance(0), balance), (Item::Balance(1), 500)];
+    let contract = [(Item::Locker(4), locker), (Item::Deposits, 7)];
+    Event::Closing(read(0, 900, Some(3), &[wallets, contract].concat()))
+}
+
+/// Transaction 0 pays wallet 1 in block 2, and beats its rival, 2. Transaction 1 fills a locker in
+/// block 3. Transaction 3 spends too much. Node 0 gives the receipts.
+fn honest() -> Vec<Event> {
+    let wallets = vec![(Address::ZERO, WEALTH), (Address::ZERO, 0)];
+    let (version, lockers) = (VERSION, Address::ZERO);
+    vec![
+        Event::Opening(Opening { version, seed: 1, block: 1, gas_price: 1, lockers, wallets }),
+        signed(0, 0, 0, 500, Action::Pay { to: 1 }),
+        signed(1, 0, 1, 7, Action::Sweep { from: 3, to: 4 }),
+        signed(2, 0, 0, 600, Action::Pay { to: 1 }),
+        signed(3, 1, 0, 400, Action::Pay { to: 0 }),
+        sent(0, 0, 10, receipt(0, 2, &[])),
+        sent(2, 1, 11, too_low(1)),
+        sent(3, 1, 12, too_poor(0)),
+        sent(1, 0, 30, receipt(1, 3, &[7, 7])),
+        sent(0, 2, 40, receipt(0, 2, &[])),
+        // A follower may lag.
+        Event::Read(read(1, 50, Some(2), &[(Item::Balance(1), 500), (Item::Locker(4), 0)])),
+        Event::LookedUp(LookedUp { id: 1, span: span(1, 60), receipt: None }),
+        Event::Read(read(1, 70, None, &[(Item::Nonce(0), 2)])),
+        Event::Audited { node: 0, flipped: false, complaint: None },
+        block(1, &[]),
+        block(2, &[0]),
+        block(3, &[1]),
+        closing(LEFT, 7),
+    ]
+}
+
+fn broken_with(more: impl IntoIterator<Item = Event>) -> Vec<Promise> {
+    judge(&honest().into_iter().chain(more).collect::<Vec<_>>()).unwrap().broken()
+}
+
+fn broken_by_edit(edit: impl FnMut(&mut Event)) -> Vec<Promise> {
+    let mut events = honest();
+    events.iter_mut().for_each(edit);
+    judge(&events).unwrap().broken()
+}
+
+#[test]
+fn an_honest_record_is_checked_against_every_promise_and_passes() {
+    let verdict = judge(&honest()).unwrap();
+    assert!(verdict.promises.values().all(|it| it.checks > 0 && it.broken == 0), "{verdict}");
+}
+
+#[test]
+fn a_receipt_for_what_the_chain_lacks_is_not_durable() {
+    assert_eq!(broken_with([sent(2, 3, 11, receipt(2, 2, &[]))]), [Durable]);
+    let changed = broken_by_edit(|event| {
+        if let Event::Sent(Sent { id: 1, answer: Answer::Receipt(receipt), .. }) = event {
+            receipt.block_hash = hash(9);
+        }
+    });
+    assert_eq!(changed, [Durable]);
+}
+
+#[test]
+fn a_failed_replay_counts_unless_we_damaged_the_files() {
+    let audit = |flipped| Event::Audited { node: 1, flipped, complaint: Some("differs".into()) };
+    assert_eq!(broken_with([audit(false)]), [Replayable]);
+    assert_eq!(broken_with([audit(true)]), []);
+}
+
+#[test]
+fn a_transaction_or_a_nonce_is_used_once() {
+    assert_eq!(broken_with([block(4, &[0])]), [AtMostOnce]);
+    let rival = broken_with([block(4, &[2]), sent(2, 3, 800, receipt(2, 4, &[]))]);
+    assert!(rival.contains(&AtMostOnce), "{rival:?}");
+}
+
+#[test]
+fn a_read_must_show_its_own_block() {
+    let (early, stale) = ([(Item::Locker(4), 7)], [(Item::Locker(4), 0)]);
+    assert_eq!(broken_with([Event::Read(read(3, 20, Some(2), &early))]), [ExactReads]);
+    assert_eq!(broken_with([Event::Read(read(3, 50, Some(3), &stale))]), [ExactReads]);
+    assert_eq!(broken_with([Event::Read(read(3, 50, Some(4), &early))]), [ExactReads]);
+    let forgotten = LookedUp { id: 1, span: span(0, 50), receipt: None };
+    assert_eq!(broken_with([Event::LookedUp(forgotten)]), [ExactReads]);
+}
+
+#[test]
+fn a_result_must_follow_from_the_order_alone() {
+    let changed = broken_by_edit(|event| {
+        if let Event::Sent(Sent { id: 1, answer, .. }) = event {
+            *answer = receipt(1, 3, &[7, 8]);
+        }
+    });
+    assert_eq!(changed, [AdvisoryHints]);
+    assert_eq!(broken_with([sent(3, 1, 50, error(-32_000, "invalid sender"))]), [AdvisoryHints]);
+}
+
+#[test]
+fn a_node_neither_goes_back_nor_restarts_behind() {
+    let lagging = |node| Event::Read(read(node, 90, Some(2), &[]));
+    assert_eq!(broken_with([lagging(0)]), [CaughtUpFirst]);
+    assert_eq!(broken_with([Event::Started { at: 80, node: 3 }, lagging(3)]), [CaughtUpFirst]);
+    assert_eq!(broken_with([Event::Started { at: 20, node: 3 }, lagging(3)]), []);
+}
+
+#[test]
+fn money_is_neither_made_nor_overdrawn() {
+    assert_eq!(broken_with([closing(LEFT + 1, 7)]), [ExactReads, MoneyConserved]);
+    assert_eq!(broken_with([closing(LEFT, 6)]), [ExactReads, MoneyConserved]);
+    assert_eq!(broken_with([block(4, &[3]), sent(3, 3, 80, receipt(3, 4, &[]))]), [MoneyConserved]);
+}
+
+#[test]
+fn a_refusal_quotes_state_that_committed_in_time() {
+    // A nonce that never was; one that came only later; a balance that never was.
+    assert_eq!(broken_with([sent(2, 1, 50, too_low(3))]), [RefusalsRestOnCommits]);
+    assert_eq!(broken_with([sent(2, 1, 11, too_low(2))]), [RefusalsRestOnCommits]);
+    assert_eq!(broken_with([sent(3, 1, 50, too_poor(600))]), [RefusalsRestOnCommits]);
+    // A deposed leader's balance, from before a payment that was receipted.
+    let late = [signed(4, 1, 0, 1, Action::Pay { to: 0 }), sent(4, 1, 50, too_poor(0))];
+    assert_eq!(broken_with(late), [RefusalsRestOnCommits]);
+}
+
+#[test]
+fn what_was_only_ever_refused_is_not_applied() {
+    let Answer::Receipt(receipt) = receipt(4, 4, &[]) else { unreachable!() };
+    let applied_after = |answer| {
+        let looked = LookedUp { id: 4, span: span(0, 950), receipt: Some(receipt.clone()) };
+        let signed = signed(4, 0, 2, 1, Action::Pay { to: 1 });
+        broken_with([signed, sent(4, 1, 80, answer), block(4, &[4]), Event::LookedUp(looked)])
+    };
+    assert_eq!(applied_after(error(5, "txpool is full")), [RefusedIsNotApplied]);
+    assert_eq!(applied_after(error(4, "timeout")), []);
+    assert_eq!(applied_after(Answer::Silence), []);
+}
+
+#[test]
+fn a_resubmission_gets_the_original_answer() {
+    assert_eq!(broken_with([sent(0, 1, 80, too_low(2))]), [ResubmissionIsSafe]);
+    assert_eq!(broken_with([sent(0, 1, 80, Answer::Hash(hash(9)))]), [ResubmissionIsSafe]);
+    assert_eq!(broken_with([sent(0, 1, 80, receipt(0, 3, &[]))]), [Durable, ResubmissionIsSafe]);
+}
+
+#[test]
+fn the_pending_nonce_covers_receipts_from_any_node() {
+    let pending = |start| Event::Read(read(1, start, None, &[(Item::Nonce(0), 1)]));
+    assert_eq!(broken_with([pending(36)]), [PendingCoversReceipts]);
+    assert_eq!(broken_with([pending(34)]), []);
+}
+
+#[test]
+fn an_outage_fails_and_a_cut_record_gets_no_verdict() {
+    assert_eq!(broken_with([Event::Outage { at: 1, what: "node 1 ended".into() }]), [ComesBack]);
+    assert!(judge(&honest()[..14]).is_err());
+    assert!(judge(&[honest(), vec![block(5, &[])]].concat()).is_err());
+}

@@ -1,0 +1,31 @@
+//! Bugs that `forewarn bench --faults` must catch, chosen by `FOREWARN_PLANTED_BUG`. Only a build
+//! with the feature `planted-bugs` has them; docs/promises.md lists them all.
+
+use forewarn_log::LogWriter;
+use forewarn_replication::{Bug, Options};
+use forewarn_types::{Position, planted};
+
+use crate::Node;
+
+const UNSYNCED_ENTRIES: u64 = 8;
+
+pub(crate) fn in_consensus(mut options: Options) -> Options {
+    options.config.bug = planted("vote-while-recovering").then_some(Bug::RecoveringNodeVotes);
+    options
+}
+
+/// A killed process keeps its unsynced writes in the page cache, so this drops them at the next
+/// start, as a power cut would have.
+pub(crate) fn lose_unsynced_writes(
+    node: &Node,
+    mut writer: LogWriter,
+    end: Position,
+    applied: Position,
+) -> anyhow::Result<LogWriter> {
+    if planted("receipt-before-fsync") {
+        writer
+            .truncate_after(end.index.saturating_sub(UNSYNCED_ENTRIES).max(applied.index).max(1))?;
+        let _ = std::fs::remove_file(node.folder.data().join("log/committed"));
+    }
+    Ok(writer)
+}
