@@ -16,12 +16,12 @@
 //! Transaction hashes, receipts' blooms and running totals are derived, not stored.
 
 use alloy_primitives::map::{AddressMap, Entry};
-use alloy_primitives::{Address, B256, Log, U256, keccak256};
+use alloy_primitives::{Address, B256, Log, U256};
 use bytes::Bytes;
 use forewarn_types::wire::{DecodeError, Reader, put_bytes, put_varint, put_word};
 use forewarn_types::{BlockEnv, Outcome, Write};
 
-use crate::{Included, Roots, writes};
+use crate::{Included, Roots, keccak, writes};
 
 const TOPICS_MAX: u8 = 4;
 /// One more than a word's greatest length, which is a word's first byte.
@@ -94,12 +94,14 @@ impl Contents {
                 .ok_or(DecodeError("a block's gas exceeds 64 bits"))?;
             transactions.push(included);
         }
+        keccak::hash_each(transactions.iter_mut().map(|it| (&it.raw[..], &mut it.hash)));
         let writes = writes::decode(&mut reader, &mut addresses)?;
         reader.finish()?;
         Ok(Self { env, timestamp_ms, roots, transactions, writes, plain_bytes: bytes.len() })
     }
 }
 
+/// Leaves the hash to the caller.
 fn read_transaction(
     reader: &mut Reader,
     addresses: &mut AddressDecoder,
@@ -111,12 +113,7 @@ fn read_transaction(
     for _ in 0..count {
         logs.push(read_log(reader, addresses)?);
     }
-    Ok(Included {
-        hash: keccak256(&raw),
-        raw,
-        sender,
-        outcome: Outcome { success, gas_used, logs },
-    })
+    Ok(Included { hash: B256::ZERO, raw, sender, outcome: Outcome { success, gas_used, logs } })
 }
 
 fn put_log(out: &mut Vec<u8>, addresses: &mut AddressEncoder, log: &Log) {

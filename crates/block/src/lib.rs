@@ -8,6 +8,7 @@ mod contents;
 mod frame;
 mod genesis;
 mod header;
+mod keccak;
 mod lattice;
 mod roots;
 mod seal;

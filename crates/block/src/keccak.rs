@@ -1,0 +1,154 @@
+//! Keccak-256 of many short inputs, eight side by side.
+//!
+//! Every node derives every transaction's hash from the block. One at a time, that is a third of
+//! decoding. The code is plain Rust over arrays, compiled once for each width of vector.
+
+use std::array::from_fn;
+
+use alloy_primitives::{B256, keccak256};
+
+const LANES: usize = 8;
+/// The input that one permutation takes in.
+const RATE_BYTES: usize = 136;
+/// A group takes as long as its longest input, so longer ones go alone.
+const SHORT_BYTES: usize = 4 * RATE_BYTES;
+/// With fewer inputs than this, the idle lanes cost more than the others save.
+const GROUP_MIN: usize = 4;
+
+/// Each of Keccak's 25 words, in every lane.
+type States = [[u64; LANES]; 25];
+
+/// Sets each hash to that of its input.
+pub(crate) fn hash_each<'a>(jobs: impl Iterator<Item = (&'a [u8], &'a mut B256)>) {
+    let permute = vector_permutation();
+    let mut group = Vec::with_capacity(LANES);
+    for (input, hash) in jobs {
+        let Some(permute) = permute.filter(|_| input.len() < SHORT_BYTES) else {
+            *hash = keccak256(input);
+            continue;
+        };
+        group.push((input, hash));
+        if group.len() == LANES {
+            hash_group(&mut group, permute);
+            group.clear();
+        }
+    }
+    match permute {
+        Some(permute) if group.len() >= GROUP_MIN => hash_group(&mut group, permute),
+        _ => group.into_iter().for_each(|(input, hash)| *hash = keccak256(input)),
+    }
+}
+
+fn hash_group(group: &mut [(&[u8], &mut B256)], permute: fn(&mut States)) {
+    let mut states = [[0; LANES]; 25];
+    let longest = group.iter().map(|(input, _)| input.len()).max().unwrap_or(0);
+    for start in (0..=longest).step_by(RATE_BYTES) {
+        for (lane, (input, _)) in group.iter().enumerate() {
+            let Some(rest) = input.get(start..) else { continue };
+            let block = rest.first_chunk().copied().unwrap_or_else(|| pad(rest));
+            for (words, bytes) in states.iter_mut().zip(block.as_chunks().0) {
+                words[lane] ^= u64::from_le_bytes(*bytes);
+            }
+        }
+        permute(&mut states);
+        for (lane, (input, hash)) in group.iter_mut().enumerate() {
+            if (start..start + RATE_BYTES).contains(&input.len()) {
+                let words: [_; 4] = from_fn(|word| states[word][lane].to_le_bytes());
+                hash.copy_from_slice(words.as_flattened());
+            }
+        }
+    }
+}
+
+fn pad(rest: &[u8]) -> [u8; RATE_BYTES] {
+    let mut block = [0; RATE_BYTES];
+    block[..rest.len()].copy_from_slice(rest);
+    block[rest.len()] = 1;
+    block[RATE_BYTES - 1] |= 0x80;
+    block
+}
+
+/// The widest that this processor has. Without one, the library's assembly is faster.
+fn vector_permutation() -> Option<fn(&mut States)> {
+    #[cfg(target_arch = "x86_64")]
+    {
+        #[target_feature(enable = "avx512f")]
+        fn avx512(states: &mut States) {
+            permute(states);
+        }
+        #[target_feature(enable = "avx2")]
+        fn avx2(states: &mut States) {
+            permute(states);
+        }
+        if is_x86_feature_detected!("avx512f") {
+            // SAFETY: the processor has AVX-512.
+            return Some(|states| unsafe { avx512(states) });
+        } else if is_x86_feature_detected!("avx2") {
+            // SAFETY: the processor has AVX2.
+            return Some(|states| unsafe { avx2(states) });
+        }
+    }
+    None
+}
+
+/// Keccak-f[1600]. The compiler vectorises the loop over lanes, if its body has no loop.
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
+fn permute(states: &mut States) {
+    const ROTATIONS: [[u32; 5]; 5] = [
+        [0, 1, 62, 28, 27],
+        [36, 44, 6, 55, 20],
+        [3, 10, 43, 25, 39],
+        [41, 45, 15, 21, 8],
+        [18, 2, 61, 56, 14],
+    ];
+    macro_rules! five {
+        ($at:ident => $each:expr) => {
+            five!($at => $each; 0 1 2 3 4)
+        };
+        ($at:ident => $each:expr; $($number:literal)*) => {
+            [$({
+                let $at: usize = $number;
+                $each
+            }),*]
+        };
+    }
+    for constant in ROUND_CONSTANTS {
+        #[expect(clippy::needless_range_loop, reason = "it indexes the inner arrays")]
+        for lane in 0..LANES {
+            let old = five!(y => five!(x => states[5 * y + x][lane]));
+            let sums = five!(x => old[0][x] ^ old[1][x] ^ old[2][x] ^ old[3][x] ^ old[4][x]);
+            let theta = five!(x => sums[(x + 4) % 5] ^ sums[(x + 1) % 5].rotate_left(1));
+            five!(y => {
+                let row = five!(x => {
+                    let from = (x + 3 * y) % 5;
+                    (old[x][from] ^ theta[from]).rotate_left(ROTATIONS[x][from])
+                });
+                five!(x => states[5 * y + x][lane] = row[x] ^ !row[(x + 1) % 5] & row[(x + 2) % 5]);
+            });
+            states[0][lane] ^= constant;
+        }
+    }
+}
+
+/// The standard defines them by a shift register, whose bits go to places 0, 1, 3, 7 and so on.
+const ROUND_CONSTANTS: [u64; 24] = {
+    let (mut constants, mut register, mut step) = ([0; 24], 1u8, 0);
+    while step < 24 * 7 {
+        constants[step / 7] |= (register as u64 & 1) << ((1 << (step % 7)) - 1);
+        register = (register << 1) ^ ((register >> 7) * 0x71);
+        step += 1;
+    }
+    constants
+};
+
+#[test]
+fn it_agrees_with_the_library_at_every_length_in_every_lane() {
+    let bytes: [u8; 700] = from_fn(|at| (at % 251) as u8);
+    for count in (0..20).chain([LANES * bytes.len()]) {
+        let inputs: Vec<_> = (0..count).map(|at| &bytes[..(at * 97 + count) % 699]).collect();
+        let mut hashes = vec![B256::ZERO; count];
+        hash_each(inputs.iter().copied().zip(&mut hashes));
+        assert!(hashes.into_iter().eq(inputs.iter().map(keccak256)), "{count} inputs");
+    }
+}
