@@ -3,6 +3,8 @@
 //! Linear probing, with removal by shifting back. It leaves no tombstones, so unlike a general
 //! map it never stops to rehash under endless eviction.
 
+use forewarn_types::prefetch;
+
 /// The hash, then the entry's place plus one. Zero is free.
 type Cell = u64;
 
@@ -29,6 +31,12 @@ impl Index {
             }
             at = self.next(at);
         }
+    }
+
+    /// Starts loading the cell at which a search for `hash` begins.
+    #[inline]
+    pub fn prefetch(&self, hash: u32) {
+        prefetch(&self.cells[self.home(hash)]);
     }
 
     pub fn insert(&mut self, hash: u32, place: u32) {

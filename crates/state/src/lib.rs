@@ -40,7 +40,7 @@ use futures::channel::oneshot;
 pub use crate::report::Usage;
 use crate::shard::{Claim, Lease, Source};
 pub use crate::shards::Pin;
-use crate::shards::Shards;
+use crate::shards::{PREFETCH_KEYS, Shards};
 pub use crate::sums::upkeep::{History, Witnessing};
 pub use crate::sums::{Sums, Testimony};
 pub use crate::witnesses::Witnessed;
@@ -233,10 +233,13 @@ impl<B: Backing> State<B> {
         // the old value from the store or from a witness, and keep it.
         self.0.store.apply(position, writes, postings)?;
         self.0.sums.iter().for_each(|sums| sums.apply(position.block, writes));
-        for Write { key, new, .. } in writes {
-            let (shard, hash) = self.0.shards.locate(key);
-            let waiters = shard.lock().write(key, hash, new);
-            waiters.iter().for_each(|waiter| waiter.loaded(key, Ok(new.clone())));
+        for writes in writes.chunks(PREFETCH_KEYS) {
+            self.0.shards.prefetch(writes.iter().map(|write| &write.key));
+            for Write { key, new, .. } in writes {
+                let (shard, hash) = self.0.shards.locate(key);
+                let waiters = shard.lock().write(key, hash, new);
+                waiters.iter().for_each(|waiter| waiter.loaded(key, Ok(new.clone())));
+            }
         }
         self.0.store_bytes.store(self.0.store.memory_bytes(), Ordering::Relaxed);
         Ok(())

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use foldhash::quality::RandomState;
 use forewarn_disk::Priority;
-use forewarn_types::{Key, Value};
+use forewarn_types::{Key, Value, prefetch};
 use slab::Slab;
 use smallvec::{SmallVec, smallvec};
 
@@ -196,6 +196,19 @@ impl Shard {
     /// Updates the key's entry, if it has one, and returns the waiters of the lease this voids.
     pub fn write(&mut self, key: &Key, hash: u32, value: &Value) -> Waiters {
         self.table.find(key, hash).map(|place| self.put(place, value)).unwrap_or_default()
+    }
+
+    /// The first step of a look-up whose cache misses overlap with those of others.
+    #[inline]
+    pub fn prefetch_index(&self, hash: u32) {
+        self.table.index.prefetch(hash);
+    }
+
+    /// The second step.
+    #[inline]
+    pub fn prefetch_entry(&self, hash: u32) {
+        let place = self.table.index.find(hash, |_| true);
+        place.inspect(|&place| prefetch(&self.table.entries[place as usize]));
     }
 
     pub fn pin(&mut self, key: &Key, hash: u32) -> u32 {

@@ -7,7 +7,8 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::quality::RandomState;
-use forewarn_types::Key;
+use forewarn_types::{Key, prefetch};
+use smallvec::SmallVec;
 
 use crate::Usage;
 use crate::index::scale;
@@ -20,6 +21,9 @@ const SHARDS_MAX: usize = 256;
 const SHARD_BYTES_MIN: usize = 256 << 10;
 /// Holds a few dozen contracts of the largest size.
 const CODE_SHARD_BYTES_MIN: usize = 1 << 20;
+
+/// About as many misses as a core can have under way.
+pub(crate) const PREFETCH_KEYS: usize = 32;
 
 /// The size of staging, and of the code's shards: a sixteenth, or more of a small cache.
 fn share(bytes: usize) -> usize {
@@ -60,6 +64,18 @@ impl Shards {
         let hash = self.hasher.hash_one(key);
         let shards = if matches!(key, Key::Code(_)) { &self.codes } else { &self.values };
         (&shards[scale((hash >> 32) as u32, shards.len())], hash as u32)
+    }
+
+    /// Brings the entries of a few dozen keys into the processor's cache. The keys take each step
+    /// together, so they wait for memory once instead of one after another.
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        let located: SmallVec<[_; PREFETCH_KEYS]> = keys.map(|key| self.locate(key)).collect();
+        located.iter().for_each(|(shard, _)| prefetch::<Mutex<Shard>>(shard));
+        for step in [Shard::prefetch_index, Shard::prefetch_entry] {
+            for (shard, hash) in &located {
+                shard.try_lock().inspect(|shard| step(shard, *hash));
+            }
+        }
     }
 
     pub fn pin(&self, key: &Key) -> Pin {

@@ -19,6 +19,11 @@ impl<T> Mutex<T> {
         Self(shuttle::sync::Mutex::new(value))
     }
 
+    /// Only prefetching tries, which changes nothing and would multiply the orders to explore.
+    pub fn try_lock(&self) -> Option<shuttle::sync::MutexGuard<'_, T>> {
+        None
+    }
+
     pub fn lock(&self) -> shuttle::sync::MutexGuard<'_, T> {
         self.0.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
     }
