@@ -2,28 +2,42 @@
 //!
 //! A block is first *staged*, which shows it only to searches of history, and later *published*,
 //! which makes it the head. The head is always kept; older blocks are kept while they fit.
+//!
+//! The index is a hash table whose chains run from the newest transaction back, through the blocks
+//! themselves. A chain ends where it points into a block that has gone, so nothing is ever removed.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::mem;
 use std::sync::Arc;
 
 use alloy_primitives::B256;
-use alloy_primitives::map::B256Map;
+use alloy_primitives::map::DefaultHashBuilder;
 use forewarn_block::Block;
 use forewarn_store::Posting;
-use forewarn_types::{Key, Position, Value};
+use forewarn_types::{Key, Position, Value, prefetch};
 
 /// `BLOCKHASH` reaches 256 blocks back, from blocks that may themselves be a little old.
 const HASHES_MAX: usize = 4096;
 /// Blocks that one search of history looks through. At about 10 ns a block, going further would
 /// hold up the applier, and soon cost more than asking the postings.
 const SEARCH_BLOCKS_MAX: u64 = 4096;
-/// An entry of the transaction index, with the table's slack.
-const INDEX_ENTRY_BYTES: usize = 96;
+/// The index has a chain for this much of the blocks' memory: about one for each payment.
+const BYTES_PER_CHAIN: usize = 2048;
+
+/// Where a transaction is. The default is in block 0, which has none.
+#[derive(Clone, Copy, Default)]
+struct Place {
+    block: u64,
+    index: usize,
+}
 
 pub(crate) struct Kept {
     block: Arc<Block>,
     /// A Bloom filter of the written keys' tags, with all of a tag's bits in one word.
     written: Box<[u64]>,
+    /// Once published, what follows each transaction in its chain.
+    links: Vec<Place>,
 }
 
 impl Kept {
@@ -35,14 +49,18 @@ impl Kept {
         for posting in &postings[..block.writes.len()] {
             written[word_of(posting.tag, words)] |= bits_of(posting.tag);
         }
-        Self { block, written }
+        Self { links: Vec::with_capacity(block.transactions.len()), block, written }
     }
 
     fn memory_bytes(&self) -> usize {
         self.block.memory_bytes()
             + size_of_val(&*self.written)
-            + self.block.transactions.len() * INDEX_ENTRY_BYTES
+            + self.block.transactions.len() * size_of::<Place>()
     }
+}
+
+fn chain_of(hasher: &DefaultHashBuilder, hash: &B256, chains: usize) -> usize {
+    word_of(hasher.hash_one(hash), chains)
 }
 
 fn word_of(tag: u64, words: usize) -> usize {
@@ -69,8 +87,10 @@ pub(crate) struct Recent {
     position: Position,
     /// Of the blocks up to the head.
     hashes: VecDeque<B256>,
-    /// Block number and index, for the published blocks.
-    transactions: B256Map<(u64, u32)>,
+    /// The newest published transaction of each chain.
+    chains: Box<[Place]>,
+    /// Seeded at random, because clients can grind their hashes.
+    hasher: DefaultHashBuilder,
     bytes: usize,
     bytes_max: usize,
 }
@@ -81,7 +101,8 @@ impl Recent {
             blocks: VecDeque::new(),
             position: Position::default(),
             hashes: VecDeque::new(),
-            transactions: B256Map::default(),
+            chains: vec![Place::default(); bytes_max / BYTES_PER_CHAIN + 1].into(),
+            hasher: DefaultHashBuilder::default(),
             bytes: 0,
             bytes_max,
         }
@@ -99,11 +120,15 @@ impl Recent {
     /// fit, for the caller to drop once it has let go of the lock.
     #[must_use]
     pub fn publish(&mut self, index: u64) -> Vec<Kept> {
-        let block = &self.blocks.back().expect("a block was staged").block;
+        let Self { blocks, chains, hasher, .. } = self;
+        let Kept { block, links, .. } = blocks.back_mut().expect("a block was staged");
         self.position = Position { index, block: block.number() };
-        let places = (0..).map(|index| (block.number(), index));
-        self.transactions
-            .extend(block.transactions.iter().map(|included| included.hash).zip(places));
+        let count = chains.len();
+        let own = block.transactions.iter().map(|it| chain_of(hasher, &it.hash, count));
+        own.clone().for_each(|chain| prefetch(&chains[chain]));
+        for (index, chain) in own.enumerate() {
+            links.push(mem::replace(&mut chains[chain], Place { block: block.number(), index }));
+        }
         if self.hashes.len() == HASHES_MAX {
             self.hashes.pop_front();
         }
@@ -113,9 +138,6 @@ impl Recent {
         while self.bytes > self.bytes_max && self.blocks.len() > 1 {
             let oldest = self.blocks.pop_front().expect("there are several");
             self.bytes -= oldest.memory_bytes();
-            for included in &oldest.block.transactions {
-                self.transactions.remove(&included.hash);
-            }
             evicted.push(oldest);
         }
         evicted
@@ -155,8 +177,14 @@ impl Recent {
     }
 
     pub fn transaction(&self, hash: &B256) -> Option<(Arc<Block>, usize)> {
-        let &(number, index) = self.transactions.get(hash)?;
-        Some((self.block(number)?.clone(), index as usize))
+        let mut place = self.chains[chain_of(&self.hasher, hash, self.chains.len())];
+        loop {
+            let kept = &self.blocks[place.block.checked_sub(self.first())? as usize];
+            if kept.block.transactions.get(place.index)?.hash == *hash {
+                return Some((kept.block.clone(), place.index));
+            }
+            place = kept.links[place.index];
+        }
     }
 
     /// Searches the blocks from `from` on, a staged one included. If that is too far back, fails
