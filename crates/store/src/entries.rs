@@ -14,7 +14,7 @@
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
+use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_erratic_varint, put_varint};
 use forewarn_types::{Key, Value};
 
 use crate::filter::Probe;
@@ -92,7 +92,7 @@ struct RawEntry<'a> {
 impl<'a> RawEntry<'a> {
     #[inline(always)]
     fn decode(reader: &mut Reader<'a>, prefix: &mut u32) -> Result<Self, DecodeError> {
-        *prefix = prefix.wrapping_add(reader.varint()? as u32);
+        *prefix = prefix.wrapping_add(reader.erratic_varint()? as u32);
         let (shape, address) = (reader.byte()?, reader.varint()?);
         Ok(Self { shape, address, word: reader.take(word_bytes(shape))?, value: reader.bytes()? })
     }
@@ -204,7 +204,7 @@ impl Entries {
                 *guess = u16::try_from(self.addresses.len()).expect("few keys share a prefix");
                 self.addresses.push(key.address);
             }
-            put_varint(&mut self.body, (key.prefix - self.last).into());
+            put_erratic_varint(&mut self.body, (key.prefix - self.last).into());
             self.body.push(key.shape);
             put_varint(&mut self.body, (*guess).into());
             self.body.extend_from_slice(&key.word[32 - word_bytes(key.shape)..]);

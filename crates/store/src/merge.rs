@@ -70,6 +70,8 @@ pub struct Merge<'a, T: Table> {
     chunk_bytes: usize,
     /// The unfinished runs, newest first. They are few, so a heap would only be slower.
     cursors: Vec<Cursor<T>>,
+    /// Each cursor's prefix, side by side for [`Self::choose`].
+    prefixes: Vec<u32>,
     /// The newest cursor with the least key.
     least: usize,
     /// Whether another cursor has that key too.
@@ -92,7 +94,8 @@ impl<'a, T: Table> Merge<'a, T> {
                 cursors.push(cursor);
             }
         }
-        let mut merge = Self { disk, chunk_bytes, cursors, least: 0, tied: false };
+        let prefixes = cursors.iter().map(|cursor: &Cursor<T>| T::prefix(&cursor.key)).collect();
+        let mut merge = Self { disk, chunk_bytes, cursors, prefixes, least: 0, tied: false };
         merge.choose();
         Ok(merge)
     }
@@ -124,8 +127,11 @@ impl<'a, T: Table> Merge<'a, T> {
 
     #[inline]
     fn step(&mut self, cursor: usize) -> Result<()> {
-        if !self.cursors[cursor].advance(self.disk, self.chunk_bytes)? {
+        if self.cursors[cursor].advance(self.disk, self.chunk_bytes)? {
+            self.prefixes[cursor] = T::prefix(&self.cursors[cursor].key);
+        } else {
             self.cursors.remove(cursor);
+            self.prefixes.remove(cursor);
         }
         Ok(())
     }
@@ -133,7 +139,7 @@ impl<'a, T: Table> Merge<'a, T> {
     /// Prefixes nearly always decide, and comparing only them needs no unpredictable branch.
     #[inline]
     fn choose(&mut self) {
-        let prefixes = self.cursors.iter().map(|cursor| T::prefix(&cursor.key));
+        let prefixes = self.prefixes.iter().copied();
         let ranks = prefixes.clone().zip(0..).map(|(prefix, at)| u64::from(prefix) << 32 | at);
         let least = ranks.min().unwrap_or(0);
         self.least = least as u32 as usize;

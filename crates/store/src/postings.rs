@@ -15,7 +15,7 @@
 use std::ops::Range;
 
 use forewarn_disk::{Disk, Priority};
-use forewarn_types::wire::{DecodeError, Reader, put_varint};
+use forewarn_types::wire::{DecodeError, Reader, put_erratic_varint};
 
 use crate::filter::Probe;
 use crate::page::{BLOCK_BYTES, PAYLOAD_BYTES, PageWriter};
@@ -151,7 +151,7 @@ impl Table for Postings {
         Probe { spot: key.tag, mark: (key.tag >> 8) as u8 }
     }
 
-    #[inline]
+    #[inline(always)]
     fn decode(
         payload: &[u8],
         at: &mut usize,
@@ -164,8 +164,8 @@ impl Table for Postings {
             return Ok(None);
         }
         let mut reader = Reader::new(&payload[*at..]);
-        key.tag = key.tag.wrapping_add(reader.varint()?);
-        let zigzag = reader.varint()?;
+        key.tag = key.tag.wrapping_add(reader.erratic_varint()?);
+        let zigzag = reader.erratic_varint()?;
         key.block = key.block.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
         *at = payload.len() - reader.remaining();
         Ok(Some(0..0))
@@ -195,8 +195,8 @@ impl Table for Postings {
             (self.first, self.last) = (*key, Posting::default());
         }
         let step = key.block.wrapping_sub(self.last.block) as i64;
-        put_varint(&mut self.leaf, key.tag - self.last.tag);
-        put_varint(&mut self.leaf, (step << 1 ^ step >> 63) as u64);
+        put_erratic_varint(&mut self.leaf, key.tag - self.last.tag);
+        put_erratic_varint(&mut self.leaf, (step << 1 ^ step >> 63) as u64);
         self.last = *key;
         Ok(())
     }

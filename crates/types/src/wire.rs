@@ -36,6 +36,7 @@ pub trait Wire: Sized {
     }
 }
 
+#[inline]
 pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         out.push(value as u8 | 0x80);
@@ -50,9 +51,28 @@ pub fn put_word(out: &mut Vec<u8>, value: &U256) {
     out.extend_from_slice(&value.to_be_bytes::<32>()[32 - length..]);
 }
 
+#[inline]
 pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     put_varint(out, bytes.len() as u64);
     out.extend_from_slice(bytes);
+}
+
+/// The bit of each byte that says that another follows.
+const MORE: u64 = 0x8080_8080_8080_8080;
+
+/// As [`put_varint`], with no branch on the length. Faster where lengths are long or erratic.
+#[inline(always)]
+pub fn put_erratic_varint(out: &mut Vec<u8>, value: u64) {
+    if value >> 56 != 0 {
+        return put_varint(out, value);
+    }
+    let spread = value & 0x0fff_ffff | (value & 0x00ff_ffff_f000_0000) << 4;
+    let spread = spread & 0x0000_3fff_0000_3fff | (spread & 0x0fff_c000_0fff_c000) << 2;
+    let spread = spread & 0x007f_007f_007f_007f | (spread & 0x3f80_3f80_3f80_3f80) << 1;
+    let last = (spread | 1).ilog2() / 8;
+    let end = out.len() + last as usize + 1;
+    out.extend_from_slice(&(spread | MORE & ((1 << (8 * last)) - 1)).to_le_bytes());
+    out.truncate(end);
 }
 
 /// A cursor over encoded data.
@@ -118,6 +138,21 @@ impl<'a> Reader<'a> {
         Err(DecodeError("a number exceeds 64 bits"))
     }
 
+    /// As [`Self::varint`], with no branch on the length. Faster where lengths are long or erratic.
+    #[inline(always)]
+    pub fn erratic_varint(&mut self) -> Result<u64, DecodeError> {
+        let bytes = self.rest.first_chunk().map_or(MORE, |bytes| u64::from_le_bytes(*bytes));
+        let ends = !bytes & MORE;
+        if ends == 0 {
+            return self.varint();
+        }
+        self.rest = &self.rest[ends.trailing_zeros() as usize / 8 + 1..];
+        let spread = bytes & (ends ^ (ends - 1));
+        let spread = spread & 0x007f_007f_007f_007f | (spread & 0x7f00_7f00_7f00_7f00) >> 1;
+        let spread = spread & 0x0000_3fff_0000_3fff | (spread & 0x3fff_0000_3fff_0000) >> 2;
+        Ok(spread & 0x0fff_ffff | (spread & 0x0fff_ffff_0000_0000) >> 4)
+    }
+
     #[inline]
     pub fn word(&mut self) -> Result<U256, DecodeError> {
         let length = usize::from(self.byte()?);
@@ -138,6 +173,7 @@ impl<'a> Reader<'a> {
         }
     }
 
+    #[inline]
     pub fn bytes(&mut self) -> Result<&'a [u8], DecodeError> {
         let length = self.count()?;
         self.take(length)

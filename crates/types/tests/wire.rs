@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use alloy_primitives::{Address, B256, KECCAK256_EMPTY, U256, hex};
 use bytes::Bytes;
-use forewarn_types::wire::{Reader, Wire, put_varint};
+use forewarn_types::wire::{Reader, Wire, put_erratic_varint, put_varint};
 use forewarn_types::{
     Account, Entry, HINT_KEYS_MAX, Hint, Key, LogId, Member, Members, Payload, Refusal,
     Transaction, Value,
@@ -93,6 +93,19 @@ const SIGNED: [u8; 110] = hex!(
 );
 
 proptest! {
+    #[test]
+    fn erratic_varints_are_ordinary_ones(number in number(), after in vec(any::<u8>(), 0..12)) {
+        let (mut plain, mut erratic) = (vec![7], vec![7]);
+        put_varint(&mut plain, number);
+        put_erratic_varint(&mut erratic, number);
+        prop_assert_eq!(&plain, &erratic);
+        for bytes in [&[&plain[1..], &after].concat(), &after] {
+            let (mut plain, mut erratic) = (Reader::new(bytes), Reader::new(bytes));
+            prop_assert_eq!(plain.varint(), erratic.erratic_varint());
+            prop_assert_eq!(plain.remaining(), erratic.remaining());
+        }
+    }
+
     #[test]
     fn keys_and_values(key in key(), value in value(), damage in damage()) {
         check(&key, &damage);

@@ -106,10 +106,13 @@ impl EntryBuffer {
     pub fn insert(&self, batch: &Batch) {
         let mut filled = self.filled.lock();
         batch.keys.iter().for_each(|(key, _)| prefetch(self.heads.of(key.prefix)));
+        let first = batch.keys.iter().take(2 * LOOKAHEAD);
+        first.for_each(|(key, _)| self.prefetch_first(self.heads.of(key.prefix)));
         for (at, (key, value)) in batch.keys.iter().enumerate() {
-            if let Some((ahead, _)) = batch.keys.get(at + LOOKAHEAD) {
-                self.prefetch_first(self.heads.of(ahead.prefix));
-            }
+            let ahead =
+                |keys: usize| batch.keys.get(at + keys).map(|(key, _)| self.heads.of(key.prefix));
+            ahead(2 * LOOKAHEAD).inspect(|head| self.prefetch_first(head));
+            ahead(LOOKAHEAD).inspect(|head| self.prefetch_second(head));
             let mut link = self.heads.of(key.prefix);
             let next = loop {
                 match self.follow(link) {
@@ -146,7 +149,8 @@ impl EntryBuffer {
         let heads = self.heads.number(*prefixes.start())..=self.heads.number(*prefixes.end());
         let heads = &self.heads.0[heads];
         let entries = heads.iter().enumerate().flat_map(|(at, head)| {
-            heads.get(at + 4 * LOOKAHEAD).inspect(|ahead| self.prefetch_first(ahead));
+            heads.get(at + 12 * LOOKAHEAD).inspect(|ahead| self.prefetch_first(ahead));
+            heads.get(at + 6 * LOOKAHEAD).inspect(|ahead| self.prefetch_second(ahead));
             self.chain(head)
         });
         entries.filter(move |(key, _)| prefixes.contains(&key.prefix))
@@ -168,6 +172,11 @@ impl EntryBuffer {
         for word in [start, start + NODE_WORDS] {
             self.arena.get(word).inspect(|word| prefetch(*word));
         }
+    }
+
+    #[inline]
+    fn prefetch_second(&self, head: &AtomicU32) {
+        self.follow(head).inspect(|(first, _)| self.prefetch_first(&first.next));
     }
 
     /// `link` must be one of this buffer's.

@@ -74,16 +74,20 @@ impl PostingBuffer {
 
     /// Ascending and distinct.
     pub fn sorted(&self) -> Vec<Posting> {
-        // One wide integer sorts without the branches of a two-field comparison.
-        let join = |Posting { tag, block }| u128::from(tag) << 64 | u128::from(block);
+        // Tags are uniform, so their top bits nearly sort them: first into piles that fit the
+        // processor's cache, then each pile into a few postings that are left to compare.
         let postings = (0..self.filled.load(Acquire)).map(|at| self.posting(at));
-        let mut joined: Vec<_> = postings.map(join).collect();
-        joined.sort_unstable();
-        joined.dedup();
-        joined
-            .into_iter()
-            .map(|both| Posting { tag: (both >> 64) as u64, block: both as u64 })
-            .collect()
+        let mut sorted = vec![Posting::default(); postings.len()];
+        let (mut start, mut pile) = (0, Vec::new());
+        for end in deal::<256>(postings, &mut sorted, 56) {
+            let sorted = &mut sorted[start..end];
+            sorted.clone_into(&mut pile);
+            deal::<4096>(pile.iter().copied(), sorted, 44);
+            sorted.chunk_by_mut(|a, b| a.tag >> 44 == b.tag >> 44).for_each(<[_]>::sort_unstable);
+            start = end;
+        }
+        sorted.dedup();
+        sorted
     }
 
     #[inline]
@@ -91,4 +95,22 @@ impl PostingBuffer {
         let [tag, block] = &self.postings[at];
         Posting { tag: tag.load(Relaxed), block: block.load(Relaxed) }
     }
+}
+
+/// Orders `postings` into `out` by the bits of their tags from `shift` up, and says where each pile
+/// ends.
+fn deal<const PILES: usize>(
+    postings: impl Iterator<Item = Posting> + Clone,
+    out: &mut [Posting],
+    shift: u32,
+) -> [usize; PILES] {
+    let pile = |posting: &Posting| (posting.tag >> shift) as usize % PILES;
+    let mut next = [0; PILES];
+    postings.clone().for_each(|posting| next[pile(&posting)] += 1);
+    next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    for posting in postings {
+        out[next[pile(&posting)]] = posting;
+        next[pile(&posting)] += 1;
+    }
+    next
 }
