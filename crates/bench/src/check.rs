@@ -13,15 +13,15 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use crate::client::{Client, Endpoint, Receipt};
+use crate::client::{Client, Endpoint, LIMIT_EXCEEDED, Receipt, RpcError};
 use crate::load::{Fate, Inclusion, Load, Record};
 use crate::model::{Account, Model};
 use crate::world::World;
 
 const EXAMPLES_MAX: usize = 10;
 const BATCH_CALLS: usize = 250;
-const CONNECTIONS: usize = 16;
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
+const CONNECTIONS: usize = 8;
+const PATIENCE: Duration = Duration::from_secs(60);
 /// Rows of each table that are checked whether or not they were written.
 const RANDOM_ROWS: u64 = 200;
 
@@ -138,7 +138,7 @@ fn common_head(nodes: &[Endpoint]) -> Result<u64> {
     let mut clients: Vec<_> = nodes.iter().map(Client::new).collect();
     let heads = clients.iter_mut().map(Client::head).collect::<Result<Vec<_>>>()?;
     let head = heads.into_iter().max().context("no node is left to check")?;
-    let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+    let deadline = Instant::now() + PATIENCE;
     for (client, node) in clients.iter_mut().zip(nodes) {
         while client.head()? < head {
             ensure!(Instant::now() < deadline, "{node} has not reached block {head}");
@@ -228,7 +228,24 @@ pub fn ask<T: DeserializeOwned + Send>(
     let shares =
         calls.par_chunks(calls.len().div_ceil(CONNECTIONS).max(BATCH_CALLS)).map(|share| {
             let mut client = Client::new(node);
-            share.chunks(BATCH_CALLS).map(|batch| client.batch(batch)).collect::<Result<Vec<_>>>()
+            share
+                .chunks(BATCH_CALLS)
+                .map(|batch| patiently(|| client.batch(batch)))
+                .collect::<Result<Vec<_>>>()
         });
     Ok(shares.collect::<Result<Vec<_>>>()?.into_iter().flatten().flatten().collect())
+}
+
+/// Asks again for as long as the node says that it is busy, within reason.
+fn patiently<T>(mut ask: impl FnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let result = ask();
+        match result.as_ref().err().and_then(|error| error.downcast_ref()) {
+            Some(RpcError { code: LIMIT_EXCEEDED, .. }) if Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            _ => return result,
+        }
+    }
 }

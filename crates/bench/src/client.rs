@@ -18,6 +18,8 @@ use serde_json::{Value, json};
 
 use crate::model::LogDigest;
 
+/// EIP-1474's code for a call that was turned away, and may be tried again.
+pub const LIMIT_EXCEEDED: i64 = -32005;
 const RESPONSE_BYTES_MAX: usize = 256 << 20;
 const TIMEOUT: Duration = Duration::from_secs(30);
 

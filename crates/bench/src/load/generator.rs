@@ -17,7 +17,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use super::book::{Book, Fate};
 use super::pool::{Answer, Pool};
 use super::{Confirm, Phase, SECOND_US, Shared};
-use crate::client::{Receipt, Response, RpcError, replies};
+use crate::client::{LIMIT_EXCEEDED, Receipt, Response, RpcError, replies};
 
 /// The wait for the next tick counts as latency, like any other.
 const TICK_US: u64 = 1_000;
@@ -279,7 +279,7 @@ fn each_result<T: DeserializeOwned>(
         _ => {
             let message = format!("unreadable reply with HTTP status {}", response.status);
             let turned_away = matches!(response.status, 429 | 503);
-            fail_all(&RpcError { code: if turned_away { -32005 } else { -32603 }, message })
+            fail_all(&RpcError { code: if turned_away { LIMIT_EXCEEDED } else { -32603 }, message })
         }
     }
 }
