@@ -48,6 +48,10 @@ impl ReadFile {
             opened => opened,
         }
         .map_err(naming(path))?;
+        // Keeping the access time costs every read a look at the inode. Only the file's owner may
+        // turn that off, so failure is ignored.
+        let _ = rustix::fs::fcntl_getfl(&file)
+            .and_then(|flags| rustix::fs::fcntl_setfl(&file, flags | rustix::fs::OFlags::NOATIME));
         let can_refuse = !direct
             && !read_without_waiting(&file, 0, &mut [0])
                 .is_err_and(|error| error.raw_os_error() == Some(libc::EOPNOTSUPP));

@@ -75,6 +75,18 @@ enum Device {
     Direct(Direct),
 }
 
+/// Lets a thread that polls anyway finish the reads that it started, which saves waking another
+/// and keeps their data on one core. A read that it leaves for a few milliseconds is finished for
+/// it. One for each thread, and it does nothing without a model.
+pub struct Poller(Option<modelled::Poller>);
+
+impl Poller {
+    /// Runs the callbacks of this thread's ended reads. Returns whether it has others.
+    pub fn poll(&mut self) -> bool {
+        self.0.as_mut().is_some_and(modelled::Poller::poll)
+    }
+}
+
 impl Disk {
     /// Install the metrics recorder first.
     pub fn new(model: DiskModel) -> io::Result<Self> {
@@ -105,8 +117,9 @@ impl Disk {
         ReadFile::open(path.as_ref(), self.0.direct_reads)
     }
 
-    /// Reads exactly `length` bytes, without blocking. `done` runs on a disk thread, where it
-    /// delays other reads: it should take microseconds, and must not wait for this disk.
+    /// Reads exactly `length` bytes, without blocking. `done` runs on a disk thread or in
+    /// [`Poller::poll`], where it delays other reads: it should take microseconds, and must not
+    /// wait for this disk.
     pub fn read(
         &self,
         file: &ReadFile,
@@ -120,6 +133,14 @@ impl Disk {
         match &self.0.device {
             Device::Modelled(device) => device.read(read, priority),
             Device::Direct(device) => device.read(read, priority),
+        }
+    }
+
+    /// A poller for the calling thread.
+    pub fn poller(&self) -> Poller {
+        match &self.0.device {
+            Device::Modelled(device) => Poller(Some(device.poller())),
+            Device::Direct(_) => Poller(None),
         }
     }
 

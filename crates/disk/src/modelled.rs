@@ -3,8 +3,13 @@
 //! One thread wakes at most once a tick and finishes what has ended: it reads the page cache and
 //! runs the callbacks. It never waits for the real device. Reads that would, and batches too
 //! large for one thread, go to a few workers. Whoever submits a read pays only for a lock.
+//!
+//! Two kinds of caller spare that thread its wake-ups. One that has a [`Poller`] finishes its own
+//! reads, and one that blocks on an idle device sleeps until its operation's end by itself.
 
+use std::cell::Cell;
 use std::io;
+use std::marker::PhantomData;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -25,6 +30,16 @@ const BATCH_READS_MAX: usize = 20;
 const WORKERS: usize = 8;
 /// Copying more than this would hold up the reads behind it.
 const PROMPT_BYTES_MAX: usize = 64 << 10;
+/// The disk thread's own lane. Each poller has another.
+const OWN_LANE: usize = 0;
+/// How long an ended read is left for its poller. Others may be waiting for it too, and the poller
+/// may be busy, off its core, or itself blocked on that read.
+const GRACE_NS: u64 = 3_000_000;
+
+thread_local! {
+    /// The address of the [`Shared`] that this thread polls, and its lane there.
+    static POLLED: Cell<Option<(usize, usize)>> = const { Cell::new(None) };
+}
 
 enum Job {
     Read(Read),
@@ -39,42 +54,79 @@ struct Shared {
     tick_ns: u64,
     inner: Mutex<Inner>,
     changed: Condvar,
+    workers: Sender<Vec<Read>>,
 }
 
 struct Inner {
     schedule: Schedule<Job>,
+    /// Lanes whose pollers have gone.
+    free_lanes: Vec<usize>,
     /// When the thread will next look at the schedule; 0 while it is awake.
     wake_ns: u64,
     delay_max_ns: u64,
     stopping: bool,
 }
 
+impl Inner {
+    /// When the disk thread must next look at `lane`.
+    fn due_ns(&self, lane: usize) -> Option<u64> {
+        Some(self.schedule.next_event_ns(lane)? + grace_ns(lane))
+    }
+}
+
+fn grace_ns(lane: usize) -> u64 {
+    if lane == OWN_LANE { 0 } else { GRACE_NS }
+}
+
 impl Modelled {
     pub fn start(limits: Limits) -> io::Result<Self> {
-        let schedule = Schedule::new(limits, rand::random());
+        let mut schedule = Schedule::new(limits, rand::random());
+        assert_eq!(schedule.add_lane(), OWN_LANE);
+        let (workers, batches) = crossbeam_channel::unbounded();
         let shared = Arc::new(Shared {
             epoch: Instant::now(),
             tick_ns: limits.latency.as_nanos() as u64 / TICKS_PER_LATENCY,
-            inner: Mutex::new(Inner { schedule, wake_ns: 0, delay_max_ns: 0, stopping: false }),
+            inner: Mutex::new(Inner {
+                schedule,
+                free_lanes: Vec::new(),
+                wake_ns: 0,
+                delay_max_ns: 0,
+                stopping: false,
+            }),
             changed: Condvar::new(),
+            workers,
         });
-        let (workers, batches) = crossbeam_channel::unbounded();
         for _ in 0..WORKERS {
             let batches = batches.clone();
             thread::Builder::new().name("disk-worker".into()).spawn(move || work(&batches))?;
         }
         let device = Self(shared.clone());
-        thread::Builder::new().name("disk".into()).spawn(move || shared.run(&workers))?;
+        thread::Builder::new().name("disk".into()).spawn(move || shared.run())?;
         Ok(device)
     }
 
     pub fn read(&self, read: Read, priority: Priority) {
-        self.0.submit(priority, read.length, Job::Read(read));
+        let polled = POLLED.get().filter(|(device, _)| *device == Arc::as_ptr(&self.0).addr());
+        let lane = polled.map_or(OWN_LANE, |(_, lane)| lane);
+        self.0.submit(lane, priority, read.length, Job::Read(read));
+    }
+
+    pub fn poller(&self) -> Poller {
+        let mut inner = self.0.inner.lock();
+        let lane = inner.free_lanes.pop().unwrap_or_else(|| inner.schedule.add_lane());
+        POLLED.set(Some((Arc::as_ptr(&self.0).addr(), lane)));
+        Poller { shared: self.0.clone(), lane, ended: Ended::default(), _thread: PhantomData }
     }
 
     pub fn pay<T>(&self, priority: Priority, bytes: usize, work: impl FnOnce() -> T) -> T {
+        let started = self.0.inner.lock().schedule.start_at_once(self.0.now_ns(), bytes);
+        if let Some(end_ns) = started {
+            let result = work();
+            thread::sleep(Duration::from_nanos(end_ns.saturating_sub(self.0.now_ns())));
+            return result;
+        }
         let (wake, woken) = mpsc::sync_channel(0);
-        self.0.submit(priority, bytes, Job::Wake(wake));
+        self.0.submit(OWN_LANE, priority, bytes, Job::Wake(wake));
         let result = work();
         woken.recv().expect_err("the sender is only ever dropped");
         result
@@ -101,12 +153,39 @@ impl Drop for Modelled {
     }
 }
 
+/// See [`crate::Poller`].
+pub(crate) struct Poller {
+    shared: Arc<Shared>,
+    lane: usize,
+    ended: Ended,
+    /// It stays on the thread whose reads it was made for.
+    _thread: PhantomData<*const ()>,
+}
+
+impl Poller {
+    pub fn poll(&mut self) -> bool {
+        let mut inner = self.shared.inner.lock();
+        self.ended.take(&mut inner.schedule, self.shared.now_ns(), self.lane);
+        let unfinished = inner.schedule.next_event_ns(self.lane).is_some();
+        drop(inner);
+        self.ended.finish(usize::MAX, &self.shared.workers);
+        unfinished
+    }
+}
+
+impl Drop for Poller {
+    fn drop(&mut self) {
+        POLLED.set(None);
+        self.shared.inner.lock().free_lanes.push(self.lane);
+    }
+}
+
 impl Shared {
     fn now_ns(&self) -> u64 {
         self.epoch.elapsed().as_nanos() as u64
     }
 
-    fn submit(&self, priority: Priority, bytes: usize, job: Job) {
+    fn submit(&self, lane: usize, priority: Priority, bytes: usize, job: Job) {
         let mut inner = self.inner.lock();
         let delay_ns = match job {
             Job::Read(_) if inner.delay_max_ns > 0 && priority != Priority::Background => {
@@ -114,21 +193,20 @@ impl Shared {
             }
             _ => 0,
         };
-        inner.schedule.submit(self.now_ns(), priority, bytes, delay_ns, job);
-        let event_ns = inner.schedule.next_event_ns().expect("just submitted");
-        if event_ns + self.tick_ns < inner.wake_ns {
+        inner.schedule.submit(self.now_ns(), lane, priority, bytes, delay_ns, job);
+        if inner.due_ns(lane).expect("just submitted") + self.tick_ns < inner.wake_ns {
             inner.wake_ns = 0;
             drop(inner);
             self.changed.notify_one();
         }
     }
 
-    fn run(&self, workers: &Sender<Vec<Read>>) {
+    fn run(&self) {
         // SAFETY: sets this thread's timer slack, 50 µs by default, and touches no memory.
         unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, 1 as libc::c_ulong) };
         let in_flight = gauge!("forewarn_disk_reads_in_flight");
         let load = gauge!("forewarn_disk_load");
-        let (mut ended, mut reads, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
+        let mut ended = Ended::default();
         let mut rested_ns = 0;
         loop {
             let mut inner = self.inner.lock();
@@ -136,26 +214,22 @@ impl Shared {
                 return;
             }
             let now_ns = self.now_ns();
-            ended.extend(std::iter::from_fn(|| inner.schedule.pop_ended(now_ns)));
+            for lane in inner.schedule.lanes() {
+                ended.take(&mut inner.schedule, now_ns.saturating_sub(grace_ns(lane)), lane);
+            }
             in_flight.set(inner.schedule.in_flight() as f64);
             load.set(inner.schedule.load(now_ns));
             drop(inner);
-            if !ended.is_empty() {
+            if !ended.reads.is_empty() || !ended.wakes.is_empty() {
                 rested_ns = now_ns + self.tick_ns;
             }
-            for job in ended.drain(..) {
-                match job {
-                    Job::Read(read) => reads.push(read),
-                    Job::Wake(wake) => drop(wake),
-                }
-            }
-            finish(&mut reads, &mut buffer, workers);
+            ended.finish(BATCH_READS_MAX, &self.workers);
         }
     }
 
     /// Sleeps until the next event, and at least until `rested_ns`. False when it is time to exit.
     fn sleep(&self, inner: &mut MutexGuard<Inner>, rested_ns: u64) -> bool {
-        match inner.schedule.next_event_ns() {
+        match inner.schedule.lanes().filter_map(|lane| inner.due_ns(lane)).min() {
             Some(event_ns) => {
                 inner.wake_ns = event_ns.max(rested_ns);
                 let deadline = self.epoch + Duration::from_nanos(inner.wake_ns);
@@ -173,19 +247,41 @@ impl Shared {
     }
 }
 
-fn finish(reads: &mut Vec<Read>, buffer: &mut Vec<u8>, workers: &Sender<Vec<Read>>) {
-    let hand_over = |batch| workers.send(batch).expect("workers outlive the disk thread");
-    while reads.len() > BATCH_READS_MAX {
-        hand_over(reads.split_off(reads.len() - BATCH_READS_MAX.min(reads.len() / 2)));
+/// Jobs that have ended, between the schedule's lock and their callers.
+#[derive(Default)]
+struct Ended {
+    reads: Vec<Read>,
+    wakes: Vec<mpsc::SyncSender<()>>,
+    buffer: Vec<u8>,
+}
+
+impl Ended {
+    fn take(&mut self, schedule: &mut Schedule<Job>, by_ns: u64, lane: usize) {
+        while let Some(job) = schedule.pop_ended(by_ns, lane) {
+            match job {
+                Job::Read(read) => self.reads.push(read),
+                Job::Wake(wake) => self.wakes.push(wake),
+            }
+        }
     }
-    buffer.resize(PROMPT_BYTES_MAX, 0);
-    for read in reads.drain(..) {
-        if let Some(bytes) = buffer.get_mut(..read.length)
-            && read.file.read_cached(read.offset, bytes)
-        {
-            (read.done)(Ok(bytes));
-        } else {
-            hand_over(vec![read]);
+
+    /// Finishes up to `reads_max` reads on this thread, and hands the rest to the workers.
+    fn finish(&mut self, reads_max: usize, workers: &Sender<Vec<Read>>) {
+        let Self { reads, wakes, buffer } = self;
+        wakes.clear();
+        let hand_over = |batch| workers.send(batch).expect("workers outlive their sender");
+        while reads.len() > reads_max {
+            hand_over(reads.split_off(reads.len() - reads_max.min(reads.len() / 2)));
+        }
+        buffer.resize(PROMPT_BYTES_MAX, 0);
+        for read in reads.drain(..) {
+            if let Some(bytes) = buffer.get_mut(..read.length)
+                && read.file.read_cached(read.offset, bytes)
+            {
+                (read.done)(Ok(bytes));
+            } else {
+                hand_over(vec![read]);
+            }
         }
     }
 }

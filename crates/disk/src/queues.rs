@@ -40,10 +40,6 @@ impl<T> Queues<T> {
         Self { queues: Default::default(), turn: 0 }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.queues.iter().all(VecDeque::is_empty)
-    }
-
     /// The items that a new [`Priority::Needed`] one would wait for.
     pub fn urgent(&self) -> usize {
         self.queues[Priority::Log as usize].len() + self.queues[Priority::Needed as usize].len()

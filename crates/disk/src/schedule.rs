@@ -4,10 +4,13 @@
 //! latency × IOPS in flight when saturated, and everything else waits in [`Queues`], where
 //! priority still applies. It earns no credit while idle. Bandwidth is a second, independent cap.
 //! Starts are worked out afterwards, at their exact times, so a late caller loses no capacity.
+//!
+//! Each operation belongs to a lane, which says only who is told of its end.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::f64::consts::TAU;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -29,6 +32,7 @@ pub struct Limits {
 }
 
 struct Request<T> {
+    lane: usize,
     bytes_left: usize,
     /// When the last of the pieces started so far ends.
     end_ns: u64,
@@ -37,12 +41,18 @@ struct Request<T> {
     job: T,
 }
 
+struct Lane<T> {
+    /// How many of its requests are in the queues.
+    waiting: usize,
+    started: BinaryHeap<Request<T>>,
+}
+
 pub(crate) struct Schedule<T> {
     latency_ns: u64,
     operation_ns: u64,
     bytes_per_second: u64,
     waiting: Queues<Request<T>>,
-    started: BinaryHeap<Request<T>>,
+    lanes: Vec<Lane<T>>,
     next_start_ns: u64,
     /// When every byte started so far will have been moved.
     moved_ns: u64,
@@ -58,7 +68,7 @@ impl<T> Schedule<T> {
             operation_ns: 1_000_000_000u64.div_ceil(limits.operations_per_second),
             bytes_per_second: limits.bytes_per_second,
             waiting: Queues::new(),
-            started: BinaryHeap::new(),
+            lanes: Vec::new(),
             next_start_ns: 0,
             moved_ns: 0,
             operation_load: Load::default(),
@@ -67,28 +77,59 @@ impl<T> Schedule<T> {
         }
     }
 
-    pub fn submit(&mut self, now_ns: u64, priority: Priority, bytes: usize, delay_ns: u64, job: T) {
+    /// Lanes are numbered from zero.
+    pub fn add_lane(&mut self) -> usize {
+        self.lanes.push(Lane { waiting: 0, started: BinaryHeap::new() });
+        self.lanes.len() - 1
+    }
+
+    pub fn lanes(&self) -> Range<usize> {
+        0..self.lanes.len()
+    }
+
+    pub fn submit(
+        &mut self,
+        now_ns: u64,
+        lane: usize,
+        priority: Priority,
+        bytes: usize,
+        delay_ns: u64,
+        job: T,
+    ) {
         // Past turns are given out first, or this request could take one from before it arrived.
         self.advance(now_ns);
         self.next_start_ns = self.next_start_ns.max(now_ns);
-        self.waiting.push(priority, Request { bytes_left: bytes, end_ns: 0, delay_ns, job });
+        self.lanes[lane].waiting += 1;
+        self.waiting.push(priority, Request { lane, bytes_left: bytes, end_ns: 0, delay_ns, job });
         self.advance(now_ns);
     }
 
-    pub fn pop_ended(&mut self, now_ns: u64) -> Option<T> {
+    /// Starts a single operation and returns its end, if the device has a turn free right now.
+    pub fn start_at_once(&mut self, now_ns: u64, bytes: usize) -> Option<u64> {
         self.advance(now_ns);
-        let ended = self.started.peek()?.end_ns <= now_ns;
-        ended.then(|| self.started.pop().expect("peeked").job)
+        (self.next_start_ns <= now_ns && bytes <= OPERATION_BYTES_MAX).then(|| {
+            self.next_start_ns = now_ns;
+            self.start(bytes)
+        })
     }
 
-    /// When an operation next starts or ends. `None` if the device is idle.
-    pub fn next_event_ns(&self) -> Option<u64> {
-        let start = (!self.waiting.is_empty()).then_some(self.next_start_ns);
-        start.into_iter().chain(self.started.peek().map(|request| request.end_ns)).min()
+    /// A job of `lane` that had ended by `now_ns`, which may be in the past.
+    pub fn pop_ended(&mut self, now_ns: u64, lane: usize) -> Option<T> {
+        self.advance(now_ns);
+        let started = &mut self.lanes[lane].started;
+        let ended = started.peek()?.end_ns <= now_ns;
+        ended.then(|| started.pop().expect("peeked").job)
+    }
+
+    /// When an operation of `lane` may next start or end. `None` if it has none.
+    pub fn next_event_ns(&self, lane: usize) -> Option<u64> {
+        let Lane { waiting, started } = &self.lanes[lane];
+        let start = (*waiting > 0).then_some(self.next_start_ns);
+        start.into_iter().chain(started.peek().map(|request| request.end_ns)).min()
     }
 
     pub fn in_flight(&self) -> usize {
-        self.started.len()
+        self.lanes.iter().map(|lane| lane.started.len()).sum()
     }
 
     pub fn backlog(&mut self, now_ns: u64) -> Duration {
@@ -110,7 +151,9 @@ impl<T> Schedule<T> {
             request.bytes_left -= bytes;
             request.end_ns = request.end_ns.max(self.start(bytes) + request.delay_ns);
             if request.bytes_left == 0 {
-                self.started.push(request);
+                let lane = &mut self.lanes[request.lane];
+                lane.waiting -= 1;
+                lane.started.push(request);
             } else {
                 self.waiting.put_back(priority, request);
             }
@@ -167,14 +210,16 @@ mod tests {
     const SECOND_NS: u64 = 1_000_000_000;
 
     fn io2<T>() -> Schedule<T> {
-        Schedule::new(DiskModel::Io2.limits().unwrap(), 1)
+        let mut schedule = Schedule::new(DiskModel::Io2.limits().unwrap(), 1);
+        schedule.add_lane();
+        schedule
     }
 
     /// Runs until the device is idle, and returns each job with its end.
     fn drain<T>(schedule: &mut Schedule<T>) -> Vec<(u64, T)> {
         let mut ended = Vec::new();
-        while let Some(now_ns) = schedule.next_event_ns() {
-            ended.extend(schedule.pop_ended(now_ns).map(|job| (now_ns, job)));
+        while let Some(now_ns) = schedule.next_event_ns(0) {
+            ended.extend(schedule.pop_ended(now_ns, 0).map(|job| (now_ns, job)));
         }
         ended
     }
@@ -187,7 +232,7 @@ mod tests {
     fn latency_has_the_models_mean_and_a_p99_of_three_times_it() {
         let mut schedule = io2();
         for start_ns in (0..200_000).map(|index| index * 10_000) {
-            schedule.submit(start_ns, Priority::Needed, 4096, 0, start_ns);
+            schedule.submit(start_ns, 0, Priority::Needed, 4096, 0, start_ns);
         }
         let mut latencies: Vec<_> = drain(&mut schedule).iter().map(|(end, at)| end - at).collect();
         latencies.sort();
@@ -199,7 +244,7 @@ mod tests {
     fn reads_writes_and_fsyncs_share_one_ceiling_and_idleness_earns_nothing() {
         let mut schedule = io2();
         for index in 0..256_000 {
-            schedule.submit(SECOND_NS, Priority::ALL[index % 5], index % 3 * 4096, 0, ());
+            schedule.submit(SECOND_NS, 0, Priority::ALL[index % 5], index % 3 * 4096, 0, ());
         }
         assert_near(drain(&mut schedule).last().unwrap().0, 2 * SECOND_NS, 1);
         assert!(schedule.load(2 * SECOND_NS) > 0.99);
@@ -207,19 +252,34 @@ mod tests {
     }
 
     #[test]
+    fn other_lanes_and_immediate_starts_draw_on_the_same_ceiling() {
+        let mut schedule = io2();
+        let other = schedule.add_lane();
+        assert!(schedule.start_at_once(0, 4096).is_some_and(|end_ns| end_ns > 0));
+        assert_eq!(schedule.start_at_once(0, 4096), None);
+        for index in 0..256_000 {
+            schedule.submit(0, if index % 2 == 0 { other } else { 0 }, Priority::Needed, 0, 0, ());
+        }
+        assert_eq!(schedule.start_at_once(SECOND_NS / 2, 0), None);
+        let ended = drain(&mut schedule);
+        assert_eq!(ended.len(), 128_000);
+        assert_near(ended.last().unwrap().0, SECOND_NS, 1);
+    }
+
+    #[test]
     fn bandwidth_caps_large_transfers() {
         let mut schedule = io2();
-        (0..1000).for_each(|_| schedule.submit(0, Priority::Background, 4_000_000, 0, ()));
+        (0..1000).for_each(|_| schedule.submit(0, 0, Priority::Background, 4_000_000, 0, ()));
         assert_near(drain(&mut schedule).last().unwrap().0, SECOND_NS, 1);
     }
 
     #[test]
     fn the_log_passes_a_backlog_and_a_large_write() {
         let mut schedule = io2();
-        schedule.submit(0, Priority::Background, 1 << 30, 0, false);
-        (0..25_600).for_each(|_| schedule.submit(0, Priority::Needed, 4096, 0, false));
+        schedule.submit(0, 0, Priority::Background, 1 << 30, 0, false);
+        (0..25_600).for_each(|_| schedule.submit(0, 0, Priority::Needed, 4096, 0, false));
         assert_near(schedule.backlog(0).as_nanos() as u64, SECOND_NS / 10, 1);
-        schedule.submit(1_000_000, Priority::Log, 0, 0, true);
+        schedule.submit(1_000_000, 0, Priority::Log, 0, 0, true);
         let (end_ns, _) = drain(&mut schedule).into_iter().find(|(_, is_log)| *is_log).unwrap();
         assert!(end_ns < 4_000_000);
     }
@@ -228,7 +288,7 @@ mod tests {
     fn guesses_yield_to_needed_reads_while_queries_and_background_work_keep_a_share() {
         let mut schedule = io2();
         for priority in &Priority::ALL[1..] {
-            (0..32_000).for_each(|_| schedule.submit(0, *priority, 4096, 0, *priority));
+            (0..32_000).for_each(|_| schedule.submit(0, 0, *priority, 4096, 0, *priority));
         }
         let first = &drain(&mut schedule)[..32_000];
         let count =

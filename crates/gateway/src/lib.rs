@@ -114,7 +114,7 @@ impl Gateway {
         });
         let spoiler = Arc::new(faults::Spoiler::new(options.faults));
         let for_workers = shared.clone();
-        let workers = Pool::start("gateway", options.workers, move || {
+        let workers = Pool::start("gateway", options.workers, &shared.disk, move || {
             Preparer::new(for_workers.clone(), spoiler.clone())
         })?;
         Ok(Self {

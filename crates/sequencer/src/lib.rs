@@ -145,7 +145,7 @@ impl Sequencer {
             stopped: AtomicBool::new(false),
         });
         let for_warmers = shared.clone();
-        let warmers = Arc::new(Pool::start("warmer", options.warmers, move || {
+        let warmers = Arc::new(Pool::start("warmer", options.warmers, &shared.disk, move || {
             Warmer::new(for_warmers.clone())
         })?);
         shared.warmers.get_or_init(|| Arc::downgrade(&warmers));

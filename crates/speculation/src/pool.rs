@@ -1,14 +1,17 @@
 //! A pool that keeps as few of its threads awake as the load allows.
 //!
 //! Waking a thread costs about as much as running a payment, and a speculation would need one
-//! wake-up for each cold read. So a worker with reads in flight naps and polls instead, and
-//! nobody signals it. That is cheap only while few workers are awake, so they have ranks: a worker
-//! takes jobs only when the backlog is more than the ranks below it can take in one turn.
+//! wake-up for each cold read. So a worker with reads in flight naps and polls the disk
+//! instead, and nobody signals it. That is cheap only while few workers are awake, so they have
+//! ranks: a worker takes jobs only when the backlog is more than the ranks below it can take in one
+//! turn.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
+
+use forewarn_disk::{Disk, Poller};
 
 /// Jobs that a worker takes in one turn: as many signatures as are recovered at once.
 const BATCH: usize = 8;
@@ -54,14 +57,17 @@ impl Pool {
     pub fn start<W: Work>(
         name: &str,
         threads: usize,
+        disk: &Disk,
         work: impl Fn() -> W + Clone + Send + 'static,
     ) -> std::io::Result<Self> {
         let pool = Self(Arc::default());
         let mut started = Vec::new();
         let result = (0..threads.max(1)).try_for_each(|rank| {
-            let (roster, work) = (pool.0.clone(), work.clone());
+            let (roster, disk, work) = (pool.0.clone(), disk.clone(), work.clone());
             let builder = thread::Builder::new().name(format!("{name}-{rank}"));
-            started.push(builder.spawn(move || run(&roster, rank, work()))?.thread().clone());
+            started.push(
+                builder.spawn(move || run(&roster, rank, disk.poller(), work()))?.thread().clone(),
+            );
             Ok(())
         });
         pool.0.threads.get_or_init(|| started);
@@ -85,7 +91,7 @@ impl Drop for Pool {
     }
 }
 
-fn run(roster: &Roster, rank: usize, mut work: impl Work) {
+fn run(roster: &Roster, rank: usize, mut reads: Poller, mut work: impl Work) {
     let mut gathered_at = Instant::now();
     while !roster.stopped.load(Ordering::Acquire) {
         let backlog = work.backlog();
@@ -98,12 +104,13 @@ fn run(roster: &Roster, rank: usize, mut work: impl Work) {
         if took && work.backlog() > (rank + 1) * BATCH {
             roster.wake(rank + 1);
         }
+        let reading = reads.poll();
         let progress = work.advance();
         if took {
             continue;
         }
         // When jobs are there but may not be taken yet, the first worker keeps asking for all.
-        if progress == Progress::Waiting || (wanted && rank == 0) {
+        if reading || progress == Progress::Waiting || (wanted && rank == 0) {
             thread::sleep(NAP);
         } else {
             thread::park();
