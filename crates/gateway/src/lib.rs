@@ -1,7 +1,7 @@
 //! A client's transaction, from submission to its verdict. Every node runs a gateway.
 //!
 //! ```text
-//! submit     the API's thread    queue, or refuse if full                    this file
+//! submit     the API's thread    queue, or refuse if full                    queue.rs
 //! prepare    a pool              decode, recover, speculate, make the hint   prepare.rs
 //! forward    the same pool       in batches, and again after a failover      undecided.rs
 //! decide     the applier         find it in a committed block                undecided.rs
@@ -14,10 +14,10 @@
 mod faults;
 mod heads;
 mod prepare;
+mod queue;
 mod undecided;
 mod witnesses;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -32,10 +32,11 @@ use forewarn_sequencer::protocol::{Message, Reply, Round};
 use forewarn_speculation::Pool;
 use forewarn_types::{NodeId, Refusal, WitnessRequest};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::heads::HeadQuestions;
 use crate::prepare::Preparer;
+use crate::queue::{Queue, Submission};
 use crate::undecided::{Client, Undecided, Verdict};
 
 /// Undecided transactions, in KiB. It holds several seconds of a burst, so a failover refuses
@@ -43,8 +44,6 @@ use crate::undecided::{Client, Undecided, Verdict};
 const ROOM_KIB: usize = 96 << 10;
 /// An undecided transaction's memory besides its encoding, in KiB.
 const OVERHEAD_KIB: usize = 1;
-/// Submissions are refused while one has waited this long for a worker.
-const QUEUE_DELAY_MAX: Duration = Duration::from_millis(400);
 /// Resubmissions that may search the disk for their original at once.
 const SEARCHES_MAX: usize = 16;
 
@@ -57,19 +56,12 @@ pub struct Options {
     pub faults: Faults,
 }
 
-struct Submission {
-    raw: Bytes,
-    client: Client,
-    room: OwnedSemaphorePermit,
-    at: Instant,
-}
-
 /// What the gateway shares with its workers.
 struct Shared {
     ledger: Ledger,
     disk: Disk,
     link: Link,
-    submissions: Mutex<VecDeque<Submission>>,
+    submissions: Queue,
     undecided: Mutex<Undecided>,
     /// The last that any leader asked for.
     witnesses: Mutex<WitnessRequest>,
@@ -108,7 +100,7 @@ impl Gateway {
             ledger,
             disk,
             link,
-            submissions: Mutex::default(),
+            submissions: Queue::default(),
             witnesses: Mutex::default(),
             undecided,
         });
@@ -159,17 +151,12 @@ impl Gateway {
 
     fn enqueue(&self, raw: Bytes, client: Client, at: Instant) {
         let kib = (raw.len().div_ceil(1024) + OVERHEAD_KIB).min(ROOM_KIB);
-        let room = self.room.clone().try_acquire_many_owned(kib as u32);
-        let mut submissions = self.shared.submissions.lock();
-        let slow = submissions.front().is_some_and(|oldest| at > oldest.at + QUEUE_DELAY_MAX);
-        match room {
-            Ok(room) if !slow => {
-                submissions.push_back(Submission { raw, client, room, at });
-                let backlog = submissions.len();
-                drop(submissions);
+        match self.room.clone().try_acquire_many_owned(kib as u32) {
+            Ok(room) => {
+                let backlog = self.shared.submissions.push(Submission { raw, client, room, at });
                 self.workers.notify(backlog);
             }
-            _ => client.tell(Verdict::Refused(Refusal::Overloaded, 0)),
+            Err(_) => client.tell(Verdict::Refused(Refusal::Overloaded, 0)),
         }
     }
 

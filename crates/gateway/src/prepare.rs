@@ -13,10 +13,11 @@ use forewarn_speculation::{Checked, Progress, Speculations, Subject, Work, check
 use forewarn_state::{Fetch, State, Use, Waiter};
 use forewarn_types::{HINT_KEYS_MAX, Hint, HintFault, Key, Value};
 
+use crate::Shared;
 use crate::faults::Spoiler;
+use crate::queue::Submission;
 use crate::undecided::{Prepared, Verdict};
 use crate::witnesses::Gathering;
-use crate::{Shared, Submission};
 
 /// How long after its submission a transaction goes on with whatever hint it has.
 const SPECULATION_TIME_MAX: Duration = Duration::from_millis(30);
@@ -141,14 +142,12 @@ impl Preparer {
 
 impl Work for Preparer {
     fn backlog(&self) -> usize {
-        self.shared.submissions.lock().len()
+        self.shared.submissions.len()
     }
 
     fn take(&mut self, count: usize) -> bool {
-        let mut submissions = self.shared.submissions.lock();
-        let count = count.min(submissions.len());
-        let taken: Vec<_> = submissions.drain(..count).collect();
-        drop(submissions);
+        let taken = self.shared.submissions.take(count, Instant::now());
+        let took = !taken.is_empty();
         let checked = check_all(
             self.shared.ledger.spec(),
             taken.iter().map(|submission| submission.raw.clone()),
@@ -157,7 +156,7 @@ impl Work for Preparer {
             .into_iter()
             .zip(checked)
             .for_each(|(submission, checked)| self.prepare(submission, checked));
-        count > 0
+        took
     }
 
     fn advance(&mut self) -> Progress {
