@@ -9,6 +9,7 @@
 //! payload   cell bits u8 | first cell u32 | start count u32 | starts u32... | remainders u16...
 //! ```
 
+use forewarn_types::prefetch;
 use forewarn_types::wire::{DecodeError, Reader};
 
 use crate::table::Prefixes;
@@ -62,6 +63,19 @@ impl Filter {
     pub fn may_hold(&self, probe: Probe) -> bool {
         let (cell, remainder) = self.split(probe);
         self.cell(cell).contains(&remainder)
+    }
+
+    /// Starts loading the first thing that [`Self::may_hold`] reads.
+    #[inline]
+    pub fn prefetch_start(&self, probe: Probe) {
+        let at = self.split(probe).0.wrapping_sub(self.first_cell) as usize;
+        self.starts.get(at..=at + 1).inspect(|starts| prefetch(*starts));
+    }
+
+    /// Waits for that, and starts loading the second.
+    #[inline]
+    pub fn prefetch_cell(&self, probe: Probe) {
+        prefetch(self.cell(self.split(probe).0));
     }
 
     pub fn may_hold_any(&self, prefixes: &Prefixes) -> bool {

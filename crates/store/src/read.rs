@@ -7,7 +7,7 @@ use forewarn_disk::Priority;
 use forewarn_types::{Key, Value};
 use parking_lot::Mutex;
 
-use crate::entries::{Entries, Placed, decode_value, visit_pages};
+use crate::entries::{Entries, Placed, decode_value, prefetch_fences, visit_pages};
 use crate::page::length;
 use crate::postings::{self, Postings};
 use crate::run::Part;
@@ -17,6 +17,22 @@ use crate::{Posting, Result, Store};
 
 fn buffered(bytes: &[u8]) -> Value {
     decode_value(bytes).expect("the buffer holds what it encoded")
+}
+
+/// Each buffer, filter and index is far larger than the processor's cache. Asking for all of them
+/// first makes a search wait for memory twice, instead of twice for each.
+#[inline]
+fn prefetch_search(version: &Version, key: &Placed) {
+    version.buffers().for_each(|buffer| buffer.entries.prefetch_head(key));
+    let (runs, probe) = (&version.tables[Entries::NUMBER], Entries::probe(key));
+    let parts = || runs.iter().filter_map(|run| run.overlaps(key.prefix..=key.prefix).next());
+    let filters = || parts().filter_map(|(part, _)| part.filter.as_ref());
+    filters().for_each(|filter| filter.prefetch_start(probe));
+    // The oldest run is the largest, and has most of the keys that the cache lacks.
+    if let Some((part, _)) = parts().next_back() {
+        prefetch_fences(part.index(), &part.prefixes(), key.prefix);
+    }
+    filters().for_each(|filter| filter.prefetch_cell(probe));
 }
 
 /// The search for one key, from the newest run to the oldest.
@@ -32,6 +48,7 @@ impl Search {
     #[inline]
     fn start(shared: &Shared, key: &Key) -> Result<Value, Self> {
         let (version, key) = (shared.version(), Placed::new(&shared.salt, key));
+        prefetch_search(&version, &key);
         let found = version.buffers().find_map(|buffer| buffer.entries.get(&key)).map(buffered);
         found.ok_or(Self { version, key, run: 0 })
     }

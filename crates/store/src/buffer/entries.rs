@@ -139,6 +139,11 @@ impl EntryBuffer {
     }
 
     #[inline]
+    pub fn prefetch_head(&self, key: &Placed) {
+        prefetch(self.heads.of(key.prefix));
+    }
+
+    #[inline]
     pub fn get(&self, key: &Placed) -> Option<&[u8]> {
         let mut chain = self.chain(self.heads.of(key.prefix));
         chain.find(|(other, _)| *other == key).map(|(_, value)| value)
