@@ -12,6 +12,8 @@
 
 use std::collections::VecDeque;
 
+use forewarn_types::prefetch;
+
 use crate::entry::{Entry, Heat};
 use crate::index::scale;
 
@@ -21,6 +23,9 @@ pub(crate) const BYTES_PER_ENTRY: usize = size_of::<u32>() + size_of::<u16>();
 /// Entries looked at in one search. When all are held, or hot, the area stays over its budget
 /// until later searches, instead of keeping the shard locked.
 const STEPS_MAX: usize = 64;
+
+/// Entries that leave staging together, so that their misses of the processor's cache overlap.
+const GROUP_MAX: usize = 8;
 
 impl Heat {
     pub fn raised(self) -> Self {
@@ -54,6 +59,8 @@ pub(crate) trait Entries {
     /// The sum of [`Self::bytes`].
     fn total_bytes(&self) -> usize;
     fn remove(&mut self, place: u32);
+    /// Starts loading what [`Self::remove`] reads for an entry with this hash.
+    fn prefetch_removal(&self, hash: u32);
 }
 
 pub(crate) struct Eviction {
@@ -92,10 +99,16 @@ impl Eviction {
         }
     }
 
-    /// Evicts until `wanted_bytes` more would fit in staging.
+    /// Evicts until `wanted_bytes` more would fit in staging, and a little further.
     pub fn make_room(&mut self, entries: &mut impl Entries, wanted_bytes: usize) {
+        if self.fits(entries, wanted_bytes) {
+            return;
+        }
+        let group = (self.staging.len() / STEPS_MAX).clamp(1, GROUP_MAX);
+        let wanted_bytes = group * wanted_bytes;
+        self.prefetch_oldest(entries, group, wanted_bytes);
         for _ in 0..STEPS_MAX.min(self.staging.len()) {
-            if entries.total_bytes() - self.main_bytes + wanted_bytes <= self.staging_bytes_max {
+            if self.fits(entries, wanted_bytes) {
                 return;
             }
             let place = self.staging.pop_front().expect("no more steps than entries");
@@ -110,6 +123,24 @@ impl Eviction {
                 entries.remove(place);
             } else {
                 self.staging.push_back(place);
+            }
+        }
+    }
+
+    fn fits(&self, entries: &impl Entries, wanted_bytes: usize) -> bool {
+        entries.total_bytes() - self.main_bytes + wanted_bytes <= self.staging_bytes_max
+    }
+
+    /// Starts loading what it takes to move `count` entries, of `bytes` in all, out of staging.
+    fn prefetch_oldest(&self, entries: &mut impl Entries, count: usize, bytes: usize) {
+        let staged = || self.staging.iter().take(count);
+        staged().for_each(|place| prefetch(entries.entry(*place)));
+        if self.main_bytes + bytes > self.main_bytes_max {
+            // Only a few of them will earn main, and push others out of it.
+            self.main.iter().take(count / 2).for_each(|place| prefetch(entries.entry(*place)));
+            for hash in staged().map(|place| entries.hash(*place)) {
+                prefetch(&self.ghosts[scale(hash, self.ghosts.len())]);
+                entries.prefetch_removal(hash);
             }
         }
     }

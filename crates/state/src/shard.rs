@@ -317,6 +317,10 @@ impl Entries for Table {
         self.set(place, &Value::Absent);
         self.free.push(place);
     }
+
+    fn prefetch_removal(&self, hash: u32) {
+        self.index.prefetch(hash);
+    }
 }
 
 /// The code, and its jump table of one bit a byte.
