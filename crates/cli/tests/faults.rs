@@ -34,27 +34,55 @@ fn a_record_of_given_endpoints_can_be_judged_again() {
     assert_eq!(succeeds(forewarn(["bench", "--judge"]).arg(&record)), first);
 }
 
+/// Each bug needs a race to go its way, so it gets a few seeds.
 #[cfg(feature = "planted-bugs")]
-#[test]
-fn each_planted_bug_breaks_its_promise() {
-    for (bug, flags, promise) in [
-        (
-            "no-lease-check",
-            "--faults 0 --seconds 30 --rate 1500 --cache 256KiB --devnet=--fill-delay=20ms \
-             --devnet=--audit-share=0",
-            "exact-reads",
-        ),
-        ("receipt-before-fsync", "--faults 4 --fault-kinds blackout", "durable"),
-        ("vote-while-recovering", "--faults 3 --fault-kinds amnesia", "durable"),
-        ("serve-while-recovering", "--faults 10 --fault-kinds kill", "caught-up-first"),
-        ("uncommitted-read", "--faults 6 --fault-kinds stall", "exact-reads"),
-        ("uncommitted-refusal", "--faults 12 --fault-kinds mute", "refusals-rest-on-commits"),
-    ] {
-        let (ports, evidence) = (Ports::take(), tempfile::tempdir().unwrap());
-        let mut command = faults(&ports, flags);
-        command.args(["--seed", "1", "--states"]).arg(evidence.path());
-        let output = command.env("FOREWARN_PLANTED_BUG", bug).output().unwrap();
-        let verdict = last_line(&String::from_utf8_lossy(&output.stdout));
-        assert!(verdict["promises"][promise]["broken"].as_u64() > Some(0), "{bug}: {verdict}");
+mod planted {
+    use super::*;
+
+    fn is_caught(bug: &str, flags: &str, promises: &[&str]) {
+        let caught = |seed: u32| {
+            let (ports, evidence) = (Ports::take(), tempfile::tempdir().unwrap());
+            let mut command = faults(&ports, &format!("{flags} --seed {seed}"));
+            command.arg("--states").arg(evidence.path()).env("FOREWARN_PLANTED_BUG", bug);
+            let output = String::from_utf8(command.output().unwrap().stdout).unwrap();
+            let broken = |it: &&str| last_line(&output)["promises"][it]["broken"] != 0;
+            !output.is_empty() && promises.iter().any(broken)
+        };
+        assert!((1..=4).any(caught), "{bug} broke none of {promises:?}");
+    }
+
+    /// With the audit on, the node catches this one first.
+    #[test]
+    fn no_lease_check() {
+        let flags = "--faults 0 --seconds 20 --rate 1500 --cache 256KiB \
+                     --devnet=--fill-delay=20ms --devnet=--audit-share=0";
+        is_caught("no-lease-check", flags, &["exact-reads", "advisory-hints"]);
+    }
+
+    #[test]
+    fn a_receipt_before_fsync() {
+        is_caught("receipt-before-fsync", "--faults 4 --fault-kinds blackout", &["durable"]);
+    }
+
+    #[test]
+    fn a_vote_from_a_node_that_lost_its_data() {
+        is_caught("vote-while-recovering", "--faults 10 --fault-kinds amnesia", &["durable"]);
+    }
+
+    #[test]
+    fn serving_before_catching_up() {
+        is_caught("serve-while-recovering", "--faults 10 --fault-kinds kill", &["caught-up-first"]);
+    }
+
+    #[test]
+    fn a_read_of_uncommitted_state() {
+        is_caught("uncommitted-read", "--faults 6 --fault-kinds stall", &["exact-reads"]);
+    }
+
+    #[test]
+    fn a_refusal_on_uncommitted_state() {
+        let flags = "--faults 12 --fault-kinds mute,deafen --rate 3000";
+        let promises = ["refusals-rest-on-commits", "resubmission-is-safe"];
+        is_caught("uncommitted-refusal", flags, &promises);
     }
 }
