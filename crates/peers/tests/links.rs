@@ -18,16 +18,18 @@ struct Node {
     inbox: Receiver<Incoming>,
 }
 
+/// Free ports on a loopback address that is not 127.0.0.1, where outgoing connections would take
+/// them while a node is down.
 fn members(count: NodeId) -> Members {
-    let ports: Vec<_> = (0..count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
-    let address = |port: &TcpListener| format!("localhost:{}", port.local_addr().unwrap().port());
+    let ports: Vec<_> = (0..count).map(|_| TcpListener::bind("127.0.0.2:0").unwrap()).collect();
+    let address = |port: &TcpListener| port.local_addr().unwrap().to_string();
     Members((0..).zip(&ports).map(|(id, port)| Member { id, address: address(port) }).collect())
 }
 
 fn options(id: NodeId, members: &Members, authority: &Authority) -> Options {
     Options {
         id,
-        listen: members.0[usize::from(id)].address.replace("localhost", "127.0.0.1"),
+        listen: members.0[usize::from(id)].address.clone(),
         members: members.clone(),
         credentials: authority.issue(id).unwrap(),
         genesis: B256::ZERO,
@@ -203,5 +205,14 @@ fn a_saved_authority_issues_keys_that_earlier_nodes_accept() {
     Authority::load(dir.path()).unwrap().issue(1).unwrap().save(dir.path()).unwrap();
     let credentials = Credentials::load(dir.path()).unwrap();
     let _b = Node::start(Options { credentials, ..options(1, &members, &authority) });
+    Node::start(options(0, &members, &authority)).await_link(1);
+}
+
+#[test]
+fn a_host_name_is_resolved() {
+    let (mut members, authority) = (members(2), Authority::generate().unwrap());
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    members.0[1].address = format!("localhost:{port}");
+    let _b = Node::start(options(1, &members, &authority));
     Node::start(options(0, &members, &authority)).await_link(1);
 }

@@ -85,7 +85,8 @@ impl Drop for Node {
 
 impl Cluster {
     fn start(size: NodeId, segment_bytes: u64) -> Self {
-        let ports: Vec<_> = (0..=size).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+        // On 127.0.0.1, an outgoing connection could take the port of a node that is down.
+        let ports: Vec<_> = (0..=size).map(|_| TcpListener::bind("127.0.0.3:0").unwrap()).collect();
         let member = |(id, port): (_, TcpListener)| Member {
             id,
             address: port.local_addr().unwrap().to_string(),
