@@ -118,11 +118,12 @@ impl Generator {
     /// still pending.
     fn tick(&mut self) -> Result<bool> {
         let start_us = self.shared.now_us();
+        // First, or under overload payments would take its connection and receipts go unseen.
+        self.poll_block();
         for stream in 0..self.work.payments.len() {
             while self.send_payments(stream).is_some() {}
         }
         while self.send_lookups().is_some() {}
-        self.poll_block();
 
         let Self { shared, pool, book, work, .. } = self;
         let mut take = |request, answer: Answer<'_>| work.take(shared, book, request, answer);
@@ -215,8 +216,9 @@ impl Work {
         match (request, answer) {
             (Request::Payments(ids), Answer::Broken { sent }) => {
                 for id in ids.into_iter().rev() {
-                    book.records[id].resubmitted |= sent;
-                    self.payments[usize::from(book.records[id].stream)].push_front(id);
+                    let record = &mut book.records[id];
+                    record.resubmitted |= sent && record.fate == Fate::Pending;
+                    self.payments[usize::from(record.stream)].push_front(id);
                 }
             }
             (Request::Payments(ids), Answer::Response(response)) => match shared.settings.confirm {
