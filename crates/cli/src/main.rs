@@ -4,6 +4,7 @@ mod check;
 mod client;
 mod devnet;
 mod export;
+mod huge_pages;
 mod node;
 mod operate;
 mod pay;
