@@ -4,7 +4,6 @@ mod check;
 mod client;
 mod devnet;
 mod export;
-mod huge_pages;
 mod node;
 mod operate;
 mod pay;

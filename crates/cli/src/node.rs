@@ -14,7 +14,6 @@ use forewarn_config::NodeFolder;
 use forewarn_node::{Exit, Start};
 use rustix::io::{FdFlags, fcntl_setfd};
 
-use crate::huge_pages;
 use crate::process::start_logging;
 
 #[derive(clap::Args)]
@@ -34,7 +33,6 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let listener = args.listener.map(inherit).transpose()?;
     start_logging(&NodeFolder::new(&args.dir).load_config()?.logging);
-    huge_pages::start()?;
     // Now, because once an upgrade has replaced the file this names a deleted one.
     let program = std::env::current_exe().context("cannot find this program's file")?;
     let Exit::Restart(listener) =
