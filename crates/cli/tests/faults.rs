@@ -26,7 +26,8 @@ fn one_fault_of_each_kind_breaks_no_promise() {
 
 #[test]
 fn a_record_of_given_endpoints_can_be_judged_again() {
-    let devnet = Devnet::start(5, &[]);
+    let mut devnet = Devnet::unstarted();
+    devnet.open(&["--nodes", "5", "--cache", "64MiB"]);
     let record = devnet.scratch().join("record.jsonl");
     let endpoints: Vec<_> = devnet.ids().into_iter().map(|id| devnet.url(id)).collect();
     let flags = "bench --faults 0 --seconds 2 --rate 500 --endpoints".split(' ');
