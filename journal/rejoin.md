@@ -67,11 +67,11 @@ the cores that others used:
 The copy never reached its 200 MiB a second; the best stretches were 165. The runs cannot say how
 much reading ahead gained. No other rate was tried.
 
-In the first run the node applied 32,000 blocks, 3.2 million payments, in 12 s: about thirteen times
-the rate at which they are made, and 130 MB of log a second. The scan did 11.5 million entries, or
-640 MB, a second on eight threads, and only the parts that a node lacks are copied. Hence the rule
-for a node that is far behind: take a checkpoint once the log to apply is larger than the store.
-That errs towards applying, which needs no donor's disk.
+In the first run the node applied 32,000 blocks, 3 million payments, in 12 s: about thirteen times
+the rate at which they are made, and at most 130 MB of log a second. The scan did 11.5 million
+entries, or 640 MB, a second on eight threads, and only the parts that a node lacks are copied.
+Hence the rule for a node that is far behind: take a checkpoint once the log to apply is larger than
+the store. That errs towards applying, which needs no donor's disk.
 
 ## A full disk
 
@@ -82,6 +82,6 @@ leader's and then everyone's. Nothing was lost, every node carried on once there
 - A follower that could not write showed no lag and passed its health check, because its own commit
   index had stopped too. Found by reading; it now raises an alarm and takes no transactions.
 - With only the stores' volumes full, each new leader handed over on every retry: 60 terms in four
-  seconds. A node now hands over once for each fault. That fix was not run on tmpfs again.
+  seconds. A node now hands over once for each fault. The same test then took three terms.
 
 The process test stands in for a full disk with a limit on file sizes, which needs no mount.
