@@ -3,8 +3,8 @@
 //! Waking a thread costs about as much as running a payment, and a speculation would need one
 //! wake-up for each cold read. So a worker with reads in flight naps and polls the disk
 //! instead, and nobody signals it. That is cheap only while few workers are awake, so they have
-//! ranks: a worker takes jobs only when the backlog is more than the ranks below it can take in one
-//! turn.
+//! ranks: a worker takes jobs only when the backlog is more than the ranks below it can take in a
+//! few turns.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -17,6 +17,8 @@ use forewarn_disk::{Disk, Poller};
 const BATCH: usize = 8;
 /// The least time between turns that take less than a batch, which cost as much as full ones.
 const GATHER: Duration = Duration::from_micros(700);
+/// The backlog that each rank leaves to each rank below it: about a millisecond of work.
+const RANK_BACKLOG: usize = 3 * BATCH;
 const NAP: Duration = Duration::from_micros(250);
 
 /// One worker's share of a pool's work. It lives on its thread, so it need not be `Send`.
@@ -78,7 +80,7 @@ impl Pool {
     pub fn notify(&self, backlog: usize) {
         self.0.wake(0);
         // The first worker calls the others, unless one long job has it tied up.
-        if backlog > BATCH {
+        if backlog > RANK_BACKLOG {
             self.0.wake(1);
         }
     }
@@ -95,13 +97,13 @@ fn run(roster: &Roster, rank: usize, mut reads: Poller, mut work: impl Work) {
     let mut gathered_at = Instant::now();
     while !roster.stopped.load(Ordering::Acquire) {
         let backlog = work.backlog();
-        let wanted = backlog > rank * BATCH;
+        let wanted = backlog > rank * RANK_BACKLOG;
         let took =
             wanted && (backlog >= BATCH || Instant::now() >= gathered_at) && work.take(BATCH);
         if took {
             gathered_at = Instant::now() + GATHER;
         }
-        if took && work.backlog() > (rank + 1) * BATCH {
+        if took && work.backlog() > (rank + 1) * RANK_BACKLOG {
             roster.wake(rank + 1);
         }
         let reading = reads.poll();
