@@ -93,6 +93,11 @@ impl Speculation {
         Step::Done
     }
 
+    /// The key that the run waits for, unless it has ended.
+    pub fn needs(&self) -> Option<&Key> {
+        if let Progress::Needs(key) = &self.progress { Some(key) } else { None }
+    }
+
     /// Whether the run has reached the transaction's own end, rather than the gas budget's.
     pub fn is_complete(&self) -> bool {
         matches!(&self.progress, Progress::Done { result, cut_short: false } if !matches!(result, Err(Failure::Unavailable)))

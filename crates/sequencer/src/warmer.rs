@@ -129,6 +129,7 @@ impl Warmer {
         let state = self.shared.ledger.state();
         let sender = Key::Account(candidate.sender);
         let mut reads = Vec::with_capacity(8);
+        state.prefetch(hint.keys.iter());
         let account = state.resident(&sender, Use::Speculative);
         reads.extend(account.is_none().then_some((sender, Priority::Needed)));
         candidate.packed = Packed::new(head, hint.keys.len());

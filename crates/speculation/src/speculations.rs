@@ -1,4 +1,7 @@
 //! One thread's speculations. Each parks at a cold key and goes on when the read is in.
+//!
+//! Runs that can go on do so in step, one key at a time, so that their look-ups wait for memory
+//! together.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,6 +14,9 @@ use forewarn_evm::{Speculation, Speculator, Step};
 use forewarn_state::{Fetch, State, Use, Waiter};
 use forewarn_types::{BlockEnv, Key, Transaction, Value};
 use parking_lot::Mutex;
+
+/// Runs that go in step. Many more would push each other out of the processor's cache.
+const GROUP: usize = 16;
 
 /// What a speculation is for. It decides what the run may read.
 pub trait Subject {
@@ -60,6 +66,7 @@ impl Waiter for Arrival {
 }
 
 struct Run<S> {
+    id: u64,
     subject: S,
     speculation: Speculation,
     keys: Vec<Key>,
@@ -69,6 +76,7 @@ struct Run<S> {
 pub struct Speculations<S> {
     state: State,
     speculator: Speculator,
+    ready: VecDeque<Box<Run<S>>>,
     parked: HashMap<u64, Box<Run<S>>>,
     /// Runs that have a deadline, in the order they started. Some have finished.
     deadlines: VecDeque<(Instant, u64)>,
@@ -82,6 +90,7 @@ impl<S: Subject> Speculations<S> {
         Self {
             state,
             speculator,
+            ready: VecDeque::new(),
             parked: HashMap::default(),
             deadlines: VecDeque::new(),
             arrivals: Arc::default(),
@@ -94,11 +103,12 @@ impl<S: Subject> Speculations<S> {
         &self.speculator
     }
 
-    /// The number of runs that wait for a read.
+    /// The number of runs that wait for a read, or for [`Self::advance`].
     pub fn parked(&self) -> usize {
-        self.parked.len()
+        self.parked.len() + self.ready.len()
     }
 
+    /// The run reads nothing until the next [`Self::advance`].
     pub fn start(
         &mut self,
         subject: S,
@@ -110,13 +120,14 @@ impl<S: Subject> Speculations<S> {
         self.started += 1;
         let id = self.started;
         let run = Box::new(Run {
+            id,
             subject,
             speculation: self.speculator.start(env, transaction, sender),
             keys: Vec::with_capacity(12),
             waiter: Arc::new(Arrival { run: id, arrivals: self.arrivals.clone() }),
         });
         self.deadlines.extend(deadline.map(|deadline| (deadline, id)));
-        self.resume(id, run, None);
+        self.ready.push_back(run);
     }
 
     /// Resumes the runs whose reads are in, and returns those that have ended.
@@ -124,9 +135,17 @@ impl<S: Subject> Speculations<S> {
         let arrived = std::mem::take(&mut *self.arrivals.lock());
         for (id, value) in arrived {
             match (self.parked.remove(&id), value) {
-                (Some(run), Some(value)) => self.resume(id, run, Some(value)),
+                (Some(run), Some(value)) => self.step(run, Some(value)),
                 (Some(run), None) => self.finish(*run),
                 (None, _) => {}
+            }
+        }
+        while !self.ready.is_empty() {
+            let group = self.ready.iter().take(GROUP);
+            self.state.prefetch(group.filter_map(|run| run.speculation.needs()));
+            for _ in 0..GROUP.min(self.ready.len()) {
+                let run = self.ready.pop_front().expect("counted");
+                self.step(run, None);
             }
         }
         let now = Instant::now();
@@ -141,11 +160,15 @@ impl<S: Subject> Speculations<S> {
         self.finished.drain(..)
     }
 
-    /// `arrived` is the value of the last key in the run's list, which it parked at.
-    fn resume(&mut self, id: u64, mut run: Box<Run<S>>, mut arrived: Option<Value>) {
-        let Run { subject, speculation, keys, waiter } = &mut *run;
-        let mut reading = false;
+    /// Reads one key, and runs up to the next. `arrived` is the value of the last key in the run's
+    /// list, which it parked at.
+    fn step(&mut self, mut run: Box<Run<S>>, mut arrived: Option<Value>) {
+        let Run { subject, speculation, keys, waiter, .. } = &mut *run;
+        let (mut asked, mut answered, mut reading) = (false, false, false);
         let step = speculation.run(&mut |key| {
+            if std::mem::replace(&mut asked, true) {
+                return None;
+            }
             let arrived = arrived.take();
             if arrived.is_none() {
                 keys.push(*key);
@@ -161,12 +184,13 @@ impl<S: Subject> Speculations<S> {
                     }
                 }
             })?;
+            answered = true;
             Some(subject.on_read(key, value))
         });
-        if matches!(step, Step::Needs(_)) && reading {
-            self.parked.insert(id, run);
-        } else {
-            self.finish(*run);
+        match step {
+            Step::Needs(_) if answered => self.ready.push_back(run),
+            Step::Needs(_) if reading => drop(self.parked.insert(run.id, run)),
+            _ => self.finish(*run),
         }
     }
 

@@ -36,6 +36,7 @@ pub use forewarn_store::{Error, Result};
 use forewarn_store::{Options, Posting, Store};
 use forewarn_types::{Key, Position, Value, Write};
 use futures::channel::oneshot;
+use smallvec::SmallVec;
 
 pub use crate::report::Usage;
 use crate::shard::{Claim, Lease, Source};
@@ -139,6 +140,16 @@ impl State {
         report::publish_while_open(&state, cache_bytes);
         Ok(state)
     }
+
+    /// Makes looking up and fetching the first few dozen of `keys` quicker, by overlapping their
+    /// misses of the processor's cache. It reads no disk and changes nothing.
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        let mut missing = SmallVec::<[_; PREFETCH_KEYS]>::new();
+        self.0.shards.prefetch(keys.take(PREFETCH_KEYS), |key| missing.push(key));
+        if !missing.is_empty() {
+            self.0.store.prefetch(&missing);
+        }
+    }
 }
 
 impl<B: Backing> State<B> {
@@ -234,7 +245,7 @@ impl<B: Backing> State<B> {
         self.0.store.apply(position, writes, postings)?;
         self.0.sums.iter().for_each(|sums| sums.apply(position.block, writes));
         for writes in writes.chunks(PREFETCH_KEYS) {
-            self.0.shards.prefetch(writes.iter().map(|write| &write.key));
+            self.0.shards.prefetch(writes.iter().map(|write| &write.key), |_| {});
             for Write { key, new, .. } in writes {
                 let (shard, hash) = self.0.shards.locate(key);
                 let waiters = shard.lock().write(key, hash, new);

@@ -204,11 +204,11 @@ impl Shard {
         self.table.index.prefetch(hash);
     }
 
-    /// The second step.
+    /// The second step. False if no key with this hash has an entry.
     #[inline]
-    pub fn prefetch_entry(&self, hash: u32) {
+    pub fn prefetch_entry(&self, hash: u32) -> bool {
         let place = self.table.index.find(hash, |_| true);
-        place.inspect(|&place| prefetch(&self.table.entries[place as usize]));
+        place.inspect(|&place| prefetch(&self.table.entries[place as usize])).is_some()
     }
 
     pub fn pin(&mut self, key: &Key, hash: u32) -> u32 {

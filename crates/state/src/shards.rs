@@ -68,12 +68,21 @@ impl Shards {
 
     /// Brings the entries of a few dozen keys into the processor's cache. The keys take each step
     /// together, so they wait for memory once instead of one after another.
-    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
-        let located: SmallVec<[_; PREFETCH_KEYS]> = keys.map(|key| self.locate(key)).collect();
-        located.iter().for_each(|(shard, _)| prefetch::<Mutex<Shard>>(shard));
-        for step in [Shard::prefetch_index, Shard::prefetch_entry] {
-            for (shard, hash) in &located {
-                shard.try_lock().inspect(|shard| step(shard, *hash));
+    /// `missing` is told of the keys that seem to have none.
+    pub fn prefetch<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a Key>,
+        mut missing: impl FnMut(&'a Key),
+    ) {
+        let located: SmallVec<[_; PREFETCH_KEYS]> =
+            keys.map(|key| (key, self.locate(key))).collect();
+        located.iter().for_each(|(_, (shard, _))| prefetch::<Mutex<Shard>>(shard));
+        for (_, (shard, hash)) in &located {
+            shard.try_lock().inspect(|shard| shard.prefetch_index(*hash));
+        }
+        for (key, (shard, hash)) in &located {
+            if shard.try_lock().is_some_and(|shard| !shard.prefetch_entry(*hash)) {
+                missing(key);
             }
         }
     }

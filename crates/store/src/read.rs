@@ -6,6 +6,7 @@ use std::sync::Arc;
 use forewarn_disk::Priority;
 use forewarn_types::{Key, Value};
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 
 use crate::entries::{Entries, Placed, decode_value, prefetch_fences, visit_pages};
 use crate::page::length;
@@ -17,22 +18,6 @@ use crate::{Posting, Result, Store};
 
 fn buffered(bytes: &[u8]) -> Value {
     decode_value(bytes).expect("the buffer holds what it encoded")
-}
-
-/// Each buffer, filter and index is far larger than the processor's cache. Asking for all of them
-/// first makes a search wait for memory twice, instead of twice for each.
-#[inline]
-fn prefetch_search(version: &Version, key: &Placed) {
-    version.buffers().for_each(|buffer| buffer.entries.prefetch_head(key));
-    let (runs, probe) = (&version.tables[Entries::NUMBER], Entries::probe(key));
-    let parts = || runs.iter().filter_map(|run| run.overlaps(key.prefix..=key.prefix).next());
-    let filters = || parts().filter_map(|(part, _)| part.filter.as_ref());
-    filters().for_each(|filter| filter.prefetch_start(probe));
-    // The oldest run is the largest, and has most of the keys that the cache lacks.
-    if let Some((part, _)) = parts().next_back() {
-        prefetch_fences(part.index(), &part.prefixes(), key.prefix);
-    }
-    filters().for_each(|filter| filter.prefetch_cell(probe));
 }
 
 /// The search for one key, from the newest run to the oldest.
@@ -48,7 +33,6 @@ impl Search {
     #[inline]
     fn start(shared: &Shared, key: &Key) -> Result<Value, Self> {
         let (version, key) = (shared.version(), Placed::new(&shared.salt, key));
-        prefetch_search(&version, &key);
         let found = version.buffers().find_map(|buffer| buffer.entries.get(&key)).map(buffered);
         found.ok_or(Self { version, key, run: 0 })
     }
@@ -112,6 +96,29 @@ fn live(mut entries: Vec<(Placed, usize, Value)>) -> Vec<(Key, Value)> {
 }
 
 impl Store {
+    /// Brings what [`Self::get`] will look at into the processor's cache, for a few dozen keys.
+    /// Buffers, filters and indexes are all far larger than it, and this way their misses overlap.
+    pub fn prefetch(&self, keys: &[&Key]) {
+        let version = self.shared().version();
+        let runs = &version.tables[Entries::NUMBER];
+        let mut probes = SmallVec::<[_; 64]>::new();
+        for key in keys {
+            let key = Placed::new(&self.shared().salt, key);
+            version.buffers().for_each(|buffer| buffer.entries.prefetch_head(&key));
+            let (probe, mut oldest) = (Entries::probe(&key), None);
+            for (part, _) in runs.iter().flat_map(|run| run.overlaps(key.prefix..=key.prefix)) {
+                if let Some(filter) = &part.filter {
+                    filter.prefetch_start(probe);
+                    probes.push((filter, probe));
+                }
+                oldest = Some(part);
+            }
+            // The oldest run is the largest, and has most of the keys that the cache lacks.
+            oldest.inspect(|part| prefetch_fences(part.index(), &part.prefixes(), key.prefix));
+        }
+        probes.iter().for_each(|(filter, probe)| filter.prefetch_cell(*probe));
+    }
+
     /// Returns the value if memory can tell, and then never calls `done`. Otherwise `done` gets
     /// it on a disk thread, nearly always after one read.
     ///
