@@ -187,7 +187,7 @@ function show(reports) {
   showTile("cache", percent(cacheHits(leader), 1), `${cached} cached`);
   showTile("hints", percent(used / all, 1), `${format(wasted)} wasted a second`);
   const operations = format(rate(leader, "forewarn_disk_operations_total"));
-  showTile("disk", percent(total(leader, "forewarn_disk_load")), `${operations} operations a second`);
+  showTile("disk", percent(total(leader, "forewarn_disk_load")), `${operations} IOPS`);
 
   const time = performance.now();
   history.push({ time, payments, latency });

@@ -1,0 +1,41 @@
+# Behaving like one node behind a load balancer
+
+**Problem.** Clients reach a different follower with each call, and followers lag by different amounts. Users of similar
+ledgers report old nonces, old balances after a receipt, and "block not found" for a mined transaction. An idle chain makes
+one case permanent (reasoned): a client that got a null receipt from a lagging node waits for a next block that never comes.
+
+## `latest` asks the leader
+
+At 20,000 payments a second on nine nodes (a busy machine), we read one follower's head and at once asked the next follower,
+1,500 times each way:
+
+| The second follower answers | Went back in time | Median, p99 |
+|---|---|---|
+| From its own head | 70 (4.7%) | 1.6, 18 ms |
+| **After catching up with the leader** | 0 | 10.9, 70 ms |
+
+At 5,000 a second on five nodes neither ever went back (0.7 and 2.5 ms), which nearly persuaded us that the wait was not worth
+having. The fault appears only under load, which is when an app's developer is least able to find it. On an idle cluster the
+question costs 0.3-0.6 ms.
+
+The plan had been to ask only for `pending`. But unmodified tools estimate and call at `latest` straight after a receipt, and
+cannot be made to name a block. So `latest`, and "no such hash", catch up too, for at most 250 ms, and not at all once the
+leader has stopped answering: a cut-off follower answered its first read in 253 ms and the next in 2. `pending` fails instead,
+since an old nonce is worse than none. A read by number never asks, and `latest_wait = "0s"` restores the first row.
+
+Reads share one question, but never one already in flight, and a busy node asks at most once a millisecond.
+
+**Left open.** An idle leader answers without proving that it still leads. Proving it takes a log entry, so a polled idle
+chain would grow for ever. We paused the leader, paid through its successor and queued a read at the old one: 0 of 12 were
+stale on resuming, but the window exists.
+
+## Filters
+
+| Option | Verdict |
+|---|---|
+| Each node keeps its own, as geth does | "filter not found" on seven polls in eight |
+| The id encodes the filter, and each node keeps a cursor | Every log is delivered once per node |
+| Cursors on the leader | Load on the one node that cannot be scaled, and all are lost at a failover |
+| **The id names the node that made it; the others relay over the peer links** | Each change once. A filter dies with its node, with the error that makes clients recreate it |
+
+Only the last was built; the others were reasoned. The same relay lets the status page show every node through any one.
