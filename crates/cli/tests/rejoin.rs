@@ -183,6 +183,15 @@ fn a_cluster_starts_cold_with_a_minority_emptied_but_not_with_a_majority() {
 }
 
 #[test]
+fn an_emptied_node_joins_a_cold_start_before_any_store_has_flushed() {
+    let mut devnet = Devnet::start(5, &[]);
+    (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
+    fs::remove_dir_all(devnet.node_dir(1).join("data")).unwrap();
+    (0..5).for_each(|id| devnet.start_node(id));
+    (0..5).for_each(|id| devnet.wait_until_serving(id));
+}
+
+#[test]
 fn damage_found_at_the_start_is_repaired() {
     let mut cluster = Cluster::start(|_, _| {});
     let id = cluster.stop_follower();

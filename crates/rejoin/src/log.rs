@@ -41,7 +41,8 @@ fn copy_described(
     reader: &LogReader,
     applied: u64,
 ) -> Result<usize> {
-    let (mut shape, end) = (reader.shape(), donor.description.position.index);
+    // Every donor gives the first entry, applied or not.
+    let (mut shape, end) = (reader.shape(), donor.description.position.index.max(1));
     // One shared entry proves that all before it are. Each miss goes back a whole term.
     let mut held = shape.last_index.min(end);
     while held > 0 && !donor.entries(held, true)?.first().is_some_and(|it| shape.contains(it.id)) {

@@ -99,8 +99,10 @@ impl Server {
     }
 
     fn entries(&self, first: u64, committed: bool) -> Result<Vec<Entry>> {
-        // Taken first: an entry read before it committed may since have been replaced.
-        let last = if committed { self.ledger.position().index } else { u64::MAX };
+        // Taken first: an entry read before it committed may since have been replaced. The first
+        // never is, and after a power cut a store that never flushed has not applied even that:
+        // an emptied node needs it to join the election that would commit anything.
+        let last = if committed { self.ledger.position().index.max(1) } else { u64::MAX };
         let mut entries = self.log.entries(first, CHUNK_BYTES)?;
         entries.retain(|entry| entry.id.index <= last);
         Ok(entries)
