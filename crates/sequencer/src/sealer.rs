@@ -10,7 +10,6 @@ use std::thread;
 use alloy_primitives::B256;
 use crossbeam_channel::{Sender, bounded};
 use forewarn_block::{Block, Body, Tip};
-use forewarn_state::Use;
 use forewarn_types::Key;
 use parking_lot::{Condvar, Mutex};
 
@@ -72,9 +71,7 @@ pub(crate) fn start(
                 if pass.send(tip).is_err() {
                     return;
                 }
-                for key in &chores.reads {
-                    shared.ledger.state().resident(key, Use::Real);
-                }
+                shared.ledger.state().note_uses(&chores.reads);
             }
         })?;
     }

@@ -3,10 +3,8 @@
 //! Linear probing, with removal by shifting back. It leaves no tombstones, so unlike a general
 //! map it never stops to rehash under endless eviction.
 
-use forewarn_types::prefetch;
-
 /// The hash, then the entry's place plus one. Zero is free.
-type Cell = u64;
+pub(crate) type Cell = u64;
 
 /// At two thirds full, a look-up that misses visits five cells: usually one cache line.
 pub(crate) const BYTES_PER_ENTRY: usize = size_of::<Cell>() * 3 / 2;
@@ -33,10 +31,10 @@ impl Index {
         }
     }
 
-    /// Starts loading the cell at which a search for `hash` begins.
+    /// The cell at which a search for `hash` begins.
     #[inline]
-    pub fn prefetch(&self, hash: u32) {
-        prefetch(&self.cells[self.home(hash)]);
+    pub fn first_cell(&self, hash: u32) -> &Cell {
+        &self.cells[self.home(hash)]
     }
 
     pub fn insert(&mut self, hash: u32, place: u32) {

@@ -176,6 +176,14 @@ impl<B: Backing> State<B> {
         shard.lock().resident(key, hash, usage)
     }
 
+    /// Counts a real use of each of `keys` that is in the cache.
+    pub fn note_uses(&self, keys: &[Key]) {
+        for keys in keys.chunks(PREFETCH_KEYS) {
+            self.0.shards.prefetch(keys.iter(), |_| {});
+            keys.iter().for_each(|key| drop(self.resident(key, Use::Real)));
+        }
+    }
+
     /// Brings `key` into the cache, without waiting and without counting as a use. Unless the
     /// answer is [`Fetch::Resident`], `waiter` is called exactly once.
     pub fn fetch(&self, key: &Key, priority: Priority, waiter: &Arc<dyn Waiter>) -> Fetch {

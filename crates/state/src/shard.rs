@@ -198,17 +198,17 @@ impl Shard {
         self.table.find(key, hash).map(|place| self.put(place, value)).unwrap_or_default()
     }
 
-    /// The first step of a look-up whose cache misses overlap with those of others.
+    /// What a look-up reads first.
     #[inline]
-    pub fn prefetch_index(&self, hash: u32) {
-        self.table.index.prefetch(hash);
+    pub fn first_cell(&self, hash: u32) -> *const index::Cell {
+        self.table.index.first_cell(hash)
     }
 
-    /// The second step. False if no key with this hash has an entry.
+    /// What it reads next, unless no key with this hash has an entry.
     #[inline]
-    pub fn prefetch_entry(&self, hash: u32) -> bool {
-        let place = self.table.index.find(hash, |_| true);
-        place.inspect(|&place| prefetch(&self.table.entries[place as usize])).is_some()
+    pub fn likely_entry(&self, hash: u32) -> Option<*const Entry> {
+        let place = self.table.index.find(hash, |_| true)?;
+        Some(&self.table.entries[place as usize])
     }
 
     pub fn pin(&mut self, key: &Key, hash: u32) -> u32 {
@@ -319,7 +319,7 @@ impl Entries for Table {
     }
 
     fn prefetch_removal(&self, hash: u32) {
-        self.index.prefetch(hash);
+        prefetch(self.index.first_cell(hash));
     }
 }
 

@@ -7,7 +7,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::quality::RandomState;
-use forewarn_types::{Key, prefetch};
+use forewarn_types::{Key, prefetch, prefetch_at};
 use smallvec::SmallVec;
 
 use crate::Usage;
@@ -74,17 +74,23 @@ impl Shards {
         keys: impl Iterator<Item = &'a Key>,
         mut missing: impl FnMut(&'a Key),
     ) {
-        let located: SmallVec<[_; PREFETCH_KEYS]> =
-            keys.map(|key| (key, self.locate(key))).collect();
+        type Group<T> = SmallVec<[T; PREFETCH_KEYS]>;
+        let located: Group<_> = keys.map(|key| (key, self.locate(key))).collect();
         located.iter().for_each(|(_, (shard, _))| prefetch::<Mutex<Shard>>(shard));
-        for (_, (shard, hash)) in &located {
-            shard.try_lock().inspect(|shard| shard.prefetch_index(*hash));
-        }
-        for (key, (shard, hash)) in &located {
-            if shard.try_lock().is_some_and(|shard| !shard.prefetch_entry(*hash)) {
-                missing(key);
+        // Addresses first, then prefetches: taking or releasing a lock waits for any prefetch
+        // that missed the TLB, so they would not overlap.
+        let cells: Group<_> = (located.iter())
+            .filter_map(|(_, (shard, hash))| Some(shard.try_lock()?.first_cell(*hash)))
+            .collect();
+        cells.into_iter().for_each(prefetch_at);
+        let mut entries = Group::new();
+        for (key, (shard, hash)) in located {
+            match shard.try_lock().map(|shard| shard.likely_entry(hash)) {
+                Some(None) => missing(key),
+                entry => entries.extend(entry.flatten()),
             }
         }
+        entries.into_iter().for_each(prefetch_at);
     }
 
     pub fn pin(&self, key: &Key) -> Pin {

@@ -13,7 +13,7 @@ mod witness;
 pub use chain::{BlockEnv, ChainSpec, Fork};
 pub use entry::{Entry, LogId, Member, Members, NodeId, Payload, Position};
 pub use hint::{HINT_KEYS_MAX, HINT_WITNESSES_MAX, Hint, HintFault, Warming, WitnessRequest};
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_at};
 pub use refusal::Refusal;
 pub use state::{Account, Key, Value, Write};
 pub use transaction::{Outcome, TRANSACTION_BYTES_MAX, TRANSACTION_GAS_MAX, Transaction};
