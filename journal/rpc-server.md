@@ -45,7 +45,7 @@ another follower in the same run, since runs differed more than nodes did. Recei
 
 So the flooded node's median is 1-4 ms worse than its neighbour's, and its p99 was clearly worse in one run of six. The flood
 takes about ten cores, and on a shared machine that slows everyone: the clients' p99 was 21-24 ms without it and 32-80 ms with
-it, at 10-14 foreign cores. Six more runs, with 26-28 foreign cores, refused payments on every node and show nothing.
+it, at 10-14 foreign cores. Five more runs, with 26-28 foreign cores, refused payments on every node and show nothing.
 
 We guessed that copying and writing megabytes on the server's threads was the cause, and made replies go out in slices. The
 table shows no gain. It stays because a small node has one server thread, not four, and because it halves a large reply's
