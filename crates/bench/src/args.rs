@@ -94,7 +94,7 @@ pub(crate) struct Options {
     /// The most connections, to all nodes together.
     #[arg(long, default_value_t = 16_000, help_heading = "Load")]
     pub connections: usize,
-    /// Generator threads [default: one, and one more for each 40,000 a second]
+    /// Generator threads [default: one, and one more for each 40,000 a second; more with --batch 1]
     #[arg(long, value_parser = value_parser!(u32).range(1..=64), help_heading = "Load")]
     pub threads: Option<u32>,
     /// Seconds until an unanswered payment counts as lost.

@@ -395,7 +395,10 @@ fn settings(options: &Options, world: &World, endpoints: Vec<Endpoint>) -> Resul
     let rate_max = rates.into_iter().chain(options.burst).chain(options.sweep.clone()).max();
     let rate_max =
         rate_max.unwrap_or_default().saturating_add(options.beside.map_or(0, |it| it.rate));
-    let threads = options.threads.unwrap_or((1 + rate_max / RATE_PER_THREAD).min(64));
+    // A call in a request of its own costs about three times as much to send.
+    let weight = if options.batch == 1 { 3 * (1 + u32::from(options.lookups)) } else { 1 };
+    let threads =
+        options.threads.unwrap_or((1 + rate_max.saturating_mul(weight) / RATE_PER_THREAD).min(64));
     ensure!(
         threads * shard.count <= world.wallets.count(),
         "too few wallets for so many generators"

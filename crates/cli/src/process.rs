@@ -15,6 +15,10 @@ pub fn raise_open_files_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // The old limit still works, for fewer clients.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    // Once a process has threads, each doubling of its table of descriptors stalls whoever opens
+    // one, for tens of milliseconds or more. Asking for a high one now grows the table for good.
+    let high = maximum.unwrap_or(u64::MAX).min(1 << 15).saturating_sub(1);
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), high as i32);
 }
 
 /// Tells the user something, on standard error. Unlike `eprintln`, it survives a closed pipe,

@@ -32,8 +32,8 @@ use crate::replica::Replica;
 
 /// More workers than this would only contend for their queue.
 const WORKERS_MAX: usize = 16;
-/// Idle API threads wake each other for every request, so there are few. One serves some 20,000
-/// payments a second, each with three look-ups.
+/// Idle API threads wake each other for every request, so there are few. One serves about 25,000
+/// requests a second, or 40,000 payments in batches.
 const WORKERS_PER_API_THREAD: usize = 8;
 /// After a restart in place, clients wait this long for the node to catch up before they are told
 /// that it is recovering.

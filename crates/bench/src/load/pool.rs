@@ -60,7 +60,9 @@ impl<R> Pool<R> {
         };
         Ok(Self {
             poll: Poll::new()?,
-            events: Events::with_capacity(256),
+            // Room for all. A tick that took fewer answers than it sent requests would open more
+            // connections, run longer, and never catch up.
+            events: Events::with_capacity(connections_max.max(endpoints.len())),
             targets: endpoints.iter().map(target).collect(),
             next_target: 0,
             connections_each_max: (connections_max / endpoints.len()).max(1),
