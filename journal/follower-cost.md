@@ -10,8 +10,8 @@ read of 512 MiB takes 360-430 ns, or 220-250 with huge pages.
 
 The machine (32 AMD EPYC cores, shared) had a load of 100 to 260 throughout. Runs made one after
 another differed by a factor of two, and told nothing. So two clusters ran **at the same time**, one
-for each build, and met the same noise. Equal builds then differed by a few per cent, and at worst by
-about ten. Each cluster was
+for each build, and met the same noise. Threads whose code was the same then mostly differed by under a
+tenth, so a gain that small is doubtful. Each cluster was
 
 ```
 forewarn bench --nodes 4 --slots 20000000 --wallets 300000 --cache 1GiB --rate 15000 --seconds 7
@@ -60,7 +60,7 @@ no clear difference. One thread would cap a node near 25,000 requests a second, 
 | Idea | Result |
 |---|---|
 | Naps of 500 µs and gathering for 1 ms, not 250 and 700 | Gateway 101 to 96, warmers 54 to 59, p50 2 ms worse |
-| Huge pages for the whole heap | No gain seen: 358 without, 413 with, in a run that refused a sixth. Faults stalled in compaction. Huge pages for the tables alone were not tried |
+| Huge pages for the whole heap | No gain seen: 358 without, 413 with, in a run that refused a sixth. One profile showed faults waiting for the kernel to compact memory. Huge pages for the tables alone were not tried |
 | Keccak with each word in a 128-bit AVX-512 register | 277 ns against 325-360 at best, 350 against 490 at the median. Seven hashes a payment make that at most 1 µs of the executor's 16, for another Keccak and an instruction of our own in the EVM. The trial was not kept |
 | Remembering hashes within a transaction | Reasoned only: `pay` hashes seven different inputs |
 | Saving the second and third look-up of a cold key | Reasoned only: with polling they find their lines in this core's cache |
@@ -95,5 +95,5 @@ the kernel's socket buffers, or on the link to a starved leader, is still not bo
 
 With `--batch 1 --lookups 3` latency stood at 0.4 to 5 s. My first guess was the API, and my second the
 load's reading of only 256 answers a tick, with stalls as the table of descriptors grew. Mending those
-two was better in three pairs of six, and worse in two. What mattered was that the load had one thread:
+two was better in two pairs of five, and worse in one. What mattered was that the load had one thread:
 at 8,000 a second p99 was 114-163 ms with one, and 23 with three.
