@@ -1,0 +1,85 @@
+# Fault testing on real processes
+
+**Problem.** The simulation runs the real consensus and executor, but not sockets, files, signals, rejoin or the API. We wanted a
+judge of the whole product that shares none of its beliefs. It was written from the design and the manual. The API's page did not
+exist yet, so the error codes, their wording and the rule that a batch reads one block came from the source of `crates/rpc`. The
+rest of the node's code was opened only afterwards, to plant bugs and to diagnose. [promises.md](../docs/promises.md) is the manual.
+
+## Choices
+
+Only the winners were built; the rest is reasoned.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How to judge | Take the order from the final chain, run it on a model, and compare every answer. One pass | A search for a linearisation, which is exponential and needless when the system publishes its order |
+| Sharing a chain with a peak load | 512 wallets and a 30-byte contract that nobody else touches | The benchmark's model, which needs every transaction |
+| Partitions | Loopback proxies that hold bytes, and find the caller's socket in `/proc` | Firewall rules or namespaces, which need root and so could not be in the test suite |
+| Retries | None below the recorder | The benchmark's client, which silently resends on a stale connection. An unrecorded copy would make "refused, yet applied" a false alarm |
+
+The price of the proxies: a connection's first bytes under a cut wait for a scan of `/proc`, and a dead node accepts and then closes
+instead of refusing.
+
+## Runs
+
+Nine nodes on one 32-core machine that had a load average of 70 to 280 from other work. So no pause below is a measure of the
+product, and the clients, which wait for answers, got only 150 to 1,100 transactions a second applied. Builds moved during the
+runs; the last three rows are at `cd584fa`.
+
+| Seed | Settings | Faults | Applied | Longest pause | Verdict |
+|---|---|---|---|---|---|
+| 1 | `--rate 2000` | 13 | 21,267 | 4.1 s | Held |
+| 2 | `--rate 4000` | 11 | 322,391 | | **Finding 1** |
+| 2 | The same | 104 | 204,593 | | **Finding 2** |
+| 2 | The same, after both fixes | 104 | 170,752 | 16.6 s | Held |
+| 3 | 256 KiB cache, fills delayed 5 ms | 40 | 176,272 | | **Finding 4** |
+| 3 | The same, background reads not delayed | 40 | 195,421 | 25.1 s | **Finding 4** |
+| 3 | The same, on tmpfs | 52 | 130,416 | 13.2 s | Held |
+| 4 | 1 MiB cache, `wrong` hints, every block audited | 52 | 138,052 | 9.5 s | Held |
+| 11 | 512 KiB cache, fills delayed, every block audited, tmpfs, `missing` hints | 13 | 20,492 | 7.0 s | Two paused nodes got a SIGHUP |
+| 12-17 | The same with `late`, `lagging`, `flood`, `forged`; warming `self`, `off` | 78 | 95,851 | 19.2 s | Held |
+| 11 | As seed 11 above, started under `setsid` | 13 | 21,115 | 4.0 s | Held |
+| 5 | `--rate 5000` | 52 | 149,684 | 3.7 s | Held |
+| 6 | Only `blackout`, `empty` and `flip`, tmpfs | 30 | 48,534 | 4.0 s | Held |
+
+394 faults were in runs that passed, and 208 in runs that failed. Every failure was of `comes-back`: no run gave a wrong answer.
+Nothing in the product sends SIGHUP, and it came about when the launching shell ended; we did not trace it further.
+
+## Findings
+
+1. **A SIGTERM was swallowed.** A node found a flipped bit and began to restart in place. The signal came while it wound down, and
+   the new process ran on. Fixed in `d6a55d7`, which was made independently in the same minutes.
+2. **A clean stop sometimes ended in SIGABRT**, with no message. A core dump showed a thread in a TLS handshake asking AWS-LC for
+   random bytes while the main thread ran exit handlers. The program now ends with `_exit`. Stopping a node 20-90 ms after its
+   start aborted 5 of 84 times before, and 0 of 134 after. There is no regression test but the fault run.
+3. **A cold start could hang for ever.** Found by the five-node run in the test suite, on seed 1. All nodes were killed before any
+   store had flushed, and one was emptied. Donors serve only entries that they have applied, which was none, so the emptied node
+   never got a log, and the election that needs every member never ended. Donors now always give the first entry, which cannot
+   change. The rejoin tests had missed it because their tiny caches flush early. Every new cluster with a large cache was exposed.
+4. **With a 256 KiB cache on a busy disk, catching up takes minutes.** Not fixed. A node rolled back to the genesis took 112 s for
+   25,000 blocks, against the run's limit of 90. We first blamed `--fill-delay`, which also delayed compaction's reads. Sparing those
+   did not cure it. Stacks showed the applier waiting for flushes, and the flusher in `fdatasync`: the write buffer is a share of the
+   cache, so it fills every few blocks. The limit stands, and that seed fails on that disk. Such a node also reports `follower`
+   once it has what was committed at its start, which by then is long ago.
+
+The manual says that an idle leader that was just replaced can name an old head, at `pending` too. Fourteen pauses and partitions
+at 60 transactions a second did not show it, so that hole is reasoned and not seen.
+
+## Planted bugs
+
+Each is one run on five nodes, with seed 1.
+
+| Bug | Caught | What it taught |
+|---|---|---|
+| `no-lease-check` | 2 wrong reads in 24,047 checks | At first the node's own audit withdrew the replica before a client read the bad value. The test turns the audit off |
+| `receipt-before-fsync` | 241 of 345 receipts lost, and eight more promises broken | Dropping 200 entries left no chain to judge by; it now drops eight |
+| `vote-while-recovering` | 341 of 3,265 receipts lost | It needs five faults in one order, so `amnesia` is scripted. One run of three such faults missed it |
+| `serve-while-recovering` | 61 of 460 reads behind | With `roll-back` it also hid faults from the injector, which then took four disks of five |
+| `uncommitted-read` | 5 wrong reads in 18,432 checks | |
+| `uncommitted-refusal` | 2 answers of "nonce too low" for a transaction that was then applied | Missed at 500 a second, caught at 3,000. A refusal that runs ahead of a block that does commit looks right from outside |
+
+Three of the six left five wrong answers or fewer, so a short run that passes is weak evidence against races like these.
+
+## Not covered
+
+Lost unsynced writes, full or hung disks, membership changes, WebSocket subscriptions, filters and `eth_call` under faults. The
+state is small, and fits in any cache over a few MiB.
