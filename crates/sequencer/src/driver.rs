@@ -16,7 +16,7 @@ use forewarn_disk::Priority;
 use forewarn_evm::Unavailable;
 use forewarn_state::Use;
 use forewarn_types::{Key, Refusal, Value, Warming, WitnessRequest, prefetch};
-use metrics::{Counter, counter};
+use metrics::{Counter, Gauge, counter, gauge};
 
 use crate::admission::Class;
 use crate::executor::{Cut, Executor, Host, Miss, Ticket};
@@ -32,7 +32,11 @@ use crate::{Cluster, Shared};
 
 /// The least time between blocks. Every block costs each node a write, an fsync and several
 /// wake-ups, whatever it holds. After a quiet spell a block is cut at once.
-const BLOCK_INTERVAL: Duration = Duration::from_millis(4);
+const BLOCK_INTERVAL: Duration = Duration::from_millis(3);
+/// Each transaction lengthens it by this, up to a limit, because in a burst CPU is scarcer than
+/// milliseconds: a block lasts 4 ms at 20,000 a second, and 7.5 ms at 60,000.
+const BLOCK_INTERVAL_STEP: Duration = Duration::from_micros(10);
+const BLOCK_INTERVAL_MAX: Duration = Duration::from_millis(8);
 /// Execution pauses while an unapplied block is older than this, which bounds uncommitted state
 /// and moves the wait to admission.
 const UNAPPLIED_AGE_MAX: Duration = Duration::from_millis(100);
@@ -93,6 +97,7 @@ pub(crate) fn start(
             cluster,
             warmed: VecDeque::new(),
             confirming: false,
+            commit_delay: gauge!("forewarn_commit_delay_seconds"),
             beacon_due: now,
             demand: Demand::new(),
             clock: Duration::ZERO,
@@ -113,6 +118,8 @@ struct Driver {
     confirming: bool,
     beacon_due: Instant,
     demand: Demand,
+    /// From the last block's cut to its being applied here.
+    commit_delay: Gauge,
     clock: Duration,
 }
 
@@ -145,7 +152,11 @@ impl Driver {
             Input::Loaded(ticket) => self.executor.loaded(ticket),
             Input::Applied(number) => {
                 self.executor.committed(number);
-                while self.host.unapplied.pop_front_if(|(block, _)| *block <= number).is_some() {}
+                while let Some((_, cut_at)) =
+                    self.host.unapplied.pop_front_if(|(block, _)| *block <= number)
+                {
+                    self.commit_delay.set(cut_at.elapsed());
+                }
             }
             Input::Confirmed => self.confirming = false,
             Input::Stop => {}
@@ -207,7 +218,8 @@ impl Driver {
 
     /// Sends what is due: a block, replies, the beacon.
     fn publish(&mut self, now: Instant) {
-        if now >= self.host.cut_at + BLOCK_INTERVAL {
+        let interval = BLOCK_INTERVAL + BLOCK_INTERVAL_STEP * self.executor.open_len() as u32;
+        if now >= self.host.cut_at + interval.min(BLOCK_INTERVAL_MAX) {
             self.executor.cut(&mut self.host);
         }
         let host = &mut self.host;
