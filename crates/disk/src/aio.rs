@@ -102,7 +102,11 @@ impl Context {
         let count = checked(unsafe {
             libc::syscall(libc::SYS_io_getevents, self.0, 0usize, room, start, &raw const no_wait)
         });
-        &events[..count.expect("the context is valid, and the call does not sleep")]
+        match count {
+            // With no event and a signal pending, Linux says so even though the call cannot sleep.
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => &[],
+            count => &events[..count.expect("the context and the room are valid")],
+        }
     }
 }
 
@@ -115,4 +119,29 @@ impl Drop for Context {
 
 fn checked(result: c_long) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::thread::JoinHandleExt;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn a_signal_does_not_fail_a_collection() {
+        extern "C" fn ignore(_: libc::c_int) {}
+        // SAFETY: the handler does nothing, and nothing else here uses this signal.
+        unsafe { libc::signal(libc::SIGUSR1, ignore as *const () as libc::sighandler_t) };
+        let collector = thread::spawn(|| {
+            let context = Context::new(1).unwrap();
+            (0..100_000).all(|_| context.collect(&mut [Event::default()]).is_empty())
+        });
+        while !collector.is_finished() {
+            // SAFETY: the thread has not been joined, so its id is valid.
+            unsafe { libc::pthread_kill(collector.as_pthread_t(), libc::SIGUSR1) };
+            thread::sleep(std::time::Duration::from_micros(50));
+        }
+        assert!(collector.join().unwrap());
+    }
 }
