@@ -77,6 +77,8 @@ impl Server {
                     Some(Ok(message @ (Message::Text(_) | Message::Binary(_)))) => {
                         requests.push(self.answer(message.into_data(), &subscriptions));
                     }
+                    // The library would queue a pong for every ping, however few the client reads.
+                    Some(Ok(Message::Ping(_))) => stream.flush().await?,
                     Some(Ok(_)) => {}
                     Some(Err(SocketError::Capacity(_))) => {
                         let limit = self.api.limits.request_bytes_max;

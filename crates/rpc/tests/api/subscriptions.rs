@@ -1,5 +1,7 @@
 //! Calls and subscriptions over WebSocket.
 
+use std::time::Duration;
+
 use alloy_primitives::{U256, hex};
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
@@ -108,4 +110,18 @@ async fn subscriptions_and_messages_have_limits() {
 
     node.stop();
     assert_eq!(client.close_code().await, CloseCode::Away);
+}
+
+#[tokio::test]
+async fn a_client_that_pings_and_never_reads_is_no_longer_read() {
+    let cluster = Cluster::start(1).await;
+    let mut client = Client::connect(&cluster.nodes[0]).await;
+    let ping = Message::Ping(vec![0; 125].into());
+    // Several times what the sockets' buffers hold.
+    for _ in 0..(128 << 20) / 125 {
+        if timeout(Duration::from_secs(1), client.0.feed(ping.clone())).await.is_err() {
+            return;
+        }
+    }
+    panic!("the node keeps a pong for every ping");
 }
