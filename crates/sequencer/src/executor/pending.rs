@@ -103,7 +103,11 @@ impl Pending {
 
     pub fn push(&mut self, included: Included, writes: Vec<Write>) {
         let logs = included.outcome.logs.iter().map(|log| 128 + log.data.data.len());
-        self.bytes += included.raw.len() + logs.sum::<usize>() + 64 * writes.len();
+        let written = writes.iter().map(|write| match &write.new {
+            Value::Code(code) => 64 + code.len(),
+            _ => 64,
+        });
+        self.bytes += included.raw.len() + logs.chain(written).sum::<usize>();
         self.gas_used += included.outcome.gas_used;
         self.transactions.push(included);
         for write in writes {

@@ -4,7 +4,7 @@ mod rig;
 
 use std::time::Duration;
 
-use alloy_primitives::{Address, U256, hex};
+use alloy_primitives::{Address, TxKind, U256, hex};
 use bytes::Bytes;
 use forewarn_ledger::testing::Wallet;
 use forewarn_types::Refusal;
@@ -122,6 +122,16 @@ fn a_withdrawn_copy_never_runs() {
     rig.submit(first);
     rig.settle();
     assert_eq!((rig.world.applied, rig.world.refused), (vec![1], vec![]));
+}
+
+#[test]
+fn deployed_code_counts_towards_a_blocks_size() {
+    // Deploys 24,000 bytes that begin with the new contract's own address.
+    const DEPLOY: &[u8] = &hex!("30 5f52 615dc0 5f f3");
+    let (mut rig, mut wallets) = Rig::new(&[0], 1);
+    (0..100).for_each(|_| rig.submit(wallets[0].sign(TxKind::Create, U256::ZERO, DEPLOY)));
+    rig.round();
+    assert_eq!((rig.world.applied.len(), rig.head), (100, 3));
 }
 
 proptest! {

@@ -77,7 +77,7 @@ pub struct Rig {
     pub world: World,
     executor: Executor<usize>,
     submitted: usize,
-    head: u64,
+    pub head: u64,
     now: Duration,
 }
 
