@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
 use forewarn_disk::Priority;
-use forewarn_evm::Speculator;
 use forewarn_ledger::View;
-use forewarn_speculation::{Checked, Progress, Speculations, Subject, Work, check_all, next_env};
+use forewarn_speculation::{
+    Checked, Progress, Speculations, Subject, Work, budgeted_speculator, check_all, next_env,
+};
 use forewarn_state::{Fetch, State, Use, Waiter};
 use forewarn_types::{HINT_KEYS_MAX, Hint, HintFault, Key, Value};
 
@@ -21,8 +22,6 @@ use crate::witnesses::Gathering;
 
 /// How long after its submission a transaction goes on with whatever hint it has.
 const SPECULATION_TIME_MAX: Duration = Duration::from_millis(30);
-/// About a millisecond of execution.
-const SPECULATION_GAS_MAX: u64 = 2_000_000;
 /// Past either of these a transaction goes without a hint, rather than add to the queue.
 const DISK_BACKLOG_MAX: Duration = Duration::from_millis(10);
 const PARKED_MAX: usize = 1024;
@@ -83,7 +82,7 @@ pub(crate) struct Preparer {
 
 impl Preparer {
     pub fn new(shared: Arc<Shared>, spoiler: Arc<Spoiler>) -> Self {
-        let speculator = Speculator::new(shared.ledger.spec()).with_gas_budget(SPECULATION_GAS_MAX);
+        let speculator = budgeted_speculator(shared.ledger.spec());
         let speculations = Speculations::new(shared.ledger.state().clone(), speculator);
         Self { shared, spoiler, speculations, late: VecDeque::new(), prepared: Vec::new() }
     }

@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 
 use forewarn_disk::Priority;
 use forewarn_evm::Speculator;
-use forewarn_speculation::{Checked, Progress, Speculations, Subject, Work, check_all, next_env};
+use forewarn_speculation::{
+    Checked, Progress, Speculations, Subject, Work, budgeted_speculator, check_all, next_env,
+};
 use forewarn_state::{State, Use};
 use forewarn_types::{BlockEnv, Hint, Key, Refusal, Value, Warming};
 use parking_lot::Mutex;
@@ -106,7 +108,7 @@ impl Warmer {
     pub fn new(shared: Arc<Shared>) -> Self {
         let (state, spec) = (shared.ledger.state(), shared.ledger.spec());
         Self {
-            own: Speculations::new(state.clone(), Speculator::new(spec)),
+            own: Speculations::new(state.clone(), budgeted_speculator(spec)),
             wide: Speculations::new(state.clone(), Speculator::new(spec)),
             hinted: Arc::default(),
             hinted_expected: 0,

@@ -7,12 +7,21 @@ mod speculations;
 
 use std::time::SystemTime;
 
+use forewarn_evm::Speculator;
 use forewarn_ledger::Ledger;
-use forewarn_types::BlockEnv;
+use forewarn_types::{BlockEnv, ChainSpec};
 
 pub use check::{Checked, check_all};
 pub use pool::{Pool, Progress, Work};
 pub use speculations::{Speculations, Subject, Trace};
+
+/// About a millisecond of execution, and a few megabytes of EVM memory.
+const SPECULATION_GAS_MAX: u64 = 2_000_000;
+
+/// For transactions whose nonce and funds are unchecked, and which may therefore never pay.
+pub fn budgeted_speculator(spec: &ChainSpec) -> Speculator {
+    Speculator::new(spec).with_gas_budget(SPECULATION_GAS_MAX)
+}
 
 /// A guess at the environment of the block that a transaction sent now will land in.
 pub fn next_env(ledger: &Ledger) -> BlockEnv {
