@@ -59,6 +59,29 @@ when their bucket is written on the way, so a failure is no accusation.
 
 - The secret and the sums stay on the node. They are in one file, readable by its owner only, that no checkpoint or
   rejoin copies. Whoever copies a data folder by hand must leave that file out.
-- A write's old value is right. If it were not, the sum would hold a string with coefficient -1, and match no witness:
-  that costs speed, not correctness.
+- A write's old value is right, as the state root also assumes. A wrong one leaves the true old entry in the sum, and a
+  stale witness could then pass. The audit and `verify` exist to catch that.
 - The leader's memory is not corrupted, as for the cache itself.
+
+## Independent review
+
+A model that wrote none of this read the argument against the code at `cadb2a1`. It ran nothing for this part.
+
+**Verdict: sound.** A forgery passes with probability at most 2^-64 a try if SipHash is a PRF, and no path was found by
+which a stale or uncommitted value gets in.
+
+| Checked | Found |
+|---|---|
+| A witness is a set | `Witness::visit` rejects equal and descending strings, whatever shared length is claimed |
+| The sender picks neither bucket nor sum | `fill_from` derives the bucket from the key. The witness's label only selects it |
+| Absence | A write is one addition, so no sum ever lacks a key that has a value before and after |
+| The lease | The sum is loaded under the shard's lock, and `apply` takes that lock after its addition, so relaxed order is enough |
+| Values packed for the executor | They are read from the cache after the pack's block, so they keep the cache's contract |
+| Unbuilt and saved sums | Both users test `is_complete`. The snapshot precedes the first `apply`, and a chunk is copied between blocks |
+| The secret | It comes from `rand`'s CSPRNG. No message, metric, checkpoint or backup carries it or a sum |
+
+**One error, corrected above.** The text said that a wrong old value costs only speed. But if a write of `w` over `v`
+claimed that the key was absent, the sum would hold both entries, and after a later delete it would prove `v`.
+
+**The allowance of tries is loose,** harmlessly. Each new term grants 64 afresh, and warmers can overdraw it side by side.
+The bound that matters is `q · 2^-64`, which needs no allowance: a million tries a second would take 580,000 years.
