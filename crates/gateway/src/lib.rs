@@ -11,6 +11,7 @@
 //! The gateway refuses only what is invalid in any state, and what it has no room for. It keeps a
 //! transaction until it is decided, even if the client has stopped waiting.
 
+mod answer;
 mod faults;
 mod heads;
 mod prepare;
@@ -27,13 +28,13 @@ use forewarn_block::Block;
 use forewarn_config::Faults;
 use forewarn_disk::Disk;
 use forewarn_ledger::Ledger;
-use forewarn_rpc::{SubmitError, Submitted, Wait};
 use forewarn_sequencer::protocol::{Message, Reply, Round};
 use forewarn_speculation::Pool;
 use forewarn_types::{NodeId, Refusal, WitnessRequest};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
+pub use crate::answer::{SubmitError, Submitted, Wait};
 use crate::heads::HeadQuestions;
 use crate::prepare::Preparer;
 use crate::queue::{Queue, Submission};

@@ -66,10 +66,10 @@ impl Queue {
 mod tests {
     use std::sync::Arc;
 
-    use forewarn_rpc::Wait;
     use tokio::sync::{Semaphore, oneshot};
 
     use super::*;
+    use crate::Wait;
 
     #[test]
     fn a_hiccup_refuses_nothing_and_a_long_wait_is_ended_from_either_side() {

@@ -13,11 +13,12 @@ use alloy_primitives::B256;
 use bytes::Bytes;
 use foldhash::HashMap;
 use forewarn_block::Block;
-use forewarn_rpc::Wait;
 use forewarn_sequencer::protocol::{Forwarded, Message, Round};
 use forewarn_types::{Hint, NodeId, Refusal};
 use smallvec::{SmallVec, smallvec};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::Wait;
 
 /// The least time between batches, each of which costs the leader a wake-up.
 const BATCH_INTERVAL: Duration = Duration::from_micros(700);

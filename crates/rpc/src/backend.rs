@@ -1,13 +1,11 @@
 //! What the API needs from the node that it runs in.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::B256;
 use bytes::Bytes;
-use forewarn_block::Block;
+use forewarn_gateway::{SubmitError, Submitted, Wait};
 use forewarn_ledger::Ledger;
-use forewarn_types::{NodeId, Refusal};
+use forewarn_types::NodeId;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
@@ -38,33 +36,6 @@ pub trait Backend: Send + Sync + 'static {
 }
 
 pub type PeerHandler = Box<dyn Fn(NodeId, Bytes) + Send + Sync>;
-
-/// When a submission is answered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Wait {
-    /// Once it is committed, or the leader holds it for a nonce gap.
-    Accepted,
-    /// Once it is committed and applied on this node.
-    Receipt,
-}
-
-#[derive(Clone, Debug)]
-pub struct Submitted {
-    pub hash: B256,
-    /// The block and the index in it. Always present after [`Wait::Receipt`].
-    pub included: Option<(Arc<Block>, usize)>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum SubmitError {
-    Refused(Refusal),
-    /// No verdict came in time. The transaction may still be applied.
-    Unknown {
-        hash: B256,
-    },
-    /// The node is recovering, halted or stopping, and did not take the transaction.
-    Unavailable,
-}
 
 /// The reply to `forewarn_status`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

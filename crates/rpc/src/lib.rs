@@ -29,7 +29,8 @@ mod reply;
 mod request;
 mod server;
 
-pub use backend::{Backend, NodeStatus, PeerHandler, Role, Status, SubmitError, Submitted, Wait};
+pub use backend::{Backend, NodeStatus, PeerHandler, Role, Status};
+pub use forewarn_gateway::{SubmitError, Submitted, Wait};
 pub use limits::Limits;
 pub use prometheus::install_metrics;
 pub use server::serve;
