@@ -16,7 +16,7 @@ at 44 µs a time, 88 of 454 µs in all. It was the largest single cost, and 70% 
 | Eight recoveries at once in AVX-512 IFMA lanes | 35.3, 17.6 and 8.8 µs a signature in batches of 2, 4 and 8 | Chosen |
 | The same in AVX2, with 26-bit limbs | Reasoned only: four lanes and four times the multiplications, at best 1.4 times the library | Not built |
 
-The figures are one run of `cargo run --release -p forewarn-recovery --example recovery_speed`, on a Zen 5 EPYC at a
+The figures are one run of `cargo run --release -p forewarn-signatures --example recovery_speed`, on a Zen 5 EPYC at a
 load average near 100.
 
 ## Why hand-written curve code is acceptable here

@@ -6,7 +6,7 @@ use alloy_consensus::{Transaction as _, TxEnvelope, TxLegacy, TxType};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_primitives::{Address, B256, Log, Signature, keccak256};
 use bytes::Bytes;
-use forewarn_recovery::{recover, recover_all};
+use forewarn_signatures::{recover, recover_all};
 
 use crate::Refusal;
 
@@ -106,7 +106,7 @@ impl Transaction {
             .collect()
     }
 
-    fn signed(&self) -> forewarn_recovery::Signed {
+    fn signed(&self) -> forewarn_signatures::Signed {
         (*self.envelope.signature(), self.envelope.signature_hash())
     }
 

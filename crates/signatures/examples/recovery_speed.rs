@@ -1,11 +1,11 @@
 //! Times recovery by batch size, and checks every answer against libsecp256k1.
 //!
-//! `cargo run --release -p forewarn-recovery --example recovery_speed [SIGNATURES]`
+//! `cargo run --release -p forewarn-signatures --example recovery_speed [SIGNATURES]`
 
 use std::time::{Instant, SystemTime};
 
 use alloy_primitives::{Signature, U256, keccak256};
-use forewarn_recovery::{recover, recover_all};
+use forewarn_signatures::{recover, recover_all};
 
 fn main() {
     let count = std::env::args().nth(1).map_or(24_000, |count| count.parse().expect("a number"));
