@@ -1,3 +1,5 @@
+//! Why a check failed, and how a block differs from its execution.
+
 use std::io;
 use std::path::PathBuf;
 

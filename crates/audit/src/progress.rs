@@ -1,3 +1,5 @@
+//! Progress of the offline checks.
+
 use parking_lot::Mutex;
 
 /// How far a long check has come, for another thread to show.

@@ -179,7 +179,8 @@ struct LentView(Option<NonNull<dyn StateView>>);
 
 impl LentView {
     fn view(&mut self) -> &mut dyn StateView {
-        // SAFETY: `Machine::run` sets the pointer from an exclusive borrow that outlives every read.
+        // SAFETY: `Machine::run` sets the pointer from an exclusive borrow that outlives every
+        // read.
         unsafe { self.0.expect("reads happen only during an execution").as_mut() }
     }
 }

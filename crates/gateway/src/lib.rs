@@ -183,7 +183,7 @@ impl Gateway {
         }
     }
 
-    /// Takes a leader's announcement.
+    /// Takes a leader's beacon.
     pub fn open(&self, leader: NodeId, term: u64, witnesses: WitnessRequest) {
         *self.shared.witnesses.lock() = witnesses;
         self.shared.undecided.lock().open(leader, term, Instant::now());
@@ -232,7 +232,10 @@ async fn find_original(
         let _turn = searches.acquire().await.ok()?;
         let search =
             tokio::task::spawn_blocking(move || ledger.find_transaction(hash)).await.ok()?;
-        found = search.inspect_err(|error| tracing::warn!(%hash, %error, "could not search for a resubmitted transaction")).ok()?;
+        if let Err(error) = &search {
+            tracing::warn!(%hash, %error, "could not search for a resubmitted transaction");
+        }
+        found = search.ok()?;
     }
     Some(found.map(|(block, index)| included(block, index)))
 }

@@ -1,3 +1,5 @@
+//! Why the ledger could not open, apply an entry, or answer a read.
+
 use std::io;
 use std::path::PathBuf;
 

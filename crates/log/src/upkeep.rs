@@ -124,9 +124,9 @@ impl LogReader {
     }
 
     /// Moves the oldest segment that is still in the log's own folder to `archive`, and leaves a
-    /// symbolic link in its place. Moves nothing, and returns false, unless that segment ends before
-    /// the `committed` index and `kept` sealed segments follow it. `pace` is told each piece's
-    /// length.
+    /// symbolic link in its place. Moves nothing, and returns false, unless that segment ends
+    /// before the `committed` index and `kept` sealed segments follow it. `pace` is told each
+    /// piece's length.
     pub fn archive_one(
         &self,
         archive: &Path,

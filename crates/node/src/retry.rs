@@ -10,8 +10,8 @@ use crate::replica::Replica;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Tries `work` until it succeeds or fails for good. Meanwhile this node holds up the applier, so it
-/// gives leadership away.
+/// Tries `work` until it succeeds or fails for good. Meanwhile this node holds up the applier, so
+/// it gives leadership away.
 pub(crate) fn patiently<T>(replica: &Replica, mut work: impl FnMut() -> Result<T>) -> Result<T> {
     loop {
         match work() {

@@ -12,8 +12,8 @@ use crate::{Report, Site};
 
 const LEFT_TO_THE_LEADER_BYTES: usize = 16 << 20;
 
-/// Makes the log hold all that `donor` has applied. Entries up to `applied`, or the commit mark, are
-/// known here to be committed. Later ones give way to the donor's, as to a leader's.
+/// Makes the log hold all that `donor` has applied. Entries up to `applied`, or the commit mark,
+/// are known here to be committed. Later ones give way to the donor's, as to a leader's.
 pub fn copy(
     donor: &mut Donor,
     writer: &mut LogWriter,

@@ -256,7 +256,8 @@ impl<'a> Request<'a> {
         if let found @ Some(_) = ledger.recent_transaction(hash) {
             return Ok(found);
         }
-        // Clients poll for payments in flight, and waking a thread would be most of what that costs.
+        // Clients poll for payments in flight, and waking a thread would be most of what that
+        // costs.
         if !ledger.may_have_transaction(hash) {
             return Ok(None);
         }

@@ -1,4 +1,4 @@
-//! A transaction's papers on its way through the pipeline.
+//! What the pipeline keeps with a transaction: where it came from, and what was predicted for it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};

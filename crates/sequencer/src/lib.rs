@@ -4,9 +4,12 @@
 //! receive     the link's thread   refuse, or queue                          admission.rs
 //! warm        a pool              recover the sender; read the hinted keys  warmer.rs, trust.rs
 //! execute     one thread          order and results, from the cache only    executor/, driver.rs
-//! seal        four threads         roots, commitment and hash; propose       sealer.rs
+//! seal        four threads        roots, commitment and hash; propose       sealer.rs
 //! reply       on commit           refusals, once what they rest on is safe  outlet.rs
 //! ```
+//!
+//! On the way, a [`Forwarded`] transaction becomes a `Job` when it is queued, an
+//! [`executor::Candidate`] once its sender is recovered, and part of an [`executor::Cut`].
 //!
 //! A [`Sequencer`] lives for one term. All uncommitted state is inside it, so dropping it leaves no
 //! trace. It reads through the cache and reaches the cluster through [`Cluster`], and does no I/O

@@ -1,6 +1,6 @@
 //! The messages between each node's gateway and the leader's sequencer.
 //!
-//! The leader announces itself with [`Message::Open`] ten times a second. A gateway then starts a
+//! The leader's *beacon* is a [`Message::Open`], ten times a second. A gateway then starts a
 //! *round*: it forwards everything undecided, and each new transaction as it comes. Whenever a
 //! message may have been lost it starts another round, which withdraws what the earlier one left
 //! with the leader. So a refusal always concerns the only live copy.

@@ -80,7 +80,10 @@ pub(crate) struct Trust {
 
 impl Trust {
     pub fn new(predictor: &str) -> Self {
-        let outcome = |outcome: &'static str| counter!("forewarn_hint_keys_total", "follower" => predictor.to_owned(), "outcome" => outcome);
+        let outcome = |outcome: &'static str| {
+            let follower = predictor.to_owned();
+            counter!("forewarn_hint_keys_total", "follower" => follower, "outcome" => outcome)
+        };
         Self {
             overall: Score::default(),
             sites: (0..SITES).map(|_| Score::default()).collect(),

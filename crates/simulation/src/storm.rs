@@ -299,7 +299,8 @@ impl Storm {
     }
 
     /// Strands the leader one short of a majority. A node from the other side, where a successor
-    /// may have been elected, then joins it with an old disk. Independent faults hardly ever do this.
+    /// may have been elected, then joins it with an old disk. Independent faults hardly ever do
+    /// this.
     fn defect(&mut self, after_ms: u64) -> Checked {
         let Some(leader) = self.world.leader() else { return Ok(()) };
         let mut members: Vec<_> =

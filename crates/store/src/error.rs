@@ -1,3 +1,5 @@
+//! Why the store could not read or write.
+
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

@@ -1,3 +1,5 @@
+//! Shares numbered tasks among short-lived threads.
+
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{panic, thread};

@@ -37,7 +37,8 @@ use self::dispute::{Dispute, Event, Output};
 use self::examiner::{Examiner, Questions, Turns};
 use crate::{Difference, Error, Result};
 
-/// Every message is sent again until it has its effect, so one that finds the queue full is dropped.
+/// Every message is sent again until it has its effect, so one that finds the queue full is
+/// dropped.
 const EVENTS_MAX: usize = 256;
 /// How long a question waits for its answer before another follower is asked, and how often a halt
 /// is announced again.
@@ -127,8 +128,8 @@ impl Auditor {
         }
     }
 
-    /// While there is one, the node must take no transactions. While it is [`Alarm::Damaged`], it must
-    /// not answer clients either.
+    /// While there is one, the node must take no transactions. While it is [`Alarm::Damaged`], it
+    /// must not answer clients either.
     pub fn alarm(&self) -> Option<Alarm> {
         self.alarm.borrow().clone()
     }

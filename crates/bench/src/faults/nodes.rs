@@ -34,7 +34,8 @@ pub(super) struct Node {
     recorder: Arc<Recorder>,
 }
 
-/// Makes a devnet in `dir` on the built-in genesis, with proxies between its nodes. None is started.
+/// Makes a devnet in `dir` on the built-in genesis, with proxies between its nodes. None is
+/// started.
 pub(super) async fn create(
     options: &Options,
     dir: &Path,

@@ -28,7 +28,8 @@ pub struct Death {
 }
 
 impl Children {
-    /// Call it on the main thread: the kernel signals the nodes when the thread that started them ends.
+    /// Call it on the main thread: the kernel signals the nodes when the thread that started them
+    /// ends.
     pub fn start(cluster: &OperatorFolder, roster: &Roster) -> Result<Self> {
         let program = std::env::current_exe().context("cannot find this program's file")?;
         let mut children = Self(Vec::new());

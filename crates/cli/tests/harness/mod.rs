@@ -1,5 +1,5 @@
-//! Runs the real `forewarn` binary for tests: a devnet in a temporary folder, on ports that no other
-//! test has. Everything here panics on failure, and every process ends with its [`Devnet`].
+//! Runs the real `forewarn` binary for tests: a devnet in a temporary folder, on ports that no
+//! other test has. Everything here panics on failure, and every process ends with its [`Devnet`].
 #![allow(dead_code, reason = "each test program uses a part")]
 
 mod ports;

@@ -18,8 +18,8 @@ use super::{CallError, Result, Sandbox};
 use crate::environment::transaction_env;
 use crate::writes::net_writes;
 
-/// What one sandbox's traces may record. Gas does not bound it: a few hundred gas can pass a megabyte to a
-/// call, and the opcode logger copies the stack at every step.
+/// What one sandbox's traces may record. Gas does not bound it: a few hundred gas can pass a
+/// megabyte to a call, and the opcode logger copies the stack at every step.
 const TRACE_BYTES_MAX: usize = 32 << 20;
 /// Roughly what a tracer keeps for a step or a call, besides its data.
 const RECORD_BYTES: usize = 256;

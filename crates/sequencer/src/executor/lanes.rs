@@ -96,7 +96,8 @@ impl<T> Lanes<T> {
         id
     }
 
-    /// Joins lanes that one candidate depends on. They share no planned key, so either may go first.
+    /// Joins lanes that one candidate depends on. They share no planned key, so either may go
+    /// first.
     pub fn merge(&mut self, ids: &[LaneId]) -> Option<LaneId> {
         let into = *ids.iter().max_by_key(|id| self.lanes[id].planned.len())?;
         for id in ids.iter().filter(|id| **id != into) {

@@ -2,7 +2,8 @@
 //!
 //! The key is `(s / r)·R - (hash / r)·G`. Every scalar is made odd and written in odd digits, so no
 //! digit is zero and all eight lanes can take the same steps. An odd `k` with `|k| < 2^bits` is
-//! stored as `(k + 2^bits - 1) / 2`: each w-bit group n of that stands for the digit `2n - (2^w - 1)`.
+//! stored as `(k + 2^bits - 1) / 2`: each w-bit group n of that stands for the digit
+//! `2n - (2^w - 1)`.
 
 use alloy_primitives::{U256, U512, uint};
 
