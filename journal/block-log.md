@@ -2,7 +2,7 @@
 
 The log is the only write-ahead log and is kept for ever: about a terabyte a day at 20,000 payments
 a second. Its sync is on every receipt's path, on five nodes at once. We wrote our own because the
-log crates index every entry in memory (shared/MEASURED.md).
+log crates index every entry in memory.
 
 All figures are from a shared 32-core virtual machine, on ext4 without a journal.
 
@@ -60,7 +60,7 @@ The usual test, "a bad record followed by a good one is damage", is wrong under 
 pages of one write can reach the disk in any order. So each record says how many records came before
 it in its write, and only a good record of a *later* write proves damage. A flipped bit in the very
 last write still looks torn. That is safe only because consensus distrusts every start
-(old-and-empty-disks.md). For the same reason a node may cut real damage in its last segment and
+([old-and-empty-disks.md](old-and-empty-disks.md)). For the same reason a node may cut real damage in its last segment and
 carry on, while `verify` reports it.
 
 ## No thread for the core

@@ -9,6 +9,9 @@ thread finishes what has ended, at most once a tick. Starts are spaced at 1/IOPS
 flight is latency × IOPS by Little's law, and needs no cap of its own. Everything else waits in priority queues. The
 schedule runs in virtual time, so a thread that wakes late delays completions but loses no capacity.
 
+Speculation workers now finish their own reads from this schedule ([follower-cost.md](follower-cost.md)). The figures
+below are for reads that the disk's thread finishes.
+
 ## The tick
 
 `cargo run --release -p forewarn-disk --example measure`: `io2`, 4 KiB reads from the page cache, a 3 µs callback that

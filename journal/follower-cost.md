@@ -40,6 +40,9 @@ decoder for a page's prefixes. Nothing here was measured at 60,000 a second, or 
 | Eviction in groups of 8 (ns to bring a key into a full 680 MiB cache, one thread) | 1,120-1,200 | 710-840 |
 | Two API threads, not four (one call a request, three look-ups; three pairs) | 140, 239, 208 | 117, 178, 213 |
 
+In the table's order, these are commits 26baddd, 968d5a3, 09eb3bd, e6f8353, f0ea7d3 and 391164c. The loser of each row is
+that commit's parent.
+
 **Polling.** Workers already napped and polled for values. Now they poll the disk's schedule, in a
 lane of their own, and do the read, the checksum and the fill themselves. The disk threads fell from
 55 to 2-4, and workers took over the real work. The model is untouched: all lanes share one queue and
@@ -89,7 +92,7 @@ interval and real fsyncs, which on this shared device took 2.5 ms at the median 
 
 The gateway refused newcomers once its oldest submission was 400 ms old. That bounds the queue at 400
 ms of *arrivals*, which a starved node needs many seconds to work off: one run had refusals at p99
-5.8 s. Now both ends of the queue refuse the oldest instead, down to 100 ms. Later runs, as busy but
+5.8 s. Now both ends of the queue refuse the oldest instead, down to 100 ms (commit 828691c). Later runs, as busy but
 not under control, had refusals at p99 140-530 ms. A failover does not touch this queue. Time spent in
 the kernel's socket buffers, or on the link to a starved leader, is still not bounded by it.
 

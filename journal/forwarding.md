@@ -14,6 +14,8 @@ double payment. Three interleavings produce one. All were found by reasoning, be
 
 ## Options
 
+Only the chosen ones were built. The rest is reasoned.
+
 | For | Option | Verdict |
 |---|---|---|
 | 1 | The leader drops a copy whose hash is in flight | A verdict already on its way still answers the wrong copy, so it needs attempt numbers too, and a table on the hot path |

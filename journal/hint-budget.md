@@ -36,7 +36,7 @@ only standing queue is the first one, where a refusal has cost nothing.
 | Refuse when backlog ÷ recent rate passes the limit | After a quiet spell the recent rate is tiny, and any batch is refused (reasoned; a unit test keeps the case) |
 | Both: the queue has stood for 250 ms, so the recent rate is the capacity | Chosen |
 
-The first version forgot that it was overloaded whenever one job passed quickly, and gave another 250 ms of patience.
+The first version (before commit fef0edd) forgot that it was overloaded whenever one job passed quickly, and gave another 250 ms of patience.
 Accepted p99 at twice the ceiling was 400-450 ms in three of four runs. It now stays wary for a second after each refusal,
 and the same scenario gave 160-184 ms.
 

@@ -9,6 +9,8 @@ slowing the newest reads or keeping much more per payment.
 | A second table of old values | 62 bytes a write, so 310 a payment | The same |
 | **Postings into the write sets** | 55 bytes a payment, transaction and log indexes included | A real `pay` run |
 
+The two losers were throwaway trials, and their code was not kept.
+
 The log already holds every old value. So the index says only "a key with this tag was written in this block", and the
 value at N is the old value in the first such block after N, or else the newest value.
 

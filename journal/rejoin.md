@@ -65,7 +65,7 @@ the cores that others used:
 | Over 16 | 21 of 102 | 74 of 155 |
 
 The copy never reached its 200 MiB a second; the best stretches were 165. The runs cannot say how
-much reading ahead gained. No other rate was tried.
+much reading ahead (commit 73ad93f; its parent copies one chunk at a time) gained. No other rate was tried.
 
 In the first run the node applied 32,000 blocks, 3 million payments, in 12 s: about thirteen times
 the rate at which they are made, and at most 130 MB of log a second. The scan did 11.5 million

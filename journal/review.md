@@ -25,7 +25,7 @@ Witnessed hints have [their own section](witnessed-hints.md#independent-review).
 - **Coroutine stacks take two mappings each.** With 16 workers, every gateway and warmer thread at its 1,024 would pass
   Linux's default `vm.max_map_count` of 65,530, and abort. That needs all 32 threads to have peaked.
 - **A speculation that is abandoned keeps its EVM memory** in the idle pool, however much gas it burned.
-- **"On the curve" does not check the scalars** in `recovery`: a wrong digit or parity gives a valid point. That part rests
+- **"On the curve" does not check the scalars** in `signatures`: a wrong digit or parity gives a valid point. That part rests
   on the reasoning below, the tests, and the audit's use of libsecp256k1.
 
 ## Checked, and nothing found
@@ -35,7 +35,7 @@ Witnessed hints have [their own section](witnessed-hints.md#independent-review).
 | Executor | Every lane is runnable or blocked on a live ticket, through merges. Plans name live lanes. Holds are released. A packed value is used only while later writes are remembered. `BLOCKHASH` cannot wait for ever |
 | Driver, warmers, admission | Each job leaves the window and the backlog exactly once. Returned candidates wake a warmer. A dead worker's reads are finished by the disk's thread |
 | Refusals | Rounds leave one live copy. Verdicts on state wait for a later commit. The sequencer is gone before a successor's block is applied |
-| `recovery` | The limb bounds of `carry`, `reduce`, `negated` and `values`; the parity fix-ups of the split; odd digits; z = 0 is absorbing |
+| `signatures` | The limb bounds of `carry`, `reduce`, `negated` and `values`; the parity fix-ups of the split; odd digits; z = 0 is absorbing |
 | revm 43 | `catch_error`, `discard_tx` and `finalize` leave nothing behind. See the fuzz run below |
 | fsync | After a failure the log truncates and rewrites, and the store writes a new part, so neither trusts a second fsync. Part names are synced before the manifest, and renames after their contents |
 | The store's write buffer | Alignment, bounds, publication order, and readers on a replaced node |

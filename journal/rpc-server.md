@@ -49,11 +49,11 @@ it, at 10-14 foreign cores. Five more runs, with 26-28 foreign cores, refused pa
 
 We guessed that copying and writing megabytes on the server's threads was the cause, and made replies go out in slices. The
 table shows no gain. It stays because a small node has one server thread, not four, and because it halves a large reply's
-memory; that is reasoned. The version that copies is the parent of "Send large results without copying them".
+memory; that is reasoned. The version that copies is commit fef0edd.
 
 ## The slowest methods
 
-`scripts/time-api.mjs` on a 20 GB chain of 17,716 blocks:
+`scripts/time-api.mjs` on a 20 GB chain of 17,716 blocks. The changes are commits 36eadf6 and c67ec46:
 
 | Method | Cause | Change | Before | After |
 |---|---|---|---|---|

@@ -34,7 +34,7 @@ their reads were wasted: 1,498 reads, against 1,032 when every miss plans. It wa
 its own lane. Those lanes then spoiled each other's plans for ever, and 9 of 1,000 calls ran out of attempts. A front now
 sees the other lanes' plans, and joins them.
 
-**Scouting transactions whose hint was merely wrong.** With `--hint-fault wrong` on `heavy`, the leader stalled: 0
+**Scouting transactions whose hint was merely wrong** (commit 36eadf6). With `--hint-fault wrong` on `heavy`, the leader stalled: 0
 receipts a second and 93% of reads wasted. Every transaction reached the scouts with eight cold reads to go, and nothing
 was scored until something was applied. My reading, which I did not trace, is that they merged into one lane whose reads
 evicted each other. A transaction that was only hinted now goes back to a warmer on its first miss, and the hint is

@@ -1,0 +1,50 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what went wrong. Figures are as they
+were when the decision was made, mostly on a busy machine. The current ones are in [docs/](../docs/performance.md).
+
+A loser's code is under [experiments/](../experiments) or at the commit named. "Reasoned" means that it was never built.
+"The trials" were throwaway programs, run before "the design", which is the plan that the work started from. Neither is in
+this repository. Quillmark is the payment network that it was planned for: 30 million wallets and 400 GB of state.
+
+| A payment's path | Decision |
+|---|---|
+| [rpc-server](rpc-server.md) | A server of our own on hyper, not jsonrpsee; reads kept away from payments |
+| [load-balancer](load-balancer.md) | `latest` asks the leader, and a filter's id names its node |
+| [sender-recovery](sender-recovery.md) | Eight signatures at once, with libsecp256k1 as the authority |
+| [follower-cost](follower-cost.md) | Workers finish their own reads, and look keys up in groups |
+| [forwarding](forwarding.md) | Rounds, so that "refused" stays true across a failover |
+| [hint-budget](hint-budget.md) | Trust by follower and by position; when admission refuses |
+| [witnessed-hints](witnessed-hints.md) | Using a follower's reads without trusting them, and why that is sound |
+| [execution](execution.md) | One EVM that is built once; coroutines, not retries, for cold keys |
+| [scout](scout.md) | Scouts and lanes, for cold keys that a hot value picks |
+
+| The chain | Decision |
+|---|---|
+| [block-format](block-format.md) | A compact encoding under zstd, and what a block's hash covers |
+| [state-commitment](state-commitment.md) | A lattice hash, not a Merkle trie |
+| [history](history.md) | Old state from postings into write sets, not from versions |
+| [audit](audit.md) | Followers execute a share of the blocks again; replay in parallel |
+| [genesis-import](genesis-import.md) | Streaming a state that does not fit in memory |
+
+| Replication | Decision |
+|---|---|
+| [consensus](consensus.md) | A Raft of our own without I/O, not openraft |
+| [commit-quorum](commit-quorum.md) | Commit on the leader and four followers |
+| [old-and-empty-disks](old-and-empty-disks.md) | No node trusts its disk after a start |
+| [block-log](block-log.md) | Plain appends, a footer in each segment, and no thread for the core |
+| [rejoin](rejoin.md) | Copy a follower's files, then start as an old disk |
+| [operations](operations.md) | An operator's certificate, restart in place, and backup as a rejoin |
+
+| Storage | Decision |
+|---|---|
+| [storage-engine](storage-engine.md) | Immutable hash-sorted runs, not RocksDB |
+| [coherence](coherence.md) | A lease for each key, so that no fill is stale |
+| [eviction](eviction.md) | S3-FIFO that a flood of hints cannot steer |
+| [disk-model](disk-model.md) | A clockless schedule that stands in for cloud volumes |
+
+| Checking | Decision |
+|---|---|
+| [benchmark](benchmark.md) | Presignatures, a model without an EVM, and how `pay` was calibrated |
+| [fault-testing](fault-testing.md) | Judging real processes by the final chain, and the bugs that it found |
+| [review](review.md) | What a model that wrote none of the code found in it |
