@@ -11,6 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::B256;
 use crossbeam_channel::Receiver;
+use foldhash::HashMap;
 use forewarn_block::Block;
 use forewarn_disk::Priority;
 use forewarn_evm::Unavailable;
@@ -48,8 +49,10 @@ const BEACON_INTERVAL: Duration = Duration::from_millis(100);
 /// Under load the executor naps between bursts, so that nobody pays to wake it.
 const NAP: Duration = Duration::from_micros(100);
 const IDLE_WAIT: Duration = Duration::from_millis(10);
-/// Steps between looks at the clock.
-const STEPS_PER_TURN: usize = 16;
+/// How long the executor works before it looks at its inputs and its open block again.
+const TURN: Duration = Duration::from_micros(250);
+/// Contracts whose code the executor keeps at hand.
+const CODES_MAX: usize = 256;
 /// Times that a transaction is warmed as wide before it is refused: its keys keep changing.
 const WIDE_ROUNDS_MAX: u8 = 4;
 
@@ -73,6 +76,7 @@ pub(crate) fn start(
     head: Arc<Block>,
 ) -> std::io::Result<()> {
     let run = move || {
+        (shared.options.raise_priority)();
         let now = Instant::now();
         let driver = Driver {
             executor: Executor::new(
@@ -89,6 +93,7 @@ pub(crate) fn start(
                 notices: Batch::default(),
                 refusals: Batch::default(),
                 chores: Chores::default(),
+                codes: HashMap::default(),
                 unapplied: VecDeque::new(),
                 first_block: head.number() + 1,
                 cut_at: now,
@@ -133,6 +138,7 @@ impl Driver {
             self.clock = self.clock.max(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
             self.executor.tick(self.clock, &mut self.host);
             let worked = !self.is_paused(now) && self.work();
+            self.host.shared.warmed.store(self.warmed.len(), Relaxed);
             self.publish(Instant::now());
             if worked {
                 continue;
@@ -174,11 +180,9 @@ impl Driver {
 
     /// Takes a few steps. Returns whether there was anything to do.
     fn work(&mut self) -> bool {
-        // With warming off a single step can outlast a block.
-        let steps =
-            if self.host.shared.options.warming == Warming::Off { 2 } else { STEPS_PER_TURN };
+        let end = Instant::now() + TURN;
         let (mut worked, mut entered, mut departed, mut admitted) = (false, 0, 0, None);
-        for _ in 0..steps {
+        while Instant::now() < end || !worked {
             if !self.executor.step(&mut self.host) {
                 let Some(candidate) = self.warmed.pop_front() else { break };
                 self.look_ahead();
@@ -261,6 +265,8 @@ struct Surroundings {
     /// Refusals since the last cut.
     refusals: Batch,
     chores: Chores,
+    /// Code never changes, and every warmer contends for its lock in the cache.
+    codes: HashMap<Key, Value>,
     /// The number of each block that is cut but not applied, and when it was cut.
     unapplied: VecDeque<(u64, Instant)>,
     first_block: u64,
@@ -281,12 +287,24 @@ impl Host for Surroundings {
     type Tag = Box<Notes>;
 
     fn resident(&mut self, key: &Key) -> Option<Value> {
+        if matches!(key, Key::Code(_))
+            && let Some(code) = self.codes.get(key)
+        {
+            return Some(code.clone());
+        }
         let state = self.shared.ledger.state();
-        match self.shared.options.warming {
+        let value = match self.shared.options.warming {
             Warming::Off => state.load_blocking(*key, Priority::Needed).ok(),
             // Only an attempt that stands is a real use, and a sealer reports those.
             Warming::Hints | Warming::Own => state.resident(key, Use::Speculative),
+        }?;
+        if matches!(value, Value::Code(_)) {
+            if self.codes.len() == CODES_MAX {
+                self.codes.clear();
+            }
+            self.codes.insert(*key, value.clone());
         }
+        Some(value)
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {

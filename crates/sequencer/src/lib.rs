@@ -75,6 +75,9 @@ pub struct Options {
     pub warming: Warming,
     /// The most threads that recover senders and warm.
     pub warmers: usize,
+    /// Lets the calling thread run ahead of the node's others. On a busy leader the executor would
+    /// otherwise spend a quarter of its time waiting for a core.
+    pub raise_priority: fn(),
 }
 
 /// What the pipeline's threads share.
@@ -90,6 +93,8 @@ struct Shared {
     warmers: OnceLock<Weak<Pool>>,
     /// Jobs between admission's queue and the executor.
     warming: AtomicUsize,
+    /// Those of them that are warm, and only wait for the executor.
+    warmed: AtomicUsize,
     /// The record of the leader's own speculation.
     own_trust: Trust,
     /// Unbounded as a channel. `warming` and [`job::Charge`] bound what can be in it.
@@ -141,6 +146,7 @@ impl Sequencer {
             wide: Returns::new(WIDE_QUEUED_MAX),
             warmers: OnceLock::new(),
             warming: AtomicUsize::new(0),
+            warmed: AtomicUsize::new(0),
             own_trust: Trust::new("self"),
             to_executor,
             sealed: Sealed::default(),

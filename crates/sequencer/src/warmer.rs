@@ -32,6 +32,8 @@ use crate::trust::Call;
 const WINDOW: usize = 2048;
 /// The same for an executor that blocks on each read, for which that would be seconds of work.
 const WINDOW_BLOCKING: usize = 32;
+/// Warm jobs that may wait for the executor. More would only let their packs grow stale.
+const WARMED_MAX: usize = 384;
 /// No job is started while a new read would queue for longer than this. The disk stays busy, and
 /// the real queue forms at admission.
 const DISK_BACKLOG_MAX: Duration = Duration::from_millis(3);
@@ -259,7 +261,9 @@ impl Work for Warmer {
         let shared = self.shared.clone();
         let short: Vec<_> = std::iter::from_fn(|| shared.short.pop()).take(count).collect();
         let window = if shared.options.warming == Warming::Off { WINDOW_BLOCKING } else { WINDOW };
-        let has_room = short.is_empty() && shared.warming.load(Ordering::Relaxed) < window;
+        let has_room = short.is_empty()
+            && shared.warming.load(Ordering::Relaxed) < window
+            && shared.warmed.load(Ordering::Relaxed) < WARMED_MAX;
         let (jobs, stale) = if has_room {
             shared.admission.take(count, Instant::now())
         } else {

@@ -12,6 +12,7 @@ mod holds;
 mod lanes;
 mod packed;
 mod pending;
+mod written;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -5,40 +5,33 @@
 //! for the sake of [`Packed`](super::Packed) values.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 use std::mem::take;
 use std::time::Duration;
 
 use alloy_consensus::Transaction as _;
-use foldhash::HashMap;
 use forewarn_block::Included;
 use forewarn_types::{BlockEnv, Key, Transaction, Value, Write};
 
 use super::Cut;
+use super::written::Written;
 
 /// A block ends once it has passed this size, by a rough count.
 const BLOCK_BYTES_MAX: usize = 1 << 20;
 
-struct Written {
-    value: Value,
-    block: u64,
-    /// Its place in that block's writes.
-    index: usize,
-}
-
 pub(super) struct Pending {
     gas_limit: u64,
-    written: HashMap<Key, Written>,
-    /// The keys of each block that is cut and not forgotten, oldest first.
-    remembered: VecDeque<(u64, Vec<Key>)>,
-    remembered_keys: usize,
+    written: Written,
+    /// Each block that is cut and not forgotten, oldest first, and where its entries end.
+    remembered: VecDeque<(u64, u64)>,
     remembered_keys_max: usize,
     forgotten_through: u64,
     // The open block.
     number: u64,
     timestamp_ms: u64,
     transactions: Vec<Included>,
+    /// In step with the entries of `written` from `first_entry` on.
     writes: Vec<Write>,
+    first_entry: u64,
     gas_used: u64,
     bytes: usize,
 }
@@ -52,22 +45,23 @@ impl Pending {
     ) -> Self {
         Self {
             gas_limit,
-            written: HashMap::default(),
+            written: Written::default(),
             remembered: VecDeque::new(),
-            remembered_keys: 0,
+
             remembered_keys_max,
             forgotten_through: head,
             number: head + 1,
             timestamp_ms: head_timestamp_ms,
             transactions: Vec::new(),
             writes: Vec::new(),
+            first_entry: 0,
             gas_used: 0,
             bytes: 0,
         }
     }
 
     pub fn get(&self, key: &Key) -> Option<&Value> {
-        self.written.get(key).map(|written| &written.value)
+        self.written.get(key)
     }
 
     /// Every write of a later block is here.
@@ -111,17 +105,9 @@ impl Pending {
         self.gas_used += included.outcome.gas_used;
         self.transactions.push(included);
         for write in writes {
-            let written =
-                Written { value: write.new.clone(), block: self.number, index: self.writes.len() };
-            match self.written.entry(write.key) {
-                Entry::Occupied(mut entry) if entry.get().block == self.number => {
-                    self.writes[entry.get().index].new = write.new;
-                    entry.get_mut().value = written.value;
-                }
-                entry => {
-                    entry.insert_entry(written);
-                    self.writes.push(write);
-                }
+            match self.written.set(write.key, write.new.clone(), self.first_entry) {
+                Some(entry) => self.writes[(entry - self.first_entry) as usize].new = write.new,
+                None => self.writes.push(write),
             }
         }
     }
@@ -134,8 +120,8 @@ impl Pending {
         let transactions = take(&mut self.transactions);
         self.writes.reserve(writes.len());
         self.transactions.reserve(transactions.len());
-        self.remembered_keys += writes.len();
-        self.remembered.push_back((self.number, writes.iter().map(|write| write.key).collect()));
+        self.first_entry = self.written.end();
+        self.remembered.push_back((self.number, self.first_entry));
         writes.retain(|write| write.old != write.new);
         let cut =
             Cut { env: self.fixed_env(), timestamp_ms: self.timestamp_ms, transactions, writes };
@@ -146,18 +132,11 @@ impl Pending {
     }
 
     pub fn committed(&mut self, number: u64) {
-        while let Some((block, keys)) = self.remembered.pop_front_if(|(block, _)| {
-            *block <= number && self.remembered_keys > self.remembered_keys_max
-        }) {
-            self.remembered_keys -= keys.len();
+        while self.written.len() > self.remembered_keys_max
+            && let Some((block, end)) = self.remembered.pop_front_if(|(block, _)| *block <= number)
+        {
+            self.written.forget_before(end);
             self.forgotten_through = block;
-            for key in keys {
-                if let Entry::Occupied(entry) = self.written.entry(key)
-                    && entry.get().block == block
-                {
-                    entry.remove();
-                }
-            }
         }
     }
 }
