@@ -69,7 +69,7 @@ fn one_wrong_slot_fails_the_run() {
 fn true_witnesses_fill_the_leaders_cache_and_forged_ones_change_nothing() {
     let report = report(
         "--workload heavy --beside contended:100 --warm-up 1 --seconds 2 --cache 2MiB --replay \
-         --hint-fault forged --devnet=--witness-share=0.125",
+         --hint-fault forged",
     );
     assert_checked(&report);
     let counters = report["phases"][0]["costs"]["leader_counters"].as_object().unwrap();

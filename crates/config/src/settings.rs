@@ -175,8 +175,9 @@ fn default_cache() -> ByteSize {
     ByteSize::gib(1)
 }
 
+/// Leaves room for 128 MiB of sums in a cache of 1 GB, as well as in one of 1 GiB.
 fn default_witness_share() -> f64 {
-    0.0
+    0.14
 }
 
 fn default_audit_share() -> f64 {
