@@ -19,9 +19,9 @@ pub mod model;
 mod plot;
 mod rejoin;
 mod report;
+mod run;
 mod scenario;
 pub mod scratch;
-mod session;
 mod system;
 pub mod wallets;
 pub mod workload;
@@ -54,7 +54,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut reports = Vec::new();
     for variant in args.variants()? {
         let world = Arc::new(World::new(variant.options.recipe()));
-        let report = session::measure(&variant, world, &home, states)?;
+        let report = run::measure(&variant, world, &home, states)?;
         print!("{report}");
         reports.push(report);
     }

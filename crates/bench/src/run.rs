@@ -41,7 +41,7 @@ pub(crate) fn measure(
 ) -> Result<Report> {
     let options = &variant.options;
     if !options.endpoints.is_empty() {
-        return Session::new(options, world, None)?.run(&variant.name);
+        return Run::new(options, world, None)?.drive(&variant.name);
     }
     let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let state = cluster::import(&binary, &world, states)?;
@@ -89,7 +89,7 @@ fn measure_on(
     let (state_bytes, bytes_before) =
         (system::stored_bytes(&first.join("genesis")), system::stored_bytes(&first));
 
-    let mut report = Session::new(options, world, Some(&mut cluster))?.run(&variant.name)?;
+    let mut report = Run::new(options, world, Some(&mut cluster))?.drive(&variant.name)?;
 
     let witnesses = witnesses(&cluster)?;
     drop(cluster);
@@ -123,7 +123,7 @@ fn give_leader_cores(cluster: &Cluster, count: usize) -> Result<()> {
     Ok(system::pin(std::process::id(), rest)?)
 }
 
-struct Session<'a> {
+struct Run<'a> {
     options: &'a Options,
     world: Arc<World>,
     cluster: Option<&'a mut Cluster>,
@@ -135,7 +135,7 @@ struct Session<'a> {
     rejoin: Option<Rejoin>,
 }
 
-impl<'a> Session<'a> {
+impl<'a> Run<'a> {
     fn new(
         options: &'a Options,
         world: Arc<World>,
@@ -163,7 +163,7 @@ impl<'a> Session<'a> {
         Ok(Self { options, world, cluster, load, probe, phases, series, failover: None, rejoin })
     }
 
-    fn run(mut self, name: &str) -> Result<Report> {
+    fn drive(mut self, name: &str) -> Result<Report> {
         let (options, seed) = (self.options, self.load.settings().seed);
         println!("{name}: {}, traffic seed {seed}", self.world.recipe.name());
         if let Some(start) = options.start_at {
