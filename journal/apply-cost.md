@@ -1,0 +1,55 @@
+# What every node pays to apply a payment
+
+**Problem.** With nine nodes on one machine, total CPU binds. A profile of `pay` at 30,000 a second gave, in µs a
+payment over all nodes: applier 55, merges 28, flushes 13, links 41, log writer 19, sealers 19, of about 400.
+
+**Method.** The machine was swamped throughout (load 100-280 on 32 cores), and one binary's cost varied by half between
+runs. So figures are `perf` samples by symbol at equal rates, where possible from two clusters running at the same
+time. They show which way a change went, not what it is worth on a quiet machine. No throughput was compared.
+
+## Kept
+
+| Change | Before | After | Samples taken at |
+|---|---|---|---|
+| Transaction hashes eight at a time | 287 | 75 | 15,000 a second, 3 s, one run after the other |
+| Prefetch the cache's index and entries, 32 writes at a time | 803 | 204 | The same, with huge pages |
+| Recent transactions in chains through the blocks, with no removal | 118 | under 20 | The same |
+| The same prefetch for the sealers' uses, with addresses gathered under the locks and prefetched after | 192 | under 80 | 10,000 a second, 4 s, side by side |
+
+One Keccak permutation takes 27 ns a lane with AVX-512 and 112 ns with AVX2 (best of 200, both on this machine), against
+about 400 ns for the library's assembly in the profile. The lanes are plain arrays that the compiler vectorises.
+
+Flushes and merges, by `cargo run --release -p forewarn-store --example write_cost` (on tmpfs, before a change to how
+it makes keys), in µs a payment on one node, side by side:
+
+| | Runs |
+|---|---|
+| Before | 3.79, 3.50, 3.23; later 3.07, 3.49, 3.03, 3.76 |
+| Radix sort of postings, varints without branches, a second step of prefetch in the buffer's chains | 2.64, 3.49, 3.39; later 2.69, 2.77, 2.83, 3.03 |
+
+That is about 12%, and the ranges overlap. Sorting alone went from 480 samples to under 200.
+
+## Wrong guesses
+
+- **That prefetching would hide the cache's misses.** It did with huge pages. The heap then moved to small ones
+  ([memory](memory.md)), and the applier's share came back to 17%, against 28% at first. The samples sat on the unlock
+  after each prefetch, so prefetches moved outside the locks. For the applier that gave only 232 to 218: the samples
+  moved onto the prefetch itself, about 55 ns each, which we take to be the page walk.
+- **That merging was slow for its branches.** What is left is one chain of dependent steps for each record: choose a
+  run, decode its next record, choose again. Finding ties in the same pass as the least key, with everything inlined,
+  gave 2.89-3.42 µs, no better, and was dropped.
+- **That skipping absent keys after prefetching was free.** It made prefetching part of the lease protocol, and the
+  exhaustive interleaving tests ran for over a minute. Prefetching now only tries each lock, and decides nothing.
+
+## Reasoned, not built
+
+- **Lazier merges.** Eight runs at a time instead of four would save about 4 µs for entries, and add nearly as much in
+  filter probes, since both the follower and the leader look up each cold key. Doubling the write buffers would save
+  about 3 µs, and double both the bursts and the replay after a crash.
+- **Links and the log writer** cost by the block, not by the payment. At 250 blocks a second, `schedstat` showed 220 µs
+  a block in each log writer, and about 200 µs on the links for each follower: 0.9 of a core in all, or 13 µs a payment at
+  70,000 a second. The block interval moves that more than any saving of copies could.
+- **SipHash** is 13 calls a payment on each node, about 3.5 µs in all. Places are part of the stored state, and both
+  places and tags must resist grinding, so it stays.
+
+The lattice on AVX2 is in [the state commitment](state-commitment.md).

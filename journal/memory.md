@@ -1,0 +1,58 @@
+# Resident memory
+
+**Problem.** A node should stay within its `cache` setting plus 1 GB, and preferably plus 0.5. With a 1 GiB cache the
+leader took 2-3.3 GiB.
+
+**Decision.** mimalloc on small pages. It meets the first bound, misses the second under overload, and costs about 5% of
+CPU against huge pages on a machine that has them to spare. The machine was swamped throughout (load 60-280 on 32
+cores), so memory figures are firm and CPU figures are not. [An earlier trial](execution.md#the-allocator) agrees.
+
+## Allocators
+
+One binary with each allocator preloaded, nine nodes, `pay`, and a 1 GiB cache that stays mostly empty. Huge pages make
+its whole table, about 0.8 GiB, resident at once. Each group of rows ran at the same time. CPU is µs a payment.
+
+| Offered a second | Allocator | Peak MiB, leader / follower | CPU, leader / follower |
+|---|---|---|---|
+| 7,000 | mimalloc, huge pages | 1,636 / 1,410 | 199 / 59 |
+| | **mimalloc, small pages** | 554 / 430 | 211 / 63 |
+| | jemalloc, huge pages, 4 arenas | 1,149 / 1,060 | 204 / 63 |
+| 10,000 | mimalloc, huge pages | 1,913 / 1,450 | 146 / 42 |
+| | The same, never purging | 2,295 / 1,520 | 151 / 43 |
+| | The same, never purging, and built with `MI_ENABLE_LARGE_PAGES=0` | 1,571 / 1,280 | 153 / 42 |
+| 12,000, twice | **mimalloc, small pages** | 674 / 495; 695 / 490 | 178 / 62; 175 / 52 |
+| | Huge pages, `MI_ENABLE_LARGE_PAGES=0` | 1,136 / 910; 1,242 / 970 | 195 / 88; 176 / 57 |
+
+Much of the waste is mimalloc's 4 MiB pages for objects of 84-512 KiB: one for each size in each of 120-140 threads.
+Without them, huge pages looked like the answer, until the last group. A thread that first touches a huge page waits
+while the kernel finds and clears one, and in the first of those runs the applier took over four times its usual samples.
+
+## Huge pages only where they pay
+
+| Attempt | Saved | Cost | Verdict |
+|---|---|---|---|
+| A thread that promotes stretches which are three quarters resident (commit 8b74bf0) | A third of the write buffer's insertion, and nothing visible in total | 1,027 of 28,667 samples at 13,000 a second, and 20-30 MiB. Only a third of the heap stayed promoted | Reverted |
+| `MADV_COLLAPSE` on the cache's indexes, as one table, and on reused write buffers | About 250 of 22,000 samples | Atomic cells, and an `unsafe` call | Not kept: 1% is within the noise |
+| Never purging, on small pages | Nothing | 25-60 MiB | Not kept |
+
+## Under overload
+
+Four nodes on `gp3`, `pay` with 20 M slots offered at 45,000 a second for 100-110 s. MiB over the four nodes:
+
+| Cache | Served a second | After 20 s | At the end |
+|---|---|---|---|
+| 1 GiB, 72% full at the end | 33,000 | 725-793 | 1,283-1,410, level for the last 20 s |
+| 128 MiB | 25,000 | 478-504 | 722-841 |
+| 128 MiB, starved of CPU, refusals taking 14 s | 17,000 | 520 on one node | 1.0 GiB at most |
+| 128 MiB, purging at once | 23,900 | 584-652 | 679-843 |
+| 128 MiB, `MI_ENABLE_LARGE_PAGES=0` | 23,000 | 665-727 | 766-851 |
+
+So a node takes 0.6-0.9 GiB beyond what its cache holds, of which 192 MiB is recent blocks. **It is not shown to be flat.**
+With the small cache, nodes were still gaining up to 2 MiB a second at the end. Page faults on one node came from small
+objects on the API and gateway threads, and from the applier. That fits queues that reach new peaks and leave the heap
+fragmented, but a leak has not been ruled out, and no run was longer than two minutes.
+
+## The store's idle share
+
+The store's third of the cache is mostly unused at first. Lending it to the entries was not built: their tables are
+sized once and never shrink, so the memory could not be given back as filters and indexes grow into it.
