@@ -38,5 +38,5 @@ So a worker takes less than a full batch at most once in 0.7 ms. An idle node ad
 
 ## A wrong guess
 
-I expected the gain to show everywhere. On a clean host of another processor generation the same commit changed nothing
+I expected the gain to show everywhere. On a clean Zen 3 host the same commit changed nothing
 (leader 221-233 µs a payment against 208-229 before). The wide path needs IFMA: Intel from Ice Lake, AMD from Zen 4.

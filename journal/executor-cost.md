@@ -1,0 +1,44 @@
+# The executor's cost
+
+## The problem
+
+The executor is the one stage that cannot be spread over cores. It took 18 µs a `pay` payment in the first profile, which
+caps the ledger at 55,000 a second, below the burst. revm itself was under half of that. A quarter was `State::resident`:
+eleven look-ups, each a lock and two or three lines that another core had just written.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Prefetch the cache's lines a candidate ahead | Not built. The addresses are behind the shard's lock, and that is itself the miss |
+| Warmers pack the values that they saw, and the executor checks them against its own recent writes | Chosen (c583732). `resident` fell from 24% of the thread to nothing at moderate load |
+| Warmers execute, and the executor only validates read sets | Not built. It would leave about 4 µs for a payment that conflicts with nothing, but adds a whole execution to total CPU, which binds first on one machine and on eight cores. A hot account defeats it. It is the next step for a leader with many cores |
+| A vector Keccak for the `KECCAK256` opcode | At most 1 µs; dropped |
+
+A pack is a second place where a stale value could hide, so its rule is kept to one line: a pack taken after block N is used
+only while the executor still holds every write after N, and those are looked at first. The executor's tests and the
+simulation both run with packs that have gone stale.
+
+## On an eight-core leader
+
+Nine separate machines, `pay` offered at 60,000 a second, 1.6 GB of state, `io2`, receipts in each of ten seconds:
+
+| | Receipts a second | Executor, µs a payment |
+|---|---|---|
+| Before (two runs) | 32,000-48,000 | About 18, and runnable but not running 28% of the time |
+| After 8985c6a (one run) | 40,000-56,000 | About 15 |
+
+That commit made four changes together, so their shares are from the profile, not from separate runs.
+
+- The executor runs at a higher priority. Warmers that nap and wake kept landing on its core.
+- Warmers stop when 384 warm jobs wait. With 2,048 waiting, packs were too old exactly when the executor was the limit,
+  and `resident` was back at 11%.
+- Recent writes went from a map of 150-byte entries to a ring with a 16-byte index: 15% of the thread to 7%.
+- The executor keeps contracts' code itself.
+
+What is left is Keccak (19%), revm's interpreter and journal (about 30%), and copies and allocation (13%).
+
+## A wrong guess
+
+On a slower host (Zen 3, AVX2) the packs changed nothing. I blamed the two sealers and made them four. A per-thread
+reading then showed sealers and executor both with time to spare: that host runs out of cores first.

@@ -1,0 +1,42 @@
+# The main job, and why it takes several machines
+
+## The job
+
+A client sends a signed payment to any follower and gets a durable receipt. The number is receipted payments a second
+while p99 stays within 100 ms, on state twenty times the cache, on a disk that takes 500 µs a read. The customer needs
+20,000 a second, and 60,000 in bursts.
+
+Throughput alone was rejected as the number: a deep queue buys it with seconds of delay. So was gas a second, which says
+nothing about cold reads.
+
+## Why not one machine
+
+- **Durability.** A receipt must survive the loss of any four machines, so five hold every block anyway.
+- **One thread that waits is hopeless.** At 3.3 cold reads of 500 µs it manages 600 payments a second.
+- **Finding the keys costs a second execution.** The leader can do that itself (`self` mode), as reth and geth do. Hints
+  move that work, and the JSON and connections, to machines that are otherwise idle.
+- **One disk has a ceiling.** 256,000 reads a second is 77,000 `pay` payments, and 80,000 is 9,500 `heavy` ones. No
+  prefetching passes that. Followers' disks can, through [witnesses](witnessed-hints.md).
+
+Figures from elsewhere bracket the problem (from the research before the design; not measured here). MegaETH reports 55,000
+a second with all state in a terabyte of RAM. Tempo reports 20,000 with half-second blocks and state that fits in memory.
+One serial EVM thread does about 150,000 token transfers a second from memory. So a single executor is enough if it never
+waits, and we did not build parallel execution.
+
+## Where the bottleneck went
+
+| When | First limit | How we knew | What moved it |
+|---|---|---|---|
+| First run | Total CPU: 454 µs a payment over nine nodes, 88 of it signatures | `perf`, by thread | [Sender recovery](sender-recovery.md), [followers](follower-cost.md), [applying](apply-cost.md) |
+| Also | The executor: 18 µs a payment | The same profile | [The executor's cost](executor-cost.md) |
+| Nine separate machines | The executor waited for a core 28% of the time | `/proc/PID/task/TID/schedstat` | A higher priority |
+| Then | The leader's eight cores in all | 83% busy, a fifth of it the test network's tunnel | Not moved |
+
+## What we got wrong
+
+The trials before the design put a token transfer at 5-8 µs and a cold get at 7-11 µs, each alone on a thread. In the
+product the same code costs two to three times as much, because every stage runs on a different core from the last, and
+the other hyperthread is busy. Most of the speed work was about cache lines and wake-ups, not instructions.
+
+We also lost time measuring on a machine that was building and testing at once. Profiles by share stayed useful there.
+Latencies did not.
