@@ -90,8 +90,10 @@ impl Scenario {
                 add("pay", &format!("{SATURATED_PAY} --seconds 20 --series"), "hints self off");
             }
             Self::Eviction => {
-                add("honest", "--rate 60000", "self hints");
-                add("flood", "--rate 60000 --hint-fault flood", "hints");
+                // Filled at a rate that every mode carries, so that all start equally warm.
+                let load = "--fill-cache 15000 --rate 60000";
+                add("honest", load, "self hints");
+                add("flood", &format!("{load} --hint-fault flood"), "hints");
             }
             Self::HintFaults => {
                 add("honest", SATURATED_HEAVY, "self off hints");
