@@ -368,13 +368,12 @@ fn settings(options: &Options, world: &World, endpoints: Vec<Endpoint>) -> Resul
             _ => Confirm::Sync,
         }
     });
-    let (first_block, shard) = (client.head()?, options.shard);
+    let shard = options.shard;
     let mut first_nonces = vec![0; world.wallets.count() as usize];
-    if first_block > 0 {
+    if client.head()? > 0 {
         let own = || (shard.index..world.wallets.count()).step_by(shard.count as usize);
-        let block = format!("{first_block:#x}");
         let call =
-            |wallet| ("eth_getTransactionCount", json!([world.wallets.address(wallet), block]));
+            |wallet| ("eth_getTransactionCount", json!([world.wallets.address(wallet), "latest"]));
         for (wallet, nonce) in
             own().zip(ask::<U64>(&endpoints[0], &own().map(call).collect::<Vec<_>>())?)
         {
@@ -414,7 +413,6 @@ fn settings(options: &Options, world: &World, endpoints: Vec<Endpoint>) -> Resul
         threads,
         shard,
         seed: options.seed.unwrap_or_else(|| rand::random::<u32>().into()),
-        first_block,
         first_nonces,
     })
 }

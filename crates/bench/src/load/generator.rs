@@ -5,7 +5,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::{B256, hex};
+use alloy_primitives::{B256, U64, hex};
 use anyhow::Result;
 use foldhash::HashMap;
 use rand::rngs::SmallRng;
@@ -62,7 +62,7 @@ impl Generator {
             payments: vec![VecDeque::new(); settings.streams.len()],
             lookups: VecDeque::new(),
             awaited: HashMap::default(),
-            next_block: settings.first_block + 1,
+            next_block: 0,
             polling: false,
         };
         let pool =
@@ -98,6 +98,10 @@ impl Generator {
         }
         while self.tick()? {}
         Ok(())
+    }
+
+    pub fn poll_after(&mut self, block: u64) {
+        self.work.next_block = block + 1;
     }
 
     fn gap(&mut self, mean: f64) -> f64 {
@@ -193,6 +197,7 @@ impl Generator {
 
 #[derive(Deserialize)]
 struct Block {
+    number: U64,
     transactions: Vec<B256>,
 }
 
@@ -251,7 +256,8 @@ impl Work {
                 self.polling = false;
                 each_result::<Block>(&response, &[0], |_, result| {
                     let Ok(Some(block)) = result else { return };
-                    self.next_block += 1;
+                    self.next_block =
+                        self.next_block.max(block.number.to::<u64>().saturating_add(1));
                     for hash in &block.transactions {
                         if let Some(id) = self.awaited.remove(hash) {
                             self.receipted(shared, book, id, now_us);

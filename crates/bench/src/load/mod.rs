@@ -20,7 +20,7 @@ use anyhow::Result;
 pub use self::book::{Fate, Inclusion, Record};
 use self::generator::Generator;
 use crate::check::Wrong;
-use crate::client::Endpoint;
+use crate::client::{Client, Endpoint};
 use crate::wallets::Signer;
 use crate::world::World;
 
@@ -73,8 +73,7 @@ pub struct Settings {
     pub threads: u32,
     pub shard: Shard,
     pub seed: u64,
-    /// The head, and each wallet's nonce, before the load.
-    pub first_block: u64,
+    /// Each wallet's nonce before the load.
     pub first_nonces: Vec<u32>,
 }
 
@@ -111,6 +110,11 @@ impl Load {
     /// `each_second` is called with 0, 1, ... up to the phases' total length. Returns the start, on
     /// the records' clock.
     pub fn run(&mut self, phases: &[Phase], mut each_second: impl FnMut(u64)) -> Result<u64> {
+        if self.settings().confirm == Confirm::Poll {
+            // A ledger that makes empty blocks has moved on, and catching up would count as latency.
+            let head = Client::new(&self.settings().endpoints[0]).head()?;
+            self.generators.iter_mut().for_each(|generator| generator.poll_after(head));
+        }
         let start_us = self.shared.now_us();
         std::thread::scope(|scope| {
             let threads: Vec<_> = (self.generators.iter_mut())
