@@ -66,6 +66,41 @@ A plain counter would let a scout, or a hint, compute the next thousand slots wi
 hashes its own sender and amount into the hot value, so one transaction out of place changes every slot after it. The
 slot must exist (`require`), so guessing zero ends the scout's run. One payment in ten leaves the hot value alone.
 
+## Against reth
+
+reth 2.5.1, built from source without its JIT and GMP, ran in dev mode with its data in RAM and its pool and RPC limits
+raised. The load was `transfer` with a million wallets and a million slots. These are single runs of 6 to 8 s, with other
+work on the machine: 7 to 9 cores of it during Forewarn's, and an unknown but larger amount during reth's.
+
+| Ledger | Offered a second | Receipts a second | p99, ms |
+|---|---|---|---|
+| reth, one node, 200 ms blocks | 8,000 | 7,958 | 866 |
+| | 12,000 | 8,568 | 12,483 |
+| Forewarn, nine nodes, `io2` | 40,000 | 40,018 | 36 |
+| | 60,000 | 60,255 | 56 |
+| | 80,000 | 73,009 | 4% refused |
+
+reth's saturation agrees with the trial made before the design (8,700 to 9,500). Dev mode executes each block twice, which
+understates it. Two earlier runs, on a machine with no idle core, gave it under 2,000 a second.
+
+A run with 10 ms blocks showed no receipts at all, and the fault was ours: the generator began polling at the block that
+was the head before its set-up, thousands of empty blocks back. It now asks for the head as the load starts. That run was
+not repeated.
+
+reth also gave the model a second EVM to agree with. Seven small runs, which between them
+covered every contract, had no wrong answer.
+
+## What the scenarios found
+
+| Finding | Before | After the sequencer's rework |
+|---|---|---|
+| Wrong hints from all followers, `heavy` on saturated `gp3` | No receipts; 93% of reads wasted (36eadf6) | 9,439 a second, against 9,422 for `self` (d7cc863) |
+| Flooding hints, the same load | 8,180 a second; accepted p99 2.4 s | 9,422; 189 ms |
+| Trust after wrong hints stop | Not back within 5 s, on a starved machine | Back in 2 s |
+
+The first `eviction` runs compared hit rates after a fixed time, so the slower mode had the colder cache and every other
+mode passed for free. All now fill the cache at one rate first.
+
 ## Noise
 
 On a shared machine the same run gave a p99 of 33 ms or refused two thirds of its load, depending on who else was
