@@ -81,13 +81,11 @@ impl Scenario {
                 add("trust-returns", &flags, "hints");
             }
             Self::Saturated => {
+                // Witnesses would lift the ceiling that this is meant to hit.
+                let flags = "--seconds 20 --series --devnet=--witness-share=0";
                 // A batch is answered whole, which would hide how soon a refusal comes.
-                add(
-                    "heavy",
-                    &format!("{SATURATED_HEAVY} --batch 1 --seconds 20 --series"),
-                    "hints self off",
-                );
-                add("pay", &format!("{SATURATED_PAY} --seconds 20 --series"), "hints self off");
+                add("heavy", &format!("{SATURATED_HEAVY} --batch 1 {flags}"), "hints self off");
+                add("pay", &format!("{SATURATED_PAY} {flags}"), "hints self off");
             }
             Self::Eviction => {
                 // Filled at a rate that every mode carries, so that all start equally warm.

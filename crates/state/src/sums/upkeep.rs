@@ -24,10 +24,10 @@ const BUCKET_BYTES_MAX: u64 = 3 << 10;
 /// Leaves a small state room to grow to 200 MB.
 const BITS_WANTED_MIN: u8 = 16;
 const SCAN_THREADS: usize = 4;
-/// Until the sums are wanted, each thread pauses after this many entries. A scan then takes under a
-/// tenth of a core, and about a minute for each gigabyte.
+/// Until the sums are wanted, each thread pauses after this many entries. A scan then takes a few
+/// hundredths of a core, and about four minutes for each gigabyte.
 const SCAN_STRIDE: u64 = 4096;
-const SCAN_PAUSE: Duration = Duration::from_millis(50);
+const SCAN_PAUSE: Duration = Duration::from_millis(200);
 /// Saved sums that are further than this from the store take longer to move than to build.
 const GAP_BLOCKS_MAX: u64 = 200_000;
 /// Writes between saves. A save then adds about 2% to what the log has written.
