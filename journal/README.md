@@ -7,6 +7,8 @@ A loser's code is under [experiments/](../experiments) or at the commit named. "
 "The trials" were throwaway programs, run before "the design", which is the plan that the work started from. Neither is in
 this repository. Quillmark is the payment network that it was planned for: 30 million wallets and 400 GB of state.
 
+Start with [main-job](main-job.md): the job, why it takes several machines, and where the bottleneck went.
+
 | A payment's path | Decision |
 |---|---|
 | [rpc-server](rpc-server.md) | A server of our own on hyper, not jsonrpsee; reads kept away from payments |
@@ -17,6 +19,7 @@ this repository. Quillmark is the payment network that it was planned for: 30 mi
 | [hint-budget](hint-budget.md) | Trust by follower and by position; when admission refuses |
 | [witnessed-hints](witnessed-hints.md) | Using a follower's reads without trusting them, and why that is sound |
 | [execution](execution.md) | One EVM that is built once; coroutines, not retries, for cold keys |
+| [executor-cost](executor-cost.md) | Warmers pack values for the executor, which runs at a higher priority |
 | [scout](scout.md) | Scouts and lanes, for cold keys that a hot value picks |
 
 | The chain | Decision |
@@ -24,6 +27,7 @@ this repository. Quillmark is the payment network that it was planned for: 30 mi
 | [block-format](block-format.md) | A compact encoding under zstd, and what a block's hash covers |
 | [state-commitment](state-commitment.md) | A lattice hash, not a Merkle trie |
 | [history](history.md) | Old state from postings into write sets, not from versions |
+| [apply-cost](apply-cost.md) | Cutting what every node pays for a block: hashes in lanes, and prefetched writes |
 | [audit](audit.md) | Followers execute a share of the blocks again; replay in parallel |
 | [genesis-import](genesis-import.md) | Streaming a state that does not fit in memory |
 
@@ -41,6 +45,7 @@ this repository. Quillmark is the payment network that it was planned for: 30 mi
 | [storage-engine](storage-engine.md) | Immutable hash-sorted runs, not RocksDB |
 | [coherence](coherence.md) | A lease for each key, so that no fill is stale |
 | [eviction](eviction.md) | S3-FIFO that a flood of hints cannot steer |
+| [memory](memory.md) | mimalloc on small pages, and what a node takes beyond its cache |
 | [disk-model](disk-model.md) | A clockless schedule that stands in for cloud volumes |
 
 | Checking | Decision |

@@ -16,6 +16,9 @@ time. They show which way a change went, not what it is worth on a quiet machine
 | Recent transactions in chains through the blocks, with no removal | 118 | under 20 | The same |
 | The same prefetch for the sealers' uses, with addresses gathered under the locks and prefetched after | 192 | under 80 | 10,000 a second, 4 s, side by side |
 
+In the table's order, these are commits adceac0, 24f0730, dddff2a and 31aaa36, and the merges below are 713d512. The
+loser of each is that commit's parent.
+
 One Keccak permutation takes 27 ns a lane with AVX-512 and 112 ns with AVX2 (best of 200, both on this machine), against
 about 400 ns for the library's assembly in the profile. The lanes are plain arrays that the compiler vectorises.
 

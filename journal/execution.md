@@ -57,4 +57,4 @@ mimalloc, without transparent huge pages. Five nodes with a 256 MiB cache, offer
 | On | 1.7, 1.3, 1.5 GiB | 198, 204, 188 |
 | Off | 518, 391, 484 MiB | 166, 178, 165 |
 
-The machine was swamped, and every run refused over a quarter of its load, so only the memory column is firm. An earlier pair of runs had the leader's CPU 6% higher without them. jemalloc was not tried.
+The machine was swamped, and every run refused over a quarter of its load, so only the memory column is firm. An earlier pair of runs had the leader's CPU 6% higher without them. [memory.md](memory.md) has the later comparison, with jemalloc.

@@ -13,7 +13,7 @@ eleven look-ups, each a lock and two or three lines that another core had just w
 | Prefetch the cache's lines a candidate ahead | Not built. The addresses are behind the shard's lock, and that is itself the miss |
 | Warmers pack the values that they saw, and the executor checks them against its own recent writes | Chosen (c583732). `resident` fell from 24% of the thread to nothing at moderate load |
 | Warmers execute, and the executor only validates read sets | Not built. It would leave about 4 µs for a payment that conflicts with nothing, but adds a whole execution to total CPU, which binds first on one machine and on eight cores. A hot account defeats it. It is the next step for a leader with many cores |
-| A vector Keccak for the `KECCAK256` opcode | At most 1 µs; dropped |
+| A vector Keccak for the `KECCAK256` opcode | At most 1 µs; [dropped](follower-cost.md#tried-or-looked-at-and-dropped) |
 
 A pack is a second place where a stale value could hide, so its rule is kept to one line: a pack taken after block N is used
 only while the executor still holds every write after N, and those are looked at first. The executor's tests and the

@@ -63,7 +63,7 @@ no clear difference. One thread would cap a node near 25,000 requests a second, 
 | Idea | Result |
 |---|---|
 | Naps of 500 µs and gathering for 1 ms, not 250 and 700 | Gateway 101 to 96, warmers 54 to 59, p50 2 ms worse |
-| Huge pages for the whole heap | No gain seen: 358 without, 413 with, in a run that refused a sixth. One profile showed faults waiting for the kernel to compact memory. Huge pages for the tables alone were not tried |
+| Huge pages for the whole heap | No gain seen: 358 without, 413 with, in a run that refused a sixth. One profile showed faults waiting for the kernel to compact memory. [memory.md](memory.md) tries them for the tables alone |
 | Keccak with each word in a 128-bit AVX-512 register | 277 ns against 325-360 at best, 350 against 490 at the median. Seven hashes a payment make that at most 1 µs of the executor's 16, for another Keccak and an instruction of our own in the EVM. The trial was not kept |
 | Remembering hashes within a transaction | Reasoned only: `pay` hashes seven different inputs |
 | Saving the second and third look-up of a cold key | Reasoned only: with polling they find their lines in this core's cache |
