@@ -85,3 +85,67 @@ claimed that the key was absent, the sum would hold both entries, and after a la
 
 **The allowance of tries is loose,** harmlessly. Each new term grants 64 afresh, and warmers can overdraw it side by side.
 The bound that matters is `q · 2^-64`, which needs no allowance: a million tries a second would take 580,000 years.
+
+## Results
+
+**It wins, and is the default.** All runs are `forewarn bench --workload heavy --sweep ...` with every node and the load
+on one 32-core VM, single runs of 5 s a step, and no wrong answer in any. Other work took 5-20 of the cores unless a row says
+otherwise, which hurts most where CPU is the limit. The ceiling is the disk's IOPS over the run's own cold reads, about 8 a payment.
+
+| State, cache | Disk | Followers | Hints | Best step within 100 ms | p99 | Of the ceiling | The next step |
+|---|---|---|---|---|---|---|---|
+| 23.6 GB, 1 GiB | `gp3` | 8 | Witnessed | **26,067/s** | 53 ms | **2.60** | 32,045/s at 144 ms: 3.10 |
+| | `gp3` | 8 | Keys (cache a fifth full: 9.4 reads) | 7,983/s | 42 ms | 0.93 | Refuses at 8,771/s |
+| 2.4 GB, 102 MiB | `gp3` | 8 | Keys | 9,910/s | 45 ms | 0.96 | Refuses at 10,316/s |
+| | `gp3` | 4 (quiet machine) | Witnessed | 19,979/s | 55 ms | 2.00 | Refuses at 24,727/s: 2.43 |
+| | `gp3` | 8 | Witnessed | 25,964/s | 79 ms | 2.54 | Refuses at 28,953/s: 2.77 |
+| | `gp3` | 8 (a slower, quiet machine) | Witnessed | 19,884/s | 66 ms | 2.02 | Refuses at 24,939/s: 2.50 |
+| | `gp3` | 14 | Witnessed | 13,986/s | 76 ms | 1.44 | 20,019/s at 126 ms: 2.02 |
+
+The 23.6 GB witnessed steps each followed 25 s at the same rate, so they span flushes. The 2.4 GB runs set `witness_share` to 0.16.
+
+- **Twice the ceiling is met. Four times is not.** Fourteen followers did worse than eight, with 30 cores busy, so growth
+  with the number of followers is shown only from four to eight.
+- **`io2` shows no gain.** Its ceiling is 31,000 a second, and the busy machine gave out first: the witnessed run was
+  refusing at 24,000 with the disk at 75%, before witnesses were asked for, while a key-hint run with less competition reached the
+  ceiling at a p99 of 148 ms. The 60,000 burst was not reached.
+- **The next limit looks like the follower's 30 ms budget for speculation.** `heavy` reads in one long chain, and a bucket
+  waits for the slowest of its runs. With four followers on a quiet machine, 22% of hints were cut short at 20,000 a
+  second and 79% at 26,000, and the leader had to finish those from its own disk. A longer budget was not tried.
+- **Forgers cost little.** With `forged` on all eight followers and 19,000 a second offered, the leader receipted 9,624 a
+  second against 9,755 for `self`, and looked at about 50 witnesses a second from each.
+- One honest witness in 10,000 or fewer failed at 23.6 GB, and about one in 1,000 at 2.4 GB, below saturation.
+
+## What it costs
+
+At 26,000 a second, a payment brought 9.4 KB of witnesses (245 MB a second into the leader), which saved 5.7 of its 8
+reads. A follower made about 1.3 reads a fill early in a run; that grows as the store gains runs. Blocks do not change.
+The sums took 128 MiB of 1 GiB, and the leader's scan of 23.6 GB took 33 s under load.
+
+Where no witness is needed (`pay` on `io2`, 2.4 GB, 25,000 a second, three alternating runs on a quiet machine), the
+nine nodes used 581-603 µs of CPU a payment, against 577-607 without sums. The smaller cache raised cold reads from 3.17 to 3.27.
+
+`experiments/witness-encodings`, on `heavy`'s 2.4 GB, one thread:
+
+| Entries a bucket | Sums | Plain | Front-coded (kept) | Digests of the other entries | Check | On a cluster at 20,000/s: bytes, cold reads a payment |
+|---|---|---|---|---|---|---|
+| 35 | 8 MiB | 2,876 B | 2,193 B, 2.5 µs | 836 B, 8.3 µs | 1.8 µs | 13,174, 7.89 |
+| 18 | 16 MiB | 1,479 B | 1,139 B, 2.3 µs | 459 B, 4.6 µs | 1.2 µs | 6,813, 7.99 |
+| 9 | 32 MiB | 785 B | 615 B, 1.2 µs | 271 B, 2.6 µs | 0.8 µs | 3,831, 8.22 |
+| 5 | 64 MiB | 431 B | 347 B, 0.4 µs | 175 B, 1.2 µs | 0.3 µs | |
+
+A write costs every node 140-190 ns. Halving the bucket halves the bytes and doubles the cache given up, and the cluster's
+latencies were too noisy to rank the sizes, so the default simply allows about 20 entries at 20 GB and 1 GB. Digests would cut the
+bytes by 60%, for two to three times the follower's time and a collision-resistant hash in every write. On one machine CPU
+is scarcer than bytes. Over a real network of 2 Gbit/s or less they would be the better choice.
+
+## What failed
+
+- **Scanning at the scheduler's idle priority.** On a saturated machine the leader's sums never became ready. Now a node
+  that leads scans at full speed, and the others pause between strides.
+- **Followers scanning on a tenth of a core each** added 5% to `pay`'s CPU (529-547 µs against 510-516, and one noisy run
+  of 596). They now go four times slower.
+- **Asking for all witnesses whenever the disk touched 95%** had a leader at 79% of its ceiling taking one to two a
+  payment. The request now cuts the leader's part to a quarter at a time, and aims at 85%.
+- **Charging witnesses to the pipeline's bytes** would have let one follower get the others' transactions refused. Found
+  by reading, not by a run. Each follower now has room of its own.
