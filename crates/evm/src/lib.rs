@@ -8,6 +8,7 @@
 mod environment;
 mod machine;
 mod refusal;
+mod rehearsal;
 mod sandbox;
 mod speculator;
 mod view;
@@ -15,6 +16,7 @@ mod writes;
 
 pub use machine::{Checks, Executed, Failure, Machine};
 pub use refusal::precheck;
+pub use rehearsal::{Rehearsal, Rehearser};
 pub use sandbox::{CallError, Sandbox};
 pub use speculator::{Speculation, Speculator, Step};
 pub use view::{MemoryState, StateView, Unavailable};

@@ -3,16 +3,18 @@
 //! Nothing carries over from one call to the next but allocations, so an attempt that meets
 //! [`Unavailable`] leaves no trace and may be repeated at any time.
 
+use std::cell::Cell;
 use std::ptr::NonNull;
 
 use alloy_primitives::{Address, B256, U256};
 use forewarn_types::{BlockEnv, ChainSpec, Fork, Key, Outcome, Refusal, Transaction, Value, Write};
-use revm::bytecode::opcode::REVERT;
-use revm::context::result::{EVMError, ExecutionResult};
+use revm::bytecode::opcode::{BLOCKHASH, NUMBER, REVERT};
+use revm::context::result::{EVMError, ExecutionResult, HaltReason};
 use revm::context::{self, JournalTr, Transaction as _, TxEnv};
-use revm::handler::{Handler, MainnetHandler};
-use revm::interpreter::Instruction;
+use revm::handler::instructions::InstructionProvider;
+use revm::handler::{FrameResult, Handler, post_execution};
 use revm::interpreter::instructions::control;
+use revm::interpreter::{Host, Instruction, InstructionResult};
 
 use crate::environment::{Evm, new_evm, transaction_env};
 use crate::refusal::{intrinsic_gas, refusal};
@@ -57,12 +59,13 @@ impl From<Unavailable> for Failure {
 pub struct Machine {
     evm: Box<Evm<LentView>>,
     fork: Fork,
+    handler: Watchful,
 }
 
 impl Machine {
     pub fn new(spec: &ChainSpec) -> Self {
         let evm = new_evm(spec, &BlockEnv::default(), LentView(None), ());
-        Self { evm: Box::new(evm), fork: spec.fork }
+        Self { evm: Box::new(evm), fork: spec.fork, handler: Watchful::default() }
     }
 
     /// A machine on which `REVERT` returns successfully. A run that trips a check only because of a
@@ -71,6 +74,26 @@ impl Machine {
         let mut machine = Self::new(spec);
         machine.evm.instruction.insert_instruction(REVERT, Instruction::new(control::ret), 0);
         machine
+    }
+
+    /// A machine that answers any question about the block's number by asking its view for a block
+    /// hash, which the view must refuse.
+    pub(crate) fn numberless(spec: &ChainSpec) -> Self {
+        let mut machine = Self::new(spec);
+        for opcode in [NUMBER, BLOCKHASH] {
+            let abort = Instruction::new(|context| {
+                Host::block_hash(context.host, 0);
+                Err(InstructionResult::FatalExternalError)
+            });
+            let gas = InstructionProvider::gas_table(&machine.evm.instruction)[usize::from(opcode)];
+            machine.evm.instruction.insert_instruction(opcode, abort, gas);
+        }
+        machine
+    }
+
+    /// Whether the last transaction loaded the coinbase's account before its fee was paid in.
+    pub(crate) fn used_coinbase(&self) -> bool {
+        self.handler.used_coinbase.get()
     }
 
     /// Everything that a contract can ask about its block, for test suites that dictate what our
@@ -165,11 +188,34 @@ impl Machine {
             let sender = context.journaled_state.inner.state.get_mut(&tx.caller);
             sender.expect("loaded above").info.nonce = tx.nonce;
         }
-        MainnetHandler::default().run(&mut *self.evm).map_err(|error| match error {
+        self.handler.run(&mut *self.evm).map_err(|error| match error {
             EVMError::Database(Unavailable) => Failure::Unavailable,
             EVMError::Transaction(invalid) => refusal(&invalid, &self.evm.ctx.tx, base_fee).into(),
             other => Refusal::Invalid(format!("execution failed: {other}")).into(),
         })
+    }
+}
+
+/// Mainnet's rules, and one observation.
+#[derive(Default)]
+struct Watchful {
+    used_coinbase: Cell<bool>,
+}
+
+impl Handler for Watchful {
+    type Evm = Evm<LentView>;
+    type Error = EVMError<Unavailable>;
+    type HaltReason = HaltReason;
+
+    fn reward_beneficiary(
+        &self,
+        evm: &mut Self::Evm,
+        result: &mut FrameResult,
+    ) -> Result<(), Self::Error> {
+        let context = &mut evm.ctx;
+        self.used_coinbase
+            .set(context.journaled_state.inner.state.contains_key(&context.block.beneficiary));
+        Ok(post_execution::reward_beneficiary(context, result.gas())?)
     }
 }
 

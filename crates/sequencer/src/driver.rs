@@ -14,7 +14,7 @@ use crossbeam_channel::Receiver;
 use foldhash::HashMap;
 use forewarn_block::Block;
 use forewarn_disk::Priority;
-use forewarn_evm::Unavailable;
+use forewarn_evm::{Rehearsal, Unavailable};
 use forewarn_state::Use;
 use forewarn_types::{Key, Refusal, Value, Warming, WitnessRequest, prefetch};
 use metrics::{Counter, Gauge, counter, gauge};
@@ -51,6 +51,9 @@ const NAP: Duration = Duration::from_micros(100);
 const IDLE_WAIT: Duration = Duration::from_millis(10);
 /// How long the executor works before it looks at its inputs and its open block again.
 const TURN: Duration = Duration::from_micros(250);
+/// Warmers rehearse for this long after this many warm jobs have waited for the executor.
+const REHEARSING_TIME: Duration = Duration::from_secs(1);
+const REHEARSING_BACKLOG: usize = 96;
 /// Contracts whose code the executor keeps at hand.
 const CODES_MAX: usize = 256;
 /// Times that a transaction is warmed as wide before it is refused: its keys keep changing.
@@ -90,6 +93,8 @@ pub(crate) fn start(
                 sealers,
                 scout_trust: Trust::new("scout"),
                 unhinted_misses: counter!("forewarn_unhinted_misses_total"),
+                rehearsals: ["fell", "stood"]
+                    .map(|outcome| counter!("forewarn_rehearsals_total", "outcome" => outcome)),
                 notices: Batch::default(),
                 refusals: Batch::default(),
                 chores: Chores::default(),
@@ -103,6 +108,7 @@ pub(crate) fn start(
             warmed: VecDeque::new(),
             confirming: false,
             commit_delay: gauge!("forewarn_commit_delay_seconds"),
+            rehearse_until: now,
             beacon_due: now,
             demand: Demand::new(),
             clock: Duration::ZERO,
@@ -121,6 +127,7 @@ struct Driver {
     /// They enter the executor one at a time, so that they count as backlog until their turn.
     warmed: VecDeque<Ready>,
     confirming: bool,
+    rehearse_until: Instant,
     beacon_due: Instant,
     demand: Demand,
     /// From the last block's cut to its being applied here.
@@ -212,6 +219,7 @@ impl Driver {
             prefetch(&*candidate.transaction);
             prefetch(&*candidate.tag);
             candidate.packed.prefetch();
+            candidate.rehearsal.iter().for_each(Rehearsal::prefetch);
         }
         if let Some(candidate) = self.warmed.front() {
             let input = candidate.transaction.envelope.input();
@@ -242,6 +250,10 @@ impl Driver {
                 drop(to_executor.send(Input::Confirmed))
             });
         }
+        if self.warmed.len() > REHEARSING_BACKLOG {
+            self.rehearse_until = now + REHEARSING_TIME;
+        }
+        host.shared.rehearsing.store(now < self.rehearse_until, Relaxed);
         if now >= self.beacon_due {
             self.beacon_due = now + BEACON_INTERVAL;
             let Shared { options, ledger, disk, .. } = &*host.shared;
@@ -260,6 +272,8 @@ struct Surroundings {
     /// The record of reads that scouts asked for on the strength of a guess.
     scout_trust: Trust,
     unhinted_misses: Counter,
+    /// Those that fell, and those that stood.
+    rehearsals: [Counter; 2],
     /// Replies that rest on no state.
     notices: Batch,
     /// Refusals since the last cut.
@@ -342,7 +356,12 @@ impl Host for Surroundings {
     fn applied(&mut self, mut candidate: Ready, reads: &[Key]) {
         let notes = &mut candidate.tag;
         notes.charge.origin.follower.trust.settle(&notes.hinted, reads);
-        notes.settle_hint(Call::of(&candidate.transaction), true);
+        let call = Call::of(&candidate.transaction);
+        notes.settle_hint(call, true);
+        if let Some(rehearsal) = &candidate.rehearsal {
+            self.shared.prospects.record(call, rehearsal.stood());
+            self.rehearsals[usize::from(rehearsal.stood())].increment(1);
+        }
         self.shared.own_trust.settle(&notes.speculated, reads);
         self.scout_trust.settle(&notes.scouted, reads);
         if self.shared.options.warming != Warming::Off {

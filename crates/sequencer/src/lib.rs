@@ -50,7 +50,7 @@ use crate::outlet::Outlet;
 use crate::protocol::{Forwarded, Message, Reply, Round};
 use crate::returns::Returns;
 use crate::sealer::Sealed;
-use crate::trust::Trust;
+use crate::trust::{Prospects, Trust};
 use crate::warmer::Warmer;
 
 /// Warmers take these before any new job, so there are never more than their window holds.
@@ -97,6 +97,9 @@ struct Shared {
     warmed: AtomicUsize,
     /// The record of the leader's own speculation.
     own_trust: Trust,
+    /// Whether the executor is busy enough for rehearsals to be worth their CPU.
+    rehearsing: AtomicBool,
+    prospects: Prospects,
     /// Unbounded as a channel. `warming` and [`job::Charge`] bound what can be in it.
     to_executor: Sender<Input>,
     sealed: Sealed,
@@ -148,6 +151,8 @@ impl Sequencer {
             warming: AtomicUsize::new(0),
             warmed: AtomicUsize::new(0),
             own_trust: Trust::new("self"),
+            rehearsing: AtomicBool::new(false),
+            prospects: Prospects::new(),
             to_executor,
             sealed: Sealed::default(),
             outlet: Arc::new(Outlet::new(cluster.clone(), head.number())),

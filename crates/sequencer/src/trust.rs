@@ -59,6 +59,23 @@ impl<const PENALTY: i16, const LIMIT: i16> Score<PENALTY, LIMIT> {
     }
 }
 
+/// The kinds of call whose rehearsals usually stand. The others write something hot.
+pub(crate) struct Prospects(Vec<Score<1, 64>>);
+
+impl Prospects {
+    pub fn new() -> Self {
+        Self((0..SITES).map(|_| Score::default()).collect())
+    }
+
+    pub fn are_good(&self, call: Call) -> bool {
+        self.0[call.site(0)].good()
+    }
+
+    pub fn record(&self, call: Call, stood: bool) {
+        self.0[call.site(0)].record(stood);
+    }
+}
+
 /// A prediction that a cold key will be read.
 pub(crate) struct Claim {
     pub key: Key,

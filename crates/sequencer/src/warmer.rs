@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use forewarn_disk::Priority;
-use forewarn_evm::Speculator;
+use forewarn_evm::{Rehearser, Speculator};
 use forewarn_speculation::{
     Checked, Progress, Speculations, Subject, Work, budgeted_speculator, check_all, next_env,
 };
@@ -40,7 +40,8 @@ const DISK_BACKLOG_MAX: Duration = Duration::from_millis(3);
 /// Cold keys read for one hint, and again for one speculation. A transaction that needs more turns
 /// out wide, and waits its turn.
 const COLD_KEYS_MAX: usize = 32;
-/// One in this many hints from a distrusted follower is scored.
+/// One in this many hints from a distrusted follower is scored, and as many of the calls whose
+/// rehearsals tend to fall are rehearsed.
 const PROBATION_SAMPLE: usize = 8;
 
 /// Speculations on one warmer beyond which it takes no wide transaction.
@@ -100,7 +101,9 @@ pub(crate) struct Warmer {
     shared: Arc<Shared>,
     own: Speculations<Own>,
     wide: Speculations<Wide>,
-    /// Candidates whose hinted keys are in, and that need speculating too.
+    rehearser: Rehearser,
+    unpromising_calls: usize,
+    /// Candidates whose hinted keys are in, and that need speculating or rehearsing.
     hinted: Arc<Mutex<Vec<Ready>>>,
     hinted_expected: usize,
     distrusted_hints: Cell<usize>,
@@ -112,6 +115,8 @@ impl Warmer {
         Self {
             own: Speculations::new(state.clone(), budgeted_speculator(spec)),
             wide: Speculations::new(state.clone(), Speculator::new(spec)),
+            rehearser: Rehearser::new(spec),
+            unpromising_calls: 0,
             hinted: Arc::default(),
             hinted_expected: 0,
             distrusted_hints: Cell::new(0),
@@ -148,7 +153,7 @@ impl Warmer {
         }
         let pack = |candidate: &mut Ready, key: &Key, value| candidate.packed.set(key, value);
         candidate.only_hinted = enough;
-        if enough {
+        if enough && !self.shared.rehearsing.load(Ordering::Relaxed) {
             let to_executor = self.shared.to_executor.clone();
             fetch_all(state, &reads, candidate, pack, move |candidate| {
                 drop(to_executor.send(Input::Warmed(candidate)))
@@ -198,6 +203,36 @@ impl Warmer {
         }
         *hint_on_trial = trusted && hint.complete;
         *hint_on_trial && follower.trust.suffices(call)
+    }
+
+    /// Sends warm candidates to the executor, rehearsed if that is likely to spare it time.
+    fn hand_over(&mut self, candidates: Vec<Ready>) {
+        let Shared { ledger, rehearsing, prospects, .. } = &*self.shared;
+        let rehearsing = !candidates.is_empty() && rehearsing.load(Ordering::Relaxed);
+        let timestamp = rehearsing.then(|| next_env(ledger).timestamp);
+        for mut candidate in candidates {
+            let call = Call::of(&candidate.transaction);
+            let promising = prospects.are_good(call);
+            self.unpromising_calls += usize::from(!promising);
+            if let Some(timestamp) = timestamp
+                && (promising || self.unpromising_calls.is_multiple_of(PROBATION_SAMPLE))
+            {
+                let mut packed = candidate.packed.peek();
+                let mut read = |key: &Key| {
+                    packed.get(key).or_else(|| ledger.state().resident(key, Use::Speculative))
+                };
+                candidate.rehearsal = self.rehearser.rehearse(
+                    &mut read,
+                    timestamp,
+                    &candidate.transaction,
+                    candidate.sender,
+                );
+                if candidate.rehearsal.is_none() {
+                    prospects.record(call, false);
+                }
+            }
+            self.shared.to_executor(Input::Warmed(candidate));
+        }
     }
 
     fn speculate(&mut self, candidates: Vec<Ready>, returned: bool) {
@@ -287,15 +322,19 @@ impl Work for Warmer {
         if self.hinted_expected > 0 {
             let hinted = std::mem::take(&mut *self.hinted.lock());
             self.hinted_expected -= hinted.len();
-            self.speculate(hinted, false);
+            let (enough, short) = hinted.into_iter().partition(|candidate| candidate.only_hinted);
+            self.hand_over(enough);
+            self.speculate(short, false);
         }
+        let mut speculated = Vec::new();
         for (Own { candidate, returned, .. }, _) in self.own.advance() {
-            self.shared.to_executor(if returned {
-                Input::Rewarmed(candidate)
+            if returned {
+                self.shared.to_executor(Input::Rewarmed(candidate));
             } else {
-                Input::Warmed(candidate)
-            });
+                speculated.push(candidate);
+            }
         }
+        self.hand_over(speculated);
         self.wide
             .advance()
             .for_each(|(wide, _)| self.shared.to_executor(Input::Rewarmed(wide.candidate)));

@@ -4,7 +4,7 @@ use std::mem::discriminant;
 
 use alloy_primitives::B256;
 use foldhash::HashMap;
-use forewarn_evm::{Checks, Executed, Failure, StateView, Unavailable};
+use forewarn_evm::{Checks, Executed, Failure, Rehearsal, StateView, Unavailable};
 
 use forewarn_types::{Key, Refusal, Value};
 
@@ -20,6 +20,13 @@ const GUESSES_MAX: usize = 4096;
 
 /// `Err(None)` is an attempt that was abandoned.
 pub(super) type Attempt = Result<Executed, Option<Refusal>>;
+
+/// How an attempt gets its result.
+enum Means<'a> {
+    Rehearsal(&'a mut Rehearsal),
+    Machine,
+    Heedless,
+}
 
 /// What the last attempt met, and what scouts remember between attempts.
 #[derive(Default)]
@@ -50,7 +57,7 @@ impl<T> Executor<T> {
     /// It sees every lane's plan, except that of the lane it is the front of, which comes after it.
     pub(super) fn attempt(
         &mut self,
-        candidate: &Candidate<T>,
+        candidate: &mut Candidate<T>,
         front_of: Option<LaneId>,
         host: &mut impl Host<Tag = T>,
     ) -> Option<Attempt> {
@@ -60,14 +67,20 @@ impl<T> Executor<T> {
         if !self.pending.has_room(&candidate.transaction) {
             self.cut(host);
         }
-        let attempt = self.run(candidate, front_of, false, host);
+        let mut rehearsal = candidate.rehearsal.take();
+        let confirmed = rehearsal
+            .as_mut()
+            .and_then(|it| self.run(candidate, front_of, Means::Rehearsal(it), host).ok());
+        candidate.rehearsal = rehearsal;
+        let attempt =
+            confirmed.map_or_else(|| self.run(candidate, front_of, Means::Machine, host), Ok);
         let reverted = attempt.as_ref().is_ok_and(|executed| !executed.outcome.success);
         let Some(&miss) = self.scratch.misses.first().filter(|_| reverted) else {
             return Some(attempt);
         };
         // No guess passes a check like `require(record.id == id)`, and the revert would hide the
         // hot write that the plan needs.
-        let attempt = self.run(candidate, front_of, true, host);
+        let attempt = self.run(candidate, front_of, Means::Heedless, host);
         // The key may have come in meanwhile, but this run must never pass for real.
         if self.scratch.misses.is_empty() {
             self.scratch.misses.push(miss);
@@ -79,10 +92,9 @@ impl<T> Executor<T> {
         &mut self,
         candidate: &Candidate<T>,
         front_of: Option<LaneId>,
-        heedless: bool,
+        means: Means,
         host: &mut impl Host<Tag = T>,
     ) -> Attempt {
-        let machine = if heedless { &mut self.heedless } else { &mut self.machine };
         let env = self.pending.env(self.now);
         self.scratch.reads.clear();
         self.scratch.misses.clear();
@@ -98,6 +110,13 @@ impl<T> Executor<T> {
             sender: None,
         };
         view.check_nonce().and_then(|()| {
+            let machine = match means {
+                Means::Rehearsal(rehearsal) => {
+                    return rehearsal.confirm(&mut view, &env).ok_or(None);
+                }
+                Means::Machine => &mut self.machine,
+                Means::Heedless => &mut self.heedless,
+            };
             let result = machine.execute(
                 &mut view,
                 &env,

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256};
 use forewarn_block::Included;
-use forewarn_evm::{Machine, Unavailable};
+use forewarn_evm::{Machine, Rehearsal, Unavailable};
 
 use forewarn_types::{BlockEnv, ChainSpec, Key, Refusal, Transaction, Value, Write};
 
@@ -44,6 +44,8 @@ pub struct Candidate<T> {
     pub transaction: Arc<Transaction>,
     pub sender: Address,
     pub packed: Packed,
+    /// A warmer's run of it, which stands in for the first attempt if it read the same values.
+    pub rehearsal: Option<Rehearsal>,
     /// Only a hint has warmed it. If that falls short, a warmer can do better than a scout: it
     /// waits for each value instead of guessing, and not on the executor's time.
     pub only_hinted: bool,
@@ -65,6 +67,7 @@ impl<T> Candidate<T> {
             transaction,
             sender,
             packed: Packed::default(),
+            rehearsal: None,
             only_hinted: false,
             tag,
             missed: None,
@@ -226,8 +229,13 @@ impl<T> Executor<T> {
     }
 
     /// Runs the front of a lane. If it must wait again, the plan behind it is made afresh.
-    fn run_front(&mut self, lane: LaneId, candidate: Candidate<T>, host: &mut impl Host<Tag = T>) {
-        let Some(attempt) = self.attempt(&candidate, Some(lane), host) else { return };
+    fn run_front(
+        &mut self,
+        lane: LaneId,
+        mut candidate: Candidate<T>,
+        host: &mut impl Host<Tag = T>,
+    ) {
+        let Some(attempt) = self.attempt(&mut candidate, Some(lane), host) else { return };
         if self.scratch.is_real() {
             return self.conclude(candidate, attempt, host);
         }
@@ -240,8 +248,13 @@ impl<T> Executor<T> {
     }
 
     /// Runs a candidate that stands in no lane, or finds it one.
-    fn place(&mut self, candidate: Candidate<T>, returning: bool, host: &mut impl Host<Tag = T>) {
-        let Some(attempt) = self.attempt(&candidate, None, host) else { return };
+    fn place(
+        &mut self,
+        mut candidate: Candidate<T>,
+        returning: bool,
+        host: &mut impl Host<Tag = T>,
+    ) {
+        let Some(attempt) = self.attempt(&mut candidate, None, host) else { return };
         if self.scratch.is_real() {
             self.conclude(candidate, attempt, host);
         } else {

@@ -45,6 +45,11 @@ impl Packed {
         forewarn_types::prefetch(&*self.entries);
     }
 
+    /// A reader of the values as they were packed, stale or not.
+    pub fn peek(&self) -> Unpacking<'_> {
+        self.open(0)
+    }
+
     /// A reader, unless the writes of some block after `as_of` have been forgotten.
     pub(super) fn open(&self, forgotten_through: u64) -> Unpacking<'_> {
         let entries = if self.as_of >= forgotten_through { &self.entries[..] } else { &[] };
@@ -52,13 +57,13 @@ impl Packed {
     }
 }
 
-pub(super) struct Unpacking<'a> {
+pub struct Unpacking<'a> {
     entries: &'a [(Key, Option<Value>)],
     next: usize,
 }
 
 impl Unpacking<'_> {
-    /// Only for a key that no remembered block has written.
+    /// Current only for a key that no remembered block has written.
     pub fn get(&mut self, key: &Key) -> Option<Value> {
         let place = (self.next..self.entries.len())
             .chain(0..self.next)

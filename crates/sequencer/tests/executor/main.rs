@@ -87,6 +87,25 @@ fn a_long_chain_of_reads_goes_back_to_a_warmer() {
 }
 
 #[test]
+fn a_rehearsal_stands_only_if_nothing_that_it_saw_has_changed() {
+    let stood = |code: &[u8], wait: Duration| {
+        let (mut rig, mut wallets) = Rig::new(&[code, KEEP].concat(), 10);
+        wallets.iter_mut().for_each(|wallet| rig.submit(call(wallet)));
+        rig.wait(wait);
+        rig.settle();
+        assert_eq!(rig.world.applied.len(), 10);
+        rig.world.rehearsals_stood
+    };
+    let (timestamp, number, coinbase_balance) = (hex!("42"), hex!("43"), hex!("4131"));
+    assert_eq!(stood(&timestamp, Duration::ZERO), 10, "each pays the coinbase, and no more");
+    assert_eq!(stood(&timestamp, Duration::from_secs(1)), 0);
+    assert_eq!(stood(&number, Duration::ZERO), 0);
+    assert_eq!(stood(&hex!("5f40"), Duration::ZERO), 0, "BLOCKHASH");
+    assert_eq!(stood(&coinbase_balance, Duration::ZERO), 1);
+    assert_eq!(stood(STIR, Duration::ZERO), 1);
+}
+
+#[test]
 fn a_second_copy_is_refused_on_the_strength_of_the_first_ones_block() {
     let (mut rig, mut wallets) = Rig::new(&[0], 1);
     let raw = pay(&mut wallets[0]);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256, U256};
 use bytes::Bytes;
-use forewarn_evm::{Checks, Machine, MemoryState, StateView, Unavailable};
+use forewarn_evm::{Checks, Machine, MemoryState, Rehearser, StateView, Unavailable};
 use forewarn_ledger::testing::{SPEC, Wallet, contract};
 use forewarn_sequencer::executor::{Candidate, Cut, Executor, Host, Miss, Packed, Ticket};
 use forewarn_types::{Account, Key, Refusal, Transaction, Value};
@@ -24,6 +24,7 @@ pub struct World {
     fetches: Vec<(Ticket, Vec<Key>)>,
     cuts: Vec<Cut>,
     pub reads: usize,
+    pub rehearsals_stood: usize,
     /// Each transaction's tag is its place in the order of submission.
     pub applied: Vec<usize>,
     pub refused: Vec<(usize, Refusal, u64)>,
@@ -53,6 +54,7 @@ impl Host for World {
     }
 
     fn applied(&mut self, candidate: Candidate<usize>, _: &[Key]) {
+        self.rehearsals_stood += usize::from(candidate.rehearsal.is_some_and(|it| it.stood()));
         self.applied.push(candidate.tag);
     }
 
@@ -116,6 +118,13 @@ impl Rig {
         for key in [Key::Account(sender), Key::Slot(CONTRACT, B256::ZERO)] {
             candidate.packed.push(key, self.world.resident(&key));
         }
+        let mut read = |key: &Key| self.world.resident(key);
+        candidate.rehearsal = Rehearser::new(&SPEC).rehearse(
+            &mut read,
+            self.now.as_secs(),
+            &candidate.transaction,
+            sender,
+        );
         self.executor.admit(candidate);
         self.submitted += 1;
     }
