@@ -161,10 +161,10 @@ impl Driver {
     fn accept(&mut self, input: Input) {
         match input {
             Input::Warmed(candidate) => self.warmed.push_back(candidate),
-            Input::Rewarmed(candidate) => self.executor.admit(candidate),
+            Input::Rewarmed(candidate) => self.executor.enqueue(candidate),
             Input::Loaded(ticket) => self.executor.loaded(ticket),
             Input::Applied(number) => {
-                self.executor.committed(number);
+                self.executor.applied(number);
                 while let Some((_, cut_at)) =
                     self.host.unapplied.pop_front_if(|(block, _)| *block <= number)
                 {
@@ -194,11 +194,11 @@ impl Driver {
                 let Some(candidate) = self.warmed.pop_front() else { break };
                 self.look_ahead();
                 entered += 1;
-                if candidate.tag.class != Class::Doubtful {
+                if candidate.notes.class != Class::Doubtful {
                     departed += 1;
-                    admitted = Some(candidate.tag.admitted);
+                    admitted = Some(candidate.notes.admitted);
                 }
-                self.executor.admit(candidate);
+                self.executor.enqueue(candidate);
                 self.executor.step(&mut self.host);
             }
             worked = true;
@@ -217,14 +217,14 @@ impl Driver {
     fn look_ahead(&self) {
         if let Some(candidate) = self.warmed.get(1) {
             prefetch(&*candidate.transaction);
-            prefetch(&*candidate.tag);
+            prefetch(&*candidate.notes);
             candidate.packed.prefetch();
             candidate.rehearsal.iter().for_each(Rehearsal::prefetch);
         }
         if let Some(candidate) = self.warmed.front() {
             let input = candidate.transaction.envelope.input();
             prefetch(&input[..input.len().min(512)]);
-            prefetch(&*candidate.tag.hinted);
+            prefetch(&*candidate.notes.hinted);
         }
     }
 
@@ -298,7 +298,7 @@ impl Surroundings {
 }
 
 impl Host for Surroundings {
-    type Tag = Box<Notes>;
+    type Notes = Box<Notes>;
 
     fn resident(&mut self, key: &Key) -> Option<Value> {
         if matches!(key, Key::Code(_))
@@ -329,7 +329,7 @@ impl Host for Surroundings {
     fn fetch(&mut self, candidate: &mut Ready, misses: &[Miss], ticket: Ticket) {
         self.unhinted_misses.increment(1);
         let call = Call::of(&candidate.transaction);
-        let notes = &mut candidate.tag;
+        let notes = &mut candidate.notes;
         notes.settle_hint(call, false);
         let mut reads = vec![(misses[0].key, Priority::Needed)];
         // Only the first guesses are scored, so that a long chain cannot pile up claims.
@@ -350,11 +350,11 @@ impl Host for Surroundings {
     }
 
     fn withdrawn(&self, candidate: &Ready) -> bool {
-        candidate.tag.charge.origin.is_withdrawn()
+        candidate.notes.charge.origin.is_withdrawn()
     }
 
-    fn applied(&mut self, mut candidate: Ready, reads: &[Key]) {
-        let notes = &mut candidate.tag;
+    fn included(&mut self, mut candidate: Ready, reads: &[Key]) {
+        let notes = &mut candidate.notes;
         notes.charge.origin.follower.trust.settle(&notes.hinted, reads);
         let call = Call::of(&candidate.transaction);
         notes.settle_hint(call, true);
@@ -371,7 +371,7 @@ impl Host for Surroundings {
     }
 
     fn refused(&mut self, candidate: Ready, refusal: Refusal, basis: u64) {
-        let notes = &candidate.tag;
+        let notes = &candidate.notes;
         let origin = &notes.charge.origin;
         // A follower can see that a sender cannot pay. It cannot foresee a nonce verdict.
         if matches!(refusal, Refusal::Invalid(_)) {
@@ -384,19 +384,19 @@ impl Host for Surroundings {
 
     fn held(&mut self, candidate: &Ready) {
         self.notices
-            .push(candidate.tag.charge.origin.route, Reply::Held { hash: candidate.tag.hash });
+            .push(candidate.notes.charge.origin.route, Reply::Held { hash: candidate.notes.hash });
     }
 
     fn hint_fell_short(&mut self, mut candidate: Ready) {
         self.unhinted_misses.increment(1);
-        candidate.tag.settle_hint(Call::of(&candidate.transaction), false);
+        candidate.notes.settle_hint(Call::of(&candidate.transaction), false);
         let turned_away = self.shared.short.push(candidate);
         self.returned(turned_away);
     }
 
     fn too_wide(&mut self, mut candidate: Ready) {
-        candidate.tag.wide_rounds += 1;
-        let given_up = candidate.tag.wide_rounds > WIDE_ROUNDS_MAX;
+        candidate.notes.wide_rounds += 1;
+        let given_up = candidate.notes.wide_rounds > WIDE_ROUNDS_MAX;
         let turned_away = if given_up { Some(candidate) } else { self.shared.wide.push(candidate) };
         self.returned(turned_away);
     }

@@ -61,7 +61,7 @@ impl Subject for Own {
     const USE: Use = Use::Speculative;
 
     fn on_cold(&mut self, key: &Key, ordinal: usize) -> Option<Priority> {
-        let (call, notes) = (Call::of(&self.candidate.transaction), &mut self.candidate.tag);
+        let (call, notes) = (Call::of(&self.candidate.transaction), &mut self.candidate.notes);
         notes.settle_hint(call, false);
         let affordable = notes.speculated.len() < COLD_KEYS_MAX;
         let claim = self.shared.own_trust.claim(call, ordinal, *key, affordable);
@@ -87,12 +87,12 @@ impl Subject for Wide {
 
     fn on_cold(&mut self, key: &Key, _: usize) -> Option<Priority> {
         // Pinned before the fill, or a small cache could evict it before the run resumes.
-        self.candidate.tag.pins.push(self.state.pin(key));
+        self.candidate.notes.pins.push(self.state.pin(key));
         Some(Priority::Guess)
     }
 
     fn on_read(&mut self, key: &Key, value: Value) -> Value {
-        self.candidate.tag.pins.push(self.state.pin(key));
+        self.candidate.notes.pins.push(self.state.pin(key));
         value
     }
 }
@@ -145,10 +145,10 @@ impl Warmer {
         candidate.packed.push(sender, account);
         // A doubtful transaction gets its sender and no more. If the money has come after all, the
         // executor sends it back.
-        let enough = candidate.tag.class == Class::Doubtful
+        let enough = candidate.notes.class == Class::Doubtful
             || warming == Warming::Hints && self.follow(&hint, &mut candidate, &mut reads);
         if let Some(witnesses) = witnesses {
-            let tries = &candidate.tag.charge.origin.follower.tries;
+            let tries = &candidate.notes.charge.origin.follower.tries;
             tries.spare_reads(state, &witnesses, &mut reads, &mut candidate.packed);
         }
         let pack = |candidate: &mut Ready, key: &Key, value| candidate.packed.set(key, value);
@@ -170,7 +170,7 @@ impl Warmer {
     /// Adds the hinted keys that deserve a read. Returns whether that should be enough.
     fn follow(&self, hint: &Hint, candidate: &mut Ready, reads: &mut Vec<(Key, Priority)>) -> bool {
         let (call, sender) = (Call::of(&candidate.transaction), Key::Account(candidate.sender));
-        let Notes { charge, hinted, hint_on_trial, .. } = &mut *candidate.tag;
+        let Notes { charge, hinted, hint_on_trial, .. } = &mut *candidate.notes;
         let follower = &charge.origin.follower;
         let trusted = follower.trust.is_trusted();
         if !hint.complete {
@@ -279,7 +279,7 @@ impl Warmer {
             })
         });
         fetch_all(&state, &reads, (), |_, _, _| {}, drop);
-        candidate.tag.pins.clear();
+        candidate.notes.pins.clear();
         self.wide.start(Wide { candidate, state }, env, transaction, sender, None);
     }
 }

@@ -63,10 +63,10 @@ impl Attempt<'_> {
         let mut executor = Executor::new(self.spec, self.env.number - 1, 0, 16);
         executor.machine_mut().block_mut().prevrandao = Some(self.prevrandao);
         executor.tick(now, &mut leader);
-        executor.admit(Candidate::new(self.transaction.clone(), self.sender, ()));
+        executor.enqueue(Candidate::new(self.transaction.clone(), self.sender, ()));
         while executor.step(&mut leader) {
             leader.loaded.drain(..).for_each(|ticket| executor.loaded(ticket));
-            leader.wide.take().into_iter().for_each(|candidate| executor.admit(candidate));
+            leader.wide.take().into_iter().for_each(|candidate| executor.enqueue(candidate));
         }
         executor.cut(&mut leader);
         (leader.state, leader.verdict.expect("the executor went idle without a verdict"))
@@ -98,7 +98,7 @@ impl StateView for Leader<'_> {
 }
 
 impl Host for Leader<'_> {
-    type Tag = ();
+    type Notes = ();
 
     fn resident(&mut self, key: &Key) -> Option<Value> {
         self.state.resident(key, Use::Real)
@@ -117,7 +117,7 @@ impl Host for Leader<'_> {
         false
     }
 
-    fn applied(&mut self, _: Candidate<()>, _: &[Key]) {}
+    fn included(&mut self, _: Candidate<()>, _: &[Key]) {}
 
     fn refused(&mut self, _: Candidate<()>, refusal: Refusal, _: u64) {
         self.verdict = Some(Err(refusal));

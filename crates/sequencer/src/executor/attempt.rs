@@ -59,7 +59,7 @@ impl<T> Executor<T> {
         &mut self,
         candidate: &mut Candidate<T>,
         front_of: Option<LaneId>,
-        host: &mut impl Host<Tag = T>,
+        host: &mut impl Host<Notes = T>,
     ) -> Option<Attempt> {
         if host.withdrawn(candidate) {
             return None;
@@ -93,7 +93,7 @@ impl<T> Executor<T> {
         candidate: &Candidate<T>,
         front_of: Option<LaneId>,
         means: Means,
-        host: &mut impl Host<Tag = T>,
+        host: &mut impl Host<Notes = T>,
     ) -> Attempt {
         let env = self.pending.env(self.now);
         self.scratch.reads.clear();
@@ -133,8 +133,8 @@ impl<T> Executor<T> {
 }
 
 struct View<'a, H: Host> {
-    candidate: &'a Candidate<H::Tag>,
-    lanes: &'a Lanes<H::Tag>,
+    candidate: &'a Candidate<H::Notes>,
+    lanes: &'a Lanes<H::Notes>,
     front_of: Option<LaneId>,
     pending: &'a Pending,
     packed: Unpacking<'a>,

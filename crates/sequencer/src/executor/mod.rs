@@ -50,7 +50,7 @@ pub struct Candidate<T> {
     /// waits for each value instead of guessing, and not on the executor's time.
     pub only_hinted: bool,
     /// The host's own notes.
-    pub tag: T,
+    pub notes: T,
     /// The first cold key of the last attempt.
     missed: Option<Key>,
     misses: u32,
@@ -62,14 +62,14 @@ pub struct Candidate<T> {
 }
 
 impl<T> Candidate<T> {
-    pub fn new(transaction: Arc<Transaction>, sender: Address, tag: T) -> Self {
+    pub fn new(transaction: Arc<Transaction>, sender: Address, notes: T) -> Self {
         Self {
             transaction,
             sender,
             packed: Packed::default(),
             rehearsal: None,
             only_hinted: false,
-            tag,
+            notes,
             missed: None,
             misses: 0,
             missed_gas: 0,
@@ -79,7 +79,7 @@ impl<T> Candidate<T> {
     }
 
     fn afresh(self) -> Self {
-        Self::new(self.transaction, self.sender, self.tag)
+        Self::new(self.transaction, self.sender, self.notes)
     }
 }
 
@@ -97,7 +97,7 @@ pub struct Ticket(u64);
 
 /// The executor's surroundings.
 pub trait Host {
-    type Tag;
+    type Notes;
 
     /// A key's committed value, if it is in memory.
     fn resident(&mut self, key: &Key) -> Option<Value>;
@@ -105,21 +105,21 @@ pub trait Host {
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable>;
     /// Starts reads, and later calls [`Executor::loaded`] with the ticket. The first miss must be
     /// read. The others follow from a guess, and may be left out.
-    fn fetch(&mut self, candidate: &mut Candidate<Self::Tag>, misses: &[Miss], ticket: Ticket);
+    fn fetch(&mut self, candidate: &mut Candidate<Self::Notes>, misses: &[Miss], ticket: Ticket);
     /// Whether the candidate has been superseded, and must be dropped without a verdict.
-    fn withdrawn(&self, candidate: &Candidate<Self::Tag>) -> bool;
+    fn withdrawn(&self, candidate: &Candidate<Self::Notes>) -> bool;
     /// The candidate is in the open block, having read these keys.
-    fn applied(&mut self, candidate: Candidate<Self::Tag>, reads: &[Key]);
+    fn included(&mut self, candidate: Candidate<Self::Notes>, reads: &[Key]);
     /// The verdict rests on the state after block `basis`, and must stay secret until that commits.
-    fn refused(&mut self, candidate: Candidate<Self::Tag>, refusal: Refusal, basis: u64);
+    fn refused(&mut self, candidate: Candidate<Self::Notes>, refusal: Refusal, basis: u64);
     /// The candidate has waited a while for an earlier nonce, and goes on waiting.
-    fn held(&mut self, candidate: &Candidate<Self::Tag>);
-    /// The candidate was only hinted, and missed. The host warms it and admits it again.
-    fn hint_fell_short(&mut self, candidate: Candidate<Self::Tag>) {
+    fn held(&mut self, candidate: &Candidate<Self::Notes>);
+    /// The candidate was only hinted, and missed. The host warms it and enqueues it again.
+    fn hint_fell_short(&mut self, candidate: Candidate<Self::Notes>) {
         self.too_wide(candidate);
     }
-    /// The candidate reads too much to be scouted. The host warms it and admits it again.
-    fn too_wide(&mut self, candidate: Candidate<Self::Tag>);
+    /// The candidate reads too much to be scouted. The host warms it and enqueues it again.
+    fn too_wide(&mut self, candidate: Candidate<Self::Notes>);
     /// The open block has ended.
     fn cut(&mut self, cut: Cut);
 }
@@ -176,7 +176,7 @@ impl<T> Executor<T> {
     }
 
     /// Sets the time since the Unix epoch, which must not go back, and reviews the holds.
-    pub fn tick(&mut self, now: Duration, host: &mut impl Host<Tag = T>) {
+    pub fn tick(&mut self, now: Duration, host: &mut impl Host<Notes = T>) {
         self.now = now;
         self.holds.announce(now, |candidate| host.held(candidate));
         while let Some(mut candidate) = self.holds.pop_overdue(now) {
@@ -185,7 +185,7 @@ impl<T> Executor<T> {
         }
     }
 
-    pub fn admit(&mut self, candidate: Candidate<T>) {
+    pub fn enqueue(&mut self, candidate: Candidate<T>) {
         self.ready.push_back(candidate);
     }
 
@@ -195,12 +195,12 @@ impl<T> Executor<T> {
     }
 
     /// The cache now holds the state after block `number`.
-    pub fn committed(&mut self, number: u64) {
-        self.pending.committed(number);
+    pub fn applied(&mut self, number: u64) {
+        self.pending.applied(number);
     }
 
     /// Ends the open block, if it has any transactions.
-    pub fn cut(&mut self, host: &mut impl Host<Tag = T>) {
+    pub fn cut(&mut self, host: &mut impl Host<Notes = T>) {
         if let Some(cut) = self.pending.cut() {
             host.cut(cut);
         }
@@ -217,7 +217,7 @@ impl<T> Executor<T> {
     }
 
     /// Moves one candidate or one lane on. Returns false if nothing can move.
-    pub fn step(&mut self, host: &mut impl Host<Tag = T>) -> bool {
+    pub fn step(&mut self, host: &mut impl Host<Notes = T>) -> bool {
         if let Some((lane, candidate)) = self.lanes.pop_front() {
             self.run_front(lane, candidate, host);
         } else if let Some(candidate) = self.ready.pop_front() {
@@ -233,7 +233,7 @@ impl<T> Executor<T> {
         &mut self,
         lane: LaneId,
         mut candidate: Candidate<T>,
-        host: &mut impl Host<Tag = T>,
+        host: &mut impl Host<Notes = T>,
     ) {
         let Some(attempt) = self.attempt(&mut candidate, Some(lane), host) else { return };
         if self.scratch.is_real() {
@@ -252,7 +252,7 @@ impl<T> Executor<T> {
         &mut self,
         mut candidate: Candidate<T>,
         returning: bool,
-        host: &mut impl Host<Tag = T>,
+        host: &mut impl Host<Notes = T>,
     ) {
         let Some(attempt) = self.attempt(&mut candidate, None, host) else { return };
         if self.scratch.is_real() {
@@ -271,7 +271,7 @@ impl<T> Executor<T> {
         attempt: Attempt,
         own: Option<LaneId>,
         returning: bool,
-        host: &mut impl Host<Tag = T>,
+        host: &mut impl Host<Notes = T>,
     ) {
         if matches!(attempt, Err(Some(Refusal::NonceTooHigh { .. }))) && !candidate.overdue {
             return self.holds.insert(candidate, self.now);
@@ -313,7 +313,7 @@ impl<T> Executor<T> {
         lane: LaneId,
         mut candidate: Candidate<T>,
         attempt: Attempt,
-        host: &mut impl Host<Tag = T>,
+        host: &mut impl Host<Notes = T>,
     ) {
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
@@ -336,7 +336,7 @@ impl<T> Executor<T> {
         &mut self,
         candidate: Candidate<T>,
         attempt: Attempt,
-        host: &mut impl Host<Tag = T>,
+        host: &mut impl Host<Notes = T>,
     ) {
         match attempt {
             Ok(executed) => {
@@ -357,7 +357,7 @@ impl<T> Executor<T> {
                     outcome: executed.outcome,
                 };
                 self.pending.push(included, executed.writes);
-                host.applied(candidate, &self.scratch.reads);
+                host.included(candidate, &self.scratch.reads);
             }
             Err(Some(Refusal::NonceTooHigh { .. })) if !candidate.overdue => {
                 self.holds.insert(candidate, self.now)

@@ -131,7 +131,7 @@ impl Pending {
         Some(cut)
     }
 
-    pub fn committed(&mut self, number: u64) {
+    pub fn applied(&mut self, number: u64) {
         while self.written.len() > self.remembered_keys_max
             && let Some((block, end)) = self.remembered.pop_front_if(|(block, _)| *block <= number)
         {

@@ -47,21 +47,21 @@ fn stream_calls(code: &[&[u8]]) -> (Rig, usize) {
 #[test]
 fn reads_behind_a_hot_value_overlap() {
     let (rig, rounds) = stream_calls(&[STIR, PICK, KEEP]);
-    assert_eq!(rig.world.applied.len(), 1000);
+    assert_eq!(rig.world.included.len(), 1000);
     assert!(rounds <= 2 && rig.world.reads < 1200, "{rounds} rounds, {} reads", rig.world.reads);
 }
 
 #[test]
 fn they_do_even_when_every_guess_trips_a_check() {
     let (rig, rounds) = stream_calls(&[STIR, PICK_AND_CHECK, KEEP]);
-    assert_eq!(rig.world.applied.len(), 1000);
+    assert_eq!(rig.world.included.len(), 1000);
     assert!(rounds <= 2 && rig.world.reads < 1200, "{rounds} rounds, {} reads", rig.world.reads);
 }
 
 #[test]
 fn so_do_chains_of_reads_behind_it() {
     let (rig, rounds) = stream_calls(&[STIR, PICK, MIX, PICK, KEEP]);
-    assert_eq!(rig.world.applied.len(), 1000);
+    assert_eq!(rig.world.included.len(), 1000);
     assert!(rounds <= 6, "{rounds} rounds");
 }
 
@@ -72,9 +72,9 @@ fn a_contract_that_really_is_serial_wastes_few_reads_and_holds_up_no_one_else() 
     (0..20).for_each(|_| rig.round());
     rig.submit(pay(&mut wallets[400]));
     rig.round();
-    assert_eq!(rig.world.applied.last(), Some(&400));
+    assert_eq!(rig.world.included.last(), Some(&400));
     rig.settle();
-    assert_eq!(rig.world.applied.len(), 401);
+    assert_eq!(rig.world.included.len(), 401);
     assert!(rig.world.reads < 4 * 400, "{} reads", rig.world.reads);
 }
 
@@ -93,7 +93,7 @@ fn a_rehearsal_stands_only_if_nothing_that_it_saw_has_changed() {
         wallets.iter_mut().for_each(|wallet| rig.submit(call(wallet)));
         rig.wait(wait);
         rig.settle();
-        assert_eq!(rig.world.applied.len(), 10);
+        assert_eq!(rig.world.included.len(), 10);
         rig.world.rehearsals_stood
     };
     let (timestamp, number, coinbase_balance) = (hex!("42"), hex!("43"), hex!("4131"));
@@ -113,7 +113,7 @@ fn a_second_copy_is_refused_on_the_strength_of_the_first_ones_block() {
     rig.submit(raw);
     rig.settle();
     let refusal = Refusal::NonceTooLow { sender: wallets[0].address, nonce: 0, expected: 1 };
-    assert_eq!((rig.world.applied, rig.world.refused), (vec![0], vec![(1, refusal, 1)]));
+    assert_eq!((rig.world.included, rig.world.refused), (vec![0], vec![(1, refusal, 1)]));
 }
 
 #[test]
@@ -140,7 +140,7 @@ fn a_withdrawn_copy_never_runs() {
     rig.world.withdrawn.insert(0);
     rig.submit(first);
     rig.settle();
-    assert_eq!((rig.world.applied, rig.world.refused), (vec![1], vec![]));
+    assert_eq!((rig.world.included, rig.world.refused), (vec![1], vec![]));
 }
 
 #[test]
@@ -150,7 +150,7 @@ fn deployed_code_counts_towards_a_blocks_size() {
     let (mut rig, mut wallets) = Rig::new(&[0], 1);
     (0..100).for_each(|_| rig.submit(wallets[0].sign(TxKind::Create, U256::ZERO, DEPLOY)));
     rig.round();
-    assert_eq!((rig.world.applied.len(), rig.head), (100, 3));
+    assert_eq!((rig.world.included.len(), rig.head), (100, 3));
 }
 
 proptest! {
@@ -171,6 +171,6 @@ proptest! {
             rig.round();
         }
         rig.settle();
-        prop_assert_eq!((rig.world.applied.len(), rig.world.refused, rig.world.too_wide), (120, vec![], vec![]));
+        prop_assert_eq!((rig.world.included.len(), rig.world.refused, rig.world.too_wide), (120, vec![], vec![]));
     }
 }

@@ -26,7 +26,7 @@ pub struct World {
     pub reads: usize,
     pub rehearsals_stood: usize,
     /// Each transaction's tag is its place in the order of submission.
-    pub applied: Vec<usize>,
+    pub included: Vec<usize>,
     pub refused: Vec<(usize, Refusal, u64)>,
     pub held: Vec<usize>,
     pub too_wide: Vec<usize>,
@@ -34,7 +34,7 @@ pub struct World {
 }
 
 impl Host for World {
-    type Tag = usize;
+    type Notes = usize;
 
     fn resident(&mut self, key: &Key) -> Option<Value> {
         let cold = matches!(key, Key::Slot(_, slot) if (1..=SLOTS).contains(&U256::from_be_bytes(slot.0).saturating_to()));
@@ -50,24 +50,24 @@ impl Host for World {
     }
 
     fn withdrawn(&self, candidate: &Candidate<usize>) -> bool {
-        self.withdrawn.contains(&candidate.tag)
+        self.withdrawn.contains(&candidate.notes)
     }
 
-    fn applied(&mut self, candidate: Candidate<usize>, _: &[Key]) {
+    fn included(&mut self, candidate: Candidate<usize>, _: &[Key]) {
         self.rehearsals_stood += usize::from(candidate.rehearsal.is_some_and(|it| it.stood()));
-        self.applied.push(candidate.tag);
+        self.included.push(candidate.notes);
     }
 
     fn refused(&mut self, candidate: Candidate<usize>, refusal: Refusal, basis: u64) {
-        self.refused.push((candidate.tag, refusal, basis));
+        self.refused.push((candidate.notes, refusal, basis));
     }
 
     fn held(&mut self, candidate: &Candidate<usize>) {
-        self.held.push(candidate.tag);
+        self.held.push(candidate.notes);
     }
 
     fn too_wide(&mut self, candidate: Candidate<usize>) {
-        self.too_wide.push(candidate.tag);
+        self.too_wide.push(candidate.notes);
     }
 
     fn cut(&mut self, cut: Cut) {
@@ -125,7 +125,7 @@ impl Rig {
             &candidate.transaction,
             sender,
         );
-        self.executor.admit(candidate);
+        self.executor.enqueue(candidate);
         self.submitted += 1;
     }
 
@@ -177,6 +177,6 @@ impl Rig {
             cut.writes.iter().map(|write| (write.key, write.new.clone())).collect()
         );
         self.head = cut.env.number;
-        self.executor.committed(self.head);
+        self.executor.applied(self.head);
     }
 }

@@ -128,7 +128,7 @@ impl Sequencer {
         rng: &mut SmallRng,
     ) -> Turn {
         let forgets = self.desk.bug == Some(WiringBug::ForgetWritesEarly);
-        self.executor.committed(if forgets { self.desk.tip.header.number } else { self.told });
+        self.executor.applied(if forgets { self.desk.tip.header.number } else { self.told });
         self.told = replica.head().number();
         self.desk.cache.retain(|_, _| rng.random_bool(0.95));
         // A leader deposed in a lull has no uncommitted block to hold its refusals back.
@@ -164,7 +164,7 @@ impl Sequencer {
         let tag = self.submissions.len();
         let mut candidate = Candidate::new(transaction.clone(), sender.address, tag);
         candidate.packed = packed;
-        self.executor.admit(candidate);
+        self.executor.enqueue(candidate);
         let after = books.transactions();
         self.submissions.push(Submission { transaction, sender: sender.address, after });
     }
@@ -239,7 +239,7 @@ struct Surroundings<'a> {
 
 impl Host for Surroundings<'_> {
     /// The submission's number.
-    type Tag = usize;
+    type Notes = usize;
 
     fn resident(&mut self, key: &Key) -> Option<Value> {
         self.desk.cache.get(key).cloned()
@@ -259,12 +259,12 @@ impl Host for Surroundings<'_> {
         false
     }
 
-    fn applied(&mut self, _: Candidate<usize>, _: &[Key]) {}
+    fn included(&mut self, _: Candidate<usize>, _: &[Key]) {}
 
     fn refused(&mut self, candidate: Candidate<usize>, refusal: Refusal, basis: u64) {
         let at_once =
             refusal == Refusal::Overloaded || self.desk.bug == Some(WiringBug::RefuseAtOnce);
-        let reply = Reply::Refused { hash: U256::from(candidate.tag).into(), refusal, basis };
+        let reply = Reply::Refused { hash: U256::from(candidate.notes).into(), refusal, basis };
         if at_once {
             self.desk.outlet.send(Default::default(), vec![reply]);
         } else {
