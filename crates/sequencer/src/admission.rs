@@ -23,6 +23,10 @@ const WARINESS: Duration = Duration::from_secs(1);
 const STALE: Duration = Duration::from_millis(1500);
 /// How long the backlog of a failover may take to drain without refusals.
 const GRACE: Duration = Duration::from_secs(4);
+/// For this long after that, the queue may hold [`LENIENT_DELAY_MAX`]. A new leader's cache is cold,
+/// so in a burst it has little to spare for the backlog.
+const LENIENCY: Duration = Duration::from_secs(16);
+const LENIENT_DELAY_MAX: Duration = Duration::from_secs(1);
 /// The period over which capacity is measured.
 const RATE_PERIOD: Duration = Duration::from_millis(100);
 /// One in this many jobs comes from the doubtful class while both classes wait.
@@ -51,6 +55,7 @@ struct Queues<J> {
     calm_at: Instant,
     wary_until: Instant,
     grace_until: Instant,
+    lenient_until: Instant,
     period_start: Instant,
     period_departures: usize,
     /// Departures a second.
@@ -73,6 +78,7 @@ impl<J> Admission<J> {
             calm_at: now,
             wary_until: now,
             grace_until: now,
+            lenient_until: now,
             period_start: now,
             period_departures: 0,
             rate: 0.0,
@@ -91,7 +97,8 @@ impl<J> Admission<J> {
 
     /// Suspends refusals while the backlog that a failover left behind drains.
     pub fn grant_grace(&self, now: Instant) {
-        self.queues.lock().grace_until = now + GRACE;
+        let mut queues = self.queues.lock();
+        (queues.grace_until, queues.lenient_until) = (now + GRACE, now + GRACE + LENIENCY);
     }
 
     /// Queues what there is time for, and returns the rest.
@@ -103,7 +110,8 @@ impl<J> Admission<J> {
         queues.measure(now);
         let patience = if now < queues.wary_until { STANDING_DELAY } else { PATIENCE };
         let standing = now > queues.calm_at + patience && now > queues.grace_until;
-        let backlog_max = (queues.rate * DELAY_MAX.as_secs_f64()) as usize;
+        let delay_max = if now < queues.lenient_until { LENIENT_DELAY_MAX } else { DELAY_MAX };
+        let backlog_max = (queues.rate * delay_max.as_secs_f64()) as usize;
         let doubtful_full =
             queues.doubtful.front().is_some_and(|(since, _)| now > *since + DOUBTFUL_DELAY_MAX);
         let mut refused = Vec::new();
@@ -216,6 +224,22 @@ mod tests {
         let stalled = |tick| if (1000..1100).contains(&tick) { 0 } else { 100 };
         assert_eq!(drive(3000, |_| 50, stalled).0, 0);
         assert_eq!(drive(3000, |tick| if tick == 2000 { 10_000 } else { 1 }, |_| 100).0, 0);
+    }
+
+    #[test]
+    fn the_backlog_of_a_failover_may_drain_slowly() {
+        let start = Instant::now();
+        let admission = Admission::new(start);
+        admission.grant_grace(start);
+        admission.offer(vec![(Class::Patient, start); 20_000], start);
+        for tick in 0..12_000 {
+            let now = start + TICK * tick;
+            assert!(admission.offer(vec![(Class::Ordinary, now); 60], now).is_empty());
+            for since in admission.take(62, now).0 {
+                admission.departed(1, now - since, now);
+            }
+        }
+        assert_eq!(admission.waiting(), 0);
     }
 
     #[test]
