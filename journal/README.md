@@ -19,7 +19,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [hint-budget](hint-budget.md) | Trust by follower and by position; when admission refuses |
 | [witnessed-hints](witnessed-hints.md) | Using a follower's reads without trusting them, and why that is sound |
 | [execution](execution.md) | One EVM that is built once; coroutines, not retries, for cold keys |
-| [executor-cost](executor-cost.md) | Warmers pack values for the executor, which runs at a higher priority |
+| [executor-cost](executor-cost.md) | Warmers pack values and rehearse for the executor, which runs at a higher priority |
 | [scout](scout.md) | Scouts and lanes, for cold keys that a hot value picks |
 
 | The chain | Decision |

@@ -12,7 +12,7 @@ eleven look-ups, each a lock and two or three lines that another core had just w
 |---|---|
 | Prefetch the cache's lines a candidate ahead | Not built. The addresses are behind the shard's lock, and that is itself the miss |
 | Warmers pack the values that they saw, and the executor checks them against its own recent writes | Chosen (c583732). `resident` fell from 24% of the thread to nothing at moderate load |
-| Warmers execute, and the executor only validates read sets | Not built. It would leave about 4 µs for a payment that conflicts with nothing, but adds a whole execution to total CPU, which binds first on one machine and on eight cores. A hot account defeats it. It is the next step for a leader with many cores |
+| Warmers execute, and the executor only checks the values read | Put off at first, then built: see Rehearsals |
 | A vector Keccak for the `KECCAK256` opcode | At most 1 µs; [dropped](follower-cost.md#tried-or-looked-at-and-dropped) |
 
 A pack is a second place where a stale value could hide, so its rule is kept to one line: a pack taken after block N is used
@@ -37,6 +37,38 @@ That commit made four changes together, so their shares are from the profile, no
 - The executor keeps contracts' code itself.
 
 What is left is Keccak (19%), revm's interpreter and journal (about 30%), and copies and allocation (13%).
+
+## Rehearsals
+
+I had rejected executing on the warmers because it adds a whole execution to total CPU, which I believed to bind first.
+The first quiet run on one machine said otherwise: at 60,000 a second the executor was 90% busy and eleven cores were idle.
+
+So while the executor has a backlog, a warmer runs each transaction on its packed values and records what it read. The
+executor reads the same keys through its usual view, and takes the result if every value is equal. Otherwise it executes.
+There is no new coherence rule: equal inputs to a pure function give equal outputs, and the audit and `replay` check that.
+
+Two inputs are never equal, and needed care.
+
+- The block number. `NUMBER` and `BLOCKHASH` abort a rehearsal. The timestamp is compared.
+- The coinbase, which every transaction pays. My first idea was to rehearse with a secret stand-in address. It is wrong: the
+  real coinbase is warm, and revm can fail a cold access for lack of gas without loading it, so nothing would notice. The
+  machine instead notes whether the coinbase was loaded before the fee went in. If not, the fee moves to the current balance.
+
+Nine nodes on one quiet 32-core machine, `pay` on 1 GB of state with a 1 GiB cache (so only 1.2-2.6 cold reads), 4 s
+steps, one run each:
+
+| Offered | Before (9a600cd) | With rehearsals (08ecd2e) |
+|---|---|---|
+| 65,000 | p99 69 ms | p99 49 ms |
+| 75,000 | 2.5% refused | p99 54 ms |
+| 85,000 | | p99 76 ms |
+| 95,000 | | 0.9% refused |
+| The executor's thread | 90% at 60,000 | 75% at 85,000 |
+| The leader's CPU a payment at 65,000 | 95 µs | 103 µs |
+
+Calls that write something hot would be executed twice for nothing, so each kind of call is scored, and rehearsed only while
+half its rehearsals stand. `self` mode rehearses too, after speculating; reusing its speculation would save it one execution,
+and was not built.
 
 ## A wrong guess
 

@@ -20,8 +20,8 @@ nothing about cold reads.
 
 Figures from elsewhere bracket the problem (from the research before the design; not measured here). MegaETH reports 55,000
 a second with all state in a terabyte of RAM. Tempo reports 20,000 with half-second blocks and state that fits in memory.
-One serial EVM thread does about 150,000 token transfers a second from memory. So a single executor is enough if it never
-waits, and we did not build parallel execution.
+One serial EVM thread does about 150,000 token transfers a second from memory. So we expected a single executor to be enough if it
+never waits.
 
 ## Where the bottleneck went
 
@@ -30,7 +30,8 @@ waits, and we did not build parallel execution.
 | First run | Total CPU: 454 µs a payment over nine nodes, 88 of it signatures | `perf`, by thread | [Sender recovery](sender-recovery.md), [followers](follower-cost.md), [applying](apply-cost.md) |
 | Also | The executor: 18 µs a payment | The same profile | [The executor's cost](executor-cost.md) |
 | Nine separate machines | The executor waited for a core 28% of the time | `/proc/PID/task/TID/schedstat` | A higher priority |
-| Then | The leader's eight cores in all | 83% busy, a fifth of it the test network's tunnel | Not moved |
+| One quiet machine | The executor again: 90% busy at 60,000 a second, with eleven cores idle | Per-thread CPU, each second | [Rehearsals](executor-cost.md#rehearsals) |
+| Nine machines, now | The leader's eight cores in all | 83% busy, a fifth of it the test network's tunnel | Not moved |
 
 ## What we got wrong
 

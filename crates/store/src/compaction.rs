@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -28,6 +28,12 @@ const WIDTH: Range<usize> = 4..17;
 const RUN_PARTS_MAX: u64 = 32;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
+
+/// A merge rests for as long as it has worked, after this many records. Flat out, it takes the
+/// device's whole bandwidth, and the log's fsync waits behind it.
+const RECORDS_PER_REST: u32 = 16_384;
+/// So that closing the store does not wait long.
+const REST_MAX: Duration = Duration::from_millis(200);
 
 /// A merge under way.
 struct Claim {
@@ -187,6 +193,7 @@ impl Job {
         let mut merge =
             Merge::<T>::new(&shared.disk, &inputs, ALL_PREFIXES, options.chunk_bytes())?;
         let inputs: Vec<u64> = inputs.into_iter().map(|run| run.id).collect();
+        let (mut records, mut rested_at) = (0u32, Instant::now());
         loop {
             let plan = shared.plan(bytes, (filters_left > 0).then_some(keys));
             filters_left = filters_left.saturating_sub(1);
@@ -198,6 +205,11 @@ impl Job {
                     return Ok(());
                 } else if keep(key, value) {
                     writer.push(key, value)?;
+                }
+                records = (records + 1) % RECORDS_PER_REST;
+                if records == 0 {
+                    thread::sleep(rested_at.elapsed().min(REST_MAX));
+                    rested_at = Instant::now();
                 }
                 merge.advance()?;
             }
