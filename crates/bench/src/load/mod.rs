@@ -115,6 +115,11 @@ impl Load {
             let head = Client::new(&self.settings().endpoints[0]).head()?;
             self.generators.iter_mut().for_each(|generator| generator.poll_after(head));
         }
+        // Growing a list of a million records would stall its generator for 100 ms or more, and
+        // that would count as the ledger's latency.
+        let payments: f64 = phases.iter().map(|phase| phase.rate * phase.seconds as f64).sum();
+        let room = (1.1 * payments) as usize / self.generators.len();
+        self.generators.iter_mut().for_each(|generator| generator.book.records.reserve(room));
         let start_us = self.shared.now_us();
         std::thread::scope(|scope| {
             let threads: Vec<_> = (self.generators.iter_mut())
