@@ -278,17 +278,12 @@ fn address(members: &Members, id: NodeId) -> Option<&str> {
 /// heartbeats and acknowledges blocks. It takes effect only with `CAP_SYS_NICE` or a raised
 /// `RLIMIT_NICE`.
 pub fn raise_thread_priority() {
-    set_niceness(-10);
+    forewarn_types::set_niceness(-10);
 }
 
 /// Makes the calling thread, and those that it starts, yield to others without starving.
 pub fn lower_thread_priority() {
-    set_niceness(5);
-}
-
-fn set_niceness(niceness: libc::c_int) {
-    // SAFETY: no pointers are passed. On Linux, 0 names the calling thread alone.
-    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) };
+    forewarn_types::set_niceness(5);
 }
 
 fn spawn(name: String, work: impl FnOnce() + Send + 'static) {

@@ -3,6 +3,7 @@
 mod chain;
 mod entry;
 mod hint;
+mod niceness;
 mod prefetch;
 mod refusal;
 mod state;
@@ -13,6 +14,7 @@ mod witness;
 pub use chain::{BlockEnv, ChainSpec, Fork};
 pub use entry::{Entry, LogId, Member, Members, NodeId, Payload, Position};
 pub use hint::{HINT_KEYS_MAX, HINT_WITNESSES_MAX, Hint, HintFault, Warming, WitnessRequest};
+pub use niceness::set_niceness;
 pub use prefetch::{prefetch, prefetch_at};
 pub use refusal::Refusal;
 pub use state::{Account, Key, Value, Write};

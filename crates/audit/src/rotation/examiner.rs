@@ -96,8 +96,7 @@ impl Examiner {
     }
 
     pub fn run(self, stopped: &Receiver<()>) {
-        // SAFETY: no memory is passed. On Linux, process 0 is the calling thread alone.
-        unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, NICENESS) };
+        forewarn_types::set_niceness(NICENESS);
         let mut machine = Machine::new(self.ledger.spec());
         loop {
             let event = select_biased! {

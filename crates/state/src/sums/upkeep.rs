@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::B256;
 use forewarn_disk::Disk;
 use forewarn_store::{Snapshot, Store};
-use forewarn_types::{Bucket, Write};
+use forewarn_types::{Bucket, Write, set_niceness};
 use metrics::gauge;
 
 use super::Sums;
@@ -113,7 +113,15 @@ impl Upkeep {
         let Some(sums) = weak.upgrade() else { return };
         let scanned = matches!(opening, Opening::Scan(_));
         let completed = match opening {
-            Opening::Scan(snapshot) => scan(&sums, &snapshot).map(|()| 0),
+            // A node may start to lead in the middle of a burst, and then has no core to spare.
+            // The scan has a thread of its own, because niceness cannot be taken back.
+            Opening::Scan(snapshot) => thread::scope(|scope| {
+                let scanner = scope.spawn(|| {
+                    set_niceness(19);
+                    scan(&sums, &snapshot).map(|()| 0)
+                });
+                scanner.join().expect("a scan does not panic")
+            }),
             Opening::Saved(saved) => self.close_gap(&sums, &saved),
         };
         let unsaved_writes = match completed {
