@@ -40,3 +40,11 @@ by 639. The rest is code's sixteenth, which is kept apart because an entry array
 
 The aim was 100 ns, and only keys in the CPU's caches meet it. Any other look-up is two dependent misses to memory.
 The lower figure of each pair is with huge pages.
+
+## On a live cluster
+
+`forewarn bench --scenario eviction --seconds 3` at c606237, on a quiet machine, **misses its condition**. The hot set's hit
+rate was 96.4% with `self`, 93.2% with honest hints and 95.2% under flood. No mode came near the 60,000 a second offered:
+they managed 20,354, 26,973 and 22,921 with the scenario's 41 MB cache, where 1 GiB carries it. Neither was investigated.
+Suspects: `hints` gives up to 14% of the cache to witness sums and `self` does not; and a store with 14 MB flushes and merges
+all the time, and lacks filters.

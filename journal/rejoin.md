@@ -85,3 +85,7 @@ leader's and then everyone's. Nothing was lost, every node carried on once there
   seconds. A node now hands over once for each fault. The same test then took three terms.
 
 The process test stands in for a full disk with a limit on file sizes, which needs no mount.
+
+## On a quiet machine
+
+At c606237, with a follower emptied at second 5 of 170, p99 was 23 ms and nothing was refused. The node had not finished by then.
