@@ -89,3 +89,8 @@ The process test stands in for a full disk with a limit on file sizes, which nee
 ## On a quiet machine
 
 At c606237, with a follower emptied at second 5 of 170, p99 was 23 ms and nothing was refused. The node had not finished by then.
+
+A second run, of 250 s, saw it serve again after 191 s. That run began badly: 3,000-8,000 receipts a second for its first ten
+seconds, from before the follower was emptied, and 177,800 refusals in all. From second 28 on, no second had p99 over 57 ms. The
+slow start was not traced; the machine had been idle, and the state may have left the page cache. So every phase of a rejoin
+has been seen within 100 ms, but not all in one run.
