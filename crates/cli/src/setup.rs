@@ -97,14 +97,14 @@ pub struct Plan<'a> {
 pub struct ClusterLock {
     dir: PathBuf,
     made_dir: bool,
-    _lock: FolderLock,
+    pub held: FolderLock,
 }
 
 impl ClusterLock {
     pub fn take(dir: &Path) -> Result<Self> {
         let made_dir = !dir.exists();
         fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
-        Ok(Self { dir: dir.into(), made_dir, _lock: FolderLock::take(dir)? })
+        Ok(Self { dir: dir.into(), made_dir, held: FolderLock::take(dir)? })
     }
 }
 

@@ -3,6 +3,8 @@
 mod harness;
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 
 use alloy_primitives::{Address, U256};
 use forewarn_config::FolderLock;
@@ -68,6 +70,26 @@ fn a_killed_devnet_leaves_no_node_and_reopens_on_other_ports() {
     // Its process ids are stale, and the test must not mistake it for the new devnet's.
     fs::remove_file(devnet.dir().join("cluster.json")).unwrap();
     let _old_ports = std::mem::replace(&mut devnet.ports, Ports::take());
+    devnet.open(&[]);
+    let receipt = devnet.client(1).send(&wallet.pay(PAYEE, 1));
+    assert_eq!(devnet.client(1).balance(PAYEE, &receipt["blockNumber"]), U256::from(8));
+}
+
+#[test]
+fn a_start_waits_for_a_run_that_is_still_stopping() {
+    let (mut devnet, mut wallet) = (Devnet::start(4, &[]), Wallet::new(0));
+    devnet.client(0).send(&wallet.pay(PAYEE, 7));
+    // Half a request keeps the node draining its clients for seconds.
+    let mut slow = TcpStream::connect(("127.0.0.1", devnet.ports.base())).unwrap();
+    slow.write_all(
+        b"POST / HTTP/1.1\r\ncontent-type: application/json\r\ncontent-length: 9\r\n\r\n{",
+    )
+    .unwrap();
+    devnet.client(0).role();
+    devnet.kill_supervisor();
+    let lock = devnet.node_dir(0).join("lock");
+    eventually("it is stopping", || fs::read_to_string(&lock).unwrap().find("stopping"));
+    fs::remove_file(devnet.dir().join("cluster.json")).unwrap();
     devnet.open(&[]);
     let receipt = devnet.client(1).send(&wallet.pay(PAYEE, 1));
     assert_eq!(devnet.client(1).balance(PAYEE, &receipt["blockNumber"]), U256::from(8));

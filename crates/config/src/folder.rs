@@ -10,8 +10,15 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use crate::{ConfigError, NodeConfig};
+
+/// For any holder of a lock: one that was just killed or signalled has not said so yet.
+const HOLDER_WAIT: Duration = Duration::from_secs(1);
+/// For a holder that is stopping. It is well over what draining clients and handing over can take.
+const LEAVER_WAIT: Duration = Duration::from_secs(30);
+const LEAVING_NOTE: &str = "stopping";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NodeFolder(PathBuf);
@@ -19,7 +26,7 @@ pub struct NodeFolder(PathBuf);
 /// The folder is this process's until this is dropped or the process ends, however it ends.
 #[derive(Debug)]
 #[must_use = "dropping the lock lets another process in"]
-pub struct FolderLock(#[expect(dead_code, reason = "held for its lock")] File);
+pub struct FolderLock(File);
 
 impl NodeFolder {
     pub fn new(dir: impl Into<PathBuf>) -> Self {
@@ -84,23 +91,33 @@ impl NodeFolder {
 
 impl FolderLock {
     /// Locks any existing folder, and notes this process's id in it for the next one's error.
+    /// Waits for a holder that is stopping, so that a start may follow a stop at once.
     pub fn take(dir: &Path) -> Result<Self, ConfigError> {
         let path = dir.join("lock");
         let file = File::options().write(true).create(true).truncate(false).open(&path);
         let mut file = file.map_err(failed(&path))?;
-        match file.try_lock() {
-            Ok(()) => {}
-            Err(TryLockError::Error(error)) => return Err(failed(&path)(error)),
-            Err(TryLockError::WouldBlock) => {
-                let pid =
-                    fs::read_to_string(&path).ok().and_then(|text| text.trim().parse::<u32>().ok());
+        let started = Instant::now();
+        while let Err(error) = file.try_lock() {
+            if let TryLockError::Error(error) = error {
+                return Err(failed(&path)(error));
+            }
+            let notes = fs::read_to_string(&path).unwrap_or_default();
+            let leaving = notes.lines().any(|line| line == LEAVING_NOTE);
+            if started.elapsed() > if leaving { LEAVER_WAIT } else { HOLDER_WAIT } {
+                let pid = notes.lines().next().and_then(|line| line.parse::<u32>().ok());
                 let holder = pid.map(|pid| format!(" (pid {pid})")).unwrap_or_default();
                 return Err(ConfigError::InUse { dir: dir.into(), holder });
             }
+            std::thread::sleep(Duration::from_millis(10));
         }
         // The note is a courtesy: a full disk must not keep a node from starting.
         let _ = file.set_len(0).and_then(|()| writeln!(file, "{}", std::process::id()));
         Ok(Self(file))
+    }
+
+    /// Tells the next process that the folder will soon be free.
+    pub fn note_stopping(&self) {
+        let _ = writeln!(&self.0, "{LEAVING_NOTE}");
     }
 }
 

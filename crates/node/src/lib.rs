@@ -12,6 +12,7 @@ mod replica;
 mod retry;
 mod router;
 
+use std::mem::ManuallyDrop;
 use std::net::{TcpListener, ToSocketAddrs};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -19,7 +20,7 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use forewarn_config::{NodeConfig, NodeFolder};
+use forewarn_config::{FolderLock, NodeConfig, NodeFolder};
 use forewarn_disk::Disk;
 use forewarn_peers::{Credentials, Peers};
 use forewarn_rejoin::Site;
@@ -74,18 +75,21 @@ pub enum Exit {
     Restart(TcpListener),
 }
 
-/// Runs the node in `dir` until SIGINT or SIGTERM, or until it cannot go on safely.
+/// Runs the node in `dir` until SIGINT or SIGTERM, or until it cannot go on safely. Its
+/// threads keep their files and ports, so the process must then end or replace itself.
 pub fn run(dir: &Path, start: Start) -> anyhow::Result<Exit> {
     let folder = NodeFolder::new(dir);
-    let (config, _lock) = folder.open()?;
+    let (config, lock) = folder.open()?;
+    // Only the end of the process closes the store, so only that may let another process in.
+    let lock = ManuallyDrop::new(lock);
     forewarn_rpc::install_metrics();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(workers(&config).div_ceil(WORKERS_PER_API_THREAD))
         .thread_name("api")
         .enable_all()
         .build()?;
-    let result =
-        runtime.block_on(serve(Arc::new(Node::new(folder, config, start.force)?), start.listener));
+    let node = Arc::new(Node::new(folder, config, start.force)?);
+    let result = runtime.block_on(serve(node, start.listener, &lock));
     // A slow read for a client that has gone must not hold up the exit.
     runtime.shutdown_background();
     result
@@ -126,7 +130,11 @@ impl Node {
     }
 }
 
-async fn serve(node: Arc<Node>, inherited: Option<TcpListener>) -> anyhow::Result<Exit> {
+async fn serve(
+    node: Arc<Node>,
+    inherited: Option<TcpListener>,
+    lock: &FolderLock,
+) -> anyhow::Result<Exit> {
     let grace = if inherited.is_some() { RESTART_GRACE } else { Duration::ZERO };
     let address = &node.config.listen.rpc;
     let listener = listen(address, inherited)
@@ -145,6 +153,9 @@ async fn serve(node: Arc<Node>, inherited: Option<TcpListener>) -> anyhow::Resul
             _ = terminate.recv() => kept = None,
             _ = damaged.changed() => {}
             () = node.restart_asked.notified() => {}
+        }
+        if kept.is_none() {
+            lock.note_stopping();
         }
         // A leader that cannot read its state must not keep the cluster waiting for its clients.
         if let Some(replica) = node.replica.get().filter(|_| *node.damaged.borrow()) {

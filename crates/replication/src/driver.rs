@@ -155,6 +155,7 @@ impl Driver {
             Incoming::LinkReset if self.peers.is_connected(from, channel) => {}
             Incoming::LinkReset => self.step(&mut self.state.lock(), |state, now_ms| {
                 state.core.link_reset(now_ms, from);
+                self.wake.role.notify_all();
             }),
         }
     }

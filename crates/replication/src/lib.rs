@@ -118,7 +118,8 @@ impl Replication {
         self.driver.stalled_at_ms.load(Relaxed) <= self.driver.now_ms()
     }
 
-    /// Hands over to `to`, or to the best follower, and waits to learn who leads.
+    /// Hands over to `to`, or to the best follower, and waits to learn who leads, unless too few
+    /// members are left to elect anyone.
     pub fn transfer_leadership(&self, to: Option<NodeId>) -> Result<NodeId, ChangeError> {
         let driver = &*self.driver;
         let mut state = driver.state.lock();
@@ -134,7 +135,13 @@ impl Replication {
             if let Some(leader) = status.leader.filter(|_| status.term > term) {
                 return Ok(leader);
             }
-            if state.stopped || driver.wake.role.wait_until(&mut state, deadline).timed_out() {
+            let linked = |id: &NodeId| driver.peers.is_connected(*id, Channel::Control);
+            let electable =
+                status.members.ids().filter(linked).count() + 1 >= status.members.majority();
+            if state.stopped
+                || !electable
+                || driver.wake.role.wait_until(&mut state, deadline).timed_out()
+            {
                 return Err(ChangeError::Interrupted);
             }
         }

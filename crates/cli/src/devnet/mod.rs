@@ -98,6 +98,7 @@ pub fn run(args: &Args) -> Result<()> {
 
     let mut children = Children::start(&cluster, &roster)?;
     if !wait_until_ready(&roster, &mut children, &signals)? {
+        lock.held.note_stopping();
         return Ok(());
     }
     let nodes = roster.nodes.iter().map(|host| {
@@ -115,6 +116,7 @@ pub fn run(args: &Args) -> Result<()> {
             ));
         }
     }
+    lock.held.note_stopping();
     // Its process ids are about to mean nothing.
     let _ = fs::remove_file(&listing);
     say("stopping the nodes");
