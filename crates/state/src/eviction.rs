@@ -92,8 +92,8 @@ impl Eviction {
 
     /// Accounts for code that an entry has gained or lost. The next new entry makes room for it.
     pub fn resized(&mut self, entries: &mut impl Entries, place: u32, bytes_before: usize) {
-        // Only a used entry can be in main. It changes size only if code is deployed that was
-        // looked for earlier, which is rare enough to search.
+        // Only a used entry can be in main. It changes size only when code is deployed or
+        // delegated to, which is rare enough to search.
         if entries.entry(place).heat.is_used() && self.main.contains(&place) {
             self.main_bytes = self.main_bytes - bytes_before + entries.bytes(place);
         }

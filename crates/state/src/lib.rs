@@ -18,6 +18,7 @@
 mod entry;
 mod eviction;
 mod index;
+mod name;
 mod report;
 mod shard;
 mod shards;
@@ -172,15 +173,16 @@ impl<B: Backing> State<B> {
     /// The value, if it is in the cache. Never starts or waits for a read.
     #[inline]
     pub fn resident(&self, key: &Key, usage: Use) -> Option<Value> {
-        let (shard, hash) = self.0.shards.locate(key);
-        shard.lock().resident(key, hash, usage)
+        let (shard, name) = self.0.shards.locate(key);
+        shard.lock().resident(name, usage)
     }
 
     /// Counts a real use of each of `keys` that is in the cache.
     pub fn note_uses(&self, keys: &[Key]) {
         for keys in keys.chunks(PREFETCH_KEYS) {
-            self.0.shards.prefetch(keys.iter(), |_| {});
-            keys.iter().for_each(|key| drop(self.resident(key, Use::Real)));
+            for (shard, name) in self.0.shards.prefetch(keys.iter(), |_| {}) {
+                shard.lock().resident(name, Use::Real);
+            }
         }
     }
 
@@ -200,15 +202,15 @@ impl<B: Backing> State<B> {
         waiter: &Arc<dyn Waiter>,
         read: impl FnOnce(Filler) -> Option<Value>,
     ) -> Fetch {
-        let (shard, hash) = self.0.shards.locate(key);
-        let claim = shard.lock().claim(key, hash, priority, waiter);
+        let (shard, name) = self.0.shards.locate(key);
+        let claim = shard.lock().claim(name, priority, waiter);
         let (lease, granted) = match claim {
             Claim::Resident(value) => return Fetch::Resident(value),
             Claim::Joined => return Fetch::Joined,
             Claim::Granted(lease) => (lease, true),
             Claim::Overtake(lease) => (lease, false),
         };
-        let Some(value) = read(Filler { shard: shard.clone(), lease }) else {
+        let Some(value) = read(Filler { shard: shard.clone(), key: *key, lease }) else {
             return Fetch::Started;
         };
         let loaded = Ok(value.clone());
@@ -253,10 +255,9 @@ impl<B: Backing> State<B> {
         self.0.store.apply(position, writes, postings)?;
         self.0.sums.iter().for_each(|sums| sums.apply(position.block, writes));
         for writes in writes.chunks(PREFETCH_KEYS) {
-            self.0.shards.prefetch(writes.iter().map(|write| &write.key), |_| {});
-            for Write { key, new, .. } in writes {
-                let (shard, hash) = self.0.shards.locate(key);
-                let waiters = shard.lock().write(key, hash, new);
+            let located = self.0.shards.prefetch(writes.iter().map(|write| &write.key), |_| {});
+            for (Write { key, new, .. }, (shard, name)) in writes.iter().zip(located) {
+                let waiters = shard.lock().write(name, new);
                 waiters.iter().for_each(|waiter| waiter.loaded(key, Ok(new.clone())));
             }
         }
@@ -278,13 +279,14 @@ impl<B: Backing> State<B> {
 /// Ends a lease with what the disk returned.
 struct Filler {
     shard: shards::Shared,
+    key: Key,
     lease: Lease,
 }
 
 impl Filler {
     fn fill(self, loaded: Result<Value>) {
         let waiters = self.shard.lock().fill(&self.lease, &loaded, Source::Disk);
-        waiters.iter().for_each(|waiter| waiter.loaded(&self.lease.key, loaded.clone()));
+        waiters.iter().for_each(|waiter| waiter.loaded(&self.key, loaded.clone()));
     }
 }
 

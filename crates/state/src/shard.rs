@@ -7,21 +7,21 @@
 //!
 //! No method calls a waiter. They hand waiters back, to be called once the lock is released.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use foldhash::quality::RandomState;
+use alloy_primitives::KECCAK256_EMPTY;
 use forewarn_disk::Priority;
-use forewarn_types::{Key, Value, prefetch};
+use forewarn_types::{Account, Value, prefetch};
 use slab::Slab;
 use smallvec::{SmallVec, smallvec};
 
 use crate::entry::{Content, Entry, Heat};
 use crate::eviction::{self, Entries, Eviction};
 use crate::index::{self, Index};
+use crate::name::Name;
 use crate::{Result, Usage, Use, Waiter};
 
-/// Everything that an account or a slot takes.
+/// Everything that an account or a slot takes. An account with code takes twice this.
 pub(crate) const ENTRY_BYTES: usize =
     size_of::<Entry>() + index::BYTES_PER_ENTRY + eviction::BYTES_PER_ENTRY;
 
@@ -34,8 +34,7 @@ pub(crate) type Waiters = SmallVec<[Arc<dyn Waiter>; 1]>;
 /// The right to fill one entry, unless a write comes first.
 #[derive(Clone, Copy)]
 pub(crate) struct Lease {
-    pub key: Key,
-    hash: u32,
+    name: Name,
     /// Never reused in a shard, so a later lease on the same key cannot be mistaken for this one.
     id: u64,
 }
@@ -73,7 +72,6 @@ pub(crate) struct Shard {
 
 /// An entry keeps its place for as long as it is in the cache.
 struct Table {
-    hasher: RandomState,
     index: Index,
     entries: Vec<Entry>,
     free: Vec<u32>,
@@ -84,15 +82,9 @@ struct Table {
 
 impl Shard {
     /// `entry_bytes` is what each key is charged, before any code.
-    pub fn new(
-        hasher: RandomState,
-        staging_bytes: usize,
-        bytes: usize,
-        entry_bytes: usize,
-    ) -> Self {
+    pub fn new(staging_bytes: usize, bytes: usize, entry_bytes: usize) -> Self {
         let count = bytes / entry_bytes;
         let table = Table {
-            hasher,
             index: Index::new(count),
             // Spare room that is never touched costs no memory, and saves a move when pins overrun.
             entries: Vec::with_capacity(count + count / 4),
@@ -114,8 +106,8 @@ impl Shard {
     }
 
     #[inline]
-    pub fn resident(&mut self, key: &Key, hash: u32, usage: Use) -> Option<Value> {
-        let place = self.table.find(key, hash)?;
+    pub fn resident(&mut self, name: Name, usage: Use) -> Option<Value> {
+        let place = self.table.find(name)?;
         let value = self.table.value(place)?;
         if usage == Use::Real {
             let heat = &mut self.table.entry(place).heat;
@@ -127,14 +119,8 @@ impl Shard {
         Some(value)
     }
 
-    pub fn claim(
-        &mut self,
-        key: &Key,
-        hash: u32,
-        priority: Priority,
-        waiter: &Arc<dyn Waiter>,
-    ) -> Claim {
-        let place = self.find_or_add(key, hash);
+    pub fn claim(&mut self, name: Name, priority: Priority, waiter: &Arc<dyn Waiter>) -> Claim {
+        let place = self.find_or_add(name);
         if let Some(value) = self.table.value(place) {
             return Claim::Resident(value);
         }
@@ -145,7 +131,7 @@ impl Shard {
             // Queries get a sixteenth of a saturated disk. Execution must not queue behind them.
             if priority < Priority::Query && load.priority >= Priority::Query {
                 load.priority = priority;
-                return Claim::Overtake(Lease { key: *key, hash, id: load.lease });
+                return Claim::Overtake(Lease { name, id: load.lease });
             }
             return Claim::Joined;
         }
@@ -153,7 +139,7 @@ impl Shard {
         let load =
             Load { lease: self.leases_granted, priority, waiters: smallvec![waiter.clone()] };
         entry.set(Content::Leased(self.loads.insert(load)));
-        Claim::Granted(Lease { key: *key, hash, id: self.leases_granted })
+        Claim::Granted(Lease { name, id: self.leases_granted })
     }
 
     /// Ends a lease, and returns its waiters in order of arrival: none, if it was void.
@@ -161,10 +147,10 @@ impl Shard {
         self.usage.disk_fills += u64::from(source == Source::Disk);
         #[cfg(any(test, feature = "planted-bugs"))]
         if let (true, Ok(value)) = (self.skips_lease_check, loaded) {
-            self.find_or_add(&lease.key, lease.hash);
-            return self.write(&lease.key, lease.hash, value);
+            self.find_or_add(lease.name);
+            return self.write(lease.name, value);
         }
-        let Some(place) = self.table.find(&lease.key, lease.hash) else { return Waiters::new() };
+        let Some(place) = self.table.find(lease.name) else { return Waiters::new() };
         let entry = self.table.entry(place);
         match entry.content() {
             Content::Leased(load) if self.loads[load].lease == lease.id => match loaded {
@@ -182,8 +168,8 @@ impl Shard {
     }
 
     /// Takes a value that was proved current while this shard was locked. It ends any lease.
-    pub fn fill_witnessed(&mut self, key: &Key, hash: u32, value: &Value) -> Waiters {
-        let place = self.find_or_add(key, hash);
+    pub fn fill_witnessed(&mut self, name: Name, value: &Value) -> Waiters {
+        let place = self.find_or_add(name);
         let entry = self.table.entry(place);
         if !matches!(entry.content(), Content::Unknown | Content::Leased(_)) {
             return Waiters::new();
@@ -194,25 +180,25 @@ impl Shard {
     }
 
     /// Updates the key's entry, if it has one, and returns the waiters of the lease this voids.
-    pub fn write(&mut self, key: &Key, hash: u32, value: &Value) -> Waiters {
-        self.table.find(key, hash).map(|place| self.put(place, value)).unwrap_or_default()
+    pub fn write(&mut self, name: Name, value: &Value) -> Waiters {
+        self.table.find(name).map(|place| self.put(place, value)).unwrap_or_default()
     }
 
     /// What a look-up reads first.
     #[inline]
-    pub fn first_cell(&self, hash: u32) -> *const index::Cell {
-        self.table.index.first_cell(hash)
+    pub fn first_cell(&self, name: Name) -> *const index::Cell {
+        self.table.index.first_cell(name.hash())
     }
 
     /// What it reads next, unless no key with this hash has an entry.
     #[inline]
-    pub fn likely_entry(&self, hash: u32) -> Option<*const Entry> {
-        let place = self.table.index.find(hash, |_| true)?;
+    pub fn likely_entry(&self, name: Name) -> Option<*const Entry> {
+        let place = self.table.index.find(name.hash(), |_| true)?;
         Some(&self.table.entries[place as usize])
     }
 
-    pub fn pin(&mut self, key: &Key, hash: u32) -> u32 {
-        let place = self.find_or_add(key, hash);
+    pub fn pin(&mut self, name: Name) -> u32 {
+        let place = self.find_or_add(name);
         self.table.entry(place).pin();
         place
     }
@@ -225,11 +211,11 @@ impl Shard {
         Usage { bytes: self.table.total_bytes(), ..self.usage }
     }
 
-    fn find_or_add(&mut self, key: &Key, hash: u32) -> u32 {
-        self.table.find(key, hash).unwrap_or_else(|| {
+    fn find_or_add(&mut self, name: Name) -> u32 {
+        self.table.find(name).unwrap_or_else(|| {
             let wanted_bytes = self.table.entry_bytes;
             self.eviction.make_room(&mut self.table, wanted_bytes);
-            let place = self.table.add(key, hash);
+            let place = self.table.add(name);
             self.eviction.stage(place);
             place
         })
@@ -251,8 +237,8 @@ impl Shard {
 
 impl Table {
     #[inline]
-    fn find(&self, key: &Key, hash: u32) -> Option<u32> {
-        self.index.find(hash, |place| self.entries[place as usize].is_for(key))
+    fn find(&self, name: Name) -> Option<u32> {
+        self.index.find(name.hash(), |place| self.entries[place as usize].name == name)
     }
 
     #[inline]
@@ -260,31 +246,50 @@ impl Table {
         match self.entries[place as usize].content() {
             Content::Unknown | Content::Leased(_) => None,
             Content::Absent => Some(Value::Absent),
-            Content::Account(account) => Some(Value::Account(account)),
-            Content::Slot(word) => Some(Value::Slot(word)),
+            Content::Account { nonce, balance, code_hash_at } => {
+                let code_hash = code_hash_at
+                    .map_or(KECCAK256_EMPTY, |place| self.entries[place as usize].word().into());
+                Some(Value::Account(Account { nonce, balance, code_hash }))
+            }
+            Content::Word(word) => Some(Value::Slot(word)),
             Content::Code(code) => Some(self.codes[code].clone()),
         }
     }
 
-    fn add(&mut self, key: &Key, hash: u32) -> u32 {
+    fn add(&mut self, name: Name) -> u32 {
+        let place = self.allot(name);
+        self.index.insert(name.hash(), place);
+        place
+    }
+
+    fn allot(&mut self, name: Name) -> u32 {
         let place = self.free.pop().unwrap_or(self.entries.len() as u32);
         match self.entries.get_mut(place as usize) {
-            Some(entry) => *entry = Entry::new(key),
-            None => self.entries.push(Entry::new(key)),
+            Some(entry) => *entry = Entry::new(name),
+            None => self.entries.push(Entry::new(name)),
         }
-        self.index.insert(hash, place);
         place
     }
 
     fn set(&mut self, place: u32, value: &Value) {
-        if let Content::Code(code) = self.entry(place).content() {
-            self.code_bytes -= code_bytes(&self.codes.remove(code));
+        match self.entry(place).content() {
+            Content::Code(code) => self.code_bytes -= code_bytes(&self.codes.remove(code)),
+            Content::Account { code_hash_at, .. } => self.free.extend(code_hash_at),
+            _ => {}
         }
         self.code_bytes += code_bytes(value);
         let content = match value {
             Value::Absent => Content::Absent,
-            Value::Account(account) => Content::Account(*account),
-            Value::Slot(word) => Content::Slot(*word),
+            Value::Account(account) => {
+                // In the same array, so that the memory is reused whatever the mix of keys.
+                let code_hash_at = account.has_code().then(|| {
+                    let place = self.allot(Name::default());
+                    self.entry(place).set(Content::Word(account.code_hash.into()));
+                    place
+                });
+                Content::Account { nonce: account.nonce, balance: account.balance, code_hash_at }
+            }
+            Value::Slot(word) => Content::Word(*word),
             Value::Code(_) => Content::Code(self.codes.insert(value.clone())),
         };
         self.entry(place).set(content);
@@ -298,12 +303,13 @@ impl Entries for Table {
     }
 
     fn hash(&self, place: u32) -> u32 {
-        self.hasher.hash_one(self.entries[place as usize].key()) as u32
+        self.entries[place as usize].name.hash()
     }
 
     fn bytes(&self, place: u32) -> usize {
         match self.entries[place as usize].content() {
             Content::Code(code) => self.entry_bytes + code_bytes(&self.codes[code]),
+            Content::Account { code_hash_at: Some(_), .. } => 2 * self.entry_bytes,
             _ => self.entry_bytes,
         }
     }

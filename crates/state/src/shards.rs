@@ -3,15 +3,14 @@
 //! Code has shards of its own. Entries live in arrays that never shrink, so code that displaced
 //! them would add to their memory instead of replacing it.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use foldhash::quality::RandomState;
 use forewarn_types::{Key, prefetch, prefetch_at};
 use smallvec::SmallVec;
 
 use crate::Usage;
 use crate::index::scale;
+use crate::name::{Name, Namer};
 use crate::shard::{CODE_ENTRY_BYTES, ENTRY_BYTES, Shard};
 use crate::sync::Mutex;
 
@@ -31,10 +30,11 @@ fn share(bytes: usize) -> usize {
 }
 
 pub(crate) type Shared = Arc<Mutex<Shard>>;
+pub(crate) type Located<'a> = (&'a Shared, Name);
+type Group<T> = SmallVec<[T; PREFETCH_KEYS]>;
 
 pub(crate) struct Shards {
-    /// Seeded at random, because clients choose the keys.
-    hasher: RandomState,
+    namer: Namer,
     values: Box<[Shared]>,
     codes: Box<[Shared]>,
     staging_keys: usize,
@@ -42,11 +42,9 @@ pub(crate) struct Shards {
 
 impl Shards {
     pub fn new(bytes: usize) -> Self {
-        let hasher = RandomState::default();
         let divide = |bytes: usize, shard_bytes_min: usize, entry_bytes| {
             let count = (bytes / shard_bytes_min).clamp(1, SHARDS_MAX);
-            let shard =
-                || Shard::new(hasher.clone(), share(bytes) / count, bytes / count, entry_bytes);
+            let shard = || Shard::new(share(bytes) / count, bytes / count, entry_bytes);
             (0..count).map(|_| Arc::new(Mutex::new(shard()))).collect()
         };
         let value_bytes = bytes - share(bytes);
@@ -54,48 +52,48 @@ impl Shards {
             values: divide(value_bytes, SHARD_BYTES_MIN, ENTRY_BYTES),
             codes: divide(share(bytes), CODE_SHARD_BYTES_MIN, CODE_ENTRY_BYTES),
             staging_keys: share(value_bytes) / ENTRY_BYTES,
-            hasher,
+            namer: Namer::random(),
         }
     }
 
-    /// The key's shard, and its hash there.
+    /// The key's shard, and its name there.
     #[inline]
-    pub fn locate(&self, key: &Key) -> (&Shared, u32) {
-        let hash = self.hasher.hash_one(key);
+    pub fn locate(&self, key: &Key) -> Located<'_> {
+        let name = self.namer.name(key);
         let shards = if matches!(key, Key::Code(_)) { &self.codes } else { &self.values };
-        (&shards[scale((hash >> 32) as u32, shards.len())], hash as u32)
+        (&shards[scale(name.spread(), shards.len())], name)
     }
 
     /// Brings the entries of a few dozen keys into the processor's cache. The keys take each step
     /// together, so they wait for memory once instead of one after another.
-    /// `missing` is told of the keys that seem to have none.
+    /// `missing` is told of the keys that seem to have none. Returns where each key is.
     pub fn prefetch<'a>(
         &self,
         keys: impl Iterator<Item = &'a Key>,
         mut missing: impl FnMut(&'a Key),
-    ) {
-        type Group<T> = SmallVec<[T; PREFETCH_KEYS]>;
-        let located: Group<_> = keys.map(|key| (key, self.locate(key))).collect();
-        located.iter().for_each(|(_, (shard, _))| prefetch::<Mutex<Shard>>(shard));
+    ) -> Group<Located<'_>> {
+        let (keys, located): (Group<_>, Group<_>) = keys.map(|key| (key, self.locate(key))).unzip();
+        located.iter().for_each(|(shard, _)| prefetch::<Mutex<Shard>>(shard));
         // Addresses first, then prefetches: taking or releasing a lock waits for any prefetch
         // that missed the TLB, so they would not overlap.
         let cells: Group<_> = (located.iter())
-            .filter_map(|(_, (shard, hash))| Some(shard.try_lock()?.first_cell(*hash)))
+            .filter_map(|(shard, name)| Some(shard.try_lock()?.first_cell(*name)))
             .collect();
         cells.into_iter().for_each(prefetch_at);
         let mut entries = Group::new();
-        for (key, (shard, hash)) in located {
-            match shard.try_lock().map(|shard| shard.likely_entry(hash)) {
+        for (key, (shard, name)) in keys.into_iter().zip(&located) {
+            match shard.try_lock().map(|shard| shard.likely_entry(*name)) {
                 Some(None) => missing(key),
                 entry => entries.extend(entry.flatten()),
             }
         }
         entries.into_iter().for_each(prefetch_at);
+        located
     }
 
     pub fn pin(&self, key: &Key) -> Pin {
-        let (shard, hash) = self.locate(key);
-        let place = shard.lock().pin(key, hash);
+        let (shard, name) = self.locate(key);
+        let place = shard.lock().pin(name);
         Pin { shard: shard.clone(), place }
     }
 

@@ -69,7 +69,7 @@ impl<B: Backing> State<B> {
             return Witnessed::Untried;
         };
         let Some(testimony) = sums.hear(key, bucket, witness) else { return Witnessed::Failed };
-        let (shard, hash) = self.0.shards.locate(key);
+        let (shard, name) = self.0.shards.locate(key);
         // The lock is the lease. Between a comparison outside it and the fill, a block could
         // change the sum, find no entry to update, and leave the old value here for good.
         let mut shard = shard.lock();
@@ -79,7 +79,7 @@ impl<B: Backing> State<B> {
             drop(shard);
             shard = self.0.shards.locate(key).0.lock();
         }
-        let waiters = shard.fill_witnessed(key, hash, &value);
+        let waiters = shard.fill_witnessed(name, &value);
         drop(shard);
         waiters.iter().for_each(|waiter| waiter.loaded(key, Ok(value.clone())));
         Witnessed::Filled

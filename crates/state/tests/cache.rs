@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use alloy_primitives::{Address, B256, U256};
+use alloy_primitives::{Address, B256, KECCAK256_EMPTY, U256};
 use forewarn_disk::Priority;
 use forewarn_state::{Backing, Fetch, Result, State, Use, Waiter};
 use forewarn_store::Posting;
@@ -86,7 +86,7 @@ fn value_for(key: &Key, seed: u8) -> Value {
         Key::Account(_) => Value::Account(Account {
             nonce: !u64::from(seed),
             balance: word,
-            code_hash: word.into(),
+            code_hash: if seed % 2 == 1 { word.into() } else { KECCAK256_EMPTY },
         }),
         Key::Slot(..) => Value::slot(word),
         Key::Code(_) => Value::code(vec![seed; usize::from(seed) * 8].into()),
@@ -179,6 +179,23 @@ fn memory_returns_to_its_budget_after_pins_overrun_it() {
     (60_000..90_000).for_each(|number| _ = execute(&state, &slot(number)));
     let bytes = state.usage().bytes;
     assert!((BYTES * 9 / 10..BYTES + 30_000).contains(&bytes), "{bytes}");
+}
+
+#[test]
+fn accounts_that_gain_and_lose_code_stay_within_the_budget() {
+    const BYTES: usize = 1 << 20;
+    let state = State::over(ManualStore::default(), BYTES);
+    let mut random = SmallRng::seed_from_u64(1);
+    for _ in 0..200_000 {
+        let key =
+            Key::Account(Address::from_word(U256::from(random.random_range(0..20_000)).into()));
+        write(&state, key, value_for(&key, random.random()));
+        execute(&state, &key);
+        assert_eq!(state.resident(&key, Use::Real), Some(state.store().value(&key)));
+    }
+    // Code's quarter is empty.
+    let bytes = state.usage().bytes;
+    assert!((BYTES * 7 / 10..BYTES * 77 / 100).contains(&bytes), "{bytes}");
 }
 
 #[test]
