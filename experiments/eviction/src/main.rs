@@ -1,6 +1,7 @@
 //! The hot set's hit rate under floods of useless prefetches, for the real cache and its rivals.
-//! Then the real cache's memory and look-up time at full size.
+//! Then the real cache's memory and look-up time at full size. With `pay`, it runs `pay.rs` instead.
 
+mod pay;
 mod rivals;
 
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use crate::rivals::{Lru, Policy, S3Fifo};
 
 const CACHE_BYTES: usize = 32 << 20;
 /// What the real cache holds in those bytes.
-const CAPACITY: usize = CACHE_BYTES * 15 / 16 / 114;
+const CAPACITY: usize = CACHE_BYTES * 15 / 16 / 82;
 const PAYMENTS: usize = 1_500_000;
 
 struct Instantly;
@@ -154,6 +155,9 @@ fn weigh() {
 }
 
 fn main() {
+    if std::env::args().any(|it| it == "pay") {
+        return pay::compare();
+    }
     weigh();
     compare();
 }
