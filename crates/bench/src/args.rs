@@ -276,11 +276,11 @@ pub struct Args {
 }
 
 impl Args {
-    /// Later flags win: a scenario's size, `--quillmark`'s flags, `preset`, then the user's own.
+    /// Later flags win: all scenarios' flags, `--quillmark`'s flags, `preset`, then the user's own.
     pub(crate) fn options(&self, preset: &str) -> Result<Options> {
         let given = Options::try_parse_from(&self.words)?;
         let presets = [
-            given.scenario.map(|_| scenario::SIZE),
+            given.scenario.map(|_| scenario::COMMON),
             given.quillmark.then_some(QUILLMARK),
             Some(preset),
         ];

@@ -94,6 +94,8 @@ impl NodeSample {
 /// Between two samples. "The leader" is the one at the second.
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Costs {
+    /// The leader's head at the first sample.
+    pub first_block: f64,
     pub cold_reads_per_payment: f64,
     /// Of the leader's uses of state, the share that found it in the cache before any prefetch.
     pub cache_hit_rate: f64,
@@ -165,6 +167,7 @@ impl Costs {
             (series.clone(), value - before.metrics.get(series).unwrap_or(&0.0))
         });
         Some(Self {
+            first_block: before.sum("forewarn_head", ""),
             cold_reads_per_payment: cold_reads / payments,
             cache_hit_rate: hits / uses,
             cache_uses_per_payment: uses / payments,

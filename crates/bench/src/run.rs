@@ -98,10 +98,14 @@ fn measure_on(
     report.state_bytes = Some(state_bytes);
     report.devnet_flags = Some(options.devnet_flags().join(" "));
     report.replayed = options.replay;
-    for node in witnesses.iter().filter(|_| options.replay) {
-        for subcommand in ["replay", "verify"] {
-            cluster::audit(binary, subcommand, node)?
-                .unwrap_or_else(|flaw| report.checked.wrong.add(flaw));
+    if options.replay {
+        let audit = |node| ["replay", "verify"].map(|it| cluster::audit(binary, it, node));
+        let audits = std::thread::scope(|scope| {
+            let threads = witnesses.each_ref().map(|node| scope.spawn(move || audit(node)));
+            threads.map(|thread| thread.join().expect("an audit does not panic"))
+        });
+        for audit in audits.into_iter().flatten() {
+            audit?.unwrap_or_else(|flaw| report.checked.wrong.add(flaw));
         }
     }
     Ok(report)

@@ -10,13 +10,15 @@ use crate::latency::{Outcomes, P99_LIMIT_MS};
 use crate::report::{Report, Span};
 
 /// 0.8 GB for each workload, unless `--quillmark` is given.
-pub(crate) const SIZE: &str = "--wallets 100000 --slots 15000000 --warm-up 8";
+pub(crate) const COMMON: &str = "--wallets 100000 --slots 15000000 --warm-up 8 --replay";
 /// Twice the ceiling of `gp3`, at `heavy`'s eight cold reads and `pay`'s three.
 const SATURATED_HEAVY: &str = "--workload heavy --disk gp3 --rate 19000";
 const SATURATED_PAY: &str = "--workload pay --disk gp3 --rate 50000";
+const LAGS: [u16; 2] = [100, 1_000];
 const TOGGLE_SECONDS: u64 = 5;
 /// Of the keys that `pay` uses, those outside its hot set: the payee's three records.
 const PAY_COLD_KEYS: f64 = 3.0;
+const EVICTION_RATE: u32 = 60_000;
 const NONCE_RUN: u16 = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -67,7 +69,7 @@ impl Scenario {
                     let load = format!("--workload {workload} --rate 10000");
                     add(workload, &load, "self off");
                     for (blocks, followers) in
-                        [100, 1_000].into_iter().flat_map(|it| [(it, 1), (it, 4), (it, 8)])
+                        LAGS.into_iter().flat_map(|it| [(it, 1), (it, 4), (it, 8)])
                     {
                         let fault = format!(
                             "lagging --devnet=--hint-lag={blocks} --faulty-followers {followers}"
@@ -88,10 +90,16 @@ impl Scenario {
                 add("pay", &format!("{SATURATED_PAY} {flags}"), "hints self off");
             }
             Self::Eviction => {
-                // Filled at a rate that every mode carries, so that all start equally warm.
-                let load = "--fill-cache 15000 --rate 60000";
-                add("honest", load, "self hints");
-                add("flood", &format!("{load} --hint-fault flood"), "hints");
+                // The hit rate rises for millions of payments, so every run has the same number
+                // before the burst, at a rate that every mode carries.
+                let load = format!(
+                    "--rate 25000 --warm-up 20 --seconds 1 --burst {EVICTION_RATE} --burst-seconds 5"
+                );
+                add("honest", &load, "self hints");
+                add("keys", &format!("{load} --devnet=--witness-share=0"), "hints");
+                for fault in ["missing", "flood"] {
+                    add(fault, &format!("{load} --hint-fault {fault}"), "hints");
+                }
             }
             Self::HintFaults => {
                 add("honest", SATURATED_HEAVY, "self off hints");
@@ -135,7 +143,7 @@ impl Scenario {
         let mut conditions = Vec::new();
         for report in reports.iter().filter(|report| report.name.ends_with("/hints")) {
             let mut judge = Judge { run: &report.name, conditions: &mut conditions };
-            let Span { main, beside, .. } = steady(report);
+            let Span { main, beside, .. } = last_phase(report);
             let beside = &beside.clone().unwrap_or_default();
             let undecided = |it: &Outcomes| (it.lost + it.unsent) as f64;
             match self {
@@ -145,14 +153,18 @@ impl Scenario {
                     };
                     let spells = report.series.split(|second| !distrusted(second));
                     let longest = spells.map(<[_]>::len).max().unwrap_or(0) as u64;
+                    // Without a spell of distrust there is nothing to come back from.
+                    judge.at_least("seconds of distrust", longest as f64, 1.0);
                     let after = longest.saturating_sub(TOGGLE_SECONDS);
                     judge.at_most("seconds of distrust after the fault", after as f64, 3.0);
                 }
-                Self::Lagging => judge.at_most(
-                    "share of reads wasted",
-                    cost(report, |it| it.wasted_read_share),
-                    0.1,
-                ),
+                Self::Lagging => {
+                    let wasted = cost(report, |it| it.wasted_read_share);
+                    judge.at_most("share of reads wasted", wasted, 0.1);
+                    // A follower cannot be further behind than the chain is long.
+                    let length = cost(report, |it| it.first_block);
+                    judge.at_least("blocks before the measurement", length, LAGS[1].into());
+                }
                 Self::Saturated => {
                     judge.at_least(
                         "share of the ceiling",
@@ -186,9 +198,17 @@ impl Scenario {
                     );
                 }
                 Self::Eviction => {
-                    if let Some(rival) = run("honest/self") {
+                    // Each is compared with a run that has no hints and as many entries. Witness
+                    // sums take room from entries, whatever hints arrive.
+                    let rival = match &report.name[..] {
+                        "missing/hints" => None,
+                        "keys/hints" => run("honest/self"),
+                        _ => run("missing/hints"),
+                    };
+                    if let Some(rival) = rival {
+                        let what = format!("the hot set's hit rate, against {}", rival.name);
                         let floor = cost(rival, hot_hit_rate) - 0.01;
-                        judge.at_least("the hot set's hit rate", cost(report, hot_hit_rate), floor);
+                        judge.at_least(&what, cost(report, hot_hit_rate), floor);
                     }
                 }
                 Self::HintFaults => {
@@ -233,12 +253,12 @@ impl Scenario {
     }
 }
 
-fn steady(report: &Report) -> &Span {
-    &report.phases[0]
+fn last_phase(report: &Report) -> &Span {
+    report.phases.last().expect("a phase was offered")
 }
 
 fn cost(report: &Report, figure: impl Fn(&Costs) -> f64) -> f64 {
-    steady(report).costs.as_ref().map_or(f64::NAN, figure)
+    last_phase(report).costs.as_ref().map_or(f64::NAN, figure)
 }
 
 fn hot_hit_rate(costs: &Costs) -> f64 {
