@@ -25,9 +25,24 @@ since an old nonce is worse than none. A read by number never asks, and `latest_
 
 Reads share one question, but never one already in flight, and a busy node asks at most once a millisecond.
 
-**Left open.** An idle leader answers without proving that it still leads. Proving it takes a log entry, so a polled idle
-chain would grow for ever. We paused the leader, paid through its successor and queued a read at the old one: 0 of 12 were
-stale on resuming, but the window exists.
+## The leader proves that it leads
+
+At first the leader named the last block that it had cut, once that was applied. An idle one answered at once, so a leader that
+was cut off or paused could name an old head. We paused the leader, paid through its successor and queued a read at the old one:
+0 of 12 were stale on resuming, which is why it was left open for a while. The simulation finds it readily, with
+`Bug::ConfirmWithoutRoll`. A busy leader had the hole too (reasoned): its last block's acknowledgements may predate the question.
+
+| Proof | Verdict |
+|---|---|
+| A blank entry, as refusals use | A polled idle chain would grow for ever, and each poll would cost nine fsyncs |
+| A lease | Trusts clocks, and a pause is the very fault in question |
+| The next heartbeat | Up to 50 ms on every idle read |
+| A roll call for each batch of questions | Sixteen messages a round, thousands of rounds a second under polling |
+| **The next entry's commit, or a roll call when the log is quiet** | Nothing is logged, and a busy log pays little |
+
+Only the last was built; the others were reasoned. A recovering node does not answer the roll, since it may have forgotten a later
+term. Questions were gathered twice, in the API and in the gateway. The API's gathering stayed, because it also knows when to
+stop waiting. It no longer asks afresh after 500 ms, which could never have heard a leader that was always that slow.
 
 ## Filters
 

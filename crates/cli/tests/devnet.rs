@@ -5,6 +5,7 @@ mod harness;
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
+use std::time::Duration;
 
 use alloy_primitives::{Address, U256};
 use forewarn_config::FolderLock;
@@ -90,9 +91,29 @@ fn a_start_waits_for_a_run_that_is_still_stopping() {
     let lock = devnet.node_dir(0).join("lock");
     eventually("it is stopping", || fs::read_to_string(&lock).unwrap().find("stopping"));
     fs::remove_file(devnet.dir().join("cluster.json")).unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(3));
+        drop(slow);
+    });
     devnet.open(&[]);
     let receipt = devnet.client(1).send(&wallet.pay(PAYEE, 1));
     assert_eq!(devnet.client(1).balance(PAYEE, &receipt["blockNumber"]), U256::from(8));
+}
+
+#[test]
+fn an_idle_leader_names_no_pending_state_without_a_majority() {
+    let (mut devnet, mut wallet) = (Devnet::start(4, &[]), Wallet::new(0));
+    devnet.client(0).send(&wallet.pay(PAYEE, 7));
+    let leader = devnet.leader();
+    let client = devnet.client(leader);
+    let nonce = || client.try_call("eth_getTransactionCount", json!([wallet.address, "pending"]));
+    assert_eq!(eventually("the nonce is known", || nonce().ok()), "0x1");
+    // For all that the leader can tell, they have been cut off and follow another.
+    let gone = [(leader + 1) % 4, (leader + 2) % 4];
+    gone.into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    assert_eq!(nonce().unwrap_err()["code"], -32002);
+    gone.into_iter().for_each(|id| devnet.start_node(id));
+    assert_eq!(eventually("the nonce is known again", || nonce().ok()), "0x1");
 }
 
 #[test]

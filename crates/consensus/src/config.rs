@@ -41,6 +41,7 @@ pub enum Bug {
     RecoveringAckCounts,
     AdmitBeforeBarrierCommits,
     MusterOfMajority,
+    ConfirmWithoutRoll,
 }
 
 impl Default for Config {

@@ -1,5 +1,5 @@
 //! One node's consensus state, and its inputs and outputs. What it does with them is in
-//! `follower`, `election`, `leader` and `membership`.
+//! `follower`, `election`, `leader`, `roll` and `membership`.
 
 use std::collections::VecDeque;
 
@@ -118,6 +118,7 @@ impl Core {
             self.replicate();
             self.acknowledge();
             self.announce();
+            self.advance_questions();
         }
         self.outputs.pop_front()
     }
@@ -141,7 +142,9 @@ impl Core {
                 self.on_canvass(from, term, candidate, last, muster);
             }
             Body::Vote { candidate, granted } => self.on_vote(from, term, candidate, granted),
-            Body::Heartbeat { .. } if term < self.term => self.send(from, Body::Outdated),
+            Body::Heartbeat { .. } | Body::Roll { .. } if term < self.term => {
+                self.send(from, Body::Outdated)
+            }
             _ if term < self.term => {}
             Body::Append { previous, commit, entries } => {
                 self.on_append(from, previous, commit, entries);
@@ -153,6 +156,8 @@ impl Core {
             Body::Mismatch { nonce, previous, hint } => {
                 self.on_mismatch(from, nonce, previous, hint);
             }
+            Body::Roll { call } => self.on_roll(from, call),
+            Body::Present { call } => self.on_present(from, call),
             Body::Outdated => {}
         }
     }

@@ -10,6 +10,7 @@ use crate::election::Campaign;
 use crate::membership::Change;
 use crate::message::{Ack, Body};
 use crate::progress::{Progress, Trust};
+use crate::roll::Roll;
 use crate::{ChangeError, FollowerStatus, Message, Output};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -20,6 +21,7 @@ pub(crate) struct Leadership {
     pub followers: BTreeMap<NodeId, Progress>,
     pub change: Option<Change>,
     pub transfer: Option<Transfer>,
+    pub roll: Roll,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -113,8 +115,13 @@ impl Core {
             (id, progress)
         };
         let followers = self.others().into_iter().map(start).collect();
-        self.seat =
-            Seat::Leading(Leadership { first_index, followers, change: None, transfer: None });
+        self.seat = Seat::Leading(Leadership {
+            first_index,
+            followers,
+            change: None,
+            transfer: None,
+            roll: Roll::default(),
+        });
         self.campaign = Campaign::default();
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
         self.others().into_iter().for_each(|id| self.send_heartbeat(id));
@@ -151,6 +158,7 @@ impl Core {
                 self.send_probe(id);
             }
         }
+        self.call_roll();
     }
 
     pub(crate) fn hears_majority(&self, of: &Members, counts: impl Fn(&Progress) -> bool) -> bool {
@@ -322,7 +330,7 @@ impl Core {
         leadership.followers.iter().map(describe).collect()
     }
 
-    fn progress(&mut self, id: NodeId) -> Option<&mut Progress> {
+    pub(crate) fn progress(&mut self, id: NodeId) -> Option<&mut Progress> {
         let Seat::Leading(leadership) = &mut self.seat else { return None };
         leadership.followers.get_mut(&id)
     }

@@ -53,6 +53,7 @@ mod leader;
 mod membership;
 mod message;
 mod progress;
+mod roll;
 mod shape;
 mod writes;
 

@@ -62,6 +62,13 @@ pub(crate) enum Body {
     },
     /// Tells a deposed leader the term.
     Outdated,
+    /// Asks who is still in the sender's term.
+    Roll {
+        call: u64,
+    },
+    Present {
+        call: u64,
+    },
 }
 
 /// The run of a node named by `nonce` may count itself trusted once it has flushed `index`.
@@ -163,6 +170,14 @@ impl Wire for Message {
                 out.push((*granted).into());
             }
             Body::Outdated => out.push(10),
+            Body::Roll { call } => {
+                out.push(11);
+                put_varint(out, *call);
+            }
+            Body::Present { call } => {
+                out.push(12);
+                put_varint(out, *call);
+            }
         }
     }
 
@@ -206,6 +221,8 @@ impl Wire for Message {
             },
             9 => Body::Vote { candidate: nonce(reader)?, granted: reader.flag()? },
             10 => Body::Outdated,
+            11 => Body::Roll { call: number(reader)? },
+            12 => Body::Present { call: number(reader)? },
             _ => return Err(DecodeError("unknown kind of consensus message")),
         };
         Ok(Self { term, body })

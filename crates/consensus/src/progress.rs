@@ -19,6 +19,8 @@ pub(crate) struct Progress {
     pub probing: bool,
     pub reading: bool,
     pub commit_sent: u64,
+    /// The last call of the roll that it answered.
+    pub present_at: u64,
     matched_at_last_beat: u64,
     /// The last index and size of each message that is not yet durable there.
     in_flight: VecDeque<(u64, u64)>,
@@ -52,6 +54,7 @@ impl Progress {
             probing: false,
             reading: false,
             commit_sent: 0,
+            present_at: 0,
             matched_at_last_beat: 0,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,

@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
 pub use crate::answer::{SubmitError, Submitted, Wait};
-use crate::heads::HeadQuestions;
+use crate::heads::HeadQuestion;
 use crate::prepare::Preparer;
 use crate::queue::{Queue, Submission};
 use crate::undecided::{Client, Undecided, Verdict};
@@ -86,7 +86,7 @@ pub struct Gateway {
     workers: Pool,
     room: Arc<Semaphore>,
     searches: Arc<Semaphore>,
-    heads: Mutex<HeadQuestions>,
+    head: Mutex<HeadQuestion>,
 }
 
 impl Gateway {
@@ -115,7 +115,7 @@ impl Gateway {
             workers,
             room: Arc::new(Semaphore::new(ROOM_KIB)),
             searches: Arc::new(Semaphore::new(SEARCHES_MAX)),
-            heads: Mutex::default(),
+            head: Mutex::default(),
         })
     }
 
@@ -162,13 +162,16 @@ impl Gateway {
     }
 
     /// A committed block number that covers everything receipted anywhere before this call.
+    /// A later call replaces the question, and this one then gives `None`.
     pub fn leader_head(&self) -> impl Future<Output = Option<u64>> + use<> {
-        let (answer, question) = self.heads.lock().ask();
-        self.ask_head(question);
+        let answer = self.head.lock().ask();
+        self.ask_head();
         async { answer.await.ok() }
     }
 
-    fn ask_head(&self, question: Option<u64>) {
+    /// Repeated at each beacon, in case the question or its answer was lost.
+    fn ask_head(&self) {
+        let question = self.head.lock().unanswered();
         let route = self.shared.undecided.lock().route();
         if let (Some(question), Some((leader, round))) = (question, route) {
             (self.shared.link)(leader, Message::AskHead { round, question });
@@ -188,8 +191,7 @@ impl Gateway {
         *self.shared.witnesses.lock() = witnesses;
         self.shared.undecided.lock().open(leader, term, Instant::now());
         self.shared.forward();
-        let unanswered = self.heads.lock().unanswered();
-        self.ask_head(unanswered);
+        self.ask_head();
     }
 
     /// Takes a leader's replies.
@@ -200,10 +202,7 @@ impl Gateway {
                 Reply::Refused { hash, refusal, basis } => {
                     self.shared.undecided.lock().refused(round, &hash, refusal, basis)
                 }
-                Reply::Head { question, number } => {
-                    let next = self.heads.lock().answer(question, number);
-                    self.ask_head(next);
-                }
+                Reply::Head { question, number } => self.head.lock().answer(question, number),
             }
         }
     }

@@ -117,6 +117,10 @@ impl Cluster for Term {
         self.replication.confirm(self.term, done);
     }
 
+    fn when_current(&self, done: Box<dyn FnOnce() + Send>) {
+        self.replication.when_current(self.term, done);
+    }
+
     fn send(&self, to: NodeId, message: Message) {
         self.router.send(to, message);
     }

@@ -234,6 +234,7 @@ impl Driver {
                 state.mailbox.post(Event::Following { term, leader });
                 self.wake.role.notify_all();
             }
+            consensus::Event::Confirmed => state.mailbox.answer(),
             consensus::Event::CaughtUp => state.mailbox.post(Event::CaughtUp),
             consensus::Event::Halted(alarm) => state.mailbox.post(Event::Halted(alarm)),
             consensus::Event::MembersChanged(result) => {

@@ -18,6 +18,9 @@ use crate::driver::Driver;
 const BATCH_BYTES_MAX: usize = 1 << 20;
 /// Between attempts to read a damaged entry, which is being repaired meanwhile.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Questions that wait for a majority or for the applier. Each node repeats its own, ten times a
+/// second, so only a stuck leader has this many.
+const QUESTIONS_MAX: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -39,10 +42,12 @@ pub(crate) type Done = Box<dyn FnOnce() + Send>;
 pub(crate) struct Mailbox {
     committed: u64,
     /// Each waits until the entries up to its index have been applied. It grows only with
-    /// elections, and with confirmations, which their caller bounds.
+    /// elections, with confirmations, which their caller bounds, and with questions.
     notices: VecDeque<(u64, Notice)>,
     /// Confirmations whose entries have not committed yet.
     unconfirmed: VecDeque<(u64, Done)>,
+    /// Those that the core has not confirmed yet, in its order.
+    questions: VecDeque<Done>,
 }
 
 enum Notice {
@@ -62,12 +67,26 @@ impl Mailbox {
         if matches!(event, Event::Following { .. }) {
             // Another leader's entries may yet commit at those indexes.
             self.unconfirmed.clear();
+            self.questions.clear();
         }
         self.notices.push_back((self.committed, Notice::Event(event)));
     }
 
     pub fn confirm(&mut self, index: u64, done: Done) {
         self.unconfirmed.push_back((index, done));
+    }
+
+    pub fn takes_questions(&self) -> bool {
+        self.questions.len() + self.notices.len() < QUESTIONS_MAX
+    }
+
+    pub fn question(&mut self, done: Done) {
+        self.questions.push_back(done);
+    }
+
+    pub fn answer(&mut self) {
+        let done = self.questions.pop_front().expect("the core confirms what it was asked");
+        self.notices.push_back((self.committed, Notice::Confirmed(done)));
     }
 }
 

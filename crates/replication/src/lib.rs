@@ -107,6 +107,17 @@ impl Replication {
         });
     }
 
+    /// Runs `done` inside [`Events::next`], once all that any node had committed by this call is
+    /// applied here, if this node leads in `term`. Otherwise it is dropped, as in
+    /// [`Self::confirm`]. It adds nothing to the log, so an idle chain can be polled.
+    pub fn when_current(&self, term: u64, done: Box<dyn FnOnce() + Send>) {
+        self.driver.step(&mut self.driver.state.lock(), |state, now_ms| {
+            if state.mailbox.takes_questions() && state.core.question(now_ms, term) {
+                state.mailbox.question(done);
+            }
+        });
+    }
+
     /// The core's view, which the applier may not have reached yet.
     pub fn status(&self) -> Status {
         self.driver.state.lock().core.status()

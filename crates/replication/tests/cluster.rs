@@ -272,6 +272,26 @@ fn a_leader_without_a_majority_confirms_nothing_and_its_block_is_replaced() {
 }
 
 #[test]
+fn an_idle_leader_is_current_only_with_a_majority_and_logs_nothing_for_it() {
+    let mut cluster = Cluster::start(5, 1 << 20);
+    cluster.commit(3, 100);
+    let is_current = |cluster: &Cluster, (leader, term)| {
+        let (done, current) = mpsc::channel();
+        cluster.node(leader).replication.when_current(term, Box::new(move || _ = done.send(())));
+        current.recv().is_ok()
+    };
+    // An election may come between, and adds an entry of its own.
+    let office = eventually("a question that leaves the log as it is", || {
+        let office = cluster.leader();
+        let last = || cluster.node(office.0).replication.status().last;
+        let before = last();
+        (is_current(&cluster, office) && last() == before).then_some(office)
+    });
+    (1..=3).for_each(|step| cluster.crash((office.0 + step) % 5));
+    assert!(!is_current(&cluster, office));
+}
+
+#[test]
 fn a_leader_whose_log_takes_no_writes_steps_down_and_carries_on_later() {
     let mut cluster = Cluster::start(5, 100);
     cluster.commit(2, 1000);

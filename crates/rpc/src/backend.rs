@@ -24,8 +24,8 @@ pub trait Backend: Send + Sync + 'static {
         timeout: Duration,
     ) -> BoxFuture<'static, Result<Submitted, SubmitError>>;
 
-    /// A block number that covers everything receipted anywhere so far; `None` if no leader can
-    /// be asked. The caller bounds the wait.
+    /// A block number that covers everything receipted anywhere so far; `None` if this node
+    /// cannot ask. It waits for as long as there is no leader. One call is made at a time.
     fn leader_head(&self) -> BoxFuture<'static, Option<u64>>;
 
     /// Sends a message to another node's API server. False if it was dropped.

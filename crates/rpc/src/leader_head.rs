@@ -56,7 +56,16 @@ async fn ask(
     let mut waiters = Vec::new();
     while queue.recv_many(&mut waiters, WAITERS_MAX).await > 0 {
         let head = loop {
-            if let Ok(Some(head)) = timeout(ANSWER_TIMEOUT, backend.leader_head()).await {
+            let mut question = backend.leader_head();
+            let answer = match timeout(ANSWER_TIMEOUT, &mut question).await {
+                Ok(answer) => answer,
+                // Asking afresh would never hear a leader that is always this slow.
+                Err(_) => {
+                    unanswered.store(true, Relaxed);
+                    question.await
+                }
+            };
+            if let Some(head) = answer {
                 break head;
             }
             if queue.is_closed() {

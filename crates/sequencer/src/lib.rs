@@ -63,6 +63,9 @@ pub trait Cluster: Send + Sync + 'static {
     fn propose(&self, number: u64, block: Bytes);
     /// Calls `done` once an entry appended after this call has committed in this term.
     fn confirm(&self, done: Box<dyn FnOnce() + Send>);
+    /// Calls `done` once this node has applied all that any node had committed by this call,
+    /// unless the term ends first or too many wait.
+    fn when_current(&self, done: Box<dyn FnOnce() + Send>);
     /// Sends to a node's gateway, this node's own included. It may be lost.
     fn send(&self, to: NodeId, message: Message);
     /// Sends to every node's gateway.

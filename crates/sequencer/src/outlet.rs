@@ -14,9 +14,6 @@ use parking_lot::Mutex;
 use crate::Cluster;
 use crate::protocol::{Message, Reply, Round};
 
-/// Questions about the head that wait for one block. The gateway asks again about any beyond.
-const QUESTIONS_PER_BLOCK_MAX: usize = 16_384;
-
 /// Where a reply goes.
 pub type Route = (NodeId, Round);
 
@@ -92,20 +89,14 @@ impl Outlet {
         }));
     }
 
-    /// Names the newest block cut so far, once it is applied. A follower can receipt a block before
-    /// the leader has applied it, so the leader's own head would not do.
-    pub fn answer_head(&self, route: Route, question: u64) {
-        let mut waiting = self.waiting.lock();
-        let reply =
-            Reply::Head { question, number: waiting.applied + waiting.batches.len() as u64 };
-        match waiting.batches.back_mut() {
-            Some(batch) if batch.len() < QUESTIONS_PER_BLOCK_MAX => batch.push(route, reply),
-            Some(_) => {}
-            None => {
-                drop(waiting);
-                self.send(route, vec![reply]);
-            }
-        }
+    /// Names this node's head, once that is known to be current. It would not be on a leader that
+    /// has been deposed, nor on one that applies a block after a follower has receipted it.
+    pub fn answer_head(self: &Arc<Self>, route: Route, question: u64) {
+        let outlet = self.clone();
+        self.cluster.when_current(Box::new(move || {
+            let number = outlet.waiting.lock().applied;
+            outlet.send(route, vec![Reply::Head { question, number }]);
+        }));
     }
 
     pub fn applied(&self, number: u64) {

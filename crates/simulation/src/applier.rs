@@ -57,6 +57,10 @@ impl World {
         for (number, bytes) in turn.blocks {
             process.core.propose(self.now_ms, term, number, bytes);
         }
+        // After the turn's entries, whose commit would otherwise spare the leader every roll call.
+        if process.core.question(self.now_ms, term) {
+            process.questions.push_back(self.history.last_index());
+        }
         sequencer.check_replies(&mut self.books)?;
         for fill in turn.fills {
             let at_ms = self.now_ms + self.rng.random_range(0..=4 * self.weather.flush_ms_max);

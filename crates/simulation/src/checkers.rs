@@ -22,6 +22,8 @@ pub enum Promise {
     ExactReads,
     /// A refusal rests on committed state that is no older than the submission.
     TrueRefusals,
+    /// A leader that is confirmed has all that any node had committed when it was questioned.
+    CurrentHead,
     /// The cluster commits again once a majority is well.
     Live,
 }

@@ -1,5 +1,7 @@
 //! One simulated machine, and the driver of its consensus core.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use forewarn_consensus::{Alarm, Core, Event, LogWrite, Message, Output};
 use forewarn_types::wire::Wire;
@@ -29,6 +31,8 @@ pub struct Process {
     pub announced: u64,
     pub committed_at_boot: u64,
     pub applied: u64,
+    /// For each question to the core, how much any node had committed by then.
+    pub questions: VecDeque<u64>,
     pub replica: Replica,
     pub sequencer: Option<Box<Sequencer>>,
 }
@@ -207,7 +211,17 @@ impl World {
                 self.schedule(at_ms, id, Input::Applied(index));
             }
             Event::Leading { term } => self.start_sequencing(id, term)?,
-            Event::Following { .. } => process.sequencer = None,
+            Event::Following { .. } => {
+                process.sequencer = None;
+                process.questions.clear();
+            }
+            Event::Confirmed => {
+                let needs = process.questions.pop_front().expect("the core was questioned");
+                let has = process.announced;
+                require(has >= needs, Promise::CurrentHead, || {
+                    format!("node {id} is confirmed at entry {has}, but {needs} was committed")
+                })?;
+            }
             Event::CaughtUp => {
                 let (has, needs) = (process.announced, process.committed_at_boot);
                 require(has >= needs, Promise::CaughtUpFirst, || {

@@ -181,6 +181,7 @@ impl World {
                 0
             },
             applied: 0,
+            questions: Default::default(),
             replica: Replica::default(),
             sequencer: None,
         });

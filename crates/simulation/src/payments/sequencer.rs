@@ -85,6 +85,8 @@ impl Cluster for Postbox {
         *self.confirmation.lock() = Some(done);
     }
 
+    fn when_current(&self, _: Done) {}
+
     fn send(&self, _: NodeId, message: Message) {
         if let Message::Replies { replies, .. } = message {
             self.replies.lock().extend(replies);

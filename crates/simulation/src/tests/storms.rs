@@ -111,6 +111,11 @@ fn a_cold_start_by_a_bare_majority_is_caught() {
 }
 
 #[test]
+fn an_old_head_from_a_deposed_leader_is_caught() {
+    assert_caught(in_core(Bug::ConfirmWithoutRoll), Promise::CurrentHead);
+}
+
+#[test]
 fn a_read_of_uncommitted_state_is_caught() {
     assert_caught(in_wiring(WiringBug::ReadUncommitted), Promise::ExactReads);
 }
