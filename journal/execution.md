@@ -46,7 +46,7 @@ Two things that the obvious version gets wrong:
 | revm knows each slot's old value | For a new contract it assumes zero without a read. A genesis can put storage at an address with no code, and a wrong old value corrupts the commitment silently | Read those slots |
 | EIP-7702 authorities are cheap | They are recovered during execution, hundreds to a transaction, and again on each retry | Recover them once, with the sender, off the executor's thread |
 
-One case is left different from geth: creating a contract at an address that has only genesis storage succeeds, where EIP-7610 calls it a collision. A flat store cannot say whether an account has any slots.
+EIP-7610 calls it a collision to create a contract at an address that has only storage, and a flat store cannot say whether an account has any slots. A flag in the account would change every format for a case that only a genesis can make, so the import refuses that genesis instead. Its lines come in any order and in bounded memory, so a line with bare storage puts a mark in the account's code hash, and the sort that merges an account's lines drops the mark when it meets code or a nonce.
 
 ## The allocator
 

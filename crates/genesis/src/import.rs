@@ -7,9 +7,10 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, KECCAK256_EMPTY};
 use forewarn_block::{Genesis, Lattice};
 use forewarn_store::{Conflict, ImportWriter, Importer, Salt};
 use forewarn_types::{Account, Key, Value};
@@ -25,6 +26,10 @@ const MEMORY_BYTES: usize = 1 << 30;
 const KNOWN_CODE_MAX: usize = 1 << 16;
 /// Entries that a thread counts by itself before it tells the others.
 const PROGRESS_STEP: u64 = 1 << 14;
+
+/// Stands for the code of an account that was given storage, until it is given code or a nonce
+/// too. No code has this hash.
+const ONLY_STORAGE: B256 = B256::ZERO;
 
 /// JSON Lines of accounts.
 pub enum StateSource {
@@ -95,23 +100,47 @@ fn fill(
     drop(writer);
 
     let resolve = |_: &Key, a: &Value, b: &Value| match (a, b) {
-        (Value::Account(a), Value::Account(b)) => merge(a, b).ok().map(Value::Account),
+        (Value::Account(a), Value::Account(b)) => merge_marked(a, b).ok().map(Value::Account),
         _ => None,
     };
+    let only_storage = OnceLock::new();
     let tallies =
         importer.finish(resolve, |(lattice, count): &mut (Lattice, u64), key, value| {
+            if let (Key::Account(address), Value::Account(account)) = (key, value)
+                && account.code_hash == ONLY_STORAGE
+            {
+                only_storage.get_or_init(|| *address);
+            }
             lattice.add(key, value);
             *count += 1;
             if *count == PROGRESS_STEP {
                 progress.entries_written.fetch_add(std::mem::take(count), Relaxed);
             }
         })?;
+    if let Some(address) = only_storage.into_inner() {
+        return Err(Error::OnlyStorage(address));
+    }
     let mut sum = Lattice::default();
     for (lattice, count) in tallies {
         sum.merge(&lattice);
         progress.entries_written.fetch_add(count, Relaxed);
     }
     Ok(sum)
+}
+
+/// [`merge`], for accounts that may be marked [`ONLY_STORAGE`].
+fn merge_marked(a: &Account, b: &Account) -> Result<Account, String> {
+    let is_marked = |account: &Account| account.code_hash == ONLY_STORAGE;
+    let unmarked = |account: &Account| match is_marked(account) {
+        true => Account { code_hash: KECCAK256_EMPTY, ..*account },
+        false => *account,
+    };
+    Ok(marked(merge(&unmarked(a), &unmarked(b))?, is_marked(a) || is_marked(b)))
+}
+
+fn marked(account: Account, has_storage: bool) -> Account {
+    let only_storage = has_storage && account.nonce == 0 && !account.has_code();
+    if only_storage { Account { code_hash: ONLY_STORAGE, ..account } } else { account }
 }
 
 fn read_state<V>(
@@ -140,20 +169,29 @@ where
 struct AccountWriter<'a> {
     writer: ImportWriter<'a>,
     known_code: HashSet<B256>,
+    last_mention: Option<(Address, Account)>,
     uncounted: u64,
     progress: &'a Progress,
 }
 
 impl<'a> AccountWriter<'a> {
     fn new(importer: &'a Importer, progress: &'a Progress) -> Self {
-        Self { writer: importer.writer(), known_code: HashSet::new(), uncounted: 0, progress }
+        Self {
+            writer: importer.writer(),
+            known_code: HashSet::new(),
+            last_mention: None,
+            uncounted: 0,
+            progress,
+        }
     }
 
     fn put(&mut self, address: Address, fields: &AccountFields) -> Result<(), Error> {
         let account = fields.account();
-        // An empty account does not exist (EIP-161), and a line that only adds storage has one.
-        if account != Account::default() {
-            self.put_entry(Key::Account(address), Value::Account(account))?;
+        let has_storage = fields.storage.iter().any(|(_, word)| !word.is_zero());
+        let mention = (address, marked(account, has_storage));
+        // An empty account does not exist (EIP-161). One contract's storage may take a million lines.
+        if mention.1 != Account::default() && self.last_mention.replace(mention) != Some(mention) {
+            self.put_entry(Key::Account(address), Value::Account(mention.1))?;
         }
         if self.known_code.len() == KNOWN_CODE_MAX {
             self.known_code.clear();
@@ -197,7 +235,7 @@ fn explain(conflict: &Conflict, file: &GenesisFile, state: Option<&Path>) -> Err
             format!("two values of slot {slot}, {:#x} and {:#x}", a.word(), b.word()),
         ),
         Key::Account(address) => {
-            (address, None, merge(&a.account(), &b.account()).err().unwrap_or_default())
+            (address, None, merge_marked(&a.account(), &b.account()).err().unwrap_or_default())
         }
         Key::Code(hash) => {
             return Error::Conflict(format!("two different codes have the hash {hash}"));

@@ -22,6 +22,13 @@ pub enum Error {
     Line { name: String, line: u64, message: String },
     #[error("{0}")]
     Conflict(String),
+    /// A flat state cannot ask whether an address has storage, so EIP-7610 is kept by having no
+    /// such account. No transaction can make one.
+    #[error(
+        "account {0} has storage, but no code and no nonce, so a contract created there would \
+         inherit it (EIP-7610); give it its code or a nonce of 1"
+    )]
+    OnlyStorage(alloy_primitives::Address),
     #[error(transparent)]
     Store(#[from] forewarn_store::Error),
 }

@@ -194,3 +194,22 @@ proptest! {
         let _ = parse(&format!("{}{insert}{}", &text[..at], &text[(at + cut).min(text.len())..]));
     }
 }
+
+#[test]
+fn storage_needs_code_or_a_nonce_on_some_line() {
+    let line = |fields: &str| format!("{{\"address\": \"{A}\", {fields}}}\n");
+    let (storage, balance) = (line(r#""storage": {"0x1": "0x2"}"#), line(r#""balance": 3"#));
+    for state in [storage.clone(), format!("{balance}{storage}")] {
+        let error = load(BARE, state).unwrap_err();
+        assert!(error.contains("EIP-7610") && error.contains(&A.to_string()), "{error}");
+    }
+    assert_eq!(load(BARE, line(r#""storage": {"0x1": "0x0"}"#)), Ok(BTreeMap::new()));
+    let plain = Account { balance: U256::from(3), ..Account::default() };
+    for (fields, account) in [
+        (r#""nonce": 1"#, Account { nonce: 1, ..plain }),
+        (r#""code": "0x00""#, Account { code_hash: keccak256([0]), ..plain }),
+    ] {
+        let state = load(BARE, format!("{storage}{balance}{}{storage}", line(fields))).unwrap();
+        assert_eq!(state[&Key::Account(A)], Value::Account(account));
+    }
+}

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 /// these tests must still have one that fails, so that the list cannot outlive its reasons.
 const DIFFERENCES: [(&str, &[&str]); 3] = [
     (
-        "creates a contract where the genesis put storage without code or a nonce (EIP-7610)",
+        "starts with storage without code or a nonce, which no genesis may hold (EIP-7610)",
         &[
             "InitCollisionParis",
             "RevertInCreateInInitCreate2Paris",
