@@ -34,6 +34,24 @@ past, a slower follower would find nothing, and a sound replica would be blamed.
 `crates/cli/tests/audit.rs` gives one real node a balance that the chain never had, with sound checksums. As leader it halts
 the cluster; as follower it withdraws.
 
+## A root that stayed wrong
+
+The lattice is summed from write sets: less the old value, plus the new. A wrong old value leaves an error in it that no later
+block removes, so after `clear-halt` every `verify` failed and no emptied node could rejoin. The process test had exactly that
+fault and passed, because it ran only `replay` afterwards.
+
+| Option | Verdict |
+|---|---|
+| Refuse to clear such a halt | Leaves only a restore, which loses receipted payments |
+| Take the one reported value out of the lattice | The audit sees one block in 32, so there may be others |
+| A write with a false old value that cancels the error | History is served from old values |
+| The leader scans its state | The leader is the suspect |
+| **All scan; an empty block carries the lattice that a majority found** | No new format, since a block can carry a lattice already. It costs a scan while halted |
+
+Only the last was built. The block is sealed by a node as it takes office, before its sequencer starts. Slipping it past a running
+sequencer could have put two blocks of one number in the log (reasoned). Not mended: reads just before the wrong block, and the
+witness sum of that key's bucket, which then fails to match and sends the leader to its disk.
+
 ## Replay in parallel
 
 Replay "with hints off" in arrival order would wait for each read and each signature. Instead every block of a batch runs at

@@ -4,9 +4,9 @@
 //! authenticated both ends by then. After the reply to [`Request::Backup`], the connection goes on
 //! in the protocol of `forewarn-rejoin`.
 
-use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
+use std::{fmt, io};
 
 use forewarn_peers::{Connection, Operator};
 use forewarn_types::{Member, Members, NodeId};
@@ -29,6 +29,11 @@ pub enum Request {
     AddMember(Member),
     /// To the leader. Answered once the change has committed.
     RemoveMember(NodeId),
+    /// Reads the node's whole state. Answered by a [`Scan`].
+    Scan,
+    /// Answered by whether the next block has set the state root to the scan's. If not, the node
+    /// seals that block when it next takes office.
+    CorrectRoot(Scan),
     /// Lifts the audit's halt, on every node.
     ClearHalt,
     /// Stop in good order, and start again in the same process from the program and the
@@ -51,6 +56,22 @@ pub struct Report {
     pub version: String,
     /// Unix time. It tells a restarted node from one that has yet to stop.
     pub started_ms: u64,
+}
+
+/// What a node's store holds after `block`.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scan {
+    pub block: u64,
+    /// Encoded.
+    pub lattice: Vec<u8>,
+    /// Whether that is what the block's state root commits to.
+    pub matches_root: bool,
+}
+
+impl fmt::Debug for Scan {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "a scan at block {}", self.block)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

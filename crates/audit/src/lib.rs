@@ -14,6 +14,6 @@ mod rotation;
 mod scratch;
 
 pub use error::{Difference, Error, Result};
-pub use offline::{Report, check_store, replay, verify};
+pub use offline::{Report, check_store, replay, scan_state, verify};
 pub use progress::Progress;
 pub use rotation::{Alarm, Auditor, Cluster, Message};

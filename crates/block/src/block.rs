@@ -125,6 +125,12 @@ impl Block {
         Some(&self.writes[index])
     }
 
+    /// A block with nothing in it but a lattice sets the state root to that, which a scan gave,
+    /// whatever its parent's root was.
+    pub fn correction(&self) -> Option<&Lattice> {
+        self.lattice.as_deref().filter(|_| self.transactions.is_empty() && self.writes.is_empty())
+    }
+
     /// About how much memory it keeps alive.
     pub fn memory_bytes(&self) -> usize {
         self.memory_bytes

@@ -19,4 +19,4 @@ pub use block::{Block, Included, Preceding};
 pub use genesis::{Genesis, GenesisHeader};
 pub use lattice::Lattice;
 pub use roots::Roots;
-pub use seal::{Body, Tip};
+pub use seal::{Body, Tip, seal_correction};

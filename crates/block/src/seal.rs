@@ -65,6 +65,10 @@ impl Tip {
     /// `lattice` is the lattice after `block`.
     pub fn new(spec: &ChainSpec, block: &Block, lattice: Lattice) -> Self {
         assert_eq!(lattice.digest(), block.header.state_root, "the lattice is not the block's");
+        Self::after(spec, block, lattice)
+    }
+
+    fn after(spec: &ChainSpec, block: &Block, lattice: Lattice) -> Self {
         Self {
             header: block.header.clone(),
             hash: block.hash,
@@ -98,4 +102,11 @@ impl Tip {
         let bytes = packed.finish(&link, &block.hash, block.lattice.as_deref());
         (Arc::new(block), bytes)
     }
+}
+
+/// The child of `parent` whose [`Block::correction`] is `lattice`, encoded.
+pub fn seal_correction(spec: &ChainSpec, parent: &Block, lattice: Lattice) -> Bytes {
+    let env = BlockEnv { number: parent.number() + 1, ..parent.env() };
+    let mut tip = Tip { gap_blocks: LATTICE_GAP_BLOCKS, ..Tip::after(spec, parent, lattice) };
+    tip.seal(Body::new(env, parent.timestamp_ms, Vec::new(), Vec::new())).1
 }

@@ -15,7 +15,7 @@ use std::path::PathBuf;
 
 use clap::Parser;
 
-use crate::operate::{backup, init, members, restart, status};
+use crate::operate::{backup, halt, init, members, restart, status};
 use crate::process::{print, say};
 
 #[global_allocator]
@@ -39,7 +39,7 @@ enum Command {
     Status(status::StatusArgs),
     /// Hand leadership to another node.
     MoveLeader(status::MoveLeaderArgs),
-    /// Resume commits after the audit has halted them, accepting the chain as it is.
+    /// Resume commits after the audit has halted them, accepting the state as a majority holds it.
     ClearHalt(operate::ClusterDir),
     /// Restart nodes one at a time, with the program and configuration now on their disks.
     Restart(restart::Args),
@@ -78,7 +78,7 @@ fn main() {
         Command::Init(args) => init::run(&args),
         Command::Node(args) => node::run(&args),
         Command::Status(args) => status::status(&args),
-        Command::ClearHalt(dir) => status::clear_halt(&dir),
+        Command::ClearHalt(dir) => halt::clear(&dir),
         Command::MoveLeader(args) => status::move_leader(&args),
         Command::Restart(args) => restart::run(&args),
         Command::AddNode(args) => members::add(&args),

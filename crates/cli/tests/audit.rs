@@ -71,7 +71,16 @@ fn a_corrupt_leader_halts_the_cluster_until_an_operator_clears_it() {
         eventually("the node resumes", || alarm(&devnet, id).is_none().then_some(()));
     }
     assert_eq!(devnet.client(0).send(&next)["status"], "0x1");
+
+    // Block 1 had a wrong old value. Rejoining and `verify` both compare the state with its root.
+    devnet.end_node(CORRUPT, Signal::TERM);
+    fs::remove_dir_all(devnet.node_dir(CORRUPT).join("data")).unwrap();
+    devnet.start_node(CORRUPT);
+    devnet.wait_until_serving(CORRUPT);
+    assert_eq!(devnet.client(CORRUPT).balance(PAYEE, &json!("latest")), U256::from(1001));
+    assert!(devnet.ids().into_iter().all(|id| alarm(&devnet, id).is_none()));
     devnet.stop();
+    succeeds(&mut devnet.node_command(0, &["verify"]));
     assert!(fails(&mut devnet.node_command(0, &["replay"])).contains("block 1 differs"));
 }
 

@@ -11,7 +11,7 @@ use forewarn_replication::ChangeError;
 use forewarn_rpc::Backend;
 use serde_json::{Value, json};
 
-use crate::Node;
+use crate::{Node, workers};
 
 /// Opens the admin port, for the life of the process.
 pub(crate) fn start(node: &Arc<Node>) -> anyhow::Result<()> {
@@ -49,6 +49,7 @@ impl Node {
                 .get()
                 .ok_or_else(|| Declined::ForNow("the node has no data open yet".into()))
         };
+        let for_good = |error: anyhow::Error| Declined::ForGood(format!("{error:#}"));
         let changed = match request {
             Request::Status => return Ok(json!(self.report())),
             // A mistake in the file must stop the restart, not the node.
@@ -59,6 +60,13 @@ impl Node {
                     .map_err(|error| Declined::ForGood(error.to_string()));
             }
             Request::Backup => return replica().map(|_| Value::Null),
+            Request::Scan => {
+                let scan = replica()?.scan(workers(&self.config));
+                return scan.map(|scan| json!(scan)).map_err(for_good);
+            }
+            Request::CorrectRoot(scan) => {
+                return replica()?.expect_correction(scan).map(Value::from).map_err(for_good);
+            }
             Request::ClearHalt => {
                 let halted = replica()?.auditor.clear_halt();
                 return halted

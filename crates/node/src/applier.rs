@@ -20,6 +20,8 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
     let replica = node.replica.get_or_init(|| Arc::new(replica));
     #[cfg(feature = "planted-bugs")]
     replica.caught_up.store(forewarn_types::planted("serve-while-recovering"), Ordering::Release);
+    // The term that this node leads, and the block that its sequencer must start after.
+    let mut opening = None;
     for event in events {
         match event {
             Event::Committed(entries) => {
@@ -29,10 +31,15 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
                 }
             }
             Event::Leading { term } => {
-                lead(node, replica, term).context("cannot start leading")?;
-                tracing::info!(term, head = replica.ledger.head_number(), "leading");
+                opening = Some((term, 0));
+                if let Some((number, block)) = replica.due_correction() {
+                    tracing::warn!(block = number, "correcting the state root");
+                    replica.replication.propose(term, number, block);
+                    opening = Some((term, number));
+                }
             }
             Event::Following { term, leader } => {
+                opening = None;
                 replica.router.step_down();
                 tracing::info!(term, leader, "following");
             }
@@ -42,6 +49,11 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
                 tracing::info!(head = replica.ledger.head_number(), "caught up");
             }
             Event::Halted(alarm) => bail!("{alarm}"),
+        }
+        let head = || replica.ledger.head_number();
+        if let Some((term, _)) = opening.take_if(|(_, after)| *after <= head()) {
+            lead(node, replica, term).context("cannot start leading")?;
+            tracing::info!(term, head = head(), "leading");
         }
     }
     Ok(())
@@ -60,6 +72,10 @@ fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<()> {
         decoded = Some(block);
     }
     if let Some(block) = patiently(replica, || replica.ledger.apply(entry, decoded.clone()))? {
+        if block.correction().is_some() {
+            // Until its next flush, the store on disk would rest on a wrong root and fail `verify`.
+            patiently(replica, || Ok(replica.ledger.store().flush()?))?;
+        }
         if let Some(sequencer) = sequencer {
             sequencer.applied(block.number());
         }

@@ -6,6 +6,7 @@ mod admin;
 mod applier;
 mod audit;
 mod backend;
+mod correction;
 #[cfg(feature = "planted-bugs")]
 mod planted;
 mod replica;

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use forewarn_audit::Auditor;
+use forewarn_block::Lattice;
 use forewarn_gateway::Gateway;
 use forewarn_ledger::Ledger;
 use forewarn_rejoin::{Opened, Server, Standing};
 use forewarn_replication::{Events, Replication, Role};
 use forewarn_types::Warming;
+use parking_lot::Mutex;
 
 use crate::router::Router;
 use crate::{Node, audit, workers};
@@ -23,6 +25,8 @@ pub(crate) struct Replica {
     pub caught_up: AtomicBool,
     /// The applier is waiting out a fault.
     pub stuck: AtomicBool,
+    /// A block, and the lattice that a majority's scans gave after it, against its state root.
+    pub correction: Mutex<Option<(u64, Lattice)>>,
 }
 
 impl Replica {
@@ -73,6 +77,7 @@ impl Replica {
                 donor,
                 caught_up: false.into(),
                 stuck: false.into(),
+                correction: Mutex::default(),
             },
             events,
         ))

@@ -95,7 +95,11 @@ impl Chain {
         if block.header.timestamp < self.last.header.timestamp {
             return Err(difference(block, "its timestamp is before its parent's").into());
         }
-        self.lattice.merge(change);
+        match block.correction() {
+            // The scan of the newest state judges it.
+            Some(lattice) => self.lattice.clone_from(lattice),
+            None => self.lattice.merge(change),
+        }
         check_state_root(block, &self.lattice)?;
         self.transactions += block.transactions.len() as u64;
         self.last = block.clone();

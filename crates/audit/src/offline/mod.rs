@@ -18,7 +18,7 @@ use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, read_genesis};
 use forewarn_log::Log;
 use forewarn_types::Position;
-pub use scan::check_store;
+pub use scan::{check_store, scan_state};
 
 use self::chain::Chain;
 use self::rerun::Rerun;

@@ -7,7 +7,7 @@ use alloy_primitives::B256;
 use foldhash::quality::FixedState;
 use forewarn_block::{Block, Lattice};
 use forewarn_ledger::postings;
-use forewarn_store::{Posting, Store, TagKind};
+use forewarn_store::{Posting, Snapshot, Store, TagKind};
 use rayon::prelude::*;
 
 use crate::{Error, Progress, Result};
@@ -23,6 +23,21 @@ pub fn check_store(
     progress: &Progress,
 ) -> Result<u64> {
     let snapshot = store.snapshot()?;
+    let (lattice, entries) = scan_state(&snapshot, threads, progress)?;
+    let (block, scanned) = (snapshot.position().block, lattice.digest());
+    if scanned != state_root {
+        return Err(Error::State { block, entries, scanned, expected: state_root });
+    }
+    snapshot.check(threads)?;
+    Ok(entries)
+}
+
+/// The lattice of all that `snapshot` holds, and the number of its entries.
+pub fn scan_state(
+    snapshot: &Snapshot,
+    threads: usize,
+    progress: &Progress,
+) -> Result<(Lattice, u64)> {
     let parts = snapshot.scan(threads, |(lattice, entries): &mut (Lattice, u64), key, value| {
         lattice.add(key, value);
         *entries += 1;
@@ -32,13 +47,7 @@ pub fn check_store(
     })?;
     let mut lattice = Lattice::default();
     parts.iter().for_each(|(part, _)| lattice.merge(part));
-    let entries = parts.iter().map(|(_, entries)| entries).sum();
-    let (block, scanned) = (snapshot.position().block, lattice.digest());
-    if scanned != state_root {
-        return Err(Error::State { block, entries, scanned, expected: state_root });
-    }
-    snapshot.check(threads)?;
-    Ok(entries)
+    Ok((lattice, parts.iter().map(|(_, entries)| entries).sum()))
 }
 
 /// A checksum of a set of postings, in any order.

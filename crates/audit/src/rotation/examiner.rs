@@ -159,6 +159,9 @@ impl Examiner {
 
     fn examine(&self, machine: &mut Machine, block: &Block) -> Result<()> {
         check_header(block)?;
+        if block.correction().is_some() {
+            return Ok(());
+        }
         let parent = block.number() - 1;
         let mut before = self.ledger.at(parent)?.with_priority(Priority::Background);
         let verdict = check_execution(self.ledger.spec(), machine, &mut before, block);

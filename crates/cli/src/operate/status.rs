@@ -1,4 +1,4 @@
-//! `forewarn status`, `forewarn move-leader` and `forewarn clear-halt`.
+//! `forewarn status` and `forewarn move-leader`.
 
 use anyhow::{Result, ensure};
 use forewarn_admin::{Report, Request, Role};
@@ -59,12 +59,6 @@ pub fn move_leader(args: &MoveLeaderArgs) -> Result<()> {
         "node {leader} won the election instead; try again"
     );
     print(format_args!("node {leader} leads"));
-    Ok(())
-}
-
-pub fn clear_halt(dir: &ClusterDir) -> Result<()> {
-    let cause: String = Cluster::open(dir)?.ask_leader("clearing the halt", &Request::ClearHalt)?;
-    print(format_args!("commits resume, although {cause}"));
     Ok(())
 }
 

@@ -1,0 +1,86 @@
+//! `forewarn clear-halt`.
+//!
+//! The state root is summed from the write sets, so a wrong old value in one leaves it wrong in
+//! every later block. Only a scan can show that, since most blocks are not audited. So before
+//! commits resume the nodes scan their state, and a root that a majority contradicts is corrected.
+
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use forewarn_admin::{Declined, Request, Scan};
+use forewarn_config::Host;
+use forewarn_types::NodeId;
+
+use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
+use crate::process::{print, say};
+use crate::progress::ProgressLine;
+
+pub fn clear(dir: &ClusterDir) -> Result<()> {
+    let cluster = Cluster::open(dir)?;
+    let (_, leader) = cluster.leader()?;
+    ensure!(leader.alarm.is_some(), "commits are not halted");
+    let (scan, holders) = cluster.agreed_scan(leader.members.majority())?;
+    if !scan.matches_root {
+        cluster.correct_root(&scan, &holders)?;
+        print(format_args!("the state root was wrong, and block {} corrects it", scan.block + 1));
+    }
+    let cause: String = cluster.ask_leader("clearing the halt", &Request::ClearHalt)?;
+    print(format_args!("commits resume, although {cause}"));
+    Ok(())
+}
+
+impl Cluster {
+    /// The state that a majority holds, and those who hold it.
+    fn agreed_scan(&self, majority: usize) -> Result<(Scan, Vec<&Host>)> {
+        let scan_all = || {
+            thread::scope(|scope| {
+                let ask =
+                    |host| (host, scope.spawn(move || self.ask::<Scan>(host, &Request::Scan)));
+                let askers: Vec<_> = self.roster.nodes.iter().map(ask).collect();
+                let join = |(host, asker): (_, thread::ScopedJoinHandle<_>)| {
+                    (host, asker.join().expect("asking does not panic"))
+                };
+                askers.into_iter().map(join).collect::<Vec<_>>()
+            })
+        };
+        let scans = ProgressLine::during(|| "scanning every node's state".into(), scan_all);
+        let holders = |scan: &Scan| -> Vec<&Host> {
+            let same = scans.iter().filter(|(_, other)| other.as_ref().is_ok_and(|it| it == scan));
+            same.map(|(host, _)| *host).collect()
+        };
+        let found = || scans.iter().filter_map(|(_, scan)| scan.as_ref().ok());
+        let agreed = found().find(|scan| holders(scan).len() >= majority);
+        for (Host { id, .. }, scan) in &scans {
+            match (scan, agreed) {
+                (Err(error), _) => say(format_args!("node {id} made no scan: {error}")),
+                (Ok(scan), Some(agreed)) if scan.block == agreed.block && scan != agreed => {
+                    say(format_args!("node {id} holds another state than the rest: empty its data"))
+                }
+                _ => {}
+            }
+        }
+        let agreed = agreed.with_context(|| {
+            format!(
+                "fewer than {majority} nodes hold one state, so commits stay halted. Try again \
+                 once `forewarn status` shows them at one head, or else restore a backup"
+            )
+        })?;
+        Ok((agreed.clone(), holders(agreed)))
+    }
+
+    /// A node seals the correction as it takes office, before its sequencer can make any block.
+    fn correct_root(&self, scan: &Scan, holders: &[&Host]) -> Result<()> {
+        let request = Request::CorrectRoot(scan.clone());
+        retry("correcting the state root", LEADER_PATIENCE, || {
+            let (leader, _) = self.find_leader()?;
+            if self.ask(&leader, &request)? {
+                return Ok(());
+            }
+            let successor = holders.iter().find(|host| host.id != leader.id);
+            let successor = successor.expect("a majority is three or more");
+            self.ask::<bool>(successor, &request)?;
+            self.ask::<NodeId>(&leader, &Request::MoveLeader { to: Some(successor.id) })?;
+            Err(Declined::ForNow("its block has not committed yet".into()).into())
+        })
+    }
+}
