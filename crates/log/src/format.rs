@@ -45,14 +45,18 @@ pub fn put_record(out: &mut Vec<u8>, entry: &Entry, place: u32, offset: u64) -> 
     let start = out.len();
     out.extend([0; HEADER_BYTES]);
     entry.encode(out);
-    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
+    fill_header(&mut out[start..], place, offset);
+    out.len() - start
+}
+
+pub fn fill_header(record: &mut [u8], place: u32, offset: u64) {
+    let (header, body) = record.split_at_mut(HEADER_BYTES);
     let body_bytes = u32::try_from(body.len()).expect("an entry is smaller than 4 GiB");
     header[..4].copy_from_slice(&body_bytes.to_le_bytes());
     header[4..8].copy_from_slice(&place.to_le_bytes());
     header[8..12].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
     let checksum = header_checksum(header, offset);
     header[12..].copy_from_slice(&checksum.to_le_bytes());
-    out.len() - start
 }
 
 /// The entry in `record`, if that is one whole, sound record that belongs at `offset`.

@@ -15,6 +15,8 @@
 
 mod catalog;
 mod format;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod mark;
 mod reader;
 mod segment;

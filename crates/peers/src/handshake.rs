@@ -186,6 +186,18 @@ impl Wire for Answer {
     }
 }
 
+/// Takes `bytes` as a hello and as an answer. Panics unless what is accepted round-trips.
+#[cfg(any(test, feature = "fuzzing"))]
+pub fn fuzz_handshake(bytes: &[u8]) {
+    fn check<T: Wire + PartialEq + std::fmt::Debug>(bytes: Vec<u8>) {
+        if let Ok(decoded) = T::from_bytes(&bytes.into()) {
+            assert_eq!(T::from_bytes(&decoded.to_bytes()), Ok(decoded));
+        }
+    }
+    check::<Hello>([&MAGIC[..], &[VERSION], bytes].concat());
+    check::<Answer>(bytes.into());
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -208,8 +220,8 @@ mod tests {
         }
 
         #[test]
-        fn any_bytes_are_an_answer_or_an_error(bytes: Vec<u8>) {
-            let _ = Answer::from_bytes(&bytes.into());
+        fn any_bytes_are_refused_or_round_trip(bytes in prop::collection::vec(0..3u8, 0..40)) {
+            fuzz_handshake(&bytes);
         }
     }
 }

@@ -29,6 +29,8 @@ pub use connection::Connection;
 pub use credentials::{Authority, Credentials};
 use forewarn_types::{Members, NodeId};
 use handshake::Identity;
+#[cfg(feature = "fuzzing")]
+pub use handshake::fuzz_handshake;
 use link::Link;
 pub use operator::{Operator, serve_operators};
 use parking_lot::RwLock;

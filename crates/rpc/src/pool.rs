@@ -118,11 +118,7 @@ impl Shared {
 
 /// Gives the calling thread a tenth of an ordinary thread's claim on a busy CPU.
 pub(crate) fn lower_priority() {
-    // SAFETY: the call takes no pointers. On Linux it affects only the calling thread.
-    #[cfg(target_os = "linux")]
-    unsafe {
-        libc::nice(10);
-    }
+    forewarn_types::set_niceness(10);
 }
 
 #[cfg(test)]

@@ -20,6 +20,8 @@ mod entries;
 mod error;
 mod filter;
 mod flush;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod import;
 mod manifest;
 mod merge;

@@ -24,7 +24,7 @@ use crate::table::NAMES;
 use crate::{Error, Result, Salt};
 
 pub const FILE_NAME: &str = "manifest";
-const MAGIC: &[u8] = b"FWSTOR\x01\0";
+pub const MAGIC: &[u8] = b"FWSTOR\x01\0";
 
 #[derive(Default)]
 pub struct Manifest {

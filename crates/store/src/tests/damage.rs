@@ -5,11 +5,6 @@ use std::fs;
 use proptest::prelude::*;
 
 use super::*;
-use crate::entries::Entries;
-use crate::filter::{Filter, Probe};
-use crate::manifest::Manifest;
-use crate::postings::Postings;
-use crate::table::{ALL_PREFIXES, Table};
 
 /// A genesis and one flush, which is too small to start a merge.
 fn small_store(dir: &Path) -> Model {
@@ -89,15 +84,6 @@ fn a_short_or_missing_part_is_named() {
     assert!(error().unwrap().to_string().contains(&name));
 }
 
-fn decode_all<T: Table>(payload: &[u8]) {
-    let (mut at, mut key) = (0, T::Key::default());
-    while let Ok(Some(value)) = T::decode(payload, &mut at, &mut key) {
-        assert!(payload.get(value).is_some());
-        T::probe(&key);
-    }
-    T::span(payload, 0, &(T::prefix(&key)..=u32::MAX));
-}
-
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(3_000))]
 
@@ -107,14 +93,6 @@ proptest! {
         bytes in prop::collection::vec(prop_oneof![3 => 0..2u8, 1 => any::<u8>()], 0..200),
         spot: u64,
     ) {
-        decode_all::<Entries>(&bytes);
-        decode_all::<Postings>(&bytes);
-        if let Ok(filter) = Filter::decode(&bytes) {
-            filter.may_hold(Probe { spot, mark: 0 });
-            filter.may_hold_any(&ALL_PREFIXES);
-        }
-        let mut manifest = [b"FWSTOR\x01\0", &bytes[..]].concat();
-        manifest.extend(crc32fast::hash(&manifest).to_le_bytes());
-        let _ = Manifest::decode(&manifest);
+        crate::fuzzing::decode(&bytes, spot);
     }
 }
