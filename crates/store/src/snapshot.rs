@@ -16,6 +16,8 @@ use crate::{Posting, Result, workers};
 
 /// About how much of the state one thread takes at a time.
 const TASK_BYTES: u64 = 16 << 20;
+/// A scan waits for each read, and a busy disk gives it few turns, so each turn brings all it can.
+const SCAN_CHUNK_BYTES_MIN: usize = 256 << 10;
 
 pub struct Snapshot {
     shared: Arc<Shared>,
@@ -44,7 +46,7 @@ impl Snapshot {
     ) -> Result<Vec<S>> {
         let (shared, runs) = (&self.shared, &self.tables[Entries::NUMBER]);
         let bits = (runs.iter().map(Run::bytes).sum::<u64>() / TASK_BYTES).max(1).ilog2();
-        let chunk_bytes = shared.options.chunk_bytes();
+        let chunk_bytes = shared.options.chunk_bytes().max(SCAN_CHUNK_BYTES_MIN);
         let scanned = workers::share(threads, 1 << bits, |tally, task| {
             let prefixes = prefix_range(task as u64, bits);
             let mut merge = Merge::<Entries>::new(&shared.disk, runs, prefixes, chunk_bytes)?;
