@@ -16,6 +16,8 @@ use crate::driver::Driver;
 
 /// Of entries in one [`Event::Committed`]. One entry may overshoot it.
 const BATCH_BYTES_MAX: usize = 1 << 20;
+/// The most committed entries that may still be waiting for the applier when recovery ends.
+const CAUGHT_UP_LAG_MAX: u64 = 32;
 /// Between attempts to read a damaged entry, which is being repaired meanwhile.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Questions that wait for a majority or for the applier. Each node repeats its own, ten times a
@@ -30,7 +32,8 @@ pub enum Event {
     Leading { term: u64 },
     /// This node does not lead. It comes before any entry of a successor.
     Following { term: u64, leader: Option<NodeId> },
-    /// Recovery is over: all that was committed before this start has been delivered. Comes once.
+    /// Recovery is over: all that was committed before this start has been delivered, and nearly
+    /// all since. Comes once.
     CaughtUp,
     /// This node holds a committed entry that the cluster lacks, and must stop.
     Halted(Alarm),
@@ -41,6 +44,8 @@ pub(crate) type Done = Box<dyn FnOnce() + Send>;
 #[derive(Default)]
 pub(crate) struct Mailbox {
     committed: u64,
+    /// [`Event::CaughtUp`] has had its turn, but waits for the applier to near the head.
+    is_catching_up: bool,
     /// Each waits until the entries up to its index have been applied. It grows only with
     /// elections, with confirmations, which their caller bounds, and with questions.
     notices: VecDeque<(u64, Notice)>,
@@ -106,8 +111,15 @@ impl Iterator for Events {
         state.core.applied(self.delivered);
         let mut failing = false;
         loop {
-            let Mailbox { committed, notices, .. } = &mut state.mailbox;
+            let Mailbox { committed, notices, is_catching_up, .. } = &mut state.mailbox;
+            if *committed <= self.delivered + CAUGHT_UP_LAG_MAX && std::mem::take(is_catching_up) {
+                return Some(Event::CaughtUp);
+            }
             match notices.pop_front_if(|(at, _)| *at <= self.delivered) {
+                Some((_, Notice::Event(Event::CaughtUp))) => {
+                    *is_catching_up = true;
+                    continue;
+                }
                 Some((_, Notice::Event(event))) => return Some(event),
                 Some((_, Notice::Confirmed(done))) => {
                     MutexGuard::unlocked(&mut state, done);

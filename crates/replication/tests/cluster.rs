@@ -22,7 +22,8 @@ struct Applied {
     index: u64,
     blocks: Vec<Bytes>,
     leading: Option<u64>,
-    caught_up: bool,
+    /// The index at which it caught up.
+    caught_up: Option<u64>,
 }
 
 struct Node {
@@ -68,7 +69,7 @@ impl Applied {
             }
             Event::Leading { term } => self.leading = Some(term),
             Event::Following { .. } => self.leading = None,
-            Event::CaughtUp => self.caught_up = true,
+            Event::CaughtUp => self.caught_up = Some(self.index),
             Event::Halted(alarm) => panic!("{alarm}"),
         }
     }
@@ -114,6 +115,10 @@ impl Cluster {
     }
 
     fn boot(&mut self, id: NodeId) {
+        self.boot_with(id, Arc::default());
+    }
+
+    fn boot_with(&mut self, id: NodeId, applied: Arc<Mutex<Applied>>) {
         let (mut writer, reader) = Log::open(&self.log_dir(id), self.disk.clone()).unwrap();
         writer.set_segment_bytes(self.segment_bytes);
         let peers = Peers::start(forewarn_peers::Options {
@@ -131,7 +136,6 @@ impl Cluster {
             Position::default(),
             Options::default(),
         );
-        let applied = Arc::new(Mutex::new(Applied::default()));
         let shared = applied.clone();
         let applier =
             std::thread::spawn(move || events.for_each(|event| shared.lock().apply(event)));
@@ -191,11 +195,28 @@ impl Cluster {
         for node in self.running() {
             eventually(&format!("node {} to catch up", node.peers.id()), || {
                 let applied = node.applied.lock();
-                (applied.caught_up && applied.blocks.len() >= self.committed.len()).then_some(())
+                (applied.caught_up.is_some() && applied.blocks.len() >= self.committed.len())
+                    .then_some(())
             });
             assert!(node.applied.lock().blocks.starts_with(&self.committed));
         }
     }
+}
+
+#[test]
+fn a_slow_applier_catches_up_only_near_the_head() {
+    let mut cluster = Cluster::start(5, 1 << 20);
+    let (slow, applied) = (cluster.followers()[0], Arc::<Mutex<Applied>>::default());
+    cluster.crash(slow);
+    let held = applied.lock();
+    cluster.boot_with(slow, applied.clone());
+    let status = |cluster: &Cluster| cluster.node(slow).replication.status();
+    eventually("admission", || (status(&cluster).role == Role::Follower).then_some(()));
+    cluster.commit(200, 100);
+    eventually("the commits to arrive", || (status(&cluster).committed > 200).then_some(()));
+    drop(held);
+    cluster.await_agreement();
+    assert!(applied.lock().caught_up > Some(150));
 }
 
 #[test]
