@@ -169,6 +169,20 @@ impl WriteFile {
         self.pay(0, File::sync_data)
     }
 
+    /// Call it before reading unsynced writes. A direct read would otherwise block until its page
+    /// had been written out. It makes nothing durable.
+    pub fn write_back(&self) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the call takes no memory, and the descriptor is open.
+        let write = || unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) };
+        if self.disk.0.direct_reads && write() != 0 {
+            return Err(naming(&self.path)(io::Error::last_os_error()));
+        }
+        Ok(())
+    }
+
     fn pay(&self, bytes: usize, work: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
         self.disk.pay(self.priority, bytes, || work(&self.file)).map_err(naming(&self.path))
     }

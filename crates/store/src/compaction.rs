@@ -8,16 +8,17 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use crate::entries::{ABSENT, Entries};
 use crate::filter::Filter;
 use crate::merge::Merge;
+use crate::options::{INPUT_CHUNKS, MERGES_MAX};
 use crate::postings::Postings;
 use crate::run::{PartWriter, Run};
-use crate::shared::{Shared, index_bytes};
+use crate::shared::{Shared, extra_reads, index_bytes};
 use crate::table::{ALL_PREFIXES, Table};
 use crate::{Result, TagKind};
 
@@ -29,11 +30,8 @@ const RUN_PARTS_MAX: u64 = 32;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
-/// A merge rests for as long as it has worked, after this many records. Flat out, it takes the
-/// device's whole bandwidth, and the log's fsync waits behind it.
-const RECORDS_PER_REST: u32 = 16_384;
-/// So that closing the store does not wait long.
-const REST_MAX: Duration = Duration::from_millis(200);
+/// What poor filters may add to the reads of a cold key, before the oldest run is rewritten early.
+const EXTRA_READS_MAX: f64 = 0.05;
 
 /// A merge under way.
 struct Claim {
@@ -53,13 +51,17 @@ pub fn run(shared: &Shared) {
                 shared.changed.wait(&mut progress);
                 continue;
             };
+            progress.merges += 1;
             let claims = &claims;
             let work = move || {
                 let output = job.output;
                 if let Err(error) = job.run(shared) {
                     shared.back_off("merge", error, RETRY_PAUSE);
                 }
-                shared.announce(|_| claims.lock().retain(|claim: &Claim| claim.output != output));
+                shared.announce(|progress| {
+                    progress.merges -= 1;
+                    claims.lock().retain(|claim: &Claim| claim.output != output);
+                });
             };
             let thread = thread::Builder::new().name("store-merge".into());
             thread.spawn_scoped(scope, work).expect("a thread can be started");
@@ -74,17 +76,19 @@ fn claim(shared: &Shared, claims: &mut Vec<Claim>) -> Option<Job> {
             |run: &Run| claims.iter().any(|it| it.output == run.id || it.inputs.contains(&run.id));
         let sizes: Vec<_> =
             runs.iter().map(|run| (!is_claimed(run)).then(|| run.bytes())).collect();
-        // Small merges go ahead beside a large one, or runs would pile up behind it. Each is at
-        // most half the last, which bounds how many there are.
-        let running = claims.iter().filter(|claim| claim.table == table);
-        let bytes_max = running.map(|claim| claim.bytes / 2).min().unwrap_or(u64::MAX);
+        // Merges of unlike sizes run side by side. Otherwise runs would pile up, behind a large one
+        // or behind an unbroken line of small ones.
+        let running = || claims.iter().filter(|claim| claim.table == table);
+        let may_start = |bytes: u64| {
+            running().count() < MERGES_MAX
+                && running().all(|other| 2 * bytes.min(other.bytes) <= bytes.max(other.bytes))
+        };
         let chosen = if table == Entries::NUMBER {
-            let (oldest, newer) = runs.split_last()?;
-            let lacks_filter = |run: &&Run| run.parts.iter().any(|part| part.filter.is_none());
-            let unfiltered = newer.iter().filter(lacks_filter).count();
-            choose_entries(&sizes, unfiltered, unfiltered > 0 && is_linked(oldest), bytes_max)
+            let extra_reads = extra_reads(&version.tables);
+            let shared = extra_reads > EXTRA_READS_MAX && is_shared(runs.last()?);
+            choose_entries(&sizes, extra_reads, shared, may_start)
         } else {
-            choose(&sizes, bytes_max)
+            choose(&sizes, may_start)
         }?;
         let has_oldest = chosen.end == runs.len();
         let job = Job { table, output: rand::random(), inputs: runs[chosen].to_vec(), has_oldest };
@@ -96,52 +100,60 @@ fn claim(shared: &Shared, claims: &mut Vec<Claim>) -> Option<Job> {
 
 /// The newest stretch of runs in which none is over twice the size of the largest before it.
 /// `sizes` are newest first, with `None` for a run that is being merged.
-fn choose(sizes: &[Option<u64>], bytes_max: u64) -> Option<Range<usize>> {
+fn choose(sizes: &[Option<u64>], may_start: impl Fn(u64) -> bool) -> Option<Range<usize>> {
     (0..sizes.len()).find_map(|start| {
         let (mut largest, mut total) = (sizes[start]?, 0);
         let alike = sizes[start..].iter().take(WIDTH.end - 1).map_while(|size| {
-            let size = size.filter(|&size| size <= 2 * largest && total + size <= bytes_max)?;
+            let size = size.filter(|&size| size <= 2 * largest)?;
             (largest, total) = (largest.max(size), total + size);
             Some(())
         });
-        Some(alike.count()).filter(|width| WIDTH.contains(width)).map(|width| start..start + width)
+        let width = alike.count();
+        (WIDTH.contains(&width) && may_start(total)).then_some(start..start + width)
     })
 }
 
 /// The oldest run of entries is the genesis, and later most of the state, so it is normally left
-/// until newer runs equal it. But each of the `unfiltered` newer runs, whose filters no longer fit
-/// in memory, adds a read to every cold key, and rewriting is cheaper than that. While the oldest
-/// run is `linked`, rewriting it also takes new space, so they are first folded into one.
+/// until newer runs equal it. But once their filters no longer fit in memory, they add
+/// `extra_reads` to every cold key, and rewriting is cheaper than that. While the oldest run is
+/// `shared`, rewriting it multiplies the space taken, so the largest of them are folded instead.
 fn choose_entries(
     sizes: &[Option<u64>],
-    unfiltered: usize,
-    linked: bool,
-    bytes_max: u64,
+    extra_reads: f64,
+    shared: bool,
+    may_start: impl Fn(u64) -> bool,
 ) -> Option<Range<usize>> {
-    let ratio = match (unfiltered, linked) {
-        (0, _) => 1,
-        (_, true) => 4,
-        (_, false) => 64,
+    let is_strained = extra_reads > EXTRA_READS_MAX;
+    let ratio = match (is_strained, shared) {
+        (false, _) => 1,
+        (true, true) => 4,
+        (true, false) => 64,
     };
     let (_, newer) = sizes.split_last()?;
-    fold(sizes, ratio, bytes_max)
-        .or_else(|| fold(newer, 16, bytes_max).filter(|_| unfiltered > 1))
-        .or_else(|| choose(newer, bytes_max))
+    // Past one extra read, a second run has next to no filter.
+    let newer_ratio = if extra_reads > 1.5 { 16 } else { 1 };
+    fold(sizes, ratio, &may_start)
+        .or_else(|| fold(newer, newer_ratio, &may_start).filter(|_| is_strained))
+        .or_else(|| choose(newer, may_start))
 }
 
 /// The last run and those before it, if it is at most `ratio` times their size.
-fn fold(sizes: &[Option<u64>], ratio: u64, bytes_max: u64) -> Option<Range<usize>> {
+fn fold(
+    sizes: &[Option<u64>],
+    ratio: u64,
+    may_start: impl Fn(u64) -> bool,
+) -> Option<Range<usize>> {
     let free: Vec<u64> = sizes.iter().rev().take(WIDTH.end - 1).map_while(|&size| size).collect();
     let (&last, newer) = free.split_first()?;
     let newer: u64 = newer.iter().sum();
-    let worthwhile = newer * ratio >= last && last + newer <= bytes_max;
+    let worthwhile = newer * ratio >= last && may_start(last + newer);
     worthwhile.then(|| sizes.len() - free.len()..sizes.len())
 }
 
-/// Whether the genesis folder, another node or a checkpoint shares the run's files.
-fn is_linked(run: &Run) -> bool {
+/// Whether another node or a checkpoint links the run's files, besides the genesis folder.
+fn is_shared(run: &Run) -> bool {
     let metadata = run.parts.last().and_then(|part| part.file().file.path().metadata().ok());
-    metadata.is_some_and(|metadata| metadata.nlink() > 1)
+    metadata.is_some_and(|metadata| metadata.nlink() > 2)
 }
 
 struct Job {
@@ -157,7 +169,8 @@ impl Job {
     }
 
     fn run(self, shared: &Shared) -> Result<()> {
-        let chunks = (self.inputs.len() + 1) * shared.options.chunk_bytes();
+        shared.save_if_overdue()?;
+        let chunks = (INPUT_CHUNKS + 1) * shared.options.chunk_bytes();
         shared.using(chunks, || {
             if self.table == Entries::NUMBER {
                 // Below the oldest run there is nothing to hide, and nowhere else to look.
@@ -179,13 +192,12 @@ impl Job {
     ) -> Result<()> {
         let (options, bytes) = (&shared.options, self.bytes());
         let Self { output, inputs, .. } = self;
-        let part_bytes = options.part_bytes.max(bytes / RUN_PARTS_MAX);
+        let part_bytes = options.merged_part_bytes().max(bytes / RUN_PARTS_MAX);
         let parts = inputs.iter().flat_map(|run| &run.parts);
         let keys: u64 = parts.map(|part| part.summary.filtered_keys).sum();
         // No filter is built that memory could not keep.
         let room = options.filter_bytes(index_bytes(&shared.version().tables))[T::NUMBER];
-        let part_filter_bytes = Filter::bytes_for(keys) / (bytes / part_bytes).max(1);
-        let mut filters_left = if filtered { room / part_filter_bytes.max(1) } else { 0 };
+        let plan = shared.plan(bytes, (filtered && Filter::could_fit(keys, room)).then_some(keys));
         let blocks = inputs.iter().map(|run| run.blocks.clone());
         let blocks = blocks.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()));
         let blocks = blocks.expect("a merge has inputs");
@@ -193,10 +205,7 @@ impl Job {
         let mut merge =
             Merge::<T>::new(&shared.disk, &inputs, ALL_PREFIXES, options.chunk_bytes())?;
         let inputs: Vec<u64> = inputs.into_iter().map(|run| run.id).collect();
-        let (mut records, mut rested_at) = (0u32, Instant::now());
         loop {
-            let plan = shared.plan(bytes, (filters_left > 0).then_some(keys));
-            filters_left = filters_left.saturating_sub(1);
             let mut writer = PartWriter::<T>::new(plan, rand::random());
             while let Some((key, value)) = merge.current()
                 && !writer.is_full(part_bytes, key)
@@ -205,11 +214,6 @@ impl Job {
                     return Ok(());
                 } else if keep(key, value) {
                     writer.push(key, value)?;
-                }
-                records = (records + 1) % RECORDS_PER_REST;
-                if records == 0 {
-                    thread::sleep(rested_at.elapsed().min(REST_MAX));
-                    rested_at = Instant::now();
                 }
                 merge.advance()?;
             }
@@ -230,6 +234,8 @@ impl Job {
             if rest.is_none() {
                 return Ok(());
             }
+            // Only a save frees the input that has been passed.
+            shared.save()?;
         }
     }
 }
@@ -245,7 +251,7 @@ mod tests {
         for flush in 0..FLUSHES {
             sizes.insert(0, Some(750 + flush * 7919 % 251));
             runs_max = runs_max.max(sizes.len());
-            while let Some(chosen) = choose(&sizes, u64::MAX) {
+            while let Some(chosen) = choose(&sizes, |_| true) {
                 let bytes: u64 = sizes[chosen.clone()].iter().flatten().sum();
                 sizes.splice(chosen, [Some(bytes)]);
                 rewritten += bytes;
@@ -257,10 +263,12 @@ mod tests {
 
     #[test]
     fn the_oldest_run_waits_for_a_rival_or_for_filters_to_run_out() {
-        for (unfiltered, linked, enough) in [(0, false, 6400), (1, true, 1600), (1, false, 100)] {
+        for (extra_reads, shared, enough) in
+            [(0.01, false, 6400), (0.1, true, 1600), (0.1, false, 100)]
+        {
             let choose = |newer| {
                 let sizes = [Some(1), None, Some(newer), Some(6400)];
-                choose_entries(&sizes, unfiltered, linked, u64::MAX)
+                choose_entries(&sizes, extra_reads, shared, |_| true)
             };
             assert_eq!((choose(enough - 1), choose(enough)), (None, Some(2..4)));
         }
@@ -269,7 +277,7 @@ mod tests {
     #[test]
     fn unfiltered_runs_are_folded_into_one() {
         let sizes = [Some(10), Some(100), Some(6400)];
-        assert_eq!(choose_entries(&sizes, 1, true, u64::MAX), None);
-        assert_eq!(choose_entries(&sizes, 2, true, u64::MAX), Some(0..2));
+        assert_eq!(choose_entries(&sizes, 1.0, true, |_| true), None);
+        assert_eq!(choose_entries(&sizes, 2.0, true, |_| true), Some(0..2));
     }
 }

@@ -17,7 +17,7 @@ use alloy_primitives::B256;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_erratic_varint, put_varint};
 use forewarn_types::{Key, Value, prefetch};
 
-use crate::filter::Probe;
+use crate::filter::{MIX, Probe};
 use crate::page::{BLOCK_BYTES, PAYLOAD_BYTES, PageFile, PageWriter, page_bytes};
 use crate::table::{self, Prefixes, Table};
 use crate::{Result, Salt};
@@ -243,9 +243,6 @@ impl Entries {
         Ok(())
     }
 }
-
-/// 2^64 divided by the golden ratio.
-const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
 
 impl Table for Entries {
     const NUMBER: usize = 0;

@@ -1,5 +1,5 @@
-//! The thread that turns each frozen buffer into a run of each table. It never merges, so a flush
-//! waits for nothing but the disk.
+//! The thread that turns each frozen buffer into a run of each table. It neither merges nor saves,
+//! and waits for those only when they are far behind.
 
 use std::time::Duration;
 
@@ -9,11 +9,15 @@ use crate::buffer::Buffer;
 use crate::entries::Entries;
 use crate::postings::Postings;
 use crate::run::{Part, PartWriter, Run};
-use crate::shared::{Shared, reclaim, remove};
+use crate::shared::{Shared, remove};
 use crate::table::{ALL_PREFIXES, Table};
 use crate::{Posting, Result};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// Past this many runs in a table, flushes wait for merges. Each run is an open file, and slows
+/// every read.
+const RUNS_MAX: usize = 96;
 
 /// About what a posting takes on disk.
 const POSTING_BYTES: u64 = 9;
@@ -21,18 +25,17 @@ const POSTING_BYTES: u64 = 9;
 pub fn run(shared: &Shared) {
     loop {
         shared.changed.wait_while(&mut shared.progress.lock(), |progress| {
-            progress.flushed == progress.frozen && !shared.is_closing()
+            let is_crowded = || shared.version().tables.iter().any(|runs| runs.len() > RUNS_MAX);
+            let must_wait =
+                progress.flushed == progress.frozen || progress.merges > 0 && is_crowded();
+            must_wait && !shared.is_closing()
         });
         if shared.is_closing() {
             return;
         }
         let (buffer, position) = shared.version().frozen.last().expect("one is frozen").clone();
         let result = shared.using(buffer.postings.bytes(), || flush(shared, &buffer, position));
-        if result.is_ok()
-            && buffer.bytes() <= shared.options.buffer_bytes()
-            && let Some(mut buffer) = reclaim(buffer)
-        {
-            buffer.clear();
+        if result.is_ok() && buffer.bytes() <= shared.options.buffer_bytes() {
             *shared.spare.lock() = Some(buffer);
         }
         shared.announce(|progress| {
@@ -46,6 +49,7 @@ pub fn run(shared: &Shared) {
 }
 
 fn flush(shared: &Shared, buffer: &Buffer, position: Position) -> Result<()> {
+    shared.save_if_overdue()?;
     shared.step("flush begun")?;
     let entries = write_entries(shared, buffer)?;
     let postings = buffer.postings.sorted();

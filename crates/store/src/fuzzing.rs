@@ -2,7 +2,7 @@
 //! the checksums, which random bytes never would.
 
 use crate::entries::Entries;
-use crate::filter::{Filter, Probe};
+use crate::filter::{Probe, Whole};
 use crate::manifest::{MAGIC, Manifest};
 use crate::postings::Postings;
 use crate::table::{ALL_PREFIXES, Table};
@@ -11,9 +11,10 @@ use crate::table::{ALL_PREFIXES, Table};
 pub fn decode(bytes: &[u8], spot: u64) {
     decode_page::<Entries>(bytes);
     decode_page::<Postings>(bytes);
-    if let Ok(filter) = Filter::decode(bytes) {
+    if let Ok(filter) = Whole::decode(bytes) {
         filter.may_hold(Probe { spot, mark: 0 });
         filter.may_hold_any(&ALL_PREFIXES);
+        filter.prints().count();
     }
     let mut manifest = [MAGIC, bytes].concat();
     manifest.extend(crc32fast::hash(&manifest).to_le_bytes());

@@ -9,8 +9,8 @@
 //! say in which blocks a tag occurs. Both sort first by a *prefix*, the top 32 bits of a salted
 //! hash, so every run is spread evenly over one space and can be cut anywhere in it.
 //!
-//! The store has no log of its own. A crash loses the write buffers, and leaves exactly the state
-//! at the [`Store::position`] that the manifest names; the caller applies the block log from there.
+//! The store has no log of its own. A crash loses what was not yet saved, and leaves exactly the
+//! state at the position that the manifest names; the caller applies the block log from there.
 //! Every page read is checked, and a damaged one is an error, never a value.
 
 mod buffer;
@@ -31,6 +31,7 @@ mod postings;
 mod read;
 mod run;
 mod salt;
+mod save;
 mod shared;
 mod snapshot;
 mod store;

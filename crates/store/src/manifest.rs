@@ -70,6 +70,10 @@ impl Manifest {
         })
     }
 
+    pub fn part_ids(&self) -> HashSet<u64> {
+        self.tables.iter().flatten().flat_map(|run| &run.parts).map(|part| part.id).collect()
+    }
+
     /// Removes the parts that a crash left behind. Other files are not the store's.
     pub fn remove_garbage(&self, dir: &Path) -> Result<()> {
         let named: HashSet<OsString> = self.files().map(|(name, _)| name.into()).collect();

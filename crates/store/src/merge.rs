@@ -6,7 +6,8 @@ use std::ops::Range;
 use forewarn_disk::Disk;
 use forewarn_types::wire::DecodeError;
 
-use crate::page::PageReader;
+use crate::options::INPUT_CHUNKS;
+use crate::page::{BLOCK_BYTES, PageReader};
 use crate::run::{Part, Run};
 use crate::table::{Prefixes, Table};
 use crate::{Error, Result};
@@ -17,6 +18,7 @@ struct Cursor<T: Table> {
     prefixes: Prefixes,
     later: VecDeque<(Part, Prefixes)>,
     pages: PageReader,
+    chunk_bytes: usize,
     at: usize,
     key: T::Key,
     value: Range<usize>,
@@ -24,15 +26,16 @@ struct Cursor<T: Table> {
 
 impl<T: Table> Cursor<T> {
     /// Placed before the first record.
-    fn new(mut later: VecDeque<(Part, Prefixes)>) -> Option<Self> {
+    fn new(mut later: VecDeque<(Part, Prefixes)>, chunk_bytes: usize) -> Option<Self> {
         let (part, prefixes) = later.pop_front()?;
         let pages = PageReader::new(part.span::<T>(&prefixes));
-        Some(Self { part, prefixes, later, pages, at: 0, key: T::Key::default(), value: 0..0 })
+        let key = T::Key::default();
+        Some(Self { part, prefixes, later, pages, chunk_bytes, at: 0, key, value: 0..0 })
     }
 
     /// Moves to the next record, if there is one.
     #[inline]
-    fn advance(&mut self, disk: &Disk, chunk_bytes: usize) -> Result<bool> {
+    fn advance(&mut self, disk: &Disk) -> Result<bool> {
         loop {
             match T::decode(self.pages.payload(), &mut self.at, &mut self.key) {
                 Ok(Some(value)) if self.prefixes.contains(&T::prefix(&self.key)) => {
@@ -40,7 +43,7 @@ impl<T: Table> Cursor<T> {
                     return Ok(true);
                 }
                 Ok(Some(_)) => {}
-                Ok(None) if self.next_page(disk, chunk_bytes)? => {}
+                Ok(None) if self.next_page(disk)? => {}
                 Ok(None) => return Ok(false),
                 Err(cause) => return Err(self.damaged(cause)),
             }
@@ -48,10 +51,10 @@ impl<T: Table> Cursor<T> {
     }
 
     #[inline(never)]
-    fn next_page(&mut self, disk: &Disk, chunk_bytes: usize) -> Result<bool> {
+    fn next_page(&mut self, disk: &Disk) -> Result<bool> {
         self.at = 0;
-        while !self.pages.advance(disk, self.part.file(), chunk_bytes)? {
-            match Self::new(std::mem::take(&mut self.later)) {
+        while !self.pages.advance(disk, self.part.file(), self.chunk_bytes)? {
+            match Self::new(std::mem::take(&mut self.later), self.chunk_bytes) {
                 Some(next) => *self = next,
                 None => return Ok(false),
             }
@@ -67,7 +70,6 @@ impl<T: Table> Cursor<T> {
 
 pub struct Merge<'a, T: Table> {
     disk: &'a Disk,
-    chunk_bytes: usize,
     /// The unfinished runs, newest first. They are few, so a heap would only be slower.
     cursors: Vec<Cursor<T>>,
     /// Each cursor's prefix, side by side for [`Self::choose`].
@@ -79,6 +81,7 @@ pub struct Merge<'a, T: Table> {
 }
 
 impl<'a, T: Table> Merge<'a, T> {
+    /// The runs share `chunk_bytes` times [`INPUT_CHUNKS`] for reading ahead.
     pub fn new(
         disk: &'a Disk,
         runs: &[Run],
@@ -86,16 +89,21 @@ impl<'a, T: Table> Merge<'a, T> {
         chunk_bytes: usize,
     ) -> Result<Self> {
         let mut cursors = Vec::new();
+        // Shares by the square root of size make the fewest reads.
+        let weight = |run: &Run| run.bytes().isqrt() as usize + 1;
+        let weights: usize = runs.iter().map(weight).sum();
         for run in runs {
+            let share = INPUT_CHUNKS * chunk_bytes * weight(run) / weights;
             let parts = run.overlaps(prefixes.clone()).map(|(part, some)| (part.clone(), some));
-            if let Some(mut cursor) = Cursor::new(parts.collect())
-                && cursor.advance(disk, chunk_bytes)?
+            if let Some(mut cursor) =
+                Cursor::new(parts.collect(), share.next_multiple_of(BLOCK_BYTES))
+                && cursor.advance(disk)?
             {
                 cursors.push(cursor);
             }
         }
         let prefixes = cursors.iter().map(|cursor: &Cursor<T>| T::prefix(&cursor.key)).collect();
-        let mut merge = Self { disk, chunk_bytes, cursors, prefixes, least: 0, tied: false };
+        let mut merge = Self { disk, cursors, prefixes, least: 0, tied: false };
         merge.choose();
         Ok(merge)
     }
@@ -127,7 +135,7 @@ impl<'a, T: Table> Merge<'a, T> {
 
     #[inline]
     fn step(&mut self, cursor: usize) -> Result<()> {
-        if self.cursors[cursor].advance(self.disk, self.chunk_bytes)? {
+        if self.cursors[cursor].advance(self.disk)? {
             self.prefixes[cursor] = T::prefix(&self.cursors[cursor].key);
         } else {
             self.cursors.remove(cursor);

@@ -1,8 +1,8 @@
 //! The store's limits, and how its memory is shared out.
 //!
 //! ```text
-//! 3/8   write buffers: one active, two waiting for the disk
-//! 1/8   sorting a flush, and the chunks that merges read and write
+//! 1/2   the chunks that merges read and write; in what is left, three write buffers (one active,
+//!       two waiting for the disk) and the sorting of a flush
 //! 1/2   indexes, then filters in what is left
 //! ```
 
@@ -16,7 +16,13 @@ pub(crate) const FROZEN_MAX: usize = 2;
 pub(crate) const BUFFER_APPLIES_MAX: usize = 16_384;
 
 /// About 300,000 writes and 850,000 postings, or a second of a burst.
-const BUFFER_BYTES_MAX: usize = 48 << 20;
+pub(crate) const BUFFER_BYTES_MAX: usize = 48 << 20;
+
+/// Merges of one table at once.
+pub(crate) const MERGES_MAX: usize = 4;
+
+/// The chunks that a merge's inputs share. Its output has one more.
+pub(crate) const INPUT_CHUNKS: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -36,12 +42,21 @@ impl Default for Options {
 
 impl Options {
     pub(crate) fn buffer_bytes(&self) -> usize {
-        (self.memory_bytes / 8).clamp(BLOCK_BYTES, BUFFER_BYTES_MAX)
+        let chunks = 2 * MERGES_MAX * (INPUT_CHUNKS + 1) * self.chunk_bytes();
+        let room = self.memory_bytes / 2 - chunks.min(self.memory_bytes / 6);
+        // Sorting takes two fifths of a buffer.
+        (room * 5 / (5 * (1 + FROZEN_MAX) + 2)).clamp(BLOCK_BYTES, BUFFER_BYTES_MAX)
     }
 
     /// The size of a sequential read or write.
     pub(crate) fn chunk_bytes(&self) -> usize {
-        (self.memory_bytes / 1024).next_power_of_two().clamp(4 * BLOCK_BYTES, 1 << 20)
+        (self.memory_bytes / 256 / BLOCK_BYTES).clamp(4, 128) * BLOCK_BYTES
+    }
+
+    /// The least size of a large merge's parts. A part's filter is built whole, so it must be small
+    /// beside memory.
+    pub(crate) fn merged_part_bytes(&self) -> u64 {
+        self.part_bytes.min(self.memory_bytes.max(16 << 20) as u64)
     }
 
     /// The index that one run of postings may keep in memory. The rest of it stays on disk.

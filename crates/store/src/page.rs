@@ -73,6 +73,10 @@ impl PageFile {
         decode(self.payload(span.start, &bytes)?).map_err(self.damaged(span.start))
     }
 
+    pub fn open_to_sync(&self, disk: &Disk) -> Result<WriteFile> {
+        Ok(disk.open_for_write(self.file.path(), Priority::Background)?)
+    }
+
     pub fn damaged(&self, offset: u64) -> impl FnOnce(DecodeError) -> Error {
         Error::damaged(self.file.path(), offset)
     }
@@ -167,20 +171,26 @@ impl PageWriter {
         self.chunk.resize(start + page_bytes(length), 0);
         let (stored, rest) = self.chunk[start..].split_at_mut(4);
         stored.copy_from_slice(&checksum(self.id, offset, rest).to_le_bytes());
-        if self.chunk.len() >= self.chunk_bytes { self.write(SYNC_BYTES) } else { Ok(()) }
+        if self.chunk.len() >= self.chunk_bytes { self.write() } else { Ok(()) }
     }
 
-    /// Makes the contents durable, though not the file's name, and keeps the file if `open` works.
-    pub fn finish<T>(mut self, open: impl FnOnce() -> Result<T>) -> Result<T> {
-        self.write(0)?;
-        open().inspect(|_| self.unfinished = None)
+    /// Keeps the file, and opens it for reading. Its last few megabytes are not yet durable.
+    pub fn finish(mut self, disk: &Disk) -> Result<PageFile> {
+        self.write()?;
+        self.file.write_back()?;
+        let file = disk.open(self.unfinished.as_ref().expect("only this takes it"))?;
+        self.unfinished = None;
+        Ok(PageFile { id: self.id, file })
     }
 
-    fn write(&mut self, unsynced_max: u64) -> Result<()> {
+    fn write(&mut self) -> Result<()> {
+        if self.chunk.is_empty() {
+            return Ok(());
+        }
         self.file.write_all_at(&self.chunk, self.written)?;
         self.written = self.offset();
         self.chunk.clear();
-        if self.written - self.synced >= unsynced_max {
+        if self.written - self.synced >= SYNC_BYTES {
             self.file.sync()?;
             self.synced = self.written;
         }

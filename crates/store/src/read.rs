@@ -108,7 +108,7 @@ impl Store {
             let (probe, mut oldest) = (Entries::probe(&key), None);
             for (part, _) in runs.iter().flat_map(|run| run.overlaps(key.prefix..=key.prefix)) {
                 if let Some(filter) = &part.filter {
-                    filter.prefetch_start(probe);
+                    filter.prefetch_first(probe);
                     probes.push((filter, probe));
                 }
                 oldest = Some(part);
@@ -116,7 +116,7 @@ impl Store {
             // The oldest run is the largest, and has most of the keys that the cache lacks.
             oldest.inspect(|part| prefetch_fences(part.index(), &part.prefixes(), key.prefix));
         }
-        probes.iter().for_each(|(filter, probe)| filter.prefetch_cell(*probe));
+        probes.iter().for_each(|(filter, probe)| filter.prefetch_second(*probe));
     }
 
     /// Returns the value if memory can tell, and then never calls `done`. Otherwise `done` gets

@@ -14,7 +14,7 @@ use forewarn_disk::{Disk, Priority};
 use forewarn_types::wire::DecodeError;
 
 use crate::Result;
-use crate::filter::Filter;
+use crate::filter::{Filter, Whole};
 use crate::page::{PageFile, PageWriter};
 use crate::table::{NAMES, Prefixes, Table};
 
@@ -103,7 +103,7 @@ pub struct Part {
 }
 
 pub struct OpenPart {
-    file: PageFile,
+    pub file: PageFile,
     index: Vec<u8>,
 }
 
@@ -138,8 +138,8 @@ impl Part {
         T::span(self.index(), self.summary.data_bytes, prefixes)
     }
 
-    pub fn read_filter(&self, disk: &Disk) -> Result<Filter> {
-        self.file().read(disk, self.summary.filter_page(), Priority::Background, Filter::decode)
+    pub fn read_filter(&self, disk: &Disk) -> Result<Whole> {
+        self.file().read(disk, self.summary.filter_page(), Priority::Background, Whole::decode)
     }
 }
 
@@ -161,7 +161,7 @@ pub struct PartWriter<'a, T> {
     plan: Plan<'a>,
     table: T,
     pages: Option<PageWriter>,
-    filter: Option<Filter>,
+    filter: Option<Whole>,
     summary: Summary,
 }
 
@@ -171,7 +171,7 @@ impl<'a, T: Table> PartWriter<'a, T> {
             plan,
             table: T::new(plan.run_bytes, plan.index_bytes),
             pages: None,
-            filter: plan.filtered_keys.map(Filter::new),
+            filter: plan.filtered_keys.map(Whole::new),
             summary: Summary { id, ..Summary::default() },
         }
     }
@@ -204,18 +204,21 @@ impl<'a, T: Table> PartWriter<'a, T> {
         self.table.push(key, value, pages)
     }
 
-    /// The part, read back from its durable file, unless it had no records.
+    /// The part, unless it had no records. It can be read, but is not yet durable.
     pub fn finish(self) -> Result<Option<Part>> {
-        let Self { plan, table, pages, filter, mut summary } = self;
+        let Self { table, pages, mut filter, mut summary, .. } = self;
         let Some(mut pages) = pages else { return Ok(None) };
-        let index = table.finish(&mut pages)?;
+        let mut index = table.finish(&mut pages)?;
+        index.shrink_to_fit();
         summary.data_bytes = pages.offset();
-        if let Some(filter) = filter {
+        if let Some(filter) = &mut filter {
+            filter.shrink_to_fit();
             pages.push(&[&filter.encode()])?;
         }
         summary.index_offset = pages.offset();
         pages.push(&[MAGIC, &index])?;
         summary.bytes = pages.offset();
-        pages.finish(|| Part::open(plan.disk, plan.dir, T::NUMBER, summary)).map(Some)
+        let open = Arc::new(OpenPart { file: pages.finish(self.plan.disk)?, index });
+        Ok(Some(Part { summary, open, filter: filter.map(|whole| Filter::Whole(whole).into()) }))
     }
 }

@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::{Duration, Instant};
-use std::{fs, iter, mem, thread};
+use std::time::Duration;
+use std::{fs, iter, mem};
 
 use forewarn_disk::Disk;
 use forewarn_types::Position;
@@ -17,11 +17,11 @@ use metrics::gauge;
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::buffer::Buffer;
-use crate::manifest::Manifest;
-use crate::page::length;
+use crate::entries::Entries;
 use crate::run::{Part, Plan, Run, Tables};
-use crate::table::NAMES;
-use crate::{Error, Options, Result, Salt};
+use crate::save::{Saved, Unsaved};
+use crate::table::{NAMES, Table};
+use crate::{Error, Options, Result, Salt, filter};
 
 #[derive(Clone)]
 pub struct Version {
@@ -57,6 +57,10 @@ pub struct Progress {
     pub flushed: u64,
     /// Why the last flush failed, until one succeeds.
     pub flush_error: Option<Error>,
+    /// The manifest's position.
+    pub saved: Position,
+    /// Merges under way.
+    pub merges: usize,
 }
 
 type Alarm = Arc<dyn Fn(&Error) + Send + Sync>;
@@ -79,12 +83,15 @@ pub struct Shared {
     pub salt: Salt,
     pub version: RwLock<Arc<Version>>,
     /// Held while the manifest is replaced, and while its parts must stay in the folder.
-    pub editing: Mutex<()>,
-    /// A flushed buffer, emptied. Reusing it saves the applier a page fault for every 50 writes.
-    pub spare: Mutex<Option<Buffer>>,
+    pub saved: Mutex<Saved>,
+    /// Held while the runs change, and never during a sync. Taken after `saved`.
+    pub unsaved: Mutex<Unsaved>,
+    /// A flushed buffer. Reusing it saves the applier a page fault for every 50 writes.
+    pub spare: Mutex<Option<Arc<Buffer>>>,
     pub progress: Mutex<Progress>,
     pub changed: Condvar,
     pub closing: AtomicBool,
+    pub closed: Condvar,
     pub keys_kept_from: AtomicU64,
     /// Memory that flushes and merges are using.
     pub working_bytes: AtomicU64,
@@ -114,7 +121,13 @@ impl Shared {
     /// Reports a background failure, and waits before it is tried again.
     pub fn back_off(&self, work: &str, error: Error, pause: Duration) {
         tracing::error!(error = %self.noticed(error), "the store's {work} failed; retrying");
-        self.changed.wait_while_for(&mut self.progress.lock(), |_| !self.is_closing(), pause);
+        self.pause(pause);
+    }
+
+    /// Returns false, and early, if the store is closing.
+    pub fn pause(&self, time: Duration) -> bool {
+        self.closed.wait_while_for(&mut self.progress.lock(), |_| !self.is_closing(), time);
+        !self.is_closing()
     }
 
     /// Raises the alarm if `error` is the first damage found.
@@ -149,57 +162,28 @@ impl Shared {
         }
     }
 
-    pub fn manifest(&self, tables: &Tables, position: Position) -> Manifest {
-        let summarise = |run: &Run| Run {
-            id: run.id,
-            blocks: run.blocks.clone(),
-            parts: run.parts.iter().map(|part| part.summary).collect(),
-        };
-        Manifest {
-            salt: self.salt,
-            position,
-            keys_kept_from: self.keys_kept_from.load(Relaxed),
-            tables: tables.each_ref().map(|runs| runs.iter().map(summarise).collect()),
-        }
-    }
-
-    /// Changes the runs, durably and then for readers. A flush gives the position that it
+    /// Changes the runs for readers, and for the next save. A flush gives the position that it
     /// reached, and its buffer leaves in the same step.
     pub fn edit(&self, flushed: Option<Position>, change: impl FnOnce(&mut Tables)) -> Result<()> {
-        let editing = self.editing.lock();
+        let mut unsaved = self.unsaved.lock();
         let before = self.version();
         let mut tables = before.tables.clone();
         change(&mut tables);
         tables.iter_mut().for_each(|runs| runs.retain(|run| !run.parts.is_empty()));
-        let position = flushed.unwrap_or(before.flushed);
-        let manifest = self.manifest(&tables, position);
-        let written = fit_filters(&self.disk, &self.options, &mut tables)
-            .and_then(|()| self.step("parts written"))
-            .and_then(|()| manifest.write(&self.disk, &self.dir))
-            .and_then(|()| self.step("manifest replaced"));
-        if let Err(error) = written {
-            // If the rename happened, a crash could leave either manifest, so both sets of parts
-            // stay. If not, the new parts go, or retries would fill the disk.
-            if Manifest::read(&self.dir).is_ok_and(|stored| stored.encode() != manifest.encode()) {
-                parts_only_in(&tables, &before.tables).iter().for_each(remove);
-            }
-            return Err(error);
-        }
+        filter::fit(&self.disk, &self.options, &mut tables)
+            .inspect_err(|_| parts_only_in(&tables, &before.tables).iter().for_each(remove))?;
 
         report(&tables);
-        let gone = parts_only_in(&before.tables, &tables);
+        let unnamed = unsaved.note(flushed.is_some(), parts_only_in(&before.tables, &tables));
         let mut version = self.version.write();
         let mut frozen = version.frozen.clone();
         frozen.truncate(frozen.len() - usize::from(flushed.is_some()));
-        let next = Version { active: version.active.clone(), frozen, flushed: position, tables };
+        let flushed = flushed.unwrap_or(before.flushed);
+        let next = Version { active: version.active.clone(), frozen, flushed, tables };
         let replaced = mem::replace(&mut *version, next.into());
         drop(version);
-        drop((editing, before, replaced));
-
-        gone.iter().for_each(remove);
-        // Closing a removed file takes milliseconds, which its last reader, perhaps a disk thread,
-        // would otherwise pay.
-        gone.into_iter().for_each(|part| drop(reclaim(part.open)));
+        drop((unsaved, before, replaced));
+        unnamed.iter().for_each(remove);
         Ok(())
     }
 
@@ -218,8 +202,14 @@ fn parts_only_in(these: &Tables, those: &Tables) -> Vec<Part> {
     parts(these).filter(|part| !shared.contains(&part.summary.id)).cloned().collect()
 }
 
+/// What a cold key costs beyond the one read of the oldest run, which has no filter.
+pub fn extra_reads(tables: &Tables) -> f64 {
+    (filter::vain_reads(&tables[Entries::NUMBER]) - 1.0).max(0.0)
+}
+
 /// Updates the metrics that describe the runs.
 pub fn report(tables: &Tables) {
+    gauge!("forewarn_store_extra_reads").set(extra_reads(tables));
     for (runs, table) in tables.iter().zip(NAMES) {
         let bytes: u64 = runs.iter().map(Run::bytes).sum();
         gauge!("forewarn_store_runs", "table" => table).set(runs.len() as f64);
@@ -233,31 +223,4 @@ pub fn remove(part: &Part) {
     if let Err(error) = fs::remove_file(path) {
         tracing::warn!(%error, path = %path.display(), "a part stays until the next start");
     }
-}
-
-/// Takes back what readers can no longer find, if those that still have it finish soon.
-pub fn reclaim<T>(item: Arc<T>) -> Option<T> {
-    let deadline = Instant::now() + Duration::from_millis(20);
-    while Arc::strong_count(&item) > 1 && Instant::now() < deadline {
-        thread::sleep(Duration::from_millis(1));
-    }
-    Arc::into_inner(item)
-}
-
-/// Keeps in memory the newest filters that fit. A part without its filter costs reads, never
-/// answers.
-pub fn fit_filters(disk: &Disk, options: &Options, tables: &mut Tables) -> Result<()> {
-    let rooms = options.filter_bytes(index_bytes(tables));
-    for (runs, mut room) in tables.iter_mut().zip(rooms) {
-        for part in runs.iter_mut().flat_map(|run| &mut run.parts) {
-            let bytes = length(&part.summary.filter_page()) as u64;
-            if bytes == 0 || bytes > room {
-                part.filter = None;
-            } else if part.filter.is_none() {
-                part.filter = Some(part.read_filter(disk)?.into());
-            }
-            room = room.saturating_sub(bytes);
-        }
-    }
-    Ok(())
 }

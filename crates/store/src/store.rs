@@ -14,14 +14,14 @@ use crate::buffer::{Batch, Buffer};
 use crate::entries::Entries;
 use crate::manifest::Manifest;
 use crate::options::{BUFFER_APPLIES_MAX, FROZEN_MAX};
-use crate::page::length;
 use crate::run::{Part, Run, Tables};
-use crate::shared::{Shared, Version, fit_filters, index_bytes, parts, report};
+use crate::save::{Saved, Unsaved};
+use crate::shared::{Progress, Shared, Version, index_bytes, parts, report};
 use crate::table::Table;
 use crate::{Checkpoint, Error, Options, Posting, Result, Salt, Snapshot, TagKind};
-use crate::{compaction, flush};
+use crate::{compaction, filter, flush, save};
 
-/// Dropping the last clone closes the store without flushing it, as a crash would.
+/// Dropping the last clone closes the store and loses its write buffers, as a crash would.
 #[derive(Clone)]
 pub struct Store(Arc<Handle>);
 
@@ -61,7 +61,7 @@ impl Store {
                 tables[table].push(Run { id, blocks, parts: parts.collect::<Result<_>>()? });
             }
         }
-        fit_filters(&disk, &options, &mut tables)?;
+        filter::load(&disk, &options, &mut tables)?;
         // A process that died may have left this manifest unsynced, and the one before it needs
         // what is garbage to this one.
         disk.sync_dir(dir)?;
@@ -77,12 +77,14 @@ impl Store {
             options,
             salt: manifest.salt,
             version: Arc::new(version).into(),
-            editing: Default::default(),
             spare: Default::default(),
-            progress: Default::default(),
+            progress: Progress { saved: flushed, ..Progress::default() }.into(),
             changed: Default::default(),
             closing: Default::default(),
+            closed: Default::default(),
             keys_kept_from: manifest.keys_kept_from.into(),
+            unsaved: Unsaved::new(&manifest).into(),
+            saved: Saved::new(manifest).into(),
             working_bytes: Default::default(),
             damage: Default::default(),
             #[cfg(test)]
@@ -97,6 +99,7 @@ impl Store {
         };
         handle.spawn("store-flush", flush::run)?;
         handle.spawn("store-compact", compaction::run)?;
+        handle.spawn("store-save", save::run)?;
         Ok(Self(handle.into()))
     }
 
@@ -112,7 +115,7 @@ impl Store {
 
     /// The position that a crash would go back to.
     pub fn flushed(&self) -> Position {
-        self.shared().version().flushed
+        self.shared().progress.lock().saved
     }
 
     pub fn salt(&self) -> Salt {
@@ -168,7 +171,8 @@ impl Store {
             self.freeze(&mut applier, 0)?;
         }
         drop(applier);
-        self.await_flushes(self.frozen())
+        self.await_flushes(self.frozen())?;
+        self.shared().save()
     }
 
     /// Flushes, and holds the result still. Its parts take disk space until it is dropped.
@@ -181,10 +185,7 @@ impl Store {
     pub fn checkpoint(&self, dir: &Path) -> Result<Checkpoint> {
         self.flush()?;
         let shared = self.shared();
-        let _editing = shared.editing.lock();
-        let version = shared.version();
-        let manifest = shared.manifest(&version.tables, version.flushed);
-        Checkpoint::write(&shared.disk, &manifest, &shared.dir, dir)
+        Checkpoint::write(&shared.disk, &shared.saved.lock().manifest, &shared.dir, dir)
     }
 
     /// Lets later merges drop the [`TagKind::Key`] postings of blocks before `block`.
@@ -218,10 +219,10 @@ impl Store {
     pub fn memory_bytes(&self) -> usize {
         let version = self.shared().version();
         let buffers: usize = version.buffers().map(Buffer::bytes).sum();
-        let filtered = parts(&version.tables).filter(|part| part.filter.is_some());
-        let filters: usize = filtered.map(|part| length(&part.summary.filter_page())).sum();
+        let filters = parts(&version.tables).filter_map(|part| part.filter.as_ref());
+        let filters: usize = filters.map(|filter| filter.bytes()).sum();
         let rest = index_bytes(&version.tables) + self.shared().working_bytes.load(Relaxed);
-        let spare = self.shared().spare.lock().as_ref().map_or(0, Buffer::bytes);
+        let spare = self.shared().spare.lock().as_deref().map_or(0, Buffer::bytes);
         buffers + spare + filters + rest as usize
     }
 
@@ -229,7 +230,9 @@ impl Store {
     fn freeze(&self, applier: &mut Applier, postings: usize) -> Result<()> {
         let shared = self.shared();
         self.await_flushes((self.frozen() + 1).saturating_sub(FROZEN_MAX as u64))?;
-        let spare = shared.spare.lock().take().filter(|it| it.has_room(&applier.batch, postings));
+        let mut spare = shared.spare.lock().take().and_then(Arc::into_inner);
+        spare.iter_mut().for_each(Buffer::clear);
+        let spare = spare.filter(|it| it.has_room(&applier.batch, postings));
         let fresh = || Buffer::new(&shared.options, &applier.batch, postings);
         applier.active = spare.unwrap_or_else(fresh).into();
         applier.applies = 0;
@@ -271,10 +274,13 @@ impl Handle {
 impl Drop for Handle {
     fn drop(&mut self) {
         self.shared.announce(|_| self.shared.closing.store(true, Relaxed));
+        self.shared.closed.notify_all();
         for thread in self.threads.drain(..) {
             // A thread that panicked has already said why.
             let _ = thread.join();
         }
+        // If this fails, the next opener replays more and removes what is left.
+        let _ = self.shared.save();
         // Closing alone would leave the lock with any child process between its fork and exec.
         let _ = self.folder_lock.unlock();
     }

@@ -1,6 +1,6 @@
-//! Tells whether a part may hold a key, and whether it may hold any key in a range of prefixes.
+//! The filter as it is stored, which also tells whether a part may hold any of a range of prefixes.
 //!
-//! A Bloom filter cannot answer the second question. This one keeps the keys' order: the top bits
+//! A Bloom filter cannot answer that question. This one keeps the keys' order: the top bits
 //! of a key's spot choose a cell of 8 to 16 keys, which stores the next 10 bits and a 6-bit mark.
 //! That takes 18 to 20 bits a key. It is wrong about at most one absent key in 4,000, and one
 //! empty range in 60.
@@ -12,45 +12,47 @@
 use forewarn_types::prefetch;
 use forewarn_types::wire::{DecodeError, Reader};
 
+use super::Probe;
 use crate::table::Prefixes;
 
 const CELL_KEYS: u64 = 16;
 const SPOT_BITS: u32 = 10;
 const MARK_BITS: u32 = 6;
 
-/// What a filter knows of a key.
+/// Splits a key into its cell and what the cell stores of it.
 #[derive(Clone, Copy)]
-pub struct Probe {
-    /// A hash that starts with the key's prefix.
-    pub spot: u64,
-    /// Its low six bits tell apart keys with one spot.
-    pub mark: u8,
+pub struct Grid {
+    cell_bits: u32,
 }
 
-pub struct Filter {
-    cell_bits: u32,
+impl Grid {
+    #[inline]
+    pub fn split(self, Probe { spot, mark }: Probe) -> (u32, u16) {
+        let kept = spot >> (64 - self.cell_bits - SPOT_BITS);
+        let mark = u16::from(mark) & ((1 << MARK_BITS) - 1);
+        ((kept >> SPOT_BITS) as u32, (kept as u16) << MARK_BITS | mark)
+    }
+}
+
+pub struct Whole {
+    grid: Grid,
     first_cell: u32,
     /// Where each cell from `first_cell` on begins in `remainders`.
     starts: Vec<u32>,
     remainders: Vec<u16>,
 }
 
-impl Filter {
-    /// About how much memory covers this many keys.
-    pub fn bytes_for(keys: u64) -> u64 {
-        keys * 5 / 2
-    }
-
+impl Whole {
     /// An empty filter for part of a run that has about `run_keys` keys in all.
     pub fn new(run_keys: u64) -> Self {
         let cell_bits = (run_keys / CELL_KEYS).next_power_of_two().ilog2().min(32);
-        Self { cell_bits, first_cell: 0, starts: Vec::new(), remainders: Vec::new() }
+        Self { grid: Grid { cell_bits }, first_cell: 0, starts: Vec::new(), remainders: Vec::new() }
     }
 
     /// Prefixes must not descend.
     #[inline]
     pub fn push(&mut self, probe: Probe) {
-        let (cell, remainder) = self.split(probe);
+        let (cell, remainder) = self.grid.split(probe);
         if self.starts.is_empty() {
             self.first_cell = cell;
         }
@@ -59,35 +61,59 @@ impl Filter {
         self.remainders.push(remainder);
     }
 
+    pub fn shrink_to_fit(&mut self) {
+        self.starts.shrink_to_fit();
+        self.remainders.shrink_to_fit();
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.starts) + size_of_val(&*self.remainders)
+    }
+
+    pub fn keys(&self) -> u64 {
+        self.remainders.len() as u64
+    }
+
+    pub fn grid(&self) -> Grid {
+        self.grid
+    }
+
+    /// Every key, as its [`Grid`] splits it.
+    pub fn prints(&self) -> impl Iterator<Item = (u32, u16)> {
+        let cells = (self.first_cell..=u32::MAX).take(self.starts.len());
+        cells.flat_map(|cell| self.cell(cell).iter().map(move |&remainder| (cell, remainder)))
+    }
+
     #[inline]
     pub fn may_hold(&self, probe: Probe) -> bool {
-        let (cell, remainder) = self.split(probe);
+        let (cell, remainder) = self.grid.split(probe);
         self.cell(cell).contains(&remainder)
     }
 
     /// Starts loading the first thing that [`Self::may_hold`] reads.
     #[inline]
     pub fn prefetch_start(&self, probe: Probe) {
-        let at = self.split(probe).0.wrapping_sub(self.first_cell) as usize;
+        let at = self.grid.split(probe).0.wrapping_sub(self.first_cell) as usize;
         self.starts.get(at..=at + 1).inspect(|starts| prefetch(*starts));
     }
 
     /// Waits for that, and starts loading the second.
     #[inline]
     pub fn prefetch_cell(&self, probe: Probe) {
-        prefetch(self.cell(self.split(probe).0));
+        prefetch(self.cell(self.grid.split(probe).0));
     }
 
     pub fn may_hold_any(&self, prefixes: &Prefixes) -> bool {
-        let low = self.split(Probe { spot: u64::from(*prefixes.start()) << 32, mark: 0 });
-        let high = self.split(Probe { spot: !(u64::from(!*prefixes.end()) << 32), mark: u8::MAX });
+        let low = self.grid.split(Probe { spot: u64::from(*prefixes.start()) << 32, mark: 0 });
+        let high =
+            self.grid.split(Probe { spot: !(u64::from(!*prefixes.end()) << 32), mark: u8::MAX });
         (low.0.max(self.first_cell)..=high.0).take(self.starts.len()).any(|cell| {
             self.cell(cell).iter().any(|&remainder| (low..=high).contains(&(cell, remainder)))
         })
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = vec![self.cell_bits as u8];
+        let mut bytes = vec![self.grid.cell_bits as u8];
         bytes.extend(self.first_cell.to_le_bytes());
         bytes.extend((self.starts.len() as u32).to_le_bytes());
         bytes.extend(self.starts.iter().flat_map(|start| start.to_le_bytes()));
@@ -106,17 +132,10 @@ impl Filter {
         let remainders: Vec<_> = remainders.iter().copied().map(u16::from_le_bytes).collect();
         let inside = starts.last().is_none_or(|&start| start as usize <= remainders.len());
         if cell_bits <= 32 && inside && starts.is_sorted() {
-            Ok(Self { cell_bits, first_cell, starts, remainders })
+            Ok(Self { grid: Grid { cell_bits }, first_cell, starts, remainders })
         } else {
             Err(DecodeError("a filter is malformed"))
         }
-    }
-
-    #[inline]
-    fn split(&self, Probe { spot, mark }: Probe) -> (u32, u16) {
-        let kept = spot >> (64 - self.cell_bits - SPOT_BITS);
-        let mark = u16::from(mark) & ((1 << MARK_BITS) - 1);
-        ((kept >> SPOT_BITS) as u32, (kept as u16) << MARK_BITS | mark)
     }
 
     #[inline]

@@ -102,8 +102,10 @@ impl Importer {
             for bin in self.bins.chunks(BINS / part_count).nth(part).expect("a part's bins") {
                 sorter.write_bin(mem::take(&mut bin.lock()), 32 - BIN_BITS)?;
             }
-            let part = sorter.writer.finish()?;
-            parts.lock().extend(part.map(|part| part.summary));
+            if let Some(part) = sorter.writer.finish()? {
+                part.file().open_to_sync(&disk)?.sync()?;
+                parts.lock().push(part.summary);
+            }
             Ok(())
         });
         let mut manifest = Manifest { salt: self.salt, ..Manifest::default() };

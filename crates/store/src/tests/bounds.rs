@@ -87,6 +87,38 @@ fn a_cold_key_costs_one_read_even_if_its_neighbour_was_written() {
 }
 
 #[test]
+fn a_cold_key_costs_little_more_once_whole_filters_no_longer_fit() {
+    const MEMORY_BYTES: usize = 256 << 10;
+    const KEYS: u64 = 400_000;
+    let (dir, reads) = (tempfile::tempdir().unwrap(), Reads::default());
+    let (old, new) = (Value::slot(U256::MAX), Value::slot(U256::ONE));
+    let importer = Importer::new(dir.path(), SALT, 64 << 20).unwrap();
+    let mut writer = importer.writer();
+    (0..KEYS).for_each(|of| writer.put(&field(of, 0), &old).unwrap());
+    drop(writer);
+    importer.finish(|_, _, _| None, |(): &mut (), _, _| {}).unwrap();
+    let genesis = Checkpoint::read(dir.path()).unwrap().files.remove(0);
+
+    // Whole filters for these would take all of the filters' room, and half as much again.
+    let (store, written) = (reads.open(dir.path(), MEMORY_BYTES), 50_000);
+    for block in 0..written / 100 {
+        let keys = (block * 100..block * 100 + 100).map(|of| field(of, 0));
+        let writes: Vec<_> =
+            keys.map(|key| Write { key, old: old.clone(), new: new.clone() }).collect();
+        store.apply(at(block + 1), &writes, &[]).unwrap();
+    }
+    store.flush().unwrap();
+    drop(store);
+    let store = reads.open(dir.path(), MEMORY_BYTES);
+    let cost = reads.each(KEYS / 100, |number| {
+        let expected = if 100 * number < written { &new } else { &old };
+        assert_eq!(&get(&store, &field(100 * number, 0)).unwrap(), expected);
+    });
+    assert!(cost < 1.1, "a key costs {cost} reads");
+    assert!(named_files(dir.path()).contains(&genesis.0));
+}
+
+#[test]
 fn history_does_not_grow_memory_and_stays_a_few_reads_away() {
     const MEMORY_BYTES: usize = 1 << 20;
     const BLOCKS: u64 = 3_000;

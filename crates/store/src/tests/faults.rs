@@ -44,10 +44,10 @@ fn a_crash_at_any_step_leaves_the_state_at_one_position() {
     set_fault(&store, move |step| {
         // The copy must be of one instant. The last two steps already hold the lock.
         let shared = shared.upgrade().unwrap();
-        let _editing = STEPS[..3].contains(&step).then(|| shared.editing.lock());
+        let _saving = STEPS[..3].contains(&step).then(|| shared.saved.lock());
         let copy = shared.dir.with_file_name(taken.lock().len().to_string());
         copy_crashed(&shared.dir, &copy);
-        taken.lock().push((step, copy, shared.version().flushed));
+        taken.lock().push((step, copy, shared.progress.lock().saved));
         Ok(())
     });
     while history.len() < 30 || named_files(&dir).is_superset(&genesis) {
@@ -86,6 +86,8 @@ fn a_failing_disk_refuses_blocks_and_loses_nothing() {
             true => Err(io::Error::from(io::ErrorKind::StorageFull).into()),
             false => Ok(()),
         });
+        model.apply(&store, 40, random).unwrap();
+        assert!(store.flush().is_err());
         let error = (0..100).find_map(|_| model.apply(&store, 40, random).err()).unwrap();
         assert!(error.to_string().contains("no storage space"), "{error}");
         assert!(store.flush().is_err());
@@ -99,6 +101,27 @@ fn a_failing_disk_refuses_blocks_and_loses_nothing() {
         }
         model.check_all(&open(dir.path(), SMALL));
     }
+}
+
+#[test]
+fn blocks_are_applied_while_a_save_hangs() {
+    let (root, random) = (tempfile::tempdir().unwrap(), &mut seeded(4));
+    let (dir, copy) = (root.path().join("store"), root.path().join("copy"));
+    let mut model = Model::import(&dir, random);
+    let (genesis, store, gate) = (model.clone(), open(&dir, SMALL), Arc::new(Mutex::new(())));
+    let (closed, waiting) = (gate.lock(), gate.clone());
+    set_fault(&store, move |step| {
+        drop((step == "parts written").then(|| waiting.lock()));
+        Ok(())
+    });
+    (0..40).for_each(|_| model.apply(&store, 40, random).unwrap());
+    assert!(store.shared().progress.lock().flushed > 5);
+    model.check(&store, random);
+    copy_crashed(&dir, &copy);
+    genesis.check_all(&open(&copy, SMALL));
+    drop(closed);
+    model.check_all(&store);
+    assert_eq!(store.flushed(), model.position);
 }
 
 #[test]
