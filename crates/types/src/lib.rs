@@ -3,6 +3,7 @@
 mod chain;
 mod entry;
 mod hint;
+mod huge_pages;
 mod niceness;
 mod prefetch;
 mod refusal;
@@ -14,6 +15,7 @@ mod witness;
 pub use chain::{BlockEnv, ChainSpec, Fork};
 pub use entry::{Entry, LogId, Member, Members, NodeId, Payload, Position};
 pub use hint::{HINT_KEYS_MAX, HINT_WITNESSES_MAX, Hint, HintFault, Warming, WitnessRequest};
+pub use huge_pages::on_huge_pages;
 pub use niceness::set_niceness;
 pub use prefetch::{prefetch, prefetch_at};
 pub use refusal::Refusal;

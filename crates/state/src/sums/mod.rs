@@ -14,10 +14,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use forewarn_store::{Salt, prefetch};
 use forewarn_types::wire::{Reader, Wire};
-use forewarn_types::{Bucket, Key, Value, Witness, Write};
+use forewarn_types::{Bucket, Key, Value, Witness, Write, on_huge_pages};
 use parking_lot::Mutex;
 use siphasher::sip::SipHasher24;
 
+use crate::shards::PREFETCH_KEYS;
 use crate::sync::AtomicU64;
 
 /// [`crate::State`] keeps its own. Only a simulation needs to make one.
@@ -67,7 +68,7 @@ impl Sums {
             secret,
             salt,
             bits,
-            sums: (0..1usize << bits).map(|_| AtomicU64::new(0)).collect(),
+            sums: on_huge_pages(1 << bits, || AtomicU64::new(0)),
             complete: AtomicBool::new(false),
             wanted: AtomicBool::new(false),
             applied: Mutex::new(Applied { block, writes: 0 }),
@@ -104,7 +105,11 @@ impl Sums {
     pub fn apply(&self, block: u64, writes: &[Write]) {
         let changes = self.changes(writes);
         let mut applied = self.applied.lock();
-        changes.into_iter().for_each(|(bucket, change)| self.add(bucket, change));
+        // Prefetches overlap only if they come close together.
+        for changes in changes.chunks(PREFETCH_KEYS) {
+            changes.iter().for_each(|(bucket, _)| prefetch(&self.sums[bucket.number as usize]));
+            changes.iter().for_each(|&(bucket, change)| self.add(bucket, change));
+        }
         *applied = Applied { block, writes: applied.writes + writes.len() as u64 };
     }
 
@@ -130,7 +135,6 @@ impl Sums {
         let mut scratch = Vec::new();
         let change = |Write { key, old, new }: &Write| {
             let bucket = self.bucket(key)?;
-            prefetch(&self.sums[bucket.number as usize]);
             let [old, new] = [old, new].map(|value| self.term(&mut scratch, key, value));
             Some((bucket, new.wrapping_sub(old)))
         };

@@ -1,0 +1,19 @@
+//! A request to the kernel, for the few large tables that are wholly in use. The heap as a whole is
+//! on small pages.
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// A table of `count` items on huge pages, where the system allows them. Otherwise each visit to a
+/// random place in it also misses on the page tables, which in a virtual machine costs far more.
+pub fn on_huge_pages<T>(count: usize, item: impl FnMut() -> T) -> Box<[T]> {
+    let mut table = Vec::<T>::with_capacity(count);
+    let start = table.as_mut_ptr().cast::<u8>();
+    let lead = start.align_offset(HUGE_PAGE_BYTES);
+    let bytes = (count * size_of::<T>()).saturating_sub(lead) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    if bytes > 0 {
+        // SAFETY: the range lies within the allocation, and the advice changes no contents.
+        unsafe { libc::madvise(start.add(lead).cast(), bytes, libc::MADV_HUGEPAGE) };
+    }
+    table.resize_with(count, item);
+    table.into()
+}
