@@ -90,7 +90,7 @@ fn the_deepest_precompiles_fit_a_coroutines_stack() {
         parked_keys(&mut speculation, &mut state_with(&CHASE));
         assert!(speculation.finish().unwrap().outcome.success);
     }
-    // A KZG proof for the zero polynomial, which loads the trusted setup.
+    // A KZG proof for the zero polynomial.
     let infinity = [&[0xc0][..], &[0; 47]].concat();
     let hash = hex!("010657f37554c781402a22917dee2f75def7ab966d7b770905398eba3c444014");
     let input = [&hash[..], &[0; 64], &infinity, &infinity].concat().into();
