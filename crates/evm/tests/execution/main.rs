@@ -1,14 +1,18 @@
 //! Execution and speculation, on states held in memory.
 
 mod refusals;
+mod rehearsals;
 mod speculation;
 mod writes;
 
 use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEnvelope};
 use alloy_eips::eip2718::Encodable2718;
+use alloy_eips::eip7702::{Authorization, SignedAuthorization};
 use alloy_primitives::{Address, Signature, TxKind, U256, hex, keccak256};
 use forewarn_evm::{Checks, Executed, Failure, Machine, MemoryState, StateView};
 use forewarn_types::{Account, BlockEnv, ChainSpec, Fork, Key, Transaction, Value};
+use secp256k1::ecdsa::RecoverableSignature;
+use secp256k1::{Message, PublicKey, SecretKey};
 
 const SPEC: ChainSpec = ChainSpec {
     chain_id: 7,
@@ -72,6 +76,21 @@ where
 {
     let signed = transaction.into_signed(Signature::new(U256::ONE, U256::ONE, false));
     Transaction::decode(TxEnvelope::from(signed).encoded_2718().into()).unwrap()
+}
+
+/// An account whose key is known, so that it can delegate.
+fn authority(seed: u8) -> (Address, SecretKey) {
+    let key = SecretKey::from_secret_bytes([seed; 32]).unwrap();
+    let public = PublicKey::from_secret_key(&key).serialize_uncompressed();
+    (Address::from_raw_public_key(&public[1..]), key)
+}
+
+fn authorization(key: &SecretKey, address: Address, nonce: u64) -> SignedAuthorization {
+    let authorization = Authorization { chain_id: U256::ZERO, address, nonce };
+    let message = Message::from_digest(authorization.signature_hash().0);
+    let (id, compact) =
+        RecoverableSignature::sign_ecdsa_recoverable(message, key).serialize_compact();
+    authorization.into_signed(Signature::from_bytes_and_parity(&compact, id.to_u8() == 1))
 }
 
 fn execute(view: &mut dyn StateView, transaction: &Transaction) -> Result<Executed, Failure> {

@@ -1,8 +1,5 @@
 use alloy_consensus::TxEip7702;
-use alloy_eips::eip7702::{Authorization, SignedAuthorization};
 use forewarn_evm::Unavailable;
-use secp256k1::ecdsa::RecoverableSignature;
-use secp256k1::{Message, PublicKey, SecretKey};
 
 use super::*;
 
@@ -90,19 +87,11 @@ fn selfdestruct_removes_only_a_contract_made_in_the_same_transaction() {
 
 #[test]
 fn a_delegation_is_set_used_and_cleared() {
-    let key = SecretKey::from_secret_bytes([3; 32]).unwrap();
-    let authority = Address::from_raw_public_key(
-        &PublicKey::from_secret_key(&key).serialize_uncompressed()[1..],
-    );
+    let (authority, key) = authority(3);
     let delegate = |address, nonce| {
-        let authorization = Authorization { chain_id: U256::ZERO, address, nonce };
-        let message = Message::from_digest(authorization.signature_hash().0);
-        let (id, compact) =
-            RecoverableSignature::sign_ecdsa_recoverable(message, &key).serialize_compact();
+        let signed = authorization(&key, address, nonce);
         let forged =
-            SignedAuthorization::new_unchecked(authorization.clone(), 5, U256::ONE, U256::ONE);
-        let signed =
-            authorization.into_signed(Signature::from_bytes_and_parity(&compact, id.to_u8() == 1));
+            SignedAuthorization::new_unchecked(signed.inner().clone(), 5, U256::ONE, U256::ONE);
         encoded(TxEip7702 {
             chain_id: SPEC.chain_id,
             nonce,
