@@ -11,8 +11,9 @@ use hyper::StatusCode;
 use hyper::body::Incoming;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
+use tokio::io::{self, AsyncWriteExt};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, interval_at};
+use tokio::time::{Instant, interval_at, sleep, timeout};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::frame::Frame;
@@ -23,13 +24,15 @@ use tokio_tungstenite::tungstenite::{Error as SocketError, Message};
 use super::Server;
 use super::http::{Response, with_status};
 use crate::error::Error;
-use crate::limits::{SOCKET_REQUESTS_MAX, UNCOUNTED_BYTES_MAX};
+use crate::limits::{SOCKET_REQUESTS_MAX, STALL_TIMEOUT, UNCOUNTED_BYTES_MAX};
 use crate::methods::{Notice, Subscriber, Subscriptions};
 use crate::reply::Reply;
 use crate::request::{Origin, Request};
 
 /// Keeps a quiet socket open through a load balancer, and finds out when its client has gone.
 const PING_PERIOD: Duration = Duration::from_secs(30);
+/// How long a stop waits for a client to close its end.
+const STOP_LINGER: Duration = Duration::from_secs(1);
 const READ_BUFFER_BYTES: usize = 8 << 10;
 
 type Stream = WebSocketStream<TokioIo<Upgraded>>;
@@ -55,11 +58,30 @@ impl Server {
                 let io = TokioIo::new(io);
                 let mut stream = Stream::from_raw_socket(io, Role::Server, Some(config)).await;
                 if let Ok((code, reason)) = server.exchange(&mut stream).await {
-                    let _ = stream.close(Some(CloseFrame { code, reason: reason.into() })).await;
+                    let _ = server.close(stream, CloseFrame { code, reason: reason.into() }).await;
                 }
             }
         });
         response
+    }
+
+    /// Reads on until the client has closed too. Dropping a socket with input unread resets it,
+    /// which discards the replies that the kernel has not sent yet.
+    async fn close(&self, mut stream: Stream, frame: CloseFrame) -> Result<(), SocketError> {
+        stream.close(Some(frame)).await?;
+        // Below the library, which reads no further after a message that is too large.
+        let socket = stream.get_mut();
+        socket.shutdown().await?;
+        let mut nowhere = io::sink();
+        let stopping = async {
+            self.closing.cancelled().await;
+            sleep(STOP_LINGER).await;
+        };
+        tokio::select! {
+            _ = timeout(STALL_TIMEOUT, io::copy(socket, &mut nowhere)) => {}
+            () = stopping => {}
+        }
+        Ok(())
     }
 
     /// Runs until the socket fails, or returns why it should be closed.

@@ -1,5 +1,6 @@
 //! Calls and subscriptions over WebSocket.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::{U256, hex};
@@ -8,7 +9,8 @@ use forewarn_rpc::Limits;
 use futures::{SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::sync::Barrier;
+use tokio::time::{sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async};
@@ -124,4 +126,40 @@ async fn a_client_that_pings_and_never_reads_is_no_longer_read() {
         }
     }
     panic!("the node keeps a pong for every ping");
+}
+
+#[tokio::test]
+async fn a_client_that_is_still_sending_hears_why_it_is_closed() {
+    let cluster = Cluster::start(1).await;
+    let mut client = Client::connect(&cluster.nodes[0]).await;
+    client.0.send(Message::text(" ".repeat(16 << 20))).await.unwrap();
+    assert_eq!(client.close_code().await, CloseCode::Size);
+}
+
+#[tokio::test]
+async fn a_stop_delivers_every_reply_to_a_client_that_keeps_sending() {
+    let mut cluster = Cluster::start(1).await;
+    let barrier = Arc::new(Barrier::new(2));
+    cluster.script().barrier = Some(barrier.clone());
+    let mut client = Client::connect(&cluster.nodes[0]).await;
+    // Returns 256 KiB, so that the reply is more than the client's socket takes unread.
+    let code = json!({hex([0; 20]): {"code": "0x620400005ff3"}});
+    let batch = json!([
+        call(0, "eth_call", json!([{"to": hex([0; 20])}, "latest", code])),
+        call(1, "eth_sendRawTransactionSync", json!([hex(Wallet::new(0).register(1, 1))])),
+    ]);
+    client.0.send(Message::text(batch.to_string())).await.unwrap();
+    while cluster.script().last_timeout.is_none() {
+        sleep(Duration::from_millis(5)).await;
+    }
+
+    let server = cluster.nodes[0].stop();
+    sleep(Duration::from_millis(400)).await;
+    client.0.send(Message::Pong(Default::default())).await.unwrap();
+    barrier.wait().await;
+    sleep(Duration::from_millis(200)).await;
+    assert_eq!(client.next().await[1]["result"]["status"], "0x1");
+    assert_eq!(client.close_code().await, CloseCode::Away);
+    drop(client);
+    server.await.unwrap().unwrap();
 }
