@@ -159,12 +159,14 @@ impl Undecided {
         if term < self.round.term {
             return;
         }
-        self.kept.retain(|_, kept| now < kept.since + LIFETIME);
+        // The leader may still have a copy of what is dropped here. A new round withdraws it, or its
+        // verdict would pass for that of a resubmission.
+        let dropped = self.kept.extract_if(|_, kept| now >= kept.since + LIFETIME).count() > 0;
         let overdue = self
             .kept
             .values()
             .any(|kept| kept.sent.is_some_and(|sent| now > sent + VERDICT_WAIT_MAX));
-        let new_round = term > self.round.term || self.leader.is_none() || overdue;
+        let new_round = term > self.round.term || self.leader.is_none() || overdue || dropped;
         if new_round {
             self.round = Round { term, boot: self.round.boot, number: self.round.number + 1 };
             self.leader = Some(leader);
@@ -229,6 +231,13 @@ mod tests {
     fn forwarded_once(now: Instant) -> (Undecided, Round, oneshot::Receiver<Verdict>) {
         let mut undecided = Undecided::new(9, now);
         undecided.open(3, 1, now);
+        let verdict = submit(&mut undecided, now);
+        let (round, patient) = sent(&mut undecided, 3, now);
+        assert!(!patient);
+        (undecided, round, verdict)
+    }
+
+    fn submit(undecided: &mut Undecided, now: Instant) -> oneshot::Receiver<Verdict> {
         let (sender, verdict) = oneshot::channel();
         let client = Client { sender, wait: Wait::Receipt };
         let room = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
@@ -236,9 +245,7 @@ mod tests {
             Prepared { hash: HASH, raw: Bytes::new(), hint: Hint::default(), client, room },
             now,
         );
-        let (round, patient) = sent(&mut undecided, 3, now);
-        assert!(!patient);
-        (undecided, round, verdict)
+        verdict
     }
 
     fn sent(undecided: &mut Undecided, to: NodeId, now: Instant) -> (Round, bool) {
@@ -290,5 +297,20 @@ mod tests {
         let much_later = now + 2 * VERDICT_WAIT_MAX;
         undecided.open(3, 1, much_later);
         assert_eq!(sent(&mut undecided, 3, much_later).0.number, first.number + 2);
+    }
+
+    #[test]
+    fn the_verdict_on_a_forgotten_copy_does_not_refuse_a_resubmission() {
+        let now = Instant::now();
+        let (mut undecided, _, _verdict) = forwarded_once(now);
+        let (before, after) = (now + LIFETIME - LATER, now + LIFETIME + LATER);
+        undecided.open(5, 2, before);
+        let (forgotten, _) = sent(&mut undecided, 5, before);
+
+        undecided.open(5, 2, after);
+        let mut verdict = submit(&mut undecided, after);
+        sent(&mut undecided, 5, after);
+        undecided.refused(forgotten, &HASH, Refusal::Overloaded, 0);
+        assert!(verdict.try_recv().is_err(), "refused, while the leader has a copy");
     }
 }
