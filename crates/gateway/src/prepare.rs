@@ -9,7 +9,8 @@ use alloy_primitives::{Address, U256};
 use forewarn_disk::Priority;
 use forewarn_ledger::View;
 use forewarn_speculation::{
-    Checked, Progress, Speculations, Subject, Work, budgeted_speculator, check_all, next_env,
+    Checked, Progress, Reading, Speculations, StandIns, Subject, Work, budgeted_speculator,
+    check_all, next_env,
 };
 use forewarn_state::{Fetch, State, Use, Waiter};
 use forewarn_types::{HINT_KEYS_MAX, Hint, HintFault, Key, Value};
@@ -37,13 +38,17 @@ struct Hinting {
     /// The old state that [`HintFault::Lagging`] speculates on.
     lagging: Option<View>,
     gathering: Option<Gathering>,
+    reading: Reading,
     /// Under [`HintFault::Forged`].
     forges: bool,
 }
 
 impl Subject for Hinting {
-    /// A follower's speculation is what keeps the hot keys in its cache for the day it leads.
     const USE: Use = Use::Real;
+
+    fn stand_in(&self, key: &Key, ordinal: usize) -> Option<Value> {
+        self.reading.stand_in(key, ordinal)
+    }
 
     fn on_cold(&mut self, _: &Key, ordinal: usize) -> Option<Priority> {
         (ordinal + 1 < HINT_KEYS_MAX && !self.prepared.hint.unfunded).then_some(Priority::Needed)
@@ -64,6 +69,7 @@ impl Subject for Hinting {
 
     fn on_read(&mut self, key: &Key, value: Value) -> Value {
         let value = self.lagging.as_ref().and_then(|view| view.value(key).ok()).unwrap_or(value);
+        self.reading.saw(key, &value);
         if *key == Key::Account(self.sender) {
             self.prepared.hint.unfunded = value.account().balance < self.cost;
         }
@@ -75,6 +81,7 @@ pub(crate) struct Preparer {
     shared: Arc<Shared>,
     spoiler: Arc<Spoiler>,
     speculations: Speculations<Hinting>,
+    stand_ins: StandIns,
     /// Transactions that wait in vain for a hint, under [`HintFault::Late`].
     late: VecDeque<(Instant, Prepared)>,
     prepared: Vec<Prepared>,
@@ -84,7 +91,15 @@ impl Preparer {
     pub fn new(shared: Arc<Shared>, spoiler: Arc<Spoiler>) -> Self {
         let speculator = budgeted_speculator(shared.ledger.spec());
         let speculations = Speculations::new(shared.ledger.state().clone(), speculator);
-        Self { shared, spoiler, speculations, late: VecDeque::new(), prepared: Vec::new() }
+        let stand_ins = StandIns::new(Instant::now());
+        Self {
+            shared,
+            spoiler,
+            speculations,
+            stand_ins,
+            late: VecDeque::new(),
+            prepared: Vec::new(),
+        }
     }
 
     fn prepare(&mut self, submission: Submission, checked: Checked) {
@@ -125,6 +140,12 @@ impl Preparer {
             rand::random_range(0..u8::MAX) < request.share && backlog <= WITNESS_BACKLOG_MAX;
         let gathering =
             (request.bits > 0 && (wanted || forges)).then(|| Gathering::new(request.bits));
+        // A witness comes of a real read, and so does a lagging follower's mistake.
+        let reading = if gathering.is_some() || lagging.is_some() {
+            Reading::REAL
+        } else {
+            self.stand_ins.reading(&transaction, at)
+        };
         let envelope = &transaction.envelope;
         let fee = U256::from(envelope.max_fee_per_gas()) * U256::from(envelope.gas_limit());
         let hinting = Hinting {
@@ -133,6 +154,7 @@ impl Preparer {
             cost: fee.saturating_add(envelope.value()),
             lagging,
             gathering,
+            reading,
             forges,
         };
         self.speculations.start(hinting, env, transaction, sender, Some(deadline));
@@ -159,9 +181,14 @@ impl Work for Preparer {
     }
 
     fn advance(&mut self) -> Progress {
-        for (Hinting { mut prepared, gathering, forges, .. }, mut trace) in
-            self.speculations.advance()
+        let finished: Vec<_> = self.speculations.advance().collect();
+        for (Hinting { mut prepared, sender, gathering, reading, forges, .. }, mut trace) in
+            finished
         {
+            if trace.complete {
+                let env = || next_env(&self.shared.ledger);
+                self.stand_ins.learn(reading, self.speculations.speculator(), env, sender);
+            }
             prepared.hint.complete = trace.complete && trace.keys.len() <= HINT_KEYS_MAX;
             trace.keys.truncate(HINT_KEYS_MAX);
             prepared.hint.keys = trace.keys;

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use alloy_primitives::B256;
 use bytes::Bytes;
+use forewarn_speculation::Call;
 use forewarn_state::Pin;
 use forewarn_types::{Hint, NodeId};
 use metrics::{Counter, counter};
@@ -13,7 +14,7 @@ use metrics::{Counter, counter};
 use crate::admission::Class;
 use crate::outlet::Route;
 use crate::protocol::Forwarded;
-use crate::trust::{Call, Claim, Trust};
+use crate::trust::{Claim, Trust};
 use crate::witnesses::{Queued, Tries};
 
 /// Everything in the pipeline together, from admission to the verdict. Ordinary transactions may

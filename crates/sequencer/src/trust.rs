@@ -8,35 +8,19 @@
 //!
 //! Scores only steer reads, so lost updates and colliding sites are harmless.
 
-use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicI16, Ordering::Relaxed};
 
-use alloy_consensus::Transaction as _;
-use foldhash::fast::FixedState;
-use forewarn_types::{Key, Transaction};
+use forewarn_speculation::Call;
+use forewarn_types::Key;
 use metrics::{Counter, counter};
 
 const SITES: usize = 2048;
 /// Sites of one call. Later keys share the last.
 const ORDINALS: usize = 48;
 
-/// A kind of call: the contract and the function.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Call(u64);
-
-impl Call {
-    pub fn of(transaction: &Transaction) -> Self {
-        let envelope = &transaction.envelope;
-        // Plain transfers are all one kind, whoever receives them.
-        let function =
-            envelope.input().first_chunk::<4>().map(|selector| (envelope.to(), selector));
-        Self(FixedState::default().hash_one(function))
-    }
-
-    /// Ordinal 0 of every call is taken by its score for completeness.
-    fn site(self, ordinal: usize) -> usize {
-        (self.0 as usize).wrapping_add(ordinal) % SITES
-    }
+/// Ordinal 0 of every call is taken by its score for completeness.
+fn site(call: Call, ordinal: usize) -> usize {
+    (call.0 as usize).wrapping_add(ordinal) % SITES
 }
 
 /// A running score. It gains 1 for a hit and loses `PENALTY` for a miss, so it stays positive while
@@ -68,11 +52,11 @@ impl Prospects {
     }
 
     pub fn are_good(&self, call: Call) -> bool {
-        self.0[call.site(0)].good()
+        self.0[site(call, 0)].good()
     }
 
     pub fn record(&self, call: Call, stood: bool) {
-        self.0[call.site(0)].record(stood);
+        self.0[site(call, 0)].record(stood);
     }
 }
 
@@ -117,12 +101,12 @@ impl Trust {
 
     /// Whether its hints for this call tend to name everything that is cold.
     pub fn suffices(&self, call: Call) -> bool {
-        self.sites[call.site(0)].good()
+        self.sites[site(call, 0)].good()
     }
 
     /// Notes a prediction. It is followed if `affordable` and its site is in good standing.
     pub fn claim(&self, call: Call, ordinal: usize, key: Key, affordable: bool) -> Claim {
-        let site = call.site(1 + ordinal.min(ORDINALS));
+        let site = site(call, 1 + ordinal.min(ORDINALS));
         let credible = self.sites[site].good();
         Claim { key, site: site as u16, credible, followed: credible && affordable }
     }
@@ -151,6 +135,6 @@ impl Trust {
 
     /// Scores whether following a hint left nothing else to read.
     pub fn settle_sufficiency(&self, call: Call, sufficed: bool) {
-        self.sites[call.site(0)].record(sufficed);
+        self.sites[site(call, 0)].record(sufficed);
     }
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use forewarn_disk::Priority;
 use forewarn_evm::{Rehearser, Speculator};
 use forewarn_speculation::{
-    Checked, Progress, Speculations, Subject, Work, budgeted_speculator, check_all, next_env,
+    Call, Checked, Progress, Speculations, Subject, Work, budgeted_speculator, check_all, next_env,
 };
 use forewarn_state::{State, Use};
 use forewarn_types::{BlockEnv, Hint, Key, Refusal, Value, Warming};
@@ -25,7 +25,6 @@ use crate::executor::{Candidate, Packed};
 use crate::fetch::fetch_all;
 use crate::job::{Job, Notes};
 use crate::protocol::Reply;
-use crate::trust::Call;
 
 /// Jobs between admission's queue and the executor. It covers 100,000 a second that each wait
 /// 20 ms for the disk.

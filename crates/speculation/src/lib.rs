@@ -1,9 +1,11 @@
 //! Worker threads that run transactions ahead of time, on committed state, to find the keys that
 //! they touch. Followers use them to make hints, and the leader to warm what no hint covers.
 
+mod call;
 mod check;
 mod pool;
 mod speculations;
+mod stand_ins;
 
 use std::time::SystemTime;
 
@@ -11,9 +13,11 @@ use forewarn_evm::Speculator;
 use forewarn_ledger::Ledger;
 use forewarn_types::{BlockEnv, ChainSpec};
 
+pub use call::Call;
 pub use check::{Checked, check_all};
 pub use pool::{Pool, Progress, Work};
 pub use speculations::{Speculations, Subject, Trace};
+pub use stand_ins::{Reading, StandIns};
 
 /// About a millisecond of execution, and a few megabytes of EVM memory.
 const SPECULATION_GAS_MAX: u64 = 2_000_000;

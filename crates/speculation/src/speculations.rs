@@ -23,6 +23,11 @@ pub trait Subject {
     /// Whether these reads should keep a key in the cache.
     const USE: Use;
 
+    /// A value to use instead of looking `key` up. `ordinal` is the number of keys read before.
+    fn stand_in(&self, _key: &Key, _ordinal: usize) -> Option<Value> {
+        None
+    }
+
     /// The priority at which to read a cold key, or `None` to end the run there. `ordinal` is the
     /// number of keys read before.
     fn on_cold(&mut self, key: &Key, ordinal: usize) -> Option<Priority>;
@@ -160,12 +165,18 @@ impl<S: Subject> Speculations<S> {
         self.finished.drain(..)
     }
 
-    /// Reads one key, and runs up to the next. `arrived` is the value of the last key in the run's
+    /// Reads one key, and runs up to the next that has no stand-in. `arrived` is the value of the last key in the run's
     /// list, which it parked at.
     fn step(&mut self, mut run: Box<Run<S>>, mut arrived: Option<Value>) {
         let Run { subject, speculation, keys, waiter, .. } = &mut *run;
         let (mut asked, mut answered, mut reading) = (false, false, false);
         let step = speculation.run(&mut |key| {
+            if arrived.is_none()
+                && let Some(value) = subject.stand_in(key, keys.len())
+            {
+                keys.push(*key);
+                return Some(value);
+            }
             if std::mem::replace(&mut asked, true) {
                 return None;
             }

@@ -6,13 +6,13 @@ use alloy_primitives::B256;
 use foldhash::HashMap;
 use forewarn_evm::{Checks, Executed, Failure, Rehearsal, StateView, Unavailable};
 
+use forewarn_speculation::Call;
 use forewarn_types::{Key, Refusal, Value};
 
 use super::lanes::{LaneId, Lanes};
 use super::packed::Unpacking;
 use super::pending::Pending;
 use super::{Candidate, Executor, Host, Miss};
-use crate::trust::Call;
 
 /// Cold keys after which a scout gives up. Wide transactions are the warmers' work.
 const MISSES_PER_ATTEMPT_MAX: usize = 32;
