@@ -71,6 +71,7 @@ struct StoppedDir {
 fn main() {
     let command = Command::parse();
     process::raise_open_files_limit();
+    process::refuse_unasked_huge_pages();
     let result = match command {
         Command::Devnet(args) => devnet::run(&args),
         Command::Pay(args) => pay::run(&args),

@@ -21,6 +21,17 @@ pub fn raise_open_files_limit() {
     let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), high as i32);
 }
 
+/// mimalloc's `no_thp` only keeps it from asking for huge pages. Where the host hands them out
+/// unasked they triple a node's memory, so there this process refuses them all.
+pub fn refuse_unasked_huge_pages() {
+    let setting = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
+    if setting.is_ok_and(|setting| setting.contains("[always]")) {
+        let (on, unused): (libc::c_ulong, libc::c_ulong) = (1, 0);
+        // SAFETY: the call takes only integers.
+        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, on, unused, unused, unused) };
+    }
+}
+
 /// Tells the user something, on standard error. Unlike `eprintln`, it survives a closed pipe,
 /// which must not take a cluster down.
 pub fn say(message: impl Display) {
