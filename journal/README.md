@@ -53,4 +53,4 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 |---|---|
 | [benchmark](benchmark.md) | Presignatures, a model without an EVM, and how `pay` was calibrated |
 | [fault-testing](fault-testing.md) | Judging real processes by the final chain, and the bugs that it found |
-| [review](review.md) | What a model that wrote none of the code found in it |
+| [review](review.md) | What two models that wrote none of the code found in it |

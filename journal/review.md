@@ -1,10 +1,12 @@
-# An independent review
+# Independent reviews
+
+## The first review
 
 A model that wrote none of the code read it at about `cadb2a1`, looking for lost data, wrong answers, wedges, and crashes
 that a client or a hint can cause. It ran no benchmark and no cluster. Unless a test is named, a finding is only reasoned.
 Witnessed hints have [their own section](witnessed-hints.md#independent-review).
 
-## Fixed
+### Fixed
 
 | Bug | How it was known | Fix |
 |---|---|---|
@@ -13,7 +15,7 @@ Witnessed hints have [their own section](witnessed-hints.md#independent-review).
 | Deployed code did not count towards a block's size. One step can run a whole lane, and the default gas limit buys 50 MB of code, so a client could reach the sealer's 32 MiB assertion | A test put 2.4 MB in one block. The abort itself was not reproduced | Code counts |
 | The leader's own speculation had no gas budget, and checks no nonce. Transactions that never pay could each take 16 million gas of a warmer, and park with about 16 MB of EVM memory, 2,048 at a time | Reasoned; no new test | It has the followers' 2 million. A longer transaction is warmed as wide, after its nonce and funds are checked |
 
-## Found, and left
+### Found, and left
 
 - **Work that nobody pays for.** A transaction with a wrong nonce still gets 2 million gas of speculation on a follower
   and on the leader, and up to about 5 MB while parked. One that is refused after four wide rounds has had several runs on
@@ -28,7 +30,7 @@ Witnessed hints have [their own section](witnessed-hints.md#independent-review).
 - **"On the curve" does not check the scalars** in `signatures`: a wrong digit or parity gives a valid point. That part rests
   on the reasoning below, the tests, and the audit's use of libsecp256k1.
 
-## Checked, and nothing found
+### Checked, and nothing found
 
 | Part | What was followed |
 |---|---|
@@ -46,7 +48,64 @@ A throwaway fuzzer ran 505,000 transactions over random contracts (calls, create
 abandoned speculation, a random tracer, the access list and the estimate. Nothing panicked, a reused machine always agreed
 with a fresh one, and every old value was right. It sent no EIP-7702 authorizations, and is not kept.
 
-## Not reached
+### Not reached
 
 `consensus`; the store's reads, merges and import; the cache's eviction and index; the SIMD Keccak and lattice; the audit;
 the peers' handshake; backup; filters and subscriptions; the real cost of precompiles; and whatever landed during the review.
+
+## The second review
+
+Another model that wrote none of the code read it at `0d614c1`: rehearsals and packs, the assumptions about libraries
+against their sources, the `unsafe` blocks, and the path of a verdict. It ran no benchmark and no cluster.
+
+### Fixed
+
+| Bug | How it was known | Fix |
+|---|---|---|
+| One cheap transaction could stop the executor for seconds, once in each process. revm's `c-kzg` feature loads the whole trusted setup at the first point evaluation | The test of the deepest precompiles took 3.0 s of CPU and 104 MiB. It now takes under 10 ms and 4 MiB | The feature is off, so revm checks proofs with `blst` and one point of the setup. A throwaway program found that the two agree on 5,472 proofs: 617 valid, the others with flipped bits, points at infinity or scalars out of range. Our conformance data has no file for this precompile. Loading the setup at the start would have cost every node the time and the memory |
+| A stop could lose receipts on a WebSocket. The node stopped reading, wrote its replies and dropped the socket. With input unread, even a pong, Linux then resets the connection and discards what it has not sent. A client still sending a message that was too large got a reset instead of code 1009 | Two tests that failed before | The node reads on until the client closes: for 30 s at most, or 1 s during a stop |
+| "Refused" could be wrong after an outage of two minutes. A gateway forgot a transaction at the end of its lifetime, while the leader held a copy. That copy's refusal then answered a resubmission, whose own copy could still be applied | A test that failed before | Forgetting a transaction starts a new round |
+| mimalloc's `no_thp` does not turn huge pages off. It only leaves out `madvise`, so a host set to `always` would give the [tripled memory](memory.md) | Its `prim/unix/prim.c`. This machine is set to `madvise`, so the growth was not reproduced, and there is no test. A copy of the function, reading a file of its own, set the process's flag | On such a host the process refuses huge pages. Refusing them everywhere would also undo `on_huge_pages`, which such a host now goes without |
+
+### Rehearsals and packs
+
+Nothing was found. `evm/tests/execution/rehearsals.rs` rehearses each transaction of a random chain on a state up to three
+transactions old, and compares what stands with a fresh machine's result. It covers three forks, creations, self-destructs,
+delegations, running out of gas, and a coinbase that is absent, empty, about to overflow, a sender or a contract. In 20,000
+chains 40,950 rehearsals stood on a changed state and 68,445 fell, with no difference. Its default 256 chains caught each of
+six planted mistakes: ignoring a look at the coinbase, the timestamp, `NUMBER`, `BLOCKHASH`, a zero tip, and an overflow.
+
+| Worry | Why it holds |
+|---|---|
+| The block | Only its number and timestamp vary. Room for the gas is made before the rehearsal is looked at |
+| The coinbase | revm keeps every account that it loads in its table, even after a revert, so `used_coinbase` misses none |
+| Code | It is keyed by its hash. The executor keeps only committed code at hand, and never its absence |
+| Refusals | A refused rehearsal is dropped, and the nonce is checked before one is confirmed |
+| A stale pack | `as_of` is published after the cache has that block, and a voided lease gives its waiters the written value |
+| A change of leader | Packs and rehearsals die with their sequencer. An executor that lingers can neither propose nor confirm |
+
+### Found, and left
+
+All of this is only reasoned.
+
+- **A WebSocket keeps the buffer of its largest message** until it closes, outside the budget for large requests.
+  tungstenite reserves a frame's whole length and never shrinks. `docs/api.md` says so.
+- **A large HTTP reply can outlive its share of the budget.** hyper drops the body while up to 64 KiB is unsent, and that
+  slice keeps the whole allocation, for 30 s at most.
+- **An HTTP client that closes its sending side gets no reply,** because hyper takes that for a disconnection. The same
+  rule lets the pools skip the work of clients that have gone.
+- **`io_submit` writes to each request** (`aio_key`), which `aio.rs` lends it as shared. It writes zero over zero. This is
+  from memory of the kernel, whose source was not opened.
+
+### Checked, and nothing found
+
+| Part | What was followed |
+|---|---|
+| rustls 0.23.49 | After 2^24 records, some hours of a busy link, the sender updates its keys. The receiver's answer waits for a write that never comes, so `check_open` sees no byte, and the sender does not wait for it. No tickets are sent. `complete_io` flushes the handshake's last message, and gives up on a timeout |
+| hyper 1.13.1 | The header timeout also covers an idle connection. A graceful stop closes one that has sent nothing |
+| tungstenite 0.30 | A frame's length is checked before room is reserved. `feed` waits for a blocked write, so the output is bounded |
+| corosensei | A worker is always started, and returns before it is dropped. Its source was not opened |
+| Asynchronous reads | Buffers and files outlive their reads, and no wake-up is lost. Nothing uses io_uring |
+| `unsafe` | Every block outside `bench` and the examples. Each use of vector instructions follows a check of its features |
+| Outlet, returns, driver | A refusal on state leaves only after a later entry of its term commits. A refused proposal always ends the term, so blocks have no gap |
+| `node` | The order of stepping down and applying; the router's lock, under which nothing waits for a thread; the paths of a stop. Not `admin.rs`, nor the correction of a state root |
