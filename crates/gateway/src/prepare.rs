@@ -23,6 +23,9 @@ use crate::witnesses::Gathering;
 
 /// How long after its submission a transaction goes on with whatever hint it has.
 const SPECULATION_TIME_MAX: Duration = Duration::from_millis(30);
+/// The same while the leader asks for witnesses. It would finish the hint more slowly than this
+/// node, from a disk that has nothing to spare.
+const WITNESSING_TIME_MAX: Duration = Duration::from_millis(60);
 /// Past either of these a transaction goes without a hint, rather than add to the queue.
 const DISK_BACKLOG_MAX: Duration = Duration::from_millis(10);
 const PARKED_MAX: usize = 1024;
@@ -112,7 +115,9 @@ impl Preparer {
         let env = next_env(ledger);
         let hint = Hint { seen_at: env.number - 1, ..Hint::default() };
         let mut prepared = Prepared { hash: transaction.hash, raw, hint, client, room };
-        let deadline = at + SPECULATION_TIME_MAX;
+        let request = *self.shared.witnesses.lock();
+        let deadline =
+            at + if request.share > 0 { WITNESSING_TIME_MAX } else { SPECULATION_TIME_MAX };
         let mut lagging = None;
         let fault = self.spoiler.fault(at);
         match fault {
@@ -135,7 +140,7 @@ impl Preparer {
         if self.speculations.parked() >= PARKED_MAX || backlog > DISK_BACKLOG_MAX {
             return self.prepared.push(prepared);
         }
-        let (request, forges) = (*self.shared.witnesses.lock(), fault == Some(HintFault::Forged));
+        let forges = fault == Some(HintFault::Forged);
         let wanted =
             rand::random_range(0..u8::MAX) < request.share && backlog <= WITNESS_BACKLOG_MAX;
         let gathering =
