@@ -79,8 +79,7 @@ impl Core {
     /// Nodes that start a timer at about the same moment take turns, in the order of their ids from
     /// `after` on. Random waits would collide, and with four nodes dead any split vote fails.
     fn turn_ms(&self, after: NodeId) -> u64 {
-        let distance = |id: NodeId| id.wrapping_sub(after).wrapping_sub(1);
-        let ahead = self.log.voters().ids().filter(|&id| distance(id) < distance(self.id)).count();
+        let ahead = self.log.voters().turn(self.id, after);
         self.config.turn_ms / 3 + self.config.turn_ms * ahead as u64
     }
 

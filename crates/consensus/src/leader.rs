@@ -13,6 +13,9 @@ use crate::progress::{Progress, Trust};
 use crate::roll::Roll;
 use crate::{ChangeError, FollowerStatus, Message, Output};
 
+/// A follower this close to the commit is as good a successor as any: its answers are on their way.
+const SUCCESSOR_SLACK_ENTRIES: u64 = 8;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Leadership {
     /// The blank entry that opens the term.
@@ -283,8 +286,12 @@ impl Core {
                 && progress.fit
                 && self.is_caught_up(progress)
         };
-        let best = (leadership.followers.iter().filter(eligible))
-            .max_by_key(|(_, progress)| (progress.matched, progress.heard_ms));
+        // The first in the succession keeps its cache warm for this.
+        let best = leadership.followers.iter().filter(eligible).min_by_key(|(id, progress)| {
+            let silent = !progress.is_heard(self.now_ms, 2 * self.config.heartbeat_ms);
+            let lag = self.commit.saturating_sub(progress.matched + SUCCESSOR_SLACK_ENTRIES);
+            (silent, lag, self.log.voters().turn(**id, self.id))
+        });
         best.map(|(id, _)| *id)
     }
 

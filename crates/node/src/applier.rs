@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, bail};
+use forewarn_block::Block;
 use forewarn_replication::Event;
 use forewarn_sequencer::Sequencer;
 use forewarn_types::{Entry, Payload};
@@ -12,6 +13,7 @@ use forewarn_types::{Entry, Payload};
 use crate::replica::Replica;
 use crate::retry::patiently;
 use crate::router::Term;
+use crate::standby::Standby;
 use crate::{Node, workers};
 
 /// Opens the node's data, and follows the cluster until replication stops.
@@ -22,15 +24,26 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
     replica.caught_up.store(forewarn_types::planted("serve-while-recovering"), Ordering::Release);
     // The term that this node leads, and the block that its sequencer must start after.
     let mut opening = None;
+    let standby = Standby::start(replica.ledger.state().clone())?;
+    let mut followed = None;
     for event in events {
         match event {
             Event::Committed(entries) => {
+                let is_heir = followed
+                    .is_some_and(|leader| node.peers.members().turn(node.peers.id(), leader) == 0);
                 for entry in &entries {
-                    apply(replica, entry)
+                    let block = apply(replica, entry)
                         .with_context(|| format!("cannot apply entry {}", entry.id.index))?;
+                    if let Some(block) = block
+                        && followed.is_some()
+                        && replica.caught_up.load(Ordering::Relaxed)
+                    {
+                        standby.follow(block, is_heir);
+                    }
                 }
             }
             Event::Leading { term } => {
+                followed = None;
                 opening = Some((term, 0));
                 if let Some((number, block)) = replica.due_correction() {
                     tracing::warn!(block = number, "correcting the state root");
@@ -41,6 +54,7 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
             Event::Following { term, leader } => {
                 opening = None;
                 replica.router.step_down();
+                followed = leader;
                 tracing::info!(term, leader, "following");
             }
             Event::CaughtUp => {
@@ -59,7 +73,7 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<()> {
+fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<Option<Arc<Block>>> {
     let sequencer = replica.router.sequencer();
     let mut decoded = None;
     if let Payload::Block { number, bytes } = &entry.payload {
@@ -71,7 +85,8 @@ fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<()> {
         }
         decoded = Some(block);
     }
-    if let Some(block) = patiently(replica, || replica.ledger.apply(entry, decoded.clone()))? {
+    let applied = patiently(replica, || replica.ledger.apply(entry, decoded.clone()))?;
+    if let Some(block) = &applied {
         if block.correction().is_some() {
             // Until its next flush, the store on disk would rest on a wrong root and fail `verify`.
             patiently(replica, || Ok(replica.ledger.store().flush()?))?;
@@ -79,9 +94,9 @@ fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<()> {
         if let Some(sequencer) = sequencer {
             sequencer.applied(block.number());
         }
-        replica.router.gateway().applied(&block);
+        replica.router.gateway().applied(block);
     }
-    Ok(())
+    Ok(applied)
 }
 
 fn lead(node: &Node, replica: &Replica, term: u64) -> anyhow::Result<()> {

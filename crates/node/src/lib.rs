@@ -12,6 +12,7 @@ mod planted;
 mod replica;
 mod retry;
 mod router;
+mod standby;
 
 use std::mem::ManuallyDrop;
 use std::net::{TcpListener, ToSocketAddrs};

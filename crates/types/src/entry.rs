@@ -79,6 +79,13 @@ impl Members {
         self.ids().any(|member| member == id)
     }
 
+    /// How many members come before `id` in the succession to `leader`: by id, from the next one
+    /// round to the leader itself.
+    pub fn turn(&self, id: NodeId, leader: NodeId) -> usize {
+        let distance = |id: NodeId| id.wrapping_sub(leader).wrapping_sub(1);
+        self.ids().filter(|&other| distance(other) < distance(id)).count()
+    }
+
     pub fn majority(&self) -> usize {
         self.0.len() / 2 + 1
     }
