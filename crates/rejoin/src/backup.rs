@@ -48,7 +48,7 @@ pub fn back_up(
     Genesis::from_bytes(&genesis_record)?;
     let wanted: BTreeSet<Part> = genesis.parts.iter().chain(&store.parts).cloned().collect();
     let pool = Pool::open(&disk, data.join("incoming"), &folders, &wanted)?;
-    pool.fill(&mut donor, &wanted)?;
+    pool.fill(&mut donor, &wanted, Vec::new)?;
     log::copy(&mut donor, &mut writer, &reader, held)?;
 
     folder::assemble(&disk, &pool.dir, &folders.genesis, &genesis)?;

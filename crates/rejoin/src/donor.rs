@@ -89,6 +89,16 @@ impl Donor {
         Ok(())
     }
 
+    pub fn time_for(&self, bytes: u64) -> Duration {
+        self.pace.time_for(bytes)
+    }
+
+    /// Waits a little, and keeps the call open.
+    pub fn idle(&mut self) -> Result<()> {
+        std::thread::sleep(Duration::from_millis(20));
+        self.call.send_keepalive().with_context(|| self.failure())
+    }
+
     pub fn offer(&mut self) -> Result<Offer> {
         self.ask(&Request::Offer)
     }

@@ -20,7 +20,7 @@ use forewarn_types::wire::Wire;
 use crate::donor::{self, Donor};
 use crate::folder;
 use crate::pool::Pool;
-use crate::protocol::{Offer, Part};
+use crate::protocol::{Offer, Part, Standing};
 use crate::{Report, Site, log};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -199,7 +199,10 @@ impl Site {
             // It can never be opened again, and the copy may need its room.
             folder::remove_all(&self.folders.store)?;
         }
-        pool.fill(donor, &wanted)?;
+        let id = donor.id;
+        let is_other = |it: &Donor| it.id != id && it.description.standing == Standing::Follower;
+        let find_others = || donor::find(self, u64::MAX).into_iter().filter(is_other).collect();
+        pool.fill(donor, &wanted, find_others)?;
         if !survey.genesis_is_whole {
             folder::assemble(&self.disk, &pool.dir, &self.folders.genesis, &first)?;
         }

@@ -3,21 +3,35 @@
 //! A part under its own name is whole, checked and durable. `NAME.partial` is the start of one,
 //! from which a later attempt goes on, with any donor that has that part.
 
-use std::collections::BTreeSet;
-use std::fs;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::PathBuf;
+use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use forewarn_disk::{Disk, Priority};
 use forewarn_ledger::Folders;
+use parking_lot::Mutex;
 
 use crate::Report;
 use crate::donor::Donor;
 use crate::folder::{self, holds};
-use crate::protocol::Part;
+use crate::protocol::{Offer, Part};
 
 /// More unsynced writes than this would hold back every other sync on the device.
 const SYNC_BYTES: u64 = 4 << 20;
+
+/// At the default rate, these fill most of a 10 Gbit/s network.
+const DONORS_MAX: usize = 4;
+/// A shorter copy is not worth more donors' checkpoints, nor the risk of waiting for one that hangs.
+const LONG_COPY: Duration = Duration::from_secs(2);
+
+struct Work<'a> {
+    /// Parts that no donor is sending, from the smallest.
+    lacking: VecDeque<&'a Part>,
+    copied: u64,
+    report: Report,
+}
 
 pub struct Pool<'a> {
     disk: &'a Disk,
@@ -47,19 +61,59 @@ impl<'a> Pool<'a> {
         Ok(Self { disk, dir })
     }
 
-    pub fn fill(&self, donor: &mut Donor, wanted: &BTreeSet<Part>) -> Result<()> {
-        let lacking: Vec<&Part> = wanted.iter().filter(|part| !holds(&self.dir, part)).collect();
+    /// Fetches what it lacks of `wanted`, all of which `donor` offers. In a long copy, other donors
+    /// from `find_others` share the work. Each has the genesis, and perhaps more.
+    pub fn fill(
+        &self,
+        donor: &mut Donor,
+        wanted: &BTreeSet<Part>,
+        find_others: impl FnOnce() -> Vec<Donor>,
+    ) -> Result<()> {
+        let mut lacking: Vec<&Part> = wanted.iter().filter(|it| !holds(&self.dir, it)).collect();
+        lacking.sort_by_key(|part| part.bytes);
         let total: u64 = lacking.iter().map(|part| part.bytes).sum();
-        let mut report = Report::new("copying state", "MB", total >> 20);
-        let mut copied = 0;
-        for part in lacking {
-            self.fetch(donor, part, |offset| report.show((copied + offset) >> 20))?;
-            copied += part.bytes;
-        }
+        let others = if donor.time_for(total) > LONG_COPY { find_others() } else { Vec::new() };
+        let report = Report::new("copying state", "MB", total >> 20);
+        let work = Mutex::new(Work { lacking: lacking.into(), copied: 0, report });
+        thread::scope(|scope| {
+            let assist = |mut other: Donor| {
+                if let Err(error) = self.assist(&mut other, &work) {
+                    tracing::warn!("going on without node {}: {error:#}", other.id);
+                }
+            };
+            let others = others.into_iter().take(DONORS_MAX - 1);
+            let others: Vec<_> = others.map(|other| scope.spawn(move || assist(other))).collect();
+            // The small parts are the recent ones, which no other donor has.
+            let mut lead = || loop {
+                let is_alone = others.iter().all(|other| other.is_finished());
+                let next = work.lock().lacking.pop_front();
+                match next {
+                    Some(part) => self.fetch(donor, part, &work)?,
+                    None if is_alone => return anyhow::Ok(()),
+                    None => donor.idle()?,
+                }
+            };
+            // The next attempt has another checkpoint, so the others must not go on with this one.
+            lead().inspect_err(|_| work.lock().lacking.clear())
+        })?;
         Ok(self.disk.sync_dir(&self.dir)?)
     }
 
-    fn fetch(&self, donor: &mut Donor, part: &Part, mut reached: impl FnMut(u64)) -> Result<()> {
+    /// Fetches parts that `donor` happens to have, the largest first.
+    fn assist(&self, donor: &mut Donor, work: &Mutex<Work>) -> Result<()> {
+        let Offer { genesis, store, .. } = donor.offer()?;
+        let offered: BTreeSet<Part> = genesis.parts.into_iter().chain(store.parts).collect();
+        let take = || {
+            let lacking = &mut work.lock().lacking;
+            lacking.remove(lacking.iter().rposition(|&part| offered.contains(part))?)
+        };
+        while let Some(part) = take() {
+            self.fetch(donor, part, work).inspect_err(|_| work.lock().lacking.push_front(part))?;
+        }
+        Ok(())
+    }
+
+    fn fetch(&self, donor: &mut Donor, part: &Part, work: &Mutex<Work>) -> Result<()> {
         let (disk, path) = (self.disk, self.dir.join(&part.name));
         let partial = path.with_added_extension("partial");
         let (file, start) = match fs::metadata(&partial) {
@@ -71,7 +125,9 @@ impl<'a> Pool<'a> {
             if offset % SYNC_BYTES < chunk.len() as u64 {
                 file.sync()?;
             }
-            reached(offset);
+            let Work { copied, report, .. } = &mut *work.lock();
+            *copied += chunk.len() as u64;
+            report.show(*copied >> 20);
             Ok(())
         })?;
         file.sync()?;
