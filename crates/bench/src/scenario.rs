@@ -198,14 +198,11 @@ impl Scenario {
                     );
                 }
                 Self::Eviction => {
-                    // Each is compared with a run that has no hints and as many entries. Witness
-                    // sums take room from entries, whatever hints arrive.
-                    let rival = match &report.name[..] {
-                        "missing/hints" => None,
-                        "keys/hints" => run("honest/self"),
-                        _ => run("missing/hints"),
-                    };
-                    if let Some(rival) = rival {
+                    let carried = 0.98 * f64::from(EVICTION_RATE);
+                    judge.at_least("receipts a second", main.receipts_per_second, carried);
+                    // `self` has no witness sums, and so more entries. `missing` has as many.
+                    let rivals = ["honest/self", "missing/hints"].into_iter().filter_map(run);
+                    for rival in rivals.filter(|rival| rival.name != report.name) {
                         let what = format!("the hot set's hit rate, against {}", rival.name);
                         let floor = cost(rival, hot_hit_rate) - 0.01;
                         judge.at_least(&what, cost(report, hot_hit_rate), floor);
