@@ -29,8 +29,6 @@ const WITNESSING_TIME_MAX: Duration = Duration::from_millis(60);
 /// Past either of these a transaction goes without a hint, rather than add to the queue.
 const DISK_BACKLOG_MAX: Duration = Duration::from_millis(10);
 const PARKED_MAX: usize = 1024;
-/// A bucket can take several reads, so past this the disk is kept for making hints at all.
-const WITNESS_BACKLOG_MAX: Duration = Duration::from_millis(2);
 
 /// A transaction whose hint is being made.
 struct Hinting {
@@ -136,15 +134,14 @@ impl Preparer {
                 return self.prepared.push(prepared);
             }
         }
-        let backlog = self.shared.disk.backlog();
-        if self.speculations.parked() >= PARKED_MAX || backlog > DISK_BACKLOG_MAX {
+        if self.speculations.parked() >= PARKED_MAX || self.shared.disk.backlog() > DISK_BACKLOG_MAX
+        {
             return self.prepared.push(prepared);
         }
         let forges = fault == Some(HintFault::Forged);
-        let wanted =
-            rand::random_range(0..u8::MAX) < request.share && backlog <= WITNESS_BACKLOG_MAX;
-        let gathering =
-            (request.bits > 0 && (wanted || forges)).then(|| Gathering::new(request.bits));
+        let wanted = rand::random_range(0..u8::MAX) < request.share;
+        let gathering = (request.bits > 0 && (wanted || forges))
+            .then(|| Gathering::new(request.bits, self.shared.disk.load()));
         // A witness comes of a real read, and so does a lagging follower's mistake.
         let reading = if gathering.is_some() || lagging.is_some() {
             Reading::REAL

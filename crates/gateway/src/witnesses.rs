@@ -8,16 +8,34 @@ use forewarn_types::{Bucket, HINT_WITNESSES_MAX, Key, Witness};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
+/// A bucket takes a read from each run that has some of it, where its key alone takes one. So as
+/// this node's disk fills, it leaves the dearest buckets to the leader, which pays one for any.
+fn bucket_reads_max(load: f32) -> Option<usize> {
+    match load {
+        ..0.7 => None,
+        ..0.8 => Some(3),
+        ..0.9 => Some(2),
+        _ => Some(1),
+    }
+}
+
 pub(crate) struct Gathering {
     bits: u8,
+    bucket_reads_max: Option<usize>,
     /// One witness serves every key of its bucket.
     asked: SmallVec<[u32; 12]>,
     witnesses: Arc<Mutex<Vec<Witness>>>,
 }
 
 impl Gathering {
-    pub fn new(bits: u8) -> Self {
-        Self { bits, asked: SmallVec::new(), witnesses: Arc::default() }
+    /// `load` is that of this node's disk.
+    pub fn new(bits: u8, load: f32) -> Self {
+        Self {
+            bits,
+            bucket_reads_max: bucket_reads_max(load),
+            asked: SmallVec::new(),
+            witnesses: Arc::default(),
+        }
     }
 
     /// [`State::fetch`], with a witness where one would help.
@@ -30,7 +48,12 @@ impl Gathering {
     ) -> Fetch {
         let bucket = Bucket::of(state.store().place(key), self.bits);
         let full = self.asked.len() == HINT_WITNESSES_MAX;
-        if full || matches!(key, Key::Code(_)) || self.asked.contains(&bucket.number) {
+        let too_dear = |max| state.store().bucket_reads(bucket.number.into(), bucket.bits) > max;
+        if full
+            || matches!(key, Key::Code(_))
+            || self.asked.contains(&bucket.number)
+            || self.bucket_reads_max.is_some_and(too_dear)
+        {
             return state.fetch(key, priority, waiter);
         }
         self.asked.push(bucket.number);

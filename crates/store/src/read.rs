@@ -13,7 +13,7 @@ use crate::page::length;
 use crate::postings::{self, Postings};
 use crate::run::Part;
 use crate::shared::{Shared, Version};
-use crate::table::{Table, prefix_range};
+use crate::table::{Prefixes, Table, prefix_range};
 use crate::{Posting, Result, Store};
 
 fn buffered(bytes: &[u8]) -> Value {
@@ -95,6 +95,13 @@ fn live(mut entries: Vec<(Placed, usize, Value)>) -> Vec<(Key, Value)> {
     entries.into_iter().map(|(key, _, value)| (key.key(), value)).collect()
 }
 
+/// The parts that may hold an entry with one of `prefixes`, newest first, and which of them.
+fn holders(version: &Version, prefixes: Prefixes) -> impl Iterator<Item = (&Part, Prefixes)> {
+    (version.tables[Entries::NUMBER].iter())
+        .flat_map(move |run| run.overlaps(prefixes.clone()))
+        .filter(|(part, some)| part.filter.as_ref().is_none_or(|it| it.may_hold_any(some)))
+}
+
 impl Store {
     /// Brings what [`Self::get`] will look at into the processor's cache, for a few dozen keys.
     /// Buffers, filters and indexes are all far larger than it, and this way their misses overlap.
@@ -174,11 +181,7 @@ impl Store {
             let wanted = buffer.entries.range(prefixes.clone()).filter(|(key, _)| !key.is_code());
             entries.extend(wanted.map(|(key, value)| (*key, age, buffered(value))));
         }
-        let runs = version.tables[Entries::NUMBER].iter();
-        let reads: Vec<_> = runs
-            .flat_map(|run| run.overlaps(prefixes.clone()))
-            .filter(|(part, some)| part.filter.as_ref().is_none_or(|it| it.may_hold_any(some)))
-            .collect();
+        let reads: Vec<_> = holders(&version, prefixes).collect();
         if reads.is_empty() {
             return done(Ok(live(entries)));
         }
@@ -206,6 +209,11 @@ impl Store {
                 }
             });
         }
+    }
+
+    /// How many reads [`Self::bucket`] would make now.
+    pub fn bucket_reads(&self, prefix: u64, bits: u8) -> usize {
+        holders(&self.shared().version(), prefix_range(prefix, bits.into())).count()
     }
 
     /// False if the filters show that no block has `tag`. Never waits for the disk.
