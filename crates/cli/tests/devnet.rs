@@ -5,6 +5,7 @@ mod harness;
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
+use std::process::Stdio;
 use std::time::Duration;
 
 use alloy_primitives::{Address, U256};
@@ -98,6 +99,28 @@ fn a_start_waits_for_a_run_that_is_still_stopping() {
     devnet.open(&[]);
     let receipt = devnet.client(1).send(&wallet.pay(PAYEE, 1));
     assert_eq!(devnet.client(1).balance(PAYEE, &receipt["blockNumber"]), U256::from(8));
+}
+
+#[test]
+fn a_signal_at_any_point_of_a_restart_stops_the_node_in_good_order() {
+    let mut devnet = Devnet::start(4, &[]);
+    let id = devnet.follower();
+    devnet.end_node(id, Signal::TERM);
+    let log = devnet.node_dir(id).join("node.log");
+    let stops = || fs::read_to_string(&log).unwrap().matches("forewarn_node: stopping").count();
+    for delay_ms in [0, 1, 2, 3, 5, 8, 13, 21] {
+        devnet.start_node(id);
+        devnet.wait_until_serving(id);
+        let (before, mut restart) = (stops(), devnet.command(&["restart", &id.to_string()]));
+        let mut restart = restart.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        while stops() == before && restart.try_wait().unwrap().is_none() {
+            std::thread::sleep(Duration::from_micros(200));
+        }
+        std::thread::sleep(Duration::from_millis(delay_ms));
+        let status = devnet.end_own_node(id, Signal::TERM);
+        let _ = restart.kill().and_then(|()| restart.wait());
+        assert!(status.success(), "after {delay_ms} ms: {status}");
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod planted;
 mod replica;
 mod retry;
 mod router;
+mod signals;
 mod standby;
 
 use std::mem::ManuallyDrop;
@@ -27,11 +28,11 @@ use forewarn_disk::Disk;
 use forewarn_peers::{Credentials, Peers};
 use forewarn_rejoin::Site;
 
-use futures::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::replica::Replica;
+use crate::signals::StopSignals;
 
 /// More workers than this would only contend for their queue.
 const WORKERS_MAX: usize = 16;
@@ -78,12 +79,14 @@ pub enum Exit {
 }
 
 /// Runs the node in `dir` until SIGINT or SIGTERM, or until it cannot go on safely. Its
-/// threads keep their files and ports, so the process must then end or replace itself.
+/// threads keep their files and ports, so the process must then end or replace itself. The
+/// process must have no other thread yet.
 pub fn run(dir: &Path, start: Start) -> anyhow::Result<Exit> {
     let folder = NodeFolder::new(dir);
     let (config, lock) = folder.open()?;
     // Only the end of the process closes the store, so only that may let another process in.
     let lock = ManuallyDrop::new(lock);
+    let signals = StopSignals::block().context("cannot catch signals")?;
     forewarn_rpc::install_metrics();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(workers(&config).div_ceil(WORKERS_PER_API_THREAD))
@@ -91,7 +94,7 @@ pub fn run(dir: &Path, start: Start) -> anyhow::Result<Exit> {
         .enable_all()
         .build()?;
     let node = Arc::new(Node::new(folder, config, start.force)?);
-    let result = runtime.block_on(serve(node, start.listener, &lock));
+    let result = runtime.block_on(serve(node, start.listener, signals, &lock));
     // A slow read for a client that has gone must not hold up the exit.
     runtime.shutdown_background();
     result
@@ -135,6 +138,7 @@ impl Node {
 async fn serve(
     node: Arc<Node>,
     inherited: Option<TcpListener>,
+    signals: StopSignals,
     lock: &FolderLock,
 ) -> anyhow::Result<Exit> {
     let grace = if inherited.is_some() { RESTART_GRACE } else { Duration::ZERO };
@@ -142,8 +146,7 @@ async fn serve(
     let listener = listen(address, inherited)
         .with_context(|| format!("cannot listen for clients on {address}"))?;
     admin::start(&node)?;
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let stop_asked = signals.arrival()?;
     // Caught, a limit on file sizes fails a write as a full disk does. Otherwise it kills the node.
     drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
     let (accepting, mut damaged) = (listener.try_clone()?, node.damaged.subscribe());
@@ -151,8 +154,8 @@ async fn serve(
     let mut kept = Some(listener);
     let signalled = async {
         tokio::select! {
-            _ = interrupt.recv() => kept = None,
-            _ = terminate.recv() => kept = None,
+            biased;
+            () = stop_asked => kept = None,
             _ = damaged.changed() => {}
             () = node.restart_asked.notified() => {}
         }
@@ -201,10 +204,6 @@ async fn serve(
                 tokio::task::block_in_place(|| replica.replication.stop());
             }
         }
-    }
-    // A signal that came during a restart still means stop.
-    if interrupt.recv().now_or_never().or(terminate.recv().now_or_never()).is_some() {
-        kept = None;
     }
     Ok(kept.map_or(Exit::Signalled, Exit::Restart))
 }
