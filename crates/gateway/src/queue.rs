@@ -17,6 +17,8 @@ use crate::undecided::{Client, Verdict};
 const DELAY_MAX: Duration = Duration::from_millis(400);
 /// What is kept of the queue then. Keeping more would only hold every wait near the limit.
 const DELAY_KEPT: Duration = Duration::from_millis(100);
+/// So few are no overload, however long they have waited: the node was held up.
+const SHORT_LEN: usize = 8;
 
 pub(crate) struct Submission {
     pub raw: Bytes,
@@ -49,7 +51,9 @@ impl Queue {
     fn shed_and<T>(&self, now: Instant, change: impl FnOnce(&mut VecDeque<Submission>) -> T) -> T {
         let mut queue = self.0.lock();
         let mut stale = Vec::new();
-        if queue.front().is_some_and(|oldest| now > oldest.at + DELAY_MAX) {
+        if queue.len() > SHORT_LEN
+            && queue.front().is_some_and(|oldest| now > oldest.at + DELAY_MAX)
+        {
             let count = queue.iter().take_while(|old| now > old.at + DELAY_KEPT).count();
             stale.extend(queue.drain(..count));
         }
@@ -73,26 +77,35 @@ mod tests {
 
     #[test]
     fn a_hiccup_refuses_nothing_and_a_long_wait_is_ended_from_either_side() {
-        let (queue, start, room) = (Queue::default(), Instant::now(), Arc::new(Semaphore::new(9)));
+        const LONG: usize = SHORT_LEN + 1;
+        let (queue, start, room) = (Queue::default(), Instant::now(), Arc::new(Semaphore::new(99)));
         let after = |ms| start + Duration::from_millis(ms);
-        let push = |ms| {
-            let (sender, verdict) = oneshot::channel();
-            let client = Client { sender, wait: Wait::Receipt };
-            let room = room.clone().try_acquire_owned().unwrap();
-            queue.push(Submission { raw: Bytes::new(), client, room, at: after(ms) });
-            verdict
+        let push = |count, ms| {
+            let one = |_| {
+                let (sender, verdict) = oneshot::channel();
+                let client = Client { sender, wait: Wait::Receipt };
+                let room = room.clone().try_acquire_owned().unwrap();
+                queue.push(Submission { raw: Bytes::new(), client, room, at: after(ms) });
+                verdict
+            };
+            (0..count).map(one).collect::<Vec<_>>()
         };
-        let refused = |mut verdict: oneshot::Receiver<Verdict>| {
-            matches!(verdict.try_recv(), Ok(Verdict::Refused(Refusal::Overloaded, _)))
+        let refused = |verdicts: Vec<oneshot::Receiver<Verdict>>| {
+            verdicts.into_iter().all(|mut verdict| {
+                matches!(verdict.try_recv(), Ok(Verdict::Refused(Refusal::Overloaded, _)))
+            })
         };
-        push(0);
-        assert_eq!(queue.take(8, after(300)).len(), 1);
+        push(LONG, 0);
+        assert_eq!(queue.take(99, after(300)).len(), LONG);
 
-        let (old, _recent, last) = (push(300), push(650), push(710));
+        let (old, _recent, last) = (push(LONG, 300), push(1, 650), push(LONG, 710));
         assert!(refused(old));
         assert_eq!(queue.take(1, after(720))[0].at, after(650));
         assert!(queue.take(1, after(1200)).is_empty());
         assert!(refused(last));
-        assert_eq!(room.available_permits(), 9);
+
+        push(SHORT_LEN, 1200);
+        assert_eq!(queue.take(99, after(9000)).len(), SHORT_LEN);
+        assert_eq!(room.available_permits(), 99);
     }
 }

@@ -17,6 +17,9 @@ const STANDING_DELAY: Duration = Duration::from_millis(30);
 const PATIENCE: Duration = Duration::from_millis(250);
 /// The delay that a standing queue is held to.
 const DELAY_MAX: Duration = Duration::from_millis(110);
+/// So few jobs are no overload, however long they wait. Under light load the measured rate is only
+/// the rate of arrivals, and one pause would otherwise refuse all but the first.
+const SHORT_BACKLOG: usize = 32;
 /// Once something has been refused, patience returns only after this long without a refusal.
 const WARINESS: Duration = Duration::from_secs(1);
 /// A job that has waited this long is refused after all: the capacity fell after it was admitted.
@@ -111,7 +114,7 @@ impl<J> Admission<J> {
         let patience = if now < queues.wary_until { STANDING_DELAY } else { PATIENCE };
         let standing = now > queues.calm_at + patience && now > queues.grace_until;
         let delay_max = if now < queues.lenient_until { LENIENT_DELAY_MAX } else { DELAY_MAX };
-        let backlog_max = (queues.rate * delay_max.as_secs_f64()) as usize;
+        let backlog_max = SHORT_BACKLOG.max((queues.rate * delay_max.as_secs_f64()) as usize);
         let doubtful_full =
             queues.doubtful.front().is_some_and(|(since, _)| now > *since + DOUBTFUL_DELAY_MAX);
         let mut refused = Vec::new();
@@ -224,6 +227,12 @@ mod tests {
         let stalled = |tick| if (1000..1100).contains(&tick) { 0 } else { 100 };
         assert_eq!(drive(3000, |_| 50, stalled).0, 0);
         assert_eq!(drive(3000, |tick| if tick == 2000 { 10_000 } else { 1 }, |_| 100).0, 0);
+    }
+
+    #[test]
+    fn a_pause_under_light_load_refuses_nothing() {
+        let stalled = |tick| if (1000..2000).contains(&tick) { 0 } else { 100 };
+        assert_eq!(drive(3000, |tick| usize::from(tick % 50 == 0), stalled).0, 0);
     }
 
     #[test]
