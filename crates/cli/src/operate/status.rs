@@ -1,12 +1,12 @@
 //! `forewarn status` and `forewarn move-leader`.
 
 use anyhow::{Result, ensure};
-use forewarn_admin::{Report, Request, Role};
+use forewarn_admin::{Declined, Report, Request, Role};
 use forewarn_config::Host;
 use forewarn_types::NodeId;
 use serde_json::json;
 
-use super::{Cluster, ClusterDir, Survey};
+use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, retry};
 use crate::process::print;
 
 #[derive(clap::Args)]
@@ -52,12 +52,14 @@ pub fn status(args: &StatusArgs) -> Result<()> {
 pub fn move_leader(args: &MoveLeaderArgs) -> Result<()> {
     let cluster = Cluster::open(&args.cluster)?;
     args.to.map(|id| cluster.host(id)).transpose()?;
-    let leader: NodeId =
-        cluster.ask_leader("moving leadership", &Request::MoveLeader { to: args.to })?;
-    ensure!(
-        args.to.is_none_or(|to| to == leader),
-        "node {leader} won the election instead; try again"
-    );
+    let leader = retry("moving leadership", LEADER_PATIENCE, || {
+        let (from, _) = cluster.find_leader()?;
+        let leader: NodeId = cluster.ask(&from, &Request::MoveLeader { to: args.to })?;
+        if args.to.is_some_and(|to| to != leader) {
+            return Err(Declined::ForNow(format!("node {leader} won the election instead")).into());
+        }
+        Ok(leader)
+    })?;
     print(format_args!("node {leader} leads"));
     Ok(())
 }
