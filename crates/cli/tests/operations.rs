@@ -49,7 +49,7 @@ fn under_load(clients: &[Client], work: impl FnOnce()) {
             let mut wallet = Wallet::new(index);
             while working.load(Ordering::Relaxed) {
                 // A new connection each time, as one that idles may be closed at any moment.
-                Client::new(client.url.clone()).send(&wallet.pay(PAYEE, 1));
+                Client::new(client.url.clone()).send_unrefused(&wallet.pay(PAYEE, 1));
             }
             wallet.nonce
         };

@@ -171,7 +171,7 @@ fn a_cluster_starts_cold_with_a_minority_emptied_but_not_with_a_majority() {
         if emptied == 2 {
             (0..5).for_each(|id| cluster.devnet.wait_until_serving(id));
             cluster.pay(1);
-            let balance = cluster.devnet.client(0).balance(PAYEE, &json!("latest"));
+            let balance = cluster.devnet.client(0).balance(PAYEE, &json!("pending"));
             assert_eq!(balance, U256::from(cluster.paid));
         }
     }
@@ -251,7 +251,7 @@ fn a_copy_replaces_an_uncommitted_end_of_the_log() {
     let mut cluster = Cluster::start(|_, _| {});
     let (leader, id) = (cluster.devnet.leader(), cluster.devnet.follower());
     assert_eq!(
-        cluster.devnet.client(id).balance(PAYEE, &json!("latest")),
+        cluster.devnet.client(id).balance(PAYEE, &json!("pending")),
         U256::from(cluster.paid)
     );
     cluster.devnet.end_node(id, Signal::KILL);
@@ -327,7 +327,7 @@ fn a_leader_with_a_full_disk_steps_down_and_carries_on_once_there_is_room() {
     let client = cluster.devnet.client(cluster.devnet.follower());
     limit(&cluster, Some(1000)).unwrap();
     for _ in 0..100 {
-        client.send(&cluster.wallet.pay(PAYEE, 1));
+        client.send_unrefused(&cluster.wallet.pay(PAYEE, 1));
     }
     cluster.paid += 100;
     assert_ne!(cluster.devnet.leader(), id);

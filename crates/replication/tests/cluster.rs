@@ -30,6 +30,8 @@ struct Node {
     peers: Peers,
     replication: Replication,
     applied: Arc<Mutex<Applied>>,
+    /// While a test holds it, the applier is stuck.
+    gate: Arc<Mutex<()>>,
     applier: Option<JoinHandle<()>>,
 }
 
@@ -136,11 +138,16 @@ impl Cluster {
             Position::default(),
             Options::default(),
         );
-        let shared = applied.clone();
-        let applier =
-            std::thread::spawn(move || events.for_each(|event| shared.lock().apply(event)));
+        let gate = Arc::new(Mutex::new(()));
+        let (shared, passage) = (applied.clone(), gate.clone());
+        let applier = std::thread::spawn(move || {
+            for event in events {
+                drop(passage.lock());
+                shared.lock().apply(event);
+            }
+        });
         self.nodes[usize::from(id)] =
-            Some(Node { peers, replication, applied, applier: Some(applier) });
+            Some(Node { peers, replication, applied, gate, applier: Some(applier) });
     }
 
     fn crash(&mut self, id: NodeId) {
@@ -257,17 +264,10 @@ fn an_emptied_follower_is_sent_entries_that_have_left_memory() {
 #[test]
 fn a_stuck_applier_holds_up_nobody_and_then_catches_up_from_its_log() {
     let mut cluster = Cluster::start(4, 4 << 20);
-    let stuck = cluster.node(cluster.followers()[0]).applied.clone();
-    let (leader, term) = cluster.leader();
-    let held = stuck.lock();
-    let Node { replication, applied, .. } = cluster.node(leader);
-    for number in 1..=50 {
-        assert!(replication.propose(term, number, vec![number as u8; 400_000].into()));
-        eventually("a commit", || (applied.lock().blocks.len() as u64 == number).then_some(()));
-    }
+    let gate = cluster.node(cluster.followers()[0]).gate.clone();
+    let held = gate.lock();
+    (0..50).for_each(|_| cluster.commit(1, 400_000));
     drop(held);
-    let blocks = applied.lock().blocks.clone();
-    cluster.committed = blocks;
     cluster.await_agreement();
 }
 
@@ -275,16 +275,18 @@ fn a_stuck_applier_holds_up_nobody_and_then_catches_up_from_its_log() {
 fn a_leader_without_a_majority_confirms_nothing_and_its_block_is_replaced() {
     let mut cluster = Cluster::start(5, 1 << 20);
     cluster.commit(3, 100);
-    let ((leader, term), followers) = (cluster.leader(), cluster.followers());
-    let confirm = |cluster: &Cluster| {
+    let confirm = |cluster: &Cluster, (leader, term)| {
         let (done, confirmed) = mpsc::channel();
         cluster.node(leader).replication.confirm(term, Box::new(move || done.send(()).unwrap()));
         confirmed.recv_timeout(PATIENCE)
     };
-    assert_eq!(confirm(&cluster), Ok(()));
+    let (leader, term) = eventually("a confirmation", || {
+        Some(cluster.leader()).filter(|office| confirm(&cluster, *office).is_ok())
+    });
+    let followers: Vec<_> = (0..5).filter(|&id| id != leader).collect();
     followers.iter().for_each(|&id| cluster.crash(id));
     cluster.node(leader).replication.propose(term, 4, "never committed".into());
-    assert_eq!(confirm(&cluster), Err(mpsc::RecvTimeoutError::Disconnected));
+    assert_eq!(confirm(&cluster, (leader, term)), Err(mpsc::RecvTimeoutError::Disconnected));
     assert_eq!(cluster.node(leader).applied.lock().blocks.len(), 3);
     assert!(!cluster.node(leader).replication.propose(term, 5, "refused".into()));
     followers.iter().for_each(|&id| cluster.boot(id));
@@ -354,14 +356,28 @@ fn leadership_moves_on_request_and_before_a_planned_stop() {
 fn a_member_is_replaced_by_a_new_one_that_then_counts() {
     let mut cluster = Cluster::start(4, 1 << 20);
     cluster.commit(10, 1000);
-    let (leaving, crashing) = (cluster.followers()[0], cluster.followers()[1]);
-    let replication = cluster.node(cluster.leader().0).replication.clone();
-    assert_eq!(replication.remove_member(leaving), Err(ChangeError::TooFew));
+    let leading = |cluster: &Cluster| cluster.node(cluster.leader().0).replication.clone();
+    eventually("a refusal to shrink", || {
+        let outcome = leading(&cluster).remove_member(cluster.followers()[0]);
+        assert_ne!(outcome, Ok(()));
+        (outcome == Err(ChangeError::TooFew)).then_some(())
+    });
     Log::create_empty(&cluster.log_dir(4)).unwrap();
     cluster.boot(4);
-    replication.add_member(cluster.machines.0[4].clone()).unwrap();
+    // An election interrupts a change, which may still take effect.
+    eventually("the new member", || {
+        let outcome = leading(&cluster).add_member(cluster.machines.0[4].clone());
+        matches!(outcome, Ok(()) | Err(ChangeError::AlreadyMember(4))).then_some(())
+    });
     cluster.await_agreement();
-    replication.remove_member(leaving).unwrap();
+    let (leaving, crashing) = (cluster.followers()[0], cluster.followers()[1]);
+    eventually("the removal", || match leading(&cluster).remove_member(leaving) {
+        Ok(()) | Err(ChangeError::NotMember(_)) => Some(()),
+        Err(ChangeError::RemovesLeader) => {
+            leading(&cluster).transfer_leadership(None).ok().and(None)
+        }
+        Err(_) => None,
+    });
     cluster.crash(leaving);
     cluster.crash(crashing);
     cluster.commit(10, 1000);

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, U256, hex};
@@ -22,6 +22,9 @@ pub use self::ports::Ports;
 
 /// Generous, because tests must pass on two busy cores. Only a failing test waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(90);
+
+const OUTCOME_UNKNOWN: i64 = 4;
+const NOT_TAKEN: i64 = 5;
 
 pub fn forewarn(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_forewarn"));
@@ -205,12 +208,23 @@ impl Devnet {
 
     /// Ends a node with `signal`, and waits until it is gone.
     pub fn end_node(&mut self, id: u8, signal: Signal) {
+        if self.restarted.contains_key(&id) {
+            self.end_own_node(id, signal);
+            return;
+        }
         self.signal(id, signal);
         let pid = self.pids.remove(&id).unwrap();
-        match self.restarted.remove(&id) {
-            Some(mut child) => drop(eventually("the node ends", || child.try_wait().unwrap())),
-            None => drop(eventually("the node ends", || test_kill_process(pid).err())),
-        }
+        eventually("the node ends", || test_kill_process(pid).is_err().then_some(()));
+    }
+
+    /// The same for a node that [`Self::start_node`] started, whose status can be had.
+    pub fn end_own_node(&mut self, id: u8, signal: Signal) -> ExitStatus {
+        self.signal(id, signal);
+        let child = self.restarted.get_mut(&id).unwrap();
+        let status = eventually("the node ends", || child.try_wait().unwrap());
+        self.restarted.remove(&id);
+        self.pids.remove(&id);
+        status
     }
 
     /// Starts a stopped node, and does not wait for it.
@@ -314,13 +328,24 @@ impl Client {
         Some(self.try_call("forewarn_status", json!([])).ok()?["role"].as_str()?.into())
     }
 
-    /// Sends a signed transaction until the outcome is known, and returns its receipt.
+    /// Sends a signed transaction again whenever the node says to, and returns its receipt.
     #[track_caller]
     pub fn send(&self, raw: &[u8]) -> Value {
+        self.send_despite(&[OUTCOME_UNKNOWN, NOT_TAKEN], raw)
+    }
+
+    /// The same, but any refusal fails the test.
+    #[track_caller]
+    pub fn send_unrefused(&self, raw: &[u8]) -> Value {
+        self.send_despite(&[OUTCOME_UNKNOWN], raw)
+    }
+
+    #[track_caller]
+    fn send_despite(&self, codes: &[i64], raw: &[u8]) -> Value {
         eventually("a receipt comes", || {
             match self.try_call("eth_sendRawTransactionSync", json!([hex::encode_prefixed(raw)])) {
                 Ok(receipt) => Some(receipt),
-                Err(error) if error["code"] == 4 => None,
+                Err(error) if codes.iter().any(|code| error["code"] == *code) => None,
                 Err(error) => panic!("refused by {}: {error}", self.url),
             }
         })

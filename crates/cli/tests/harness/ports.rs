@@ -1,6 +1,8 @@
 //! Hands each test a hundred loopback ports, across threads and test programs alike.
 
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
+
+use socket2::{Domain, Socket, Type};
 
 /// Below the range that the kernel gives to outgoing connections.
 const FIRST: u16 = 24_000;
@@ -14,12 +16,9 @@ pub struct Ports {
 
 impl Ports {
     pub fn take() -> Self {
-        let bind = |port: u16| TcpListener::bind(("127.0.0.1", port)).ok();
         let claim = |base| {
-            let claim = bind(base + 99)?;
-            (base..base + 99)
-                .all(|port| bind(port).is_some())
-                .then_some(Self { base, _claim: claim })
+            let claim = TcpListener::bind(("127.0.0.1", base + 99)).ok()?;
+            (base..base + 99).all(is_free).then_some(Self { base, _claim: claim })
         };
         (FIRST..END).step_by(100).find_map(claim).expect("no hundred free ports")
     }
@@ -27,4 +26,12 @@ impl Ports {
     pub fn base(&self) -> u16 {
         self.base
     }
+}
+
+/// It does not listen. A process that another test is starting holds a copy of each open socket for
+/// a moment, and a listening one would then keep a node off its port.
+fn is_free(port: u16) -> bool {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.set_reuse_address(true).unwrap();
+    socket.bind(&SocketAddr::from(([127, 0, 0, 1], port)).into()).is_ok()
 }
