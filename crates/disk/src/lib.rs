@@ -11,6 +11,7 @@
 mod aio;
 mod direct;
 mod file;
+mod freeing;
 mod load;
 mod modelled;
 mod queues;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use crate::direct::Direct;
 use crate::file::Read;
 pub use crate::file::{ReadFile, WriteFile};
+use crate::freeing::Freeing;
 use crate::modelled::Modelled;
 pub use crate::queues::Priority;
 pub use crate::schedule::Limits;
@@ -67,6 +69,7 @@ struct Inner {
     model: DiskModel,
     direct_reads: bool,
     device: Device,
+    freeing: Freeing,
     operations: [Counter; Priority::ALL.len()],
 }
 
@@ -106,7 +109,13 @@ impl Disk {
         let operations = Priority::ALL.map(
             |priority| counter!("forewarn_disk_operations_total", "priority" => priority.name()),
         );
-        Ok(Self(Arc::new(Inner { model, direct_reads, device, operations })))
+        Ok(Self(Arc::new(Inner {
+            model,
+            direct_reads,
+            device,
+            freeing: Freeing::default(),
+            operations,
+        })))
     }
 
     pub fn model(&self) -> DiskModel {
@@ -179,6 +188,12 @@ impl Disk {
         fs::rename(&draft, path).map_err(file::naming(path))?;
         let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
         self.sync_dir(parent.unwrap_or(Path::new(".")))
+    }
+
+    /// Runs `unlink`, which removes or replaces the file at `path`. A large file's space is freed
+    /// slowly, once its readers have gone, so that neither they nor the log's fsync wait for that.
+    pub fn discard(&self, path: &Path, unlink: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.0.freeing.after(path, unlink)
     }
 
     /// Makes the names in the folder `path` durable.

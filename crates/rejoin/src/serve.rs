@@ -1,12 +1,13 @@
 //! The donor's side. The asker sets the pace, and reads queue behind this node's own work.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use forewarn_disk::Priority;
+use forewarn_disk::{Disk, Priority};
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_peers::Connection;
@@ -29,6 +30,7 @@ pub struct Server {
 
 /// What one call has been offered. The checkpoint's hard links keep its files from compaction.
 struct Offered {
+    disk: Disk,
     checkpoint: PathBuf,
     /// Each part's path and length, by name.
     parts: BTreeMap<String, (PathBuf, u64)>,
@@ -36,6 +38,11 @@ struct Offered {
 
 impl Drop for Offered {
     fn drop(&mut self) {
+        for (path, _) in self.parts.values().filter(|(path, _)| path.starts_with(&self.checkpoint))
+        {
+            // A failure here is met again, and reported, below.
+            let _ = self.disk.discard(path, || fs::remove_file(path));
+        }
         if let Err(error) = folder::remove_all(&self.checkpoint) {
             tracing::warn!("a checkpoint stays until the next start: {error:#}");
         }
@@ -70,9 +77,10 @@ impl Server {
     }
 
     fn offer(&self, to: NodeId, offered: &mut Option<Offered>) -> Result<Offer> {
-        let Site { folders, .. } = &*self.site;
+        let Site { folders, disk, .. } = &*self.site;
         let checkpoint = self.site.offers().join(format!("{to}-{:08x}", rand::random::<u32>()));
-        let offered = offered.insert(Offered { checkpoint, parts: BTreeMap::new() });
+        let offered =
+            offered.insert(Offered { disk: disk.clone(), checkpoint, parts: BTreeMap::new() });
         let Checkpoint { position, .. } = self.ledger.store().checkpoint(&offered.checkpoint)?;
         tracing::info!(to, block = position.block, "offering a checkpoint");
         let mut list = |dir: &Path| {

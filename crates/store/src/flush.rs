@@ -9,7 +9,7 @@ use crate::buffer::Buffer;
 use crate::entries::Entries;
 use crate::postings::Postings;
 use crate::run::{Part, PartWriter, Run};
-use crate::shared::{Shared, remove};
+use crate::shared::Shared;
 use crate::table::{ALL_PREFIXES, Table};
 use crate::{Posting, Result};
 
@@ -58,7 +58,7 @@ fn flush(shared: &Shared, buffer: &Buffer, position: Position) -> Result<()> {
     let postings = shared
         .step("entries written")
         .and_then(|()| write_postings(shared, postings))
-        .inspect_err(|_| entries.iter().for_each(remove))?;
+        .inspect_err(|_| shared.remove(entries.clone()))?;
     shared.edit(Some(position), |tables| {
         for (runs, part) in tables.iter_mut().zip([entries, postings]) {
             let parts = part.into_iter().collect();

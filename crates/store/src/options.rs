@@ -36,7 +36,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { memory_bytes: 340 << 20, part_bytes: 256 << 20 }
+        Self { memory_bytes: 340 << 20, part_bytes: 64 << 20 }
     }
 }
 

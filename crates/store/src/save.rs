@@ -14,13 +14,10 @@ use forewarn_types::wire::DecodeError;
 use crate::manifest::Manifest;
 use crate::options::{BUFFER_APPLIES_MAX, BUFFER_BYTES_MAX};
 use crate::run::{OpenPart, Part, Run};
-use crate::shared::{Shared, parts, remove};
+use crate::shared::{Shared, parts};
 use crate::{Error, Result};
 
 const INTERVAL: Duration = Duration::from_secs(1);
-
-/// Closing a removed file of this size takes milliseconds.
-const SLOW_TO_CLOSE_BYTES: u64 = 1 << 20;
 
 /// What the folder holds durably.
 pub struct Saved {
@@ -45,9 +42,6 @@ pub struct Unsaved {
     named: HashSet<u64>,
     /// Named, but no longer in any run.
     retired: Vec<Part>,
-    /// Removed files, held so that their last reader, perhaps a disk thread or the applier, is not
-    /// the one to close them.
-    closing: Vec<Arc<OpenPart>>,
 }
 
 impl Unsaved {
@@ -65,10 +59,7 @@ impl Unsaved {
 
     fn take_unnamed(&mut self) -> Vec<Part> {
         let is_unnamed = |part: &mut Part| !self.named.contains(&part.summary.id);
-        let unnamed: Vec<_> = self.retired.extract_if(.., is_unnamed).collect();
-        let large = unnamed.iter().filter(|part| part.summary.bytes >= SLOW_TO_CLOSE_BYTES);
-        self.closing.extend(large.map(|part| part.open.clone()));
-        unnamed
+        self.retired.extract_if(.., is_unnamed).collect()
     }
 }
 
@@ -78,9 +69,6 @@ pub fn run(shared: &Shared) {
         if let Err(error) = shared.save() {
             shared.back_off("save", error, Duration::ZERO);
         }
-        let is_unread = |part: &mut Arc<OpenPart>| Arc::strong_count(part) == 1;
-        let unread: Vec<_> = shared.unsaved.lock().closing.extract_if(.., is_unread).collect();
-        drop(unread);
     }
 }
 
@@ -121,7 +109,7 @@ impl Shared {
         drop(unsaved);
         self.progress.lock().saved = manifest.position;
         saved.manifest = manifest;
-        unnamed.iter().for_each(remove);
+        self.remove(unnamed);
         Ok(())
     }
 

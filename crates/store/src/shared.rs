@@ -171,7 +171,7 @@ impl Shared {
         change(&mut tables);
         tables.iter_mut().for_each(|runs| runs.retain(|run| !run.parts.is_empty()));
         filter::fit(&self.disk, &self.options, &mut tables)
-            .inspect_err(|_| parts_only_in(&tables, &before.tables).iter().for_each(remove))?;
+            .inspect_err(|_| self.remove(parts_only_in(&tables, &before.tables)))?;
 
         report(&tables);
         let unnamed = unsaved.note(flushed.is_some(), parts_only_in(&before.tables, &tables));
@@ -183,8 +183,18 @@ impl Shared {
         let replaced = mem::replace(&mut *version, next.into());
         drop(version);
         drop((unsaved, before, replaced));
-        unnamed.iter().for_each(remove);
+        self.remove(unnamed);
         Ok(())
+    }
+
+    /// Removes parts that no manifest names.
+    pub fn remove(&self, parts: impl IntoIterator<Item = Part>) {
+        for part in parts {
+            let path = part.file().file.path();
+            if let Err(error) = self.disk.discard(path, || fs::remove_file(path)) {
+                tracing::warn!(%error, path = %path.display(), "a part stays until the next start");
+            }
+        }
     }
 
     /// A point at which tests crash or fail.
@@ -214,13 +224,5 @@ pub fn report(tables: &Tables) {
         let bytes: u64 = runs.iter().map(Run::bytes).sum();
         gauge!("forewarn_store_runs", "table" => table).set(runs.len() as f64);
         gauge!("forewarn_store_bytes", "table" => table).set(bytes as f64);
-    }
-}
-
-/// Removes a part that no manifest names.
-pub fn remove(part: &Part) {
-    let path = part.file().file.path();
-    if let Err(error) = fs::remove_file(path) {
-        tracing::warn!(%error, path = %path.display(), "a part stays until the next start");
     }
 }

@@ -156,7 +156,7 @@ pub(super) fn save(
     out.extend(checksum.finalize().to_le_bytes());
     file.write_all(&out)?;
     file.sync()?;
-    fs::rename(draft, path)
+    disk.discard(path, || fs::rename(draft, path))
 }
 
 #[cfg(test)]
