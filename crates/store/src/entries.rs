@@ -98,13 +98,18 @@ impl<'a> RawEntry<'a> {
     }
 
     #[inline(always)]
-    fn key(&self, prefix: u32, payload: &[u8]) -> Result<Placed, DecodeError> {
-        let addresses = payload.get(2..).unwrap_or_default().as_chunks().0;
+    fn key(&self, prefix: u32, addresses: &[[u8; 20]]) -> Result<Placed, DecodeError> {
         let address =
             *addresses.get(self.address as usize).ok_or(DecodeError("no such address"))?;
         let word = self.word.try_into().unwrap_or_else(|_| B256::left_padding_from(self.word).0);
         Ok(Placed { prefix, address, shape: self.shape, word })
     }
+}
+
+/// A payload's addresses, and whatever follows them.
+#[inline]
+fn addresses(payload: &[u8]) -> &[[u8; 20]] {
+    payload.get(2..).unwrap_or_default().as_chunks().0
 }
 
 /// A reader at a payload's first entry.
@@ -130,7 +135,7 @@ pub fn visit_pages(
             if prefix > *prefixes.end() {
                 break;
             } else if prefix >= *prefixes.start() {
-                visit(&entry.key(prefix, payload)?, entry.value)?;
+                visit(&entry.key(prefix, addresses(payload))?, entry.value)?;
             }
         }
         Ok(())
@@ -180,9 +185,9 @@ fn fences_through(fences: &[[u8; 4]], prefix: u32) -> usize {
 }
 
 pub struct Entries {
-    /// The entries with the newest prefix, held back until it is known whether they all fit.
-    group: Vec<(Placed, Range<usize>)>,
-    group_values: Vec<u8>,
+    /// The lengths of `addresses` and `body`, and the last prefix, before the newest prefix came.
+    group_start: (usize, usize, u32),
+    previous: Option<Placed>,
     addresses: Vec<[u8; 20]>,
     /// By a hash of an address, where it may be in `addresses`. A miss only costs a second copy.
     address_guesses: Box<[u16; 1024]>,
@@ -194,38 +199,42 @@ pub struct Entries {
 }
 
 impl Entries {
-    fn close_group(&mut self, pages: &mut PageWriter) -> Result<()> {
-        let (addresses, body) = (self.addresses.len(), self.body.len());
-        self.encode_group();
-        if body > 0 && self.payload_bytes() > PAYLOAD_BYTES {
-            self.addresses.truncate(addresses);
-            self.body.truncate(body);
-            self.close_page(pages)?;
-            self.encode_group();
+    #[inline(always)]
+    fn encode(&mut self, key: &Placed, value: &[u8]) {
+        if self.body.is_empty() {
+            (self.first, self.last) = (key.prefix, 0);
         }
-        self.group.clear();
-        self.group_values.clear();
-        Ok(())
+        let tail = u64::from_le_bytes(*key.address.last_chunk().expect("20 bytes"));
+        let guess = &mut self.address_guesses[(tail.wrapping_mul(MIX) >> 54) as usize];
+        if self.addresses.get(usize::from(*guess)) != Some(&key.address) {
+            *guess = u16::try_from(self.addresses.len()).expect("few keys share a prefix");
+            self.addresses.push(key.address);
+        }
+        put_erratic_varint(&mut self.body, (key.prefix - self.last).into());
+        self.body.push(key.shape);
+        put_varint(&mut self.body, (*guess).into());
+        match word_bytes(key.shape) {
+            // A copy of fixed length needs no call.
+            32 => self.body.extend_from_slice(&key.word),
+            bytes => self.body.extend_from_slice(&key.word[32 - bytes..]),
+        }
+        put_bytes(&mut self.body, value);
+        self.last = key.prefix;
     }
 
-    fn encode_group(&mut self) {
-        for (key, value) in &self.group {
-            if self.body.is_empty() {
-                (self.first, self.last) = (key.prefix, 0);
-            }
-            let tail = u64::from_le_bytes(*key.address.last_chunk().expect("20 bytes"));
-            let guess = &mut self.address_guesses[(tail.wrapping_mul(MIX) >> 54) as usize];
-            if self.addresses.get(usize::from(*guess)) != Some(&key.address) {
-                *guess = u16::try_from(self.addresses.len()).expect("few keys share a prefix");
-                self.addresses.push(key.address);
-            }
-            put_erratic_varint(&mut self.body, (key.prefix - self.last).into());
-            self.body.push(key.shape);
-            put_varint(&mut self.body, (*guess).into());
-            self.body.extend_from_slice(&key.word[32 - word_bytes(key.shape)..]);
-            put_bytes(&mut self.body, &self.group_values[value.clone()]);
-            self.last = key.prefix;
+    /// Closes the page before the entries with the newest prefix, and starts the next with them.
+    #[inline(never)]
+    fn move_group(&mut self, pages: &mut PageWriter) -> Result<()> {
+        let (addresses, body, mut prefix) = std::mem::take(&mut self.group_start);
+        let (table, moved) = (self.addresses.clone(), self.body.split_off(body));
+        self.addresses.truncate(addresses);
+        self.close_page(pages)?;
+        let mut reader = Reader::new(&moved);
+        while reader.remaining() > 0 {
+            let entry = RawEntry::decode(&mut reader, &mut prefix).expect("it was just encoded");
+            self.encode(&entry.key(prefix, &table).expect("and its address kept"), entry.value);
         }
+        Ok(())
     }
 
     fn payload_bytes(&self) -> usize {
@@ -272,7 +281,7 @@ impl Table for Entries {
         Probe { spot: u64::from(key.prefix) << 32 | hash >> 32, mark: member ^ (hash >> 26) as u8 }
     }
 
-    #[inline]
+    #[inline(always)]
     fn decode(
         payload: &[u8],
         at: &mut usize,
@@ -284,7 +293,7 @@ impl Table for Entries {
             at => (Reader::new(&payload[at..]), key.prefix),
         };
         let entry = RawEntry::decode(&mut reader, &mut prefix)?;
-        *key = entry.key(prefix, payload)?;
+        *key = entry.key(prefix, addresses(payload))?;
         *at = payload.len() - reader.remaining();
         Ok(Some(*at - entry.value.len()..*at))
     }
@@ -305,8 +314,8 @@ impl Table for Entries {
 
     fn new(_: u64, _: u64) -> Self {
         Self {
-            group: Vec::new(),
-            group_values: Vec::new(),
+            group_start: (0, 0, 0),
+            previous: None,
             addresses: Vec::new(),
             address_guesses: Box::new([0; _]),
             body: Vec::new(),
@@ -318,20 +327,19 @@ impl Table for Entries {
 
     #[inline]
     fn push(&mut self, key: &Placed, value: &[u8], pages: &mut PageWriter) -> Result<()> {
-        if let Some((last, _)) = self.group.last() {
-            assert!(last < key, "entries must ascend");
-            if last.prefix != key.prefix {
-                self.close_group(pages)?;
-            }
+        assert!(self.previous.as_ref().is_none_or(|it| it < key), "entries must ascend");
+        self.previous = Some(*key);
+        if key.prefix != self.last {
+            self.group_start = (self.addresses.len(), self.body.len(), self.last);
         }
-        let start = self.group_values.len();
-        self.group_values.extend_from_slice(value);
-        self.group.push((*key, start..self.group_values.len()));
+        self.encode(key, value);
+        if self.payload_bytes() > PAYLOAD_BYTES && self.group_start.1 > 0 {
+            self.move_group(pages)?;
+        }
         Ok(())
     }
 
     fn finish(mut self, pages: &mut PageWriter) -> Result<Vec<u8>> {
-        self.close_group(pages)?;
         self.close_page(pages)?;
         Ok(self.index)
     }

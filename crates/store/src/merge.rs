@@ -12,6 +12,10 @@ use crate::run::{Part, Run};
 use crate::table::{Prefixes, Table};
 use crate::{Error, Result};
 
+/// Records that a cursor decodes at once. Decoding each only when its turn came would make the
+/// choice of the next run wait for it.
+const BATCH_RECORDS: usize = 64;
+
 /// A place in one run. It lets go of each part that it passes, so the disk space can be freed.
 struct Cursor<T: Table> {
     part: Part,
@@ -19,9 +23,12 @@ struct Cursor<T: Table> {
     later: VecDeque<(Part, Prefixes)>,
     pages: PageReader,
     chunk_bytes: usize,
+    /// Where decoding goes on in the page, and the key before that.
+    decoded: (usize, T::Key),
+    /// Keys, and where their values are in the page.
+    batch: Vec<(T::Key, Range<usize>)>,
+    /// The current record of `batch`.
     at: usize,
-    key: T::Key,
-    value: Range<usize>,
 }
 
 impl<T: Table> Cursor<T> {
@@ -29,30 +36,47 @@ impl<T: Table> Cursor<T> {
     fn new(mut later: VecDeque<(Part, Prefixes)>, chunk_bytes: usize) -> Option<Self> {
         let (part, prefixes) = later.pop_front()?;
         let pages = PageReader::new(part.span::<T>(&prefixes));
-        let key = T::Key::default();
-        Some(Self { part, prefixes, later, pages, chunk_bytes, at: 0, key, value: 0..0 })
+        let (decoded, batch) = (Default::default(), Vec::with_capacity(BATCH_RECORDS));
+        Some(Self { part, prefixes, later, pages, chunk_bytes, decoded, batch, at: 0 })
+    }
+
+    #[inline]
+    fn key(&self) -> &T::Key {
+        &self.batch[self.at].0
     }
 
     /// Moves to the next record, if there is one.
     #[inline]
     fn advance(&mut self, disk: &Disk) -> Result<bool> {
+        self.at += 1;
+        if self.at < self.batch.len() { Ok(true) } else { self.next_batch(disk) }
+    }
+
+    #[inline(never)]
+    fn next_batch(&mut self, disk: &Disk) -> Result<bool> {
+        self.at = 0;
+        self.batch.clear();
         loop {
-            match T::decode(self.pages.payload(), &mut self.at, &mut self.key) {
-                Ok(Some(value)) if self.prefixes.contains(&T::prefix(&self.key)) => {
-                    self.value = value;
-                    return Ok(true);
+            let (payload, (mut at, mut key)) = (self.pages.payload(), self.decoded);
+            while self.batch.len() < BATCH_RECORDS {
+                match T::decode(payload, &mut at, &mut key) {
+                    Ok(Some(value)) if self.prefixes.contains(&T::prefix(&key)) => {
+                        self.batch.push((key, value));
+                    }
+                    Ok(Some(_)) => {}
+                    Ok(None) => break,
+                    Err(cause) => return Err(self.damaged(cause)),
                 }
-                Ok(Some(_)) => {}
-                Ok(None) if self.next_page(disk)? => {}
-                Ok(None) => return Ok(false),
-                Err(cause) => return Err(self.damaged(cause)),
+            }
+            self.decoded = (at, key);
+            if !self.batch.is_empty() || !self.next_page(disk)? {
+                return Ok(!self.batch.is_empty());
             }
         }
     }
 
-    #[inline(never)]
     fn next_page(&mut self, disk: &Disk) -> Result<bool> {
-        self.at = 0;
+        self.decoded.0 = 0;
         while !self.pages.advance(disk, self.part.file(), self.chunk_bytes)? {
             match Self::new(std::mem::take(&mut self.later), self.chunk_bytes) {
                 Some(next) => *self = next,
@@ -102,7 +126,7 @@ impl<'a, T: Table> Merge<'a, T> {
                 cursors.push(cursor);
             }
         }
-        let prefixes = cursors.iter().map(|cursor: &Cursor<T>| T::prefix(&cursor.key)).collect();
+        let prefixes = cursors.iter().map(|cursor: &Cursor<T>| T::prefix(cursor.key())).collect();
         let mut merge = Self { disk, cursors, prefixes, least: 0, tied: false };
         merge.choose();
         Ok(merge)
@@ -111,7 +135,8 @@ impl<'a, T: Table> Merge<'a, T> {
     #[inline]
     pub fn current(&self) -> Option<(&T::Key, &[u8])> {
         let cursor = self.cursors.get(self.least)?;
-        Some((&cursor.key, &cursor.pages.payload()[cursor.value.clone()]))
+        let (key, value) = &cursor.batch[cursor.at];
+        Some((key, &cursor.pages.payload()[value.clone()]))
     }
 
     /// Blames the current record's page.
@@ -123,7 +148,7 @@ impl<'a, T: Table> Merge<'a, T> {
     pub fn advance(&mut self) -> Result<()> {
         if self.tied {
             for older in (self.least + 1..self.cursors.len()).rev() {
-                if self.cursors[older].key == self.cursors[self.least].key {
+                if self.cursors[older].key() == self.cursors[self.least].key() {
                     self.step(older)?;
                 }
             }
@@ -133,10 +158,10 @@ impl<'a, T: Table> Merge<'a, T> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn step(&mut self, cursor: usize) -> Result<()> {
         if self.cursors[cursor].advance(self.disk)? {
-            self.prefixes[cursor] = T::prefix(&self.cursors[cursor].key);
+            self.prefixes[cursor] = T::prefix(self.cursors[cursor].key());
         } else {
             self.cursors.remove(cursor);
             self.prefixes.remove(cursor);
@@ -147,14 +172,16 @@ impl<'a, T: Table> Merge<'a, T> {
     /// Prefixes nearly always decide, and comparing only them needs no unpredictable branch.
     #[inline]
     fn choose(&mut self) {
-        let prefixes = self.prefixes.iter().copied();
-        let ranks = prefixes.clone().zip(0..).map(|(prefix, at)| u64::from(prefix) << 32 | at);
-        let least = ranks.min().unwrap_or(0);
+        let (mut least, mut second) = (u64::MAX, u64::MAX);
+        for (&prefix, at) in self.prefixes.iter().zip(0..) {
+            let rank = u64::from(prefix) << 32 | at;
+            (least, second) = (least.min(rank), second.min(least.max(rank)));
+        }
         self.least = least as u32 as usize;
-        self.tied = prefixes.filter(|&prefix| u64::from(prefix) == least >> 32).count() > 1;
+        self.tied = least >> 32 == second >> 32 && self.prefixes.len() > 1;
         if self.tied {
             let all = 0..self.cursors.len();
-            self.least = all.min_by_key(|&at| &self.cursors[at].key).expect("some are tied");
+            self.least = all.min_by_key(|&at| self.cursors[at].key()).expect("some are tied");
         }
     }
 }
