@@ -27,7 +27,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A node this far behind copies the log from a follower, to spare the leader.
 const FAR_BEHIND_SEGMENTS: u64 = 2;
 /// More would take memory bandwidth from anything else on the machine, and wait for the disk.
-const CHECK_THREADS_MAX: usize = 8;
+const CHECK_THREADS_MAX: usize = 16;
 
 pub struct Opened {
     pub writer: LogWriter,
