@@ -61,8 +61,8 @@ Nothing in the product sends SIGHUP, and it came about when the launching shell 
    cache, so it fills every few blocks. The limit stands, and that seed fails on that disk. Such a node also reports `follower`
    once it has what was committed at its start, which by then is long ago.
 
-The manual says that an idle leader that was just replaced can name an old head, at `pending` too. Fourteen pauses and partitions
-at 60 transactions a second did not show it, so that hole is reasoned and not seen.
+An idle leader that was just replaced could name an old head, at `pending` too. Fourteen pauses and partitions at 60 transactions
+a second did not show it. The simulation did, and [it is closed](load-balancer.md#the-leader-proves-that-it-leads).
 
 ## Planted bugs
 
@@ -78,6 +78,34 @@ Each is one run on five nodes, with seed 1.
 | `uncommitted-refusal` | 2 answers of "nonce too low" for a transaction that was then applied | Missed at 500 a second, caught at 3,000. A refusal that runs ahead of a block that does commit looks right from outside |
 
 Three of the six left five wrong answers or fewer, so a short run that passes is weak evidence against races like these.
+
+### Which of them the test command runs
+
+A test that misses its bug now and then would fail a sound change. So we counted, over several seeds, on 32 busy cores and on two:
+
+| Bug | Runs that caught it | Fewest wrong answers | In `scripts/test` |
+|---|---|---|---|
+| `receipt-before-fsync` | 10 of 10 | 20 | Yes |
+| `uncommitted-read` | 10 of 10 | 15 | Yes |
+| `vote-while-recovering` | 6 of 6 | 17 | Yes |
+| `serve-while-recovering`, by `kill` | 2 of 3 | 0 | No |
+| The same by `blackout`, where every node waits on an old head for the last to start | 8 of 8 | 13 | Yes |
+| `no-lease-check` | 7 of 8; on two cores, one wrong read and then none | 0 | No; `shuttle` covers the race |
+| `uncommitted-refusal` | 1 of 2 | 0 | No; the simulation covers it |
+
+None is deterministic. Each test tries up to eight seeds, and stops at the first catch.
+
+## Tests that failed now and then
+
+One test failed in CI and nowhere else. Looping the process tests six at a time on 32 busy cores, 87 runs, found nothing, and neither
+did two cores. Four loops at once on two cores found the rest in minutes. Most were the product's fault:
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A reopened devnet: "the store is already open" | We first blamed the leader's 2 s wait for a successor. That only set the scene: the folder's lock was dropped while the store stayed open until the process ended | The lock lasts as long as the process. A start waits for a holder that is stopping. The leader gives up once too few links are left to elect |
+| A node died of SIGTERM | The signal came between a restart's `exec` and its new handlers: the other half of finding 1 | The signals are blocked and never consumed, so they stay pending across `exec` |
+| A rolling restart refused four clients of five | Admission took the recent rate for the capacity. Under light load that allows a backlog of one or so, and a 250 ms pause counted as overload | A short queue is never overload, on the leader or in a gateway |
+| Replication's tests waited on a deposed leader | They assumed no election | They follow the leader |
 
 ## Not covered
 
