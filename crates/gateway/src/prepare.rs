@@ -19,7 +19,7 @@ use crate::Shared;
 use crate::faults::Spoiler;
 use crate::queue::Submission;
 use crate::undecided::{Prepared, Verdict};
-use crate::witnesses::Gathering;
+use crate::witnesses::{Effort, Gathering};
 
 /// How long after its submission a transaction goes on with whatever hint it has.
 const SPECULATION_TIME_MAX: Duration = Duration::from_millis(30);
@@ -139,11 +139,11 @@ impl Preparer {
             return self.prepared.push(prepared);
         }
         let forges = fault == Some(HintFault::Forged);
-        let wanted = rand::random_range(0..u8::MAX) < request.share;
-        let gathering = (request.bits > 0 && (wanted || forges))
+        let effort = if forges { Effort::AllReads } else { Effort::draw(request.share) };
+        let gathering = (request.bits > 0 && effort != Effort::None)
             .then(|| Gathering::new(request.bits, self.shared.disk.load()));
-        // A witness comes of a real read, and so does a lagging follower's mistake.
-        let reading = if gathering.is_some() || lagging.is_some() {
+        // A lagging follower's mistakes come of real reads.
+        let reading = if effort == Effort::AllReads || lagging.is_some() {
             Reading::REAL
         } else {
             self.stand_ins.reading(&transaction, at)

@@ -19,6 +19,27 @@ fn bucket_reads_max(load: f32) -> Option<usize> {
     }
 }
 
+/// Which of one transaction's cold keys get a witness.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effort {
+    None,
+    /// Those that the hint needs read anyway, which makes them the cheapest.
+    NeededReads,
+    /// Those with stand-ins too.
+    AllReads,
+}
+
+impl Effort {
+    /// The first half of the leader's `share` buys the cheap witnesses, and the second the rest.
+    pub fn draw(share: u8) -> Self {
+        match (2 * u16::from(share)).saturating_sub(rand::random_range(0..255)) {
+            0 => Self::None,
+            1..=255 => Self::NeededReads,
+            _ => Self::AllReads,
+        }
+    }
+}
+
 pub(crate) struct Gathering {
     bits: u8,
     bucket_reads_max: Option<usize>,

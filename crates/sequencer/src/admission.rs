@@ -47,6 +47,16 @@ pub(crate) enum Class {
     Patient,
 }
 
+/// Counts of the jobs that are not doubtful.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Flow {
+    /// Refused ones included.
+    pub offered: usize,
+    pub departed: usize,
+    /// Whether jobs queued throughout.
+    pub queued: bool,
+}
+
 struct Queues<J> {
     /// Each with the time at which it turns stale.
     ordinary: VecDeque<(Option<Instant>, J)>,
@@ -63,6 +73,7 @@ struct Queues<J> {
     period_departures: usize,
     /// Departures a second.
     rate: f64,
+    flow: Flow,
 }
 
 pub(crate) struct Admission<J> {
@@ -85,6 +96,7 @@ impl<J> Admission<J> {
             period_start: now,
             period_departures: 0,
             rate: 0.0,
+            flow: Flow::default(),
         };
         Self {
             queues: Mutex::new(queues),
@@ -96,6 +108,11 @@ impl<J> Admission<J> {
     /// Jobs that wait to be taken.
     pub fn waiting(&self) -> usize {
         self.waiting.load(Relaxed)
+    }
+
+    /// What has come and gone since the last call.
+    pub fn take_flow(&self) -> Flow {
+        std::mem::replace(&mut self.queues.lock().flow, Flow { queued: true, ..Flow::default() })
     }
 
     /// Suspends refusals while the backlog that a failover left behind drains.
@@ -119,6 +136,7 @@ impl<J> Admission<J> {
             queues.doubtful.front().is_some_and(|(since, _)| now > *since + DOUBTFUL_DELAY_MAX);
         let mut refused = Vec::new();
         for (class, job) in jobs {
+            queues.flow.offered += usize::from(class != Class::Doubtful);
             match class {
                 Class::Doubtful if doubtful_full => refused.push(job),
                 Class::Doubtful => queues.doubtful.push_back((now, job)),
@@ -158,8 +176,10 @@ impl<J> Admission<J> {
         let mut queues = self.queues.lock();
         queues.backlog -= count;
         queues.period_departures += count;
+        queues.flow.departed += count;
         if delay < STANDING_DELAY {
             queues.calm_at = now;
+            queues.flow.queued = false;
         }
         self.delay.set(delay);
     }

@@ -257,8 +257,8 @@ impl Driver {
         host.shared.rehearsing.store(now < self.rehearse_until, Relaxed);
         if now >= self.beacon_due {
             self.beacon_due = now + BEACON_INTERVAL;
-            let Shared { options, ledger, disk, .. } = &*host.shared;
-            let share = self.demand.steer(disk.load());
+            let Shared { options, ledger, disk, admission, .. } = &*host.shared;
+            let share = self.demand.steer(disk.load(), admission.take_flow());
             let witnesses = ledger.state().bucket_bits().map(|bits| WitnessRequest { bits, share });
             let witnesses = witnesses.unwrap_or_default();
             self.cluster.broadcast(Message::Open { term: options.term, witnesses });

@@ -10,16 +10,19 @@ use forewarn_types::{Hint, Key, Witness};
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 
+use crate::admission::Flow;
 use crate::executor::Packed;
 
 /// A witness costs both ends more CPU than the read that it saves, so the leader's own disk does
 /// as much as it comfortably can.
-const LOAD_WANTED: f32 = 0.85;
-/// At this load there is a queue, and no telling how far demand exceeds the disk.
+const LOAD_WANTED: f32 = 0.88;
+/// At this load there is a queue, and only its growth tells how far demand exceeds the disk.
 const LOAD_SATURATED: f32 = 0.95;
 const UNWITNESSED_MIN: f32 = 1.0 / 64.0;
-const SATURATED_FACTOR: f32 = 0.25;
+const FACTOR_MIN: f32 = 0.25;
 const GROWTH_MAX: f32 = 1.1;
+/// While jobs queue, a lull of the disk is more likely a hiccup elsewhere than the end of a burst.
+const QUEUED_GROWTH_MAX: f32 = 1.01;
 
 /// Time gives a follower one more try this often.
 const TRY_INTERVAL: Duration = Duration::from_millis(125);
@@ -41,11 +44,18 @@ impl Demand {
         Self { unwitnessed: 1.0 }
     }
 
-    /// Takes the disk's load, about ten times a second. Returns the share, in 255ths.
-    pub fn steer(&mut self, load: f32) -> u8 {
-        // The root damps it, since the load is an average over the last period.
-        let gentle = (LOAD_WANTED / load).sqrt().min(GROWTH_MAX);
-        let factor = if load < LOAD_SATURATED { gentle } else { SATURATED_FACTOR };
+    /// Takes the disk's load and the period's flow, about ten times a second. Returns the share, in
+    /// 255ths.
+    pub fn steer(&mut self, load: f32, flow: Flow) -> u8 {
+        let factor = if load < LOAD_SATURATED {
+            // The root damps it, since the load is an average over the last period.
+            let queued = flow.queued && flow.departed > 0;
+            (LOAD_WANTED / load).cbrt().min(if queued { QUEUED_GROWTH_MAX } else { GROWTH_MAX })
+        } else {
+            // Asking for more than is needed would trade a full disk for full processors.
+            let served = (flow.departed as f32 / flow.offered.max(1) as f32).min(1.0);
+            (served * LOAD_WANTED / load).max(FACTOR_MIN)
+        };
         self.unwitnessed = (self.unwitnessed * factor).clamp(UNWITNESSED_MIN, 1.0);
         ((1.0 - self.unwitnessed) * 255.0) as u8
     }
@@ -194,15 +204,23 @@ mod tests {
         // The loads seen while execution needs `needed` times what the disk can do.
         let mut run = |needed: f32| -> Vec<_> {
             let tick = |_| {
-                let load = (needed * (1.0 - f32::from(share) / 255.0)).min(1.0);
-                share = demand.steer(load);
+                let wanted = needed * (1.0 - f32::from(share) / 255.0);
+                let load = wanted.min(1.0);
+                let flow = Flow {
+                    offered: 1000,
+                    departed: (1000.0 / wanted.max(1.0)) as usize,
+                    queued: wanted > 1.0,
+                };
+                share = demand.steer(load, flow);
                 (load, share)
             };
             (0..100).map(tick).collect()
         };
         assert!(run(0.7).iter().all(|(_, share)| *share == 0));
+        let slightly_over = run(1.05);
+        assert!(slightly_over.iter().all(|(load, _)| *load > 0.8));
         let burst = run(4.0);
-        assert!(burst[2..].iter().all(|(load, _)| *load < 0.9));
+        assert!(burst[2..].iter().all(|(load, _)| *load < LOAD_SATURATED));
         assert!(burst[99].0 > 0.8);
         assert_eq!(run(0.0)[20].1, 0);
     }

@@ -56,7 +56,7 @@ impl Wire for Hint {
 pub struct WitnessRequest {
     /// The size of its buckets, as in [`crate::Bucket`]. Zero if it cannot check witnesses.
     pub bits: u8,
-    /// The share of hints that should carry them, in 255ths.
+    /// Roughly the share of its cold reads that they should spare it, in 255ths.
     pub share: u8,
 }
 
