@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::num::NonZero;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -169,18 +170,29 @@ impl WriteFile {
         self.pay(0, File::sync_data)
     }
 
-    /// Call it before reading unsynced writes. A direct read would otherwise block until its page
-    /// had been written out. It makes nothing durable.
+    /// Where reads are direct, moves what was written from the page cache to the device. Such a read
+    /// would otherwise block until its page had been written out. It makes nothing durable.
     pub fn write_back(&self) -> io::Result<()> {
+        if !self.disk.0.direct_reads {
+            return Ok(());
+        }
         let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
             | libc::SYNC_FILE_RANGE_WRITE
             | libc::SYNC_FILE_RANGE_WAIT_AFTER;
         // SAFETY: the call takes no memory, and the descriptor is open.
-        let write = || unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) };
-        if self.disk.0.direct_reads && write() != 0 {
+        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } != 0 {
             return Err(naming(&self.path)(io::Error::last_os_error()));
         }
+        self.uncache_before(i64::MAX as u64);
         Ok(())
+    }
+
+    /// Lets the kernel reuse the pages of synced writes, which is cheaper than finding fresh ones.
+    pub fn uncache_before(&self, offset: u64) {
+        if let Some(length) = NonZero::new(offset) {
+            // It is only advice.
+            let _ = rustix::fs::fadvise(&self.file, 0, Some(length), rustix::fs::Advice::DontNeed);
+        }
     }
 
     fn pay(&self, bytes: usize, work: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {

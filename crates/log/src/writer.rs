@@ -19,6 +19,10 @@ use crate::{Error, Result, TERM_FILE};
 const SEGMENT_ENTRIES_MAX: usize = 1 << 16;
 /// A larger buffer is freed after use.
 const BUFFER_BYTES_KEPT: usize = 4 << 20;
+/// The end of the log stays in the page cache, for a follower or an applier that lags a little. The
+/// rest leaves in steps so small that the write which pays for one is hardly slower.
+const CACHED_BYTES: u64 = 8 << 20;
+const UNCACHE_BYTES: u64 = 512 << 10;
 
 pub struct LogWriter {
     shared: Arc<Shared>,
@@ -73,6 +77,9 @@ impl LogWriter {
         let file = self.take_file()?;
         file.write_all_at(&self.buffer, start)?;
         file.sync()?;
+        if (start + self.buffer.len() as u64) / UNCACHE_BYTES > start / UNCACHE_BYTES {
+            file.uncache_before(start.saturating_sub(CACHED_BYTES));
+        }
         self.file = Some(file);
 
         let mut catalog = self.shared.catalog.write();

@@ -26,9 +26,9 @@ pub(crate) const INPUT_CHUNKS: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Write buffers, indexes, filters and merge buffers together. Only two things can exceed
-    /// it: a block larger than a write buffer, and the entries' indexes (a thousandth of the
-    /// state's size on disk) if they alone take over half.
+    /// Write buffers, indexes, filters and merge buffers together. Only three things can exceed
+    /// it: a block larger than a write buffer, the entries' indexes (a thousandth of the state's
+    /// size on disk) if they alone take over half, and under 4 MiB the merges' 80 KiB each.
     pub memory_bytes: usize,
     /// The size at which a merge starts a new file, and frees the input that it has passed.
     pub part_bytes: u64,

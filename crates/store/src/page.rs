@@ -192,6 +192,7 @@ impl PageWriter {
         self.chunk.clear();
         if self.written - self.synced >= SYNC_BYTES {
             self.file.sync()?;
+            self.file.write_back()?;
             self.synced = self.written;
         }
         Ok(())
