@@ -50,7 +50,7 @@ fault and passed, because it ran only `replay` afterwards.
 
 Only the last was built. The block is sealed by a node as it takes office, before its sequencer starts. Slipping it past a running
 sequencer could have put two blocks of one number in the log (reasoned). Not mended: reads just before the wrong block, and the
-witness sum of that key's bucket, which then fails to match and sends the leader to its disk.
+witness sum of that key's bucket, which then fails to match and sends the leader to its disk (reasoned).
 
 ## Replay in parallel
 

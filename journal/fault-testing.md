@@ -90,14 +90,14 @@ A test that misses its bug now and then would fail a sound change. So we counted
 | `vote-while-recovering` | 6 of 6 | 17 | Yes |
 | `serve-while-recovering`, by `kill` | 2 of 3 | 0 | No |
 | The same by `blackout`, where every node waits on an old head for the last to start | 8 of 8 | 13 | Yes |
-| `no-lease-check` | 7 of 8; on two cores, one wrong read and then none | 0 | No; `shuttle` covers the race |
+| `no-lease-check` | 7 of 8; the two runs on two cores had one wrong read and none | 0 | No; `shuttle` covers the race |
 | `uncommitted-refusal` | 1 of 2 | 0 | No; the simulation covers it |
 
 None is deterministic. Each test tries up to eight seeds, and stops at the first catch.
 
 ## Tests that failed now and then
 
-One test failed in CI and nowhere else. Looping the process tests six at a time on 32 busy cores, 87 runs, found nothing, and neither
+One test failed in CI and nowhere else. Looping the process tests six at a time on 32 busy cores, 84 runs, found nothing, and neither
 did two cores. Four loops at once on two cores found the rest in minutes. Most were the product's fault:
 
 | Failure | Cause | Fix |
