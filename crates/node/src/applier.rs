@@ -105,7 +105,6 @@ fn lead(node: &Node, replica: &Replica, term: u64) -> anyhow::Result<()> {
         term,
         warming: node.config.warming,
         warmers: workers(&node.config),
-        raise_priority: forewarn_peers::raise_thread_priority,
     };
     let cluster = Arc::new(Term { term, router: router.clone(), replication: replication.clone() });
     let tip = patiently(replica, || ledger.tip())?;

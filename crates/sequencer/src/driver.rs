@@ -17,7 +17,7 @@ use forewarn_disk::Priority;
 use forewarn_evm::{Rehearsal, Unavailable};
 use forewarn_speculation::Call;
 use forewarn_state::Use;
-use forewarn_types::{Key, Refusal, Value, Warming, WitnessRequest, prefetch};
+use forewarn_types::{Key, Refusal, Value, Warming, WitnessRequest, prefetch, set_niceness};
 use metrics::{Counter, Gauge, counter, gauge};
 
 use crate::admission::Class;
@@ -32,6 +32,8 @@ use crate::warmer::Ready;
 use crate::witnesses::Demand;
 use crate::{Cluster, Shared};
 
+/// On a busy leader the executor would otherwise spend a quarter of its time waiting for a core.
+const EXECUTOR_NICENESS: i32 = -10;
 /// The least time between blocks. Every block costs each node a write, an fsync and several
 /// wake-ups, whatever it holds. After a quiet spell a block is cut at once.
 const BLOCK_INTERVAL: Duration = Duration::from_millis(3);
@@ -80,7 +82,7 @@ pub(crate) fn start(
     head: Arc<Block>,
 ) -> std::io::Result<()> {
     let run = move || {
-        (shared.options.raise_priority)();
+        set_niceness(EXECUTOR_NICENESS);
         let now = Instant::now();
         let driver = Driver {
             executor: Executor::new(
@@ -258,9 +260,11 @@ impl Driver {
         if now >= self.beacon_due {
             self.beacon_due = now + BEACON_INTERVAL;
             let Shared { options, ledger, disk, admission, .. } = &*host.shared;
-            let share = self.demand.steer(disk.load(), admission.take_flow());
-            let witnesses = ledger.state().bucket_bits().map(|bits| WitnessRequest { bits, share });
-            let witnesses = witnesses.unwrap_or_default();
+            let flow = admission.take_flow();
+            // Steering while witnesses cannot be checked would only wind the demand up.
+            let witnesses = ledger.state().bucket_bits().map_or_else(Default::default, |bits| {
+                WitnessRequest { bits, share: self.demand.steer(disk.load(), flow) }
+            });
             self.cluster.broadcast(Message::Open { term: options.term, witnesses });
         }
     }
