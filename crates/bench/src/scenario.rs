@@ -84,7 +84,8 @@ impl Scenario {
             }
             Self::Saturated => {
                 // Witnesses would lift the ceiling that this is meant to hit.
-                let flags = "--seconds 20 --series --devnet=--witness-share=0";
+                // Caches and recent blocks take 25 s to fill, and memory is judged from halfway.
+                let flags = "--seconds 60 --series --devnet=--witness-share=0";
                 // A batch is answered whole, which would hide how soon a refusal comes.
                 add("heavy", &format!("{SATURATED_HEAVY} --batch 1 {flags}"), "hints self off");
                 add("pay", &format!("{SATURATED_PAY} {flags}"), "hints self off");
