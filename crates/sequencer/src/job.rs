@@ -14,7 +14,7 @@ use metrics::{Counter, counter};
 use crate::admission::Class;
 use crate::outlet::Route;
 use crate::protocol::Forwarded;
-use crate::trust::{Claim, Trust};
+use crate::trust::{Claim, PROBATION_SAMPLE, Trust};
 use crate::witnesses::{Queued, Tries};
 
 /// Everything in the pipeline together, from admission to the verdict. Ordinary transactions may
@@ -28,7 +28,8 @@ pub(crate) struct Follower {
     pub trust: Trust,
     pub tries: Tries,
     /// Hints that were not finished when their transaction had to go.
-    pub late: Counter,
+    late: Counter,
+    distrusted_hints: AtomicUsize,
 }
 
 impl Follower {
@@ -38,6 +39,19 @@ impl Follower {
             trust: Trust::new(&name),
             tries: Tries::new(&name, Instant::now()),
             late: counter!("forewarn_hints_late_total", "follower" => name),
+            distrusted_hints: AtomicUsize::new(0),
+        }
+    }
+
+    /// Empties a hint that will not be looked at. A flood's keys would otherwise take the
+    /// pipeline's bytes, and get other followers' transactions refused.
+    pub fn screen(&self, hint: &mut Hint) {
+        if !hint.complete {
+            self.late.increment(1);
+        }
+        let count = || self.distrusted_hints.fetch_add(1, Ordering::Relaxed);
+        if !self.trust.is_trusted() && !count().is_multiple_of(PROBATION_SAMPLE) {
+            (hint.keys, hint.complete) = (Vec::new(), false);
         }
     }
 }
@@ -146,5 +160,30 @@ impl Job {
             pins: Vec::new(),
         };
         Ok(Self { raw, hint, witnesses, notes: Box::new(notes) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::Address;
+    use forewarn_types::Key;
+
+    use super::*;
+
+    #[test]
+    fn only_a_sample_of_a_distrusted_followers_hints_wait_in_the_pipeline() {
+        let (follower, key) = (Follower::new(3), Key::Account(Address::ZERO));
+        let kept = || {
+            let is_kept = |_: &usize| {
+                let mut hint = Hint { keys: vec![key], complete: true, ..Hint::default() };
+                follower.screen(&mut hint);
+                assert_eq!(hint.complete, !hint.keys.is_empty());
+                hint.complete
+            };
+            (0..80).filter(is_kept).count()
+        };
+        assert_eq!(kept(), 80);
+        follower.trust.settle(&[follower.trust.claim(Call::default(), 0, key, true)], &[]);
+        assert_eq!(kept(), 80 / PROBATION_SAMPLE);
     }
 }

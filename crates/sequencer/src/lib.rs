@@ -178,11 +178,14 @@ impl Sequencer {
         if is_new && transactions.iter().any(|forwarded| forwarded.patient) {
             self.shared.admission.grant_grace(now);
         }
-        let heeds_hints =
-            self.shared.options.warming == Warming::Hints && origin.follower.trust.is_trusted();
+        let uses_hints = self.shared.options.warming == Warming::Hints;
+        let heeds_hints = uses_hints && origin.follower.trust.is_trusted();
         let mut refused = Vec::new();
         let mut jobs = Vec::with_capacity(transactions.len());
-        for forwarded in transactions {
+        for mut forwarded in transactions {
+            if uses_hints {
+                origin.follower.screen(&mut forwarded.hint);
+            }
             let class = match &forwarded {
                 Forwarded { patient: true, .. } => Class::Patient,
                 Forwarded { hint, .. } if hint.unfunded && heeds_hints => Class::Doubtful,

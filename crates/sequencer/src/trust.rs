@@ -17,6 +17,9 @@ use metrics::{Counter, counter};
 const SITES: usize = 2048;
 /// Sites of one call. Later keys share the last.
 const ORDINALS: usize = 48;
+/// One in this many hints from a distrusted follower is scored, and as many of the calls whose
+/// rehearsals tend to fall are rehearsed.
+pub(crate) const PROBATION_SAMPLE: usize = 8;
 
 /// Ordinal 0 of every call is taken by its score for completeness.
 fn site(call: Call, ordinal: usize) -> usize {

@@ -3,8 +3,6 @@
 //! The hinted keys are read all at once. Where the hint is missing, partial or distrusted, the
 //! warmer then speculates for itself, one cold read after another. Nothing here is a result.
 
-use std::cell::Cell;
-
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -25,6 +23,7 @@ use crate::executor::{Candidate, Packed};
 use crate::fetch::fetch_all;
 use crate::job::{Job, Notes};
 use crate::protocol::Reply;
+use crate::trust::PROBATION_SAMPLE;
 
 /// Jobs between admission's queue and the executor. It covers 100,000 a second that each wait
 /// 20 ms for the disk.
@@ -39,9 +38,6 @@ const DISK_BACKLOG_MAX: Duration = Duration::from_millis(3);
 /// Cold keys read for one hint, and again for one speculation. A transaction that needs more turns
 /// out wide, and waits its turn.
 const COLD_KEYS_MAX: usize = 32;
-/// One in this many hints from a distrusted follower is scored, and as many of the calls whose
-/// rehearsals tend to fall are rehearsed.
-const PROBATION_SAMPLE: usize = 8;
 
 /// Speculations on one warmer beyond which it takes no wide transaction.
 const WIDE_PARKED_MAX: usize = 8;
@@ -105,7 +101,6 @@ pub(crate) struct Warmer {
     /// Candidates whose hinted keys are in, and that need speculating or rehearsing.
     hinted: Arc<Mutex<Vec<Ready>>>,
     hinted_expected: usize,
-    distrusted_hints: Cell<usize>,
 }
 
 impl Warmer {
@@ -118,7 +113,6 @@ impl Warmer {
             unpromising_calls: 0,
             hinted: Arc::default(),
             hinted_expected: 0,
-            distrusted_hints: Cell::new(0),
             shared,
         }
     }
@@ -172,17 +166,6 @@ impl Warmer {
         let Notes { charge, hinted, hint_on_trial, .. } = &mut *candidate.notes;
         let follower = &charge.origin.follower;
         let trusted = follower.trust.is_trusted();
-        if !hint.complete {
-            follower.late.increment(1);
-        }
-        if !trusted
-            && !self
-                .distrusted_hints
-                .replace(self.distrusted_hints.get() + 1)
-                .is_multiple_of(PROBATION_SAMPLE)
-        {
-            return false;
-        }
         let state = self.shared.ledger.state();
         for (ordinal, key) in hint.keys.iter().enumerate().filter(|(_, key)| **key != sender) {
             if hinted.len() == COLD_KEYS_MAX {

@@ -7,7 +7,7 @@ use foldhash::fast::FixedState;
 use forewarn_types::Transaction;
 
 /// A kind of call: the contract and the function. Two kinds may collide, which costs only time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Call(pub u64);
 
 impl Call {
