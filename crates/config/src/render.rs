@@ -94,7 +94,7 @@ impl Display for Upkeep {
         write!(
             out,
             r#"[upkeep]
-# The most copied in a second, from a peer in a rejoin or a repair, or to the archive.
+# The most copied in a second, from each peer in a rejoin or a repair, or to the archive.
 copy_rate = "{copy_rate}"
 # Read each second only to find damage, which is then repaired from peers. "0B" turns it off.
 scrub_rate = "{scrub_rate}"

@@ -83,7 +83,7 @@ pub enum LogFormat {
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Upkeep {
-    /// Bytes a second, from a peer or to the archive.
+    /// Bytes a second, from each peer or to the archive.
     pub copy_rate: ByteSize,
     /// Bytes a second read only to find damage. Zero turns that off.
     pub scrub_rate: ByteSize,

@@ -1,7 +1,7 @@
 //! One microbenchmark for Forewarn's store and for RocksDB. See journal/storage-engine.md.
 //!
 //! ```text
-//! storage-engine ours|ours-small|rocksdb-ingest|rocksdb-memtable DIR SLOTS SECONDS
+//! storage-engine ours|ours-small|ours-steady|rocksdb-ingest|rocksdb-memtable DIR SLOTS SECONDS
 //! ```
 //!
 //! `DIR` must not exist, and is removed afterwards. RocksDB needs `--features rocksdb`.
@@ -225,17 +225,46 @@ fn run<E: Engine>(dir: &Path, slots: u64, seconds: u64) {
     gets("direct get, after writes", &E::open(dir, true), 4, GETS / 10);
 }
 
+/// Writes 70,000 keys a second, with gets among them. On 40 million slots and 8 MiB, as much of the
+/// state is written during one rewrite as at Quillmark's size.
+fn steady<E: Engine>(dir: &Path, slots: u64, seconds: u64) {
+    const WRITES: u64 = 175;
+    const BLOCK_GETS: u64 = 10;
+    E::load(dir, slots);
+    let (mut engine, start) = (E::open(dir, false), Instant::now());
+    let own_reads = || own("../thread-self/io", "syscr:");
+    let (blocks, mut each_second, mut before) = (seconds * BLOCKS_A_SECOND, vec![], own_reads());
+    measure("write", blocks * WRITES, || {
+        for block in 1..=blocks {
+            let due = start + Duration::from_micros(block * 1_000_000 / BLOCKS_A_SECOND);
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            let write =
+                |it: u64| Write { key: key(mix(!it) % slots), old: Value::Absent, new: value(it) };
+            let writes: Vec<_> = (block * WRITES..(block + 1) * WRITES).map(write).collect();
+            engine.apply(block, &writes, &[]);
+            (0..BLOCK_GETS).for_each(|it| drop(engine.get(&key(mix(block << 8 | it) % slots))));
+            if block % BLOCKS_A_SECOND == 0 {
+                let reads = own_reads() - before;
+                each_second.push(reads / (BLOCKS_A_SECOND * BLOCK_GETS) as f64);
+                before = own_reads();
+            }
+        }
+    });
+    let mean = each_second.iter().sum::<f64>() / seconds as f64;
+    let worst = each_second.into_iter().fold(0.0, f64::max);
+    println!("  reads a get: {mean:.3}, and {worst:.3} in the worst second");
+}
+
 fn main() {
     let arguments: Vec<String> = std::env::args().collect();
     let [_, engine, dir, slots, seconds] = &arguments[..] else {
-        panic!(
-            "usage: storage-engine ours|ours-small|rocksdb-ingest|rocksdb-memtable DIR SLOTS SECONDS"
-        );
+        panic!("usage: storage-engine ENGINE DIR SLOTS SECONDS");
     };
     let run = match engine.as_str() {
         "ours" => run::<ours::Ours<340>>,
         // So little memory that a short run outgrows the filters, as a long history would.
         "ours-small" => run::<ours::Ours<8>>,
+        "ours-steady" => steady::<ours::Ours<8>>,
         #[cfg(feature = "rocksdb")]
         "rocksdb-ingest" => run::<rocksdb::Rocks<true>>,
         #[cfg(feature = "rocksdb")]
