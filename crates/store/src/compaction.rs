@@ -174,11 +174,11 @@ impl Job {
 
     fn run(self, shared: &Shared) -> Result<()> {
         // Every node starts a large merge at about the same block, and it can wait for a lull.
-        if self.bytes() > 2 * shared.options.buffer_bytes() as u64 {
+        if self.bytes() > 2 * shared.budget.buffer_bytes() as u64 {
             set_niceness(LARGE_MERGE_NICENESS);
         }
         shared.save_if_overdue()?;
-        let chunks = (INPUT_CHUNKS + 1) * shared.options.chunk_bytes();
+        let chunks = (INPUT_CHUNKS + 1) * shared.budget.chunk_bytes();
         shared.using(chunks, || {
             if self.table == Entries::NUMBER {
                 // Below the oldest run there is nothing to hide, and nowhere else to look.
@@ -198,20 +198,19 @@ impl Job {
         filtered: bool,
         keep: impl Fn(&T::Key, &[u8]) -> bool,
     ) -> Result<()> {
-        let (options, bytes) = (&shared.options, self.bytes());
+        let (budget, bytes) = (&shared.budget, self.bytes());
         let Self { output, inputs, .. } = self;
-        let part_bytes = options.merged_part_bytes().max(bytes / RUN_PARTS_MAX);
+        let part_bytes = budget.merged_part_bytes().max(bytes / RUN_PARTS_MAX);
         let parts = inputs.iter().flat_map(|run| &run.parts);
         let keys: u64 = parts.map(|part| part.summary.filtered_keys).sum();
         // No filter is built that memory could not keep.
-        let room = options.filter_bytes(index_bytes(&shared.version().tables))[T::NUMBER];
+        let room = budget.filter_bytes(index_bytes(&shared.version().tables))[T::NUMBER];
         let plan = shared.plan(bytes, (filtered && Filter::could_fit(keys, room)).then_some(keys));
         let blocks = inputs.iter().map(|run| run.blocks.clone());
         let blocks = blocks.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()));
         let blocks = blocks.expect("a merge has inputs");
 
-        let mut merge =
-            Merge::<T>::new(&shared.disk, &inputs, ALL_PREFIXES, options.chunk_bytes())?;
+        let mut merge = Merge::<T>::new(&shared.disk, &inputs, ALL_PREFIXES, budget.chunk_bytes())?;
         let inputs: Vec<u64> = inputs.into_iter().map(|run| run.id).collect();
         loop {
             let mut writer = PartWriter::<T>::new(plan, rand::random());

@@ -1,9 +1,11 @@
 //! The store's limits, and how its memory is shared out.
 //!
+//! The indexes come first. Of what they leave when the store opens:
+//!
 //! ```text
 //! 1/2   the chunks that merges read and write; in what is left, three write buffers (one active,
 //!       two waiting for the disk) and the sorting of a flush
-//! 1/2   indexes, then filters in what is left
+//! 1/2   the indexes' growth, then filters in what is left
 //! ```
 
 use crate::page::BLOCK_BYTES;
@@ -28,7 +30,7 @@ pub(crate) const INPUT_CHUNKS: usize = 4;
 pub struct Options {
     /// Write buffers, indexes, filters and merge buffers together. Only three things can exceed
     /// it: a block larger than a write buffer, the entries' indexes (a thousandth of the state's
-    /// size on disk) if they alone take over half, and under 4 MiB the merges' 80 KiB each.
+    /// size on disk) if they alone take over three quarters, and under 4 MiB the merges' 80 KiB each.
     pub memory_bytes: usize,
     /// The size at which a merge starts a new file, and frees the input that it has passed.
     pub part_bytes: u64,
@@ -40,33 +42,46 @@ impl Default for Options {
     }
 }
 
-impl Options {
-    pub(crate) fn buffer_bytes(&self) -> usize {
+/// The shares of [`Options::memory_bytes`].
+pub(crate) struct Budget {
+    options: Options,
+    /// For buffers and chunks.
+    writing_bytes: usize,
+}
+
+impl Budget {
+    pub fn new(options: Options, index_bytes: u64) -> Self {
+        let index_bytes = (index_bytes as usize).min(options.memory_bytes / 2);
+        Self { writing_bytes: (options.memory_bytes - index_bytes) / 2, options }
+    }
+
+    pub fn buffer_bytes(&self) -> usize {
         let chunks = 2 * MERGES_MAX * (INPUT_CHUNKS + 1) * self.chunk_bytes();
-        let room = self.memory_bytes / 2 - chunks.min(self.memory_bytes / 6);
+        let room = self.writing_bytes - chunks.min(self.writing_bytes / 3);
         // Sorting takes two fifths of a buffer.
         (room * 5 / (5 * (1 + FROZEN_MAX) + 2)).clamp(BLOCK_BYTES, BUFFER_BYTES_MAX)
     }
 
     /// The size of a sequential read or write.
-    pub(crate) fn chunk_bytes(&self) -> usize {
-        (self.memory_bytes / 256 / BLOCK_BYTES).clamp(4, 128) * BLOCK_BYTES
+    pub fn chunk_bytes(&self) -> usize {
+        (self.writing_bytes / 128 / BLOCK_BYTES).clamp(4, 128) * BLOCK_BYTES
     }
 
     /// The least size of a large merge's parts. A part's filter is built whole, so it must be small
     /// beside memory.
-    pub(crate) fn merged_part_bytes(&self) -> u64 {
-        self.part_bytes.min(self.memory_bytes.max(16 << 20) as u64)
+    pub fn merged_part_bytes(&self) -> u64 {
+        self.options.part_bytes.min(self.options.memory_bytes.max(16 << 20) as u64)
     }
 
     /// The index that one run of postings may keep in memory. The rest of it stays on disk.
-    pub(crate) fn postings_index_bytes(&self) -> u64 {
-        (self.memory_bytes / 128) as u64
+    pub fn postings_index_bytes(&self) -> u64 {
+        (self.options.memory_bytes / 128) as u64
     }
 
     /// Room for each table's filters. Entries get most, as their reads are on a payment's path.
-    pub(crate) fn filter_bytes(&self, index_bytes: u64) -> [u64; 2] {
-        let spare = (self.memory_bytes as u64 / 2).saturating_sub(index_bytes);
+    pub fn filter_bytes(&self, index_bytes: u64) -> [u64; 2] {
+        let spare =
+            ((self.options.memory_bytes - self.writing_bytes) as u64).saturating_sub(index_bytes);
         [spare / 4 * 3, spare / 4]
     }
 }

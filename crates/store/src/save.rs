@@ -119,7 +119,7 @@ impl Shared {
         let entries = self.version().flushed.index.saturating_sub(self.progress.lock().saved.index);
         let unsaved = self.unsaved.lock();
         let is_overdue = unsaved.is_failing
-            || unsaved.flushes * self.options.buffer_bytes() > BUFFER_BYTES_MAX
+            || unsaved.flushes * self.budget.buffer_bytes() > BUFFER_BYTES_MAX
             || entries > BUFFER_APPLIES_MAX as u64;
         drop(unsaved);
         if is_overdue { self.save() } else { Ok(()) }

@@ -18,10 +18,11 @@ use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::buffer::Buffer;
 use crate::entries::Entries;
+use crate::options::Budget;
 use crate::run::{Part, Plan, Run, Tables};
 use crate::save::{Saved, Unsaved};
 use crate::table::{NAMES, Table};
-use crate::{Error, Options, Result, Salt, filter};
+use crate::{Error, Result, Salt, filter};
 
 #[derive(Clone)]
 pub struct Version {
@@ -79,7 +80,7 @@ pub type Fault = Arc<dyn Fn(&'static str) -> Result<()> + Send + Sync>;
 pub struct Shared {
     pub dir: PathBuf,
     pub disk: Disk,
-    pub options: Options,
+    pub budget: Budget,
     pub salt: Salt,
     pub version: RwLock<Arc<Version>>,
     /// Held while the manifest is replaced, and while its parts must stay in the folder.
@@ -155,9 +156,9 @@ impl Shared {
         Plan {
             disk: &self.disk,
             dir: &self.dir,
-            chunk_bytes: self.options.chunk_bytes(),
+            chunk_bytes: self.budget.chunk_bytes(),
             run_bytes,
-            index_bytes: self.options.postings_index_bytes(),
+            index_bytes: self.budget.postings_index_bytes(),
             filtered_keys,
         }
     }
@@ -170,7 +171,7 @@ impl Shared {
         let mut tables = before.tables.clone();
         change(&mut tables);
         tables.iter_mut().for_each(|runs| runs.retain(|run| !run.parts.is_empty()));
-        filter::fit(&self.disk, &self.options, &mut tables)
+        filter::fit(&self.disk, &self.budget, &mut tables)
             .inspect_err(|_| self.remove(parts_only_in(&tables, &before.tables)))?;
 
         report(&tables);

@@ -46,7 +46,7 @@ impl Snapshot {
     ) -> Result<Vec<S>> {
         let (shared, runs) = (&self.shared, &self.tables[Entries::NUMBER]);
         let bits = (runs.iter().map(Run::bytes).sum::<u64>() / TASK_BYTES).max(1).ilog2();
-        let chunk_bytes = shared.options.chunk_bytes().max(SCAN_CHUNK_BYTES_MIN);
+        let chunk_bytes = shared.budget.chunk_bytes().max(SCAN_CHUNK_BYTES_MIN);
         let scanned = workers::share(threads, 1 << bits, |tally, task| {
             let prefixes = prefix_range(task as u64, bits);
             let mut merge = Merge::<Entries>::new(&shared.disk, runs, prefixes, chunk_bytes)?;
@@ -72,7 +72,7 @@ impl Snapshot {
         let (shared, runs) = (&self.shared, &self.tables[Postings::NUMBER]);
         let parts = runs.iter().flat_map(|run| run.parts.iter().map(move |part| (run, part)));
         let parts: Vec<_> = parts.collect();
-        let chunk_bytes = shared.options.chunk_bytes();
+        let chunk_bytes = shared.budget.chunk_bytes();
         let scanned = workers::share(threads, parts.len(), |tally, task| {
             let (run, prefixes) = (slice::from_ref(parts[task].0), parts[task].1.prefixes());
             let mut merge = Merge::<Postings>::new(&shared.disk, run, prefixes, chunk_bytes)?;
@@ -98,7 +98,7 @@ impl Snapshot {
         let checked = workers::share(threads, spans.len(), |(): &mut (), task| {
             let (part, span) = &spans[task];
             let mut pages = PageReader::new(span.clone());
-            while pages.advance(&shared.disk, part.file(), shared.options.chunk_bytes())? {}
+            while pages.advance(&shared.disk, part.file(), shared.budget.chunk_bytes())? {}
             Ok(())
         });
         checked.map(drop).map_err(|error| shared.noticed(error))

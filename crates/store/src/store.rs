@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::buffer::{Batch, Buffer};
 use crate::entries::Entries;
 use crate::manifest::Manifest;
-use crate::options::{BUFFER_APPLIES_MAX, FROZEN_MAX};
+use crate::options::{BUFFER_APPLIES_MAX, Budget, FROZEN_MAX};
 use crate::run::{Part, Run, Tables};
 use crate::save::{Saved, Unsaved};
 use crate::shared::{Progress, Shared, Version, index_bytes, parts, report};
@@ -61,7 +61,8 @@ impl Store {
                 tables[table].push(Run { id, blocks, parts: parts.collect::<Result<_>>()? });
             }
         }
-        filter::load(&disk, &options, &mut tables)?;
+        let budget = Budget::new(options, index_bytes(&tables));
+        filter::load(&disk, &budget, &mut tables)?;
         // A process that died may have left this manifest unsynced, and the one before it needs
         // what is garbage to this one.
         disk.sync_dir(dir)?;
@@ -69,12 +70,12 @@ impl Store {
         report(&tables);
 
         let (batch, flushed) = (Batch::default(), manifest.position);
-        let active = Arc::new(Buffer::new(&options, &batch, 0));
+        let active = Arc::new(Buffer::new(&budget, &batch, 0));
         let version = Version { active: active.clone(), frozen: Vec::new(), flushed, tables };
         let shared = Arc::new(Shared {
             dir: dir.into(),
             disk,
-            options,
+            budget,
             salt: manifest.salt,
             version: Arc::new(version).into(),
             spare: Default::default(),
@@ -233,7 +234,7 @@ impl Store {
         let mut spare = shared.spare.lock().take().and_then(Arc::into_inner);
         spare.iter_mut().for_each(Buffer::clear);
         let spare = spare.filter(|it| it.has_room(&applier.batch, postings));
-        let fresh = || Buffer::new(&shared.options, &applier.batch, postings);
+        let fresh = || Buffer::new(&shared.budget, &applier.batch, postings);
         applier.active = spare.unwrap_or_else(fresh).into();
         applier.applies = 0;
         let position = self.position();

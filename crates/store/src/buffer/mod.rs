@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicU32;
 pub use entries::{Batch, EntryBuffer};
 pub use postings::PostingBuffer;
 
-use crate::Options;
+use crate::options::Budget;
 
 pub struct Buffer {
     pub entries: EntryBuffer,
@@ -21,9 +21,9 @@ pub struct Buffer {
 
 impl Buffer {
     /// A buffer with room for this block at least.
-    pub fn new(options: &Options, batch: &Batch, postings: usize) -> Self {
+    pub fn new(budget: &Budget, batch: &Batch, postings: usize) -> Self {
         // Every node applies the same blocks, so equal buffers would make all flush at once.
-        let bytes = rand::random_range(options.buffer_bytes() / 4 * 3..=options.buffer_bytes());
+        let bytes = rand::random_range(budget.buffer_bytes() / 4 * 3..=budget.buffer_bytes());
         Self {
             entries: EntryBuffer::new((bytes / 2).max(batch.bytes())),
             postings: PostingBuffer::new((bytes * 2 / 5 / postings::POSTING_BYTES).max(postings)),

@@ -13,11 +13,12 @@ use forewarn_disk::Disk;
 
 use self::thin::Thin;
 pub use self::whole::Whole;
+use crate::Result;
+use crate::options::Budget;
 use crate::page::length;
 use crate::run::{Part, Run, Tables};
 use crate::shared::index_bytes;
 use crate::table::Prefixes;
-use crate::{Options, Result};
 
 /// 2^64 divided by the golden ratio.
 pub const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -103,24 +104,24 @@ pub fn vain_reads(runs: &[Run]) -> f64 {
 }
 
 /// Gives a store's parts their filters, as it opens.
-pub fn load(disk: &Disk, options: &Options, tables: &mut Tables) -> Result<()> {
+pub fn load(disk: &Disk, budget: &Budget, tables: &mut Tables) -> Result<()> {
     let stored = |part: &Part| if part.summary.filter_page().is_empty() { NO_FILTER } else { 0 };
-    share_room(disk, options, tables, stored)
+    share_room(disk, budget, tables, stored)
 }
 
 /// Lowers grades until the filters fit. None is ever raised: that would read a filter again for
 /// every small change in the runs, and a merge soon replaces the part anyway.
-pub fn fit(disk: &Disk, options: &Options, tables: &mut Tables) -> Result<()> {
-    share_room(disk, options, tables, grade)
+pub fn fit(disk: &Disk, budget: &Budget, tables: &mut Tables) -> Result<()> {
+    share_room(disk, budget, tables, grade)
 }
 
 fn share_room(
     disk: &Disk,
-    options: &Options,
+    budget: &Budget,
     tables: &mut Tables,
     best: impl Fn(&Part) -> usize,
 ) -> Result<()> {
-    let rooms = options.filter_bytes(index_bytes(tables));
+    let rooms = budget.filter_bytes(index_bytes(tables));
     for (runs, room) in tables.iter_mut().zip(rooms) {
         let parts = runs.iter_mut().flat_map(|run| &mut run.parts);
         let mut parts: Vec<_> = parts.map(|part| (best(part), part)).collect();

@@ -102,7 +102,7 @@ fn a_cold_key_costs_little_more_once_whole_filters_no_longer_fit() {
         Checkpoint::link(dir.path(), &dir.path().join(other)).unwrap();
     }
 
-    // Whole filters for these would take all of the filters' room, and half as much again.
+    // Whole filters for these would take about half as much again as the filters' room.
     let (store, written) = (reads.open(dir.path(), MEMORY_BYTES), 50_000);
     for block in 0..written / 100 {
         let keys = (block * 100..block * 100 + 100).map(|of| field(of, 0));
