@@ -44,6 +44,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | Storage | Decision |
 |---|---|
 | [storage-engine](storage-engine.md) | Immutable hash-sorted runs, not RocksDB |
+| [small-store](small-store.md) | Flushes that do not sync, and filters that thin out, for a store short of memory |
 | [coherence](coherence.md) | A lease for each key, so that no fill is stale |
 | [eviction](eviction.md) | S3-FIFO that a flood of hints cannot steer |
 | [memory](memory.md) | mimalloc on small pages, and what a node takes beyond its cache |

@@ -32,6 +32,22 @@ it makes keys), in µs a payment on one node, side by side:
 
 That is about 12%, and the ranges overlap. Sorting alone went from 480 samples to under 200.
 
+## A second pass, on a quiet machine
+
+At 60,000 a second on 20.8 GB, each node spent 6.1 µs a payment in the applier, 4.2 in merges, 1.1 in flushes and 0.8 in the log
+writer. **One instruction was 27% of the applier:** the prefetch of a witness sum, at 330 ns each. The table is 128 MiB on small
+pages, and a follower never reads it, so every visit also missed on the page tables. Hashing between the prefetches kept them from
+overlapping. The table is now on huge pages, and is prefetched 32 at a time (0fd7450). Our first guess, from the symbol's name, was
+the cache's locks; only the disassembly showed otherwise. The gain was not measured on 20.8 GB. With the whole heap on huge pages,
+that function had fallen from 2,733 samples to 1,205.
+
+Merges now decode 64 records at a time, and entries are encoded in place (9162eac). In `write_cost` that took merges from 9,492
+samples to 8,266, and flushes from 5,716 to 6,012. Its total, in three alternating runs, went from 2.31-2.41 µs to 2.22-2.38, so it is
+close to the noise. A third of a merge is the kernel.
+
+Afterwards, at 85,000 a second on 0.8 GB, a node spent 5.3 µs in the applier, 2.1 in merges, 1.0 in flushes and 0.8 in the log writer,
+and no function had over 11% of the applier.
+
 ## Wrong guesses
 
 - **That prefetching would hide the cache's misses.** It did with huge pages. The heap then moved to small ones

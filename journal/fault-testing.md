@@ -55,11 +55,14 @@ Nothing in the product sends SIGHUP, and it came about when the launching shell 
    store had flushed, and one was emptied. Donors serve only entries that they have applied, which was none, so the emptied node
    never got a log, and the election that needs every member never ended. Donors now always give the first entry, which cannot
    change. The rejoin tests had missed it because their tiny caches flush early. Every new cluster with a large cache was exposed.
-4. **With a 256 KiB cache on a busy disk, catching up takes minutes.** Not fixed. A node rolled back to the genesis took 112 s for
+4. **With a 256 KiB cache on a busy disk, catching up took minutes.** A node rolled back to the genesis took 112 s for
    25,000 blocks, against the run's limit of 90. We first blamed `--fill-delay`, which also delayed compaction's reads. Sparing those
    did not cure it. Stacks showed the applier waiting for flushes, and the flusher in `fdatasync`: the write buffer is a share of the
-   cache, so it fills every few blocks. The limit stands, and that seed fails on that disk. Such a node also reports `follower`
-   once it has what was committed at its start, which by then is long ago.
+   cache, so it fills every few blocks. Such a node also reported `follower` once it had what was committed at its start,
+   which by then was long ago. [Flushes no longer sync](small-store.md), and a node is recovering until its applier is within 32
+   entries of the commit. The run, unchanged, then held both times that it was made: `forewarn bench --faults 52 --seed 3 --cache
+   256KiB --devnet=--fill-delay=5ms`, on six vCPUs and the real disk, the second time beside four processes that wrote and synced
+   without end. They applied 117,818 and 99,022 transactions, fewer than the runs that failed, with longest pauses of 5.3 and 4.4 s.
 
 An idle leader that was just replaced could name an old head, at `pending` too. Fourteen pauses and partitions at 60 transactions
 a second did not show it. The simulation did, and [it is closed](load-balancer.md#the-leader-proves-that-it-leads).

@@ -52,7 +52,11 @@ With the small cache, nodes were still gaining up to 2 MiB a second at the end. 
 objects on the API and gateway threads, and from the applier. That fits queues that reach new peaks and leave the heap
 fragmented, but a leak has not been ruled out, and no run was longer than two minutes.
 
-## The store's idle share
+## A longer run
 
-The store's third of the cache is mostly unused at first. Lending it to the entries was not built: their tables are
-sized once and never shrink, so the memory could not be given back as filters and indexes grow into it.
+In a ten-minute soak with a 512 MiB cache, the leader rose from 790 to 948 MiB. Reading the store, the log and the ledger found nothing
+unbounded. By calculation the store's filters take about six minutes to fill their room at that rate, which fits the rise, and a merge held up to three
+copies of a 256 MiB part's filter; parts are now 64 MiB. With a 64 MiB cache, which fills at once, the leader of five stayed between 608
+and 692 MiB from the 24th second to the 160th (sampled every eight), at 20,000 a second on a busy machine.
+
+The store's third of the cache is mostly unused at first, and [is not lent](small-store.md#not-done).

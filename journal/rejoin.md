@@ -94,3 +94,21 @@ A second run, of 250 s, saw it serve again after 191 s. That run began badly: 3,
 seconds, from before the follower was emptied, and 177,800 refusals in all. From second 28 on, no second had p99 over 57 ms. The
 slow start was not traced; the machine had been idle, and the state may have left the page cache. So every phase of a rejoin
 has been seen within 100 ms, but not all in one run.
+
+## Four donors
+
+One stream never reached its 200 MiB a second, because it syncs and checks in line. Raising the rate would load one follower and one
+link harder, whereas every node has the genesis parts under the same names. So in a copy of over two seconds, three more followers
+each take the largest missing part that they offer, while the first takes the smallest, which only it has (7c90ecf). One that fails
+puts its part back. The first keeps its call alive meanwhile, or it would lose its checkpoint.
+
+`forewarn bench --wallets 200000 --slots 60000000 --cache 1GiB --rate 20000 --rejoin-at 2 --series`, 3.4 GB, on a quiet machine:
+
+| | Copy | Scan | Serving after | p99; in the worst second of the rejoin |
+|---|---|---|---|---|
+| One donor (0d614c1) | 19 s | 5 s | 28 s | 19.7; 26 ms |
+| Four | 5 s | 5 s | 12 s | 19.3; 24 ms |
+
+The scan then went from eight threads to sixteen, which was not timed. Scanning each range as its parts arrive would hide the scan
+altogether, but needs a store that opens with parts missing; reasoned, and not built. Once nodes have rewritten their oldest runs,
+those differ, and only the genesis is shared. The log, which in time is most of a copy, still comes from one donor.

@@ -104,6 +104,8 @@ second policy while the oldest run is linked, and the third afterwards. With so 
 
 ## At 1.5 billion slots and a year (computed, not run)
 
+The policy above, and the first and third points here, were [later improved on](small-store.md).
+
 With 340 MiB for the store:
 
 - The state is 71 GB of slots like these, and its index 69 MB. Filters cover about 32 M written

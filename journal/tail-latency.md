@@ -12,8 +12,7 @@ work (80e0ab8). The next run had p99 99 ms and the same two spikes, again 35 s a
 4.2 million payments. The generator's list of records doubled there, and the copy stalled the generator, which times from the
 intended send. With the list reserved beforehand, p99 was 55 ms and the worst payment took 123 ms.
 
-The merges' rest stayed, because the independent fault check had already run on it. **It has no measured gain**, and it halves
-the speed of one merge. It should be measured on real disks, and removed if it does nothing there.
+The merges' rest had no measured gain, and helped runs to pile up under a small cache, so it [was removed](small-store.md).
 
 ## The backlog of a failover
 
@@ -34,3 +33,29 @@ priority, so that scan now runs on idle cores only (c606237). **That change was 
 
 Not tried: having followers keep the keys that blocks write in their caches, which would make every node a warm standby for
 about 4 µs a payment each (a guess).
+
+## What the store can do to the log's fsync
+
+A ten-minute soak on separate machines had one stall of 2.6 s. It was not reproduced, so this is a list of what could cause one.
+A script appended and synced 40 KB every 3 ms, on the quiet machine's ext4 with `discard`, while another process did this:
+
+| Beside it | The worst sync, in two runs |
+|---|---|
+| Nothing | 1.7 ms (one run) |
+| Writing 256 MiB, synced every 4 MiB, as the store does | 3.2, 3.9 ms |
+| Writing 256 MiB, synced once | 73, 82 ms |
+| Removing 256 MiB | 19, 29 ms |
+| Removing 1 GiB | 51, 40 ms |
+| Cutting 256 MiB down in steps of 4 MiB | 1.4, 1.7 ms |
+
+So removing files was the one thing that the store did not pace. Worse, the last to close a removed file pays for it, and after
+20 ms the merge left that to whichever reader remained, which could be the applier. Large files now go through `Disk::discard`
+(763be1d): the store's parts, a donor's checkpoint, the saved sums and archived segments. It waits until the kernel grants a lease,
+which proves that no process has the file open, and then cuts it down in steps. Counting our own references would have missed the
+scrubber, and other nodes that share a file. The applier could also wait for a flush that waited for a merge's manifest to be synced;
+flushes now wait for that only when saves are far behind.
+
+Large merges run at niceness 10, and the log drops its old pages from the page cache (0f7e47c). **Neither showed a gain here.** At
+85,000 a second on 0.8 GB, one run each, receipted p99 went from 203 to 166 ms, but refusals from 14,125 to 23,921, and the log
+writer's CPU from 0.70 to 0.78 µs a payment. They answer a profile of the full test, in which zeroing fresh pages took 4.5 µs a payment
+in the nine log writers, and should be judged there.
