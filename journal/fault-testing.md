@@ -108,6 +108,7 @@ did two cores. Four loops at once on two cores found the rest in minutes. Most w
 | A reopened devnet: "the store is already open" | We first blamed the leader's 2 s wait for a successor. That only set the scene: the folder's lock was dropped while the store stayed open until the process ended | The lock lasts as long as the process. A start waits for a holder that is stopping. The leader gives up once too few links are left to elect |
 | A node died of SIGTERM | The signal came between a restart's `exec` and its new handlers: the other half of finding 1 | The signals are blocked and never consumed, so they stay pending across `exec` |
 | A rolling restart refused four clients of five | Admission took the recent rate for the capacity. Under light load that allows a backlog of one or so, and a 250 ms pause counted as overload | A short queue is never overload, on the leader or in a gateway |
+| A node far behind took the log from the leader | Its search for a donor gave up after 1 s, when it was itself too starved to finish a handshake | It waits 5 s while nobody has answered |
 | Replication's tests waited on a deposed leader | They assumed no election | They follow the leader |
 
 ## Not covered

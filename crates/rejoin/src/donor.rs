@@ -19,9 +19,11 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Lets the donor's reads, the network and this node's writes overlap.
 const READS_AHEAD: usize = 4;
 
-/// How long a search waits for any peer, and then for the rest once a follower has answered. Every
-/// start searches, so a dead host must not hold it up for long.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a search waits for any peer, for a follower once another peer has answered, and for the
+/// rest once a follower has. Every start searches, so a dead host must not hold it up for long. But
+/// when nobody answers, the slow one is likelier this node, and the leader would pay for its haste.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(5);
+const FOLLOWER_PATIENCE: Duration = Duration::from_secs(1);
 const STRAGGLER_PATIENCE: Duration = Duration::from_millis(50);
 
 pub struct Donor {
@@ -47,9 +49,9 @@ pub fn find(site: &Site, applied: u64) -> Vec<Donor> {
     drop(sender);
     let (mut donors, mut deadline) = (Vec::<Donor>::new(), Instant::now() + SEARCH_PATIENCE);
     while let Ok(donor) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
-        if donor.description.standing == Standing::Follower {
-            deadline = deadline.min(Instant::now() + STRAGGLER_PATIENCE);
-        }
+        let is_follower = donor.description.standing == Standing::Follower;
+        let patience = if is_follower { STRAGGLER_PATIENCE } else { FOLLOWER_PATIENCE };
+        deadline = deadline.min(Instant::now() + patience);
         donors.push(donor);
     }
     donors.shuffle(&mut rand::rng());
