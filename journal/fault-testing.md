@@ -109,6 +109,8 @@ did two cores. Four loops at once on two cores found the rest in minutes. Most w
 | A node died of SIGTERM | The signal came between a restart's `exec` and its new handlers: the other half of finding 1 | The signals are blocked and never consumed, so they stay pending across `exec` |
 | A rolling restart refused four clients of five | Admission took the recent rate for the capacity. Under light load that allows a backlog of one or so, and a 250 ms pause counted as overload | A short queue is never overload, on the leader or in a gateway |
 | A node far behind took the log from the leader | Its search for a donor gave up after 1 s, when it was itself too starved to finish a handshake | It waits 5 s while nobody has answered |
+| The log's new property test, in 5 runs of 27 | Opening a segment whose terms go backwards, behind sound checksums, panicked. A minute of fuzzing had missed it | The walk stops at such a record |
+| A link test's port was in use | Tests in one program picked ports on one address, and released them before use | An address for each test |
 | Replication's tests waited on a deposed leader | They assumed no election | They follow the leader |
 
 ## Not covered

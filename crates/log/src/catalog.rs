@@ -107,6 +107,7 @@ impl Catalog {
         }
         loop {
             let mut walk = Walk::new(disk, dir, segments[at], Priority::Needed)?;
+            walk.term = shape.last().term;
             walk.check_version()?;
             let has_magic = walk.has_magic()?;
             while has_magic && let Some(entry) = walk.step()? {

@@ -112,6 +112,8 @@ pub struct Walk<'a> {
     priority: Priority,
     /// What has been walked so far.
     pub segment: Segment,
+    /// The least term that the next entry may have.
+    pub term: u64,
     size: u64,
     window: Bytes,
     window_start: u64,
@@ -122,7 +124,7 @@ impl<'a> Walk<'a> {
         let file = open_file(disk, dir, after)?;
         let size = file.size()?;
         let segment = Segment { after, file, table: Table::default() };
-        Ok(Self { disk, priority, segment, size, window: Bytes::new(), window_start: 0 })
+        Ok(Self { disk, priority, segment, term: 0, size, window: Bytes::new(), window_start: 0 })
     }
 
     pub fn has_magic(&mut self) -> Result<bool> {
@@ -143,8 +145,11 @@ impl<'a> Walk<'a> {
     /// Steps over the next entry, unless the bytes there are anything else.
     pub fn step(&mut self) -> Result<Option<Entry>> {
         let record = self.record(self.segment.table.end())?;
-        let next = record.filter(|(entry, _)| advance(self.segment.end(), entry).is_some());
+        let next = record.filter(|(entry, _)| {
+            entry.id.term >= self.term && advance(self.segment.end(), entry).is_some()
+        });
         Ok(next.map(|(entry, header)| {
+            self.term = entry.id.term;
             self.segment.table.push(&entry, HEADER_BYTES + header.body_bytes);
             entry
         }))

@@ -1,5 +1,7 @@
 //! Links between real sockets on loopback.
 
+mod support;
+
 use std::io::{ErrorKind, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc::{Receiver, sync_channel};
@@ -8,7 +10,8 @@ use std::time::{Duration, Instant};
 use alloy_primitives::B256;
 use bytes::Bytes;
 use forewarn_peers::{Authority, Channel, Credentials, Incoming, Options, Peers};
-use forewarn_types::{Member, Members, NodeId};
+use forewarn_types::{Members, NodeId};
+use support::members;
 
 const PATIENCE: Duration = Duration::from_secs(20);
 const CHANNEL: Channel = Channel::Gateway;
@@ -16,14 +19,6 @@ const CHANNEL: Channel = Channel::Gateway;
 struct Node {
     peers: Peers,
     inbox: Receiver<Incoming>,
-}
-
-/// Free ports on a loopback address that is not 127.0.0.1, where outgoing connections would take
-/// them while a node is down.
-fn members(count: NodeId) -> Members {
-    let ports: Vec<_> = (0..count).map(|_| TcpListener::bind("127.0.0.2:0").unwrap()).collect();
-    let address = |port: &TcpListener| port.local_addr().unwrap().to_string();
-    Members((0..).zip(&ports).map(|(id, port)| Member { id, address: address(port) }).collect())
 }
 
 fn options(id: NodeId, members: &Members, authority: &Authority) -> Options {

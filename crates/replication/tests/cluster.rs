@@ -1,6 +1,8 @@
 //! Whole clusters in one process, over real sockets and files.
 
-use std::net::TcpListener;
+#[path = "../../peers/tests/support/mod.rs"]
+mod support;
+
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -10,7 +12,7 @@ use forewarn_disk::{Disk, DiskModel};
 use forewarn_log::Log;
 use forewarn_peers::{Authority, Peers};
 use forewarn_replication::{ChangeError, Event, Options, Replication, Role};
-use forewarn_types::{Member, Members, NodeId, Payload, Position};
+use forewarn_types::{Members, NodeId, Payload, Position};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
@@ -88,17 +90,11 @@ impl Drop for Node {
 
 impl Cluster {
     fn start(size: NodeId, segment_bytes: u64) -> Self {
-        // On 127.0.0.1, an outgoing connection could take the port of a node that is down.
-        let ports: Vec<_> = (0..=size).map(|_| TcpListener::bind("127.0.0.3:0").unwrap()).collect();
-        let member = |(id, port): (_, TcpListener)| Member {
-            id,
-            address: port.local_addr().unwrap().to_string(),
-        };
         let mut cluster = Self {
             dir: TempDir::new().unwrap(),
             disk: Disk::new(DiskModel::None).unwrap(),
             authority: Authority::generate().unwrap(),
-            machines: Members((0..).zip(ports).map(member).collect()),
+            machines: support::members(size + 1),
             nodes: (0..=size).map(|_| None).collect(),
             segment_bytes,
             committed: Vec::new(),
