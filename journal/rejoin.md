@@ -100,7 +100,9 @@ has been seen within 100 ms, but not all in one run.
 One stream never reached its 200 MiB a second, because it syncs and checks in line. Raising the rate would load one follower and one
 link harder, whereas every node has the genesis parts under the same names. So in a copy of over two seconds, three more followers
 each take the largest missing part that they offer, while the first takes the smallest, which only it has (7c90ecf). One that fails
-puts its part back. The first keeps its call alive meanwhile, or it would lose its checkpoint.
+puts its part back. The first keeps its call alive meanwhile, or it would lose its checkpoint. A trial that killed one of the four
+mid-copy ended with `verify` passing. Its first attempt showed that in a cold start, when every node is recovering, none would
+assist; now any but the leader does.
 
 `forewarn bench --wallets 200000 --slots 60000000 --cache 1GiB --rate 20000 --rejoin-at 2 --series`, 3.4 GB, on a quiet machine:
 

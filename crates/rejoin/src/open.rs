@@ -200,7 +200,7 @@ impl Site {
             folder::remove_all(&self.folders.store)?;
         }
         let id = donor.id;
-        let is_other = |it: &Donor| it.id != id && it.description.standing == Standing::Follower;
+        let is_other = |it: &Donor| it.id != id && it.description.standing != Standing::Leader;
         let find_others = || donor::find(self, u64::MAX).into_iter().filter(is_other).collect();
         pool.fill(donor, &wanted, find_others)?;
         if !survey.genesis_is_whole {
