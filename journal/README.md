@@ -15,6 +15,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [load-balancer](load-balancer.md) | `latest` asks the leader, and a filter's id names its node |
 | [sender-recovery](sender-recovery.md) | Eight signatures at once, with libsecp256k1 as the authority |
 | [follower-cost](follower-cost.md) | Workers finish their own reads, and look keys up in groups |
+| [stand-ins](stand-ins.md) | A follower reads only the values that pick a key |
 | [forwarding](forwarding.md) | Rounds, so that "refused" stays true across a failover |
 | [hint-budget](hint-budget.md) | Trust by follower and by position; when admission refuses |
 | [witnessed-hints](witnessed-hints.md) | Using a follower's reads without trusting them, and why that is sound |

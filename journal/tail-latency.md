@@ -31,8 +31,23 @@ On nine 8-vCPU machines at 35,000 a second, each planned move of the leader left
 near 21,000 a second for 70 s. The cause was not found. One suspect is that a new leader finished its sums on four threads at full
 priority, so that scan now runs on idle cores only (c606237). **That change was not measured on those machines.**
 
-Not tried: having followers keep the keys that blocks write in their caches, which would make every node a warm standby for
-about 4 µs a payment each (a guess).
+## A warm heir
+
+Every block carries the new value of each key that it wrote, and in a payment ledger the hot keys are written keys. So a
+follower can keep the leader's hot set without a disk read.
+
+| Who keeps written keys | Cost at 60,000 a second, µs a payment over all nodes | Result |
+|---|---|---|
+| Every follower, on its applier, until its cache is full | About 30, most of it first touches of memory | p99 160 and 265 ms in two runs, both beside other work: the applier is on the receipt's path. Not committed |
+| **The heir takes every block and the others one in 16, on a thread of their own** (84c8ac3) | 7 | Chosen |
+
+Elections already went in the order of ids after the dead leader's, so the heir was known for nothing. A planned handover
+chose the follower with the newest answer, and now prefers the heir. The thread goes through the ordinary leases and finds the
+values in the store's write buffer, so the cache needed no new rule.
+
+With the leader killed at 60,000 a second on 20.8 GB, p99 was back in 0.8 s instead of 7.7, and the new leader's disk load was
+the old one's, 0.75, from its first second. If the heir is down too, or a second failover follows at once, the next leader
+has only its sample.
 
 ## What the store can do to the log's fsync
 

@@ -149,3 +149,17 @@ is scarcer than bytes. Over a real network of 2 Gbit/s or less they would be the
   payment. The request now cuts the leader's part to a quarter at a time, and aims at 85%.
 - **Charging witnesses to the pipeline's bytes** would have let one follower get the others' transactions refused. Found
   by reading, not by a run. Each follower now has room of its own.
+
+## Steering
+
+The first rule quartered the unwitnessed share whenever the disk was saturated. That suits `heavy` on `gp3`, which needs three
+times its disk. `pay` at 80,000 a second needs 1.0 times, and there the rule swung between 19,000 and 148,000 witnesses a
+second. The disk stood half idle while the processors ran out.
+
+| Rule, `pay` on 5 GB, 80,000 a second offered | Witnesses a second | Result |
+|---|---|---|
+| Quarter on saturation; a witnessed hint reads everything (84c8ac3) | 19,000-148,000 | 2.7% refused |
+| Cut by what admission shows to be missing; witness the reads that [stand-ins](stand-ins.md) leave first | 9,000-11,000 | p99 50 ms |
+
+One run each, and the cache's hit rate also rose by two points between them. A second fault showed in the same traces: while a
+leader's sums were incomplete its demand still wound up, so every hint came witnessed for the first seconds after.
