@@ -60,9 +60,10 @@ Nothing in the product sends SIGHUP, and it came about when the launching shell 
    did not cure it. Stacks showed the applier waiting for flushes, and the flusher in `fdatasync`: the write buffer is a share of the
    cache, so it fills every few blocks. Such a node also reported `follower` once it had what was committed at its start,
    which by then was long ago. [Flushes no longer sync](small-store.md), and a node is recovering until its applier is within 32
-   entries of the commit. The run, unchanged, then held both times that it was made: `forewarn bench --faults 52 --seed 3 --cache
+   entries of the commit. The run, unchanged, then held all three times that it was made: `forewarn bench --faults 52 --seed 3 --cache
    256KiB --devnet=--fill-delay=5ms`, on six vCPUs and the real disk, the second time beside four processes that wrote and synced
-   without end. They applied 117,818 and 99,022 transactions, fewer than the runs that failed, with longest pauses of 5.3 and 4.4 s.
+   without end. They applied 117,818, 99,022 and 109,736 transactions, fewer than the runs that failed, with longest pauses of
+   5.3, 4.4 and 4.2 s.
 
 An idle leader that was just replaced could name an old head, at `pending` too. Fourteen pauses and partitions at 60 transactions
 a second did not show it. The simulation did, and [it is closed](load-balancer.md#the-leader-proves-that-it-leads).
