@@ -20,7 +20,8 @@ fn run(bytes: usize, wallets: u64, each: u64, payments: usize, oracle: bool) -> 
         let mut noise = SmallRng::seed_from_u64(row);
         let payee = noise.random_range(band_start(band)..band_start(band + 1));
         let mandate = noise.random_range(0..wallets * each);
-        for (table, row) in [(0, sender), (1, sender), (1, payee), (2, row), (3, row), (4, mandate)] {
+        for (table, row) in [(0, sender), (1, sender), (1, payee), (2, row), (3, row), (4, mandate)]
+        {
             let (key, is_wallet) = (table << 60 | row, table < 2);
             let missed = !cache.touch(key, true);
             misses[usize::from(is_wallet)] += usize::from(missed && payment >= payments - measured);
@@ -45,8 +46,9 @@ pub fn compare() {
         for payments in lengths {
             let cells = std::thread::scope(|scope| {
                 let variants = [(bytes * 82 / 114, false), (bytes, false), (bytes, true)];
-                let start =
-                    |(bytes, oracle)| scope.spawn(move || run(bytes, wallets, each, payments, oracle));
+                let start = |(bytes, oracle)| {
+                    scope.spawn(move || run(bytes, wallets, each, payments, oracle))
+                };
                 variants.map(start).map(|run| run.join().expect("a run"))
             });
             println!("{name:16} {payments:8} payments: {}", cells.join("; "));
