@@ -112,6 +112,7 @@ did two cores. Four loops at once on two cores found the rest in minutes. Most w
 | A node far behind took the log from the leader | Its search for a donor gave up after 1 s, when it was itself too starved to finish a handshake | It waits 5 s while nobody has answered |
 | The log's new property test, in 5 runs of 27 | Opening a segment whose terms go backwards, behind sound checksums, panicked. A minute of fuzzing had missed it | The walk stops at such a record |
 | A link test's port was in use | Tests in one program picked ports on one address, and released them before use | An address for each test |
+| The executor's property test, once in about 6,000 cases | Its oracle expected a write for a slot that a block changed and changed back | The oracle nets the writes, and compares old values too |
 | Replication's tests waited on a deposed leader | They assumed no election | They follow the leader |
 
 ## Not covered

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use forewarn_evm::{Checks, Machine, MemoryState, Rehearser, StateView, Unavailable};
 use forewarn_ledger::testing::{SPEC, Wallet, contract};
 use forewarn_sequencer::executor::{Candidate, Cut, Executor, Host, Miss, Packed, Ticket};
-use forewarn_types::{Account, Key, Refusal, Transaction, Value};
+use forewarn_types::{Account, Key, Refusal, Transaction, Value, Write};
 
 pub const CONTRACT: Address = Address::repeat_byte(0xcc);
 /// The contract's slots 1 to `SLOTS` exist, and start cold.
@@ -170,11 +170,18 @@ impl Rig {
             assert_eq!(plain.outcome, included.outcome);
             assert!(plain.outcome.success);
             state.apply(&plain.writes);
-            changed.extend(plain.writes.into_iter().map(|write| (write.key, write.new)));
+            for Write { key, old, new } in plain.writes {
+                changed.entry(key).or_insert((old, Value::Absent)).1 = new;
+            }
         }
+        // A key that is changed back within the block is no part of its write set.
+        changed.retain(|_, (old, new)| old != new);
         assert_eq!(
             changed,
-            cut.writes.iter().map(|write| (write.key, write.new.clone())).collect()
+            cut.writes
+                .iter()
+                .map(|write| (write.key, (write.old.clone(), write.new.clone())))
+                .collect()
         );
         self.head = cut.env.number;
         self.executor.applied(self.head);
