@@ -27,7 +27,7 @@ hint as a use promotes keys sooner.
 
 ## Entries
 
-An entry is 96 bytes (an account's long value and a slot's long key share a field), plus 12 of index, 4 of queue and 2
+At first an entry was 96 bytes (an account's long value and a slot's long key share a field), plus 12 of index, 4 of queue and 2
 of ghost. The index is linear probing with backward shifts: a table with tombstones must stop to rehash under endless
 eviction (reasoned, not compared). With a budget of 680 MiB and no code, the cache counted 637 MiB and the process grew
 by 639. The rest is code's sixteenth, which is kept apart because an entry array never gives memory back.
@@ -41,10 +41,61 @@ by 639. The rest is code's sixteenth, which is kept apart because an entry array
 The aim was 100 ns, and only keys in the CPU's caches meet it. Any other look-up is two dependent misses to memory.
 The lower figure of each pair is with huge pages.
 
+### From 114 bytes to 82
+
+Over half of that entry was its key. It is now 64 bytes, one line of the processor's cache, and the same memory holds 39% more.
+
+| Option | Bytes, with index and queue | Verdict |
+|---|---|---|
+| The whole key (commit 0d614c1; the times above) | 114 | Exact, and always two cache lines |
+| Contracts' addresses and code hashes in a table of each shard | 90, or about 180 when each wallet is a contract | Worse than before on a plausible workload (reasoned) |
+| Short values inline, long ones in a second entry | 82, or 164 for a slot that holds a hash | The same (reasoned) |
+| **128 bits of keyed SipHash in place of the key** | 82, or 164 for an account with code | Kept. A look-up errs with chance 2^-104, far below a witness's 2^-64 |
+
+SipHash is dearer than the hash that it replaced, so a batch of look-ups hashes each key once. I estimated under 1 µs a payment
+on the leader, and did not time it alone.
+
+`experiments/eviction`, run with `pay`, plays that workload's keys on the real cache. The oracle sends each wallet's keys to the main
+area at their first use, which bounds what learning "this position in this call returns" could gain. Misses a payment:
+
+| Size | Payments | 114 bytes | 82 bytes | 82, with the oracle |
+|---|---|---|---|---|
+| A tenth of Quillmark | 0.6 M | 3.17 | 3.04 | 2.91 |
+| | 4 M | 2.87 | 2.67 | 2.64 |
+| The `eviction` scenario, `hints` | 0.8 M | 3.19 | 2.98 | 2.90 |
+| The same, `self` | 0.8 M | 3.09 | 2.86 | 2.78 |
+
+The oracle only learns sooner, so it was not built. The last two rows showed my wrong guess: that with smaller entries the hot set
+would fit in both modes, and their gap would close. `pay` has no edge to its hot set. A seldom-used wallet is about as warm as a busy
+wallet's records, so every megabyte keeps buying hits.
+
 ## On a live cluster
 
-`forewarn bench --scenario eviction --seconds 3` at c606237, on a quiet machine, **misses its condition**. The hot set's hit
-rate was 96.4% with `self`, 93.2% with honest hints and 95.2% under flood. No mode came near the 60,000 a second offered:
-they managed 20,354, 26,973 and 22,921 with the scenario's 41 MB cache, where 1 GiB carries it. Neither was investigated.
-Suspects: `hints` gives up to 14% of the cache to witness sums and `self` does not; and a store with 14 MB flushes and merges
-all the time, and lacks filters.
+`forewarn bench --scenario eviction` first gave 96.4% for `self`, 93.2% with honest hints and 95.2% under flood (c606237), and
+carried only 20,000-27,000 of its 60,000 a second. There were three causes, and none was a prefetch.
+
+1. **The store could not keep up** in 14 MB ([small-store](small-store.md)).
+2. **Latency changed the traffic.** A sender has one payment undecided at a time, so under overload the busy wallets are skipped and
+   the draw flattens. One run fell from 98.7% at 25,000 a second to 94.1% five seconds later, at a p99 of 650 ms. Runs also filled
+   their caches for different times. They now share one preamble, and must carry the rate.
+3. **Witness sums take 4 MiB of the 41 MB**, in `hints` mode only, whether or not a hint ever arrives.
+
+| At 60,000 a second (5a5da06) | Sums | Hit rate | p99, ms | An earlier run |
+|---|---|---|---|---|
+| `self` | No | 100.1 | 66 | 98.9, at p99 92 |
+| Honest hints, `--witness-share 0` | No | 100.7 | 36 | |
+| No hints (`--hint-fault missing`) | Yes | 98.9 | 48 | 98.8 |
+| Honest hints | Yes | 99.0 | 51 | 98.7 |
+| Flood | Yes | 98.4 | 69 | 98.0, at p99 228 |
+
+The rate counts all hits over all uses but the three records', so hits on busy wallets' records can take it past 100. Sampling the
+counters moves it by a few tenths.
+
+So with equal entries, hints cost nothing and a flood half a point. **Against `self` the default misses the one point**, by 0.1, and by 0.7
+under flood. That is the price of the sums, about 0.07 cold reads a payment. Three ways to avoid it were only reasoned:
+
+| Way | Why not |
+|---|---|
+| Keep sums in `self` too | It only weakens the rival |
+| Half as many sums | Witnesses double in size, and at this scenario's size pass the largest useful bucket |
+| Load the sums only when the disk is pressed | A burst would wait seconds for them, and entry tables would have to shrink |

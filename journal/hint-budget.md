@@ -42,3 +42,17 @@ and the same scenario gave 160-184 ms.
 
 With warming off, 250 ms of patience admitted 20 s of work, and those clients timed out. Jobs are now refused after all
 if they wait 1.5 s.
+
+## A flood's other cost
+
+Trust kept a flood from the disk, but its hints still waited in the pipeline, at 13 KB each, and all followers share the pipeline's
+128 MiB. At 60,000 a second that is 150 ms of queue (calculated). The sample of one hint in eight is now taken on arrival, and the rest are
+emptied there. Flooded at 60,000, the cluster carried 57,958 a second at p99 228 ms before (864fb46) and 59,429 at 69 after (5a5da06). Those are single
+runs, with other changes between them.
+
+## How soon trust returns
+
+In the `trust-returns` run all followers send wrong hints for 5 s of every 10. From the share of cold reads that used hints
+covered in each second, distrust lasted 5.9 s in both whole spells: trust is back 0.9 s after the fault ends, at 1,250 payments a
+second a follower. Lag is the wrong fault to time this with. An old state gives `pay` the same keys, and on `hot` it spoils only the key
+that is wrong anyway.

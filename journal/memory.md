@@ -60,3 +60,16 @@ copies of a 256 MiB part's filter; parts are now 64 MiB. With a 64 MiB cache, wh
 and 692 MiB from the 24th second to the 160th (sampled every eight), at 20,000 a second on a busy machine.
 
 The store's third of the cache is mostly unused at first, and [is not lent](small-store.md#not-done).
+
+## The `saturated` scenario
+
+It reported growth of 24% and 12% in the second half of 10 s runs. That was the recent blocks and the cache filling, which takes about 20 s. Beyond
+that, the leader's memory follows its queues' peaks, and comes down again. Its resident MiB, with a 41 MB cache:
+
+| Run | At 20 s | Peak | At the end |
+|---|---|---|---|
+| `heavy`, 68 s, alone | 369 | 399 | 396 |
+| `heavy` and `pay` side by side, 108 s; both stalled for up to a second near the 60th | 406; 460 | 553; 727 | 545; 667, both level for the last 40 s |
+| The same on five nodes, 150 s, starved of CPU, accepted p99 3.5-5.6 s | 585; 651 | 795; 1,112 | 712; 982 |
+
+Nothing was changed in the node. The scenario now runs for 60 s.

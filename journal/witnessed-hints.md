@@ -163,3 +163,22 @@ second. The disk stood half idle while the processors ran out.
 
 One run each, and the cache's hit rate also rose by two points between them. A second fault showed in the same traces: while a
 leader's sums were incomplete its demand still wound up, so every hint came witnessed for the first seconds after.
+- **Scanning in the store's own chunks**, which are 16 KiB with a small cache. On a saturated `gp3` a leader had no sums after 14 s, for
+  0.8 GB of state, so eight `hint-faults` runs passed without one witness. A scan now reads 256 KiB at a time.
+
+## From 2.6 times the ceiling towards 4
+
+`heavy` on `gp3`, 2.4 GB, eight followers, single steps of 3 s. The first two rows had six cores busy with other work, and the others a newer store.
+
+| Design | Best step within 100 ms | Of the ceiling | Overloaded: offered, carried | Hints unfinished there |
+|---|---|---|---|---|
+| 30 ms to speculate (fd6dd3f) | 22,060 | 2.15 | 30,000: 26,638 | 84% |
+| 60 ms while witnesses are wanted | 31,995 | 3.06 | 38,000: 25,898 | 5% |
+| The same (4c01413) | 35,871 | 3.44 | 41,000: 33,228 | 14% |
+| **And the dearest buckets are left to the leader** (864fb46) | 35,943 | 3.45 | 41,000: 39,087 | 11% |
+
+A hint that is cut short sends the rest of its chain to the leader's full disk, so waiting longer for it is quicker.
+
+The next limit was the followers' own disks: 95% busy, at about 15 reads a payment for its 8 cold keys. A bucket takes a read from each run that has
+some of it, where the leader pays one read for any key. A follower used to drop all of a transaction's witnesses once its disk had a queue,
+even those that cost no extra read. Now, from 70% load, it counts a bucket's reads in the filters first, and skips the dear ones.
