@@ -22,6 +22,10 @@ use crate::Wait;
 
 /// The least time between batches, each of which costs the leader a wake-up.
 const BATCH_INTERVAL: Duration = Duration::from_micros(700);
+/// Each transaction in a batch lengthens the wait for the next, up to a limit. A message costs the
+/// leader as much as several transactions in it, and in a burst its CPU is scarcer than time.
+const BATCH_INTERVAL_STEP: Duration = Duration::from_micros(150);
+const BATCH_INTERVAL_MAX: Duration = Duration::from_micros(2500);
 const MESSAGE_BYTES_MAX: usize = 256 << 10;
 /// A transaction that the leader has not decided in this time starts a new round: its verdict must
 /// have been lost. It is longer than the leader holds an early nonce.
@@ -133,7 +137,8 @@ impl Undecided {
     pub fn take_outbox(&mut self, now: Instant) -> Option<(NodeId, Vec<Message>)> {
         let (leader, round) =
             self.route().filter(|_| self.has_outbox() && now >= self.batch_due)?;
-        self.batch_due = now + BATCH_INTERVAL;
+        let interval = BATCH_INTERVAL + BATCH_INTERVAL_STEP * self.outbox.len() as u32;
+        self.batch_due = now + interval.min(BATCH_INTERVAL_MAX);
         let mut outbox = self.outbox.drain(..).peekable();
         let mut messages = Vec::new();
         while outbox.peek().is_some() {

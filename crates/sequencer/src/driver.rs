@@ -56,7 +56,7 @@ const IDLE_WAIT: Duration = Duration::from_millis(10);
 const TURN: Duration = Duration::from_micros(250);
 /// Warmers rehearse for this long after this many warm jobs have waited for the executor.
 const REHEARSING_TIME: Duration = Duration::from_secs(1);
-const REHEARSING_BACKLOG: usize = 96;
+const REHEARSING_BACKLOG: usize = 256;
 /// Contracts whose code the executor keeps at hand.
 const CODES_MAX: usize = 256;
 /// Times that a transaction is warmed as wide before it is refused: its keys keep changing.
