@@ -53,8 +53,15 @@ pub(crate) struct Flow {
     /// Refused ones included.
     pub offered: usize,
     pub departed: usize,
-    /// Whether jobs queued throughout.
-    pub queued: bool,
+    /// Whether any job left after a short wait.
+    pub calm: bool,
+}
+
+impl Flow {
+    /// Whether jobs left, and all of them from a standing queue.
+    pub fn queued(self) -> bool {
+        !self.calm && self.departed > 0
+    }
 }
 
 struct Queues<J> {
@@ -112,7 +119,7 @@ impl<J> Admission<J> {
 
     /// What has come and gone since the last call.
     pub fn take_flow(&self) -> Flow {
-        std::mem::replace(&mut self.queues.lock().flow, Flow { queued: true, ..Flow::default() })
+        std::mem::take(&mut self.queues.lock().flow)
     }
 
     /// Suspends refusals while the backlog that a failover left behind drains.
@@ -179,7 +186,7 @@ impl<J> Admission<J> {
         queues.flow.departed += count;
         if delay < STANDING_DELAY {
             queues.calm_at = now;
-            queues.flow.queued = false;
+            queues.flow.calm = true;
         }
         self.delay.set(delay);
     }

@@ -29,7 +29,7 @@ use crate::protocol::{Message, Reply};
 use crate::sealer::{Chores, Sealers};
 use crate::trust::Trust;
 use crate::warmer::Ready;
-use crate::witnesses::Demand;
+use crate::witnesses::{Demand, can_afford_sums};
 use crate::{Cluster, Shared};
 
 /// On a busy leader the executor would otherwise spend a quarter of its time waiting for a core.
@@ -260,10 +260,11 @@ impl Driver {
         if now >= self.beacon_due {
             self.beacon_due = now + BEACON_INTERVAL;
             let Shared { options, ledger, disk, admission, .. } = &*host.shared;
-            let flow = admission.take_flow();
+            let (load, flow) = (disk.load(), admission.take_flow());
+            ledger.state().hurry_sums(can_afford_sums(load, flow));
             // Steering while witnesses cannot be checked would only wind the demand up.
             let witnesses = ledger.state().bucket_bits().map_or_else(Default::default, |bits| {
-                WitnessRequest { bits, share: self.demand.steer(disk.load(), flow) }
+                WitnessRequest { bits, share: self.demand.steer(load, flow) }
             });
             self.cluster.broadcast(Message::Open { term: options.term, witnesses });
         }

@@ -141,7 +141,7 @@ impl Sequencer {
     ) -> std::io::Result<Self> {
         let (to_executor, inputs) = crossbeam_channel::unbounded();
         let head = ledger.head();
-        ledger.state().expect_witnesses();
+
         let shared = Arc::new(Shared {
             options,
             ledger,

@@ -49,8 +49,12 @@ impl Demand {
     pub fn steer(&mut self, load: f32, flow: Flow) -> u8 {
         let factor = if load < LOAD_SATURATED {
             // The root damps it, since the load is an average over the last period.
-            let queued = flow.queued && flow.departed > 0;
-            (LOAD_WANTED / load).cbrt().min(if queued { QUEUED_GROWTH_MAX } else { GROWTH_MAX })
+
+            (LOAD_WANTED / load).cbrt().min(if flow.queued() {
+                QUEUED_GROWTH_MAX
+            } else {
+                GROWTH_MAX
+            })
         } else {
             // Asking for more than is needed would trade a full disk for full processors.
             let served = (flow.departed as f32 / flow.offered.max(1) as f32).min(1.0);
@@ -59,6 +63,12 @@ impl Demand {
         self.unwitnessed = (self.unwitnessed * factor).clamp(UNWITNESSED_MIN, 1.0);
         ((1.0 - self.unwitnessed) * 255.0) as u8
     }
+}
+
+/// Whether a leader should spend spare cores on building its sums. Even at the lowest priority that
+/// slows their hyperthreads, so it waits while jobs queue for anything but the disk.
+pub(crate) fn can_afford_sums(load: f32, flow: Flow) -> bool {
+    !flow.queued() || load >= LOAD_SATURATED
 }
 
 /// A hint's witnesses, and their share of its follower's room, given back when they are dropped.
@@ -209,7 +219,7 @@ mod tests {
                 let flow = Flow {
                     offered: 1000,
                     departed: (1000.0 / wanted.max(1.0)) as usize,
-                    queued: wanted > 1.0,
+                    calm: wanted <= 1.0,
                 };
                 share = demand.steer(load, flow);
                 (load, share)

@@ -21,9 +21,9 @@ pub enum Witnessed {
 }
 
 impl State {
-    /// Builds the sums that check witnesses at full speed, if they are not built yet.
-    pub fn expect_witnesses(&self) {
-        self.0.sums.iter().for_each(|sums| sums.declare_wanted());
+    /// Whether to build the sums that check witnesses at full speed, if they are not built yet.
+    pub fn hurry_sums(&self, hurry: bool) {
+        self.0.sums.iter().for_each(|sums| sums.hurry(hurry));
     }
 
     /// The buckets that this node can check witnesses of, by their bits. `None` until it can.

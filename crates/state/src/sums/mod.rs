@@ -30,7 +30,7 @@ pub struct Sums {
     /// with the entries that it covers.
     sums: Box<[AtomicU64]>,
     complete: AtomicBool,
-    /// This node has led, so a scan should hurry.
+    /// Whether a scan should hurry.
     wanted: AtomicBool,
     /// Locked while a block is added, so that whoever holds it sees sums between two blocks.
     applied: Mutex<Applied>,
@@ -87,8 +87,8 @@ impl Sums {
         self.complete.load(Ordering::Acquire)
     }
 
-    pub fn declare_wanted(&self) {
-        self.wanted.store(true, Ordering::Relaxed);
+    pub fn hurry(&self, hurry: bool) {
+        self.wanted.store(hurry, Ordering::Relaxed);
     }
 
     pub fn declare_complete(&self) {
