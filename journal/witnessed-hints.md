@@ -182,3 +182,14 @@ A hint that is cut short sends the rest of its chain to the leader's full disk, 
 The next limit was the followers' own disks: 95% busy, at about 15 reads a payment for its 8 cold keys. A bucket takes a read from each run that has
 some of it, where the leader pays one read for any key. A follower used to drop all of a transaction's witnesses once its disk had a queue,
 even those that cost no extra read. Now, from 70% load, it counts a bucket's reads in the filters first, and skips the dear ones.
+
+With stand-ins and the gentler demand as well (5a5da06), the best step was 39,052 at p99 74 ms, or 3.65 times. The step to 42,000 carried only
+31,556, with no hint unfinished, and was not investigated.
+
+**Sums are not free where no witness is needed.** Saturated, with a 41 MB cache, `hot` was 19, 4, 6 and 8% slower than with
+`--witness-share 0`, and `transfer` 10 and 15%. With 1 GiB, `transfer` carried 190,000 a second either way, for 4% more of the leader's CPU and a
+worse tail. So most of `transfer`'s loss is the cache given up (0.30 cold reads against 0.25). `hot`'s was not explained; runs of one setting
+differ by up to 17%. The earlier comparison, at 25,000 a second, was too far from saturation to show this.
+
+Under overload with a small cache, the leader's counters mislead. `heavy` at 46,000 a second showed 52% of reads wasted and only 18 of its 22
+uses a payment. Probably staging drops a key after the executor has taken it from the pack, and before the sealer notes the use.
