@@ -14,15 +14,17 @@ use serde_json::json;
 const PAYEE: Address = Address::repeat_byte(0x77);
 const CORRUPT: u8 = 2;
 
-/// Five nodes, led by `leader`. The corrupt one's checksums are right.
-fn cluster(leader: u8) -> Devnet {
+/// Five nodes, led by `leader`. The corrupt one has `invented` accounts, and its checksums are right.
+fn cluster(leader: u8, invented: &[Address]) -> Devnet {
     let mut devnet = Devnet::start(5, &[]);
     devnet.end_node(CORRUPT, Signal::TERM);
     let dir = devnet.node_dir(CORRUPT).join("data/store");
     let store = Store::open(&dir, Disk::cached().unwrap(), Default::default()).unwrap();
     let new = Value::Account(Account { balance: U256::from(1000), ..Account::default() });
-    let write = Write { key: Key::Account(PAYEE), old: Value::Absent, new };
-    store.apply(store.position(), &[write], &[]).unwrap();
+    for &address in invented {
+        let write = Write { key: Key::Account(address), old: Value::Absent, new: new.clone() };
+        store.apply(store.position(), &[write], &[]).unwrap();
+    }
     store.flush().unwrap();
     drop(store);
     devnet.start_node(CORRUPT);
@@ -46,7 +48,7 @@ fn alarm(devnet: &Devnet, id: u8) -> Option<String> {
 
 #[test]
 fn a_corrupt_leader_halts_the_cluster_until_an_operator_clears_it() {
-    let (mut devnet, mut wallet) = (cluster(CORRUPT), Wallet::new(0));
+    let (mut devnet, mut wallet) = (cluster(CORRUPT, &[PAYEE]), Wallet::new(0));
     assert!(fails(&mut devnet.command(&["clear-halt"])).contains("not halted"));
     devnet.client(0).send(&wallet.pay(PAYEE, 1));
     let next = wallet.pay(Address::repeat_byte(0x78), 1);
@@ -85,8 +87,27 @@ fn a_corrupt_leader_halts_the_cluster_until_an_operator_clears_it() {
 }
 
 #[test]
+fn a_halt_is_not_cleared_while_a_node_with_another_state_runs() {
+    let untouched = Address::repeat_byte(0x79);
+    let (mut devnet, mut wallet) = (cluster(CORRUPT, &[PAYEE, untouched]), Wallet::new(0));
+    devnet.client(0).send(&wallet.pay(PAYEE, 1));
+    for id in devnet.ids() {
+        eventually("the node halts", || alarm(&devnet, id));
+        eventually("it has the block", || (status(&devnet, id)?["head"] == 1).then_some(()));
+    }
+    assert!(fails(&mut devnet.command(&["clear-halt"])).contains("node 2 holds another state"));
+    assert!(alarm(&devnet, CORRUPT).is_some());
+
+    devnet.end_node(CORRUPT, Signal::TERM);
+    succeeds(&mut devnet.command(&["clear-halt"]));
+    eventually("the node resumes", || alarm(&devnet, 0).is_none().then_some(()));
+    let receipt = devnet.client(0).send(&wallet.pay(untouched, 1));
+    assert_eq!(devnet.client(0).balance(untouched, &receipt["blockNumber"]), U256::from(1));
+}
+
+#[test]
 fn a_corrupt_follower_withdraws_and_rejoins_once_it_is_emptied() {
-    let (mut devnet, mut wallet) = (cluster(0), Wallet::new(0));
+    let (mut devnet, mut wallet) = (cluster(0, &[PAYEE]), Wallet::new(0));
     // Block 1 is the turn of the second of the followers.
     devnet.client(0).send(&wallet.pay(PAYEE, 1));
     assert!(eventually("it finds itself damaged", || alarm(&devnet, CORRUPT)).contains("damaged"));

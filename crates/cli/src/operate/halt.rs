@@ -6,7 +6,7 @@
 
 use std::thread;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use forewarn_admin::{Declined, Request, Scan};
 use forewarn_config::Host;
 use forewarn_types::NodeId;
@@ -30,7 +30,7 @@ pub fn clear(dir: &ClusterDir) -> Result<()> {
 }
 
 impl Cluster {
-    /// The state that a majority holds, and those who hold it.
+    /// The state that a majority holds, and those who hold it. No running node may hold another.
     fn agreed_scan(&self, majority: usize) -> Result<(Scan, Vec<&Host>)> {
         let scan_all = || {
             thread::scope(|scope| {
@@ -53,9 +53,11 @@ impl Cluster {
         for (Host { id, .. }, scan) in &scans {
             match (scan, agreed) {
                 (Err(error), _) => say(format_args!("node {id} made no scan: {error}")),
-                (Ok(scan), Some(agreed)) if scan.block == agreed.block && scan != agreed => {
-                    say(format_args!("node {id} holds another state than the rest: empty its data"))
-                }
+                // It is likely the leader, and would make the next wrong block.
+                (Ok(scan), Some(agreed)) if scan.block == agreed.block && scan != agreed => bail!(
+                    "node {id} holds another state than the rest, so commits stay halted. Stop \
+                     it, run this again, and empty its data before it starts"
+                ),
                 _ => {}
             }
         }
