@@ -192,6 +192,7 @@ impl Disk {
 
     /// Runs `unlink`, which removes or replaces the file at `path`. A large file's space is freed
     /// slowly, once its readers have gone, so that neither they nor the log's fsync wait for that.
+    /// Unless `unlink` also syncs the folder, a crash may bring the file back cut short.
     pub fn discard(&self, path: &Path, unlink: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         self.0.freeing.after(path, unlink)
     }

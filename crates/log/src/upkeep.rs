@@ -161,8 +161,7 @@ impl LogReader {
         let link = dir.join("link.tmp");
         let _ = fs::remove_file(&link);
         symlink(&target, &link)?;
-        disk.discard(&path, || fs::rename(&link, &path))?;
-        disk.sync_dir(dir)?;
+        disk.discard(&path, || fs::rename(&link, &path).and_then(|()| disk.sync_dir(dir)))?;
         // An open handle would keep the old file's space.
         handles.lock().retain(|segment| segment.after != after);
         Ok(true)
