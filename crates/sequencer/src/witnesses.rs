@@ -230,7 +230,7 @@ mod tests {
         let slightly_over = run(1.05);
         assert!(slightly_over.iter().all(|(load, _)| *load > 0.8));
         let burst = run(4.0);
-        assert!(burst[2..].iter().all(|(load, _)| *load < LOAD_SATURATED));
+        assert!(burst[2..].iter().all(|(load, _)| *load < 0.9));
         assert!(burst[99].0 > 0.8);
         assert_eq!(run(0.0)[20].1, 0);
     }

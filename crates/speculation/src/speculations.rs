@@ -165,8 +165,8 @@ impl<S: Subject> Speculations<S> {
         self.finished.drain(..)
     }
 
-    /// Reads one key, and runs up to the next that has no stand-in. `arrived` is the value of the last key in the run's
-    /// list, which it parked at.
+    /// Reads one key, and runs up to the next that has no stand-in. `arrived` is the value of the
+    /// last key in the run's list, which it parked at.
     fn step(&mut self, mut run: Box<Run<S>>, mut arrived: Option<Value>) {
         let Run { subject, speculation, keys, waiter, .. } = &mut *run;
         let (mut asked, mut answered, mut reading) = (false, false, false);

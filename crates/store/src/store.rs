@@ -115,7 +115,8 @@ impl Store {
     }
 
     /// The position that a crash would go back to.
-    pub fn flushed(&self) -> Position {
+    #[cfg(test)]
+    pub(crate) fn saved(&self) -> Position {
         self.shared().progress.lock().saved
     }
 

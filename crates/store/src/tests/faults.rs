@@ -59,9 +59,9 @@ fn a_crash_at_any_step_leaves_the_state_at_one_position() {
 
     let crashes = crashes.lock();
     assert!(STEPS.iter().all(|step| crashes.iter().any(|crash| crash.0 == *step)));
-    for (number, (step, copy, flushed)) in crashes.iter().enumerate() {
+    for (number, (step, copy, saved)) in crashes.iter().enumerate() {
         let store = open(copy, SMALL);
-        assert!(store.position() >= *flushed, "{step}");
+        assert!(store.position() >= *saved, "{step}");
         let mut model = history[store.position().block as usize].clone();
         model.check_all(&store);
         // Half-merged runs must serve, and merge again, like any others.
@@ -104,6 +104,24 @@ fn a_failing_disk_refuses_blocks_and_loses_nothing() {
 }
 
 #[test]
+fn saves_come_unasked_and_their_failure_refuses_blocks() {
+    let (dir, random) = (tempfile::tempdir().unwrap(), &mut seeded(5));
+    let mut model = Model::import(dir.path(), random);
+    let (genesis, store) = (model.position, open(dir.path(), SMALL));
+    while store.shared().progress.lock().frozen == 0 {
+        model.apply(&store, 40, random).unwrap();
+    }
+    eventually("a save comes", || store.saved() > genesis);
+
+    set_fault(&store, |step| match step {
+        "parts written" => Err(io::Error::from(io::ErrorKind::StorageFull).into()),
+        _ => Ok(()),
+    });
+    eventually("a block is refused", || model.apply(&store, 40, random).is_err());
+    model.check(&store, random);
+}
+
+#[test]
 fn blocks_are_applied_while_a_save_hangs() {
     let (root, random) = (tempfile::tempdir().unwrap(), &mut seeded(4));
     let (dir, copy) = (root.path().join("store"), root.path().join("copy"));
@@ -121,7 +139,7 @@ fn blocks_are_applied_while_a_save_hangs() {
     genesis.check_all(&open(&copy, SMALL));
     drop(closed);
     model.check_all(&store);
-    assert_eq!(store.flushed(), model.position);
+    assert_eq!(store.saved(), model.position);
 }
 
 #[test]

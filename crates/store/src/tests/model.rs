@@ -50,10 +50,10 @@ proptest! {
                 }
                 Step::Flush => model.check_all(&store),
                 Step::Reopen => {
-                    let flushed = store.flushed();
+                    let saved = store.saved();
                     drop(store);
                     store = open(&dir, options.clone());
-                    prop_assert!(store.position() >= flushed);
+                    prop_assert!(store.position() >= saved);
                     history.truncate(store.position().block as usize + 1);
                     model = history.last().unwrap().clone();
                 }
