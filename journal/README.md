@@ -12,7 +12,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | A payment's path | Decision |
 |---|---|
 | [rpc-server](rpc-server.md) | A server of our own on hyper, not jsonrpsee; reads kept away from payments |
-| [load-balancer](load-balancer.md) | `latest` asks the leader, and a filter's id names its node |
+| [load-balancer](load-balancer.md) | `latest` asks the leader, which proves that it leads, and a filter's id names its node |
 | [sender-recovery](sender-recovery.md) | Eight signatures at once, with libsecp256k1 as the authority |
 | [follower-cost](follower-cost.md) | Workers finish their own reads, and look keys up in groups |
 | [stand-ins](stand-ins.md) | A follower reads only the values that pick a key |
@@ -30,7 +30,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [state-commitment](state-commitment.md) | A lattice hash, not a Merkle trie |
 | [history](history.md) | Old state from postings into write sets, not from versions |
 | [apply-cost](apply-cost.md) | Cutting what every node pays for a block: hashes in lanes, and prefetched writes |
-| [audit](audit.md) | Followers execute a share of the blocks again; replay in parallel |
+| [audit](audit.md) | Followers execute a share of the blocks again; correcting a wrong root; replay in parallel |
 | [genesis-import](genesis-import.md) | Streaming a state that does not fit in memory |
 
 | Replication | Decision |
@@ -39,7 +39,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [commit-quorum](commit-quorum.md) | Commit on the leader and four followers |
 | [old-and-empty-disks](old-and-empty-disks.md) | No node trusts its disk after a start |
 | [block-log](block-log.md) | Plain appends, a footer in each segment, and no thread for the core |
-| [rejoin](rejoin.md) | Copy a follower's files, then start as an old disk |
+| [rejoin](rejoin.md) | Copy up to four followers' files, then start as an old disk |
 | [operations](operations.md) | An operator's certificate, restart in place, and backup as a rejoin |
 
 | Storage | Decision |
@@ -47,7 +47,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [storage-engine](storage-engine.md) | Immutable hash-sorted runs, not RocksDB |
 | [small-store](small-store.md) | Flushes that do not sync, and filters that thin out, for a store short of memory |
 | [coherence](coherence.md) | A lease for each key, so that no fill is stale |
-| [eviction](eviction.md) | S3-FIFO that a flood of hints cannot steer |
+| [eviction](eviction.md) | S3-FIFO that a flood of hints cannot steer; entries that hold a hash of their key |
 | [memory](memory.md) | mimalloc on small pages, and what a node takes beyond its cache |
 | [disk-model](disk-model.md) | A clockless schedule that stands in for cloud volumes |
 
@@ -55,4 +55,4 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 |---|---|
 | [benchmark](benchmark.md) | Presignatures, a model without an EVM, and how `pay` was calibrated |
 | [fault-testing](fault-testing.md) | Judging real processes by the final chain, and the bugs that it found |
-| [review](review.md) | What two models that wrote none of the code found in it |
+| [review](review.md) | What three models that wrote none of the code found in it |

@@ -23,7 +23,8 @@ Witnessed hints have [their own section](witnessed-hints.md#independent-review).
 - **Slow transactions delay everyone.** The executor looks at the clock every 16 steps, and a step can be 16 million gas
   of precompiles, or a lane scouted again. Nothing is lost, but no block is cut meanwhile.
 - **A cut-off leader can name an old head,** because `Outlet::answer_head` confirms nothing when no block is in flight.
-  `docs/api.md` now says so. Confirming would add a log entry for reads on an idle chain.
+  Confirming would add a log entry for reads on an idle chain. A
+  [roll call](load-balancer.md#the-leader-proves-that-it-leads) has since closed it.
 - **Coroutine stacks take two mappings each.** With 16 workers, every gateway and warmer thread at its 1,024 would pass
   Linux's default `vm.max_map_count` of 65,530, and abort. That needs all 32 threads to have peaked.
 - **A speculation that is abandoned keeps its EVM memory** in the idle pool, however much gas it burned.
@@ -109,3 +110,55 @@ All of this is only reasoned.
 | `unsafe` | Every block outside `bench` and the examples. Each use of vector instructions follows a check of its features |
 | Outlet, returns, driver | A refusal on state leaves only after a later entry of its term commits. A refused proposal always ends the term, so blocks have no gap |
 | `node` | The order of stepping down and applying; the router's lock, under which nothing waits for a thread; the paths of a stop. Not `admin.rs`, nor the correction of a state root |
+
+## The third review
+
+A third model that wrote none of the code read what changed from `0d614c1` to `7c03f7d`. It ran no benchmark and cut no power.
+Unless a test is named, a finding is only reasoned.
+
+### Fixed
+
+| Bug | How it was known | Fix |
+|---|---|---|
+| `clear-halt` named a node whose state differed from the majority's, and resumed commits all the same. If the root was right, leadership did not move, so the node that had caused the halt went on leading | A test in `cli/tests/audit.rs` that failed before | It refuses until that node is stopped |
+| An archived segment was queued to be cut down before its replacement by a link was durable. Only a handle that happened to stay open held the cut back, and not after a failed sync | Reasoned; no test | The folder is synced first |
+
+### Tests that their authors changed
+
+| Test | As strict as before? |
+|---|---|
+| The store's crash at any step | Yes. Its floor is still the position that the store claims to be durable |
+| The store's failing disk | No: it now forces a save, so nothing showed that one comes unasked, or that its failure stops blocks. A new test shows both |
+| The executor's oracle | Stricter: it compares old values too |
+| Replication's tests, across elections | Yes for safety. They no longer fail on a needless election, or on an error that a retry cures |
+| The process tests' `send`, which retries code 5 | No, on purpose. Rolling operations and a leader's full disk still allow no refusal. Elsewhere only a lasting one fails |
+| Two rejoin reads at `pending` | Yes. The balance must still be exact, and only `pending` promises that. `Cluster::check` still reads `latest` |
+| `serve-while-recovering` by `blackout` | The same bug and promise, on an easier fault, with eight seeds for four. It tests the judge, not the node. A missing count no longer passes for a catch |
+| The gateway's queue | Yes: the same steps on a queue above the new floor, and one at it |
+| The demand for witnesses | No: the limit on the load had gone from 0.9 to 0.95. It is 0.9 again, and passes |
+| The `eviction` scenario | Stricter: it keeps `self` as a rival, adds one, and requires the rate. It measures only 5 s |
+| The `saturated` scenario | The same limits, but memory is compared from the 30th second, not the 10th. So it accepts the early growth that [failed it](memory.md#the-saturated-scenario), and would see a slower leak |
+| The `lagging` scenario | Stricter: distrust must occur, and the chain must be as long as the lag |
+
+### Found, and left
+
+- **No test loses an unsynced write.** The store's crash test copies every named part whole, so it would pass without the sync in
+  `save.rs`. That order rests on reading.
+- **No test asserts that several donors share a copy,** or that one of them may fail. There was [one trial](rejoin.md#four-donors).
+- **The audit takes any correction on trust.** Only `verify`, a rejoin or the next `clear-halt` compares its root with the state.
+- **One study can be long:** up to 33 runs of 2 million gas, while that worker's other transactions wait. The rest after it bounds
+  only the share of time.
+
+### Checked, and nothing found
+
+| Part | What was followed |
+|---|---|
+| The roll | A call is numbered after its question. Answers from another term or a recovering node do not count. A commit is announced before the confirmation. The core and the mailbox drop their questions together |
+| Saves | Parts, then the folder, then the manifest and its rename are synced, and only then is an input removed. While a save runs or fails, the parts of both manifests stay. A part is open until it is synced, so a failed write-back is reported. A checkpoint links only saved parts |
+| Freeing | A file is cut only with no name and no other opener. One that a crash brings back short is garbage, or sums that fail their check |
+| Names in the cache | The three kinds of key hash 20, 32 and 52 bytes, under a secret of each process. A client can try only by filling the cache, at 2^-104 a look-up. A code hash's entry is in no index, and is freed with its account |
+| Corrections | One is sealed only on the scanned block, before a sequencer starts |
+| Stand-ins, the heir | A stand-in reaches only a hint's keys, never the cache or a witness. The heir fills under ordinary leases |
+| Four donors | A part has one fetcher at a time, and is checked whoever sent it. One that is put back is seen before the first donor ends |
+| The floors of admission and the gateway | They admit at most 32 and 8 more |
+| corosensei 0.3.4, from its source | Dropping a parked coroutine does unwind by a panic, and one that has returned does not. A coroutine cannot leave its thread. A stack is two mappings with one guard page |
