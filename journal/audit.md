@@ -50,7 +50,8 @@ fault and passed, because it ran only `replay` afterwards.
 
 Only the last was built. The block is sealed by a node as it takes office, before its sequencer starts. Slipping it past a running
 sequencer could have put two blocks of one number in the log (reasoned). Not mended: reads just before the wrong block, and the
-witness sum of that key's bucket, which then fails to match and sends the leader to its disk (reasoned).
+witness sum of that key's bucket, which then fails to match a true witness and sends the leader to its disk. It could match
+[a stale or forged one](witnessed-hints.md#independent-review) (both reasoned).
 
 ## Replay in parallel
 

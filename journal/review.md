@@ -146,6 +146,8 @@ Unless a test is named, a finding is only reasoned.
   `save.rs`. That order rests on reading.
 - **No test asserts that several donors share a copy,** or that one of them may fail. There was [one trial](rejoin.md#four-donors).
 - **The audit takes any correction on trust.** Only `verify`, a rejoin or the next `clear-halt` compares its root with the state.
+- **A correction does not mend the witness sums.** If the wrong old value was "absent", that bucket's sum keeps the true one, and
+  a stale or forged witness could later prove it, until the sums are built by a scan again.
 - **One study can be long:** up to 33 runs of 2 million gas, while that worker's other transactions wait. The rest after it bounds
   only the share of time.
 

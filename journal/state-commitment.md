@@ -36,5 +36,5 @@ Other architectures still take the crate's slow path.
 
 ## What it cannot forgive
 
-The sum believes old values. A block with a wrong one leaves the root wrong for ever, on every replica. That is also what
-makes a stale read visible to a later scan, long after the value was overwritten.
+The sum believes old values. A block with a wrong one leaves the root wrong on every replica, until an operator
+[corrects it](audit.md#a-root-that-stayed-wrong). That is also what makes a stale read visible to a later scan, long after the value was overwritten.

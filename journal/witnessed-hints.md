@@ -111,7 +111,7 @@ The 23.6 GB witnessed steps each followed 25 s at the same rate, so they span fl
   ceiling at a p99 of 148 ms. The 60,000 burst was not reached.
 - **The next limit looks like the follower's 30 ms budget for speculation.** `heavy` reads in one long chain, and a bucket
   waits for the slowest of its runs. With four followers on a quiet machine, 22% of hints were cut short at 20,000 a
-  second and 79% at 26,000, and the leader had to finish those from its own disk. A longer budget was not tried.
+  second and 79% at 26,000, and the leader had to finish those from its own disk. A longer budget [came later](#from-26-times-the-ceiling-towards-4).
 - **Forgers cost little.** With `forged` on all eight followers and 19,000 a second offered, the leader receipted 9,624 a
   second against 9,755 for `self`, and looked at about 50 witnesses a second from each.
 - One honest witness in 10,000 or fewer failed at 23.6 GB, and about one in 1,000 at 2.4 GB, below saturation.
@@ -146,9 +146,11 @@ is scarcer than bytes. Over a real network of 2 Gbit/s or less they would be the
 - **Followers scanning on a tenth of a core each** added 5% to `pay`'s CPU (529-547 µs against 510-516, and one noisy run
   of 596). They now go four times slower.
 - **Asking for all witnesses whenever the disk touched 95%** had a leader at 79% of its ceiling taking one to two a
-  payment. The request now cuts the leader's part to a quarter at a time, and aims at 85%.
+  payment. The next rule cut the leader's part to a quarter at a time, and aimed at 85%. It too [was replaced](#steering).
 - **Charging witnesses to the pipeline's bytes** would have let one follower get the others' transactions refused. Found
   by reading, not by a run. Each follower now has room of its own.
+- **Scanning in the store's own chunks**, which are 16 KiB with a small cache. On a saturated `gp3` a leader had no sums after 14 s, for
+  0.8 GB of state, so eight `hint-faults` runs passed without one witness. A scan now reads 256 KiB at a time.
 
 ## Steering
 
@@ -163,8 +165,6 @@ second. The disk stood half idle while the processors ran out.
 
 One run each, and the cache's hit rate also rose by two points between them. A second fault showed in the same traces: while a
 leader's sums were incomplete its demand still wound up, so every hint came witnessed for the first seconds after.
-- **Scanning in the store's own chunks**, which are 16 KiB with a small cache. On a saturated `gp3` a leader had no sums after 14 s, for
-  0.8 GB of state, so eight `hint-faults` runs passed without one witness. A scan now reads 256 KiB at a time.
 
 ## From 2.6 times the ceiling towards 4
 
