@@ -49,9 +49,9 @@ fault and passed, because it ran only `replay` afterwards.
 | **All scan; an empty block carries the lattice that a majority found** | No new format, since a block can carry a lattice already. It costs a scan while halted |
 
 Only the last was built. The block is sealed by a node as it takes office, before its sequencer starts. Slipping it past a running
-sequencer could have put two blocks of one number in the log (reasoned). Not mended: reads just before the wrong block, and the
-witness sum of that key's bucket, which then fails to match a true witness and sends the leader to its disk. It could match
-[a stale or forged one](witnessed-hints.md#independent-review) (both reasoned).
+sequencer could have put two blocks of one number in the log (reasoned). Not mended: reads just before the wrong block. The
+witness sum of that key's bucket is wrong too, and could match [a stale or forged witness](witnessed-hints.md#independent-review)
+(reasoned). So a correction condemns every node's sums, and the next start builds them afresh.
 
 ## Replay in parallel
 

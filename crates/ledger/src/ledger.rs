@@ -130,6 +130,9 @@ impl Ledger {
         };
         let block = decoded.map_or_else(|| self.decode(*number, bytes), Ok)?;
         check_parent(&self.head(), &block)?;
+        if block.correction().is_some() {
+            shared.state.condemn_sums();
+        }
         let postings = postings(&shared.salt, &block);
 
         // Staged before the state changes: a reader of the head that meets one of this block's
@@ -325,7 +328,12 @@ fn history(genesis: Genesis, log: LogReader) -> History {
         0 => Ok(genesis.block()),
         _ => decode_block(&genesis.spec, number, &log.block(number)?),
     };
-    Box::new(move |number| read(number).map(|it| (it.hash, it.writes)).map_err(io::Error::other))
+    Box::new(move |number| match read(number).map_err(io::Error::other)? {
+        block if block.correction().is_some() => {
+            Err(io::Error::other(format!("block {number} corrects a wrong old value")))
+        }
+        block => Ok((block.hash, block.writes)),
+    })
 }
 
 /// Fails unless `block` is the child of `head`.

@@ -26,10 +26,16 @@ impl State {
         self.0.sums.iter().for_each(|sums| sums.hurry(hurry));
     }
 
+    /// Checks no more witnesses until a restart, and then builds the sums afresh. For when a block
+    /// turns out to have had a wrong old value, which is in a sum for good.
+    pub fn condemn_sums(&self) {
+        self.0.sums.iter().for_each(|sums| sums.condemn());
+    }
+
     /// The buckets that this node can check witnesses of, by their bits. `None` until it can.
     pub fn bucket_bits(&self) -> Option<u8> {
         let sums = self.0.sums.as_ref().filter(|sums| sums.is_complete())?;
-        upkeep::are_small_enough(self.store(), sums.bits()).then_some(sums.bits())
+        upkeep::are_small_enough(self.store().entry_bytes(), sums.bits()).then_some(sums.bits())
     }
 
     /// Like [`Self::fetch`], but a read that it starts takes in all of `bucket`, which must be the

@@ -326,6 +326,17 @@ fn a_restart_serves_from_the_disk_until_the_saved_sums_have_caught_up() {
 }
 
 #[test]
+fn condemned_sums_pass_nothing_and_are_built_again_at_a_restart() {
+    let chain = Chain::new();
+    let node = Node::new(&chain, 12).ready().saved();
+    node.state.condemn_sums();
+    let truth = chain.lock().bucket(node.bucket_of(&key(0)));
+    assert_eq!((node.offer(&key(0), &truth), node.state.bucket_bits()), (Witnessed::Untried, None));
+    wait_until(|| !node.sums_file().exists());
+    node.restart(|_| ()).ready().assert_every_bucket_is_summed();
+}
+
+#[test]
 fn saved_sums_that_are_damaged_or_of_another_chain_are_built_again() {
     let chain = Chain::new();
     let mut node = Node::new(&chain, 8).ready().saved();

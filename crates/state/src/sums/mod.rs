@@ -30,6 +30,8 @@ pub struct Sums {
     /// with the entries that it covers.
     sums: Box<[AtomicU64]>,
     complete: AtomicBool,
+    /// They were given a wrong old value, and prove nothing any more.
+    condemned: AtomicBool,
     /// Whether a scan should hurry.
     wanted: AtomicBool,
     /// Locked while a block is added, so that whoever holds it sees sums between two blocks.
@@ -70,6 +72,7 @@ impl Sums {
             bits,
             sums: on_huge_pages(1 << bits, || AtomicU64::new(0)),
             complete: AtomicBool::new(false),
+            condemned: AtomicBool::new(false),
             wanted: AtomicBool::new(false),
             applied: Mutex::new(Applied { block, writes: 0 }),
         }
@@ -84,7 +87,15 @@ impl Sums {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.complete.load(Ordering::Acquire)
+        self.complete.load(Ordering::Acquire) && !self.is_condemned()
+    }
+
+    pub fn condemn(&self) {
+        self.condemned.store(true, Ordering::Release);
+    }
+
+    fn is_condemned(&self) -> bool {
+        self.condemned.load(Ordering::Acquire)
     }
 
     pub fn hurry(&self, hurry: bool) {

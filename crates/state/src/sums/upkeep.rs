@@ -34,7 +34,8 @@ const GAP_BLOCKS_MAX: u64 = 200_000;
 const WRITES_PER_SUM_SAVED: u64 = 2;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// Gives the hash and the writes of a committed block that the log holds. It may block.
+/// Gives the hash and the writes of a committed block that the log holds. It may block. It must
+/// fail for a block at which the sums were condemned, so that older saved ones cannot cross it.
 pub type History = Box<dyn Fn(u64) -> io::Result<(B256, Vec<Write>)> + Send>;
 
 /// What a node needs in order to check witnesses when it leads.
@@ -46,9 +47,27 @@ pub struct Witnessing {
     pub history: History,
 }
 
+impl Witnessing {
+    fn bits_max(&self) -> u8 {
+        (self.bytes_max / size_of::<u64>()).max(1).ilog2().min(32) as u8
+    }
+
+    /// The buckets for a state of this size. `None` if the sums would be of no use in their memory.
+    fn bits(&self, state_bytes: u64) -> Option<u8> {
+        let wanted = (state_bytes / BUCKET_BYTES_WANTED).max(1).ilog2() as u8;
+        let bits = wanted.max(BITS_WANTED_MIN).min(self.bits_max());
+        are_small_enough(state_bytes, bits).then_some(bits)
+    }
+
+    /// The memory that new sums for a state of this size take.
+    pub(crate) fn bytes(&self, state_bytes: u64) -> usize {
+        self.bits(state_bytes).map_or(0, |bits| size_of::<u64>() << bits)
+    }
+}
+
 /// Whether a witness of one of these buckets is worth making.
-pub(crate) fn are_small_enough(store: &Store, bits: u8) -> bool {
-    store.entry_bytes() >> bits <= BUCKET_BYTES_MAX
+pub(crate) fn are_small_enough(state_bytes: u64, bits: u8) -> bool {
+    state_bytes >> bits <= BUCKET_BYTES_MAX
 }
 
 /// Where the state at the opening comes from.
@@ -59,14 +78,12 @@ enum Opening {
 
 /// Call it before anything is applied. `None` if the sums would be of no use in that memory.
 pub(crate) fn start(store: &Store, disk: Disk, options: Witnessing) -> Result<Option<Arc<Sums>>> {
-    let Witnessing { file, bytes_max, history } = options;
-    let bits_max = (bytes_max / size_of::<u64>()).max(1).ilog2().min(32) as u8;
-    let wanted = (store.entry_bytes() / BUCKET_BYTES_WANTED).max(1).ilog2() as u8;
-    let bits = wanted.max(BITS_WANTED_MIN).min(bits_max);
-    if !are_small_enough(store, bits) {
+    let Some(bits) = options.bits(store.entry_bytes()) else {
         tracing::warn!("witnessed hints are off: the state is too large for their share of cache");
         return Ok(None);
-    }
+    };
+    let bits_max = options.bits_max();
+    let Witnessing { file, history, .. } = options;
     let upkeep = Upkeep { disk, file, history, opened_at: store.position().block };
     let (sums, opening) = match upkeep.load(store, bits, bits_max) {
         Ok((sums, saved)) => (sums, Opening::Saved(saved)),
@@ -94,7 +111,10 @@ struct Upkeep {
 impl Upkeep {
     fn load(&self, store: &Store, bits: u8, bits_max: u8) -> io::Result<(Sums, Saved)> {
         // A state that has grown only a little keeps its sums.
-        let least = bits.saturating_sub(u8::from(are_small_enough(store, bits.saturating_sub(1))));
+        let least = bits.saturating_sub(u8::from(are_small_enough(
+            store.entry_bytes(),
+            bits.saturating_sub(1),
+        )));
         let (sums, saved) =
             saved::load(&self.disk, &self.file, store.salt(), least..=bits_max, self.opened_at)?;
         let gap = saved.gap(self.opened_at);
@@ -126,12 +146,7 @@ impl Upkeep {
         };
         let unsaved_writes = match completed {
             Ok(writes) => writes,
-            Err(error) => {
-                tracing::warn!(%error, "witnessed hints are off until a restart");
-                // The next start then scans, and does not meet the same damaged block.
-                let _ = std::fs::remove_file(&self.file);
-                return;
-            }
+            Err(error) => return self.give_up(&error),
         };
         sums.declare_complete();
         ready.set(1);
@@ -140,10 +155,19 @@ impl Upkeep {
         let mut due = if scanned { 0 } else { period.saturating_sub(unsaved_writes) };
         drop(sums);
         while let Some(sums) = weak.upgrade() {
+            let sound = || match sums.is_condemned() {
+                true => Err(io::Error::other("a block had a wrong old value")),
+                false => Ok(()),
+            };
+            if let Err(error) = sound() {
+                ready.set(0);
+                return self.give_up(&error);
+            }
             let writes = sums.applied.lock().writes;
             if writes >= due {
                 due = writes + period;
-                let hash = |block| Ok((self.history)(block)?.0);
+                // Asked last, so that no save reaches past the block that condemned the sums.
+                let hash = |block| sound().and_then(|()| Ok((self.history)(block)?.0));
                 if let Err(error) = saved::save(&self.disk, &self.file, &sums, hash) {
                     tracing::warn!(%error, file = %self.file.display(), "cannot save the sums");
                 }
@@ -151,6 +175,12 @@ impl Upkeep {
             drop(sums);
             thread::sleep(LOOK_EVERY);
         }
+    }
+
+    fn give_up(&self, error: &io::Error) {
+        tracing::warn!(%error, "witnessed hints are off until a restart");
+        // The next start then scans, and does not meet the same block.
+        let _ = std::fs::remove_file(&self.file);
     }
 
     /// Returns the number of writes that it took.
