@@ -99,3 +99,10 @@ under flood. That is the price of the sums, about 0.07 cold reads a payment. Thr
 | Keep sums in `self` too | It only weakens the rival |
 | Half as many sums | Witnesses double in size, and at this scenario's size pass the largest useful bucket |
 | Load the sums only when the disk is pressed | A burst would wait seconds for them, and entry tables would have to shrink |
+
+## Who pays for the sums
+
+`eviction` compares with `self` too, which keeps no sums and so has a sixth more entries in its 41 MB. Taking the sums out of
+the store's third instead (38f3822) made the entries equal, and was worse. With a quarter less memory the store no longer carried
+60,000 a second: 56,317 with honest hints and 54,496 under flood. The hit rates of those overloaded runs were 98.6 and 96.8,
+against 98.9 for `self` and 100.0 with hints missing. One run, reverted in the next commit.

@@ -133,11 +133,7 @@ impl State {
         cache_bytes: usize,
         witnessing: Option<Witnessing>,
     ) -> Result<Self> {
-        // The sums come out of the store's third, so that witnesses cost no hit rate. Where they
-        // would leave it less than a fifth, the entries give the rest.
-        let state_bytes = Store::entry_bytes_in(dir)?;
-        let sums_bytes = witnessing.as_ref().map_or(0, |it| it.bytes(state_bytes));
-        let memory_bytes = (cache_bytes / 3).saturating_sub(sums_bytes).max(cache_bytes / 5);
+        let memory_bytes = cache_bytes / 3;
         let store = Store::open(dir, disk.clone(), Options { memory_bytes, ..Options::default() })?;
         let sums = witnessing.map_or(Ok(None), |it| sums::upkeep::start(&store, disk, it))?;
         let taken_bytes = memory_bytes + sums.as_ref().map_or(0, |sums| sums.bytes());

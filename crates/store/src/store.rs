@@ -217,13 +217,6 @@ impl Store {
         self.shared().version().tables[Entries::NUMBER].iter().map(Run::bytes).sum()
     }
 
-    /// [`Self::entry_bytes`] of the store in `dir`, before it is opened.
-    pub fn entry_bytes_in(dir: &Path) -> Result<u64> {
-        let manifest = Manifest::read(dir)?;
-        let parts = manifest.tables[Entries::NUMBER].iter().flat_map(|run| &run.parts);
-        Ok(parts.map(|part| part.data_bytes).sum())
-    }
-
     /// The memory in use now, which [`Options::memory_bytes`] bounds.
     pub fn memory_bytes(&self) -> usize {
         let version = self.shared().version();

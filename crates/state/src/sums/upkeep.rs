@@ -58,11 +58,6 @@ impl Witnessing {
         let bits = wanted.max(BITS_WANTED_MIN).min(self.bits_max());
         are_small_enough(state_bytes, bits).then_some(bits)
     }
-
-    /// The memory that new sums for a state of this size take.
-    pub(crate) fn bytes(&self, state_bytes: u64) -> usize {
-        self.bits(state_bytes).map_or(0, |bits| size_of::<u64>() << bits)
-    }
 }
 
 /// Whether a witness of one of these buckets is worth making.
