@@ -47,7 +47,7 @@ impl Demand {
     /// Takes the disk's load and the period's flow, about ten times a second. Returns the share, in
     /// 255ths.
     pub fn steer(&mut self, load: f32, flow: Flow) -> u8 {
-        let factor = if load < LOAD_SATURATED {
+        let factor = if !is_saturated(load, flow) {
             // The root damps it, since the load is an average over the last period.
 
             (LOAD_WANTED / load).cbrt().min(if flow.queued() {
@@ -68,7 +68,13 @@ impl Demand {
 /// Whether a leader should spend spare cores on building its sums. Even at the lowest priority that
 /// slows their hyperthreads, so it waits while jobs queue for anything but the disk.
 pub(crate) fn can_afford_sums(load: f32, flow: Flow) -> bool {
-    !flow.queued() || load >= LOAD_SATURATED
+    !flow.queued() || is_saturated(load, flow)
+}
+
+/// A real device's load is its share of the reads that may be in flight, and stays a little short
+/// of full however much waits.
+fn is_saturated(load: f32, flow: Flow) -> bool {
+    load >= LOAD_SATURATED || load > LOAD_WANTED && flow.queued()
 }
 
 /// A hint's witnesses, and their share of its follower's room, given back when they are dropped.
@@ -206,6 +212,13 @@ mod tests {
         assert_eq!(queued.len(), QUEUED_BYTES_MAX / queued[0].bytes);
         queued.pop();
         assert!(queue().is_some());
+    }
+
+    #[test]
+    fn a_queue_shows_saturation_on_a_disk_whose_load_stays_short_of_full() {
+        let flow = Flow { offered: 2000, departed: 1000, calm: false };
+        assert!(Demand::new().steer(0.91, flow) > 127);
+        assert_eq!(Demand::new().steer(0.5, flow), 0);
     }
 
     #[test]
