@@ -31,7 +31,18 @@ never waits.
 | Also | The executor: 18 µs a payment | The same profile | [The executor's cost](executor-cost.md) |
 | Nine separate machines | The executor waited for a core 28% of the time | `/proc/PID/task/TID/schedstat` | A higher priority |
 | One quiet machine | The executor again: 90% busy at 60,000 a second, with eleven cores idle | Per-thread CPU, each second | [Rehearsals](executor-cost.md#rehearsals) |
-| Nine machines, now | The leader's eight cores in all | 83% busy, a fifth of it the test network's tunnel | Not moved |
+| One machine, 65,000 a second | Total CPU again, 366 µs a payment, where the leader's disk also filled | `perf`, by thread | [Stand-ins](stand-ins.md), [smaller cache entries](eviction.md), [gentler steering](witnessed-hints.md#steering), one-unit builds |
+| One machine, now | Total CPU near 80,000 a second: 27 of 32 vCPUs. Merges on all nine nodes at once tip it over | Run-queue waits by thread, each second | Not moved |
+| Nine machines, now | The leader's eight vCPUs in all, near 45,000 a second | Per-thread CPU; about 1.5 vCPUs are the test network's tunnel | Larger batches of forwards, and later rehearsals: from 38,900 to 49,100 saturated, one run each. The last commit saturated at 37,800 in a 60,000 burst, so that gain is not sure |
+
+## Smaller things that were tried
+
+| Change | Result |
+|---|---|
+| The release build as one unit (7c03f7d; its parent has thin LTO) | Timed alternately, three runs each: the leader's CPU 8-14% lower with no overlap, followers unchanged, peak rates overlapping. The build takes 151 s instead of 62. A first attempt on a starved host showed nothing |
+| Warmers and sealers at a higher priority | Their run-queue wait fell by two thirds at 83,000 a second. The highest rate did not clearly move |
+| Holding the sums' scan back while the leader queues (7bc1fad) | Refusals while filling a cold eight-vCPU leader at 30,000 a second: 23,500 before and 9,600 after, one run each |
+| Relaying blocks through followers | Reasoned only. The leader's links cost the same at 20,000 and 40,000 a second, so the cost is by the message, and most messages come in |
 
 ## What we got wrong
 

@@ -18,7 +18,17 @@ Yet a hint is only a list of keys. Of the values that `pay` reads, one picks a k
 | Learn each key's formula from the hashes' inputs, and run no EVM | Reasoned only: about 40 | It needs symbolic tracing, and a branch breaks it silently |
 | Always guess, as the leader's scouts do, and run again once the reads are in | Reasoned only | Saves waiting, but no read, and runs twice |
 
-One run each. TIMINGS
+One run each. Then timed alternately, three times each, on a slower host with 2.2 GB of state (4fb9d64 against 84c8ac3, which
+also adds the heir):
+
+| | Before | After |
+|---|---|---|
+| p50 at 20,000 a second, ms | 28, 24, 23 | 21, 19, 19 |
+| Each follower's CPU there, µs a payment | 64, 52, 48 | 48, 46, 46 |
+| Most receipts a second | 35,500; 46,800; 49,700 | 42,500; 49,000; 50,500 |
+
+The first run of each was short of CPU on its host. So the latency is a clear gain, but **the followers' total fell only about 4%
+there, and throughput not clearly at all**. On that host signatures cost five times as much, and the heir takes some back.
 
 ## How it learns
 

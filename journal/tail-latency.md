@@ -45,7 +45,7 @@ Elections already went in the order of ids after the dead leader's, so the heir 
 chose the follower with the newest answer, and now prefers the heir. The thread goes through the ordinary leases and finds the
 values in the store's write buffer, so the cache needed no new rule.
 
-With the leader killed at 60,000 a second on 20.8 GB, p99 was back in 0.8 s instead of 7.7, and the new leader's disk load was
+With the leader killed at 60,000 a second on 20.8 GB, p99 was back in 0.8 s instead of 7.7 (1.5 s in a second run), and the new leader's disk load was
 the old one's, 0.75, from its first second. If the heir is down too, or a second failover follows at once, the next leader
 has only its sample.
 

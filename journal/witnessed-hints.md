@@ -193,3 +193,8 @@ differ by up to 17%. The earlier comparison, at 25,000 a second, was too far fro
 
 Under overload with a small cache, the leader's counters mislead. `heavy` at 46,000 a second showed 52% of reads wasted and only 18 of its 22
 uses a payment. Probably staging drops a key after the executor has taken it from the pack, and before the sealer notes the use.
+
+A real disk then showed what the model had hidden. Its load is its share of the reads in flight, and stayed near 0.92 however much
+waited, so the leader never took it for saturated: it served 16,700 of 20,000 a second with a cold cache, asking for witnesses a
+few percent more each second. A standing queue now counts too (cd3e11f). The same machines then carried 29,200 of 30,000, but the
+share still swings, and p99 was about 120 ms. A controller that learns the device's rate would be the next thing to try.
