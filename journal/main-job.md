@@ -40,7 +40,7 @@ never waits.
 | Change | Result |
 |---|---|
 | The release build as one unit (7c03f7d; its parent has thin LTO) | Timed alternately, three runs each: the leader's CPU 8-14% lower with no overlap, followers unchanged, peak rates overlapping. The build takes 151 s instead of 62. A first attempt on a starved host showed nothing |
-| Warmers and sealers at a higher priority | Their run-queue wait fell by two thirds at 83,000 a second. The highest rate did not clearly move |
+| Warmers and sealers at a higher priority | No clear gain: saturated near 82,000 a second before and after, one run each |
 | Holding the sums' scan back while the leader queues (7bc1fad) | Refusals while filling a cold eight-vCPU leader at 30,000 a second: 23,500 before and 9,600 after, one run each |
 | Relaying blocks through followers | Reasoned only. The leader's links cost the same at 20,000 and 40,000 a second, so the cost is by the message, and most messages come in |
 

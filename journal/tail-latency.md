@@ -24,12 +24,13 @@ The merges' rest had no measured gain, and helped runs to pile up under a small 
 The second recovers later because it serves the backlog instead of shedding it. We chose no refusals: a client was told that
 a failover is a pause. The cost is that real overload just after a failover gets a second of delay for up to 20 s.
 
-The drain is slow because the new leader has seen only an eighth of the traffic, so its cache is cold, and 60,000 a second is
+The drain was slow because the new leader had seen only an eighth of the traffic, so its cache was cold, and 60,000 a second is
 already 76% of its disk. Its witness sums are usually not built yet either.
 
 On nine 8-vCPU machines at 35,000 a second, each planned move of the leader left 5-8 s or more of backlog, and one leader stayed
 near 21,000 a second for 70 s. The cause was not found. One suspect is that a new leader finished its sums on four threads at full
-priority, so that scan now runs on idle cores only (c606237). **That change was not measured on those machines.**
+priority, so that scan now runs on idle cores only (c606237). Later traces showed that even there it slows
+the other hyperthreads, so it also [waits while the leader queues](main-job.md#smaller-things-that-were-tried).
 
 ## A warm heir
 
