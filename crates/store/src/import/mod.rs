@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{mem, thread};
 
-use forewarn_disk::{Disk, DiskModel};
+use forewarn_disk::Disk;
 use forewarn_types::wire::{DecodeError, Reader, Wire};
 use forewarn_types::{Key, Value};
 use parking_lot::Mutex;
@@ -80,7 +80,8 @@ impl Importer {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let threads = (room / largest.max(1)).max(THREADS_MIN).min(cores).min(part_count);
 
-        let disk = Disk::new(DiskModel::None)?;
+        // What it writes stays in the page cache, where a modelled disk expects to find it.
+        let disk = Disk::cached()?;
         let plan = Plan {
             disk: &disk,
             dir: &self.dir,
