@@ -115,7 +115,62 @@ did two cores. Four loops at once on two cores found the rest in minutes. Most w
 | The executor's property test, once in about 6,000 cases | Its oracle expected a write for a slot that a block changed and changed back | The oracle nets the writes, and compares old values too |
 | Replication's tests waited on a deposed leader | They assumed no election | They follow the leader |
 
+## On separate machines
+
+The closing check, at `cd3e11f`, by a model that wrote none of the code. Nine 8-vCPU virtual machines held 1.6 GB of `pay` state, with
+an 80 MiB cache and `io2`. A tenth ran the load and the recorder:
+
+```sh
+forewarn bench --endpoints URLS --slots 30000000 --wallets 120000 --other-traffic --rate 35000 --seconds 205 --series
+forewarn bench --endpoints URLS --faults 0 --rate 2000 --seconds 212 --record record.jsonl
+```
+
+These machines top out near 45,000 a second. A power cut killed the node and dropped its unsynced writes: a file that we appended
+to without syncing came back empty every time. It did not tear a 4 KiB block. Four nodes were cut as three and then one,
+about a second apart. Each run was made once.
+
+| Run | Faults | Recorded and applied | The load's receipts | Longest pause | Verdict |
+|---|---|---|---|---|---|
+| 1, 212 s | Power cuts: all nine four times, once 3 s after a start; four nodes three times, twice with the leader; one follower three times | 206,833 | 5.1 M | 5.2 s, with 3-4 s of no power | Held |
+| 2, 212 s | Power cuts: the leader three times, four with the leader once. The leader cut off both ways, outward, inward, and with three others; paused for 3 and 0.4 s. An emptied follower. Ten planned moves | 203,939 | 6.8 M | 0.6 s | Held |
+| 3, 45 s | No load, and `--rate 60`: five pauses of the leader for 0.5-4 s, and one partition | 2,365 | | 0.5 s | Held |
+| 4, 100 s | The leader's machine destroyed, and a new one started with only its settings and keys | 136,804 | 3.4 M | 0.5 s | Held |
+
+The load's own model found no wrong receipt or value. The recorder does not know of starts on other machines, so we added the 59
+real ones to the first two records and judged them again: `caught-up-first` held. No node ended by itself or raised an alarm.
+
+`replay` and `verify` found no difference on five nodes: two from run 1 and two from run 2, each pair a former leader and a follower
+with the same state root, and the new machine. That is 5.3, 7.0 and 3.5 million transactions. The simulation
+passed 10,000 fresh seeds, `SEEDS=7000000..7010000`, with 851,750 faults, in a release build.
+
+| From its start until it served | |
+|---|---|
+| All nine, after a power cut | 0.7-1.4 s |
+| One node | 1.3-2.0 s |
+| Four nodes | 1.9-5.6 s |
+| The new machine, under load | 45 s |
+| The emptied node, with 3.7 GB of state and 40,000 entries, the first 30 s under load | 78 s |
+
+**Near the limit, a failover is more than a pause.** Receipts stopped for 0.3-0.6 s when a leader failed, but the backlog then
+drained slowly. Run 2 had 472,449 of 7.2 million payments refused, 165,000 times by a node that was recovering, since the load has no
+health check. Its three cuts of the leader's power, with the moves between them, refused 62,000. Run 4 refused none, and its p99 was
+back within 100 ms in 2 s. Before its first fault, run 2 had already refused 9,658.
+
+The first three planned moves, 12 s apart, paused receipts for under 0.1 s, and refused none of the load's payments and 13 of the
+recorder's. Each second's p99 peaked at 123, 302 and 381 ms. It was back within 100 ms after 1 s, after 11 s, and not before the next
+fault, 12 s on. Later moves, made on top of a fault's backlog, came with up to 32,000 refusals.
+
+What went wrong:
+
+- Run 1 was meant to cut the leader's power alone, but our `move-leader` named the wrong folder, so those cuts hit followers. Run 2 did them.
+- The load never uses a sender again once its payment is lost. After run 1's last cut it had lost 119,873 payments from 120,000
+  wallets, and offered only 550 a second for the last 25 s. Every cut came at 21,000 receipts a second or more.
+- **A false warning, not fixed.** A new cluster's first leader can log `cannot save the sums error=block 0 corrects a wrong old value`.
+  The genesis block has a lattice and no transactions or writes, so `history` in `crates/ledger/src/ledger.rs` takes it for a
+  correction. That costs one save of the sums, and no result.
+
 ## Not covered
 
-Lost unsynced writes, full or hung disks, membership changes, WebSocket subscriptions, filters and `eth_call` under faults. The
-state is small, and fits in any cache over a few MiB.
+Torn writes, full or hung disks, membership changes, WebSocket subscriptions, filters and `eth_call` under faults. On one machine, unsynced
+writes are never lost, and the state fits in any cache over a few MiB. On separate machines we did not cut power during a rejoin or
+together with lost disks, spoil hints, or use more than 1.6 GB of genesis state.
