@@ -115,6 +115,11 @@ did two cores. Four loops at once on two cores found the rest in minutes. Most w
 | The executor's property test, once in about 6,000 cases | Its oracle expected a write for a slot that a block changed and changed back | The oracle nets the writes, and compares old values too |
 | Replication's tests waited on a deposed leader | They assumed no election | They follow the leader |
 
+## The closing runs on one machine
+
+At `cd3e11f`, `--faults 104 --rate 4000` with seeds 21 and 22, side by side and beside the whole test suite and a 17 GB import. All
+twelve promises held in both: 208 faults, and 536,975 transactions applied.
+
 ## On separate machines
 
 The closing check, at `cd3e11f`, by a model that wrote none of the code. Nine 8-vCPU virtual machines held 1.6 GB of `pay` state, with
@@ -165,9 +170,9 @@ What went wrong:
 - Run 1 was meant to cut the leader's power alone, but our `move-leader` named the wrong folder, so those cuts hit followers. Run 2 did them.
 - The load never uses a sender again once its payment is lost. After run 1's last cut it had lost 119,873 payments from 120,000
   wallets, and offered only 550 a second for the last 25 s. Every cut came at 21,000 receipts a second or more.
-- **A false warning, not fixed.** A new cluster's first leader can log `cannot save the sums error=block 0 corrects a wrong old value`.
-  The genesis block has a lattice and no transactions or writes, so `history` in `crates/ledger/src/ledger.rs` takes it for a
-  correction. That costs one save of the sums, and no result.
+- **A false warning, since fixed.** A new cluster's first leader could log `cannot save the sums error=block 0 corrects a wrong old value`.
+  The genesis block has a lattice and no transactions or writes, so `history` in `crates/ledger/src/ledger.rs` took it for a
+  correction. That cost one save of the sums, and no result.
 
 ## Not covered
 
