@@ -118,7 +118,8 @@ did two cores. Four loops at once on two cores found the rest in minutes. Most w
 ## The closing runs on one machine
 
 At `cd3e11f`, `--faults 104 --rate 4000` with seeds 21 and 22, side by side and beside the whole test suite and a 17 GB import. All
-twelve promises held in both: 208 faults, and 536,975 transactions applied.
+twelve promises held in both: 208 faults, and 536,975 transactions applied. After the last two fixes, at `bb8b15f`, seed 23 held through
+52 more.
 
 ## On separate machines
 

@@ -89,3 +89,13 @@ three cold reads, and the state would be rewritten about half as often again at 
 
 **Eight runs to a merge.** Looking keys up in the store's filters and indexes takes 9.6 µs a payment over the leader and one
 follower, so more runs would cost about what fewer rewrites save. Reasoned from that profile.
+
+## A regression that only a fresh machine showed
+
+Dropping written pages from the page cache (0f7e47c) also reached the importer, whose disk counted as direct. A modelled disk reads
+through the page cache, so a newly imported state was served by the real device. Nobody saw it: small states were read back
+within seconds by the scan for the sums, and our 20 GB state had been imported by an older build.
+
+The alternate timing against the baseline imports afresh. There cd3e11f served 6,120, 10,467 and 18,669 of 20,000 a second, better with each run,
+while the baseline reached 42,415, 41,714 and 35,670. `fincore` on a new import confirmed it, and 04699e9 leaves an import's pages
+alone. A machine that has rebooted still has this slow start under a model.
