@@ -166,7 +166,13 @@ The first three planned moves, 12 s apart, paused receipts for under 0.1 s, and 
 recorder's. Each second's p99 peaked at 123, 302 and 381 ms. It was back within 100 ms after 1 s, after 11 s, and not before the next
 fault, 12 s on. Later moves, made on top of a fault's backlog, came with up to 32,000 refusals.
 
-What went wrong:
+**Again on the final code**, `bb8b15f`, by another such model: 108 s, with power cuts of the leader, of four nodes and of all nine,
+and a partition of the leader. Every promise held over 105,398 recorded transactions, and `replay` and `verify` passed on two
+former leaders. Of the load's 3.6 million payments, 352,460 were refused and 51,904 got no answer. About 140,000 of those refusals
+followed one planned move with no backlog, after which the new leader served only 6,000-13,000 a second until the next fault, 6 s later.
+**The cause was not found.** Its state may have left the page cache in an earlier power cut (a guess).
+
+What went wrong in the first four:
 
 - Run 1 was meant to cut the leader's power alone, but our `move-leader` named the wrong folder, so those cuts hit followers. Run 2 did them.
 - The load never uses a sender again once its payment is lost. After run 1's last cut it had lost 119,873 payments from 120,000
