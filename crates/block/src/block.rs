@@ -126,9 +126,10 @@ impl Block {
     }
 
     /// A block with nothing in it but a lattice sets the state root to that, which a scan gave,
-    /// whatever its parent's root was.
+    /// whatever its parent's root was. The genesis looks the same, but has no parent to correct.
     pub fn correction(&self) -> Option<&Lattice> {
-        self.lattice.as_deref().filter(|_| self.transactions.is_empty() && self.writes.is_empty())
+        let is_empty = self.transactions.is_empty() && self.writes.is_empty();
+        self.lattice.as_deref().filter(|_| is_empty && self.number() > 0)
     }
 
     /// About how much memory it keeps alive.

@@ -329,7 +329,7 @@ fn history(genesis: Genesis, log: LogReader) -> History {
         _ => decode_block(&genesis.spec, number, &log.block(number)?),
     };
     Box::new(move |number| match read(number).map_err(io::Error::other)? {
-        block if number > 0 && block.correction().is_some() => {
+        block if block.correction().is_some() => {
             Err(io::Error::other(format!("block {number} corrects a wrong old value")))
         }
         block => Ok((block.hash, block.writes)),

@@ -10,13 +10,12 @@ use std::{io, thread};
 
 use forewarn_block::Block;
 use forewarn_disk::Priority;
-use forewarn_state::{State, Waiter};
+use forewarn_state::{PREFETCH_KEYS, State, Waiter};
 use forewarn_types::{Key, Value};
 
 const SAMPLE_EVERY: u64 = 16;
 /// Blocks that come while this many wait are skipped.
 const QUEUED_MAX: usize = 8;
-const GROUP_KEYS: usize = 32;
 
 /// Its thread ends when it is dropped.
 pub(crate) struct Standby(SyncSender<Arc<Block>>);
@@ -34,7 +33,7 @@ impl Standby {
             let nobody: Arc<dyn Waiter> = Arc::new(Nobody);
             for block in blocks {
                 let keys: Vec<_> = block.writes.iter().map(|write| write.key).collect();
-                for keys in keys.chunks(GROUP_KEYS) {
+                for keys in keys.chunks(PREFETCH_KEYS) {
                     state.prefetch(keys.iter());
                     keys.iter().for_each(|key| drop(state.fetch(key, Priority::Query, &nobody)));
                     state.note_uses(keys);

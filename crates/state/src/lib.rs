@@ -41,8 +41,8 @@ use smallvec::SmallVec;
 
 pub use crate::report::Usage;
 use crate::shard::{Claim, Lease, Source};
-pub use crate::shards::Pin;
-use crate::shards::{PREFETCH_KEYS, Shards};
+use crate::shards::Shards;
+pub use crate::shards::{PREFETCH_KEYS, Pin};
 pub use crate::sums::upkeep::{History, Witnessing};
 pub use crate::sums::{Sums, Testimony};
 pub use crate::witnesses::Witnessed;

@@ -22,7 +22,7 @@ const SHARD_BYTES_MIN: usize = 256 << 10;
 const CODE_SHARD_BYTES_MIN: usize = 1 << 20;
 
 /// About as many misses as a core can have under way.
-pub(crate) const PREFETCH_KEYS: usize = 32;
+pub const PREFETCH_KEYS: usize = 32;
 
 /// The size of staging, and of the code's shards: a sixteenth, or more of a small cache.
 fn share(bytes: usize) -> usize {
