@@ -23,6 +23,11 @@ pub trait StateView {
     /// Asked only about the 256 blocks before the one being executed.
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable>;
 
+    /// The key's value, unless that is still `seen`, which this view's owner supplied earlier.
+    fn changed(&mut self, key: &Key, seen: &Value) -> Result<Option<Value>, Unavailable> {
+        Ok(Some(self.get(key)?).filter(|value| value != seen))
+    }
+
     /// Is shown each input of `KECCAK256`, but only by a machine that was built to.
     fn hashed(&mut self, _input: &[u8]) {}
 }
@@ -34,6 +39,10 @@ impl<V: StateView + ?Sized> StateView for &mut V {
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
         (**self).block_hash(number)
+    }
+
+    fn changed(&mut self, key: &Key, seen: &Value) -> Result<Option<Value>, Unavailable> {
+        (**self).changed(key, seen)
     }
 
     fn hashed(&mut self, input: &[u8]) {
