@@ -12,13 +12,14 @@ use alloy_primitives::{B256, keccak256};
 const LANES: usize = 8;
 /// The input that one permutation takes in.
 const RATE_BYTES: usize = 136;
-/// A group takes as long as its longest input, so longer ones go alone.
+/// A long input could leave the other lanes idle until it ends, so it goes alone.
 const SHORT_BYTES: usize = 8 * RATE_BYTES;
 /// With fewer inputs than this, the idle lanes cost more than the others save.
 const GROUP_MIN: usize = 4;
 
 /// Each of Keccak's 25 words, in every lane.
-type States = [[u64; LANES]; 25];
+#[repr(align(64))]
+struct States([[u64; LANES]; 25]);
 
 /// Inputs that are written one after another, to be hashed together.
 pub struct Inputs {
@@ -50,48 +51,64 @@ pub fn hash_all<'a>(inputs: impl Iterator<Item = &'a [u8]> + Clone) -> Vec<B256>
     hashes
 }
 
-/// Sets each hash to that of its input.
+/// Sets each hash to that of its input. Lengths may differ: a lane that ends takes the next input.
 pub fn hash_each<'a, 'b>(jobs: impl Iterator<Item = (&'a [u8], &'b mut B256)>) {
-    let permute = vector_permutation();
-    let mut group = Vec::with_capacity(LANES);
-    for (input, hash) in jobs {
-        let Some(permute) = permute.filter(|_| input.len() < SHORT_BYTES) else {
-            *hash = keccak256(input);
-            continue;
-        };
-        group.push((input, hash));
-        if group.len() == LANES {
-            hash_group(&mut group, permute);
-            group.clear();
+    let Some(permute) = vector_permutation() else {
+        return jobs.for_each(|(input, hash)| *hash = keccak256(input));
+    };
+    let short = |(input, hash): (&'a [u8], &'b mut B256)| {
+        if input.len() < SHORT_BYTES {
+            return Some((input, hash));
         }
+        *hash = keccak256(input);
+        None
+    };
+    let mut jobs = jobs.filter_map(short).fuse();
+    // In each lane, the input that is still to be taken in.
+    let mut lanes: [_; LANES] = from_fn(|_| jobs.next());
+    if lanes[GROUP_MIN - 1].is_none() {
+        return lanes.into_iter().flatten().for_each(|(input, hash)| *hash = keccak256(input));
     }
-    match permute {
-        Some(permute) if group.len() >= GROUP_MIN => hash_group(&mut group, permute),
-        _ => group.into_iter().for_each(|(input, hash)| *hash = keccak256(input)),
-    }
-}
-
-fn hash_group(group: &mut [(&[u8], &mut B256)], permute: fn(&mut States)) {
-    let mut states = [[0; LANES]; 25];
-    let longest = group.iter().map(|(input, _)| input.len()).max().unwrap_or(0);
-    for start in (0..=longest).step_by(RATE_BYTES) {
-        for (lane, (input, _)) in group.iter().enumerate() {
-            let Some(rest) = input.get(start..) else { continue };
-            let block = rest.first_chunk().copied().unwrap_or_else(|| pad(rest));
-            for (words, bytes) in states.iter_mut().zip(block.as_chunks().0) {
-                words[lane] ^= u64::from_le_bytes(*bytes);
+    let mut states = States([[0; LANES]; 25]);
+    while lanes.iter().any(Option::is_some) {
+        for (lane, job) in lanes.iter().enumerate() {
+            match job.as_ref().map(|(rest, _)| rest.first_chunk().ok_or(rest)) {
+                Some(Ok(block)) => states.absorb(lane, block),
+                Some(Err(rest)) => states.absorb(lane, &pad(rest)),
+                None => {}
             }
         }
         permute(&mut states);
-        for (lane, (input, hash)) in group.iter_mut().enumerate() {
-            if (start..start + RATE_BYTES).contains(&input.len()) {
-                let words: [_; 4] = from_fn(|word| states[word][lane].to_le_bytes());
-                hash.copy_from_slice(words.as_flattened());
+        for (lane, job) in lanes.iter_mut().enumerate() {
+            let Some((rest, hash)) = job else { continue };
+            if let Some(later) = rest.get(RATE_BYTES..) {
+                *rest = later;
+            } else {
+                **hash = states.finish(lane);
+                *job = jobs.next();
             }
         }
     }
 }
 
+impl States {
+    #[inline]
+    fn absorb(&mut self, lane: usize, block: &[u8; RATE_BYTES]) {
+        for (words, bytes) in self.0.iter_mut().zip(block.as_chunks().0) {
+            words[lane] ^= u64::from_le_bytes(*bytes);
+        }
+    }
+
+    /// Takes a lane's hash, and clears the lane.
+    #[inline]
+    fn finish(&mut self, lane: usize) -> B256 {
+        let words: [_; 4] = from_fn(|word| self.0[word][lane].to_le_bytes());
+        self.0.iter_mut().for_each(|words| words[lane] = 0);
+        B256::from_slice(words.as_flattened())
+    }
+}
+
+#[inline]
 fn pad(rest: &[u8]) -> [u8; RATE_BYTES] {
     let mut block = [0; RATE_BYTES];
     block[..rest.len()].copy_from_slice(rest);
@@ -126,7 +143,7 @@ fn vector_permutation() -> Option<fn(&mut States)> {
 /// Keccak-f[1600]. The compiler vectorises the loop over lanes, if its body has no loop.
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
-fn permute(states: &mut States) {
+fn permute(States(states): &mut States) {
     const ROTATIONS: [[u32; 5]; 5] = [
         [0, 1, 62, 28, 27],
         [36, 44, 6, 55, 20],

@@ -17,6 +17,7 @@ mod witness;
 pub use chain::{BlockEnv, ChainSpec, Fork};
 pub use cpu_time::{process_cpu_time, thread_cpu_time};
 pub use entry::{Entry, LogId, Member, Members, NodeId, Payload, Position};
+pub use forewarn_signatures::Proof;
 pub use hint::{HINT_KEYS_MAX, HINT_WITNESSES_MAX, Hint, HintFault, Warming, WitnessRequest};
 pub use huge_pages::{on_huge_pages, onto_huge_pages};
 pub use niceness::Niceness;
@@ -24,7 +25,7 @@ pub use prefetch::{prefetch, prefetch_at};
 pub use refusal::Refusal;
 pub use sip::{SipHashes, sip_hash};
 pub use state::{Account, Key, Value, Write};
-pub use transaction::{Outcome, TRANSACTION_BYTES_MAX, TRANSACTION_GAS_MAX, Transaction};
+pub use transaction::{Outcome, Senders, TRANSACTION_BYTES_MAX, TRANSACTION_GAS_MAX, Transaction};
 pub use witness::{Bucket, WITNESS_BYTES_MAX, Witness};
 
 /// Whether `FOREWARN_PLANTED_BUG` names this bug.

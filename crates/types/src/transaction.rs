@@ -7,7 +7,7 @@ use alloy_eips::eip2718::Decodable2718;
 use alloy_primitives::{Address, B256, Log, Signature, keccak256};
 use bytes::Bytes;
 use forewarn_keccak::{Inputs, hash_all};
-use forewarn_signatures::{recover, recover_all};
+use forewarn_signatures::{Proof, Signed, check_all, prove_all, recover, recover_all};
 
 use crate::Refusal;
 
@@ -24,6 +24,14 @@ pub struct Transaction {
     pub hash: B256,
     pub envelope: TxEnvelope,
     authorities: OnceLock<Box<[Option<Address>]>>,
+}
+
+/// What [`Transaction::check_senders`] found.
+#[derive(Debug)]
+pub struct Senders {
+    pub senders: Vec<Result<Address, Refusal>>,
+    /// Some proof was wrong, which an honest follower's never is.
+    pub spoiled: bool,
 }
 
 /// What running a transaction produced, besides its writes.
@@ -117,15 +125,38 @@ impl Transaction {
 
     /// [`Self::recover_sender`] for each, several times faster for eight or more.
     pub fn recover_senders(transactions: &[&Self]) -> Vec<Result<Address, Refusal>> {
-        let mut payloads = Inputs::with_capacity(transactions.len(), 256);
-        transactions.iter().for_each(|it| payloads.push(|out| it.encode_for_signing(out)));
-        let signatures = transactions.iter().map(|transaction| *transaction.envelope.signature());
-        let signed: Vec<_> = signatures.zip(payloads.hashes()).collect();
-        transactions
-            .iter()
-            .zip(recover_all(&signed))
+        let signed: Vec<_> = Self::signed(transactions.iter().copied()).collect();
+        (transactions.iter().zip(recover_all(&signed)))
             .map(|(transaction, signer)| transaction.accept_signer(signer))
             .collect()
+    }
+
+    /// [`Self::recover_senders`], with the proofs that make [`Self::check_senders`] cheap.
+    pub fn prove_senders(transactions: &[&Self]) -> Vec<Result<(Address, Proof), Refusal>> {
+        let signed: Vec<_> = Self::signed(transactions.iter().copied()).collect();
+        (transactions.iter().zip(prove_all(&signed)))
+            .map(|(transaction, proven)| transaction.accept_signer(proven))
+            .collect()
+    }
+
+    /// [`Self::recover_senders`], whatever the proofs are, and faster if they are right.
+    pub fn check_senders(transactions: &[(&Self, Option<Proof>)]) -> Senders {
+        let signed = Self::signed(transactions.iter().map(|(transaction, _)| *transaction));
+        let claims: Vec<_> = signed.zip(transactions.iter().map(|(_, proof)| *proof)).collect();
+        let checked = check_all(&claims);
+        let senders = (transactions.iter().zip(checked.signers))
+            .map(|((transaction, _), signer)| transaction.accept_signer(signer))
+            .collect();
+        Senders { senders, spoiled: checked.spoiled }
+    }
+
+    /// Each one's signature and signing hash.
+    fn signed<'a>(
+        transactions: impl ExactSizeIterator<Item = &'a Self> + Clone,
+    ) -> impl Iterator<Item = Signed> {
+        let mut payloads = Inputs::with_capacity(transactions.len(), 256);
+        transactions.clone().for_each(|it| payloads.push(|out| it.encode_for_signing(out)));
+        transactions.map(|transaction| *transaction.envelope.signature()).zip(payloads.hashes())
     }
 
     fn encode_for_signing(&self, out: &mut Vec<u8>) {
@@ -138,7 +169,7 @@ impl Transaction {
         }
     }
 
-    fn accept_signer(&self, signer: Option<Address>) -> Result<Address, Refusal> {
+    fn accept_signer<T>(&self, signer: Option<T>) -> Result<T, Refusal> {
         let sender = signer
             .filter(|_| is_canonical(self.envelope.signature()))
             .ok_or_else(|| invalid("invalid sender: invalid transaction v, r, s values"))?;

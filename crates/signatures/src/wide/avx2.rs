@@ -48,6 +48,7 @@ macro_rules! product {
 impl Vector for Avx2 {
     const LANES: usize = 4;
     const SIGNATURES_MIN: usize = 3;
+    const PROOFS_MIN: usize = 9;
     const LIMB_BITS: usize = BITS;
     const ORDER_MULTIPLE: &[u64] = &{
         let mut limbs = [2 * MASK; 9];
@@ -117,6 +118,22 @@ impl Vector for Avx2 {
         let bits = Self::load([1, 2, 4, 8, 0, 0, 0, 0]);
         let chosen = Self::splat(lanes.into()).and(bits);
         Self(unsafe { _mm256_blendv_epi8(self.0, other.0, _mm256_cmpeq_epi64(chosen.0, bits.0)) })
+    }
+
+    #[inline(always)]
+    fn transpose(rows: [Self; LANES_MAX]) -> [Self; LANES_MAX] {
+        let (mut pairs, mut columns) = (rows, rows);
+        unsafe {
+            for at in [0, 2] {
+                pairs[at].0 = _mm256_unpacklo_epi64(rows[at].0, rows[at + 1].0);
+                pairs[at + 1].0 = _mm256_unpackhi_epi64(rows[at].0, rows[at + 1].0);
+            }
+            for at in 0..2 {
+                columns[at].0 = _mm256_permute2x128_si256::<0x20>(pairs[at].0, pairs[at + 2].0);
+                columns[at + 2].0 = _mm256_permute2x128_si256::<0x31>(pairs[at].0, pairs[at + 2].0);
+            }
+        }
+        columns
     }
 
     /// Each limb is under 2^38, so one step of carrying is enough, and the steps are independent.

@@ -9,7 +9,8 @@ use super::field::Field;
 use super::vector::{LANES_MAX, Vector};
 
 /// Multiplying a point's `x` by this multiplies the point by the scalar λ.
-const BETA: U256 = uint!(0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee_U256);
+pub const BETA: U256 =
+    uint!(0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee_U256);
 /// The odd multiples in a table: 1 to 15.
 const MULTIPLES: usize = 8;
 
@@ -22,9 +23,9 @@ pub struct Affine<V: Vector> {
 /// The point `(x / z², y / z³)`.
 #[derive(Clone, Copy)]
 pub struct Jacobian<V: Vector> {
-    x: Field<V>,
-    y: Field<V>,
-    z: Field<V>,
+    pub x: Field<V>,
+    pub y: Field<V>,
+    pub z: Field<V>,
 }
 
 /// `x³ + 7`, which is `y²` on the curve.
@@ -60,6 +61,21 @@ impl<V: Vector> Jacobian<V> {
         self.unscaled().scaled(self.z.inverse())
     }
 
+    /// The point of one lane, in every lane.
+    #[inline(always)]
+    pub fn spread(&self, lane: usize) -> Self {
+        Self { x: self.x.spread(lane), y: self.y.spread(lane), z: self.z.spread(lane) }
+    }
+
+    /// Whether the first lanes hold the same point. One whose `z` is zero equals nothing.
+    #[inline(always)]
+    pub fn equals(&self, other: &Self) -> bool {
+        let (one, two) = (self.unscaled().scaled(other.z), other.unscaled().scaled(self.z));
+        let [x, y, z] = [one.x.sub(two.x), one.y.sub(two.y), self.z.mul(other.z)];
+        x.values()[0].is_zero() && y.values()[0].is_zero() && !z.values()[0].is_zero()
+    }
+
+    #[inline(always)]
     fn unscaled(self) -> Affine<V> {
         Affine { x: self.x, y: self.y }
     }
@@ -72,6 +88,33 @@ impl<V: Vector> Jacobian<V> {
         self.x = slope.square().loose().add(xyy.negated().shift(3)).carry();
         let run = xyy.loose().shift(2).add(self.x.negated()).carry();
         self.y = slope.mul(run).loose().add(yy.square().negated().shift(3)).carry();
+    }
+
+    /// Multiplies by 2^`times`.
+    #[inline(always)]
+    pub fn double_times(&mut self, times: usize) {
+        V::enabled(
+            #[inline(always)]
+            || {
+                for _ in 0..times {
+                    self.double();
+                }
+            },
+        );
+    }
+
+    /// [`Self::add`], for a point that is not affine.
+    #[inline(always)]
+    pub fn add_jacobian(&mut self, other: &Self) {
+        V::enabled(
+            #[inline(always)]
+            || {
+                // On the curve that is scaled by its `z`, the other point is affine.
+                Affine { x: self.x, y: self.y } = self.unscaled().scaled(other.z);
+                self.add(&other.unscaled());
+                self.z = self.z.mul(other.z);
+            },
+        );
     }
 
     /// Returns the factor by which `z` grew.

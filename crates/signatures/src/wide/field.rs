@@ -16,7 +16,7 @@ pub const FOLD: u64 = 0x1_0000_03d1;
 
 /// Carried, but not fully reduced: it may exceed [`P`].
 #[derive(Clone, Copy)]
-pub struct Field<V: Vector>(V::Limbs);
+pub struct Field<V: Vector>(pub V::Limbs);
 
 /// A sum of up to 256 [`Field`]s or their negations.
 #[derive(Clone, Copy)]
@@ -47,7 +47,7 @@ impl<V: Vector> Loose<V> {
 }
 
 impl<V: Vector> Field<V> {
-    const LIMBS: usize = V::ORDER_MULTIPLE.len();
+    pub const LIMBS: usize = V::ORDER_MULTIPLE.len();
 
     #[inline(always)]
     pub fn gather(value_in: impl Fn(usize) -> U256) -> Self {
@@ -70,6 +70,16 @@ impl<V: Vector> Field<V> {
     #[inline(always)]
     pub fn splat(value: U256) -> Self {
         Self::gather(|_| value)
+    }
+
+    /// The element of one lane, in every lane.
+    #[inline(always)]
+    pub fn spread(&self, lane: usize) -> Self {
+        let mut limbs = V::zeros();
+        for limb in 0..Self::LIMBS {
+            limbs[limb] = V::splat(self.0[limb].word(lane));
+        }
+        Self(limbs)
     }
 
     /// Each element, fully reduced.

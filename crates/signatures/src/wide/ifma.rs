@@ -24,6 +24,7 @@ type Limbs = [Ifma; 5];
 impl Vector for Ifma {
     const LANES: usize = 8;
     const SIGNATURES_MIN: usize = 2;
+    const PROOFS_MIN: usize = 9;
     const LIMB_BITS: usize = 52;
     const ORDER_MULTIPLE: &[u64] =
         &[2 * (MASK + 1 - FOLD), 2 * MASK, 2 * MASK, 2 * MASK, 2 * TOP_MASK];
@@ -86,6 +87,26 @@ impl Vector for Ifma {
     #[inline(always)]
     fn blend(self, lanes: u8, other: Self) -> Self {
         Self(unsafe { _mm512_mask_blend_epi64(lanes, self.0, other.0) })
+    }
+
+    #[inline(always)]
+    fn transpose(rows: [Self; LANES_MAX]) -> [Self; LANES_MAX] {
+        let (mut pairs, mut fours, mut columns) = (rows, rows, rows);
+        unsafe {
+            for at in [0, 2, 4, 6] {
+                pairs[at].0 = _mm512_unpacklo_epi64(rows[at].0, rows[at + 1].0);
+                pairs[at + 1].0 = _mm512_unpackhi_epi64(rows[at].0, rows[at + 1].0);
+            }
+            for at in [0, 1, 4, 5] {
+                fours[at].0 = _mm512_shuffle_i64x2::<0x88>(pairs[at].0, pairs[at + 2].0);
+                fours[at + 2].0 = _mm512_shuffle_i64x2::<0xdd>(pairs[at].0, pairs[at + 2].0);
+            }
+            for at in 0..4 {
+                columns[at].0 = _mm512_shuffle_i64x2::<0x88>(fours[at].0, fours[at + 4].0);
+                columns[at + 4].0 = _mm512_shuffle_i64x2::<0xdd>(fours[at].0, fours[at + 4].0);
+            }
+        }
+        columns
     }
 
     #[inline(always)]

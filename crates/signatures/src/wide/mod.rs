@@ -1,27 +1,29 @@
 //! Several recoveries at once, one in each lane of a vector.
 
 mod avx2;
+mod check;
 mod curve;
 mod field;
 mod ifma;
 mod scalars;
+mod sum;
 mod vector;
 
 use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 use std::array::from_fn;
 use std::sync::LazyLock;
 
-use alloy_primitives::{Address, B256, U256};
-use forewarn_keccak::hash_each;
+use alloy_primitives::U256;
 use secp256k1::{PublicKey, SecretKey};
 
 use self::avx2::Avx2;
+use self::check::Checker;
 use self::curve::{Affine, Jacobian, Table, y_squared};
 use self::field::Field;
 use self::ifma::Ifma;
 use self::scalars::{Digits, NIBBLES, odd_digit};
 use self::vector::{LANES_MAX, Vector};
-use crate::Signed;
+use crate::{Proof, Signed};
 
 /// A point's `x` and `y`, in one cache line.
 #[repr(align(64))]
@@ -47,41 +49,50 @@ static GENERATOR: LazyLock<Vec<[Coordinates; 128]>> = LazyLock::new(|| {
     (0..32).map(row).collect()
 });
 
-/// Sets the signers that it is sure of, and leaves the rest open.
-pub fn recover(signed: &[Signed], signers: &mut [Option<Address>]) {
+static IFMA_CHECKER: LazyLock<Checker<Ifma>> = LazyLock::new(Checker::new);
+static AVX2_CHECKER: LazyLock<Checker<Avx2>> = LazyLock::new(Checker::new);
+
+/// Whether every proof is right, if there are enough for a check to cost less than recovery.
+pub fn confirms(proven: &[(&Signed, &Proof)]) -> bool {
     if Ifma::is_available() {
-        recover_in::<Ifma>(signed, signers);
-    } else if Avx2::is_available() {
-        recover_in::<Avx2>(signed, signers);
+        proven.len() >= Ifma::PROOFS_MIN && IFMA_CHECKER.confirms(proven)
+    } else {
+        Avx2::is_available() && proven.len() >= Avx2::PROOFS_MIN && AVX2_CHECKER.confirms(proven)
     }
 }
 
-fn recover_in<V: Vector>(signed: &[Signed], signers: &mut [Option<Address>]) {
-    for (signed, signers) in signed.chunks(V::LANES).zip(signers.chunks_mut(V::LANES)) {
+/// Sets the proofs that it is sure of, and leaves the rest open.
+pub fn recover(signed: &[Signed], proofs: &mut [Option<Proof>]) {
+    if Ifma::is_available() {
+        recover_in::<Ifma>(signed, proofs);
+    } else if Avx2::is_available() {
+        recover_in::<Avx2>(signed, proofs);
+    }
+}
+
+fn recover_in<V: Vector>(signed: &[Signed], proofs: &mut [Option<Proof>]) {
+    for (signed, proofs) in signed.chunks(V::LANES).zip(proofs.chunks_mut(V::LANES)) {
         if signed.len() >= V::SIGNATURES_MIN {
-            signers.copy_from_slice(&recover_lanes::<V>(signed)[..signed.len()]);
+            proofs.copy_from_slice(&recover_lanes::<V>(signed)[..signed.len()]);
         }
     }
 }
 
 /// Takes at most a signature for each lane.
-fn recover_lanes<V: Vector>(signed: &[Signed]) -> [Option<Address>; LANES_MAX] {
+fn recover_lanes<V: Vector>(signed: &[Signed]) -> [Option<Proof>; LANES_MAX] {
     let digits = scalars::digits(signed);
-    let (lifted, on_curve, xs, ys) = V::enabled(
+    let (lifted, on_curve, coordinates) = V::enabled(
         #[inline(always)]
         || {
             let nonce_point = lift::<V>(signed);
             let key = multiply(nonce_point, &digits.map(Option::unwrap_or_default)).affine();
-            (nonce_point.are_on_curve(), key.are_on_curve(), key.x.values(), key.y.values())
+            let coordinates = [key.x.values(), key.y.values(), nonce_point.y.values()];
+            (nonce_point.are_on_curve(), key.are_on_curve(), coordinates)
         },
     );
-    let keys: [_; LANES_MAX] =
-        from_fn(|lane| [xs[lane], ys[lane]].map(|coordinate| coordinate.to_be_bytes::<32>()));
-    let mut hashes = [B256::ZERO; LANES_MAX];
-    hash_each(keys[..V::LANES].iter().map(|key| key.as_flattened()).zip(&mut hashes));
     from_fn(|lane| {
         (digits[lane].is_some() && lifted[lane] && on_curve[lane])
-            .then(|| Address::from_word(hashes[lane]))
+            .then(|| Proof::new(coordinates.map(|values| values[lane])))
     })
 }
 
@@ -137,12 +148,13 @@ fn multiply<V: Vector>(point: Affine<V>, digits: &[Digits; LANES_MAX]) -> Jacobi
 
 #[cfg(test)]
 mod tests {
-    use alloy_primitives::Signature;
+    use alloy_primitives::{B256, Signature};
     use proptest::prelude::*;
 
     use super::field::P;
     use super::scalars::N;
     use super::*;
+    use crate::library;
 
     /// The `x` of the generator, so that R and G can be made to collide.
     fn generator_x() -> U256 {
@@ -150,11 +162,11 @@ mod tests {
         U256::from_be_slice(&PublicKey::from_secret_key(&one).serialize()[1..])
     }
 
-    fn random() -> impl Strategy<Value = U256> + Clone {
+    pub fn random() -> impl Strategy<Value = U256> + Clone {
         any::<[u8; 32]>().prop_map(U256::from_be_bytes)
     }
 
-    fn awkward() -> impl Strategy<Value = U256> + Clone {
+    pub fn awkward() -> impl Strategy<Value = U256> + Clone {
         let landmarks = vec![
             U256::ZERO,
             N,
@@ -178,14 +190,14 @@ mod tests {
 
     /// Each signer that `V` finds is the library's. If `finds_all`, it may leave open only a last few
     /// that are not worth a vector. Returns what it found.
-    fn check<V: Vector>(signed: &[Signed], finds_all: bool) -> Option<Vec<Option<Address>>> {
+    fn check<V: Vector>(signed: &[Signed], finds_all: bool) -> Option<Vec<Option<Proof>>> {
         let mut signers = vec![None; signed.len()];
         V::is_available().then(|| recover_in::<V>(signed, &mut signers))?;
         let left_over = signed.len() % V::LANES;
         let due = signed.len() - if left_over <= 2 { left_over } else { 0 };
         for (at, (signed, signer)) in signed.iter().zip(&signers).enumerate() {
             assert!(
-                *signer == crate::recover(signed) || signer.is_none() && !(finds_all && at < due)
+                *signer == library::proof(signed) || signer.is_none() && !(finds_all && at < due)
             );
         }
         Some(signers)
