@@ -14,6 +14,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [rpc-server](rpc-server.md) | A server of our own on hyper, not jsonrpsee; reads kept away from payments |
 | [load-balancer](load-balancer.md) | `latest` asks the leader, which proves that it leads, and a filter's id names its node |
 | [sender-recovery](sender-recovery.md) | Four or eight signatures at once, with libsecp256k1 as the authority |
+| [batch-signatures](batch-signatures.md) | The leader checks the keys that followers found with one sum, and a forgery passes once in 2^64 |
 | [follower-cost](follower-cost.md) | Workers finish their own reads, and look keys up in groups |
 | [stand-ins](stand-ins.md) | A follower reads only the values that pick a key |
 | [recipes](recipes.md) | A follower finds most calls' keys by learnt formulas, without the EVM |

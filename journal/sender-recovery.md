@@ -11,7 +11,7 @@ at 44 µs a time, 88 of 454 µs in all. It was the largest single cost, and 70% 
 | Option | Figure | Verdict |
 |---|---|---|
 | libsecp256k1, one at a time | 49.8 µs | Stays as the authority |
-| The follower sends the public key and R, and the leader checks a batch with one multi-scalar multiplication | Reasoned only: about 75-100 point additions a signature for batches of 64-256, so 13-22 µs with the libraries at hand | It helps only the leader, needs batches that take a millisecond or more to gather, and one bad hint spoils a batch |
+| The follower sends the public key and R, and the leader checks a batch with one multi-scalar multiplication | Reasoned only: about 75-100 point additions a signature for batches of 64-256, so 13-22 µs with the libraries at hand | It helps only the leader, needs batches that take a millisecond or more to gather, and one bad hint spoils a batch. The estimate was wrong: [it was built later](batch-signatures.md) |
 | The leader recovers first and tells the follower | Not built | An extra round trip before speculation. It saves CPU only where all nodes share a machine |
 | Eight recoveries at once in AVX-512 IFMA lanes | 35.3, 17.6 and 8.8 µs a signature in batches of 2, 4 and 8 | Chosen |
 | The same in AVX2, with 26-bit limbs | Reasoned only: four lanes and four times the multiplications, at best 1.4 times the library | Not built at first; [later it was](#avx2-after-all) |

@@ -48,7 +48,7 @@ macro_rules! product {
 impl Vector for Avx2 {
     const LANES: usize = 4;
     const SIGNATURES_MIN: usize = 3;
-    const PROOFS_MIN: usize = 9;
+    const PROOFS_MIN: usize = 5;
     const LIMB_BITS: usize = BITS;
     const ORDER_MULTIPLE: &[u64] = &{
         let mut limbs = [2 * MASK; 9];
