@@ -91,10 +91,10 @@ impl<V: Vector> Buckets<V> {
                 square[lane] = self.0[Self::place(digits[lane], lane, row)];
             }
             let square = V::transpose(square);
-            for column in 0..V::LANES {
+            for (column, vector) in square.iter().enumerate().take(V::LANES) {
                 let limb = row * V::LANES + column;
                 if let Some(coordinate) = coordinates.get_mut(limb / Field::<V>::LIMBS) {
-                    coordinate[limb % Field::<V>::LIMBS] = square[column];
+                    coordinate[limb % Field::<V>::LIMBS] = *vector;
                 }
             }
         }
@@ -107,10 +107,10 @@ impl<V: Vector> Buckets<V> {
         let coordinates = [&point.x.0, &point.y.0, &point.z.0];
         for row in 0..Self::ROWS {
             let mut square = [V::splat(0); LANES_MAX];
-            for column in 0..V::LANES {
+            for (column, vector) in square.iter_mut().enumerate().take(V::LANES) {
                 let limb = row * V::LANES + column;
                 if let Some(coordinate) = coordinates.get(limb / Field::<V>::LIMBS) {
-                    square[column] = coordinate[limb % Field::<V>::LIMBS];
+                    *vector = coordinate[limb % Field::<V>::LIMBS];
                 }
             }
             let square = V::transpose(square);
