@@ -19,9 +19,11 @@ mod entry;
 mod eviction;
 mod index;
 mod name;
+mod reader;
 mod report;
 mod shard;
 mod shards;
+mod simulated;
 #[cfg(test)]
 mod stale_fill_tests;
 mod stripe;
@@ -36,14 +38,16 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use forewarn_disk::{Disk, Priority};
 pub use forewarn_store::{Error, Result};
 use forewarn_store::{Options, Posting, Store};
-use forewarn_types::{Key, Position, Value, Write};
+use forewarn_types::{Bucket, Key, Position, Value, Write};
 use futures::channel::oneshot;
 use smallvec::SmallVec;
 
+pub use crate::reader::{Loaded, Reader, Source, Want};
 pub use crate::report::Usage;
-use crate::shard::{Claim, Lease, Source};
+use crate::shard::{Claim, Lease};
 use crate::shards::Shards;
 pub use crate::shards::{PREFETCH_KEYS, Pin};
+pub use crate::simulated::Simulated;
 pub use crate::sums::pace::Urgency;
 pub use crate::sums::scan::save_first_sums;
 pub use crate::sums::upkeep::{History, Witnessing};
@@ -86,6 +90,17 @@ pub trait Backing: Send + Sync + 'static {
         done: impl FnOnce(Result<Value>) + Send + 'static,
     ) -> Option<Value>;
 
+    /// Likewise for all the entries of the bucket of `key`, if it can.
+    fn bucket_of(
+        &self,
+        _: &Key,
+        _bits: u8,
+        _: Priority,
+        _done: impl FnOnce(Bucket, Result<Vec<(Key, Value)>>) + Send + 'static,
+    ) -> bool {
+        false
+    }
+
     fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()>;
 
     fn memory_bytes(&self) -> usize;
@@ -99,6 +114,18 @@ impl Backing for Store {
         done: impl FnOnce(Result<Value>) + Send + 'static,
     ) -> Option<Value> {
         Store::get(self, key, priority, done)
+    }
+
+    fn bucket_of(
+        &self,
+        key: &Key,
+        bits: u8,
+        priority: Priority,
+        done: impl FnOnce(Bucket, Result<Vec<(Key, Value)>>) + Send + 'static,
+    ) -> bool {
+        let bucket = Bucket::of(self.place(key), bits);
+        self.bucket(bucket.number.into(), bits, priority, move |entries| done(bucket, entries));
+        true
     }
 
     fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()> {
@@ -217,7 +244,7 @@ impl<B: Backing> State<B> {
             return Fetch::Started;
         };
         let loaded = Ok(value.clone());
-        let waiters = shard.lock().fill(&lease, &loaded, Source::Memory);
+        let waiters = shard.lock().fill(&lease, &loaded, shard::Source::Memory);
         // Whoever was granted the lease is its first waiter. If there are none, a write has
         // voided the lease and calls them itself.
         let answered = granted && !waiters.is_empty();
@@ -288,7 +315,7 @@ struct Filler {
 
 impl Filler {
     fn fill(self, loaded: Result<Value>) {
-        let waiters = self.shard.lock().fill(&self.lease, &loaded, Source::Disk);
+        let waiters = self.shard.lock().fill(&self.lease, &loaded, shard::Source::Disk);
         waiters.iter().for_each(|waiter| waiter.loaded(&self.key, loaded.clone()));
     }
 }

@@ -13,6 +13,7 @@ mod state;
 mod transaction;
 pub mod wire;
 mod witness;
+mod witnesses;
 
 pub use chain::{BlockEnv, ChainSpec, Fork};
 pub use cpu_time::{process_cpu_time, thread_cpu_time};
@@ -27,6 +28,7 @@ pub use sip::{SipHashes, sip_hash};
 pub use state::{Account, Key, Value, Write};
 pub use transaction::{Outcome, Senders, TRANSACTION_BYTES_MAX, TRANSACTION_GAS_MAX, Transaction};
 pub use witness::{Bucket, WITNESS_BYTES_MAX, Witness};
+pub use witnesses::Witnesses;
 
 /// Whether `FOREWARN_PLANTED_BUG` names this bug.
 #[cfg(feature = "planted-bugs")]

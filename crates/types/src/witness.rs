@@ -60,6 +60,13 @@ impl Witness {
         (out.len() <= WITNESS_BYTES_MAX).then(|| Self { bucket, entries: out.into() })
     }
 
+    /// For tests of the leader: a well-formed witness that lies, in a way that `choice` picks.
+    pub fn falsified(&self, choice: u64) -> Self {
+        let mut entries = self.entries.to_vec();
+        entries.last_mut().into_iter().for_each(|byte| *byte ^= 1 << (choice % 8));
+        Self { bucket: self.bucket, entries: entries.into() }
+    }
+
     pub fn put_entry(out: &mut Vec<u8>, key: &Key, value: &Value) {
         key.encode(out);
         value.encode(out);
