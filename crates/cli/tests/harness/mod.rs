@@ -26,8 +26,13 @@ pub const PATIENCE: Duration = Duration::from_secs(90);
 const OUTCOME_UNKNOWN: i64 = 4;
 const NOT_TAKEN: i64 = 5;
 
+/// This build's, unless `FOREWARN_PROGRAM` names another.
+pub fn program() -> PathBuf {
+    std::env::var_os("FOREWARN_PROGRAM").map_or(env!("CARGO_BIN_EXE_forewarn").into(), Into::into)
+}
+
 pub fn forewarn(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_forewarn"));
+    let mut command = Command::new(program());
     command.args(args).stdin(Stdio::null());
     command
 }

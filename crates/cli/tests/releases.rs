@@ -1,0 +1,265 @@
+//! Node folders and backups that earlier releases wrote must open whole, for ever.
+//!
+//! `releases/VERSION.tar.gz` is a stopped cluster, a backup of it, and the answers that it gave.
+//! None is ever changed or removed. Each release adds its own:
+//!
+//! ```sh
+//! FOREWARN_PROGRAM=path/to/forewarn cargo test -p forewarn --test releases -- --ignored
+//! ```
+
+mod harness;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use alloy_primitives::{Address, B256, TxKind, U64, U256, hex, keccak256};
+use forewarn_ledger::testing::SPEC;
+use harness::{Client, Devnet, Signal, Wallet, eventually, forewarn, succeeds, write_genesis};
+use serde_json::{Value, json};
+
+const PAYEE: Address = Address::repeat_byte(0x77);
+/// The members at the end: node 5 was added, and node 0 removed.
+const MEMBERS: [u8; 5] = [1, 2, 3, 4, 5];
+/// Each round pays its number to [`PAYEE`], and stores it in the slot `round % SLOTS`.
+const ROUNDS: u64 = 60;
+const SLOTS: u64 = 7;
+/// Deploys a contract that stores its second word in the slot that the first names, and logs it with
+/// the topics caller and slot. It reverts if the word is 13.
+const CONTRACT: &[u8] = &hex!(
+    "601c 80 6009 5f 39 5f f3"
+    "602035 80 600d 14 6018 57 80 5f52 5f35 55 5f35 33 6020 5f a2 00 5b 5f5f fd"
+);
+
+/// A sample's log keeps these addresses, so they are ones where nothing else on a machine listens.
+fn sample_host(id: u8) -> String {
+    format!("127.46.57.{}:{}", id + 1, sample_port(id))
+}
+
+fn sample_port(id: u8) -> u16 {
+    11_900 + u16::from(id)
+}
+
+fn samples_dir() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases")
+}
+
+fn contract() -> Address {
+    Wallet::new(1).address.create(0)
+}
+
+/// Unpacks each release's sample in turn.
+fn for_each_sample(check: impl Fn(Devnet, &[Value])) {
+    let samples = fs::read_dir(samples_dir()).unwrap().map(|file| file.unwrap().path());
+    let samples: Vec<_> = samples.collect();
+    assert!(samples.iter().any(|sample| sample.ends_with("0.1.0.tar.gz")));
+    for sample in samples {
+        eprintln!("opening {}", sample.display());
+        let cluster = Devnet::unstarted();
+        let mut unpack = Command::new("tar");
+        succeeds(unpack.arg("-xzof").arg(sample).arg("-C").arg(cluster.scratch()));
+        let answers = fs::read(cluster.scratch().join("answers.json")).unwrap();
+        check(cluster, &serde_json::from_slice::<Vec<_>>(&answers).unwrap());
+    }
+}
+
+/// Moves the cluster to the test's ports. Every other byte of its settings stays as released.
+fn relocate(cluster: &Devnet) {
+    let settings = MEMBERS.map(|id| cluster.node_dir(id).join("forewarn.toml"));
+    for file in settings.iter().chain([&cluster.dir().join("operator/cluster.toml")]) {
+        let mut text = fs::read_to_string(file).unwrap();
+        for (id, stride) in (0..=5).flat_map(|id| [0, 33, 66].map(|stride| (id, stride))) {
+            let (old, new) = (sample_port(id), cluster.ports.base() + u16::from(id));
+            let new = format!("127.0.0.1:{}", new + stride);
+            for host in [format!("127.46.57.{}", id + 1), "0.0.0.0".into()] {
+                text = text.replace(&format!("{host}:{}", old + stride), &new);
+            }
+        }
+        fs::write(file, text).unwrap();
+    }
+}
+
+/// A later release may add fields to an object, and change nothing else.
+fn includes(now: &Value, then: &Value) -> bool {
+    match (now, then) {
+        (Value::Object(now), Value::Object(then)) => {
+            then.iter().all(|(name, then)| now.get(name).is_some_and(|now| includes(now, then)))
+        }
+        (Value::Array(now), Value::Array(then)) => {
+            now.len() == then.len() && now.iter().zip(then).all(|(now, then)| includes(now, then))
+        }
+        _ => now == then,
+    }
+}
+
+/// The node gives the release's answers, and has the state that the rounds must leave.
+fn check_history(client: &Client, answers: &[Value]) {
+    assert!(answers.len() > 500);
+    for answer in answers {
+        let (method, params) = (answer["method"].as_str().unwrap(), &answer["params"]);
+        let (now, then) = (client.call(method, params.clone()), &answer["result"]);
+        assert!(includes(&now, then), "{method} {params} gives {now}, and gave {then}");
+    }
+    assert_eq!(client.balance(PAYEE, &json!("latest")), U256::from((1..=ROUNDS).sum::<u64>()));
+    for round in ROUNDS + 1 - SLOTS..=ROUNDS {
+        let slot = json!([contract(), U64::from(round % SLOTS), "latest"]);
+        assert_eq!(client.call("eth_getStorageAt", slot), json!(word(round)));
+    }
+}
+
+/// The cluster commits on top of the release's last block, and every node then checks out.
+fn check_going_on(cluster: &mut Devnet, answers: &[Value]) {
+    let (ids, mut payer) = (cluster.ids(), Wallet::new(0));
+    for &id in &ids {
+        cluster.wait_until_serving(id);
+        check_history(&cluster.client(id), answers);
+    }
+    payer.nonce = ROUNDS;
+    for (paid, &id) in (1..).zip(&ids) {
+        let client = cluster.client(id);
+        let receipt = client.send(&payer.pay(PAYEE, 1));
+        let balance = client.balance(PAYEE, &receipt["blockNumber"]);
+        assert_eq!(balance, U256::from((1..=ROUNDS).sum::<u64>() + paid));
+    }
+    let receipt = cluster.client(ids[0]).send(&store(&mut Wallet::new(40), 3, 99));
+    assert_eq!(receipt["logs"][0]["data"], json!(word(99)));
+    cluster.stop();
+    for id in ids {
+        succeeds(&mut cluster.node_command(id, &["verify"]));
+        succeeds(&mut cluster.node_command(id, &["replay"]));
+    }
+}
+
+fn word(number: u64) -> B256 {
+    U256::from(number).into()
+}
+
+fn store(wallet: &mut Wallet, slot: u64, value: u64) -> Vec<u8> {
+    wallet.sign(contract().into(), U256::ZERO, &[word(slot), word(value)].concat()).into()
+}
+
+#[test]
+fn every_releases_node_folders_open_whole_and_go_on() {
+    for_each_sample(|mut cluster, answers| {
+        relocate(&cluster);
+        for id in MEMBERS {
+            succeeds(&mut cluster.node_command(id, &["verify"]));
+        }
+        MEMBERS.into_iter().for_each(|id| cluster.start_node(id));
+        for id in MEMBERS {
+            cluster.wait_until_serving(id);
+            // A folder that was taken for damaged, and replaced from a peer, did not open.
+            let log = fs::read_to_string(cluster.node_dir(id).join("node.log")).unwrap();
+            assert!(!log.contains("damaged") && !log.contains("copying"), "{log}");
+        }
+        // The operator's old keys still work, and the old backup can be brought up to date.
+        succeeds(cluster.command(&["backup"]).arg("--to").arg(cluster.scratch().join("backup")));
+        check_going_on(&mut cluster, answers);
+    });
+}
+
+#[test]
+fn every_releases_backup_is_restored_and_goes_on() {
+    for_each_sample(|old, answers| {
+        let (backup, mut new) = (old.scratch().join("backup"), Devnet::unstarted());
+        succeeds(forewarn(["replay", "--dir"]).arg(&backup));
+        let hosts: Vec<_> =
+            (0..5).map(|id| format!("127.0.0.1:{}", new.ports.base() + id)).collect();
+        let mut restore = new.command(&["restore", "--hosts", &hosts.join(",")]);
+        restore.args(["--cache", "64MiB", "--worker-threads", "2", "--lose-later-blocks"]);
+        succeeds(restore.arg("--from").arg(&backup));
+        (0..5).for_each(|id| new.start_node(id));
+        check_going_on(&mut new, answers);
+    });
+}
+
+#[test]
+#[ignore = "writes a new release's sample"]
+fn write_sample() {
+    let version = succeeds(&mut forewarn(["--version"]));
+    let sample =
+        samples_dir().join(format!("{}.tar.gz", version.split(' ').nth(1).unwrap().trim()));
+    assert!(!sample.exists(), "a release's sample is never replaced");
+
+    let mut cluster = Devnet::unstarted();
+    let (genesis, backup) = (cluster.scratch().join("genesis"), cluster.scratch().join("backup"));
+    write_genesis(&genesis);
+    let hosts: Vec<_> = (0..5).map(sample_host).collect();
+    let mut init = cluster.command(&["init", "--hosts", &hosts.join(",")]);
+    // The cache is small, so that the store flushes and merges.
+    succeeds(init.args(["--cache", "256KiB", "--worker-threads", "2", "--genesis"]).arg(genesis));
+    for id in 0..5 {
+        let file = cluster.node_dir(id).join("forewarn.toml");
+        let text = fs::read_to_string(&file).unwrap();
+        fs::write(file, text.replace("segment = \"256MiB\"", "segment = \"16KiB\"")).unwrap();
+        cluster.start_node(id);
+    }
+    let client = |id| Client::new(format!("http://{}", sample_host(id)));
+    let serves = |id| eventually("it serves", || client(id).role().filter(|it| it != "recovering"));
+    (0..5).for_each(|id| drop(serves(id)));
+
+    let [mut payer, mut storer, mut spreader] = [0, 1, 2].map(Wallet::new);
+    let client = client(2);
+    client.send(&storer.sign(TxKind::Create, U256::ZERO, CONTRACT));
+    for round in 1..=ROUNDS {
+        match round {
+            20 => {
+                let add = ["add-node", "--host", &sample_host(5)];
+                succeeds(cluster.command(&add).arg("--create-only"));
+                cluster.start_node(5);
+                succeeds(&mut cluster.command(&add));
+            }
+            30 => drop(succeeds(cluster.command(&["backup"]).arg("--to").arg(&backup))),
+            40 => {
+                succeeds(&mut cluster.command(&["move-leader", "--to", "0"]));
+                succeeds(&mut cluster.command(&["remove-node", "0"]));
+                cluster.end_node(0, Signal::TERM);
+            }
+            _ => {}
+        }
+        // Together, so that blocks hold several transactions.
+        let fresh = Address::from_word(keccak256(word(round)));
+        let sent = [
+            payer.pay(PAYEE, round),
+            store(&mut storer, round % SLOTS, round).into(),
+            spreader.pay(fresh, 1),
+        ];
+        std::thread::scope(|scope| {
+            sent.iter().for_each(|raw| drop(scope.spawn(|| client.send(raw))))
+        });
+    }
+    let answers = record_answers(&client);
+    succeeds(cluster.command(&["backup", "--node", "2"]).arg("--to").arg(&backup));
+    [1, 3].into_iter().for_each(|id| cluster.end_node(id, Signal::KILL));
+    cluster.stop();
+
+    fs::write(cluster.scratch().join("answers.json"), answers.to_string()).unwrap();
+    let mut pack = Command::new("tar");
+    pack.args(["--exclude=node.log", "--exclude=node0", "--numeric-owner", "-czf"]).arg(sample);
+    succeeds(pack.arg("-C").arg(cluster.scratch()).args(["cluster", "backup", "answers.json"]));
+}
+
+fn record_answers(client: &Client) -> Value {
+    let mut answers = Vec::new();
+    let mut ask = |method: &str, params: Value| {
+        let result = client.call(method, params.clone());
+        answers.push(json!({"method": method, "params": params, "result": result}));
+        result
+    };
+    assert_eq!(ask("eth_chainId", json!([])), json!(U64::from(SPEC.chain_id)));
+    let head: U64 = serde_json::from_value(client.call("eth_blockNumber", json!([]))).unwrap();
+    for number in (0..=head.to()).map(U64::from::<u64>) {
+        let block = ask("eth_getBlockByNumber", json!([number, true]));
+        ask("eth_getBlockTransactionCountByHash", json!([block["hash"]]));
+        for transaction in block["transactions"].as_array().unwrap() {
+            ask("eth_getTransactionReceipt", json!([transaction["hash"]]));
+        }
+        ask("eth_getBalance", json!([PAYEE, number]));
+        ask("eth_getTransactionCount", json!([Wallet::new(1).address, number]));
+        ask("eth_getStorageAt", json!([contract(), "0x1", number]));
+        ask("eth_getCode", json!([contract(), number]));
+    }
+    let filter = json!({"fromBlock": "0x0", "toBlock": head, "topics": [null, word(3)]});
+    assert!(ask("eth_getLogs", json!([filter])).as_array().unwrap().len() > 5);
+    answers.into()
+}
