@@ -90,10 +90,11 @@ test("timestamps are seconds, and a block's numbers fit in JavaScript's", async 
 });
 
 // besu-eth/besu#3810
-test("an idle chain makes no blocks, however much it is read", async () => {
+test("an idle chain makes one block a second, however much it is read", async () => {
   const head = await rpc(balancer, "eth_getBlockByNumber", "pending", false);
   for (let count = 0; count < 20; count++) {
     await sleep(50);
-    assert.equal((await rpc(balancer, "eth_getBlockByNumber", "pending", false)).hash, head.hash);
+    const { number, timestamp } = await rpc(balancer, "eth_getBlockByNumber", "pending", false);
+    assert.ok(number - head.number <= timestamp - head.timestamp);
   }
 });

@@ -50,7 +50,10 @@ pub struct Report {
     pub term: u64,
     /// Committed log entries that it has yet to apply.
     pub lag: u64,
+    /// Why it takes no transactions.
     pub alarm: Option<String>,
+    /// An alarm that leaves it working, such as a wrong clock.
+    pub warning: Option<String>,
     /// The voters, by its log. Empty while it has none.
     pub members: Members,
     pub version: String,

@@ -34,6 +34,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 pub use crate::args::Args;
+pub use crate::faults::FakeClock;
 use crate::scratch::Scratch;
 use crate::world::World;
 

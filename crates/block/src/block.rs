@@ -40,6 +40,8 @@ pub struct Block {
     pub lattice: Option<Box<Lattice>>,
     /// The size of its encoding.
     pub encoded_bytes: usize,
+    /// It only marks the time.
+    is_idle: bool,
     preceding: Vec<Preceding>,
     memory_bytes: usize,
 }
@@ -51,7 +53,7 @@ impl Block {
         let frame = Frame::parse(bytes)?;
         let contents = Contents::decode(frame.unpack()?)?;
         let header = header::build(spec, &contents, frame.digest(), &frame.link);
-        let block = Self::assemble(header, contents, frame.lattice, bytes.len());
+        let block = Self::assemble(header, contents, frame.is_idle, frame.lattice, bytes.len());
         if !block.hash.starts_with(&frame.hash_prefix) {
             return Err(DecodeError("a block does not match its hash"));
         }
@@ -69,6 +71,7 @@ impl Block {
     pub(crate) fn assemble(
         header: Header,
         contents: Contents,
+        is_idle: bool,
         lattice: Option<Box<Lattice>>,
         encoded_bytes: usize,
     ) -> Self {
@@ -100,6 +103,7 @@ impl Block {
             writes,
             lattice,
             encoded_bytes,
+            is_idle,
             preceding,
             memory_bytes,
         }
@@ -127,9 +131,10 @@ impl Block {
 
     /// A block with nothing in it but a lattice sets the state root to that, which a scan gave,
     /// whatever its parent's root was. The genesis looks the same, but has no parent to correct.
+    /// So may an idle block, but its frame says what it is.
     pub fn correction(&self) -> Option<&Lattice> {
         let is_empty = self.transactions.is_empty() && self.writes.is_empty();
-        self.lattice.as_deref().filter(|_| is_empty && self.number() > 0)
+        self.lattice.as_deref().filter(|_| is_empty && !self.is_idle && self.number() > 0)
     }
 
     /// About how much memory it keeps alive.

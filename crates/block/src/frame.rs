@@ -2,7 +2,7 @@
 //! second, which depends on the parent, is appended in order.
 //!
 //! ```text
-//! magic "FB", version 1
+//! magic "FB", version 1, or 2 for an idle block
 //! varint    size of the contents            -+ the BLAKE3 digest of all this, from
 //! bytes     the contents, as one zstd frame -+ the magic on, is the header's extraData
 //! 32        parent hash
@@ -10,6 +10,9 @@
 //! 8         the start of the block's own hash, so that the newest block is checked too
 //! 0 or 2048 the lattice after the block
 //! ```
+//!
+//! In version 1, an empty block that carries the lattice is a correction. An idle chain's empty
+//! blocks must carry it now and then too, so they have a version of their own.
 
 use std::cell::RefCell;
 
@@ -22,6 +25,7 @@ use crate::Lattice;
 
 const MAGIC: [u8; 2] = *b"FB";
 const VERSION: u8 = 1;
+const VERSION_IDLE: u8 = 2;
 const HASH_PREFIX_BYTES: usize = 8;
 const TRAILER_BYTES: usize = 2 * size_of::<B256>() + HASH_PREFIX_BYTES;
 /// A block ends with the transaction that takes it past 1 MiB, and 2^24 gas buys 2 MiB of logs. A
@@ -47,20 +51,21 @@ pub(crate) struct Link {
 pub(crate) struct Packed {
     bytes: Vec<u8>,
     pub digest: B256,
+    pub is_idle: bool,
 }
 
 impl Packed {
-    pub fn new(contents: &[u8]) -> Self {
+    pub fn new(contents: &[u8], is_idle: bool) -> Self {
         const PREAMBLE_BYTES_MAX: usize = 24;
         assert!(contents.len() <= CONTENTS_BYTES_MAX, "no node could decode this block");
         let packed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(contents));
         let packed = packed.expect("zstd compresses anything");
         let mut bytes = Vec::with_capacity(PREAMBLE_BYTES_MAX + packed.len() + TRAILER_BYTES);
         bytes.extend_from_slice(&MAGIC);
-        bytes.push(VERSION);
+        bytes.push(if is_idle { VERSION_IDLE } else { VERSION });
         put_varint(&mut bytes, contents.len() as u64);
         put_bytes(&mut bytes, &packed);
-        Self { digest: digest(&bytes), bytes }
+        Self { digest: digest(&bytes), is_idle, bytes }
     }
 
     pub fn finished_bytes(&self, lattice: Option<&Lattice>) -> usize {
@@ -81,6 +86,7 @@ impl Packed {
 
 pub(crate) struct Frame<'a> {
     digested: &'a [u8],
+    pub is_idle: bool,
     pub plain_bytes: usize,
     packed: &'a [u8],
     pub link: Link,
@@ -94,9 +100,11 @@ impl<'a> Frame<'a> {
         if reader.array()? != MAGIC {
             return Err(DecodeError("not a block"));
         }
-        if reader.byte()? != VERSION {
-            return Err(DecodeError("a block of an unknown version"));
-        }
+        let is_idle = match reader.byte()? {
+            VERSION => false,
+            VERSION_IDLE => true,
+            _ => return Err(DecodeError("a block of an unknown version")),
+        };
         let (plain_bytes, packed) = (reader.varint()?, reader.bytes()?);
         if plain_bytes > CONTENTS_BYTES_MAX as u64 {
             return Err(DecodeError("a block claims more contents than a block may have"));
@@ -106,7 +114,15 @@ impl<'a> Frame<'a> {
         let hash_prefix = reader.array()?;
         let lattice = if reader.remaining() > 0 { Some(Box::new(reader.read()?)) } else { None };
         reader.finish()?;
-        Ok(Self { digested, plain_bytes: plain_bytes as usize, packed, link, hash_prefix, lattice })
+        Ok(Self {
+            digested,
+            is_idle,
+            plain_bytes: plain_bytes as usize,
+            packed,
+            link,
+            hash_prefix,
+            lattice,
+        })
     }
 
     pub fn digest(&self) -> B256 {

@@ -60,7 +60,7 @@ impl Genesis {
             plain_bytes: 0,
         };
         let lattice = Some(Box::new(self.lattice.clone()));
-        Block::assemble(header, contents, lattice, self.to_bytes().len())
+        Block::assemble(header, contents, false, lattice, self.to_bytes().len())
     }
 
     pub fn tip(&self) -> Tip {

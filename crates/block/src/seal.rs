@@ -29,7 +29,18 @@ impl Body {
         env: BlockEnv,
         timestamp_ms: u64,
         transactions: Vec<Included>,
+        writes: Vec<Write>,
+    ) -> Self {
+        let is_idle = transactions.is_empty() && writes.is_empty();
+        Self::build(env, timestamp_ms, transactions, writes, is_idle)
+    }
+
+    fn build(
+        env: BlockEnv,
+        timestamp_ms: u64,
+        transactions: Vec<Included>,
         mut writes: Vec<Write>,
+        is_idle: bool,
     ) -> Self {
         writes.retain(|write| write.old != write.new);
         writes.sort_unstable_by_key(|write| write.key);
@@ -39,7 +50,7 @@ impl Body {
         let roots = Roots::compute(&transactions);
         let mut contents =
             Contents { env, timestamp_ms, roots, transactions, writes, plain_bytes: 0 };
-        let packed = Packed::new(&contents.encode());
+        let packed = Packed::new(&contents.encode(), is_idle);
         Self { contents, packed, change }
     }
 
@@ -97,7 +108,8 @@ impl Tip {
         let link = Link { parent_hash: self.hash, state_root: self.lattice.digest() };
         self.header = header::build(&self.spec, &contents, packed.digest, &link);
         let encoded_bytes = packed.finished_bytes(carried.as_deref());
-        let block = Block::assemble(self.header.clone(), contents, carried, encoded_bytes);
+        let block =
+            Block::assemble(self.header.clone(), contents, packed.is_idle, carried, encoded_bytes);
         (self.hash, self.timestamp_ms) = (block.hash, block.timestamp_ms);
         let bytes = packed.finish(&link, &block.hash, block.lattice.as_deref());
         (Arc::new(block), bytes)
@@ -108,5 +120,5 @@ impl Tip {
 pub fn seal_correction(spec: &ChainSpec, parent: &Block, lattice: Lattice) -> Bytes {
     let env = BlockEnv { number: parent.number() + 1, ..parent.env() };
     let mut tip = Tip { gap_blocks: LATTICE_GAP_BLOCKS, ..Tip::after(spec, parent, lattice) };
-    tip.seal(Body::new(env, parent.timestamp_ms, Vec::new(), Vec::new())).1
+    tip.seal(Body::build(env, parent.timestamp_ms, Vec::new(), Vec::new(), false)).1
 }

@@ -31,6 +31,20 @@ fn body(number: u64, transactions: Vec<Included>, writes: Vec<Write>) -> Body {
     Body::new(BlockEnv { number, timestamp: 10 }, 10_500, transactions, writes)
 }
 
+#[test]
+fn an_idle_chain_carries_its_lattice_without_correcting_it() {
+    let (mut tip, mut carried) = (genesis().tip(), 0);
+    for number in 1..=300 {
+        let (sealed, bytes) = tip.seal(body(number, Vec::new(), Vec::new()));
+        let block = Block::decode(&SPEC, &bytes).unwrap();
+        assert_eq!((&block, block.correction()), (&*sealed, None));
+        carried += usize::from(block.lattice.is_some());
+        let correction = forewarn_block::seal_correction(&SPEC, &block, Lattice::default());
+        assert!(Block::decode(&SPEC, &correction).unwrap().correction().is_some());
+    }
+    assert_eq!(carried, 2);
+}
+
 fn address() -> impl Strategy<Value = Address> {
     prop_oneof![(0..4u8).prop_map(Address::repeat_byte), any::<[u8; 20]>().prop_map(Address::from)]
 }

@@ -46,13 +46,35 @@ fn alarm(devnet: &Devnet, id: u8) -> Option<String> {
     Some(status(devnet, id)?["alarm"].as_str()?.to_owned())
 }
 
-/// Block 1 claims that the payee held what its leader had invented.
+fn number(receipt: &serde_json::Value) -> u64 {
+    serde_json::from_value::<U256>(receipt["blockNumber"].clone()).unwrap().to()
+}
+
+/// Returns the block at which every node has halted. An empty one may have been on its way.
+fn await_halt(devnet: &Devnet) -> u64 {
+    devnet.ids().into_iter().for_each(|id| drop(eventually("it halts", || alarm(devnet, id))));
+    // Long enough for another, if the halt did not stop them.
+    let heads = || {
+        std::thread::sleep(std::time::Duration::from_millis(1200));
+        devnet
+            .ids()
+            .into_iter()
+            .map(|id| status(devnet, id)?["head"].as_u64())
+            .collect::<Option<Vec<_>>>()
+    };
+    eventually("the chain stands", || {
+        let heads = [heads()?, heads()?].concat();
+        heads.iter().all(|head| *head == heads[0]).then_some(heads[0])
+    })
+}
+
+/// The receipt's block claims that the payee held what its leader had invented.
 #[track_caller]
-fn assert_true_history(devnet: &Devnet, id: u8) {
+fn assert_true_history(devnet: &Devnet, id: u8, receipt: &serde_json::Value) {
     let client = devnet.client(id);
     assert_eq!(client.balance(PAYEE, &json!("0x0")), U256::ZERO, "node {id}");
     let tracer = json!({"tracer": "prestateTracer", "tracerConfig": {"diffMode": true}});
-    let trace = client.call("debug_traceBlockByNumber", json!(["0x1", tracer]));
+    let trace = client.call("debug_traceBlockByNumber", json!([receipt["blockNumber"], tracer]));
     let after = &trace[0]["result"]["post"][hex::encode_prefixed(PAYEE)];
     assert_eq!(after["balance"], "0x1", "node {id}");
 }
@@ -61,13 +83,15 @@ fn assert_true_history(devnet: &Devnet, id: u8) {
 fn a_corrupt_leader_halts_the_cluster_until_an_operator_clears_it() {
     let (mut devnet, mut wallet) = (cluster(CORRUPT, &[PAYEE]), Wallet::new(0));
     assert!(fails(&mut devnet.command(&["clear-halt"])).contains("not halted"));
-    devnet.client(0).send(&wallet.pay(PAYEE, 1));
+    let wrong = devnet.client(0).send(&wallet.pay(PAYEE, 1));
+    let mut halted_at = None;
     let next = wallet.pay(Address::repeat_byte(0x78), 1);
     for restart in [false, true] {
         if restart {
             devnet.stop();
             devnet.open(&[]);
         }
+        let halted_at = halted_at.get_or_insert_with(|| await_halt(&devnet));
         for id in devnet.ids() {
             let alarm = eventually("the node halts", || alarm(&devnet, id));
             assert!(alarm.contains("halted") && alarm.contains(&PAYEE.to_string()), "{alarm}");
@@ -75,8 +99,8 @@ fn a_corrupt_leader_halts_the_cluster_until_an_operator_clears_it() {
             let sent =
                 client.try_call("eth_sendRawTransactionSync", json!([hex::encode_prefixed(&next)]));
             assert!(sent.is_err());
-            assert_eq!(client.call("eth_blockNumber", json!([])), "0x1");
-            assert_true_history(&devnet, id);
+            assert_eq!(client.call("eth_blockNumber", json!([])), format!("{halted_at:#x}"));
+            assert_true_history(&devnet, id, &wrong);
         }
     }
 
@@ -90,18 +114,20 @@ fn a_corrupt_leader_halts_the_cluster_until_an_operator_clears_it() {
     }
     assert_eq!(devnet.client(0).send(&next)["status"], "0x1");
 
-    // Block 1 had a wrong old value. Rejoining and `verify` both compare the state with its root.
+    // A block had a wrong old value. Rejoining and `verify` both compare the state with its root.
     devnet.end_node(CORRUPT, Signal::TERM);
     fs::remove_dir_all(devnet.node_dir(CORRUPT).join("data")).unwrap();
     devnet.start_node(CORRUPT);
     devnet.wait_until_serving(CORRUPT);
     assert_eq!(devnet.client(CORRUPT).balance(PAYEE, &json!("latest")), U256::from(1001));
-    devnet.ids().into_iter().for_each(|id| assert_true_history(&devnet, id));
+    devnet.ids().into_iter().for_each(|id| assert_true_history(&devnet, id, &wrong));
     assert!(devnet.ids().into_iter().all(|id| alarm(&devnet, id).is_none()));
     devnet.stop();
     succeeds(&mut devnet.node_command(0, &["verify"]));
-    assert!(fails(&mut devnet.node_command(0, &["replay"])).contains("block 1 differs"));
-    succeeds(&mut devnet.node_command(0, &["replay", "--from", "2"]));
+    let wrong = number(&wrong);
+    let differs = format!("block {wrong} differs");
+    assert!(fails(&mut devnet.node_command(0, &["replay"])).contains(&differs));
+    succeeds(&mut devnet.node_command(0, &["replay", "--from", &(wrong + 1).to_string()]));
 }
 
 #[test]
@@ -109,10 +135,7 @@ fn a_halt_is_not_cleared_while_a_node_with_another_state_runs() {
     let untouched = Address::repeat_byte(0x79);
     let (mut devnet, mut wallet) = (cluster(CORRUPT, &[PAYEE, untouched]), Wallet::new(0));
     devnet.client(0).send(&wallet.pay(PAYEE, 1));
-    for id in devnet.ids() {
-        eventually("the node halts", || alarm(&devnet, id));
-        eventually("it has the block", || (status(&devnet, id)?["head"] == 1).then_some(()));
-    }
+    await_halt(&devnet);
     assert!(fails(&mut devnet.command(&["clear-halt"])).contains("node 2 holds another state"));
     assert!(alarm(&devnet, CORRUPT).is_some());
 
@@ -125,17 +148,20 @@ fn a_halt_is_not_cleared_while_a_node_with_another_state_runs() {
 
 #[test]
 fn a_corrupt_follower_withdraws_and_rejoins_once_it_is_emptied() {
-    let (mut devnet, mut wallet) = (cluster(0, &[PAYEE]), Wallet::new(0));
-    // Block 1 is the turn of the second of the followers.
-    devnet.client(0).send(&wallet.pay(PAYEE, 1));
+    let invented: Vec<_> = (0x80..=0xff).map(Address::repeat_byte).collect();
+    let (mut devnet, mut wallet) = (cluster(0, &invented), Wallet::new(0));
+    // Pays until a payment falls in the turn of the second of the four followers.
+    let in_its_turn =
+        |payee: &Address| number(&devnet.client(0).send(&wallet.pay(*payee, 1))) % 4 == 1;
+    let payee = invented.into_iter().find(in_its_turn).unwrap();
     assert!(eventually("it finds itself damaged", || alarm(&devnet, CORRUPT)).contains("damaged"));
     assert!(devnet.client(CORRUPT).try_call("eth_blockNumber", json!([])).is_err());
-    assert_eq!(devnet.client(1).send(&wallet.pay(PAYEE, 1))["status"], "0x1");
+    assert_eq!(devnet.client(1).send(&wallet.pay(payee, 1))["status"], "0x1");
     assert_eq!(alarm(&devnet, 0), None);
 
     devnet.end_node(CORRUPT, Signal::TERM);
     fs::remove_dir_all(devnet.node_dir(CORRUPT).join("data")).unwrap();
     devnet.start_node(CORRUPT);
     devnet.wait_until_serving(CORRUPT);
-    assert_eq!(devnet.client(CORRUPT).balance(PAYEE, &json!("latest")), U256::from(2));
+    assert_eq!(devnet.client(CORRUPT).balance(payee, &json!("latest")), U256::from(2));
 }

@@ -193,7 +193,7 @@ fn a_backup_is_brought_up_to_date_and_restored_as_a_new_cluster() {
     let mut new = Devnet::unstarted();
     let mut restore = new.command(&["restore", "--hosts", &hosts(&new, 5)]);
     restore.args(SMALL).arg("--from").arg(&backup);
-    assert!(fails(&mut restore).contains("the backup ends at block 2"));
+    assert!(fails(&mut restore).contains("the backup ends at block "));
     assert!(!new.dir().exists());
     succeeds(restore.arg("--lose-later-blocks"));
     start_nodes(&mut new, 5);
@@ -259,11 +259,18 @@ fn export_gives_each_block_in_order_with_its_receipts() {
     };
     let lines: Vec<Value> =
         succeeds(&mut export(&["--from", "1"])).lines().map(|line| line.parse().unwrap()).collect();
+    assert!(
+        lines
+            .iter()
+            .zip(1..)
+            .all(|(line, number)| line["block"]["number"] == format!("{number:#x}"))
+    );
+    let lines: Vec<_> = lines.into_iter().filter(|line| line["receipts"] != json!([])).collect();
     assert_eq!(lines.len(), receipts.len());
     for (line, receipt) in lines.iter().zip(receipts) {
         assert_eq!(line["block"]["transactions"][0]["hash"], receipt["transactionHash"]);
         assert_eq!(line["receipts"], json!([receipt]));
     }
     assert_eq!(succeeds(&mut export(&["--to", "0"])).lines().count(), 1);
-    assert!(fails(&mut export(&["--to", "141"])).contains("the newest is 140"));
+    assert!(fails(&mut export(&["--to", "99999"])).contains("the newest is "));
 }

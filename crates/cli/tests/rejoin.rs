@@ -22,6 +22,8 @@ struct Cluster {
     devnet: Devnet,
     wallet: Wallet,
     paid: u64,
+    /// The block of the third payment.
+    third: serde_json::Value,
 }
 
 impl Cluster {
@@ -45,7 +47,7 @@ impl Cluster {
             }
         }
         devnet.open(&[]);
-        let mut cluster = Self { devnet, wallet: Wallet::new(0), paid: 0 };
+        let mut cluster = Self { devnet, wallet: Wallet::new(0), paid: 0, third: json!(null) };
         cluster.pay(150);
         cluster
     }
@@ -53,9 +55,13 @@ impl Cluster {
     fn pay(&mut self, count: u64) {
         let client = self.devnet.client(self.devnet.leader());
         for _ in 0..count {
-            assert_eq!(client.send(&self.wallet.pay(PAYEE, 1))["status"], "0x1");
+            let mut receipt = client.send(&self.wallet.pay(PAYEE, 1));
+            assert_eq!(receipt["status"], "0x1");
+            self.paid += 1;
+            if self.paid == 3 {
+                self.third = receipt["blockNumber"].take();
+            }
         }
-        self.paid += count;
     }
 
     fn data(&self, id: u8) -> PathBuf {
@@ -90,7 +96,7 @@ impl Cluster {
         client.send(&self.wallet.pay(PAYEE, 1));
         self.paid += 1;
         assert_eq!(client.balance(PAYEE, &json!("latest")), U256::from(self.paid));
-        assert_eq!(client.balance(PAYEE, &json!("0x3")), U256::from(3));
+        assert_eq!(client.balance(PAYEE, &self.third), U256::from(3));
         self.devnet.end_node(id, Signal::TERM);
         succeeds(&mut self.devnet.node_command(id, &["verify"]));
         for leftover in ["rejoin", "damaged", "copied"] {
@@ -177,7 +183,7 @@ fn donors_share_a_long_copy_and_it_goes_on_when_one_dies() {
     let state = tempfile::NamedTempFile::new().unwrap();
     write_large_state(state.path());
     let devnet = Devnet::start(5, &["--state", state.path().to_str().unwrap()]);
-    let mut cluster = Cluster { devnet, wallet: Wallet::new(0), paid: 0 };
+    let mut cluster = Cluster { devnet, wallet: Wallet::new(0), paid: 0, third: json!(null) };
     cluster.pay(5);
     let length = |path: &PathBuf| fs::metadata(path).map_or(0, |file| file.len());
     let genesis_bytes: u64 = parts(&cluster.data(0).join("genesis")).iter().map(length).sum();
@@ -308,14 +314,19 @@ fn a_copy_replaces_an_uncommitted_end_of_the_log() {
         cluster.devnet.client(id).balance(PAYEE, &json!("pending")),
         U256::from(cluster.paid)
     );
-    cluster.devnet.end_node(id, Signal::KILL);
+    cluster.devnet.signal(id, Signal::STOP);
+    [leader, id].into_iter().for_each(|id| cluster.devnet.end_node(id, Signal::KILL));
     // As if the leader had sent this node alone a few more entries, and died.
-    let (mut writer, reader) =
-        Log::open(&cluster.data(id).join("log"), Disk::cached().unwrap()).unwrap();
+    let open = |id| Log::open(&cluster.data(id).join("log"), Disk::cached().unwrap()).unwrap();
+    let ((mut writer, reader), (_, leaders)) = (open(id), open(leader));
+    while let next = reader.shape().last().index + 1
+        && next <= leaders.shape().last().index
+    {
+        writer.append(&leaders.entries(next, 1).unwrap()).unwrap();
+    }
     let LogId { term, index } = reader.shape().last();
     let blank = |index| Entry { id: LogId { term, index }, payload: Payload::Blank };
     writer.append(&(index + 1..index + 4).map(blank).collect::<Vec<_>>()).unwrap();
-    cluster.devnet.end_node(leader, Signal::KILL);
     cluster.pay(10);
 
     fs::remove_dir_all(cluster.data(id).join("store")).unwrap();

@@ -19,6 +19,8 @@ pub struct Core {
     pub(crate) nonce: u64,
     pub(crate) force: bool,
     pub(crate) copied: bool,
+    /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
+    pub(crate) clock_agreed: bool,
     pub(crate) now_ms: u64,
     /// When a leader next sends heartbeats, or any other node next campaigns.
     pub(crate) deadline_ms: u64,
@@ -75,6 +77,7 @@ impl Core {
             nonce,
             force,
             copied,
+            clock_agreed: true,
             now_ms,
             term,
             writes: Writes::new(Stored { term, index: log.last_index }),
@@ -199,6 +202,11 @@ impl Core {
         if index != self.applied {
             (self.applied, self.applying_since_ms) = (index, self.now_ms);
         }
+    }
+
+    /// It only steers the choice of leader.
+    pub fn set_clock_agreed(&mut self, agreed: bool) {
+        self.clock_agreed = agreed;
     }
 
     pub fn status(&self) -> Status {

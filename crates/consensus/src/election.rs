@@ -296,9 +296,9 @@ impl Core {
         self.log.voters().ids().filter(|&id| id != self.id).collect()
     }
 
-    /// A node that has much to apply would keep clients waiting if it won.
+    /// A node that has much to apply, or a wrong clock, would keep clients waiting if it won.
     fn handicap_ms(&self) -> u64 {
-        if self.lags_in_applying() { self.config.election_ms } else { 0 }
+        if self.lags_in_applying() || !self.clock_agreed { self.config.election_ms } else { 0 }
     }
 
     /// One split vote is bad luck, so doubling starts with the third election.

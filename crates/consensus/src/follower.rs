@@ -98,7 +98,7 @@ impl Core {
                 matched: self.following.matched,
                 durable: self.durably_matched(),
                 trusted: self.is_trusted(),
-                fit: self.is_healthy() && !self.lags_in_applying(),
+                fit: self.is_healthy() && !self.lags_in_applying() && self.clock_agreed,
             };
             self.send(leader, Body::Ack(ack));
         }

@@ -140,7 +140,7 @@ impl Core {
     pub(crate) fn beat(&mut self) {
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
         self.resign_if_unhealthy();
-        if self.is_applier_stalled() {
+        if self.is_applier_stalled() || !self.clock_agreed {
             // With no fit successor it stays, and tries again at the next beat.
             let _ = self.transfer_leadership(self.now_ms, None);
         }

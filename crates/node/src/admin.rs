@@ -97,7 +97,8 @@ impl Node {
     }
 
     fn report(&self) -> Report {
-        let forewarn_rpc::Status { role, head, term, lag, alarm, .. } = self.status();
+        let forewarn_rpc::Status { role, head, term, lag, alarm, is_halted, .. } = self.status();
+        let (alarm, warning) = if is_halted { (alarm, None) } else { (None, alarm) };
         let role = match role {
             forewarn_rpc::Role::Leader => Role::Leader,
             forewarn_rpc::Role::Follower => Role::Follower,
@@ -111,6 +112,7 @@ impl Node {
             term,
             lag,
             alarm,
+            warning,
             members: members.unwrap_or_default(),
             version,
             started_ms: self.started_ms,

@@ -113,7 +113,9 @@ fn lead(node: &Node, replica: &Replica, term: u64) -> anyhow::Result<()> {
         witness_share: router.gateway().witness_share(),
         last_leaders_form: router.leaders_form(),
     };
-    let cluster = Arc::new(Term { term, router: router.clone(), replication: replication.clone() });
+    let clock = replica.timekeeper.clock.clone();
+    let cluster =
+        Arc::new(Term { term, router: router.clone(), replication: replication.clone(), clock });
     let tip = patiently(replica, || ledger.tip())?;
     Ok(router
         .lead(|| Sequencer::start(options, ledger.clone(), tip, node.disk.clone(), cluster))?)

@@ -54,6 +54,7 @@ impl Backend for Node {
             (role == Role::Leader).then_some(NodeStatus { id, role, reachable: true, lag: 0 });
         let mut nodes: Vec<_> = followers.chain(own).collect();
         nodes.sort_by_key(|node| node.id);
+        let (alarm, warning) = (replica.alarm(), replica.timekeeper.alarm());
         Status {
             role,
             head: position.block,
@@ -61,9 +62,14 @@ impl Backend for Node {
             term: consensus.term,
             leader: consensus.leader,
             lag: consensus.committed.saturating_sub(position.index),
-            alarm: replica.alarm(),
+            is_halted: alarm.is_some(),
+            alarm: alarm.or(warning),
             nodes,
         }
+    }
+
+    fn time_ms(&self) -> Option<u64> {
+        self.replica.get()?.timekeeper.clock.now_ms()
     }
 
     fn submit(

@@ -6,6 +6,7 @@ mod admin;
 mod applier;
 mod audit;
 mod backend;
+mod clock;
 mod correction;
 #[cfg(feature = "planted-bugs")]
 mod planted;
@@ -20,7 +21,7 @@ use std::net::{TcpListener, ToSocketAddrs};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Context;
 use forewarn_config::{FolderLock, NodeConfig, NodeFolder};
@@ -118,7 +119,7 @@ impl Node {
         let (genesis, upkeep) = (config.cluster.genesis, config.upkeep.clone());
         let site = Site::new(&folder.data(), disk.clone(), peers.clone(), genesis, upkeep).into();
         let (damaged, restart_asked) = (watch::Sender::new(false), Notify::new());
-        let started_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let started_ms = forewarn_types::Moment::now().wall_ms;
         Ok(Self {
             folder,
             config,

@@ -11,6 +11,7 @@ use forewarn_rejoin::{Opened, Server, Standing};
 use forewarn_replication::{Events, Replication, Role};
 use parking_lot::Mutex;
 
+use crate::clock::Timekeeper;
 use crate::router::Router;
 use crate::{Node, audit, workers};
 
@@ -19,6 +20,7 @@ pub(crate) struct Replica {
     pub replication: Replication,
     pub router: Arc<Router>,
     pub auditor: Arc<Auditor>,
+    pub timekeeper: Arc<Timekeeper>,
     pub donor: Arc<Server>,
     /// Until this is set the ledger may be old, and no client sees it.
     pub caught_up: AtomicBool,
@@ -56,6 +58,7 @@ impl Replica {
         );
         let (replication, events) =
             Replication::start(writer, &reader, peers.clone(), ledger.position(), options);
+        let timekeeper = Timekeeper::start(peers.clone(), replication.clone(), ledger.clone())?;
         let consensus = replication.clone();
         let donor = site.serve(ledger.clone(), &reader, move || match consensus.status().role {
             Role::Follower => Standing::Follower,
@@ -69,6 +72,7 @@ impl Replica {
                 replication,
                 router,
                 auditor,
+                timekeeper,
                 donor,
                 caught_up: false.into(),
                 stuck: false.into(),

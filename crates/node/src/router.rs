@@ -10,8 +10,8 @@ use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_replication::Replication;
 use forewarn_sequencer::protocol::{Form, Message};
 use forewarn_sequencer::{Cluster, Sequencer};
-use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
+use forewarn_types::{AgreedClock, NodeId};
 use parking_lot::{Mutex, RwLock};
 
 pub(crate) struct Router {
@@ -117,9 +117,18 @@ pub(crate) struct Term {
     pub term: u64,
     pub router: Arc<Router>,
     pub replication: Replication,
+    pub clock: AgreedClock,
 }
 
 impl Cluster for Term {
+    fn time_ms(&self) -> Option<u64> {
+        self.clock.now_ms()
+    }
+
+    fn is_halted(&self) -> bool {
+        self.router.halted.load(Ordering::Relaxed)
+    }
+
     fn propose(&self, number: u64, block: Bytes) {
         // If it is refused, the applier is about to hear that the term is over.
         self.replication.propose(self.term, number, block);

@@ -15,7 +15,7 @@ use forewarn_types::NodeId;
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
@@ -127,7 +127,7 @@ impl Credentials {
         let provider = Arc::new(provider);
         let versions = [&rustls::version::TLS13];
 
-        let client = ClientConfig::builder_with_provider(provider.clone())
+        let client = ClientConfig::builder_with_details(provider.clone(), Arc::new(AnyTime))
             .with_protocol_versions(&versions)
             .map_err(io::Error::other)?
             .with_root_certificates(roots.clone())
@@ -136,7 +136,7 @@ impl Credentials {
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
             .build()
             .map_err(io::Error::other)?;
-        let mut server = ServerConfig::builder_with_provider(provider)
+        let mut server = ServerConfig::builder_with_details(provider, Arc::new(AnyTime))
             .with_protocol_versions(&versions)
             .map_err(io::Error::other)?
             .with_client_cert_verifier(verifier)
@@ -144,6 +144,17 @@ impl Credentials {
             .map_err(|error| unusable(NODE_KEY, error))?;
         server.send_tls13_tickets = 0;
         Ok((client, server))
+    }
+}
+
+/// Our certificates are valid from 1975 to 4096, and so are judged at a fixed time in between. By
+/// its own clock, a machine that booted in 1970 would refuse every peer.
+#[derive(Debug)]
+struct AnyTime;
+
+impl rustls::time_provider::TimeProvider for AnyTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(std::time::Duration::from_secs(2_000_000_000)))
     }
 }
 

@@ -52,6 +52,8 @@ pub enum Channel {
     Rpc,
     /// Findings of the re-execution audit.
     Audit,
+    /// Questions about the time, and their answers.
+    Clock,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,19 +98,20 @@ struct Registry {
 }
 
 impl Channel {
-    const ALL: [Self; 5] = [Self::Control, Self::Entries, Self::Gateway, Self::Rpc, Self::Audit];
+    const ALL: [Self; 6] =
+        [Self::Control, Self::Entries, Self::Gateway, Self::Rpc, Self::Audit, Self::Clock];
 
     /// A queue takes a message of any size while it holds less than this.
     fn queue_bytes_max(self) -> usize {
         match self {
-            Self::Control | Self::Audit => 1 << 20,
+            Self::Control | Self::Audit | Self::Clock => 1 << 20,
             Self::Rpc => 8 << 20,
             Self::Entries | Self::Gateway => 32 << 20,
         }
     }
 
     fn set_thread_priority(self) {
-        if matches!(self, Self::Control | Self::Entries) {
+        if matches!(self, Self::Control | Self::Entries | Self::Clock) {
             Niceness::Urgent.set();
         }
     }

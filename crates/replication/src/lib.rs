@@ -129,6 +129,11 @@ impl Replication {
         self.driver.stalled_at_ms.load(Relaxed) <= self.driver.now_ms()
     }
 
+    /// A node whose wall clock no majority agrees with hands over, and is the last choice to lead.
+    pub fn set_clock_agreed(&self, agreed: bool) {
+        self.driver.state.lock().core.set_clock_agreed(agreed);
+    }
+
     /// Starts handing over to the best follower, if this node still leads in `term`, without
     /// blocking. Returns that follower.
     pub fn start_handover(&self, term: u64) -> Option<NodeId> {

@@ -16,6 +16,9 @@ pub trait Backend: Send + Sync + 'static {
 
     fn status(&self) -> Status;
 
+    /// Unix time, unless no majority of the members agrees with this node's clock.
+    fn time_ms(&self) -> Option<u64>;
+
     /// Queues a signed transaction at once, not when the future is first polled.
     fn submit(
         &self,
@@ -49,8 +52,11 @@ pub struct Status {
     pub leader: Option<NodeId>,
     /// Log entries that this node knows to be committed and has not applied yet.
     pub lag: u64,
-    /// Why the node has halted or holds itself damaged.
+    /// What is wrong, and needs an operator.
     pub alarm: Option<String>,
+    /// Whether the alarm keeps the node from taking transactions. One about a clock does not.
+    #[serde(skip)]
+    pub is_halted: bool,
     /// Every member, as the leader sees it. Empty on other nodes.
     pub nodes: Vec<NodeStatus>,
 }

@@ -6,7 +6,7 @@ use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::B256;
@@ -117,7 +117,8 @@ pub(crate) fn start(
             commit_delay: gauge!("forewarn_commit_delay_seconds"),
             strain: Strain::new(now, cores, cpu_times()),
             beacon_due: now,
-            clock: Duration::ZERO,
+            started: now,
+            second: None,
         };
         drop(head);
         driver.run();
@@ -143,7 +144,9 @@ struct Driver {
     slump: Slump,
     /// From the last block's cut to its being applied here.
     commit_delay: Gauge,
-    clock: Duration,
+    started: Instant,
+    /// The Unix second, as last read.
+    second: Option<u64>,
 }
 
 impl Driver {
@@ -153,9 +156,8 @@ impl Driver {
                 self.accept(input);
             }
             let now = Instant::now();
-            self.clock = self.clock.max(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-            self.executor.tick(self.clock, &mut self.host);
-            let worked = !self.is_paused(now) && self.work();
+            self.executor.tick(now - self.started, &mut self.host);
+            let worked = self.keep_time() && !self.is_paused(now) && self.work();
             self.host.shared.warmed.store(self.warmed.len(), Relaxed);
             self.publish(Instant::now());
             if worked {
@@ -185,6 +187,19 @@ impl Driver {
             Input::Confirmed => self.confirming = false,
             Input::Stop => {}
         }
+    }
+
+    /// Gives the executor the time, if there is one, and starts each idle second with an empty
+    /// block, so that the head's time is never old.
+    fn keep_time(&mut self) -> bool {
+        let Some(time_ms) = self.cluster.time_ms() else { return false };
+        self.executor.set_time(time_ms, &mut self.host);
+        let is_idle = self.executor.open_len() == 0 && self.host.unapplied.is_empty();
+        let is_new = self.second.replace(time_ms / 1000) != Some(time_ms / 1000);
+        if is_new && is_idle && !self.cluster.is_halted() {
+            self.executor.cut_even_if_empty(&mut self.host);
+        }
+        true
     }
 
     fn is_paused(&self, now: Instant) -> bool {

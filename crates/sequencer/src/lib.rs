@@ -63,6 +63,10 @@ const WIDE_QUEUED_MAX: usize = 256;
 
 /// What the sequencer needs from the rest of the cluster. No method may block for long.
 pub trait Cluster: Send + Sync + 'static {
+    /// The Unix time for a block, or `None` while no majority agrees with this node's clock.
+    fn time_ms(&self) -> Option<u64>;
+    /// Whether the audit has stopped the chain, so that not even an empty block may follow.
+    fn is_halted(&self) -> bool;
     /// Appends a block to the replicated log, unless this term is over.
     fn propose(&self, number: u64, block: Bytes);
     /// Calls `done` once an entry appended after this call has committed in this term.

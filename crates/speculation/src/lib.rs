@@ -20,8 +20,6 @@ mod speculations;
 mod stand_ins;
 mod study;
 
-use std::time::SystemTime;
-
 use forewarn_evm::Speculator;
 use forewarn_ledger::Ledger;
 use forewarn_types::{BlockEnv, ChainSpec};
@@ -44,6 +42,8 @@ pub fn budgeted_speculator(spec: &ChainSpec) -> Speculator {
 
 /// A guess at the environment of the block that a transaction sent now will land in.
 pub fn next_env(ledger: &Ledger) -> BlockEnv {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    BlockEnv { number: ledger.head_number() + 1, timestamp: now.as_secs() }
+    // There is a block each second, so a clock that is further from the head may be wrong.
+    let BlockEnv { number, timestamp } = ledger.head().env();
+    let now = forewarn_types::Moment::now().wall_ms / 1000;
+    BlockEnv { number: number + 1, timestamp: now.clamp(timestamp, timestamp.saturating_add(2)) }
 }

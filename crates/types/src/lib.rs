@@ -1,6 +1,7 @@
 //! The vocabulary that all of Forewarn's crates share. Nothing here does I/O.
 
 mod chain;
+mod clock;
 mod cpu_time;
 mod entry;
 mod hint;
@@ -16,6 +17,7 @@ mod witness;
 mod witnesses;
 
 pub use chain::{BlockEnv, ChainSpec, Fork};
+pub use clock::{AgreedClock, Moment};
 pub use cpu_time::{process_cpu_time, thread_cpu_time};
 pub use entry::{Entry, LogId, Member, Members, NodeId, Payload, Position};
 pub use forewarn_signatures::Proof;

@@ -9,6 +9,7 @@
 //! ```
 
 mod clients;
+mod clock;
 mod closing;
 mod corner;
 mod feeds;
@@ -30,6 +31,7 @@ use anyhow::{Context, Result, ensure};
 use tokio::time::{sleep, timeout};
 
 use self::clients::Clients;
+pub use self::clock::FakeClock;
 use self::corner::Corner;
 use self::injector::{Injector, Kind};
 use self::network::Network;

@@ -73,7 +73,7 @@ impl Survey {
                 Some(format!("node {id} is not a member: finish its add-node, or remove-node it"))
             }
             Err(error) => Some(format!("node {id} does not answer at {admin}: {error}")),
-            Ok(Report { alarm: Some(alarm), .. }) => {
+            Ok(Report { alarm: Some(alarm), .. } | Report { warning: Some(alarm), .. }) => {
                 Some(format!("node {id} has an alarm: {alarm}"))
             }
             Ok(Report { role: Role::Recovering, .. }) => Some(format!("node {id} is recovering")),

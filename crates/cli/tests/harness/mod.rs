@@ -12,6 +12,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, U256, hex};
+use forewarn_bench::FakeClock;
 pub use forewarn_ledger::testing::Wallet;
 pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process, test_kill_process};
@@ -91,6 +92,7 @@ pub struct Devnet {
     pids: HashMap<u8, Pid>,
     /// The nodes that the test started itself.
     restarted: HashMap<u8, Child>,
+    clocks: HashMap<u8, FakeClock>,
     pub ports: Ports,
     scratch: TempDir,
 }
@@ -120,6 +122,7 @@ impl Devnet {
             supervisor: None,
             pids: HashMap::new(),
             restarted: HashMap::new(),
+            clocks: HashMap::new(),
             ports: Ports::take(),
             scratch: tempfile::tempdir().unwrap(),
         }
@@ -240,10 +243,21 @@ impl Devnet {
     pub fn start_node_with(&mut self, id: u8, flags: &[&str]) {
         let log =
             File::options().create(true).append(true).open(self.node_dir(id).join("node.log"));
-        let child =
-            self.node_command(id, &["node"]).args(flags).stderr(log.unwrap()).spawn().unwrap();
+        let mut command = self.node_command(id, &["node"]);
+        if let Some(clock) = self.clocks.get(&id) {
+            clock.govern(&mut command);
+        }
+        let child = command.args(flags).stderr(log.unwrap()).spawn().unwrap();
         self.pids.insert(id, Pid::from_child(&child));
         self.restarted.insert(id, child);
+    }
+
+    /// Sets a node's wall clock this far from the true time. The first call must come before
+    /// [`Self::start_node`].
+    pub fn shift_clock(&mut self, id: u8, seconds: i64) {
+        let file = self.scratch().join(format!("clock{id}"));
+        let clock = self.clocks.entry(id).or_insert_with(|| FakeClock::new(file).unwrap());
+        clock.shift(seconds).unwrap();
     }
 
     pub fn url(&self, id: u8) -> String {

@@ -62,7 +62,7 @@ impl Attempt<'_> {
         let now = Duration::from_secs(self.env.timestamp);
         let mut executor = Executor::new(self.spec, self.env.number - 1, 0, 16);
         executor.machine_mut().block_mut().prevrandao = Some(self.prevrandao);
-        executor.tick(now, &mut leader);
+        executor.set_time(now.as_millis() as u64, &mut leader);
         executor.enqueue(Candidate::new(self.transaction.clone(), self.sender, ()));
         while executor.step(&mut leader) {
             leader.loaded.drain(..).for_each(|ticket| executor.loaded(ticket));

@@ -1,7 +1,7 @@
 //! The methods that run the EVM: calls, estimates, access lists and traces.
 
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use alloy_eips::BlockId;
 use alloy_primitives::U64;
@@ -112,14 +112,14 @@ async fn parse_for_sending(
 ) -> Result<(TransactionRequest, Setting)> {
     let (call, mut setting) = parse(request, params).await?;
     if params.optional::<BlockId>(1)?.is_none_or(|id| id.is_latest()) {
-        setting.env = next_block(setting.env);
+        setting.env = next_block(request, setting.env);
     }
     Ok((call, setting))
 }
 
-/// An idle chain makes no blocks, so the head's time may be hours old.
-fn next_block(head: BlockEnv) -> BlockEnv {
-    let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+/// The head's time is a second old on an idle chain, and older after an outage.
+fn next_block(request: &Request<'_>, head: BlockEnv) -> BlockEnv {
+    let now = request.api.backend.time_ms().unwrap_or_default() / 1000;
     BlockEnv { number: head.number + 1, timestamp: head.timestamp.max(now) }
 }
 
@@ -132,7 +132,7 @@ impl Setting {
 
     async fn at(request: &Request<'_>, id: BlockId) -> Result<Self> {
         let block = request.find_block(id).await?.ok_or_else(Error::no_such_block)?;
-        let env = if id.is_pending() { next_block(block.env()) } else { block.env() };
+        let env = if id.is_pending() { next_block(request, block.env()) } else { block.env() };
         Ok(Self { height: block.number(), env, ..Self::default() })
     }
 }

@@ -123,7 +123,7 @@ impl Server {
     /// Why a load balancer should send its clients elsewhere.
     fn problem(&self, status: &Status) -> Option<String> {
         Some(match status {
-            Status { alarm: Some(alarm), .. } => format!("alarm: {alarm}"),
+            Status { alarm: Some(alarm), is_halted: true, .. } => format!("alarm: {alarm}"),
             _ if self.stopping.load(Relaxed) => "stopping".into(),
             Status { role: Role::Recovering, .. } => "recovering".into(),
             Status { leader: None, .. } => "no leader is known".into(),

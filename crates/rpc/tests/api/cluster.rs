@@ -150,8 +150,13 @@ impl Backend for Member {
             leader: (!script.leaderless).then_some(0),
             lag: script.lag,
             alarm: script.alarm.clone(),
+            is_halted: script.alarm.is_some(),
             ..Status::default()
         }
+    }
+
+    fn time_ms(&self) -> Option<u64> {
+        Some(forewarn_types::Moment::now().wall_ms)
     }
 
     fn submit(

@@ -95,7 +95,7 @@ impl<T> Executor<T> {
         means: Means,
         host: &mut impl Host<Notes = T>,
     ) -> Attempt {
-        let env = self.pending.env(self.now);
+        let env = self.pending.env(self.time_ms);
         self.scratch.reads.clear();
         self.scratch.misses.clear();
         self.scratch.lanes.clear();

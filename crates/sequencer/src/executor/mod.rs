@@ -38,6 +38,8 @@ const MISSED_GAS_MAX: u64 = 8_000_000;
 /// A lane whose front has stood this long takes no more candidates, so that a contract which
 /// really is serial sheds its own load instead of everyone's.
 const LANE_DELAY_MAX: Duration = Duration::from_millis(500);
+/// A longer gap between two readings of the time ends the open block.
+const PAUSE_MS: u64 = 500;
 
 /// A transaction on its way into the order.
 pub struct Candidate<T> {
@@ -143,8 +145,9 @@ pub struct Executor<T> {
     holds: Holds<T>,
     scratch: Scratch,
     tickets: u64,
-    /// Time since the Unix epoch, as last told.
+    /// The monotonic clock and the Unix time, as last told.
     now: Duration,
+    time_ms: u64,
 }
 
 impl<T> Executor<T> {
@@ -167,6 +170,7 @@ impl<T> Executor<T> {
             scratch: Scratch::default(),
             tickets: 0,
             now: Duration::ZERO,
+            time_ms: 0,
         }
     }
 
@@ -175,7 +179,16 @@ impl<T> Executor<T> {
         &mut self.machine
     }
 
-    /// Sets the time since the Unix epoch, which must not go back, and reviews the holds.
+    /// Sets the Unix time for the next block, whose own never goes back.
+    pub fn set_time(&mut self, time_ms: u64, host: &mut impl Host<Notes = T>) {
+        // After a pause, a block left open would lend its old time to new transactions.
+        if time_ms > self.time_ms.saturating_add(PAUSE_MS) {
+            self.cut(host);
+        }
+        self.time_ms = time_ms;
+    }
+
+    /// Sets the monotonic clock, and reviews the holds.
     pub fn tick(&mut self, now: Duration, host: &mut impl Host<Notes = T>) {
         self.now = now;
         self.holds.announce(now, |candidate| host.held(candidate));
@@ -201,9 +214,15 @@ impl<T> Executor<T> {
 
     /// Ends the open block, if it has any transactions.
     pub fn cut(&mut self, host: &mut impl Host<Notes = T>) {
-        if let Some(cut) = self.pending.cut() {
-            host.cut(cut);
+        if self.open_len() > 0 {
+            host.cut(self.pending.cut());
         }
+    }
+
+    /// Ends the open block, even if it is empty.
+    pub fn cut_even_if_empty(&mut self, host: &mut impl Host<Notes = T>) {
+        self.pending.env(self.time_ms);
+        host.cut(self.pending.cut());
     }
 
     /// The number of transactions in the open block.

@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 use std::mem::take;
-use std::time::Duration;
 
 use alloy_consensus::Transaction as _;
 use forewarn_block::Included;
@@ -84,9 +83,9 @@ impl Pending {
     }
 
     /// The open block's environment. Its time runs until its first transaction fixes it.
-    pub fn env(&mut self, now: Duration) -> BlockEnv {
+    pub fn env(&mut self, time_ms: u64) -> BlockEnv {
         if self.transactions.is_empty() {
-            self.timestamp_ms = self.timestamp_ms.max(now.as_millis() as u64);
+            self.timestamp_ms = self.timestamp_ms.max(time_ms);
         }
         self.fixed_env()
     }
@@ -112,10 +111,7 @@ impl Pending {
         }
     }
 
-    pub fn cut(&mut self) -> Option<Cut> {
-        if self.transactions.is_empty() {
-            return None;
-        }
+    pub fn cut(&mut self) -> Cut {
         let mut writes = take(&mut self.writes);
         let transactions = take(&mut self.transactions);
         self.writes.reserve(writes.len());
@@ -128,7 +124,7 @@ impl Pending {
         self.number += 1;
         self.gas_used = 0;
         self.bytes = 0;
-        Some(cut)
+        cut
     }
 
     pub fn applied(&mut self, number: u64) {

@@ -136,6 +136,7 @@ impl Rig {
     pub fn round(&mut self) {
         self.wait(ROUND);
         self.executor.tick(self.now, &mut self.world);
+        self.executor.set_time(self.now.as_millis() as u64, &mut self.world);
         while self.executor.step(&mut self.world) {}
         self.executor.cut(&mut self.world);
         for cut in std::mem::take(&mut self.world.cuts) {

@@ -79,6 +79,14 @@ struct Postbox {
 }
 
 impl Cluster for Postbox {
+    fn time_ms(&self) -> Option<u64> {
+        None
+    }
+
+    fn is_halted(&self) -> bool {
+        false
+    }
+
     fn propose(&self, _: u64, _: Bytes) {}
 
     fn confirm(&self, done: Done) {
@@ -141,6 +149,7 @@ impl Sequencer {
 
         let mut host = Surroundings { desk: &mut self.desk, replica, rng };
         self.executor.tick(Duration::from_millis(now_ms * CLOCK_SPEED), &mut host);
+        self.executor.set_time(now_ms * CLOCK_SPEED, &mut host);
         while self.executor.step(&mut host) {}
         self.executor.cut(&mut host);
         Turn { blocks: take(&mut self.desk.blocks), fills: take(&mut self.desk.fills) }

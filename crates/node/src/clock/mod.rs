@@ -1,0 +1,174 @@
+//! Keeps the node's [`AgreedClock`], by asking every member for its time four times a second.
+//!
+//! Followers do it too, so a new leader has the time at once. A node without it makes no blocks,
+//! hands over if it leads, and stands last in elections. It still votes, and serves clients.
+//!
+//! ```text
+//! 0 question   varint the asker's steady clock
+//! 1 answer     varint that again, varint the Unix time; both in milliseconds
+//! ```
+
+mod survey;
+
+use std::io;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use forewarn_ledger::Ledger;
+use forewarn_peers::{Channel, Incoming, Peers};
+use forewarn_replication::Replication;
+use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
+use forewarn_types::{AgreedClock, Members, Moment, NodeId};
+use metrics::gauge;
+use parking_lot::Mutex;
+
+use self::survey::{Survey, TOLERANCE_MS, Verdict};
+
+const INTERVAL: Duration = Duration::from_millis(250);
+/// Two clocks that each agree with a majority can be twice the tolerance apart.
+const CHAIN_AHEAD_MS_MAX: u64 = 2 * TOLERANCE_MS + 1000;
+
+pub(crate) struct Timekeeper {
+    pub clock: AgreedClock,
+    peers: Peers,
+    replication: Replication,
+    ledger: Ledger,
+    state: Mutex<State>,
+    /// Apart from the state, so that asking for it never waits for consensus.
+    alarm: Mutex<Option<String>>,
+}
+
+struct State {
+    survey: Survey,
+    /// The voters. The links' own list also has any node that is being added.
+    members: Members,
+    is_agreed: bool,
+}
+
+impl Timekeeper {
+    /// It runs for the life of the process.
+    pub fn start(peers: Peers, replication: Replication, ledger: Ledger) -> io::Result<Arc<Self>> {
+        let (survey, members) = (Survey::new(peers.id()), replication.status().members);
+        let state = Mutex::new(State { survey, members, is_agreed: false });
+        replication.set_clock_agreed(false);
+        let (clock, alarm) = Default::default();
+        let keeper = Arc::new(Self { clock, peers, replication, ledger, state, alarm });
+        let (receiver, asker) = (keeper.clone(), keeper.clone());
+        keeper.peers.on(Channel::Clock, move |from, incoming| receiver.receive(from, incoming));
+        thread::Builder::new().name("clock".into()).spawn(move || asker.run())?;
+        Ok(keeper)
+    }
+
+    /// What is wrong with this node's time, or with the chain's.
+    pub fn alarm(&self) -> Option<String> {
+        self.alarm.lock().clone()
+    }
+
+    fn run(&self) {
+        loop {
+            let members = self.replication.status().members;
+            members.ids().for_each(|id| self.ask(id));
+            let verdict = self.update(|state| state.members = members.clone());
+            self.report(verdict, &members);
+            thread::sleep(INTERVAL);
+        }
+    }
+
+    fn ask(&self, peer: NodeId) {
+        self.send(peer, Message::Question { asked_ms: Moment::now().steady_ms });
+    }
+
+    fn send(&self, to: NodeId, message: Message) {
+        self.peers.send(to, Channel::Clock, message.to_bytes());
+    }
+
+    fn receive(&self, from: NodeId, incoming: Incoming) {
+        let Incoming::Message(bytes) = incoming else {
+            self.update(|state| state.survey.forget(from));
+            return self.ask(from);
+        };
+        let now = Moment::now();
+        match Message::from_bytes(&bytes) {
+            Ok(Message::Question { asked_ms }) => {
+                self.send(from, Message::Answer { asked_ms, wall_ms: now.wall_ms });
+            }
+            Ok(Message::Answer { asked_ms, wall_ms }) => {
+                self.update(|state| state.survey.hear(from, asked_ms, wall_ms, now));
+            }
+            Err(error) => tracing::warn!(from, %error, "dropped a clock message"),
+        }
+    }
+
+    /// Acts on a change under the lock, so that an older verdict cannot overtake a newer one.
+    fn update(&self, change: impl FnOnce(&mut State)) -> Verdict {
+        let mut state = self.state.lock();
+        change(&mut state);
+        let now = Moment::now();
+        let verdict = state.survey.judge(&state.members, now);
+        match verdict {
+            Verdict::Agreed { expires_ms } => self.clock.vouch(now, expires_ms),
+            Verdict::Disputed { .. } | Verdict::Unheard => self.clock.withdraw(),
+        }
+        let is_agreed = matches!(verdict, Verdict::Agreed { .. });
+        if std::mem::replace(&mut state.is_agreed, is_agreed) != is_agreed {
+            self.replication.set_clock_agreed(is_agreed);
+        }
+        verdict
+    }
+
+    fn report(&self, verdict: Verdict, members: &Members) {
+        let head_ms = self.ledger.head().timestamp_ms;
+        let chain_ahead_ms = self.clock.now_ms().map_or(0, |now_ms| head_ms.saturating_sub(now_ms));
+        let alarm = match verdict {
+            Verdict::Disputed { agreeing, ahead_ms } => Some(format!(
+                "this node's clock agrees with only {agreeing} of the {} members', so it cannot \
+                 lead: it is {:+.1} s from their median",
+                members.0.len(),
+                ahead_ms as f64 / 1000.0,
+            )),
+            _ if chain_ahead_ms > CHAIN_AHEAD_MS_MAX => Some(format!(
+                "block time is {} s ahead of the members' clocks, and stands still until they \
+                 reach it",
+                chain_ahead_ms / 1000,
+            )),
+            _ => None,
+        };
+        gauge!("forewarn_clock_alarm").set(u8::from(alarm.is_some()));
+        let before = std::mem::replace(&mut *self.alarm.lock(), alarm.clone());
+        match (before, alarm) {
+            (None, Some(alarm)) => tracing::error!("{alarm}"),
+            (Some(_), None) => tracing::info!("the clock alarm is over"),
+            _ => {}
+        }
+    }
+}
+
+enum Message {
+    Question { asked_ms: u64 },
+    Answer { asked_ms: u64, wall_ms: u64 },
+}
+
+impl Wire for Message {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match *self {
+            Self::Question { asked_ms } => {
+                out.push(0);
+                put_varint(out, asked_ms);
+            }
+            Self::Answer { asked_ms, wall_ms } => {
+                out.push(1);
+                put_varint(out, asked_ms);
+                put_varint(out, wall_ms);
+            }
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        match reader.byte()? {
+            0 => Ok(Self::Question { asked_ms: reader.varint()? }),
+            1 => Ok(Self::Answer { asked_ms: reader.varint()?, wall_ms: reader.varint()? }),
+            _ => Err(DecodeError("unknown kind of clock message")),
+        }
+    }
+}
