@@ -37,7 +37,10 @@ fn an_idle_chain_carries_its_lattice_without_correcting_it() {
     for number in 1..=300 {
         let (sealed, bytes) = tip.seal(body(number, Vec::new(), Vec::new()));
         let block = Block::decode(&SPEC, &bytes).unwrap();
-        assert_eq!((&block, block.correction()), (&*sealed, None));
+        assert_eq!(
+            (block.hash, block.correction(), sealed.correction()),
+            (sealed.hash, None, None)
+        );
         carried += usize::from(block.lattice.is_some());
         let correction = forewarn_block::seal_correction(&SPEC, &block, Lattice::default());
         assert!(Block::decode(&SPEC, &correction).unwrap().correction().is_some());
