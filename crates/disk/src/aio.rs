@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, FromRawFd, RawFd};
+use std::time::Duration;
 
 use libc::{c_long, c_ulong};
 
@@ -39,8 +40,13 @@ impl Bell {
         (&self.0).write_all(&1u64.to_ne_bytes()).expect("an eventfd takes writes");
     }
 
-    pub fn wait(&self) {
-        (&self.0).read_exact(&mut [0; 8]).expect("an eventfd gives reads");
+    /// May return early.
+    pub fn wait(&self, time_max: Duration) {
+        let mut bell = libc::pollfd { fd: self.0.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+        // SAFETY: the kernel reads and writes the one entry.
+        if unsafe { libc::poll(&raw mut bell, 1, time_max.as_millis() as i32) } > 0 {
+            (&self.0).read_exact(&mut [0; 8]).expect("an eventfd gives reads");
+        }
     }
 }
 
@@ -50,7 +56,7 @@ pub(crate) fn request(
     file: RawFd,
     offset: u64,
     room: &mut [u8],
-    bell: &Bell,
+    bell: Option<&Bell>,
 ) -> libc::iocb {
     // SAFETY: the struct holds only integers. A zero opcode is a read.
     let mut request: libc::iocb = unsafe { std::mem::zeroed() };
@@ -59,8 +65,10 @@ pub(crate) fn request(
     request.aio_buf = room.as_mut_ptr() as u64;
     request.aio_nbytes = room.len() as u64;
     request.aio_offset = offset as i64;
-    request.aio_flags = IOCB_FLAG_RESFD;
-    request.aio_resfd = bell.0.as_raw_fd() as u32;
+    if let Some(bell) = bell {
+        request.aio_flags = IOCB_FLAG_RESFD;
+        request.aio_resfd = bell.0.as_raw_fd() as u32;
+    }
     request
 }
 
@@ -87,11 +95,11 @@ impl Context {
     /// The room of each started request must stay allocated and untouched until its event is
     /// collected or this context is dropped.
     pub unsafe fn submit(&self, requests: &[libc::iocb]) -> io::Result<usize> {
-        let pointers: Vec<_> = requests.iter().map(std::ptr::from_ref).collect();
-        // SAFETY: the pointers are valid for the call, and the caller vouches for the rooms.
-        checked(unsafe {
-            libc::syscall(libc::SYS_io_submit, self.0, pointers.len(), pointers.as_ptr())
-        })
+        // The kernel hands the device 32 at a time anyway.
+        let count = requests.len().min(32);
+        let pointers: [_; 32] = std::array::from_fn(|at| requests.as_ptr().wrapping_add(at));
+        // SAFETY: `count` pointers are valid for the call, and the caller vouches for the rooms.
+        checked(unsafe { libc::syscall(libc::SYS_io_submit, self.0, count, pointers.as_ptr()) })
     }
 
     /// The reads that have ended, without waiting.

@@ -1,86 +1,97 @@
-//! The real device: one thread keeps up to [`DEPTH`] direct reads in flight.
+//! The real device. Each thread that reads has a [`Lane`], which is a queue in the kernel. The
+//! disk has a thread and a lane of its own, for callers that want a callback.
 //!
-//! Priority orders only the reads that wait for a place. Blocking calls go straight to the
-//! kernel, and are not part of the load.
+//! Priority orders only the reads that wait for a place in one lane. Blocking calls go straight to
+//! the kernel, and are not part of the load.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use forewarn_types::Niceness;
-use metrics::gauge;
+use metrics::{Gauge, gauge};
 use parking_lot::Mutex;
 
 use crate::aio::{self, Bell, Context, Event};
-use crate::capacity::Capacity;
-use crate::file::{AlignedSpan, Read, naming};
-use crate::load::Load;
+use crate::capacity::Meter;
+use crate::file::{AlignedSpan, Done, Read, naming};
 use crate::queues::{Priority, Queues};
+use crate::ring::Request;
 
-/// Latency × IOPS of the fastest cloud volume, and ten times that of a local NVMe drive.
-const DEPTH: usize = 128;
+/// The places of all lanes together: twice what fills a device, since a read keeps its place until
+/// its thread next looks. More would only make the log's fsync wait behind them.
+const PLACES: usize = 256;
+/// A lane may take this many whatever the others hold, for their threads may be busy elsewhere.
+const PLACES_OWN: usize = 32;
+/// The gauges fall back to zero this long after the last read.
+const IDLE_LOOK: Duration = Duration::from_millis(250);
 
 pub(crate) struct Direct(Arc<Shared>);
 
 struct Shared {
     epoch: Instant,
     bell: Bell,
-    inner: Mutex<Inner>,
+    inbox: Mutex<Inbox>,
+    meter: Mutex<Meter>,
+    /// Over all lanes: the places taken, and the urgent reads that wait for one.
+    taken: AtomicUsize,
+    urgent: AtomicUsize,
+    in_flight_gauge: Gauge,
+    load_gauge: Gauge,
 }
 
-struct Inner {
-    waiting: Queues<Read>,
-    /// The thread has a free place and has seen every waiting read, so a new one must ring.
-    hungry: bool,
+/// For the disk's own thread.
+#[derive(Default)]
+struct Inbox {
+    reads: Vec<(Priority, Read)>,
     stopping: bool,
-    /// A moving average.
-    latency_ns: u64,
-    load: Load,
 }
 
 impl Direct {
     pub fn start() -> io::Result<Self> {
-        let inner = Mutex::new(Inner {
-            waiting: Queues::new(),
-            hungry: true,
-            stopping: false,
-            latency_ns: 0,
-            load: Load::default(),
+        let shared = Arc::new(Shared {
+            epoch: Instant::now(),
+            bell: Bell::new()?,
+            inbox: Mutex::default(),
+            meter: Mutex::default(),
+            taken: 0.into(),
+            urgent: 0.into(),
+            in_flight_gauge: gauge!("forewarn_disk_reads_in_flight"),
+            load_gauge: gauge!("forewarn_disk_load"),
         });
-        let shared = Arc::new(Shared { epoch: Instant::now(), bell: Bell::new()?, inner });
-        let driver = Driver {
-            context: Context::new(DEPTH)?,
-            places: (0..DEPTH).map(|_| Place::default()).collect(),
-            free: (0..DEPTH).collect(),
-            shared: shared.clone(),
-        };
-        thread::Builder::new().name("disk".into()).spawn(move || driver.run())?;
+        let lane = Lane::new(shared.clone(), PLACES / 2, true)?;
+        thread::Builder::new().name("disk".into()).spawn(move || serve(lane))?;
         Ok(Self(shared))
     }
 
+    pub fn lane(&self) -> io::Result<Lane<u32>> {
+        Lane::new(self.0.clone(), PLACES, false)
+    }
+
     pub fn read(&self, read: Read, priority: Priority) {
-        let mut inner = self.0.inner.lock();
-        inner.waiting.push(priority, read);
-        if std::mem::take(&mut inner.hungry) {
-            drop(inner);
+        let mut inbox = self.0.inbox.lock();
+        inbox.reads.push((priority, read));
+        if inbox.reads.len() == 1 {
+            drop(inbox);
             self.0.bell.ring();
         }
     }
 
     pub fn backlog(&self) -> Duration {
-        let inner = self.0.inner.lock();
-        Duration::from_nanos(inner.waiting.urgent() as u64 * inner.latency_ns / DEPTH as u64)
+        self.0.meter.lock().read_time() * self.0.urgent.load(Relaxed) as u32
     }
 
     pub fn load(&self) -> f32 {
-        self.0.inner.lock().load.share(self.0.now_ns())
+        self.0.meter.lock().load(self.0.now_ns())
     }
 }
 
 impl Drop for Direct {
     fn drop(&mut self) {
-        self.0.inner.lock().stopping = true;
+        self.0.inbox.lock().stopping = true;
         self.0.bell.ring();
     }
 }
@@ -91,94 +102,137 @@ impl Shared {
     }
 }
 
-#[derive(Default)]
-struct Place {
-    span: AlignedSpan,
-    read: Option<Read>,
-    started_ns: u64,
+fn serve(mut lane: Lane<Done>) {
+    Niceness::Urgent.set();
+    let (shared, mut reads) = (lane.shared.clone(), Vec::new());
+    loop {
+        shared.bell.wait(IDLE_LOOK);
+        let mut inbox = shared.inbox.lock();
+        std::mem::swap(&mut inbox.reads, &mut reads);
+        let stopping = inbox.stopping;
+        drop(inbox);
+        lane.submit(reads.drain(..));
+        lane.reap(|done, bytes| done(bytes));
+        if stopping && lane.taken() == 0 {
+            return;
+        }
+    }
 }
 
-struct Driver {
+struct Place<T> {
+    span: AlignedSpan,
+    request: Option<Request<T>>,
+    /// Until when the meter knows that the device had this read.
+    counted_ns: u64,
+}
+
+pub(crate) struct Lane<T> {
     /// Before `places`, so that it is dropped first: the kernel writes to their buffers.
     context: Context,
-    places: Vec<Place>,
+    places: Vec<Place<T>>,
     free: Vec<usize>,
+    waiting: Queues<Request<T>>,
+    starting: Vec<libc::iocb>,
+    /// Places whose reads the kernel would not start.
+    refused: Vec<(usize, io::Error)>,
+    events: Vec<Event>,
+    /// This lane's part of [`Shared::taken`] and [`Shared::urgent`].
+    reported: (usize, usize),
+    /// Whether an ended read rings the bell.
+    rings: bool,
     shared: Arc<Shared>,
 }
 
-impl Driver {
-    fn run(mut self) {
-        Niceness::Urgent.set();
-        let in_flight = gauge!("forewarn_disk_reads_in_flight");
-        let load = gauge!("forewarn_disk_load");
-        let mut events = [Event::default(); DEPTH];
-        let mut requests = Vec::new();
-        let shared = self.shared.clone();
-        let (mut capacity, mut looked_ns, mut full) = (Capacity::default(), 0, false);
-        loop {
-            shared.bell.wait();
-            let now_ns = shared.now_ns();
-            let ended = self.context.collect(&mut events);
-            let mut spent_ns = 0;
-            for event in ended {
-                spent_ns += now_ns - self.places[event.tag as usize].started_ns;
-                self.finish(event.tag as usize, event.bytes_read());
-            }
+impl<T> Lane<T> {
+    fn new(shared: Arc<Shared>, places: usize, rings: bool) -> io::Result<Self> {
+        let place = |_| Place { span: AlignedSpan::default(), request: None, counted_ns: 0 };
+        Ok(Self {
+            context: Context::new(places)?,
+            places: (0..places).map(place).collect(),
+            free: (0..places).rev().collect(),
+            waiting: Queues::new(),
+            starting: Vec::new(),
+            refused: Vec::new(),
+            events: vec![Event::default(); places],
+            reported: (0, 0),
+            rings,
+            shared,
+        })
+    }
 
-            let mut inner = shared.inner.lock();
-            if let Some(mean_ns) = spent_ns.checked_div(ended.len() as u64) {
-                inner.latency_ns = (7 * inner.latency_ns + mean_ns) / 8;
-            }
-            let used_ns = capacity.used_ns(now_ns - looked_ns, ended.len(), full);
-            inner.load.add(now_ns, used_ns.max(spent_ns / DEPTH as u64));
-            load.set(inner.load.share(now_ns));
-            while !self.free.is_empty()
-                && let Some((_, read)) = inner.waiting.pop()
-            {
-                requests.push(self.place(read));
-            }
-            inner.hungry = !self.free.is_empty();
-            (looked_ns, full) = (now_ns, !inner.hungry);
-            if inner.stopping && self.free.len() == DEPTH {
-                return;
-            }
-            drop(inner);
-            self.submit(&requests);
-            requests.clear();
-            in_flight.set((DEPTH - self.free.len()) as f64);
+    pub fn submit(&mut self, requests: impl Iterator<Item = (Priority, Request<T>)>) {
+        requests.for_each(|(priority, request)| self.waiting.push(priority, request));
+        self.start_waiting();
+    }
+
+    pub fn reap(&mut self, mut done: impl FnMut(T, io::Result<&[u8]>)) {
+        // Before the look, so that what it leaves was surely unfinished at this time.
+        let now_ns = self.shared.now_ns();
+        let ended = self.context.collect(&mut self.events);
+        let reads = ended.len();
+        let ended = ended.iter().map(|event| (event.tag as usize, event.bytes_read()));
+        for (at, got) in ended.chain(self.refused.drain(..).map(|(at, error)| (at, Err(error)))) {
+            let place = &mut self.places[at];
+            let Request { file, tag, .. } = place.request.take().expect("each read ends once");
+            done(tag, place.span.wanted(got).map_err(naming(file.path())));
+            self.free.push(at);
+        }
+        let unfinished = self.places.iter_mut().filter(|place| place.request.is_some());
+        let held_ns =
+            unfinished.map(|it| now_ns - std::mem::replace(&mut it.counted_ns, now_ns)).sum();
+        self.start_waiting();
+        if let Some(load) = self.shared.meter.lock().add(now_ns, reads, held_ns) {
+            self.shared.load_gauge.set(load);
+            self.shared.in_flight_gauge.set(self.shared.taken.load(Relaxed) as f64);
         }
     }
 
-    fn place(&mut self, read: Read) -> libc::iocb {
-        let index = self.free.pop().expect("the caller saw a free place");
-        let place = &mut self.places[index];
-        let (offset, room) = place.span.cover(read.offset, read.length);
-        let descriptor = read.file.descriptor();
-        let request = aio::request(index as u64, descriptor, offset, room, &self.shared.bell);
-        place.read = Some(read);
-        place.started_ns = self.shared.now_ns();
-        request
+    fn taken(&self) -> usize {
+        self.places.len() - self.free.len()
     }
 
-    fn submit(&mut self, mut requests: &[libc::iocb]) {
-        while let Some(first) = requests.first() {
-            // SAFETY: a place's buffer is not touched until `finish` frees the place.
-            match unsafe { self.context.submit(requests) } {
-                Ok(started) => requests = &requests[started..],
-                Err(error) => {
-                    self.finish(first.aio_data as usize, Err(error));
-                    requests = &requests[1..];
-                    // No event will announce the freed place.
-                    self.shared.bell.ring();
-                }
+    fn start_waiting(&mut self) {
+        let others = self.shared.taken.load(Relaxed).saturating_sub(self.reported.0);
+        let allowed = PLACES.saturating_sub(others).clamp(PLACES_OWN, self.places.len());
+        while self.taken() < allowed
+            && let Some((_, request)) = self.waiting.pop()
+        {
+            let at = self.free.pop().expect("fewer are taken than there are");
+            let place = &mut self.places[at];
+            let (offset, room) = place.span.cover(request.offset, request.length);
+            let (file, bell) = (request.file.descriptor(), self.rings.then_some(&self.shared.bell));
+            self.starting.push(aio::request(at as u64, file, offset, room, bell));
+            place.request = Some(request);
+        }
+        self.report((self.taken(), self.waiting.urgent()));
+        let mut rest = &self.starting[..];
+        while let Some(first) = rest.first() {
+            // SAFETY: a place's buffer is not touched until `reap` frees the place.
+            let started = unsafe { self.context.submit(rest) }.unwrap_or_else(|error| {
+                self.refused.push((first.aio_data as usize, error));
+                // No event will announce it.
+                self.shared.bell.ring();
+                1
+            });
+            let now_ns = self.shared.now_ns();
+            for request in rest.split_off(..started).expect("no more start than were given") {
+                self.places[request.aio_data as usize].counted_ns = now_ns;
             }
         }
+        self.starting.clear();
     }
 
-    fn finish(&mut self, index: usize, got: io::Result<usize>) {
-        let place = &mut self.places[index];
-        let read = place.read.take().expect("each read ends once");
-        (read.done)(place.span.wanted(got).map_err(naming(read.file.path())));
-        self.free.push(index);
+    fn report(&mut self, now: (usize, usize)) {
+        let before = std::mem::replace(&mut self.reported, now);
+        if now != before {
+            self.shared.taken.fetch_add(now.0.wrapping_sub(before.0), Relaxed);
+            self.shared.urgent.fetch_add(now.1.wrapping_sub(before.1), Relaxed);
+        }
+    }
+}
+
+impl<T> Drop for Lane<T> {
+    fn drop(&mut self) {
+        self.report((0, 0));
     }
 }

@@ -9,6 +9,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::ring::Request;
 use crate::{Disk, Priority};
 
 /// Direct reads need their offset, length and buffer aligned to the device's block.
@@ -20,12 +21,8 @@ pub(crate) fn naming(path: &Path) -> impl Fn(io::Error) -> io::Error {
 
 pub(crate) type Done = Box<dyn FnOnce(io::Result<&[u8]>) + Send>;
 
-pub(crate) struct Read {
-    pub file: ReadFile,
-    pub offset: u64,
-    pub length: usize,
-    pub done: Done,
-}
+/// A read with a callback.
+pub(crate) type Read = Request<Done>;
 
 /// A file open for reading. It stays readable after it is unlinked.
 #[derive(Clone, Debug)]

@@ -6,7 +6,7 @@
 //! [`DiskModel::None`], reads bypass the page cache and nothing is added.
 //!
 //! The queues here hold only what callers have in flight: a blocking call holds one place, and
-//! whoever calls [`Disk::read`] must bound its own unfinished reads.
+//! whoever calls [`Disk::read`] or has a [`Ring`] must bound its own unfinished reads.
 
 mod aio;
 mod capacity;
@@ -18,6 +18,7 @@ mod modelled;
 #[cfg(feature = "power-cuts")]
 pub mod power;
 mod queues;
+mod ring;
 mod schedule;
 
 use std::fs::{self, File};
@@ -35,6 +36,7 @@ pub use crate::file::{ReadFile, WriteFile};
 use crate::freeing::Freeing;
 use crate::modelled::Modelled;
 pub use crate::queues::Priority;
+pub use crate::ring::Ring;
 pub use crate::schedule::Limits;
 
 /// A transfer counts as one operation for each piece of this size.
@@ -79,6 +81,15 @@ struct Inner {
 enum Device {
     Modelled(Modelled),
     Direct(Direct),
+}
+
+impl Device {
+    fn read(&self, read: Read, priority: Priority) {
+        match self {
+            Self::Modelled(device) => device.read(read, priority),
+            Self::Direct(device) => device.read(read, priority),
+        }
+    }
 }
 
 /// Lets a thread that polls anyway finish the reads that it started, which saves waking another
@@ -141,11 +152,13 @@ impl Disk {
         done: impl FnOnce(io::Result<&[u8]>) + Send + 'static,
     ) {
         self.count(priority, length);
-        let read = Read { file: file.clone(), offset, length, done: Box::new(done) };
-        match &self.0.device {
-            Device::Modelled(device) => device.read(read, priority),
-            Device::Direct(device) => device.read(read, priority),
-        }
+        let read = Read { file: file.clone(), offset, length, tag: Box::new(done) };
+        self.0.device.read(read, priority);
+    }
+
+    /// For a thread that makes many reads, and can look for their ends by itself.
+    pub fn ring(&self) -> Ring {
+        Ring::new(self.clone())
     }
 
     /// A poller for the calling thread.

@@ -4,7 +4,7 @@
 //! runs the callbacks. It never waits for the real device. Reads that would, and batches too
 //! large for one thread, go to a few workers. Whoever submits a read pays only for a lock.
 //!
-//! Two kinds of caller spare that thread its wake-ups. One that has a [`Poller`] finishes its own
+//! Two kinds of caller spare that thread its wake-ups. One that has a [`Lane`] finishes its own
 //! reads, and one that blocks on an idle device sleeps until its operation's end by itself.
 
 use std::cell::Cell;
@@ -17,9 +17,11 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use metrics::gauge;
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use slab::Slab;
 
 use crate::file::Read;
 use crate::queues::Priority;
+use crate::ring::{Detour, Request};
 use crate::schedule::{Limits, Schedule};
 
 /// A wake-up costs several reads' worth of CPU. Sharing one adds half a tick to the mean.
@@ -43,6 +45,8 @@ thread_local! {
 
 enum Job {
     Read(Read),
+    /// A [`Lane`]'s read, by its number there.
+    Numbered(usize),
     /// Wakes a blocked caller by being dropped.
     Wake(mpsc::SyncSender<()>),
 }
@@ -61,6 +65,10 @@ struct Inner {
     schedule: Schedule<Job>,
     /// Lanes whose pollers have gone.
     free_lanes: Vec<usize>,
+    /// The lanes that the disk thread looks after.
+    served: Vec<usize>,
+    /// Lanes whose rings have gone.
+    left_lanes: Vec<usize>,
     /// When the thread will next look at the schedule; 0 while it is awake.
     wake_ns: u64,
     delay_max_ns: u64,
@@ -68,6 +76,11 @@ struct Inner {
 }
 
 impl Inner {
+    fn draw_delay_ns(&self, priority: Priority) -> u64 {
+        let delayed = self.delay_max_ns > 0 && priority != Priority::Background;
+        if delayed { rand::random_range(0..self.delay_max_ns) } else { 0 }
+    }
+
     /// When the disk thread must next look at `lane`.
     fn due_ns(&self, lane: usize) -> Option<u64> {
         Some(self.schedule.next_event_ns(lane)? + grace_ns(lane))
@@ -89,6 +102,8 @@ impl Modelled {
             inner: Mutex::new(Inner {
                 schedule,
                 free_lanes: Vec::new(),
+                served: vec![OWN_LANE],
+                left_lanes: Vec::new(),
                 wake_ns: 0,
                 delay_max_ns: 0,
                 stopping: false,
@@ -111,9 +126,28 @@ impl Modelled {
         self.0.submit(lane, priority, read.length, Job::Read(read));
     }
 
+    pub fn lane(&self) -> Lane {
+        let (inner, now_ns) = (&mut *self.0.inner.lock(), self.0.now_ns());
+        // Abandoned reads keep their turns on the device, and their lane until they end.
+        let idle = inner.left_lanes.iter().position(|&lane| {
+            while inner.schedule.pop_ended(now_ns, lane).is_some() {}
+            inner.schedule.next_event_ns(lane).is_none()
+        });
+        let number = match idle {
+            Some(at) => inner.left_lanes.swap_remove(at),
+            None => inner.schedule.add_lane(),
+        };
+        let (requests, ended, buffer) = (Slab::new(), Vec::new(), vec![0; PROMPT_BYTES_MAX]);
+        Lane { shared: self.0.clone(), number, requests, ended, buffer }
+    }
+
     pub fn poller(&self) -> Poller {
         let mut inner = self.0.inner.lock();
-        let lane = inner.free_lanes.pop().unwrap_or_else(|| inner.schedule.add_lane());
+        let lane = inner.free_lanes.pop().unwrap_or_else(|| {
+            let lane = inner.schedule.add_lane();
+            inner.served.push(lane);
+            lane
+        });
         POLLED.set(Some((Arc::as_ptr(&self.0).addr(), lane)));
         Poller { shared: self.0.clone(), lane, ended: Ended::default(), _thread: PhantomData }
     }
@@ -153,6 +187,53 @@ impl Drop for Modelled {
     }
 }
 
+/// One thread's reads, which the disk thread never touches. They queue with everyone's.
+pub(crate) struct Lane {
+    shared: Arc<Shared>,
+    number: usize,
+    requests: Slab<Request>,
+    ended: Vec<usize>,
+    buffer: Vec<u8>,
+}
+
+impl Lane {
+    pub fn submit(&mut self, requests: impl Iterator<Item = (Priority, Request)>) {
+        let mut inner = self.shared.inner.lock();
+        let now_ns = self.shared.now_ns();
+        for (priority, request) in requests {
+            let (bytes, delay_ns) = (request.length, inner.draw_delay_ns(priority));
+            let job = Job::Numbered(self.requests.insert(request));
+            inner.schedule.submit(now_ns, self.number, priority, bytes, delay_ns, job);
+        }
+    }
+
+    pub fn reap(&mut self, detour: &mut Detour, mut done: impl FnMut(u32, io::Result<&[u8]>)) {
+        // The next look is soon enough, and cheaper than a sleep on the lock.
+        let Some(mut inner) = self.shared.inner.try_lock() else { return };
+        let now_ns = self.shared.now_ns();
+        while let Some(Job::Numbered(at)) = inner.schedule.pop_ended(now_ns, self.number) {
+            self.ended.push(at);
+        }
+        drop(inner);
+        for request in self.ended.drain(..).map(|at| self.requests.remove(at)) {
+            if let Some(bytes) = self.buffer.get_mut(..request.length)
+                && request.file.read_cached(request.offset, bytes)
+            {
+                done(request.tag, Ok(bytes));
+            } else {
+                let sent = self.shared.workers.send(vec![detour.send(request)]);
+                sent.expect("workers outlive their sender");
+            }
+        }
+    }
+}
+
+impl Drop for Lane {
+    fn drop(&mut self) {
+        self.shared.inner.lock().left_lanes.push(self.number);
+    }
+}
+
 /// See [`crate::Poller`].
 pub(crate) struct Poller {
     shared: Arc<Shared>,
@@ -188,9 +269,7 @@ impl Shared {
     fn submit(&self, lane: usize, priority: Priority, bytes: usize, job: Job) {
         let mut inner = self.inner.lock();
         let delay_ns = match job {
-            Job::Read(_) if inner.delay_max_ns > 0 && priority != Priority::Background => {
-                rand::random_range(0..inner.delay_max_ns)
-            }
+            Job::Read(_) => inner.draw_delay_ns(priority),
             _ => 0,
         };
         inner.schedule.submit(self.now_ns(), lane, priority, bytes, delay_ns, job);
@@ -214,8 +293,9 @@ impl Shared {
                 return;
             }
             let now_ns = self.now_ns();
-            for lane in inner.schedule.lanes() {
-                ended.take(&mut inner.schedule, now_ns.saturating_sub(grace_ns(lane)), lane);
+            let Inner { schedule, served, .. } = &mut *inner;
+            for &lane in served.iter() {
+                ended.take(schedule, now_ns.saturating_sub(grace_ns(lane)), lane);
             }
             in_flight.set(inner.schedule.in_flight() as f64);
             load.set(inner.schedule.load(now_ns));
@@ -229,7 +309,7 @@ impl Shared {
 
     /// Sleeps until the next event, and at least until `rested_ns`. False when it is time to exit.
     fn sleep(&self, inner: &mut MutexGuard<Inner>, rested_ns: u64) -> bool {
-        match inner.schedule.lanes().filter_map(|lane| inner.due_ns(lane)).min() {
+        match inner.served.iter().filter_map(|&lane| inner.due_ns(lane)).min() {
             Some(event_ns) => {
                 inner.wake_ns = event_ns.max(rested_ns);
                 let deadline = self.epoch + Duration::from_nanos(inner.wake_ns);
@@ -261,6 +341,7 @@ impl Ended {
             match job {
                 Job::Read(read) => self.reads.push(read),
                 Job::Wake(wake) => self.wakes.push(wake),
+                Job::Numbered(_) => unreachable!("only its own lane is told of it"),
             }
         }
     }
@@ -278,7 +359,7 @@ impl Ended {
             if let Some(bytes) = buffer.get_mut(..read.length)
                 && read.file.read_cached(read.offset, bytes)
             {
-                (read.done)(Ok(bytes));
+                (read.tag)(Ok(bytes));
             } else {
                 hand_over(vec![read]);
             }
@@ -289,8 +370,8 @@ impl Ended {
 fn work(batches: &Receiver<Vec<Read>>) {
     for read in batches.iter().flatten() {
         match read.file.read_exact(read.offset, read.length) {
-            Ok(bytes) => (read.done)(Ok(&bytes)),
-            Err(error) => (read.done)(Err(error)),
+            Ok(bytes) => (read.tag)(Ok(&bytes)),
+            Err(error) => (read.tag)(Err(error)),
         }
     }
 }

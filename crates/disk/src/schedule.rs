@@ -10,7 +10,6 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::f64::consts::TAU;
-use std::ops::Range;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -81,10 +80,6 @@ impl<T> Schedule<T> {
     pub fn add_lane(&mut self) -> usize {
         self.lanes.push(Lane { waiting: 0, started: BinaryHeap::new() });
         self.lanes.len() - 1
-    }
-
-    pub fn lanes(&self) -> Range<usize> {
-        0..self.lanes.len()
     }
 
     pub fn submit(

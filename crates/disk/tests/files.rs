@@ -4,7 +4,7 @@ use std::io::{ErrorKind, Write};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use forewarn_disk::{Disk, DiskModel, Priority, ReadFile};
+use forewarn_disk::{Disk, DiskModel, Priority, ReadFile, Ring};
 
 const MODELS: [DiskModel; 3] = [DiskModel::None, DiskModel::Io2, DiskModel::Gp3];
 
@@ -118,4 +118,56 @@ fn a_pollers_reads_end_no_sooner_and_end_even_if_it_never_polls() {
     read(2);
     drop(poller);
     assert!(results.recv().unwrap());
+}
+
+fn drain(ring: &mut Ring, mut done: impl FnMut(u32, std::io::Result<&[u8]>)) {
+    while ring.unfinished() > 0 {
+        ring.reap(&mut done);
+        std::thread::yield_now();
+    }
+}
+
+#[test]
+fn a_ring_returns_each_read_once_with_its_bytes_or_its_error() {
+    for model in MODELS {
+        let (disk, file, bytes) = sample(model);
+        // Its reads must not reach the ring that comes after it.
+        let mut abandoned = disk.ring();
+        (0..500).for_each(|tag| abandoned.push(&file, 0, 1, Priority::Needed, tag));
+        abandoned.submit();
+        drop(abandoned);
+
+        let (mut ring, mut asked) = (disk.ring(), Vec::new());
+        for index in 0..3000 {
+            let length = rand::random_range(1..if index % 100 == 0 { 600_000 } else { 9000 });
+            let offset = match index % 500 {
+                7 => bytes.len() - length + 1,
+                8 => usize::MAX - 1_000_000,
+                _ => rand::random_range(0..bytes.len() - length),
+            };
+            ring.push(&file, offset as u64, length, Priority::ALL[index % 5], index as u32);
+            asked.push(Some(offset..offset + length));
+        }
+        ring.submit();
+        drain(&mut ring, |tag, got| {
+            assert!(got.ok() == bytes.get(asked[tag as usize].take().unwrap()), "{model:?}");
+        });
+        assert!(asked.iter().all(Option::is_none));
+    }
+}
+
+#[test]
+fn rings_share_the_models_ceiling_and_its_priorities() {
+    let (disk, file, _) = sample(DiskModel::Gp3);
+    let (started, mut rings) = (Instant::now(), [(); 2].map(|()| disk.ring()));
+    let batches = [(Priority::Guess, 400_000), (Priority::Needed, 8000)];
+    for (ring, (priority, count)) in rings.iter_mut().zip(batches) {
+        (0..count).for_each(|tag| ring.push(&file, 0, 1, priority, tag));
+        ring.submit();
+    }
+    drain(&mut rings[1], |_, got| assert!(got.is_ok()));
+    let mut guesses = 0;
+    rings[0].reap(|_, _| guesses += 1);
+    assert!(guesses < 400_000 && disk.load() > 0.9, "the needed reads passed five seconds' worth");
+    assert!(started.elapsed() >= Duration::from_secs(8000 + guesses) / 80_000);
 }

@@ -125,7 +125,7 @@ fn read(reader: &mut Reader, model: &Model, batches: &mut [Batch], testify: Opti
     let (mut tally, mut answers) = (Tally::default(), Vec::new());
     for batch in batches {
         let (priority, usage, mut wants) = (Priority::Needed, Use::Real, Vec::new());
-        for (payment, (keys, witnesses)) in (0..).zip(&*batch) {
+        for (payment, (keys, witnesses)) in (0u64..).zip(&*batch) {
             let want = |(at, &key)| Want {
                 key,
                 token: payment << 8 | at,
@@ -134,7 +134,7 @@ fn read(reader: &mut Reader, model: &Model, batches: &mut [Batch], testify: Opti
                 witnesses,
                 testify,
             };
-            wants.extend((0..).zip(keys).map(want));
+            wants.extend((0u64..).zip(keys).map(want));
         }
         tally.time += timed(|| reader.read(&wants, |loaded| answers.push(loaded)));
         while reader.in_flight() > 0 {

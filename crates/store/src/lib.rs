@@ -23,6 +23,7 @@ mod flush;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod import;
+mod lookups;
 mod manifest;
 mod merge;
 mod options;
@@ -44,6 +45,7 @@ mod workers;
 pub use checkpoint::{Checkpoint, check_part};
 pub use error::{Conflict, Error, Result};
 pub use import::{ImportWriter, Importer};
+pub use lookups::{Ask, Found, Lookups};
 pub use options::Options;
 pub use postings::Posting;
 pub use salt::{Salt, TagKind};

@@ -12,7 +12,7 @@ use crate::entries::{Entries, Placed, decode_value, prefetch_fences, visit_pages
 use crate::filter::Columns;
 use crate::page::length;
 use crate::postings::{self, Postings};
-use crate::run::Part;
+use crate::run::{Part, Run};
 use crate::shared::{Shared, Version};
 use crate::table::{Prefixes, Table, prefix_range};
 use crate::{Posting, Result, Store};
@@ -21,9 +21,28 @@ fn buffered(bytes: &[u8]) -> Value {
     decode_value(bytes).expect("the buffer holds what it encoded")
 }
 
-/// The search for one key, from the newest run to the oldest.
-struct Search {
-    version: Arc<Version>,
+/// A part of the entries, in some version.
+#[derive(Clone, Copy)]
+pub(crate) struct Spot {
+    run: u32,
+    part: u32,
+}
+
+impl Spot {
+    #[inline]
+    fn of(number: usize, run: &Run, part: &Part) -> Self {
+        let part = run.parts.element_offset(part).expect("it is one of the run's");
+        Self { run: number as u32, part: part as u32 }
+    }
+
+    #[inline]
+    pub fn part(self, version: &Version) -> &Part {
+        &version.tables[Entries::NUMBER][self.run as usize].parts[self.part as usize]
+    }
+}
+
+/// The search for one key in one version, from the newest run to the oldest.
+pub(crate) struct Search {
     key: Placed,
     columns: Columns,
     /// The run to look in next.
@@ -31,26 +50,36 @@ struct Search {
 }
 
 impl Search {
-    /// The value if a buffer has it, or else the search.
+    /// The value if memory can tell, or else the search and where it reads first.
     #[inline]
-    fn start(shared: &Shared, key: &Key) -> Result<Value, Self> {
-        let (version, key) = (shared.version(), Placed::new(&shared.salt, key));
-        let found = version.buffers().find_map(|buffer| buffer.entries.get(&key)).map(buffered);
-        let columns = || shared.directory.columns(&(key.prefix..=key.prefix));
-        found.ok_or_else(|| Self { version, key, columns: columns(), run: 0 })
+    pub fn start(shared: &Shared, version: &Version, key: Placed) -> Result<Value, (Self, Spot)> {
+        if let Some(value) = version.buffers().find_map(|buffer| buffer.entries.get(&key)) {
+            return Ok(buffered(value));
+        }
+        let columns = shared.directory.columns(&(key.prefix..=key.prefix));
+        let mut search = Self { key, columns, run: 0 };
+        search.next(version).map_or(Ok(Value::Absent), |spot| Err((search, spot)))
     }
 
-    /// The next page that may hold the key.
-    fn next_page(&mut self) -> Option<(Part, Range<u64>)> {
-        self.version.tables[Entries::NUMBER][self.run..].iter().find_map(|run| {
+    pub fn key(&self) -> Key {
+        self.key.key()
+    }
+
+    /// The next part that may hold the key.
+    #[inline]
+    pub fn next(&mut self, version: &Version) -> Option<Spot> {
+        version.tables[Entries::NUMBER][self.run..].iter().find_map(|run| {
             self.run += 1;
             let part = run.is_among(self.columns).then(|| run.part_for::<Entries>(&self.key))??;
-            let span = part.span::<Entries>(&(self.key.prefix..=self.key.prefix));
-            Some((part.bare(), span))
+            Some(Spot::of(self.run - 1, run, part))
         })
     }
 
-    fn look(&self, part: &Part, offset: u64, bytes: &[u8]) -> Result<Option<Value>> {
+    fn span(&self, part: &Part) -> Range<u64> {
+        part.span::<Entries>(&(self.key.prefix..=self.key.prefix))
+    }
+
+    pub fn look(&self, part: &Part, offset: u64, bytes: &[u8]) -> Result<Option<Value>> {
         let (prefixes, mut found) = (self.key.prefix..=self.key.prefix, None);
         visit_pages(part.file(), offset, bytes, &prefixes, |key, value| {
             if *key == self.key {
@@ -63,17 +92,19 @@ impl Search {
 
     fn read(
         mut self,
-        shared: &Arc<Shared>,
-        (part, span): (Part, Range<u64>),
+        (shared, version): (&Arc<Shared>, Arc<Version>),
+        spot: Spot,
         priority: Priority,
         done: impl FnOnce(Result<Value>) + Send + 'static,
     ) {
-        let (file, kept) = (part.file().file.clone(), shared.clone());
+        let (part, kept) = (spot.part(&version), shared.clone());
+        let (file, span) = (part.file().file.clone(), self.span(part));
         shared.disk.read(&file, span.start, length(&span), priority, move |bytes| {
-            match bytes.map_err(Into::into).and_then(|bytes| self.look(&part, span.start, bytes)) {
+            let look = |bytes| self.look(spot.part(&version), span.start, bytes);
+            match bytes.map_err(Into::into).and_then(look) {
                 Ok(Some(value)) => done(Ok(value)),
-                Ok(None) => match self.next_page() {
-                    Some(page) => self.read(&kept, page, priority, done),
+                Ok(None) => match self.next(&version) {
+                    Some(spot) => self.read((&kept, version), spot, priority, done),
                     None => done(Ok(Value::Absent)),
                 },
                 Err(error) => done(Err(kept.noticed(error))),
@@ -82,68 +113,96 @@ impl Search {
     }
 }
 
-/// A bucket's entries as they come in, each with the age of its source.
-struct Gathering<F> {
-    entries: Vec<(Placed, usize, Value)>,
-    reads_left: usize,
-    /// Taken by the last read, or the first to fail.
-    done: Option<F>,
-}
+/// A bucket's accounts and slots as they come in, each with the age of its source.
+#[derive(Default)]
+pub(crate) struct Gathered(Vec<(Placed, usize, Value)>);
 
-/// The newest value of each key, unless it is absent.
-fn live(mut entries: Vec<(Placed, usize, Value)>) -> Vec<(Key, Value)> {
-    entries.sort_unstable_by(|a, b| (&a.0, a.1).cmp(&(&b.0, b.1)));
-    entries.dedup_by(|older, newer| older.0 == newer.0);
-    entries.retain(|(_, _, value)| !value.is_absent());
-    entries.into_iter().map(|(key, _, value)| (key.key(), value)).collect()
+impl Gathered {
+    pub fn add_buffers(&mut self, version: &Version, prefixes: Prefixes) {
+        for (age, buffer) in version.buffers().enumerate() {
+            let wanted = buffer.entries.range(prefixes.clone()).filter(|(key, _)| !key.is_code());
+            self.0.extend(wanted.map(|(key, value)| (*key, age, buffered(value))));
+        }
+    }
+
+    pub fn add_pages(
+        &mut self,
+        version: &Version,
+        spot: Spot,
+        offset: u64,
+        bytes: &[u8],
+        prefixes: &Prefixes,
+    ) -> Result<()> {
+        let age = 1 + version.frozen.len() + spot.run as usize;
+        visit_pages(spot.part(version).file(), offset, bytes, prefixes, |key, value| {
+            if !key.is_code() {
+                self.0.push((*key, age, decode_value(value)?));
+            }
+            Ok(())
+        })
+    }
+
+    /// Fills `live` with the newest value of each key, unless it is absent.
+    pub fn drain_live(&mut self, live: &mut Vec<(Key, Value)>) {
+        self.0.sort_unstable_by(|a, b| (&a.0, a.1).cmp(&(&b.0, b.1)));
+        self.0.dedup_by(|older, newer| older.0 == newer.0);
+        let present = self.0.drain(..).filter(|(_, _, value)| !value.is_absent());
+        live.clear();
+        live.extend(present.map(|(key, _, value)| (key.key(), value)));
+    }
 }
 
 /// The parts that may hold an entry with one of `prefixes`, newest first, and which of them.
-fn holders<'a>(
+pub(crate) fn holders<'a>(
     shared: &Shared,
     version: &'a Version,
     prefixes: Prefixes,
-) -> impl Iterator<Item = (&'a Part, Prefixes)> + use<'a> {
+) -> impl Iterator<Item = (Spot, Prefixes)> + use<'a> {
     let columns = shared.directory.columns(&prefixes);
-    (version.tables[Entries::NUMBER].iter())
-        .filter(move |run| run.is_among(columns))
-        .flat_map(move |run| run.overlaps(prefixes.clone()))
-        .filter(|(part, some)| part.filter.as_ref().is_none_or(|it| it.may_hold_any(some)))
+    let runs = version.tables[Entries::NUMBER].iter().enumerate();
+    runs.filter(move |(_, run)| run.is_among(columns)).flat_map(move |(number, run)| {
+        run.overlaps(prefixes.clone())
+            .filter(|(part, some)| part.filter.as_ref().is_none_or(|it| it.may_hold_any(some)))
+            .map(move |(part, some)| (Spot::of(number, run, part), some))
+    })
+}
+
+/// Brings what a [`Search`] will look at into the processor's cache, for a few dozen keys.
+/// Buffers, filters and indexes are all far larger than it, and this way their misses overlap.
+pub(crate) fn prefetch(shared: &Shared, version: &Version, keys: &[Placed]) {
+    let runs = &version.tables[Entries::NUMBER];
+    for key in keys {
+        shared.directory.prefetch(key.prefix);
+        version.buffers().for_each(|buffer| buffer.entries.prefetch_head(key));
+        // The oldest run is the largest, and has most of the keys that the cache lacks.
+        let oldest = runs.last().and_then(|run| run.overlaps(key.prefix..=key.prefix).next());
+        oldest.inspect(|(part, _)| prefetch_fences(part.index(), &part.prefixes(), key.prefix));
+    }
+    let mut probes = SmallVec::<[_; 128]>::new();
+    for key in keys {
+        version.buffers().for_each(|buffer| buffer.entries.prefetch_chain(key));
+        let (probe, prefixes) = (Entries::probe(key), key.prefix..=key.prefix);
+        let columns = shared.directory.columns(&prefixes);
+        for run in runs.iter().filter(|run| run.is_among(columns)) {
+            let part = run.overlaps(prefixes.clone()).next();
+            if let Some(filter) = part.and_then(|(part, _)| part.filter.as_deref()) {
+                filter.prefetch_first(probe);
+                probes.push((filter, probe));
+            }
+        }
+    }
+    probes.iter().for_each(|(filter, probe)| filter.prefetch_second(*probe));
 }
 
 impl Store {
-    /// Brings what [`Self::get`] will look at into the processor's cache, for a few dozen keys.
-    /// Buffers, filters and indexes are all far larger than it, and this way their misses overlap.
+    /// Makes [`Self::get`] of a few dozen keys quicker.
     pub fn prefetch(&self, keys: &[&Key]) {
-        let (shared, version) = (self.shared(), self.shared().version());
-        let runs = &version.tables[Entries::NUMBER];
-        let keys = keys.iter().map(|key| Placed::new(&shared.salt, key));
-        let keys: SmallVec<[_; 32]> = keys.collect();
-        for key in &keys {
-            shared.directory.prefetch(key.prefix);
-            version.buffers().for_each(|buffer| buffer.entries.prefetch_head(key));
-            // The oldest run is the largest, and has most of the keys that the cache lacks.
-            let oldest = runs.last().and_then(|run| run.overlaps(key.prefix..=key.prefix).next());
-            oldest.inspect(|(part, _)| prefetch_fences(part.index(), &part.prefixes(), key.prefix));
-        }
-        let mut probes = SmallVec::<[_; 128]>::new();
-        for key in &keys {
-            version.buffers().for_each(|buffer| buffer.entries.prefetch_chain(key));
-            let (probe, prefixes) = (Entries::probe(key), key.prefix..=key.prefix);
-            let columns = shared.directory.columns(&prefixes);
-            for run in runs.iter().filter(|run| run.is_among(columns)) {
-                let part = run.overlaps(prefixes.clone()).next();
-                if let Some(filter) = part.and_then(|(part, _)| part.filter.as_deref()) {
-                    filter.prefetch_first(probe);
-                    probes.push((filter, probe));
-                }
-            }
-        }
-        probes.iter().for_each(|(filter, probe)| filter.prefetch_second(*probe));
+        let keys = keys.iter().map(|key| Placed::new(&self.shared().salt, key));
+        prefetch(self.shared(), &self.shared().version(), &keys.collect::<SmallVec<[_; 32]>>());
     }
 
     /// Returns the value if memory can tell, and then never calls `done`. Otherwise `done` gets
-    /// it on a disk thread, nearly always after one read.
+    /// it on a disk thread, nearly always after one read. [`Self::lookups`] is cheaper for many.
     ///
     /// Either way it is the value as of the call, whatever is applied while the read is under way.
     pub fn get(
@@ -152,30 +211,33 @@ impl Store {
         priority: Priority,
         done: impl FnOnce(Result<Value>) + Send + 'static,
     ) -> Option<Value> {
-        let mut search = match Search::start(self.shared(), key) {
-            Ok(value) => return Some(value),
-            Err(search) => search,
-        };
-        let Some(page) = search.next_page() else { return Some(Value::Absent) };
-        search.read(self.shared(), page, priority, done);
-        None
+        let (shared, version) = (self.shared(), self.shared().version());
+        let started = Search::start(shared, &version, Placed::new(&shared.salt, key));
+        started.map_err(|(search, spot)| search.read((shared, version), spot, priority, done)).ok()
     }
 
     pub fn get_blocking(&self, key: &Key, priority: Priority) -> Result<Value> {
-        let shared = self.shared();
-        let mut search = match Search::start(shared, key) {
-            Ok(value) => return Ok(value),
-            Err(search) => search,
-        };
-        while let Some((part, span)) = search.next_page() {
-            let file = &part.file().file;
+        self.get_noting_reads(key, priority).map(|(value, _)| value)
+    }
+
+    /// [`Self::get_blocking`], and whether it took the disk.
+    pub fn get_noting_reads(&self, key: &Key, priority: Priority) -> Result<(Value, bool)> {
+        let (shared, version) = (self.shared(), self.shared().version());
+        let (mut search, mut next) =
+            match Search::start(shared, &version, Placed::new(&shared.salt, key)) {
+                Ok(value) => return Ok((value, false)),
+                Err((search, spot)) => (search, Some(spot)),
+            };
+        while let Some(part) = next.map(|spot| spot.part(&version)) {
+            let (file, span) = (&part.file().file, search.span(part));
             let bytes = shared.disk.read_blocking(file, span.start, length(&span), priority)?;
-            let found = search.look(&part, span.start, &bytes);
+            let found = search.look(part, span.start, &bytes);
             if let Some(value) = found.map_err(|error| shared.noticed(error))? {
-                return Ok(value);
+                return Ok((value, true));
             }
+            next = search.next(&version);
         }
-        Ok(Value::Absent)
+        Ok((Value::Absent, true))
     }
 
     /// Gives `done` the accounts and slots whose place has `prefix` as its top `bits` bits, of
@@ -192,36 +254,32 @@ impl Store {
     ) {
         assert!(bits <= 32 && prefix >> bits == 0, "{prefix} is no bucket of {bits} bits");
         let (version, prefixes) = (self.shared().version(), prefix_range(prefix, bits.into()));
-        let mut entries = Vec::with_capacity(32);
-        for (age, buffer) in version.buffers().enumerate() {
-            let wanted = buffer.entries.range(prefixes.clone()).filter(|(key, _)| !key.is_code());
-            entries.extend(wanted.map(|(key, value)| (*key, age, buffered(value))));
-        }
+        let live = |gathered: &mut Gathered| {
+            let mut live = Vec::new();
+            gathered.drain_live(&mut live);
+            live
+        };
+        let mut gathered = Gathered::default();
+        gathered.add_buffers(&version, prefixes.clone());
         let reads: Vec<_> = holders(self.shared(), &version, prefixes).collect();
         if reads.is_empty() {
-            return done(Ok(live(entries)));
+            return done(Ok(live(&mut gathered)));
         }
-        let gathering = Gathering { entries, reads_left: reads.len(), done: Some(done) };
-        let gathering = Arc::new(Mutex::new(gathering));
-        for (age, (part, some)) in (version.buffers().count()..).zip(reads) {
+        // The callback is taken by the last read, or the first to fail.
+        let gathering = Arc::new(Mutex::new((gathered, reads.len(), Some(done))));
+        for (spot, some) in reads {
+            let part = spot.part(&version);
             let (span, file) = (part.span::<Entries>(&some), &part.file().file);
-            let (part, shared, gathering) =
-                (part.clone(), self.shared().clone(), gathering.clone());
+            let (version, shared, gathering) =
+                (version.clone(), self.shared().clone(), gathering.clone());
             self.shared().disk.read(file, span.start, length(&span), priority, move |bytes| {
-                let mut gathering = gathering.lock();
-                let visited = bytes.map_err(Into::into).and_then(|bytes| {
-                    visit_pages(part.file(), span.start, bytes, &some, |key, value| {
-                        if !key.is_code() {
-                            gathering.entries.push((*key, age, decode_value(value)?));
-                        }
-                        Ok(())
-                    })
-                });
-                let visited = visited.map_err(|error| shared.noticed(error));
-                gathering.reads_left -= 1;
-                let ended = visited.is_err() || gathering.reads_left == 0;
-                if let Some(done) = gathering.done.take_if(|_| ended) {
-                    done(visited.map(|()| live(std::mem::take(&mut gathering.entries))));
+                let (gathered, reads_left, done) = &mut *gathering.lock();
+                let add = |bytes| gathered.add_pages(&version, spot, span.start, bytes, &some);
+                let added =
+                    bytes.map_err(Into::into).and_then(add).map_err(|it| shared.noticed(it));
+                *reads_left -= 1;
+                if let Some(done) = done.take_if(|_| added.is_err() || *reads_left == 0) {
+                    done(added.map(|()| live(gathered)));
                 }
             });
         }

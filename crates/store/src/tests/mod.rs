@@ -21,7 +21,7 @@ use forewarn_types::{Account, Key, Position, Value, Write};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::{Checkpoint, Error, Importer, Options, Posting, Salt, Store, TagKind};
+use crate::{Ask, Checkpoint, Error, Found, Importer, Options, Posting, Salt, Store, TagKind};
 
 const SALT: Salt = Salt([7; 16]);
 const KINDS: [TagKind; 4] = [TagKind::Transaction, TagKind::Key, TagKind::Address, TagKind::Topic];
@@ -185,6 +185,7 @@ impl Model {
             assert_eq!(found, self.blocks(tag, first, last, limit));
             assert!(found.is_empty() || store.may_have_postings(tag));
         }
+        self.check_lookups(store, random);
         for bits in [0, 3, 7, 12, 32] {
             let top = |key: &Key| SALT.place(key) >> 32 >> (32 - bits);
             let prefix = top(&key(random.random_range(0..Self::KEYS)));
@@ -192,6 +193,35 @@ impl Model {
             expected.retain(|(key, _)| top(key) == prefix && !matches!(key, Key::Code(_)));
             assert_eq!(sorted(bucket(store, prefix, bits).unwrap()), expected);
         }
+    }
+
+    /// Neighbours and repeats share reads, across priorities and with their buckets.
+    fn check_lookups(&self, store: &Store, random: &mut SmallRng) {
+        let first = random.random_range(0..Self::KEYS);
+        let ask = |tag| {
+            let key = key(first + random.random_range(0..100));
+            let priority = Priority::ALL[random.random_range(1..5)];
+            let bucket_bits = [None, None, Some(0), Some(8), Some(32), Some(200)][tag as usize % 6];
+            Ask { key, place: SALT.place(&key), priority, bucket_bits, tag }
+        };
+        let asks: Vec<_> = (0..60).map(ask).collect();
+        let (mut lookups, mut values) = (store.lookups(), BTreeMap::new());
+        for asks in asks.chunks(40) {
+            lookups.start(asks, |tag, value| assert!(values.insert(tag, value).is_none()));
+        }
+        while values.len() < asks.len() {
+            thread::yield_now();
+            lookups.poll(|Found { tag, value, bucket }| {
+                assert!(values.insert(tag, value.unwrap()).is_none());
+                let Some(entries) = bucket else { return };
+                let Ask { place, bucket_bits, .. } = asks[tag as usize];
+                let top = |place: u64| place >> 32 >> (32 - bucket_bits.unwrap());
+                let all = self.entries.iter().filter(|(key, _)| !matches!(key, Key::Code(_)));
+                let expected = all.filter(|(key, _)| top(SALT.place(key)) == top(place));
+                assert!(sorted(entries.to_vec()).iter().map(|(key, it)| (key, it)).eq(expected));
+            });
+        }
+        assert!(values.into_values().eq(asks.iter().map(|ask| self.value(&ask.key))));
     }
 
     /// Compares everything.

@@ -1,0 +1,240 @@
+//! Looks up many keys at once for one thread, which also finishes their reads.
+//!
+//! A page never changes, so every look-up that needs it shares one read: the same key twice, the
+//! fields of one struct, or a key and its bucket.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use alloy_primitives::map::HashMap;
+use forewarn_disk::{Priority, Ring};
+use forewarn_types::{Bucket, Key, Value};
+use slab::Slab;
+use smallvec::SmallVec;
+
+use crate::entries::{Entries, Placed};
+use crate::page::length;
+use crate::read::{Gathered, Search, Spot, holders, prefetch};
+use crate::shared::{Shared, Version};
+use crate::table::{Prefixes, prefix, prefix_range};
+use crate::{Result, Store};
+
+/// Keys whose misses of the processor's cache overlap.
+const GROUP: usize = 32;
+/// A bucket that is spread over more than this is not worth reading.
+const BUCKET_BYTES_MAX: usize = 128 << 10;
+
+#[derive(Clone, Copy)]
+pub struct Ask {
+    pub key: Key,
+    /// The key's [`crate::Salt::place`].
+    pub place: u64,
+    pub priority: Priority,
+    /// If the key takes a read, bring all of its bucket of so many bits, unless that is too dear.
+    pub bucket_bits: Option<u8>,
+    pub tag: u32,
+}
+
+pub struct Found<'a> {
+    pub tag: u32,
+    /// As of the call that asked for it.
+    pub value: Result<Value>,
+    /// The bucket's accounts and slots. A block that was being applied may be seen in part.
+    pub bucket: Option<&'a [(Key, Value)]>,
+}
+
+/// One count for a batch, so that threads do not share the version's for each key.
+struct Held(Arc<Version>);
+
+struct Job {
+    tag: u32,
+    version: Arc<Held>,
+    priority: Priority,
+    search: Search,
+    /// With the reads that it still waits for, and the first of them to fail.
+    bucket: Option<(Gathered, usize, Result<()>)>,
+}
+
+/// A job's use of a page.
+struct Visit {
+    job: usize,
+    spot: Spot,
+    prefixes: Prefixes,
+}
+
+/// A part's id, and a span of its file.
+type PageName = (u64, Range<u64>);
+
+struct Page {
+    name: PageName,
+    priority: Priority,
+    visits: SmallVec<[Visit; 2]>,
+}
+
+/// The reads under way.
+#[derive(Default)]
+struct Pages {
+    all: Slab<Page>,
+    by_name: HashMap<PageName, usize>,
+}
+
+impl Pages {
+    fn read(&mut self, ring: &mut Ring, job: &Job, visit: Visit) {
+        let (part, priority) = (visit.spot.part(&job.version.0), job.priority);
+        let span = part.span::<Entries>(&visit.prefixes);
+        let (name, fresh) = ((part.summary.id, span.clone()), self.all.vacant_key());
+        let at = self.by_name.entry(name.clone()).or_insert(fresh);
+        match self.all.get_mut(*at) {
+            // An urgent look-up must not wait in a slower queue.
+            Some(page) if page.priority <= priority => page.visits.push(visit),
+            _ => {
+                *at =
+                    self.all.insert(Page { name, priority, visits: [visit].into_iter().collect() });
+                ring.push(&part.file().file, span.start, length(&span), priority, *at as u32);
+            }
+        }
+    }
+
+    fn end(&mut self, at: usize) -> Page {
+        let page = self.all.remove(at);
+        if let Some(other) = self.by_name.remove(&page.name).filter(|other| *other != at) {
+            self.by_name.insert(page.name.clone(), other);
+        }
+        page
+    }
+}
+
+/// It never blocks. The caller bounds its unanswered asks.
+pub struct Lookups {
+    shared: Arc<Shared>,
+    ring: Ring,
+    jobs: Slab<Job>,
+    pages: Pages,
+    /// Searches that a filter misled, on their way to the next run.
+    onward: Vec<Visit>,
+    spare: Vec<Gathered>,
+    live: Vec<(Key, Value)>,
+}
+
+impl Store {
+    pub fn lookups(&self) -> Lookups {
+        let shared = self.shared().clone();
+        let (jobs, pages, onward, spare, live) = Default::default();
+        Lookups { ring: shared.disk.ring(), shared, jobs, pages, onward, spare, live }
+    }
+}
+
+/// A bucket takes a read from each run that has some of it, where its key alone takes one. So as
+/// the disk fills, the dearest buckets are left out.
+fn bucket_reads_max(load: f32) -> usize {
+    match load {
+        ..0.7 => usize::MAX,
+        ..0.8 => 3,
+        ..0.9 => 2,
+        _ => 1,
+    }
+}
+
+impl Lookups {
+    /// Gives `known` the tag and value of each ask that memory can answer, and starts the others.
+    pub fn start(&mut self, asks: &[Ask], mut known: impl FnMut(u32, Value)) {
+        if asks.is_empty() {
+            return;
+        }
+        let (held, mut reads_max) = (Arc::new(Held(self.shared.version())), None);
+        let version = &*held.0;
+        for asks in asks.chunks(GROUP) {
+            let keys = asks.iter().map(|ask| Placed::with_prefix(prefix(ask.place), &ask.key));
+            let keys: SmallVec<[_; GROUP]> = keys.collect();
+            prefetch(&self.shared, version, &keys);
+            for (ask, key) in asks.iter().zip(keys) {
+                let (search, spot) = match Search::start(&self.shared, version, key) {
+                    Ok(value) => {
+                        known(ask.tag, value);
+                        continue;
+                    }
+                    Err(begun) => begun,
+                };
+                let (tag, priority) = (ask.tag, ask.priority);
+                let job = Job { tag, version: held.clone(), priority, search, bucket: None };
+                let at = self.jobs.insert(job);
+                if let Some(bits) = ask.bucket_bits.filter(|bits| *bits <= 32 && !key.is_code()) {
+                    let max =
+                        reads_max.get_or_insert_with(|| bucket_reads_max(self.shared.disk.load()));
+                    if self.start_bucket(at, Bucket::of(ask.place, bits), *max) {
+                        continue;
+                    }
+                }
+                let visit = Visit { job: at, spot, prefixes: key.prefix..=key.prefix };
+                self.pages.read(&mut self.ring, &self.jobs[at], visit);
+            }
+        }
+        self.ring.submit();
+    }
+
+    /// False if it is too dear.
+    fn start_bucket(&mut self, at: usize, bucket: Bucket, reads_max: usize) -> bool {
+        let job = &mut self.jobs[at];
+        let (version, prefixes) =
+            (&*job.version.0, prefix_range(bucket.number.into(), bucket.bits.into()));
+        let reads: SmallVec<[_; 8]> = holders(&self.shared, version, prefixes.clone()).collect();
+        let bytes =
+            |(spot, some): &(Spot, Prefixes)| length(&spot.part(version).span::<Entries>(some));
+        if !(1..=reads_max).contains(&reads.len())
+            || reads.iter().map(bytes).sum::<usize>() > BUCKET_BYTES_MAX
+        {
+            return false;
+        }
+        let mut gathered = self.spare.pop().unwrap_or_default();
+        gathered.add_buffers(version, prefixes);
+        job.bucket = Some((gathered, reads.len(), Ok(())));
+        for (spot, prefixes) in reads {
+            self.pages.read(&mut self.ring, job, Visit { job: at, spot, prefixes });
+        }
+        true
+    }
+
+    /// Answers the asks whose reads have ended.
+    pub fn poll(&mut self, mut found: impl FnMut(Found)) {
+        let Self { shared, ring, jobs, pages, onward, spare, live } = self;
+        ring.reap(|page, bytes| {
+            let Page { name: (_, span), visits, .. } = pages.end(page as usize);
+            let bytes: Result<&[u8]> = bytes.map_err(Into::into);
+            for mut visit in visits {
+                let job = &mut jobs[visit.job];
+                let (version, bytes) = (&*job.version.0, bytes.clone());
+                let (value, bucket) = if let Some((gathered, left, result)) = &mut job.bucket {
+                    let Visit { spot, prefixes, .. } = &visit;
+                    let added = bytes.and_then(|it| {
+                        gathered.add_pages(version, *spot, span.start, it, prefixes)
+                    });
+                    (*left, *result) = (*left - 1, result.clone().and(added));
+                    if *left > 0 {
+                        continue;
+                    }
+                    gathered.drain_live(live);
+                    spare.push(std::mem::take(gathered));
+                    let key = job.search.key();
+                    let entry = live.iter().find(|(other, _)| *other == key);
+                    let value = entry.map(|(_, value)| value.clone()).unwrap_or_default();
+                    (result.clone().map(|()| value), result.is_ok().then_some(&live[..]))
+                } else {
+                    let part = visit.spot.part(version);
+                    let value = bytes.and_then(|bytes| job.search.look(part, span.start, bytes));
+                    if let Ok(None) = value
+                        && let Some(spot) = job.search.next(version)
+                    {
+                        visit.spot = spot;
+                        onward.push(visit);
+                        continue;
+                    }
+                    (value.map(Option::unwrap_or_default), None)
+                };
+                let tag = jobs.remove(visit.job).tag;
+                found(Found { tag, value: value.map_err(|error| shared.noticed(error)), bucket });
+            }
+        });
+        onward.drain(..).for_each(|visit| pages.read(ring, &jobs[visit.job], visit));
+        ring.submit();
+    }
+}
