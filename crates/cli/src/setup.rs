@@ -16,12 +16,12 @@ use forewarn_config::{
     ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster, parse_cache,
     parse_share, parse_witness_share,
 };
-use forewarn_disk::DiskModel;
+use forewarn_disk::{Disk, DiskModel, Priority};
 use forewarn_genesis::{GenesisFile, Progress, StateSource};
 use forewarn_ledger::Folders;
 use forewarn_peers::Authority;
 use forewarn_store::Checkpoint;
-use forewarn_types::{Members, Warming};
+use forewarn_types::{Key, Members, Warming};
 use indicatif::{HumanBytes, HumanCount};
 
 use crate::process::{StopSignals, say};
@@ -29,16 +29,21 @@ use crate::progress::ProgressLine;
 
 pub const RPC_PORT_DEFAULT: u16 = 8545;
 const INTERRUPTED: &str = "interrupted; nothing was made";
+const PUBLIC_KEYS: &str = "the built-in genesis funds accounts whose keys are public: give a \
+    --genesis of your own, or --for-testing";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Genesis")]
 pub struct GenesisArgs {
-    /// A geth genesis.json [default: Osaka, chain id 1337, Hardhat's ten accounts funded]
+    /// A geth genesis.json [default, for tests only: Osaka, chain id 1337, Hardhat's ten accounts funded]
     #[arg(long, value_name = "FILE")]
     pub genesis: Option<PathBuf>,
     /// More accounts, as JSON Lines of {"address", "balance", "nonce", "code", "storage"}; - is standard input
     #[arg(long, value_name = "FILE|-")]
     pub state: Option<PathBuf>,
+    /// Leave out Ethereum's system contracts that cannot work here, instead of refusing them
+    #[arg(long, conflicts_with = "genesis_from")]
+    pub without_system_contracts: bool,
     /// Start a new chain from the genesis that this cluster or node folder has imported, by hard links
     #[arg(long, value_name = "DIR", conflicts_with_all = ["genesis", "state"])]
     pub genesis_from: Option<PathBuf>,
@@ -170,8 +175,14 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
             let fresh = scratch.0.join("genesis");
             let (genesis, imported) = match &args.genesis_from {
                 Some(dir) => find_genesis(dir)?,
-                None => (import(args, &fresh, signals)?, fresh),
+                None => {
+                    ensure!(plan.for_testing || args.genesis.is_some(), PUBLIC_KEYS);
+                    (import(args, &fresh, signals)?, fresh)
+                }
             };
+            if args.genesis_from.is_some() && !plan.for_testing {
+                ensure!(!funds_public_keys(&imported, scratch.0.join("look"))?, PUBLIC_KEYS);
+            }
             for data in &data {
                 Checkpoint::link(&imported, &Folders::new(data).genesis)?;
                 forewarn_ledger::create(data, &genesis, &members)?;
@@ -235,10 +246,25 @@ pub fn find_genesis(dir: &Path) -> Result<(Genesis, PathBuf)> {
     Ok((forewarn_ledger::read_genesis(&data)?, Folders::new(&data).genesis))
 }
 
+/// Whether the imported genesis in `store` funds an account of the built-in one.
+fn funds_public_keys(store: &Path, scratch: PathBuf) -> Result<bool> {
+    let copy = forewarn_store::Scratch::copy(store, scratch, &Disk::cached()?)?;
+    for address in GenesisFile::built_in().addresses() {
+        let account = copy.store.get_blocking(&Key::Account(address), Priority::Needed)?.account();
+        if !account.balance.is_zero() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 fn import(args: &GenesisArgs, dir: &Path, signals: &StopSignals) -> Result<Genesis> {
-    let file =
+    let mut file =
         args.genesis.as_deref().map_or_else(|| Ok(GenesisFile::built_in()), GenesisFile::read)?;
-    file.warnings.iter().for_each(|warning| say(format_args!("warning: {warning}")));
+    file.drops_system_contracts = args.without_system_contracts;
+    if !file.names_fork {
+        say("the genesis names no fork, so the chain follows Cancun");
+    }
     let state = args.state.clone().map(|path| {
         if path != Path::new("-") {
             return StateSource::File(path);

@@ -67,9 +67,11 @@ fn under_load(clients: &[Client], work: impl FnOnce()) {
 #[test]
 fn init_makes_a_production_cluster_that_only_its_operator_administers() {
     let (mut cluster, stranger) = (Devnet::unstarted(), Devnet::unstarted());
+    let genesis = cluster.scratch().join("genesis.json");
+    write_genesis(&genesis);
     let init = |at: &Devnet, hosts: &str| {
         let mut command = at.command(&["init", "--hosts", hosts]);
-        command.args(SMALL);
+        command.args(SMALL).arg("--genesis").arg(&genesis);
         command
     };
     assert!(fails(&mut init(&cluster, "a,b,c")).contains("at least three"));

@@ -100,3 +100,32 @@ fn a_taken_port_is_named_before_anything_is_made() {
     assert!(error.contains(&taken.local_addr().unwrap().to_string()), "{error}");
     assert!(!devnet.dir().exists());
 }
+
+#[test]
+fn no_production_chain_starts_from_the_built_in_genesis() {
+    let (built_in, own, new) = (Devnet::unstarted(), Devnet::unstarted(), Devnet::unstarted());
+    let init = || new.command(&["init", "--hosts", "a,b,c,d"]);
+    let (state, genesis) = (own.scratch().join("state"), own.scratch().join("genesis"));
+    fs::write(&state, LINE).unwrap();
+    succeeds(&mut built_in.command(&CREATE));
+    assert!(fails(&mut init()).contains("keys are public"));
+    assert!(fails(init().arg("--state").arg(&state)).contains("keys are public"));
+    assert!(fails(init().arg("--genesis-from").arg(built_in.dir())).contains("keys are public"));
+    assert!(!new.dir().exists());
+
+    harness::write_genesis(&genesis);
+    succeeds(own.command(&CREATE).arg("--genesis").arg(genesis));
+    succeeds(init().arg("--genesis-from").arg(own.dir()));
+    fs::remove_dir_all(new.dir()).unwrap();
+    succeeds(init().arg("--for-testing"));
+}
+
+#[test]
+fn a_chain_reopens_although_its_genesis_file_would_now_be_refused() {
+    let devnet = Devnet::unstarted();
+    let genesis = devnet.scratch().join("genesis.json");
+    for extra in ["", r#", "osakaTime": 99999999999"#] {
+        fs::write(&genesis, format!(r#"{{"config": {{"chainId": 5{extra}}}}}"#)).unwrap();
+        succeeds(devnet.command(&CREATE).arg("--genesis").arg(&genesis));
+    }
+}

@@ -9,10 +9,10 @@ use serde::Deserialize;
 use serde::de::{Deserializer, Error, IgnoredAny, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use crate::scalar;
+use crate::{is_remark, scalar};
 
 /// What geth's dumps and Besu's genesis files put beside the fields that matter.
-const REMARKS: [&str; 6] = ["comment", "privateKey", "secretKey", "root", "codeHash", "key"];
+const REMARKS: [&str; 3] = ["privateKey", "secretKey", "key"];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct AccountFields {
@@ -21,6 +21,9 @@ pub(crate) struct AccountFields {
     pub nonce: Option<u64>,
     pub code: Option<Bytes>,
     pub storage: Vec<(B256, U256)>,
+    /// What a dump says of the storage and the code.
+    pub root: Option<B256>,
+    pub code_hash: Option<B256>,
     /// A field that means nothing to us, and so may be a typo.
     pub unknown: Option<String>,
 }
@@ -34,7 +37,27 @@ impl AccountFields {
         }
     }
 
-    pub fn refuse_unknown(&self) -> Result<(), String> {
+    /// As Ethereum's trie gives it.
+    pub fn storage_root(&self) -> B256 {
+        let used = self.storage.iter().filter(|(_, word)| !word.is_zero());
+        let mut slots: Vec<_> = used.map(|(slot, word)| (keccak256(slot), *word)).collect();
+        slots.sort_unstable();
+        // Two values for one slot are refused later.
+        slots.dedup_by_key(|(hash, _)| *hash);
+        alloy_trie::root::storage_root(slots)
+    }
+
+    /// Refuses a field that may be a typo, and an account that its own hashes show is not whole.
+    pub fn check(&self) -> Result<(), String> {
+        if self.code_hash.is_some_and(|hash| hash != self.account().code_hash) {
+            return Err(
+                "the code is missing or does not match codeHash: was it dumped with --nocode?"
+                    .into(),
+            );
+        }
+        if self.root.is_some_and(|root| root != self.storage_root()) {
+            return Err("the storage does not match root, so slots are missing or changed: was it dumped with --nostorage, or without preimages?".into());
+        }
         let Some(name) = &self.unknown else { return Ok(()) };
         let name = scalar::quoted(name);
         Err(format!(
@@ -92,13 +115,20 @@ impl<'de> Visitor<'de> for AccountFields {
                 set(&mut self.nonce, "nonce", &mut map, scalar::small_quantity)?;
             } else if is("code") {
                 set(&mut self.code, "code", &mut map, scalar::bytes)?;
+            } else if is("root") {
+                set(&mut self.root, "root", &mut map, scalar::word)?;
+            } else if is("codeHash") {
+                set(&mut self.code_hash, "codeHash", &mut map, scalar::word)?;
             } else {
                 map.next_value::<IgnoredAny>()?;
-                if !name.starts_with(['_', '/']) && !REMARKS.into_iter().any(is) {
+                if !is_remark(&name) && !REMARKS.into_iter().any(is) {
                     self.unknown = Some(name.into_owned());
                 }
             }
         }
+        // Clients that keep no trie write zeros.
+        self.root.take_if(|root| root.is_zero());
+        self.code_hash.take_if(|hash| hash.is_zero());
         Ok(self)
     }
 }

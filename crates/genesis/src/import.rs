@@ -5,20 +5,21 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use alloy_primitives::{Address, B256, KECCAK256_EMPTY};
+use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, U512};
 use forewarn_block::{Genesis, Lattice};
 use forewarn_store::{Conflict, ImportWriter, Importer, Salt};
-use forewarn_types::{Account, Key, Value};
+use forewarn_types::{Account, Fork, Key, Value};
 use parking_lot::Mutex;
 
 use crate::account::{AccountFields, merge};
+use crate::dump::{Dump, take_root};
 use crate::lines::for_each_account;
-use crate::{Error, GenesisFile, text};
+use crate::{Error, GenesisFile, system, text};
 
 /// The importer's buffers, whatever the size of the state.
 const MEMORY_BYTES: usize = 1 << 30;
@@ -81,17 +82,22 @@ fn fill(
     let defaults = if file.built_in { file.alloc.as_slice() } else { &[] };
     let replaced: Vec<_> = defaults.iter().map(|_| AtomicBool::new(false)).collect();
     if let Some(state) = state {
-        read_state(state, &progress.bytes_read, || {
-            let (mut writer, replaced) = (AccountWriter::new(&importer, progress), &replaced);
+        let state = State::open(state)?;
+        let dump = state.root.map(|root| Dump::new(root, dir.join("dump"))).transpose()?;
+        state.read(&progress.bytes_read, || {
+            let mut writer = AccountWriter::new(&importer, file, progress);
+            let (replaced, dump) = (&replaced, &dump);
             move |_, address, fields: &AccountFields| {
                 if let Some(index) = defaults.iter().position(|(default, _)| *default == address) {
                     replaced[index].store(true, Relaxed);
                 }
+                dump.iter().try_for_each(|dump| dump.add(address, fields))?;
                 writer.put(address, fields)
             }
         })?;
+        dump.map(Dump::check).transpose()?;
     }
-    let mut writer = AccountWriter::new(&importer, progress);
+    let mut writer = AccountWriter::new(&importer, file, progress);
     for (index, (address, fields)) in file.alloc.iter().enumerate() {
         if !replaced.get(index).is_some_and(|replaced| replaced.load(Relaxed)) {
             writer.put(*address, fields)?;
@@ -104,24 +110,31 @@ fn fill(
         _ => None,
     };
     let only_storage = OnceLock::new();
-    let tallies =
-        importer.finish(resolve, |(lattice, count): &mut (Lattice, u64), key, value| {
-            if let (Key::Account(address), Value::Account(account)) = (key, value)
-                && account.code_hash == ONLY_STORAGE
-            {
-                only_storage.get_or_init(|| *address);
+    let tallies = importer.finish(
+        resolve,
+        |(lattice, count, wei): &mut (Lattice, u64, U512), key, value| {
+            if let (Key::Account(address), Value::Account(account)) = (key, value) {
+                *wei += U512::from(account.balance);
+                if account.code_hash == ONLY_STORAGE {
+                    only_storage.get_or_init(|| *address);
+                }
             }
             lattice.add(key, value);
             *count += 1;
             if *count == PROGRESS_STEP {
                 progress.entries_written.fetch_add(std::mem::take(count), Relaxed);
             }
-        })?;
+        },
+    )?;
     if let Some(address) = only_storage.into_inner() {
         return Err(Error::OnlyStorage(address));
     }
+    // No transaction makes money, so no balance can overflow if their sum does not.
+    if tallies.iter().map(|(.., wei)| *wei).sum::<U512>() > U512::from(U256::MAX) {
+        return Err(Error::Overflow);
+    }
     let mut sum = Lattice::default();
-    for (lattice, count) in tallies {
+    for (lattice, count, _) in tallies {
         sum.merge(&lattice);
         progress.entries_written.fetch_add(count, Relaxed);
     }
@@ -143,26 +156,39 @@ fn marked(account: Account, has_storage: bool) -> Account {
     if only_storage { Account { code_hash: ONLY_STORAGE, ..account } } else { account }
 }
 
-fn read_state<V>(
-    state: StateSource,
-    bytes_read: &AtomicU64,
-    new_visitor: impl Fn() -> V + Sync,
-) -> Result<(), Error>
-where
-    V: FnMut(u64, Address, &AccountFields) -> Result<(), Error>,
-{
-    let (name, reader) = match state {
-        StateSource::Stream { name, reader } => (name, reader),
-        StateSource::File(path) => {
-            let name = path.display().to_string();
-            let failed = |cause: io::Error| Error::Read { name: name.clone(), cause };
-            let reader: Box<dyn Read + Send> = Box::new(File::open(&path).map_err(failed)?);
-            (name, reader)
+/// A [`StateSource`], after any first line that holds a dump's root.
+struct State {
+    name: String,
+    root: Option<B256>,
+    lines: Box<dyn Read + Send>,
+}
+
+impl State {
+    fn open(source: StateSource) -> Result<Self, Error> {
+        let (name, reader): (_, io::Result<Box<dyn Read + Send>>) = match source {
+            StateSource::Stream { name, reader } => (name, Ok(reader)),
+            StateSource::File(path) => {
+                (path.display().to_string(), File::open(&path).map(|file| Box::new(file) as _))
+            }
+        };
+        match reader.and_then(|reader| take_root(BufReader::new(text(reader)))) {
+            Ok((root, lines)) => Ok(Self { name, root, lines: Box::new(lines) }),
+            Err(cause) => Err(Error::Read { name, cause }),
         }
-    };
-    // One input cannot feed more parsers than this.
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(16);
-    for_each_account(&name, text(reader), threads, bytes_read, new_visitor)
+    }
+
+    fn read<V>(
+        self,
+        bytes_read: &AtomicU64,
+        new_visitor: impl Fn() -> V + Sync,
+    ) -> Result<(), Error>
+    where
+        V: FnMut(u64, Address, &AccountFields) -> Result<(), Error>,
+    {
+        // One input cannot feed more parsers than this.
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+        for_each_account(&self.name, self.lines, threads, bytes_read, new_visitor)
+    }
 }
 
 /// One thread's way into the importer.
@@ -171,22 +197,33 @@ struct AccountWriter<'a> {
     known_code: HashSet<B256>,
     last_mention: Option<(Address, Account)>,
     uncounted: u64,
+    file: &'a GenesisFile,
     progress: &'a Progress,
 }
 
 impl<'a> AccountWriter<'a> {
-    fn new(importer: &'a Importer, progress: &'a Progress) -> Self {
+    fn new(importer: &'a Importer, file: &'a GenesisFile, progress: &'a Progress) -> Self {
         Self {
             writer: importer.writer(),
             known_code: HashSet::new(),
             last_mention: None,
             uncounted: 0,
+            file,
             progress,
         }
     }
 
     fn put(&mut self, address: Address, fields: &AccountFields) -> Result<(), Error> {
         let account = fields.account();
+        match system::harm(self.file.spec.fork, address) {
+            Some(_) if self.file.drops_system_contracts => return Ok(()),
+            Some(harm) if account.has_code() => return Err(Error::SystemContract(address, harm)),
+            _ => {}
+        }
+        let is_delegation = |code: &Bytes| code.starts_with(&[0xef, 0x01]);
+        if self.file.spec.fork < Fork::Prague && fields.code.as_ref().is_some_and(is_delegation) {
+            return Err(Error::EarlyDelegation(address));
+        }
         let has_storage = fields.storage.iter().any(|(_, word)| !word.is_zero());
         let mention = (address, marked(account, has_storage));
         // An empty account does not exist (EIP-161). One contract's storage may take a million lines.
@@ -254,9 +291,11 @@ fn explain(conflict: &Conflict, file: &GenesisFile, state: Option<&Path>) -> Err
         message += "; see the genesis file's alloc";
     }
     // Opening a named pipe again would wait for ever.
-    if let Some(path) = state.filter(|path| path.is_file()) {
+    if let Some(path) = state.filter(|path| path.is_file())
+        && let Ok(state) = State::open(StateSource::File(path.into()))
+    {
         let lines = Mutex::new(std::collections::BTreeSet::new());
-        let _ = read_state(StateSource::File(path.into()), &AtomicU64::new(0), || {
+        let _ = state.read(&AtomicU64::new(0), || {
             |line, address, fields: &AccountFields| {
                 if gives(address, fields) {
                     let mut lines = lines.lock();

@@ -1,13 +1,17 @@
 //! Reads a geth `genesis.json`, and a stream of further accounts, into the state at block 0.
 //!
-//! Whatever geth would accept means the same here. What is ambiguous is refused with its line,
-//! because a misread genesis cannot be mended once the chain has started.
+//! A misread genesis cannot be mended once the chain has started. So what is taken means what it
+//! does to the client that it was written for, and the rest is refused with its line.
 
 mod account;
+mod dump;
 mod file;
 mod import;
 mod lines;
+mod rules;
 mod scalar;
+mod source;
+mod system;
 
 use std::io::{self, Read};
 
@@ -29,8 +33,33 @@ pub enum Error {
          inherit it (EIP-7610); give it its code or a nonce of 1"
     )]
     OnlyStorage(alloy_primitives::Address),
+    #[error(
+        "the balances add up to 2^256 wei or more, so a payment could overflow one and destroy money"
+    )]
+    Overflow,
+    #[error(
+        "account {0} is a system contract. Forewarn never calls it, so it would {1}. Remove it, or \
+         give --without-system-contracts"
+    )]
+    SystemContract(alloy_primitives::Address, &'static str),
+    #[error(
+        "the state's {accounts} accounts do not give the root on its first line: the dump is cut \
+         short, lacks preimages, or was changed. If you changed it, remove that line"
+    )]
+    DumpRoot { accounts: u64 },
+    #[error("a state that starts with a root must give each account whole, on one line")]
+    DumpRepeats,
+    #[error("cannot sort the dump's accounts on disk: {0}")]
+    Scratch(io::Error),
+    #[error("account {0} delegates its code (EIP-7702), which needs \"pragueTime\": 0")]
+    EarlyDelegation(alloy_primitives::Address),
     #[error(transparent)]
     Store(#[from] forewarn_store::Error),
+}
+
+/// Whether a field of this name is only for people to read.
+fn is_remark(name: &str) -> bool {
+    name.starts_with(['_', '/']) || name.eq_ignore_ascii_case("comment") || name == "$schema"
 }
 
 /// UTF-8, whichever byte order mark the text began with.

@@ -152,6 +152,14 @@ fn parse_line(line: &[u8]) -> Result<Option<(Address, AccountFields)>, String> {
         };
         format!("{} (column {}){advice}", json_message(&error), error.column())
     })?;
-    fields.refuse_unknown()?;
-    Ok(Some((fields.address.ok_or("the account has no address")?, fields)))
+    let Some(address) = fields.address else {
+        return Err(match (fields.root, fields.balance) {
+            (Some(_), None) => "only the first line may hold a dump's root",
+            (Some(_), _) => "the account has no address: was it dumped without preimages?",
+            (None, _) => "the account has no address",
+        }
+        .into());
+    };
+    fields.check()?;
+    Ok(Some((address, fields)))
 }

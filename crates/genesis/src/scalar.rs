@@ -51,6 +51,10 @@ pub(crate) fn small_quantity(text: &str) -> Result<u64, String> {
     quantity(text)?.try_into().map_err(|_| format!("{} does not fit in 64 bits", quoted(text)))
 }
 
+pub(crate) fn boolean(text: &str) -> Result<bool, String> {
+    text.to_ascii_lowercase().parse().map_err(|_| format!("{} is not true or false", quoted(text)))
+}
+
 pub(crate) fn address(text: &str) -> Result<Address, String> {
     let digits = hex_digits(text)?;
     if digits.len() != 40 && digits.bytes().all(|digit| digit.is_ascii_hexdigit()) {

@@ -152,17 +152,129 @@ fn a_state_replaces_a_built_in_account() {
     assert_eq!(state[&Key::Account(DEVELOPMENT_ACCOUNT)].account().balance, U256::from(4));
 }
 
+fn with_config(settings: &str) -> Result<GenesisFile, String> {
+    parse(&format!(r#"{{"config": {{"chainId": 5, {settings}}}}}"#))
+}
+
 #[test]
-fn the_fork_is_the_latest_whose_time_has_come() {
-    for (times, fork, warned) in [
-        (r#""londonBlock": 0"#, Fork::Cancun, true),
-        (r#""cancunTime": 0, "pragueTime": null"#, Fork::Cancun, false),
-        (r#""cancunTime": 1710338135, "pragueTime": 1746612311"#, Fork::Prague, false),
-        (r#""pragueTime": 0, "osakaTime": 99999999999"#, Fork::Prague, true),
-        (r#""osakaTime": "0x0""#, Fork::Osaka, false),
+fn the_fork_is_the_latest_that_is_named() {
+    for (times, fork) in [
+        (r#""_note": 0"#, Fork::Cancun),
+        (r#""londonBlock": 0, "cancunTime": 0, "pragueTime": null"#, Fork::Cancun),
+        (r#""cancunTime": 1710338135, "pragueTime": 1746612311"#, Fork::Prague),
+        (r#""osakaTime": "0x0""#, Fork::Osaka),
     ] {
-        let file = parse(&format!(r#"{{"config": {{"chainId": 5, {times}}}}}"#)).unwrap();
-        assert_eq!((file.spec.fork, !file.warnings.is_empty()), (fork, warned), "{times}");
+        assert_eq!(with_config(times).unwrap().spec.fork, fork, "{times}");
+    }
+}
+
+#[test]
+fn a_setting_is_honoured_or_refused() {
+    for (settings, words) in [
+        (r#""londonBlock": 0"#, "start at Cancun"),
+        (r#""londonBlock": 0, "shanghaiTime": 0"#, "start at Cancun"),
+        (r#""cancunTime": 0, "londonBlock": 12965000"#, "one set of rules"),
+        (r#""pragueTime": 0, "osakaTime": 99999999999"#, "in the future"),
+        (r#""osakaTime": 0, "amsterdamTime": 0"#, "amsterdamTime"),
+        (r#""osakaTme": 0"#, "osakaTme"),
+        (r#""optimism": {}"#, "optimism"),
+        (r#""isQuorum": true"#, "zeroBaseFee"),
+        (r#""zeroBaseFee": 1"#, "true or false"),
+        (r#""contractSizeLimit": 2147483647"#, "only 24576"),
+        (r#""ecCurve": "secp256r1""#, "only secp256k1"),
+        (r#""qbft": {"blockreward": "5000"}"#, "no reward"),
+        (r#""transitions": {"qbft": [{"block": 9, "miningBeneficiary": "0x01"}]}"#, "no reward"),
+        (r#""transitions": [{"block": 9, "gasPriceEnabled": true}]"#, "transitions"),
+    ] {
+        let error = with_config(settings).unwrap_err();
+        assert!(error.contains(words), "{settings}: {error}");
+    }
+    let harmless = r#""cancunTime": 0, "isQuorum": false, "contractSizeLimit": "0x6000",
+        "qbft": {"blockperiodseconds": 2, "blockreward": "0"}, "blobSchedule": {"cancun": {}},
+        "terminalTotalDifficulty": 0, "grayGlacierBlock": 7, "zeroBaseFee": false"#;
+    assert_eq!(with_config(harmless), with_config(r#""cancunTime": 0"#));
+    assert_eq!(with_config(r#""zerobasefee": true"#).unwrap().spec.base_fee, 0);
+    let both = r#"{"config": {"chainId": 5, "zeroBaseFee": true}, "baseFeePerGas": 7}"#;
+    assert!(parse(both).unwrap_err().contains("contradicts"));
+}
+
+#[test]
+fn balances_must_fit_in_one_account() {
+    let genesis =
+        format!(r#"{{"config": {{"chainId": 5}}, "alloc": {{"{A}": {{"balance": 9}}}}}}"#);
+    let line = |wei: U256| format!("{{\"address\": \"{}\", \"balance\": {wei}}}\n", Address::ZERO);
+    assert!(load(&genesis, line(U256::MAX - U256::from(9)).repeat(2)).is_ok());
+    assert!(load(&genesis, line(U256::MAX - U256::from(8))).unwrap_err().contains("2^256"));
+}
+
+#[test]
+fn a_system_contract_that_would_answer_wrongly_is_refused_or_left_out() {
+    let history = alloy_eips::eip2935::HISTORY_STORAGE_ADDRESS;
+    let line = format!(r#"{{"address": "{history}", "nonce": 1, "code": "0x33"}}"#);
+    let mut prague = with_config(r#""pragueTime": 0"#).unwrap();
+    assert!(load_from(&prague, stream(line.clone())).unwrap_err().contains("EIP-2935"));
+    prague.drops_system_contracts = true;
+    assert_eq!(load_from(&prague, stream(line.clone())), Ok(BTreeMap::new()));
+    assert_eq!(load(BARE, line).unwrap().len(), 2, "it is no system contract before Prague");
+}
+
+#[test]
+fn a_delegation_needs_prague() {
+    let line = format!(r#"{{"address": "{A}", "code": "0xef0100{A:x}"}}"#);
+    assert!(load(BARE, line.clone()).unwrap_err().contains("pragueTime"));
+    assert!(load_from(&with_config(r#""pragueTime": 0"#).unwrap(), stream(line)).is_ok());
+}
+
+#[test]
+fn a_dump_loads_as_it_is_unless_its_own_hashes_show_a_loss() {
+    use alloy_trie::{TrieAccount, root};
+    use serde_json::{Value as Json, json};
+    let (mut accounts, mut lines) = (Vec::new(), Vec::new());
+    for number in 1..=5000u64 {
+        let address = Address::from_word(keccak256(number.to_be_bytes()));
+        let slots = || (0..number % 3).map(|at| (keccak256([at as u8]), U256::from(number)));
+        let (nonce, balance, code) = (number, U256::from(number), [0x60, number as u8]);
+        let (storage_root, code_hash) = (root::storage_root_unhashed(slots()), keccak256(code));
+        accounts.push((address, TrieAccount { nonce, balance, storage_root, code_hash }));
+        lines.push(json!({
+            "address": address, "key": keccak256(address), "nonce": nonce,
+            "balance": balance.to_string(), "root": storage_root, "codeHash": code_hash,
+            "code": alloy_primitives::hex::encode(code),
+            "storage": slots().collect::<BTreeMap<_, _>>(),
+        }));
+    }
+    lines.insert(0, json!({"root": root::state_root_unhashed(accounts)}));
+    let load_after = |change: fn(&mut Vec<Json>)| {
+        let mut lines = lines.clone();
+        change(&mut lines);
+        load(BARE, lines.iter().map(|line| format!("{line}\n")).collect::<String>())
+    };
+    let whole = load_after(|lines| drop(lines.remove(0))).unwrap();
+    assert!(load_after(|_| {}).unwrap() == whole);
+    // reth's files have no hashes but the first.
+    let as_reth: fn(&mut Vec<Json>) = |lines| {
+        let fields = lines[1..].iter_mut().map(|line| line.as_object_mut().unwrap());
+        fields.for_each(|it| it.retain(|name, _| !["root", "codeHash", "key"].contains(&&**name)));
+    };
+    assert!(load_after(as_reth).unwrap() == whole);
+
+    type Change = fn(&mut Vec<Json>);
+    let losses: [(Change, &str); 8] = [
+        (|lines| lines.truncate(5000), "4999 accounts do not give the root"),
+        (|lines| lines[7]["balance"] = json!(1), "do not give the root"),
+        (|lines| lines[7]["code"] = json!(null), "line 8: the code is missing"),
+        (|lines| lines[7]["storage"] = json!(null), "line 8: the storage does not match"),
+        (
+            |lines| lines[8]["storage"] = json!({keccak256([0]).to_string(): 8}),
+            "line 9: the storage",
+        ),
+        (|lines| lines[7]["address"] = json!(null), "without preimages"),
+        (|lines| lines.push(lines[0].clone()), "only the first line"),
+        (|lines| lines.push(json!({"address": lines[1]["address"]})), "on one line"),
+    ];
+    for (change, words) in losses {
+        let error = load_after(change).map(drop).unwrap_err();
+        assert!(error.contains(words), "{error}");
     }
 }
 
@@ -175,6 +287,11 @@ fn a_mistake_in_a_genesis_is_named_with_its_line() {
         (r#""alloc": {"0x12": {"balance": "1"}}"#, "an address has 40"),
         (&format!(r#""alloc": {{"{A}": {{"balance": "1 ether"}}}}"#), "balance: "),
         (&format!(r#""alloc": {{"{A}": {{"wei": "1"}}}}"#), "unknown field"),
+        (&format!(r#""alloc": {{"{A}": {{"balance": 1, "stroage": {{}}}}}}"#), "unknown field"),
+        (&format!(r#""alloc": {{"{A}": {{"codeHash": "0x12"}}}}"#), "code is missing"),
+        (r#""timestamp": 1700000000000"#, "in the future"),
+        (r#""baseFee": 0"#, "does not have this setting"),
+        (r#""parentHash": "0x01""#, "block 0"),
         (r#""coinbase" "0x""#, "not valid JSON"),
     ] {
         let error =

@@ -165,11 +165,12 @@ fn reopen(args: &Args, cluster: &OperatorFolder) -> Result<Roster> {
         );
     }
     // Running the same command again is the usual way to reopen, so its genesis is no mistake.
-    let GenesisArgs { genesis, state, genesis_from } = &args.genesis;
+    let GenesisArgs { genesis, state, genesis_from, .. } = &args.genesis;
     if let (Some(path), Ok((existing, _))) = (genesis, find_genesis(dir))
         && path.is_file()
+        // An earlier version may have made the chain from a file that this one refuses.
+        && let Ok(file) = GenesisFile::read(path).inspect_err(|why| say(format_args!("warning: {why}")))
     {
-        let file = GenesisFile::read(path)?;
         ensure!(
             file.spec == existing.spec && file.header == existing.header,
             "the cluster in {} was made from another genesis than {}; choose another --dir",

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use forewarn_config::{Host, OperatorFolder, Roster};
 use forewarn_types::NodeId;
 
-use crate::process::{StopSignals, print, say};
+use crate::process::{StopSignals, print};
 use crate::setup::{
     ClusterLock, GenesisArgs, Origin, Plan, RPC_PORT_DEFAULT, Settings, create_cluster,
 };
@@ -28,7 +28,7 @@ pub struct NewCluster {
     /// use PORT+33 and operators PORT+66
     #[arg(long, required = true, value_delimiter = ',', num_args = 1.., value_name = "HOST[:PORT]")]
     hosts: Vec<String>,
-    /// Let the nodes accept [faults] in their configuration. Never for production
+    /// Allow the built-in genesis, and [faults] in the nodes' configuration. Never for production
     #[arg(long)]
     for_testing: bool,
     #[command(flatten)]
@@ -36,11 +36,6 @@ pub struct NewCluster {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    if args.genesis.genesis.is_none() && args.genesis.genesis_from.is_none() {
-        say(
-            "warning: with no --genesis, the chain's funds are in accounts whose keys are public knowledge",
-        );
-    }
     args.cluster.create(Origin::Genesis(&args.genesis))
 }
 
