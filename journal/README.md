@@ -38,6 +38,8 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | Replication | Decision |
 |---|---|
 | [consensus](consensus.md) | A Raft of our own without I/O, not openraft |
+| [true-time](true-time.md) | Each node checks its clock against a majority; an empty block each idle second |
+| [genesis](genesis.md) | What a genesis says is honoured or refused |
 | [commit-quorum](commit-quorum.md) | Commit on the leader and four followers |
 | [old-and-empty-disks](old-and-empty-disks.md) | No node trusts its disk after a start |
 | [slow-leader](slow-leader.md) | A leader that does much worse than it has proven possible hands over |

@@ -68,7 +68,8 @@ fn under_load(clients: &[Client], work: impl FnOnce()) {
 fn init_makes_a_production_cluster_that_only_its_operator_administers() {
     let (mut cluster, stranger) = (Devnet::unstarted(), Devnet::unstarted());
     let genesis = cluster.scratch().join("genesis.json");
-    write_genesis(&genesis);
+    let funded = json!({forewarn_genesis::DEVELOPMENT_ACCOUNT.to_string(): {"balance": u64::MAX}});
+    fs::write(&genesis, json!({"config": {"chainId": 5}, "alloc": funded}).to_string()).unwrap();
     let init = |at: &Devnet, hosts: &str| {
         let mut command = at.command(&["init", "--hosts", hosts]);
         command.args(SMALL).arg("--genesis").arg(&genesis);
