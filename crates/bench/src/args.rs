@@ -1,5 +1,6 @@
 //! The command line. A preset or a scenario is more command line, placed before the user's.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -11,7 +12,7 @@ use clap::{ArgMatches, Command, CommandFactory, FromArgMatches, Parser, value_pa
 use serde::Serialize;
 
 use crate::client::Endpoint;
-use crate::load::{Confirm, Shard};
+use crate::load::{AfterRefusal, Confirm, Shard};
 use crate::reads::{Read, Target};
 use crate::scenario::{self, Scenario};
 use crate::workload::Kind;
@@ -46,6 +47,12 @@ pub(crate) struct Options {
     /// Storage slots for each workload, at about 55 bytes each.
     #[arg(long, default_value_t = 4_000_000, value_parser = value_parser!(u64).range(1..=u32::MAX.into()), help_heading = "State")]
     pub slots: u64,
+    /// Instead of --slots: about this much state on disk, shared equally by its workloads.
+    #[arg(long, value_name = "SIZE", help_heading = "State")]
+    pub size: Option<ByteSize>,
+    /// More workloads for the state to hold, so that one chain serves a series of runs.
+    #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, value_name = "WORKLOADS", help_heading = "State")]
+    pub holding: Vec<Kind>,
     /// The state is a function of this, the workloads and the two sizes.
     #[arg(long, default_value_t = 1, help_heading = "State")]
     pub state_seed: u64,
@@ -58,6 +65,9 @@ pub(crate) struct Options {
     /// With --write-genesis, put the state in genesis.json, as geth and reth want it.
     #[arg(long, help_heading = "State")]
     pub inline_state: bool,
+    /// Only print one of those two files, so that a large state needs no room as text.
+    #[arg(long, conflicts_with = "write_genesis", value_name = "FILE", help_heading = "State")]
+    pub print: Option<Printed>,
 
     /// Payments offered a second.
     #[arg(long, default_value_t = 2_000, value_parser = rate(), help_heading = "Load")]
@@ -83,6 +93,9 @@ pub(crate) struct Options {
     /// Offer each of these rates in turn, until p99 passes a second.
     #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, value_parser = rate(), conflicts_with = "burst", value_name = "RATES", help_heading = "Load")]
     pub sweep: Vec<u32>,
+    /// Follow the steady phase, with no pause, with one as long for each of these.
+    #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, value_parser = parse_step, conflicts_with_all = ["search", "sweep", "reads"], value_name = "WORKLOAD:RATE,...", help_heading = "Load")]
+    pub then: Vec<Step>,
     /// More traffic throughout. With TURN, each sender sends that many nonces at once, shuffled.
     #[arg(long, value_parser = parse_beside, value_name = "WORKLOAD:RATE[:TURN]", help_heading = "Load")]
     pub beside: Option<Beside>,
@@ -101,6 +114,12 @@ pub(crate) struct Options {
     /// The most calls in one request. A request holds what fell due within a millisecond.
     #[arg(long, default_value_t = 16, value_parser = value_parser!(u16).range(1..), help_heading = "Load")]
     pub batch: u16,
+    /// Send one payment in this many in a request of its own, and time refusals by those alone.
+    #[arg(long, value_parser = value_parser!(u32).range(1..), value_name = "COUNT", help_heading = "Load")]
+    pub alone: Option<u32>,
+    /// What a sender that signs ahead does about a refused payment's nonce.
+    #[arg(long, default_value = "fill", help_heading = "Load")]
+    pub after_refusal: AfterRefusal,
     /// The most connections, to all nodes together.
     #[arg(long, default_value_t = 16_000, help_heading = "Load")]
     pub connections: usize,
@@ -167,6 +186,15 @@ pub(crate) struct Options {
     /// Be generator INDEX, from 0, of COUNT that split the senders.
     #[arg(long, default_value = "0/1", value_parser = parse_shard, value_name = "INDEX/COUNT", help_heading = "Another ledger")]
     pub shard: Shard,
+    /// Keep the model in this folder, so that later runs on the same chain are checked whole too.
+    #[arg(
+        long,
+        requires = "endpoints",
+        conflicts_with = "shard",
+        value_name = "DIR",
+        help_heading = "Another ledger"
+    )]
+    pub model: Option<PathBuf>,
     /// The chain also carries transactions that touch none of this state, such as --faults' own.
     #[arg(long, requires = "endpoints", help_heading = "Another ledger")]
     pub other_traffic: bool,
@@ -216,6 +244,18 @@ pub(crate) struct Beside {
     pub turn: Option<u16>,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Step {
+    pub workload: Kind,
+    pub rate: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub(crate) enum Printed {
+    Genesis,
+    State,
+}
+
 fn rate() -> impl clap::builder::TypedValueParser<Value = u32> {
     value_parser!(u32).range(1..=10_000_000)
 }
@@ -234,6 +274,12 @@ fn parse_beside(text: &str) -> Result<Beside> {
     Ok(Beside { workload, rate, turn })
 }
 
+fn parse_step(text: &str) -> Result<Step> {
+    let Beside { workload, rate, turn } = parse_beside(text)?;
+    ensure!(turn.is_none(), "expected WORKLOAD:RATE");
+    Ok(Step { workload, rate })
+}
+
 fn parse_shard(text: &str) -> Result<Shard> {
     let (index, count) = text.split_once('/').context("expected INDEX/COUNT")?;
     let shard = Shard { index: index.parse()?, count: count.parse::<u16>()?.into() };
@@ -242,15 +288,36 @@ fn parse_shard(text: &str) -> Result<Shard> {
 }
 
 impl Options {
+    /// Those that the phases offer, each once.
+    pub fn main_workloads(&self) -> BTreeSet<Kind> {
+        self.then.iter().map(|step| step.workload).chain([self.workload]).collect()
+    }
+
+    /// The most payments a second that may fall due, as far as is known beforehand.
+    pub fn rate_max(&self) -> u32 {
+        let rates = [self.rate * if self.search { 2 } else { 1 }, self.fill_cache].into_iter();
+        let rates = rates.chain(self.burst).chain(self.sweep.iter().copied());
+        let main = rates.chain(self.then.iter().map(|step| step.rate)).max().unwrap_or_default();
+        main.saturating_add(self.beside.map_or(0, |beside| beside.rate))
+    }
+
     pub fn recipe(&self) -> Recipe {
-        let mut workloads = vec![self.workload];
-        workloads.extend(self.beside.map(|beside| beside.workload));
-        workloads.dedup();
-        Recipe { workloads, wallets: self.wallets, slots: self.slots, seed: self.state_seed }
+        let sent = self.main_workloads().into_iter().chain(self.beside.map(|it| it.workload));
+        let sent: BTreeSet<_> = sent.flat_map(Kind::parts).collect();
+        let mut held = sent.clone();
+        held.extend(self.holding.iter().flat_map(|kind| kind.parts()));
+        let slots = self.size.map_or(self.slots, |size| {
+            let slots = (size.as_u64() / SLOT_BYTES).saturating_sub(self.wallets.into());
+            (slots / held.len() as u64).clamp(1, u32::MAX.into())
+        });
+        // Another ledger has its state already, and only what is sent to can be checked.
+        let workloads = Vec::from_iter(if self.endpoints.is_empty() { held } else { sent });
+        Recipe { workloads, wallets: self.wallets, slots, seed: self.state_seed }
     }
 
     pub fn cache(&self) -> ByteSize {
-        let state_bytes = SLOT_BYTES * self.slots * self.recipe().workloads.len() as u64;
+        let Recipe { workloads, slots, .. } = self.recipe();
+        let state_bytes = SLOT_BYTES * slots * workloads.len() as u64;
         self.cache.unwrap_or(CACHE_MIN.max(ByteSize(state_bytes / 20)))
     }
 

@@ -1,8 +1,11 @@
 //! After a load: every receipt, and the state at the last block, against the model.
 //!
-//! The model needs every transaction on the chain. When the chain was used before, or other
-//! generators share it, only what a payment's own receipt and its sender's nonce show is checked.
+//! The model needs every transaction on the chain. When the chain was used before and the model
+//! was not saved, or other generators share it, only what a payment's own receipt and its sender's
+//! nonce show is checked.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::U256;
@@ -15,12 +18,14 @@ use serde_json::{Value, json};
 
 use crate::client::{Client, Endpoint, LIMIT_EXCEEDED, Receipt, RpcError};
 use crate::load::{Fate, Inclusion, Load, Record};
-use crate::model::{Account, Model};
+use crate::model::{Account, Model, Saved};
 use crate::world::World;
 
 const EXAMPLES_MAX: usize = 10;
 const BATCH_CALLS: usize = 250;
 const CONNECTIONS: usize = 8;
+/// A chain that has made no block for this long has applied all the lost payments that it will.
+const STILLNESS: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Rows of each table that are checked whether or not they were written.
 const RANDOM_ROWS: u64 = 200;
@@ -65,29 +70,39 @@ struct Expected {
 }
 
 /// Reads up to about `values_max` values, chosen at random, from each of `nodes`. Unless the load
-/// was `alone` on the chain, its receipts may have gaps between them.
+/// was `alone` on the chain, its receipts may have gaps between them. The model starts from
+/// `saved`, and is saved there again.
 pub fn check(
     world: &World,
     load: &mut Load,
     nodes: &[Endpoint],
     values_max: usize,
     alone: bool,
+    saved: Option<&Saved>,
 ) -> Result<Checked> {
+    let mut client = Client::new(&nodes[0]);
+    if saved.is_some() && load.records().any(|record| record.fate == Fate::Lost) {
+        wait_until_still(&mut client)?;
+    }
     let block = common_head(nodes)?;
     let mut wrong = load.wrong();
     fetch_missing_receipts(world, load, &nodes[0], &mut wrong)?;
     let settings = load.settings();
-    let against_model =
-        settings.shard.count == 1 && settings.first_nonces.iter().all(|&it| it == 0);
+    let is_new = settings.first_nonces.iter().all(|&nonce| nonce == Some(0));
+    let against_model = settings.shard.count == 1 && (is_new || saved.is_some());
 
     let mut applied: Vec<(Inclusion, &Record)> =
         load.records().filter_map(|record| Some((record.inclusion?, record))).collect();
     // A lost payment may land even now.
     applied.retain(|(inclusion, record)| inclusion.block <= block || record.fate != Fate::Lost);
     applied.par_sort_unstable_by_key(|(inclusion, _)| (inclusion.block, inclusion.index));
-    let mut model = Model::new(world);
+    let mut model = saved.map_or_else(|| Ok(Model::new(world)), |saved| saved.restore(world))?;
     for (account, &nonce) in model.accounts.iter_mut().zip(&settings.first_nonces) {
-        account.nonce = nonce.into();
+        account.nonce = nonce.map_or(account.nonce, u64::from);
+    }
+    let mut times = BTreeMap::new();
+    if let Some(((first, _), (last, _))) = applied.first().zip(applied.last()) {
+        find_times(&mut client, first.block, last.block, &mut times)?;
     }
     let mut previous = None;
     for (inclusion, record) in &applied {
@@ -97,8 +112,11 @@ pub fn check(
             flag("is out of nonce order");
         }
         let part = settings.streams[usize::from(record.stream)].part;
-        let logs = model.apply(part, &record.payment, inclusion.fee);
-        if against_model && logs != inclusion.logs {
+        let (_, &time) = times.range(..=block).next_back().expect("the first block's is known");
+        let outcome = model.apply(part, &record.payment, inclusion.fee, time);
+        if against_model && outcome.reverted != inclusion.outcome.reverted {
+            flag(if outcome.reverted { "should have reverted" } else { "should have succeeded" });
+        } else if against_model && outcome != inclusion.outcome {
             flag("has other logs than the model's");
         }
         if against_model && alone && !inclusion.follows(previous.replace(inclusion)) {
@@ -117,6 +135,9 @@ pub fn check(
             }
         }
     }
+    if let Some(saved) = saved {
+        saved.save(&model, &load.retired(), block, client.header(block)?.hash)?;
+    }
     let (receipts, values_read, nodes_read) = (applied.len(), expected.len(), nodes.len());
     Ok(Checked { against_model, block, receipts, values_written, values_read, nodes_read, wrong })
 }
@@ -129,6 +150,36 @@ impl Inclusion {
                     && self.block_hash_start == previous.block_hash_start
             }
             _ => self.index == 0,
+        }
+    }
+}
+
+/// Adds enough blocks' times that each block from `first` to `last` has that of the nearest at or
+/// before it. Time never goes back, so the blocks between two with one time have it too.
+fn find_times(
+    client: &mut Client,
+    first: u64,
+    last: u64,
+    times: &mut BTreeMap<u64, u64>,
+) -> Result<()> {
+    for block in [first, last] {
+        if let Entry::Vacant(entry) = times.entry(block) {
+            entry.insert(patiently(|| client.header(block))?.timestamp.to());
+        }
+    }
+    if times[&first] != times[&last] && last - first > 1 {
+        find_times(client, first, first.midpoint(last), times)?;
+        find_times(client, first.midpoint(last), last, times)?;
+    }
+    Ok(())
+}
+
+fn wait_until_still(client: &mut Client) -> Result<()> {
+    let (deadline, mut head) = (Instant::now() + PATIENCE, client.head()?);
+    loop {
+        std::thread::sleep(STILLNESS);
+        if std::mem::replace(&mut head, client.head()?) == head || Instant::now() > deadline {
+            return Ok(());
         }
     }
 }
@@ -155,7 +206,9 @@ fn fetch_missing_receipts(
     node: &Endpoint,
     wrong: &mut Wrong,
 ) -> Result<()> {
+    let parts: Vec<_> = load.settings().streams.iter().map(|it| &world.parts[it.part]).collect();
     let missing: Vec<_> = (load.records_mut())
+        .filter(|record| !record.resent)
         .filter(|record| {
             record.inclusion.is_none() && matches!(record.fate, Fate::Receipted | Fate::Lost)
         })
@@ -164,7 +217,9 @@ fn fetch_missing_receipts(
         missing.iter().map(|it| ("eth_getTransactionReceipt", json!([it.hash]))).collect();
     for (record, receipt) in missing.into_iter().zip(ask::<Receipt>(node, &calls)?) {
         let verdict = match receipt {
-            Some(receipt) => record.include(&receipt, world),
+            Some(receipt) => {
+                record.include(&receipt, world, &*parts[usize::from(record.stream)].workload)
+            }
             None if record.fate == Fate::Lost => Ok(()),
             None => Err(format!("{} was in a block, but has no receipt", record.hash)),
         };

@@ -178,6 +178,12 @@ impl Receipt {
     }
 }
 
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Header {
+    pub hash: B256,
+    pub timestamp: U64,
+}
+
 /// A blocking client for one endpoint. It connects when needed.
 pub struct Client {
     endpoint: Endpoint,
@@ -212,6 +218,10 @@ impl Client {
 
     pub fn head(&mut self) -> Result<u64> {
         Ok(self.call::<U64>("eth_blockNumber", json!([]))?.to())
+    }
+
+    pub fn header(&mut self, block: u64) -> Result<Header> {
+        self.call("eth_getBlockByNumber", json!([U64::from(block), false]))
     }
 
     /// The body of the reply, unread.

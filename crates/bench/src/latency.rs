@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use crate::load::{Fate, Load, Record, SECOND_US};
+use crate::load::{Fate, Load, Record, SECOND_US, Stream};
 
 /// The p99 that a rate must keep.
 pub(crate) const P99_LIMIT_MS: f64 = 100.0;
@@ -19,6 +19,12 @@ pub(crate) struct Outcomes {
     pub lost: usize,
     pub unsent: usize,
     pub resubmitted: usize,
+    /// Among the lost: the plain call answered with a hash, and no receipt followed in time.
+    pub hash_without_receipt: usize,
+    /// Further tries, each made to close a gap in a sender's nonces. They are not among the offered.
+    pub resent: usize,
+    /// Among the receipted, as far as their receipts have been read.
+    pub reverted: usize,
     /// Receipts that arrived within the span, whenever they fell due.
     pub receipts_per_second: f64,
     pub p50_ms: f64,
@@ -27,30 +33,40 @@ pub(crate) struct Outcomes {
     pub max_ms: f64,
     /// Among receipted payments only.
     pub receipted_p99_ms: f64,
-    /// How long refusals took.
+    /// From falling due to being refused. With `--alone`, only of the payments that went alone.
+    pub refused_p50_ms: f64,
     pub refused_p99_ms: f64,
+    pub refused_max_ms: f64,
 }
 
 impl Outcomes {
-    pub fn of(load: &Load, stream: usize, span_us: Range<u64>) -> Self {
-        let own = |record: &&Record| usize::from(record.stream) == stream;
-        let due = || load.records_due(span_us.clone()).filter(own);
-        let sorted = |fate| {
-            let mut times: Vec<_> =
-                due().filter(|it| it.fate == fate).map(Record::latency_us).collect();
+    pub fn of(load: &Load, streams: impl Fn(&Stream) -> bool, span_us: Range<u64>) -> Self {
+        let settings = load.settings();
+        let streams: Vec<_> = settings.streams.iter().map(streams).collect();
+        let own = |record: &&Record| streams[usize::from(record.stream)];
+        let tries = || load.records_due(span_us.clone()).filter(own);
+        let due = || tries().filter(|record| record.earlier_tries == 0);
+        let count = |wanted: fn(&Record) -> bool| due().filter(|it| wanted(it)).count();
+        let sorted = |wanted: &dyn Fn(&Record) -> bool| {
+            let mut times: Vec<_> = due().filter(|it| wanted(it)).map(Record::latency_us).collect();
             times.sort_unstable();
             times
         };
-        let (receipted, refused, offered) =
-            (sorted(Fate::Receipted), sorted(Fate::Refused), due().count());
-        let arrived = arrivals(load, span_us.clone()).filter(own).count();
+        let receipted = sorted(&|it| it.fate == Fate::Receipted);
+        let is_timed = |it: &Record| settings.alone_one_in.is_none() || settings.is_alone(it);
+        let refused = sorted(&|it| it.fate == Fate::Refused && is_timed(it));
+        let (offered, arrived) =
+            (due().count(), arrivals(load, span_us.clone()).filter(own).count());
         Self {
             offered,
             receipted: receipted.len(),
-            refused: refused.len(),
-            lost: due().filter(|record| record.fate == Fate::Lost).count(),
-            unsent: due().filter(|record| record.fate == Fate::Unsent).count(),
-            resubmitted: due().filter(|record| record.resubmitted).count(),
+            refused: count(|it| it.fate == Fate::Refused),
+            lost: count(|it| it.fate == Fate::Lost),
+            unsent: count(|it| it.fate == Fate::Unsent),
+            resubmitted: count(|it| it.resubmitted),
+            hash_without_receipt: count(|it| it.acknowledged && it.fate == Fate::Lost),
+            resent: tries().count() - offered,
+            reverted: count(|it| it.inclusion.is_some_and(|it| it.outcome.reverted)),
             receipts_per_second: (arrived as u64 * SECOND_US / (span_us.end - span_us.start))
                 as f64,
             p50_ms: quantile_ms(&receipted, offered, 0.5),
@@ -58,7 +74,9 @@ impl Outcomes {
             p999_ms: quantile_ms(&receipted, offered, 0.999),
             max_ms: quantile_ms(&receipted, offered, 1.0),
             receipted_p99_ms: quantile_ms(&receipted, receipted.len(), 0.99),
+            refused_p50_ms: quantile_ms(&refused, refused.len(), 0.5),
             refused_p99_ms: quantile_ms(&refused, refused.len(), 0.99),
+            refused_max_ms: quantile_ms(&refused, refused.len(), 1.0),
         }
     }
 }
@@ -94,9 +112,10 @@ impl Failover {
         times.extend([span_us.start, span_us.end]);
         times.sort_unstable();
         let pause_us = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default();
-        let recovered_us = (span_us.start..span_us.end.saturating_sub(SECOND_US))
-            .step_by(100_000)
-            .find(|&at| Outcomes::of(load, 0, at..at + SECOND_US).p99_ms <= P99_LIMIT_MS);
+        let recovered_us =
+            (span_us.start..span_us.end.saturating_sub(SECOND_US)).step_by(100_000).find(|&at| {
+                Outcomes::of(load, Stream::is_main, at..at + SECOND_US).p99_ms <= P99_LIMIT_MS
+            });
         Self {
             pause_ms: pause_us as f64 / 1e3,
             recovery_ms: recovered_us.map_or(f64::INFINITY, |at| (at - span_us.start) as f64 / 1e3),

@@ -16,6 +16,7 @@ pub mod genesis;
 mod latency;
 pub mod load;
 pub mod model;
+mod plan;
 mod plot;
 mod reads;
 mod rejoin;
@@ -28,12 +29,14 @@ pub mod wallets;
 pub mod workload;
 pub mod world;
 
+use std::io::stdout;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 pub use crate::args::Args;
+use crate::args::Printed;
 pub use crate::faults::FakeClock;
 use crate::scratch::Scratch;
 use crate::world::World;
@@ -43,6 +46,14 @@ pub fn run(args: Args) -> Result<()> {
     let options = args.options("")?;
     if options.faults.are_given() {
         return faults::run(&options);
+    }
+    match options.print {
+        Some(Printed::Genesis) => return Ok(genesis::write_genesis(None, stdout())?),
+        Some(Printed::State) => {
+            system::widen_pipe(&stdout());
+            return Ok(genesis::write_state(&World::new(options.recipe()), stdout())?);
+        }
+        None => {}
     }
     if let Some(dir) = &options.write_genesis {
         genesis::write_files(&World::new(options.recipe()), dir, options.inline_state)?;

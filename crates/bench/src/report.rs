@@ -10,7 +10,8 @@ use crate::check::Checked;
 use crate::costs::Costs;
 use crate::latency::{Failover, Outcomes};
 use crate::reads::Tally;
-use crate::world::Recipe;
+use crate::workload::Kind;
+use crate::world::{Recipe, name_of};
 
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Report {
@@ -47,10 +48,14 @@ pub(crate) struct Report {
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Span {
     pub name: String,
+    pub workload: Kind,
     pub rate: f64,
     pub seconds: u64,
     #[serde(flatten)]
     pub main: Outcomes,
+    /// Each of `mix`'s.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub parts: BTreeMap<Kind, Outcomes>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub beside: Option<Outcomes>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -67,12 +72,17 @@ impl fmt::Display for Outcomes {
              p99.9 {p999_ms:.1}, max {max_ms:.1}"
         )?;
         let Self { offered, refused, lost, unsent, resubmitted, receipted_p99_ms, .. } = self;
+        let Self { refused_p50_ms, refused_p99_ms, hash_without_receipt, resent, .. } = self;
+        if self.reverted > 0 {
+            write!(out, "; {:.1}% reverted", 100.0 * self.reverted as f64 / self.receipted as f64)?;
+        }
         if refused + lost + unsent + resubmitted > 0 {
             write!(
                 out,
-                "; of {offered}: {refused} refused (p99 {:.1}), {lost} lost, {unsent} unsent, \
-                 {resubmitted} resubmitted; receipted p99 {receipted_p99_ms:.1}",
-                self.refused_p99_ms
+                "; of {offered}: {refused} refused (after p50 {refused_p50_ms:.1}, p99 \
+                 {refused_p99_ms:.1}), {lost} lost ({hash_without_receipt} got a hash but no \
+                 receipt), {unsent} unsent, {resubmitted} resubmitted, {resent} more tries; \
+                 receipted p99 {receipted_p99_ms:.1}"
             )?;
         }
         Ok(())
@@ -81,7 +91,11 @@ impl fmt::Display for Outcomes {
 
 impl fmt::Display for Span {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        writeln!(out, "{}, {:.0}/s for {} s: {}", self.name, self.rate, self.seconds, self.main)?;
+        let (Self { name, rate, seconds, main, .. }, workload) = (self, name_of(&self.workload));
+        writeln!(out, "{name}, {workload} at {rate:.0}/s for {seconds} s: {main}")?;
+        for (kind, part) in &self.parts {
+            writeln!(out, "    its {}: {part}", name_of(kind))?;
+        }
         if let Some(beside) = &self.beside {
             writeln!(out, "    beside it: {beside}")?;
         }

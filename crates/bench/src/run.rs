@@ -4,26 +4,24 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use alloy_primitives::U64;
 use anyhow::{Context, Result, bail, ensure};
-use serde_json::{Value, json};
 
 use crate::args::{Options, Variant};
-use crate::check::{ask, check};
-use crate::client::{Client, Endpoint, RpcError};
+use crate::check::check;
+use crate::client::Client;
 use crate::cluster::{self, Cluster, Node, Role};
 use crate::costs::{Costs, Probe, Sample};
 use crate::latency::{Failover, Outcomes, P99_LIMIT_MS, arrivals};
-use crate::load::{Confirm, Load, Phase, SECOND_US, Settings, Stream};
+use crate::load::{Load, Pace, Phase, SECOND_US, Stream};
+use crate::model::Saved;
 use crate::reads::{Readers, Target};
 use crate::rejoin::Rejoin;
 use crate::report::{Report, Span};
 use crate::scratch::Scratch;
-use crate::system;
-use crate::wallets::CHAIN_ID;
+use crate::workload::Kind;
 use crate::world::World;
+use crate::{plan, system};
 
-const RATE_PER_THREAD: u32 = 40_000;
 const ELECTIONS_MAX: usize = 30;
 const FILL_STEP_SECONDS: u64 = 5;
 const FILL_STEPS_MAX: usize = 60;
@@ -31,7 +29,6 @@ const FILL_STEPS_MAX: usize = 60;
 const SEARCH_PRECISION: f64 = 1.05;
 const SEARCH_STEPS_MAX: usize = 20;
 const SWEEP_P99_MAX_MS: f64 = 1_000.0;
-const NO_SUCH_METHOD: i64 = -32601;
 
 /// The chain gets a folder in `home`, and starts from a state in `states`.
 pub(crate) fn measure(
@@ -132,6 +129,7 @@ struct Run<'a> {
     world: Arc<World>,
     cluster: Option<&'a mut Cluster>,
     load: Load,
+    saved: Option<Saved>,
     probe: Probe,
     phases: Vec<Span>,
     series: Vec<Span>,
@@ -162,9 +160,21 @@ impl<'a> Run<'a> {
         if endpoints.len() > 1 {
             endpoints.retain(|endpoint| Client::new(endpoint).role() != Some(Role::Leader));
         }
-        let load = Load::new(world.clone(), settings(options, &world, endpoints)?)?;
+        let (settings, saved) = plan::settings(options, &world, endpoints)?;
+        let load = Load::new(world.clone(), settings)?;
         let (phases, series) = Default::default();
-        Ok(Self { options, world, cluster, load, probe, phases, series, failover: None, rejoin })
+        Ok(Self {
+            options,
+            world,
+            cluster,
+            load,
+            saved,
+            probe,
+            phases,
+            series,
+            failover: None,
+            rejoin,
+        })
     }
 
     fn drive(mut self, name: &str) -> Result<Report> {
@@ -182,10 +192,17 @@ impl<'a> Run<'a> {
         } else if options.sweep.is_empty() {
             let burst = options.burst.map(|rate| Phase {
                 name: "burst",
+                workload: options.workload,
                 rate: rate.into(),
                 seconds: options.burst_seconds,
             });
-            self.offer(options.rate.into(), burst)?;
+            let then = options.then.iter().map(|step| Phase {
+                name: "then",
+                workload: step.workload,
+                rate: step.rate.into(),
+                seconds: options.seconds,
+            });
+            self.offer(options.rate.into(), burst.into_iter().chain(then))?;
         }
         for &rate in &options.sweep {
             if self.offer(rate.into(), None)? > SWEEP_P99_MAX_MS {
@@ -204,6 +221,7 @@ impl<'a> Run<'a> {
             &nodes,
             options.check_values,
             !options.other_traffic,
+            self.saved.as_ref(),
         )?;
         let within = self.phases.iter().filter(|phase| phase.main.p99_ms <= P99_LIMIT_MS);
         let stepped = options.search || !options.sweep.is_empty();
@@ -234,6 +252,7 @@ impl<'a> Run<'a> {
     fn fill_cache(&mut self) -> Result<()> {
         let step = [Phase {
             name: "fill",
+            workload: self.options.workload,
             rate: self.options.fill_cache.into(),
             seconds: FILL_STEP_SECONDS,
         }];
@@ -271,15 +290,15 @@ impl<'a> Run<'a> {
     }
 
     /// Offers a warm-up and a steady phase at `rate`, then `more`. Returns the last phase's p99.
-    fn offer(&mut self, rate: f64, more: Option<Phase>) -> Result<f64> {
-        let options = self.options;
+    fn offer(&mut self, rate: f64, more: impl IntoIterator<Item = Phase>) -> Result<f64> {
+        let (options, workload) = (self.options, self.options.workload);
         let mut phases = vec![
-            Phase { name: "warm-up", rate, seconds: options.warm_up },
-            Phase { name: "steady", rate, seconds: options.seconds },
+            Phase { name: "warm-up", workload, rate, seconds: options.warm_up },
+            Phase { name: "steady", workload, rate, seconds: options.seconds },
         ];
         phases.extend(more);
         let reads_from = options.warm_up + options.seconds;
-        let read_phase = |name| Phase { name, rate, seconds: options.seconds };
+        let read_phase = |name| Phase { name, workload, rate, seconds: options.seconds };
         phases.extend(options.reads.iter().map(|read| read_phase(read.name())));
         let readers = self.readers()?;
         let seconds: u64 = phases.iter().map(|phase| phase.seconds).sum();
@@ -313,7 +332,7 @@ impl<'a> Run<'a> {
             let span = |name: String, first: u64, seconds: u64| {
                 self.span(
                     name,
-                    phase.rate,
+                    phase,
                     at_us(first),
                     &samples[first as usize..=(first + seconds) as usize],
                 )
@@ -349,17 +368,26 @@ impl<'a> Run<'a> {
     }
 
     /// `samples` has one for each second of the span, and one for its end.
-    fn span(&self, name: String, rate: f64, start_us: u64, samples: &[Sample]) -> Span {
+    fn span(&self, name: String, phase: &Phase, start_us: u64, samples: &[Sample]) -> Span {
         let seconds = samples.len() as u64 - 1;
         let span_us = start_us..start_us + seconds * SECOND_US;
         let receipts = arrivals(&self.load, span_us.clone()).count();
         let operations = self.options.disk.operations_per_second();
+        let of =
+            |streams: &dyn Fn(&Stream) -> bool| Outcomes::of(&self.load, streams, span_us.clone());
+        let is_part = |stream: &Stream, kind| {
+            matches!(stream.pace, Pace::Main { of: Kind::Mix, .. })
+                && self.world.parts[stream.part].kind == kind
+        };
+        let parts = phase.workload.parts().into_iter().filter(|&kind| kind != phase.workload);
         Span {
             name,
-            rate,
+            workload: phase.workload,
+            rate: phase.rate,
             seconds,
-            main: Outcomes::of(&self.load, 0, span_us.clone()),
-            beside: self.options.beside.map(|_| Outcomes::of(&self.load, 1, span_us)),
+            main: of(&Stream::is_main),
+            parts: parts.map(|kind| (kind, of(&|stream| is_part(stream, kind)))).collect(),
+            beside: self.options.beside.map(|_| of(&|stream| !stream.is_main())),
             reads: None,
             costs: Costs::between(&samples[0], &samples[seconds as usize], receipts, operations),
         }
@@ -372,76 +400,4 @@ fn kill(cluster: &mut Cluster, followers: Option<usize>) -> Result<()> {
     let places = (0..cluster.nodes.len()).rev().filter(|&at| (at == leader) == followers.is_none());
     places.take(followers.unwrap_or(1)).for_each(|place| cluster.kill(place));
     Ok(())
-}
-
-/// Asks the ledger what the load must know, and makes sure that it holds `world`.
-fn settings(options: &Options, world: &World, endpoints: Vec<Endpoint>) -> Result<Settings> {
-    let mut client = Client::new(&endpoints[0]);
-    let chain_id: U64 = client.call("eth_chainId", json!([]))?;
-    let mut holds_world = chain_id == U64::from(CHAIN_ID);
-    for (contract, _) in world.contracts() {
-        holds_world &= client.call::<String>("eth_getCode", json!([contract, "latest"]))? != "0x";
-    }
-    let last_wallet = json!([world.wallets.address(world.wallets.count() - 1), "latest"]);
-    holds_world &= client.call::<String>("eth_getBalance", last_wallet)? != "0x0";
-    ensure!(
-        holds_world,
-        "{} does not hold this state: start it from --write-genesis, with the same state flags",
-        endpoints[0]
-    );
-
-    let confirm = options.confirm.unwrap_or_else(|| {
-        let error = client.call::<Value>("eth_sendRawTransactionSync", json!(["0x"])).err();
-        match error.as_ref().and_then(|error| error.downcast_ref::<RpcError>()) {
-            Some(RpcError { code: NO_SUCH_METHOD, .. }) => Confirm::Poll,
-            _ => Confirm::Sync,
-        }
-    });
-    let shard = options.shard;
-    let mut first_nonces = vec![0; world.wallets.count() as usize];
-    if client.head()? > 0 {
-        let own = || (shard.index..world.wallets.count()).step_by(shard.count as usize);
-        let call =
-            |wallet| ("eth_getTransactionCount", json!([world.wallets.address(wallet), "latest"]));
-        for (wallet, nonce) in
-            own().zip(ask::<U64>(&endpoints[0], &own().map(call).collect::<Vec<_>>())?)
-        {
-            first_nonces[wallet as usize] = nonce.context("a nonce is null")?.saturating_to();
-        }
-    }
-
-    let stream = |part: usize, rate, turn: Option<u16>| Stream {
-        part,
-        rate,
-        turn: turn.unwrap_or(1).next_multiple_of(world.parts[part].workload.turn()),
-    };
-    let mut streams = vec![stream(0, None, None)];
-    streams.extend(
-        options.beside.map(|it| stream(world.parts.len() - 1, Some(it.rate.into()), it.turn)),
-    );
-    let rates = [options.rate * if options.search { 2 } else { 1 }, options.fill_cache];
-    let rate_max = rates.into_iter().chain(options.burst).chain(options.sweep.clone()).max();
-    let rate_max =
-        rate_max.unwrap_or_default().saturating_add(options.beside.map_or(0, |it| it.rate));
-    // A call in a request of its own costs about three times as much to send.
-    let weight = if options.batch == 1 { 3 * (1 + u32::from(options.lookups)) } else { 1 };
-    let threads =
-        options.threads.unwrap_or((1 + rate_max.saturating_mul(weight) / RATE_PER_THREAD).min(64));
-    ensure!(
-        threads * shard.count <= world.wallets.count(),
-        "too few wallets for so many generators"
-    );
-    Ok(Settings {
-        endpoints,
-        streams,
-        confirm,
-        batch_calls_max: options.batch.into(),
-        connections_max: options.connections,
-        lookups: options.lookups,
-        timeout: Duration::from_secs(options.timeout),
-        threads,
-        shard,
-        seed: options.seed.unwrap_or_else(|| rand::random::<u32>().into()),
-        first_nonces,
-    })
 }

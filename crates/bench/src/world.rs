@@ -15,7 +15,7 @@ pub const WALLET_BALANCE: u128 = 1_000_000 * 10u128.pow(18);
 /// Everything that the state depends on.
 #[derive(Clone, Debug, Serialize)]
 pub struct Recipe {
-    /// Distinct, and the main one first.
+    /// Distinct, in order, and with `mix` given as its parts.
     pub workloads: Vec<Kind>,
     pub wallets: u32,
     /// For each workload.
@@ -50,6 +50,7 @@ pub struct World {
 }
 
 pub struct Part {
+    pub kind: Kind,
     pub workload: Box<dyn Workload>,
     pub tables: Vec<Table>,
 }
@@ -58,9 +59,11 @@ impl World {
     pub fn new(recipe: Recipe) -> Self {
         let wallets = Arc::new(Wallets::new(recipe.seed, recipe.wallets));
         let scale = Scale { seed: recipe.seed, wallets: wallets.clone(), slots: recipe.slots };
-        let workloads = recipe.workloads.iter().map(|kind| kind.build(scale.clone()));
-        let parts =
-            workloads.map(|workload| Part { tables: workload.tables(), workload }).collect();
+        let parts = recipe.workloads.iter().map(|&kind| {
+            let workload = kind.build(scale.clone());
+            Part { kind, tables: workload.tables(), workload }
+        });
+        let parts = parts.collect();
         Self { recipe, wallets, parts }
     }
 

@@ -1,22 +1,21 @@
-//! One thread's payments and senders: who may send, and what became of each payment. No I/O.
+//! One thread's payments: what became of each, and which must be sent again. No I/O.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use alloy_primitives::B256;
-use rand::RngExt;
-use rand::rngs::SmallRng;
 
-use super::Shared;
+use super::senders::Roster;
+use super::{AfterRefusal, Shared};
 use crate::check::Wrong;
 use crate::client::{Receipt, RpcError};
-use crate::model::LogDigest;
-use crate::workload::{Payment, uneven};
+use crate::model::Outcome;
+use crate::workload::{Payment, Senders, Workload};
 use crate::world::World;
 
-/// Tries at finding a free sender, before a turn counts as unsent.
-const DRAWS_MAX: usize = 64;
+/// The wait before a payment is sent again. It doubles each time, up to 640 ms.
+const RESEND_AFTER_US: u64 = 20_000;
+const RESEND_DOUBLINGS_MAX: u8 = 5;
 const ERROR_KINDS_MAX: usize = 32;
 /// Codes that leave the outcome open: EIP-7966's timeout, and an internal error.
 const UNKNOWN_OUTCOME: [i64; 2] = [4, -32603];
@@ -39,6 +38,8 @@ pub struct Record {
     pub stream: u8,
     pub payment: Payment,
     pub nonce: u32,
+    /// Its place among its thread's records, which picks its presignature. A resend keeps it.
+    pub ordinal: u32,
     /// Zero until it is sent.
     pub hash: B256,
     pub due_us: u64,
@@ -46,6 +47,12 @@ pub struct Record {
     pub fate: Fate,
     /// Sent again, because its connection broke.
     pub resubmitted: bool,
+    /// The plain call answered with its hash.
+    pub acknowledged: bool,
+    /// How often these bytes had been sent and turned down. Only a first try counts as offered.
+    pub earlier_tries: u8,
+    /// A later record sends the same bytes, and any receipt is that one's.
+    pub resent: bool,
     pub inclusion: Option<Inclusion>,
 }
 
@@ -56,7 +63,7 @@ pub struct Inclusion {
     pub index: u32,
     pub block_hash_start: [u8; 4],
     pub fee: u64,
-    pub logs: LogDigest,
+    pub outcome: Outcome,
 }
 
 impl Record {
@@ -65,13 +72,18 @@ impl Record {
     }
 
     /// Keeps a receipt for this payment, or says what is wrong with it.
-    pub fn include(&mut self, receipt: &Receipt, world: &World) -> Result<(), String> {
+    pub fn include(
+        &mut self,
+        receipt: &Receipt,
+        world: &World,
+        workload: &dyn Workload,
+    ) -> Result<(), String> {
         let inclusion = Inclusion {
             block: receipt.block_number.to(),
             index: receipt.transaction_index.saturating_to(),
             block_hash_start: std::array::from_fn(|at| receipt.block_hash[at]),
             fee: receipt.gas_used.saturating_mul(receipt.effective_gas_price).to(),
-            logs: receipt.log_digest(),
+            outcome: Outcome { reverted: receipt.status.is_zero(), logs: receipt.log_digest() },
         };
         let (hash, sender) = (self.hash, self.payment.sender);
         let flaw = if sender >= world.wallets.count() {
@@ -79,7 +91,7 @@ impl Record {
         } else if receipt.transaction_hash != hash || receipt.from != world.wallets.address(sender)
         {
             "it is another transaction's"
-        } else if receipt.status.is_zero() {
+        } else if inclusion.outcome.reverted && !workload.may_revert() {
             "it reverted"
         } else if receipt.gas_used.to::<u64>() < 21_000 {
             "it used too little gas"
@@ -94,101 +106,122 @@ impl Record {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Sender {
-    nonce: u32,
-    /// Payments that are pending or lost. Only a sender with none is free.
-    undecided: u32,
-}
-
 pub(super) struct Book {
     shared: Arc<Shared>,
-    /// This thread has the wallets `first_wallet`, `first_wallet + stride`, and so on.
-    first_wallet: u32,
-    stride: u32,
-    senders: Vec<Sender>,
+    /// This thread's number among those of all shards, and how many they are.
+    lane: u32,
+    lanes: u32,
+    pub roster: Roster,
     /// In order of falling due.
     pub records: Vec<Record>,
     /// No record before this one is pending.
     oldest: usize,
+    /// Times and records. Each decided record adds one at most.
+    resends: BTreeSet<(u64, usize)>,
     pub wrong: Wrong,
     pub errors: BTreeMap<String, u64>,
 }
 
 impl Book {
-    pub fn new(shared: Arc<Shared>, thread: u32) -> Self {
-        let settings = &shared.settings;
-        let first_wallet = settings.shard.index + settings.shard.count * thread;
-        let stride = settings.shard.count * settings.threads;
-        let nonces =
-            settings.first_nonces.iter().skip(first_wallet as usize).step_by(stride as usize);
-        let senders = nonces.map(|&nonce| Sender { nonce, undecided: 0 }).collect();
-        let (records, wrong, errors) = Default::default();
-        Self { shared, first_wallet, stride, senders, records, oldest: 0, wrong, errors }
+    pub fn new(shared: Arc<Shared>, lane: u32) -> Self {
+        let lanes = shared.settings.shard.count * shared.settings.threads;
+        let roster = Roster::new(&shared.settings.first_nonces, lane, lanes);
+        let (records, resends, wrong, errors) = Default::default();
+        Self { shared, lane, lanes, roster, records, oldest: 0, resends, wrong, errors }
     }
 
-    /// Records one sender's turn, and returns the records to send.
-    pub fn open_turn(&mut self, stream: usize, due_us: u64, random: &mut SmallRng) -> Range<usize> {
-        let turn = self.shared.settings.streams[stream].turn;
-        let part = self.shared.settings.streams[stream].part;
-        let workload = &self.shared.world.parts[part].workload;
-        let sender = if workload.senders_are_funded() {
-            let mut draws =
-                (0..DRAWS_MAX).map(|_| uneven(self.senders.len() as u64, random) as usize);
-            draws.find(|&at| self.senders[at].undecided == 0).map(|at| {
-                self.senders[at].undecided = turn.into();
-                (self.first_wallet + at as u32 * self.stride, self.senders[at].nonce)
-            })
-        } else {
-            Some((random.random_range(self.shared.world.wallets.count()..u32::MAX), 0))
+    fn is_funded(&self, wallet: u32) -> bool {
+        wallet < self.shared.world.wallets.count()
+    }
+
+    /// Records a payment that has fallen due, or one that found no sender.
+    pub fn open(&mut self, stream: usize, payment: Option<Payment>, due_us: u64) {
+        let (stream, funded) = (stream as u8, payment.filter(|it| self.is_funded(it.sender)));
+        self.records.push(Record {
+            stream,
+            payment: payment.unwrap_or_default(),
+            nonce: funded.map_or(0, |it| self.roster.take_nonce(it.sender, stream)),
+            ordinal: self.records.len() as u32,
+            hash: B256::ZERO,
+            due_us,
+            decided_us: due_us,
+            fate: if payment.is_some() { Fate::Pending } else { Fate::Unsent },
+            resubmitted: false,
+            acknowledged: false,
+            earlier_tries: 0,
+            resent: false,
+            inclusion: None,
+        });
+    }
+
+    pub fn next_resend_us(&self) -> u64 {
+        self.resends.first().map_or(u64::MAX, |&(due_us, _)| due_us)
+    }
+
+    /// Records the next resend, unless its nonce is no longer a gap.
+    pub fn resend(&mut self) {
+        let Some((due_us, id)) = self.resends.pop_first() else { return };
+        let earlier = &mut self.records[id];
+        let in_doubt = earlier.fate == Fate::Lost;
+        let needed = match in_doubt {
+            true => earlier.inclusion.is_none(),
+            false => self.roster.retake(earlier.payment.sender, earlier.nonce, id),
         };
-        let first = self.records.len();
-        for step in 0..turn {
-            let (wallet, nonce) = sender.unwrap_or_default();
-            let amount = random.random_range(1..=10_000);
-            let payment = Payment { sender: wallet, amount, ..Payment::default() };
-            self.records.push(Record {
-                stream: stream as u8,
-                payment: workload.draw(payment, step, random),
-                nonce: nonce + u32::from(step),
-                hash: B256::ZERO,
+        if needed {
+            let again = Record {
                 due_us,
-                decided_us: due_us,
-                fate: if sender.is_some() { Fate::Pending } else { Fate::Unsent },
-                resubmitted: false,
-                inclusion: None,
-            });
+                fate: Fate::Pending,
+                resubmitted: in_doubt,
+                acknowledged: false,
+                earlier_tries: earlier.earlier_tries.saturating_add(1),
+                ..earlier.clone()
+            };
+            earlier.resent = true;
+            self.records.push(again);
         }
-        first..sender.map_or(first, |_| self.records.len())
+    }
+
+    /// Gives up on the gaps that are still open, and on their senders.
+    pub fn drop_resends(&mut self) {
+        for (_, id) in std::mem::take(&mut self.resends) {
+            self.roster.retire(self.records[id].payment.sender);
+        }
     }
 
     /// Signs a payment into `raw`, the same way every time.
     pub fn sign(&mut self, id: usize, raw: &mut Vec<u8>) -> B256 {
-        let Shared { world, signer, settings, .. } = &*self.shared;
         let record = &mut self.records[id];
-        let part = settings.streams[usize::from(record.stream)].part;
-        let call = world.parts[part].workload.call(&record.payment);
-        let serial = id * self.stride as usize + self.first_wallet as usize;
-        record.hash = signer.sign(record.payment.sender, record.nonce.into(), call, serial, raw);
+        let call = self.shared.workload(record.stream.into()).call(&record.payment);
+        let serial = record.ordinal as usize * self.lanes as usize + self.lane as usize;
+        let (sender, nonce) = (record.payment.sender, record.nonce.into());
+        record.hash = self.shared.signer.sign(sender, nonce, call, serial, raw);
         record.hash
     }
 
     /// Checks and keeps a receipt. Returns whether it could be right.
     pub fn include(&mut self, id: usize, receipt: &Receipt) -> bool {
-        let verdict = self.records[id].include(receipt, &self.shared.world);
-        verdict.map_err(|flaw| self.wrong.add(flaw)).is_ok()
+        let record = &mut self.records[id];
+        let workload = self.shared.workload(record.stream.into());
+        record.resent
+            || (record.include(receipt, &self.shared.world, workload))
+                .map_err(|flaw| self.wrong.add(flaw))
+                .is_ok()
     }
 
     /// Takes the error that a submission was answered with.
     pub fn fail(&mut self, id: usize, error: &RpcError, now_us: u64) {
         self.count_error(&error.message);
         let record = &self.records[id];
-        let funded = record.payment.sender < self.shared.world.wallets.count();
+        let funded = self.is_funded(record.payment.sender);
         if funded && UNDESERVED.iter().any(|start| error.message.starts_with(start)) {
             self.wrong.add(format!("{} was refused: {error}", record.hash));
         }
         // Refusing a second copy says nothing of the first.
         let unknown = UNKNOWN_OUTCOME.contains(&error.code) || record.resubmitted;
+        // Its later nonces would wait for ever, if this one turned out not to be applied.
+        if unknown && funded && record.fate == Fate::Pending && self.fills_gaps(id) {
+            self.plan_resend(id, now_us);
+        }
         self.decide(id, if unknown { Fate::Lost } else { Fate::Refused }, now_us);
     }
 
@@ -209,14 +242,43 @@ impl Book {
             return;
         }
         (record.fate, record.decided_us) = (fate, now_us);
-        if record.payment.sender < self.shared.world.wallets.count() && fate != Fate::Lost {
-            let sender = &mut self.senders[(record.payment.sender / self.stride) as usize];
-            sender.undecided -= 1;
-            sender.nonce += u32::from(fate == Fate::Receipted);
+        let (sender, nonce) = (record.payment.sender, record.nonce);
+        if !self.is_funded(sender) {
+            return;
+        }
+        match fate {
+            Fate::Pending => unreachable!("that is no decision"),
+            Fate::Receipted => self.roster.settle(sender),
+            _ if self.signs_ahead(id) && !self.fills_gaps(id) => {
+                self.roster.settle(sender);
+                self.roster.strand(sender);
+            }
+            // It stays undecided, and a resend takes that over.
+            Fate::Lost => self.roster.retire(sender),
+            Fate::Refused | Fate::Unsent => {
+                if self.roster.free(sender, nonce, id) && self.fills_gaps(id) {
+                    self.plan_resend(id, now_us);
+                }
+            }
         }
     }
 
-    /// Gives up on the payments that are past the timeout. Returns whether any is still pending.
+    fn signs_ahead(&self, id: usize) -> bool {
+        let stream = usize::from(self.records[id].stream);
+        self.shared.settings.streams[stream].senders != Senders::Waiting
+    }
+
+    fn fills_gaps(&self, id: usize) -> bool {
+        self.signs_ahead(id) && self.shared.settings.after_refusal == AfterRefusal::Fill
+    }
+
+    fn plan_resend(&mut self, id: usize, now_us: u64) {
+        let doublings = self.records[id].earlier_tries.min(RESEND_DOUBLINGS_MAX);
+        self.resends.insert((now_us + (RESEND_AFTER_US << doublings), id));
+    }
+
+    /// Gives up on the payments that are past the timeout. Returns whether any is still
+    /// pending, or to be sent again.
     pub fn expire(&mut self, now_us: u64) -> bool {
         let timeout_us = self.shared.settings.timeout.as_micros() as u64;
         while let Some(record) = self.records.get(self.oldest) {
@@ -227,6 +289,6 @@ impl Book {
             self.decide(self.oldest, fate, now_us);
             self.oldest += 1;
         }
-        false
+        !self.resends.is_empty()
     }
 }

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::{B256, U64, hex};
+use alloy_primitives::{B256, hex};
 use anyhow::Result;
 use foldhash::HashMap;
 use rand::rngs::SmallRng;
@@ -14,8 +14,9 @@ use rand::{RngExt, SeedableRng};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
-use super::book::{Book, Fate};
+use super::book::{Book, Fate, Record};
 use super::pool::{Answer, Pool};
+use super::traffic::Traffic;
 use super::{Confirm, Phase, SECOND_US, Shared};
 use crate::client::{LIMIT_EXCEEDED, Receipt, Response, RpcError, replies};
 
@@ -23,18 +24,20 @@ use crate::client::{LIMIT_EXCEEDED, Receipt, Response, RpcError, replies};
 const TICK_US: u64 = 1_000;
 /// Past this, look-ups are dropped and counted as errors.
 const LOOKUPS_QUEUED_MAX: usize = 1 << 18;
+/// Blocks asked for at once, so that polling keeps up with a ledger that makes one each millisecond.
+const POLLS: u64 = 4;
 
 enum Request {
     /// Records of one stream.
     Payments(Vec<usize>),
     Lookups(Vec<usize>),
-    /// The block after the last one seen.
-    Block,
+    Block(u64),
 }
 
 pub(super) struct Generator {
     shared: Arc<Shared>,
     random: SmallRng,
+    traffic: Traffic,
     pool: Pool<Request>,
     pub book: Book,
     work: Work,
@@ -44,78 +47,81 @@ pub(super) struct Generator {
 
 /// What is waiting to be sent or seen.
 struct Work {
-    /// By stream. The timeout bounds them.
+    /// By stream, and last those that get a request each. The timeout bounds them.
     payments: Vec<VecDeque<usize>>,
     lookups: VecDeque<usize>,
-    /// For [`Confirm::Poll`]: the payments not yet seen in a block, and where to look next.
+    /// For [`Confirm::Poll`]: the payments not yet seen in a block, the blocks to ask for, and
+    /// the first that is neither among those nor asked for.
     awaited: HashMap<B256, usize>,
+    blocks: VecDeque<u64>,
     next_block: u64,
-    polling: bool,
 }
 
 impl Generator {
     pub fn new(shared: Arc<Shared>, thread: u32) -> Result<Self> {
         let settings = &shared.settings;
-        let book = Book::new(shared.clone(), thread);
-        let lane = u64::from(settings.shard.index) << 48 | u64::from(thread) << 32;
+        let lane = settings.shard.index + settings.shard.count * thread;
+        let book = Book::new(shared.clone(), lane);
         let work = Work {
-            payments: vec![VecDeque::new(); settings.streams.len()],
+            payments: vec![VecDeque::new(); settings.streams.len() + 1],
             lookups: VecDeque::new(),
             awaited: HashMap::default(),
             next_block: 0,
-            polling: false,
+            blocks: VecDeque::new(),
         };
         let pool =
             Pool::new(&settings.endpoints, settings.connections_max / settings.threads as usize)?;
-        let random = SmallRng::seed_from_u64(settings.seed ^ lane);
-        Ok(Self { shared, random, pool, book, work, raw: Vec::new(), body: Vec::new() })
+        let mut random = SmallRng::seed_from_u64(settings.seed ^ u64::from(lane) << 32);
+        let traffic = Traffic::new(shared.clone(), lane, SmallRng::from_rng(&mut random));
+        Ok(Self { shared, random, traffic, pool, book, work, raw: Vec::new(), body: Vec::new() })
     }
 
     pub fn run(&mut self, start_us: u64, phases: &[Phase]) -> Result<()> {
-        let shared = self.shared.clone();
-        let mut phase_start_us = start_us;
+        let mut end_us = start_us;
         for phase in phases {
-            let end_us = phase_start_us + phase.seconds * SECOND_US;
-            let mean_gaps_us: Vec<f64> = (shared.settings.streams.iter())
-                .map(|stream| {
-                    let turns = stream.rate.unwrap_or(phase.rate) / f64::from(stream.turn);
-                    SECOND_US as f64 * f64::from(shared.settings.threads) / turns
-                })
-                .collect();
-            let mut due_us: Vec<f64> =
-                mean_gaps_us.iter().map(|&mean| phase_start_us as f64 + self.gap(mean)).collect();
+            self.traffic.begin(phase, end_us);
+            end_us += phase.seconds * SECOND_US;
             let mut now_us = 0;
             while now_us < end_us {
-                now_us = shared.now_us().min(end_us);
-                while let Some(stream) = earliest(&due_us).filter(|&at| due_us[at] < now_us as f64)
-                {
-                    self.open_turn(stream, due_us[stream] as u64);
-                    due_us[stream] += self.gap(mean_gaps_us[stream]);
-                }
+                now_us = self.shared.now_us().min(end_us);
+                self.queue_due(now_us);
                 self.tick()?;
             }
-            phase_start_us = end_us;
         }
-        while self.tick()? {}
+        self.traffic.stop();
+        let resends_end_us = end_us + self.shared.settings.timeout.as_micros() as u64;
+        while self.tick()? {
+            match self.shared.now_us() {
+                now_us if now_us < resends_end_us => self.queue_due(now_us),
+                _ => self.book.drop_resends(),
+            }
+        }
+        self.book.roster.retire_stranded();
         Ok(())
     }
 
+    /// Polls that are still out from earlier phases go on from here too.
     pub fn poll_after(&mut self, block: u64) {
-        self.work.next_block = block + 1;
-    }
-
-    fn gap(&mut self, mean: f64) -> f64 {
-        -mean * self.random.random_range(f64::MIN_POSITIVE..1.0).ln()
-    }
-
-    fn open_turn(&mut self, stream: usize, due_us: u64) {
-        let ids = self.book.open_turn(stream, due_us, &mut self.random);
-        if ids.len() == 1 {
-            return self.work.payments[stream].push_back(ids.start);
+        let idle = if self.work.next_block == 0 { POLLS } else { self.work.blocks.len() as u64 };
+        if block >= self.work.next_block {
+            self.work.next_block = block + 1 + idle;
+            self.work.blocks = (block + 1..self.work.next_block).collect();
         }
-        let mut ids: Vec<_> = ids.collect();
-        ids.shuffle(&mut self.random);
-        self.work.payments[stream].extend(ids);
+    }
+
+    fn queue_due(&mut self, now_us: u64) {
+        while let Some(ids) = self.traffic.next(&mut self.book, now_us) {
+            if ids.len() == 1 {
+                let queue = self.work.queue_of(&self.shared, &self.book.records[ids.start]);
+                queue.push_back(ids.start);
+                continue;
+            }
+            let mut ids: Vec<_> = ids.collect();
+            ids.shuffle(&mut self.random);
+            for id in ids {
+                self.work.queue_of(&self.shared, &self.book.records[id]).push_back(id);
+            }
+        }
     }
 
     /// Sends what is waiting, and takes answers until the next tick. Returns whether any payment is
@@ -123,9 +129,9 @@ impl Generator {
     fn tick(&mut self) -> Result<bool> {
         let start_us = self.shared.now_us();
         // First, or under overload payments would take its connection and receipts go unseen.
-        self.poll_block();
-        for stream in 0..self.work.payments.len() {
-            while self.send_payments(stream).is_some() {}
+        while self.poll_block().is_some() {}
+        for queue in 0..self.work.payments.len() {
+            while self.send_payments(queue).is_some() {}
         }
         while self.send_lookups().is_some() {}
 
@@ -145,14 +151,15 @@ impl Generator {
     }
 
     /// Sends one request, if there is something to send and a connection for it.
-    fn send_payments(&mut self, stream: usize) -> Option<()> {
+    fn send_payments(&mut self, queue: usize) -> Option<()> {
         let settings = &self.shared.settings;
-        let (queue, records) = (&mut self.work.payments[stream], &self.book.records);
+        let calls_max = if queue < settings.streams.len() { settings.batch_calls_max } else { 1 };
+        let (queue, records) = (&mut self.work.payments[queue], &self.book.records);
         while records[*queue.front()?].fate != Fate::Pending {
             queue.pop_front();
         }
         let connection = self.pool.next_free()?;
-        let batch = queue.drain(..queue.len().min(settings.batch_calls_max));
+        let batch = queue.drain(..queue.len().min(calls_max));
         let ids: Vec<_> = batch.filter(|&id| records[id].fate == Fate::Pending).collect();
         let method = match settings.confirm {
             Confirm::Sync => "eth_sendRawTransactionSync",
@@ -183,25 +190,29 @@ impl Generator {
         Some(())
     }
 
-    fn poll_block(&mut self) {
-        let wanted = self.shared.settings.confirm == Confirm::Poll && !self.work.polling;
-        if wanted && let Some(connection) = self.pool.next_free() {
-            put_calls(&mut self.body, "eth_getBlockByNumber", &[0], |body, _| {
-                write!(body, r#""{:#x}",false"#, self.work.next_block).expect("writing to memory");
-            });
-            self.pool.send(connection, &self.body, Request::Block);
-            self.work.polling = true;
-        }
+    fn poll_block(&mut self) -> Option<()> {
+        let block = *self.work.blocks.front()?;
+        let connection = self.pool.next_free()?;
+        self.work.blocks.pop_front();
+        put_calls(&mut self.body, "eth_getBlockByNumber", &[0], |body, _| {
+            write!(body, r#""{block:#x}",false"#).expect("writing to memory");
+        });
+        self.pool.send(connection, &self.body, Request::Block(block));
+        Some(())
     }
 }
 
 #[derive(Deserialize)]
 struct Block {
-    number: U64,
     transactions: Vec<B256>,
 }
 
 impl Work {
+    fn queue_of(&mut self, shared: &Shared, record: &Record) -> &mut VecDeque<usize> {
+        let alone = shared.settings.is_alone(record).then_some(shared.settings.streams.len());
+        &mut self.payments[alone.unwrap_or(record.stream.into())]
+    }
+
     fn look_up(&mut self, book: &mut Book, id: usize, times: u8) {
         for _ in 0..times {
             match self.lookups.len() < LOOKUPS_QUEUED_MAX {
@@ -223,7 +234,7 @@ impl Work {
                 for id in ids.into_iter().rev() {
                     let record = &mut book.records[id];
                     record.resubmitted |= sent && record.fate == Fate::Pending;
-                    self.payments[usize::from(record.stream)].push_front(id);
+                    self.queue_of(shared, record).push_front(id);
                 }
             }
             (Request::Payments(ids), Answer::Response(response)) => match shared.settings.confirm {
@@ -234,12 +245,16 @@ impl Work {
                     Ok(_) => book.decide(id, Fate::Lost, now_us),
                     Err(error) => book.fail(id, error, now_us),
                 }),
-                Confirm::Poll => each_result::<IgnoredAny>(&response, &ids, |id, result| {
-                    if let Err(error) = result {
-                        self.awaited.remove(&book.records[id].hash);
-                        book.fail(id, error, now_us);
-                    }
-                }),
+                Confirm::Poll => {
+                    each_result::<IgnoredAny>(&response, &ids, |id, result| match result {
+                        Ok(_) => book.records[id].acknowledged = true,
+                        Err(_) if book.records[id].resent => {}
+                        Err(error) => {
+                            self.awaited.remove(&book.records[id].hash);
+                            book.fail(id, error, now_us);
+                        }
+                    })
+                }
             },
             (Request::Lookups(_), Answer::Broken { .. }) => {
                 book.count_error("look-up not answered")
@@ -251,19 +266,19 @@ impl Work {
                     Err(error) => book.count_error(&format!("look-up failed, {}", error.message)),
                 })
             }
-            (Request::Block, Answer::Broken { .. }) => self.polling = false,
-            (Request::Block, Answer::Response(response)) => {
-                self.polling = false;
+            (Request::Block(number), Answer::Broken { .. }) => self.blocks.push_back(number),
+            (Request::Block(number), Answer::Response(response)) => {
+                let mut next = number;
                 each_result::<Block>(&response, &[0], |_, result| {
                     let Ok(Some(block)) = result else { return };
-                    self.next_block =
-                        self.next_block.max(block.number.to::<u64>().saturating_add(1));
+                    (next, self.next_block) = (self.next_block, self.next_block + 1);
                     for hash in &block.transactions {
                         if let Some(id) = self.awaited.remove(hash) {
                             self.receipted(shared, book, id, now_us);
                         }
                     }
-                })
+                });
+                self.blocks.push_back(next);
             }
         }
     }
@@ -320,8 +335,4 @@ fn put_hex(body: &mut Vec<u8>, bytes: &[u8]) {
     body.resize(start + 2 * bytes.len(), 0);
     hex::encode_to_slice(bytes, &mut body[start..]).expect("sized to fit");
     body.push(b'"');
-}
-
-fn earliest(times: &[f64]) -> Option<usize> {
-    (0..times.len()).min_by(|&a, &b| times[a].total_cmp(&times[b]))
 }

@@ -1,14 +1,15 @@
 //! Open-loop load: payments fall due at random (Poisson) times, whatever the ledger is doing, and
 //! each is timed from when it fell due.
 //!
-//! A sender takes its next turn only when every payment of its last is decided, and a payment is
-//! signed as it is sent. So a refusal leaves no nonce gap for later payments to fall into, and an
-//! overloaded ledger is offered only payments that it could apply. A sender whose payment has an
-//! unknown outcome is never used again.
+//! Some workloads' senders wait until their last turn is decided, and others never wait
+//! ([`Senders`]). A payment that is refused or lost is infinitely late, whatever is sent afterwards
+//! to close the gap that it leaves ([`AfterRefusal`]).
 
 mod book;
 mod generator;
 mod pool;
+mod senders;
+mod traffic;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,6 +23,7 @@ use self::generator::Generator;
 use crate::check::Wrong;
 use crate::client::{Client, Endpoint};
 use crate::wallets::Signer;
+use crate::workload::{Kind, Senders, Workload};
 use crate::world::World;
 
 pub const SECOND_US: u64 = 1_000_000;
@@ -35,20 +37,52 @@ pub enum Confirm {
     Poll,
 }
 
+/// What a sender that signs ahead does about the nonce of a refused payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum AfterRefusal {
+    /// Its next payment takes the nonce. If later nonces wait and none comes, it sends this one again.
+    Fill,
+    /// Nothing, so its later payments can never be applied.
+    Strand,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Pace {
+    /// This share of the rate, in the phases whose workload is `of`.
+    Main { of: Kind, share: f64 },
+    /// Payments a second, in every phase.
+    Beside { rate: f64 },
+}
+
 /// One kind of traffic. Streams never share a request, so one cannot delay another's replies.
 #[derive(Clone, Debug)]
 pub struct Stream {
     /// Which of the world's parts.
     pub part: usize,
-    /// Payments a second. `None` follows the phases.
-    pub rate: Option<f64>,
+    pub pace: Pace,
+    pub senders: Senders,
     /// Consecutive nonces that a sender sends at once, shuffled.
     pub turn: u16,
+}
+
+impl Stream {
+    pub fn is_main(&self) -> bool {
+        matches!(self.pace, Pace::Main { .. })
+    }
+
+    pub fn rate(&self, phase: &Phase) -> f64 {
+        match self.pace {
+            Pace::Main { of, share } if of == phase.workload => share * phase.rate,
+            Pace::Main { .. } => 0.0,
+            Pace::Beside { rate } => rate,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
 pub struct Phase {
     pub name: &'static str,
+    pub workload: Kind,
     pub rate: f64,
     pub seconds: u64,
 }
@@ -64,7 +98,10 @@ pub struct Settings {
     pub endpoints: Vec<Endpoint>,
     pub streams: Vec<Stream>,
     pub confirm: Confirm,
+    pub after_refusal: AfterRefusal,
     pub batch_calls_max: usize,
+    /// One payment in this many gets a request of its own, so that no other delays its answer.
+    pub alone_one_in: Option<usize>,
     pub connections_max: usize,
     /// `eth_getTransactionReceipt` calls for each payment: one as it is sent, the rest afterwards.
     pub lookups: u8,
@@ -73,8 +110,14 @@ pub struct Settings {
     pub threads: u32,
     pub shard: Shard,
     pub seed: u64,
-    /// Each wallet's nonce before the load.
-    pub first_nonces: Vec<u32>,
+    /// Each wallet's nonce before the load, or `None` if it must not send.
+    pub first_nonces: Vec<Option<u32>>,
+}
+
+impl Settings {
+    pub fn is_alone(&self, record: &Record) -> bool {
+        self.alone_one_in.is_some_and(|count| (record.ordinal as usize).is_multiple_of(count))
+    }
 }
 
 /// What all of a load's threads read.
@@ -86,6 +129,10 @@ struct Shared {
 }
 
 impl Shared {
+    fn workload(&self, stream: usize) -> &dyn Workload {
+        &*self.world.parts[self.settings.streams[stream].part].workload
+    }
+
     fn now_us(&self) -> u64 {
         self.epoch.elapsed().as_micros() as u64
     }
@@ -117,8 +164,9 @@ impl Load {
         }
         // Growing a list of a million records would stall its generator for 100 ms or more, and
         // that would count as the ledger's latency.
-        let payments: f64 = phases.iter().map(|phase| phase.rate * phase.seconds as f64).sum();
-        let room = (1.1 * payments) as usize / self.generators.len();
+        let rate = |phase| self.settings().streams.iter().map(|it| it.rate(phase)).sum::<f64>();
+        let payments: f64 = phases.iter().map(|phase| rate(phase) * phase.seconds as f64).sum();
+        let room = (1.5 * payments) as usize / self.generators.len();
         self.generators.iter_mut().for_each(|generator| generator.book.records.reserve(room));
         let start_us = self.shared.now_us();
         std::thread::scope(|scope| {
@@ -153,6 +201,11 @@ impl Load {
 
     pub fn records_mut(&mut self) -> impl Iterator<Item = &mut Record> {
         self.generators.iter_mut().flat_map(|generator| &mut generator.book.records)
+    }
+
+    /// The wallets that have a payment of unknown outcome, or a gap in their nonces.
+    pub fn retired(&self) -> Vec<u32> {
+        self.generators.iter().flat_map(|generator| generator.book.roster.retired()).collect()
     }
 
     /// The answers that were wrong on their face.

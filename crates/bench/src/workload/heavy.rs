@@ -1,10 +1,10 @@
 //! `heavy`: contracts/Cards.sol. Eight tables of equal size, in two chains of four.
 
-use alloy_primitives::{Address, B256, b256};
+use alloy_primitives::Address;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
-use super::solidity::{Abi, bytecode, entry, fields, word};
+use super::solidity::{Abi, IMPLEMENTATION, bytecode, fields, word};
 use super::{Payment, Scale, Table, Workload, uneven};
 use crate::model::Effects;
 use crate::wallets::Call;
@@ -14,9 +14,6 @@ const ISSUER_CHAIN: [usize; 3] = [1, 2, 3];
 const BUDGETS: usize = 4;
 const ACQUIRER_CHAIN: [usize; 3] = [5, 6, 7];
 const TILLS: usize = 8;
-/// Where EIP-1967 keeps a proxy's implementation.
-const IMPLEMENTATION: B256 =
-    b256!("360894a13ba1a3210667c828492db98dca3e2076cc3735a920a3ca505d382bbc");
 
 pub(super) struct Heavy {
     proxy: Address,
@@ -60,9 +57,7 @@ impl Workload for Heavy {
 
     fn tables(&self) -> Vec<Table> {
         let [processor, issuers, acquirers] = self.behind_proxy();
-        let (scale, each, rows) = (self.scale.clone(), self.cards_each, self.rows());
-        let card =
-            move |row| entry(entry(word(0), scale.address((row / each) as u32)), word(row % each));
+        let rows = self.rows();
         let links = |purpose| {
             let noise = self.scale.noise(purpose);
             move |row| noise.record(row, rows)
@@ -74,7 +69,7 @@ impl Workload for Heavy {
         let pointer = |slot, to: Address| Table::single(self.proxy, slot, fields(to.into_word()));
         vec![
             Table::balances(self.proxy, &self.scale),
-            Table::new(issuers, rows, card, links(1)),
+            Table::by_wallet_and_number(issuers, 0, &self.scale, self.cards_each, links(1)),
             Table::by_id(issuers, 1, rows, links(2)),
             Table::by_id(issuers, 2, rows, links(3)),
             Table::by_id(self.proxy, 1, rows, money(4)),

@@ -6,6 +6,10 @@
 //!
 //! Results are compared across versions, so a workload is never changed: add another instead.
 
+mod auction;
+mod banks;
+mod bulk;
+mod checkout;
 mod contended;
 mod escrow;
 mod heavy;
@@ -17,7 +21,7 @@ mod transfer;
 
 use std::sync::Arc;
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, U256};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::Serialize;
@@ -28,7 +32,7 @@ use crate::wallets::{Call, Wallets};
 /// A storage word as four 64-bit fields, in the order that Solidity packs a struct's.
 pub type Word = [u64; 4];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Kind {
     /// Wallets with balances, limits and per-payee records.
@@ -51,6 +55,30 @@ pub enum Kind {
     Deep,
     /// Eight cold reads from senders who own nothing. All must be refused.
     Unfunded,
+    /// A card payment as real schemes write it: a proxy, a token, a directory, limits and totals.
+    Checkout,
+    /// 18 senders pay in runs of up to 1,000 nonces. One transaction in 50 pays a long list.
+    Bulk,
+    /// Customers create holds, and 36 banks close them 10 to 400 ms later.
+    Banks,
+    /// Four hot counters each pick the next cold lot, and a tenth of the bids revert.
+    Auction,
+    /// checkout, bulk, banks, auction and transfer, in equal parts.
+    Mix,
+}
+
+/// Who sends a workload's payments, and when.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Senders {
+    /// Any wallet, once its last turn is decided. All the others sign ahead, and never wait.
+    Waiting,
+    /// Any wallet.
+    Crowd,
+    /// `count` wallets, in runs of payments `gap_us` apart. A run's length is even on a log scale.
+    Runs { count: u32, shortest: u16, longest: u16, gap_us: u64 },
+    /// Any wallet sends half. Each of those names one of `count` wallets as its second target, which
+    /// sends [`Workload::answer`] a little later.
+    Answered { count: u32, soonest_us: u64, latest_us: u64 },
 }
 
 /// One transaction, small enough to keep for every one of a run.
@@ -62,9 +90,11 @@ pub struct Payment {
     /// Rows that it names; the workload gives them meaning.
     pub targets: [u32; 2],
     pub amount: u16,
+    /// The number of a record that it creates or acts on, or the seed of a list.
+    pub reference: u64,
 }
 
-/// Storage slots of one contract, numbered from zero.
+/// Storage slots of one contract, numbered from zero. Payments may create rows past the last.
 pub struct Table {
     pub contract: Address,
     pub rows: u64,
@@ -112,6 +142,28 @@ impl Table {
         Self::new(contract, scale.wallet_count(), slot, initial)
     }
 
+    /// A mapping at `position` from each wallet's address, and then from numbers below `each`.
+    fn by_wallet_and_number(
+        contract: Address,
+        position: u64,
+        scale: &Scale,
+        each: u64,
+        initial: impl Fn(u64) -> Word + Send + Sync + 'static,
+    ) -> Self {
+        let (wallets, position) = (scale.clone(), solidity::word(position));
+        let slot = move |row| {
+            let wallet = solidity::entry(position, wallets.address((row / each) as u32));
+            solidity::entry(wallet, solidity::word(row % each))
+        };
+        Self::new(contract, each * scale.wallet_count(), slot, initial)
+    }
+
+    /// A mapping at `position` from addresses that have no keys, to their money.
+    fn by_address(contract: Address, position: u64, rows: u64, owners: Noise) -> Self {
+        let slot = move |row| solidity::entry(solidity::word(position), owners.address(row));
+        Self::new(contract, rows, slot, move |row| [owners.money(row), 0, 0, 0])
+    }
+
     /// The mapping of contracts/Balances.sol.
     fn balances(contract: Address, scale: &Scale) -> Self {
         let noise = scale.noise(0);
@@ -134,11 +186,25 @@ pub trait Workload: Send + Sync {
         true
     }
 
+    fn senders(&self) -> Senders {
+        Senders::Waiting
+    }
+
+    fn may_revert(&self) -> bool {
+        false
+    }
+
     /// Completes a payment whose sender and amount are chosen. It is number `step` of its turn.
     fn draw(&self, payment: Payment, step: u16, random: &mut SmallRng) -> Payment;
 
+    /// For [`Senders::Answered`].
+    fn answer(&self, _first: &Payment, _random: &mut SmallRng) -> Payment {
+        unreachable!("only a workload whose senders are answered is asked")
+    }
+
     fn call(&self, payment: &Payment) -> Call;
 
+    /// A payment that reverts must say so before it changes anything.
     fn apply(&self, payment: &Payment, effects: &mut Effects);
 }
 
@@ -165,12 +231,34 @@ impl Scale {
         (self.slots.saturating_sub(self.wallet_count()) / tables).max(1)
     }
 
+    /// Rows for each wallet, in a table that takes about one part in `parts` of the slots.
+    fn each_wallet(&self, parts: u64) -> u64 {
+        (self.slots / parts / self.wallet_count()).max(1)
+    }
+
+    /// Rows for each of `tables` tables that share what is left after `each_wallet` slots a wallet.
+    fn rows_left(&self, each_wallet: u64, tables: u64) -> u64 {
+        const ROWS_MIN: u64 = 1_000;
+        (self.slots.saturating_sub(each_wallet * self.wallet_count()) / tables).max(ROWS_MIN)
+    }
+
     fn noise(&self, purpose: u64) -> Noise {
         Noise(Noise(self.seed).at(purpose))
     }
 }
 
 impl Kind {
+    /// The workloads that it sends, in equal parts.
+    pub fn parts(self) -> Vec<Self> {
+        match self {
+            Self::Mix => {
+                vec![Self::Checkout, Self::Bulk, Self::Banks, Self::Auction, Self::Transfer]
+            }
+            _ => vec![self],
+        }
+    }
+
+    /// For one of [`Self::parts`].
     pub fn build(self, scale: Scale) -> Box<dyn Workload> {
         // Distinct addresses let any two workloads share a chain.
         let mut address = Address::repeat_byte(0xfa);
@@ -186,6 +274,11 @@ impl Kind {
             Self::Wide | Self::Deep | Self::Unfunded => {
                 Box::new(survey::Survey::new(address, scale, self))
             }
+            Self::Checkout => Box::new(checkout::Checkout::new(address, scale)),
+            Self::Bulk => Box::new(bulk::Bulk::new(address, scale)),
+            Self::Banks => Box::new(banks::Banks::new(address, scale)),
+            Self::Auction => Box::new(auction::Auction::new(address, scale)),
+            Self::Mix => unreachable!("it has only its parts' contracts"),
         }
     }
 }
@@ -204,6 +297,12 @@ pub fn uneven(count: u64, random: &mut SmallRng) -> u64 {
     random.random_range(0..among.max(1))
 }
 
+/// A number below `count`: a tenth of draws are among the lowest thousandth, and the rest among all.
+fn mostly_even(count: u64, random: &mut SmallRng) -> u64 {
+    let among = if random.random_ratio(1, 10) { count.div_ceil(1_000) } else { count };
+    random.random_range(0..among)
+}
+
 /// Arbitrary but repeatable numbers, by row.
 #[derive(Clone, Copy)]
 struct Noise(u64);
@@ -215,6 +314,16 @@ impl Noise {
         x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
         x ^ (x >> 31)
+    }
+
+    fn one_in(self, count: u64, row: u64) -> bool {
+        self.at(row).is_multiple_of(count)
+    }
+
+    /// An address that nobody has the key of.
+    fn address(self, row: u64) -> B256 {
+        let [low, middle, high] = [0, 1, 2].map(|part| self.at(3 * row + part));
+        U256::from_limbs([low, middle, high >> 32, 0]).into()
     }
 
     /// More than any run spends.
@@ -247,7 +356,7 @@ mod tests {
     fn no_two_rows_share_a_slot() {
         let scale = Scale { seed: 3, wallets: Arc::new(Wallets::new(3, 200)), slots: 20_000 };
         let mut seen = HashSet::new();
-        for kind in Kind::value_variants() {
+        for kind in Kind::value_variants().iter().filter(|&&kind| kind != Kind::Mix) {
             for table in kind.build(scale.clone()).tables() {
                 for row in 0..table.rows {
                     assert!(seen.insert((table.contract, (table.slot)(row))), "{kind:?}, {row}");

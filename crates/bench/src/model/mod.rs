@@ -1,7 +1,10 @@
 //! The independent model: what the state and the logs must be after payments in a given order.
 //!
-//! It holds only what has been written. It takes two things from the ledger on trust: the order,
-//! which is the ledger's to choose, and each payment's fee, which must then match the balances.
+//! It holds only what has been written. It takes three things from the ledger on trust: the order
+//! and the blocks' times, which are the ledger's to choose, and each payment's fee, which must then
+//! match the balances.
+
+mod saved;
 
 use std::hash::{BuildHasher, Hasher};
 
@@ -9,6 +12,7 @@ use alloy_primitives::{Address, B256, U256};
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
 
+pub use self::saved::Saved;
 use crate::workload::{Payment, Table, Word};
 use crate::world::{WALLET_BALANCE, World};
 
@@ -37,8 +41,8 @@ impl<'a> Model<'a> {
         Self { world, accounts, written: written.collect() }
     }
 
-    /// Applies a successful payment of the world's workload number `part`, and returns its logs.
-    pub fn apply(&mut self, part: usize, payment: &Payment, fee: u64) -> LogDigest {
+    /// Applies a payment of the world's workload number `part`, in a block with that time.
+    pub fn apply(&mut self, part: usize, payment: &Payment, fee: u64, time: u64) -> Outcome {
         let sender = &mut self.accounts[payment.sender as usize];
         sender.nonce += 1;
         sender.balance -= u128::from(fee);
@@ -46,10 +50,11 @@ impl<'a> Model<'a> {
             tables: &self.world.parts[part].tables,
             written: &mut self.written[part],
             accounts: &mut self.accounts,
-            logs: LogDigest::default(),
+            time,
+            outcome: Outcome::default(),
         };
         self.world.parts[part].workload.apply(payment, &mut effects);
-        effects.logs
+        effects.outcome
     }
 
     /// Each table, with the rows written in it.
@@ -63,10 +68,26 @@ pub struct Effects<'a> {
     tables: &'a [Table],
     written: &'a mut [HashMap<u64, Word>],
     accounts: &'a mut [Account],
-    logs: LogDigest,
+    time: u64,
+    outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    pub reverted: bool,
+    pub logs: LogDigest,
 }
 
 impl Effects<'_> {
+    /// The block's, in Unix seconds.
+    pub(crate) fn time(&self) -> u64 {
+        self.time
+    }
+
+    pub(crate) fn revert(&mut self) {
+        self.outcome.reverted = true;
+    }
+
     pub(crate) fn get(&self, table: usize, row: u64) -> Word {
         self.written[table].get(&row).copied().unwrap_or_else(|| (self.tables[table].initial)(row))
     }
@@ -94,7 +115,7 @@ impl Effects<'_> {
 
     pub(crate) fn log(&mut self, contract: Address, topics: &[B256], data: &[u64]) {
         let data: Vec<_> = data.iter().map(|&word| U256::from(word).to_be_bytes::<32>()).collect();
-        self.logs.add(contract, topics, data.as_flattened());
+        self.outcome.logs.add(contract, topics, data.as_flattened());
     }
 }
 

@@ -1,0 +1,136 @@
+//! What a load must know before it starts: from the options, and from the ledger.
+
+use std::time::Duration;
+
+use alloy_primitives::{U64, U256};
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+
+use crate::args::Options;
+use crate::check::ask;
+use crate::client::{Client, Endpoint, RpcError};
+use crate::load::{Confirm, Pace, Settings, Shard, Stream};
+use crate::model::Saved;
+use crate::wallets::CHAIN_ID;
+use crate::workload::{Kind, Senders};
+use crate::world::World;
+
+const RATE_PER_THREAD: u32 = 40_000;
+const NO_SUCH_METHOD: i64 = -32601;
+
+/// Makes sure that the ledger holds `world`. With `--model`, also returns where the model stands.
+pub(crate) fn settings(
+    options: &Options,
+    world: &World,
+    endpoints: Vec<Endpoint>,
+) -> Result<(Settings, Option<Saved>)> {
+    let mut client = Client::new(&endpoints[0]);
+    ensure!(
+        holds(&mut client, world)?,
+        "{} does not hold this state: start it from --write-genesis, with the same state flags",
+        endpoints[0]
+    );
+    let confirm = options.confirm.unwrap_or_else(|| {
+        let error = client.call::<Value>("eth_sendRawTransactionSync", json!(["0x"])).err();
+        match error.as_ref().and_then(|error| error.downcast_ref::<RpcError>()) {
+            Some(RpcError { code: NO_SUCH_METHOD, .. }) => Confirm::Poll,
+            _ => Confirm::Sync,
+        }
+    });
+
+    let saved = options.model.as_ref().map(|dir| Saved::open(dir, world, &mut client));
+    let mut saved = saved.transpose()?.flatten();
+    let first_nonces = match &saved {
+        Some(saved) => saved.nonces(),
+        None => nonces(&endpoints[0], world, options.shard)?,
+    };
+    if let Some(dir) = options.model.as_ref().filter(|_| saved.is_none()) {
+        ensure!(
+            first_nonces.iter().all(|&nonce| nonce == Some(0)),
+            "this chain has been used, and {} does not hold its model: start a new chain, or \
+             leave out --model to check nonces only",
+            dir.display()
+        );
+        saved = Some(Saved::empty(dir, world));
+    }
+
+    // A call in a request of its own costs about three times as much to send.
+    let weight = if options.batch == 1 { 3 * (1 + u32::from(options.lookups)) } else { 1 };
+    let threads = 1 + options.rate_max().saturating_mul(weight) / RATE_PER_THREAD;
+    let threads = options.threads.unwrap_or(threads.min(64));
+    ensure!(
+        threads * options.shard.count <= world.wallets.count(),
+        "too few wallets for so many generators"
+    );
+    let settings = Settings {
+        endpoints,
+        streams: streams(options, world),
+        confirm,
+        after_refusal: options.after_refusal,
+        batch_calls_max: options.batch.into(),
+        alone_one_in: options.alone.map(|count| count as usize),
+        connections_max: options.connections,
+        lookups: options.lookups,
+        timeout: Duration::from_secs(options.timeout),
+        threads,
+        shard: options.shard,
+        seed: options.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+        first_nonces,
+    };
+    Ok((settings, saved))
+}
+
+fn holds(client: &mut Client, world: &World) -> Result<bool> {
+    let mut holds = client.call::<U64>("eth_chainId", json!([]))? == U64::from(CHAIN_ID);
+    for (contract, _) in world.contracts() {
+        holds &= client.call::<String>("eth_getCode", json!([contract, "latest"]))? != "0x";
+    }
+    let last_wallet = json!([world.wallets.address(world.wallets.count() - 1), "latest"]);
+    holds &= !client.call::<U256>("eth_getBalance", last_wallet)?.is_zero();
+    // A smaller state lacks the last row of each workload's largest table.
+    for part in world.parts.iter().filter(|part| part.kind != Kind::Contended) {
+        let table = part.tables.iter().max_by_key(|table| table.rows).expect("it has tables");
+        if table.rows > 0 && (table.initial)(table.rows - 1) != [0; 4] {
+            let last_row = json!([table.contract, (table.slot)(table.rows - 1), "latest"]);
+            holds &= !client.call::<U256>("eth_getStorageAt", last_row)?.is_zero();
+        }
+    }
+    Ok(holds)
+}
+
+/// Every wallet's. Those of other shards are left at zero.
+fn nonces(node: &Endpoint, world: &World, shard: Shard) -> Result<Vec<Option<u32>>> {
+    let mut nonces = vec![Some(0); world.wallets.count() as usize];
+    if Client::new(node).head()? > 0 {
+        let own = || (shard.index..world.wallets.count()).step_by(shard.count as usize);
+        let call =
+            |wallet| ("eth_getTransactionCount", json!([world.wallets.address(wallet), "latest"]));
+        for (wallet, nonce) in own().zip(ask::<U64>(node, &own().map(call).collect::<Vec<_>>())?) {
+            nonces[wallet as usize] = Some(nonce.context("a nonce is null")?.saturating_to());
+        }
+    }
+    Ok(nonces)
+}
+
+fn streams(options: &Options, world: &World) -> Vec<Stream> {
+    let stream = |of: Kind, kind: Kind, pace, turn: Option<u16>| {
+        let part = world.parts.iter().position(|part| part.kind == kind).expect("in the recipe");
+        let workload = &world.parts[part].workload;
+        let senders = match workload.senders() {
+            Senders::Waiting if of == Kind::Mix => Senders::Crowd,
+            senders => senders,
+        };
+        Stream { part, pace, senders, turn: turn.unwrap_or(1).next_multiple_of(workload.turn()) }
+    };
+    let mut streams = Vec::new();
+    for of in options.main_workloads() {
+        let pace = Pace::Main { of, share: 1.0 / of.parts().len() as f64 };
+        streams.extend(of.parts().into_iter().map(|kind| stream(of, kind, pace, None)));
+    }
+    if let Some(beside) = options.beside {
+        let (of, parts) = (beside.workload, beside.workload.parts());
+        let pace = Pace::Beside { rate: f64::from(beside.rate) / parts.len() as f64 };
+        streams.extend(parts.into_iter().map(|kind| stream(of, kind, pace, beside.turn)));
+    }
+    streams
+}
