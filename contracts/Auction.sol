@@ -17,6 +17,7 @@ contract Auction is Balances {
     mapping(address => mapping(uint64 => Link)) public paddles;
     mapping(uint64 => uint64) public creditLines;
     mapping(uint64 => Broker) public brokers;
+    mapping(uint64 => uint64) public purchases;
 
     event Sold(uint64 indexed hall, address indexed buyer, address indexed seller, uint64 lot, uint64 price, uint256 proceeds);
 
@@ -29,6 +30,7 @@ contract Auction is Balances {
         uint64 line = follow(paddles[msg.sender][paddle], price);
         if (creditLines[line] < price) revert NoCredit();
         creditLines[line] -= price;
+        purchases[line] += 1;
         Broker memory broker = brokers[brokerNumber];
         if (broker.account == address(0)) revert NoSuchBroker();
         uint64 commission = price * broker.commissionBps / 10_000;

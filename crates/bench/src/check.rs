@@ -55,6 +55,7 @@ pub struct Checked {
     pub against_model: bool,
     pub block: u64,
     pub receipts: usize,
+    pub reverted: usize,
     /// Nonces, balances and slots that the load wrote, and how many values each node was asked for.
     pub values_written: usize,
     pub values_read: usize,
@@ -139,7 +140,17 @@ pub fn check(
         saved.save(&model, &load.retired(), block, client.header(block)?.hash)?;
     }
     let (receipts, values_read, nodes_read) = (applied.len(), expected.len(), nodes.len());
-    Ok(Checked { against_model, block, receipts, values_written, values_read, nodes_read, wrong })
+    let reverted = applied.iter().filter(|(inclusion, _)| inclusion.outcome.reverted).count();
+    Ok(Checked {
+        against_model,
+        block,
+        receipts,
+        reverted,
+        values_written,
+        values_read,
+        nodes_read,
+        wrong,
+    })
 }
 
 impl Inclusion {

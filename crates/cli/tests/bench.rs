@@ -50,6 +50,35 @@ fn the_other_workloads_agree_with_their_models() {
 }
 
 #[test]
+fn the_realistic_workloads_agree_with_their_models_under_either_call() {
+    let steps = "--then bulk:1000,banks:500,auction:500,mix:1000 --lookups 1 --replay";
+    for confirm in ["sync", "poll"] {
+        let report = report(&format!("--workload checkout --rate 500 {steps} --confirm {confirm}"));
+        assert_checked(&report);
+        assert!(report["checked"]["reverted"].as_u64() > Some(0), "{report}");
+    }
+}
+
+#[test]
+fn a_saved_model_checks_a_series_of_runs_and_notices_one_that_it_missed() {
+    let files = tempfile::tempdir().unwrap();
+    let [genesis, state, model] = ["genesis", "state", "model"].map(|name| files.path().join(name));
+    for (name, path) in [("genesis", &genesis), ("state", &state)] {
+        fs::write(path, succeeds(&mut bench(&format!("--holding mix --print {name}")))).unwrap();
+    }
+    let [genesis, state, model] = [&genesis, &state, &model].map(|path| path.to_str().unwrap());
+    let devnet = Devnet::start(5, &["--genesis", genesis, "--state", state]);
+    let unsaved = format!("--endpoints {}", devnet.url(devnet.follower()));
+    let saved = format!("{unsaved} --model {model}");
+    for workload in ["checkout", "auction", "mix", "checkout"] {
+        let output = succeeds(&mut bench(&format!("{saved} --workload {workload}")));
+        assert_checked(&serde_json::from_str(output.lines().last().unwrap()).unwrap());
+    }
+    assert!(succeeds(&mut bench(&unsaved)).contains("nonces only"));
+    assert!(fails(&mut bench(&saved)).contains("has not seen"));
+}
+
+#[test]
 fn one_wrong_slot_fails_the_run() {
     let files = tempfile::tempdir().unwrap();
     let [genesis, state] = ["genesis.json", "state.jsonl"].map(|name| files.path().join(name));

@@ -21,6 +21,7 @@ const PADDLES: usize = 4;
 const CREDIT_LINES: usize = 5;
 const BROKERS: usize = 6;
 const COMMISSIONS: usize = 7;
+const PURCHASES: usize = 8;
 
 /// A bid's hall is one of these, so the first gets four times the last one's.
 const HALL_DRAWS: [u8; 10] = [0, 0, 0, 0, 1, 1, 1, 2, 2, 3];
@@ -41,11 +42,11 @@ pub(super) struct Auction {
 
 impl Auction {
     pub fn new(address: Address, scale: Scale) -> Self {
-        let paddles_each = scale.each_wallet(6);
+        let paddles_each = scale.each_wallet(8);
         Self {
             address,
             paddles_each,
-            rows: scale.rows_left(1 + 2 * paddles_each, 4).next_multiple_of(HALL_COUNT),
+            rows: scale.rows_left(1 + 3 * paddles_each, 4).next_multiple_of(HALL_COUNT),
             sellers: scale.noise(20),
             scale,
             bid: Abi::of("bid(uint64,uint64,uint64,uint64)"),
@@ -81,6 +82,7 @@ impl Workload for Auction {
             Table::by_id(address, 5, paddles, move |row| [c.money(row), 0, 0, 0]),
             Table::by_id(address, 6, rows, broker),
             Table::by_address(address, 3, rows, brokers),
+            Table::by_id(address, 7, paddles, move |row| [1 + (d.at(row) >> 54), 0, 0, 0]),
         ]
     }
 
@@ -116,6 +118,7 @@ impl Workload for Auction {
         effects.debit(BALANCES, sender, price);
         let line = effects.get(PADDLES, sender * self.paddles_each + paddle)[0] - 1;
         effects.debit(CREDIT_LINES, line, price);
+        effects.credit(PURCHASES, line, 1);
         let commission = price * (effects.get(BROKERS, broker)[2] >> 32) / 10_000;
         effects.credit(COMMISSIONS, broker, commission);
         *effects.edit(HALLS, hall) = [sold + 1, lots, turnover + price, 0];

@@ -32,6 +32,8 @@ const RELEASE: u8 = 2;
 const OPEN: u64 = 1;
 const CAPTURED: u64 = 2;
 const RELEASED: u64 = 3;
+/// Accounts share these. The first declines most payments.
+const POLICY_COUNT: u64 = 100;
 const HOLD_SECONDS: u64 = 7 * 86_400;
 
 pub(super) struct Banks {
@@ -61,7 +63,7 @@ impl Banks {
         Self {
             address,
             cards_each,
-            merchants: scale.rows_left(1 + 4 * cards_each, 4),
+            merchants: scale.rows_left(1 + 3 * cards_each, 4),
             scale,
             functions: functions.map(Abi::of),
             events: events.map(Abi::of),
@@ -131,7 +133,7 @@ impl Workload for Banks {
         let cards = self.cards_each * scale.wallet_count();
         let [a, b, c, d, e, f, g, h] = [1, 2, 3, 4, 5, 6, 7, 8].map(|it| scale.noise(it));
         let card = move |row| a.record(row, cards);
-        let policy = move |row| [if c.one_in(100, row) { 1_000 } else { LIMIT }, 0, 0, 0];
+        let policy = move |row| [if row == 0 { 1_000 } else { LIMIT + (c.at(row) >> 48) }, 0, 0, 0];
         let merchant = move |row| {
             [e.link(row, merchants) + 1, f.link(row, merchants) + 1, e.at(row), f.at(row)]
         };
@@ -142,9 +144,9 @@ impl Workload for Banks {
             Table::by_wallet(address, 0, scale, move |row| [0, 0, 1 + (h.at(row) >> 34), 0]),
             Table::by_wallet_and_number(address, 1, scale, self.cards_each, card),
             Table::by_id(address, 2, cards, move |row| {
-                [b.money(row), 0, b.link(row, cards) + 1, 0]
+                [b.money(row), 0, (b.at(row) >> 8) % POLICY_COUNT + 1, 0]
             }),
-            Table::by_id(address, 3, cards, policy),
+            Table::by_id(address, 3, POLICY_COUNT, policy),
             Table::by_id(address, 4, merchants, move |row| d.record(row, merchants)),
             Table::new(address, 0, hold(0), |_| [0; 4]),
             Table::new(address, 0, hold(1), |_| [0; 4]),
