@@ -24,7 +24,7 @@ use crate::world::World;
 const EXAMPLES_MAX: usize = 10;
 const BATCH_CALLS: usize = 250;
 const CONNECTIONS: usize = 8;
-/// A chain that has made no block for this long has applied all the lost payments that it will.
+/// A chain that has applied nothing for this long has applied all the lost payments that it will.
 const STILLNESS: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Rows of each table that are checked whether or not they were written.
@@ -189,7 +189,8 @@ fn wait_until_still(client: &mut Client) -> Result<()> {
     let (deadline, mut head) = (Instant::now() + PATIENCE, client.head()?);
     loop {
         std::thread::sleep(STILLNESS);
-        if std::mem::replace(&mut head, client.head()?) == head || Instant::now() > deadline {
+        let before = std::mem::replace(&mut head, client.head()?);
+        if client.first_used(before + 1..=head)?.is_none() || Instant::now() > deadline {
             return Ok(());
         }
     }

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::fmt;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -218,6 +219,18 @@ impl Client {
 
     pub fn head(&mut self) -> Result<u64> {
         Ok(self.call::<U64>("eth_blockNumber", json!([]))?.to())
+    }
+
+    /// The first of these blocks that holds a transaction.
+    pub fn first_used(&mut self, blocks: RangeInclusive<u64>) -> Result<Option<u64>> {
+        for block in blocks {
+            let count: U64 =
+                self.call("eth_getBlockTransactionCountByNumber", json!([U64::from(block)]))?;
+            if !count.is_zero() {
+                return Ok(Some(block));
+            }
+        }
+        Ok(None)
     }
 
     pub fn header(&mut self, block: u64) -> Result<Header> {

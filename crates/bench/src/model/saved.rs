@@ -9,11 +9,10 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
-use alloy_primitives::{B256, U64};
-use anyhow::{Context, Result, ensure};
+use alloy_primitives::B256;
+use anyhow::{Context, Result, bail};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 
 use super::{Account, Model};
 use crate::client::Client;
@@ -59,11 +58,8 @@ impl Saved {
         {
             return Ok(None);
         }
-        for block in chain.block + 1..=head {
-            let count: U64 =
-                client.call("eth_getBlockTransactionCountByNumber", json!([U64::from(block)]))?;
-            ensure!(
-                count.is_zero(),
+        if let Some(block) = client.first_used(chain.block + 1..=head)? {
+            bail!(
                 "block {block} has transactions that the model in {} has not seen: start a new \
                  chain, or leave out --model to check nonces only",
                 dir.display()
