@@ -18,6 +18,7 @@ use forewarn_types::{Members, NodeId};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::events::{Event, Mailbox};
+use crate::ordered::Ordered;
 use crate::tail::Tail;
 use crate::writer::WriteQueue;
 
@@ -44,6 +45,7 @@ pub struct Wakers {
 
 pub struct State {
     pub core: Core,
+    pub ordered: Ordered,
     pub tail: Tail,
     pub writes: WriteQueue,
     /// Reads that the tail could not answer: at most one for each follower.
@@ -54,6 +56,12 @@ pub struct State {
     /// When the timer thread will next wake by itself.
     alarm_ms: u64,
     pub stopped: bool,
+}
+
+impl State {
+    fn deadline_ms(&self) -> u64 {
+        self.core.deadline_ms().min(self.ordered.deadline_ms())
+    }
 }
 
 struct Load {
@@ -67,6 +75,7 @@ impl Driver {
     pub fn new(core: Core, peers: Peers, log: LogReader) -> Self {
         let state = State {
             core,
+            ordered: Ordered::new(peers.id()),
             tail: Tail::default(),
             writes: WriteQueue::default(),
             loads: VecDeque::new(),
@@ -90,12 +99,16 @@ impl Driver {
         self.started.elapsed().as_millis() as u64
     }
 
+    pub fn now_us(&self) -> u64 {
+        self.started.elapsed().as_micros() as u64
+    }
+
     /// Gives the core one input, and acts on what follows from it.
     pub fn step<T>(&self, state: &mut State, input: impl FnOnce(&mut State, u64) -> T) -> T {
         let result = input(state, self.now_ms());
         // A block goes to each follower in an equal message, which is encoded once.
         let mut last_sent: Option<(Message, Bytes)> = None;
-        while let Some(output) = state.core.output() {
+        while let Some(output) = self.next_output(state) {
             match output {
                 _ if state.stopped => {}
                 Output::Send { to, message } => {
@@ -104,10 +117,10 @@ impl Driver {
                         let bytes = message.to_bytes();
                         (message, bytes)
                     });
-                    if !message.is_ordered() {
+                    if message.is_ordered() {
+                        state.ordered.gather(self.now_us(), to, bytes);
+                    } else {
                         self.peers.send(to, Channel::Control, bytes.clone());
-                    } else if !self.peers.send(to, Channel::Entries, bytes.clone()) {
-                        state.core.link_reset(self.now_ms(), to);
                     }
                 }
                 Output::Write { ticket, write } => {
@@ -133,7 +146,7 @@ impl Driver {
                 Output::Event(event) => self.announce(state, event),
             }
         }
-        if state.core.deadline_ms() < state.alarm_ms {
+        if state.deadline_ms() < state.alarm_ms {
             self.wake.timer.notify_one();
         }
         result
@@ -141,22 +154,27 @@ impl Driver {
 
     pub fn on_incoming(&self, channel: Channel, from: NodeId, incoming: Incoming) {
         match incoming {
-            Incoming::Message(bytes) => match Message::from_bytes(&bytes) {
-                Ok(message) => self.step(&mut self.state.lock(), |state, now_ms| {
-                    // Each new leader sends a window of entries, which a stalled disk would
-                    // pile up. Dropped ones are sent again.
-                    if !(message.is_ordered() && state.writes.is_full()) {
-                        state.core.receive(now_ms, from, message);
-                    }
-                }),
-                Err(error) => tracing::error!(from, "dropped a consensus message: {error}"),
-            },
+            Incoming::Message(bytes) if channel == Channel::Entries => self.on_frame(from, &bytes),
+            Incoming::Message(bytes) => {
+                self.step(&mut self.state.lock(), |state, _| self.receive(state, from, &bytes));
+            }
             // The core takes a reset as a sign of death, so it is not told of a link's return.
             Incoming::LinkReset if self.peers.is_connected(from, channel) => {}
             Incoming::LinkReset => self.step(&mut self.state.lock(), |state, now_ms| {
+                state.ordered.relay.link_reset(from);
                 state.core.link_reset(now_ms, from);
                 self.wake.role.notify_all();
             }),
+        }
+    }
+
+    pub fn receive(&self, state: &mut State, from: NodeId, bytes: &Bytes) {
+        match Message::from_bytes(bytes) {
+            // Each new leader sends a window of entries, which a stalled disk would pile up.
+            // Dropped ones are sent again.
+            Ok(message) if message.is_ordered() && state.writes.is_full() => {}
+            Ok(message) => state.core.receive(self.now_ms(), from, message),
+            Err(error) => tracing::error!(from, "dropped a consensus message: {error}"),
         }
     }
 
@@ -169,13 +187,14 @@ impl Driver {
         let mut state = self.state.lock();
         let mut reported_absent = Vec::new();
         while !state.stopped {
+            state.ordered.relay.tick(self.now_us());
             self.step(&mut state, |state, now_ms| state.core.tick(now_ms));
             let absent = state.core.status().absent;
             if absent != reported_absent && !absent.is_empty() {
                 tracing::warn!("there is no leader, and the members {absent:?} do not answer");
             }
             reported_absent = absent;
-            state.alarm_ms = state.core.deadline_ms().max(self.now_ms() + 1);
+            state.alarm_ms = state.deadline_ms().max(self.now_ms() + 1);
             let alarm = self.started + Duration::from_millis(state.alarm_ms);
             self.wake.timer.wait_until(&mut state, alarm);
             if self.now_ms() > state.alarm_ms + OVERSLEPT_MS {

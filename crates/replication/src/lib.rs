@@ -11,6 +11,8 @@
 
 mod driver;
 mod events;
+mod ordered;
+mod relay;
 mod tail;
 mod writer;
 

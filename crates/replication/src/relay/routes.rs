@@ -1,0 +1,131 @@
+//! The sender's choice of relays.
+//!
+//! A route from a relay to a follower is used only once that follower has reported it quick. Routes
+//! that are not in use are measured by *trials*: the relay forwards a message that the followers also
+//! get another way. So a dead, slow or distant relay delays nothing while it stays so.
+
+use std::collections::BTreeMap;
+
+use forewarn_types::NodeId;
+
+use super::PATIENCE_US;
+
+/// A route that adds more than this is not used.
+const DELAY_MAX_US: u64 = 10_000;
+/// Relays take turns with the quickest while they are within this of it.
+const SLACK_US: u64 = 2_000;
+/// What a route counts as after a miss. It takes four good reports to open it again.
+const MISS_US: u64 = 2 * PATIENCE_US;
+/// A relay that has not forwarded to every follower for this long is due a trial.
+const TRIAL_AFTER_US: u64 = 500_000;
+/// A trial can cost the sender one more copy, so they are at least this far apart.
+const TRIAL_GAP_US: u64 = 100_000;
+
+/// Who gets the message itself, and to whom each of them forwards it.
+#[derive(Debug, Default)]
+pub struct Plan {
+    pub carriers: BTreeMap<NodeId, Vec<NodeId>>,
+    /// Each other follower, and the relay that it depends on.
+    pub relayed: BTreeMap<NodeId, NodeId>,
+}
+
+#[derive(Default)]
+pub struct Routes {
+    relays: BTreeMap<NodeId, Record>,
+    plans: u64,
+    next_trial_us: u64,
+}
+
+#[derive(Default)]
+struct Record {
+    /// What going through this relay adds, for each follower that has said.
+    delays_us: BTreeMap<NodeId, u64>,
+    /// The last plan that depended on it.
+    used_in: u64,
+    /// When it last forwarded to every follower.
+    tried_us: Option<u64>,
+}
+
+/// What one relay could do for the followers that are left.
+struct Offer {
+    relay: NodeId,
+    onward: Vec<NodeId>,
+    mean_delay_us: u64,
+}
+
+impl Routes {
+    pub fn plan(&mut self, now_us: u64, followers: &[NodeId]) -> Plan {
+        self.plans += 1;
+        let mut plan = Plan::default();
+        let mut left = followers.to_vec();
+        while let Some(Offer { relay, onward, .. }) = self.best_offer(&left) {
+            left.retain(|id| *id != relay && !onward.contains(id));
+            let record = self.relays.entry(relay).or_default();
+            record.used_in = self.plans;
+            if onward.len() + 1 == followers.len() {
+                record.tried_us = Some(now_us);
+            }
+            plan.relayed.extend(onward.iter().map(|id| (*id, relay)));
+            plan.carriers.insert(relay, onward);
+        }
+        plan.carriers.extend(left.into_iter().map(|id| (id, Vec::new())));
+        if let Some(relay) = self.start_trial(now_us, followers) {
+            if let Some(usual) = plan.relayed.remove(&relay) {
+                plan.carriers.entry(usual).or_default().retain(|id| *id != relay);
+            }
+            plan.carriers
+                .insert(relay, followers.iter().copied().filter(|id| *id != relay).collect());
+        }
+        plan
+    }
+
+    /// Bad news counts for more than good, so that a relay that is often slow stays out.
+    pub fn report(&mut self, relay: NodeId, follower: NodeId, delay_us: u64) {
+        let delay_us = delay_us.min(2 * MISS_US);
+        let known =
+            self.relays.entry(relay).or_default().delays_us.entry(follower).or_insert(delay_us);
+        *known =
+            if delay_us > *known { (*known + delay_us) / 2 } else { (3 * *known + delay_us) / 4 };
+    }
+
+    pub fn miss(&mut self, relay: NodeId, follower: NodeId) {
+        let known = self.relays.entry(relay).or_default().delays_us.entry(follower).or_default();
+        *known = MISS_US.max(*known);
+    }
+
+    /// Stops using `relay` until a trial has shown its routes again.
+    pub fn forget(&mut self, relay: NodeId) {
+        self.relays.entry(relay).or_default().delays_us.clear();
+    }
+
+    /// Of the relays that reach the most of `left` and are nearly the quickest, the least lately used.
+    fn best_offer(&self, left: &[NodeId]) -> Option<Offer> {
+        let mut offers: Vec<_> = left.iter().filter_map(|relay| self.offer(*relay, left)).collect();
+        let widest = offers.iter().map(|offer| offer.onward.len()).max()?;
+        offers.retain(|offer| offer.onward.len() == widest);
+        let quickest_us = offers.iter().map(|offer| offer.mean_delay_us).min()?;
+        offers.retain(|offer| offer.mean_delay_us <= quickest_us + SLACK_US);
+        offers.into_iter().min_by_key(|offer| self.relays[&offer.relay].used_in)
+    }
+
+    fn offer(&self, relay: NodeId, left: &[NodeId]) -> Option<Offer> {
+        let delays_us = &self.relays.get(&relay)?.delays_us;
+        let (onward, delays_us): (Vec<_>, Vec<_>) = (left.iter().filter(|id| **id != relay))
+            .filter_map(|id| Some((*id, *delays_us.get(id)?)))
+            .filter(|(_, delay_us)| *delay_us <= DELAY_MAX_US)
+            .unzip();
+        let mean_delay_us = delays_us.iter().sum::<u64>().checked_div(onward.len() as u64)?;
+        Some(Offer { relay, onward, mean_delay_us })
+    }
+
+    fn start_trial(&mut self, now_us: u64, followers: &[NodeId]) -> Option<NodeId> {
+        let tried_us = |id: &NodeId| self.relays.get(id).and_then(|record| record.tried_us);
+        let relay = followers.iter().copied().min_by_key(tried_us)?;
+        let due_us = tried_us(&relay).map_or(0, |at| self.next_trial_us.max(at + TRIAL_AFTER_US));
+        (now_us >= due_us).then(|| {
+            self.next_trial_us = now_us + TRIAL_GAP_US;
+            self.relays.entry(relay).or_default().tried_us = Some(now_us);
+            relay
+        })
+    }
+}
