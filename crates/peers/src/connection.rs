@@ -1,4 +1,4 @@
-//! One TLS connection that carries frames. It blocks, and belongs to one thread.
+//! One TLS connection that carries frames. It blocks, and one thread uses it at a time.
 //!
 //! ```text
 //! frame       length (u32, little-endian), then that many bytes
@@ -19,7 +19,7 @@ const KEEPALIVE: u32 = u32::MAX;
 /// rustls reads 4 KiB at a time, which without a buffer below it would be a system call each.
 const READ_BUFFER_BYTES: usize = 128 << 10;
 /// Encrypted bytes handed to the kernel at once.
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
+pub(crate) const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 /// A conversation with another node of the cluster, whose identity has been checked.
 pub struct Connection {
@@ -42,6 +42,23 @@ impl Socket {
 impl io::Read for Socket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         (&*self.0).read(buffer)
+    }
+}
+
+/// Writes what the kernel takes without waiting.
+struct Impatient<'a>(SockRef<'a>);
+
+impl Write for Impatient<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
+        self.0.send_vectored_with_flags(parts, libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -84,6 +101,21 @@ impl Connection {
             .flat_map(|(length, message)| [IoSlice::new(length), IoSlice::new(message.as_ref())])
             .collect();
         self.write(&mut parts)
+    }
+
+    /// Whether the kernel has taken all that was sent.
+    pub(crate) fn is_flushed(&self) -> bool {
+        !self.tls.wants_write()
+    }
+
+    /// Sends a small message on a connection that [`Self::is_flushed`], and never waits. What the
+    /// kernel does not take goes with the next write, which also reports any failure.
+    pub(crate) fn send_at_once(&mut self, message: &[u8]) {
+        let length = (message.len() as u32).to_le_bytes();
+        let taken =
+            self.tls.writer().write_vectored(&[IoSlice::new(&length), IoSlice::new(message)]);
+        assert_eq!(taken.ok(), Some(length.len() + message.len()), "an empty buffer has room");
+        let _ = self.tls.write_tls(&mut Impatient(SockRef::from(&*self.socket.0)));
     }
 
     /// The next message, however many keepalives come first.

@@ -1,17 +1,20 @@
 //! The link with one peer on one channel: a connection each way, and the queue of the outbound one.
 //!
-//! Each connection carries messages in one direction only, so one thread owns its TLS state and
-//! needs no lock. Nothing is queued while the outbound connection is down.
+//! Each connection carries messages in one direction only, so reading never waits for writing.
+//! Nothing is queued while the outbound connection is down.
+//!
+//! Waking a thread costs more than writing a small message. So on a quiet link the sender writes it,
+//! and the link's thread is for large messages, for bursts, and for whatever would have to wait.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use forewarn_types::NodeId;
 use parking_lot::{Condvar, Mutex};
 
-use crate::connection::{Connection, Socket};
+use crate::connection::{Connection, Socket, WRITE_BUFFER_BYTES};
 use crate::{Channel, Handler, Incoming, MESSAGE_BYTES_MAX, Shared};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
@@ -22,6 +25,11 @@ const REDIAL_DELAY_MAX: Duration = Duration::from_millis(250);
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 /// rustls walks the whole batch for each record that it fills.
 const BATCH_MESSAGES_MAX: usize = 256;
+/// A larger message would keep its sender for longer than a wake-up does.
+const AT_ONCE_BYTES_MAX: usize = 32 << 10;
+const _: () = assert!(AT_ONCE_BYTES_MAX < WRITE_BUFFER_BYTES / 2);
+/// A message this soon after the last is part of a burst, which the link's thread writes in batches.
+const BURST_GAP: Duration = Duration::from_micros(100);
 
 pub(crate) struct Link {
     pub peer: NodeId,
@@ -29,6 +37,8 @@ pub(crate) struct Link {
     handler: Handler,
     state: Mutex<State>,
     wake: Condvar,
+    /// The outbound connection. With `state` locked, it may only be tried.
+    writer: Mutex<Option<Connection>>,
     /// Held by the thread that reads the inbound connection. Without it, the last messages of a
     /// replaced connection could be delivered after the first of its successor.
     delivering: Mutex<()>,
@@ -43,7 +53,9 @@ struct State {
     queue: Vec<Bytes>,
     /// Includes the batch being written.
     queued_bytes: usize,
-    /// The inbound connection came or went, so the outbound one should look to itself now.
+    last_sent: Option<Instant>,
+    /// The inbound connection came or went, or a sender's write is unfinished, so the outbound
+    /// connection should look to itself now.
     nudged: bool,
     closed: bool,
     problem: Option<String>,
@@ -63,6 +75,7 @@ impl Link {
             handler,
             state: Mutex::new(State { advertised, ..State::default() }),
             wake: Condvar::new(),
+            writer: Mutex::new(None),
             delivering: Mutex::new(()),
         });
         let dialler = link.clone();
@@ -75,13 +88,32 @@ impl Link {
         let accepted = state.outbound.is_some()
             && state.queued_bytes < self.channel.queue_bytes_max()
             && message.len() <= MESSAGE_BYTES_MAX;
-        if accepted {
+        if !accepted {
+            return false;
+        }
+        let now = Instant::now();
+        let quiet = state.last_sent.replace(now).is_none_or(|last| now >= last + BURST_GAP);
+        // With nothing queued or being written, holding the writer keeps this message's turn.
+        if quiet
+            && state.queued_bytes == 0
+            && message.len() <= AT_ONCE_BYTES_MAX
+            && let Some(mut writer) = self.writer.try_lock()
+            && let Some(connection) = writer.as_mut().filter(|it| it.is_flushed())
+        {
+            drop(state);
+            connection.send_at_once(&message);
+            let flushed = connection.is_flushed();
+            drop(writer);
+            if !flushed {
+                self.nudge(&mut self.state.lock());
+            }
+        } else {
             state.queued_bytes += message.len() + MESSAGE_OVERHEAD_BYTES;
             state.queue.push(message);
             drop(state);
             self.wake.notify_one();
         }
-        accepted
+        true
     }
 
     pub fn is_connected(&self) -> bool {
@@ -147,9 +179,10 @@ impl Link {
         loop {
             let advertised = self.state.lock().advertised.clone();
             let error = match shared.dial(self.peer, &advertised, Some(self.channel)) {
-                Ok(mut connection) => {
+                Ok(connection) => {
                     delay = REDIAL_DELAY_MIN;
-                    let Err(error) = self.pump(&mut connection);
+                    let Err(error) = self.pump(connection);
+                    *self.writer.lock() = None;
                     let mut state = self.state.lock();
                     (state.outbound, state.queue, state.queued_bytes) = (None, Vec::new(), 0);
                     drop(state);
@@ -191,12 +224,13 @@ impl Link {
     }
 
     /// Writes the queue to `connection` until that fails.
-    fn pump(&self, connection: &mut Connection) -> io::Result<std::convert::Infallible> {
+    fn pump(&self, mut connection: Connection) -> io::Result<std::convert::Infallible> {
         {
             let mut state = self.state.lock();
             (state.outbound, state.problem) = (Some(connection.socket()), None);
         }
         connection.send_keepalive()?;
+        *self.writer.lock() = Some(connection);
         self.reset();
         let mut batch: Vec<Bytes> = Vec::new();
         loop {
@@ -213,6 +247,8 @@ impl Link {
             state.nudged = false;
             std::mem::swap(&mut batch, &mut state.queue);
             drop(state);
+            let mut writer = self.writer.lock();
+            let connection = writer.as_mut().expect("only this thread takes it away");
             if batch.is_empty() {
                 connection.check_open()?;
                 connection.send_keepalive()?;

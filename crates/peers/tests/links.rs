@@ -92,6 +92,28 @@ fn messages_of_any_size_arrive_whole_and_in_order() {
     messages.iter().for_each(|message| assert!(b.message() == message));
 }
 
+/// Small messages with pauses are written by their sender, until the kernel takes only part of one.
+#[test]
+fn a_sender_never_waits_for_a_reader_and_loses_nothing_to_a_full_socket() {
+    let (members, authority) = (members(2), Authority::generate().unwrap());
+    let a = Node::start(options(0, &members, &authority));
+    let peers = Peers::start(options(1, &members, &authority)).unwrap();
+    let (sender, inbox) = sync_channel(0);
+    peers.on(CHANNEL, move |_, incoming| {
+        if incoming != Incoming::LinkReset {
+            drop(sender.send(incoming));
+        }
+    });
+    let b = Node { peers, inbox };
+    a.await_link(1);
+    let message = |nth: usize| Bytes::from(vec![nth as u8; 30_000 + nth]);
+    for nth in 0..400 {
+        assert!(a.peers.send(1, CHANNEL, message(nth)));
+        std::thread::sleep(Duration::from_micros(150));
+    }
+    (0..400).for_each(|nth| assert!(b.message() == message(nth)));
+}
+
 #[test]
 fn a_restart_is_reported_and_the_link_comes_back() {
     let (a, b, again) = Node::pair();

@@ -1,8 +1,8 @@
 //! Runs a process for each member on loopback, and sends blocks from node 0 as consensus would: each
 //! follower checks and acknowledges a block, and a majority brings a small commit notice.
 //!
-//! `cargo run --release -- --way coded`. For distance or a small MTU, run it in a network namespace
-//! whose loopback is shaped. Node N listens on 127.0.0.(N + 1).
+//! `cargo run --release -- --way coded`. Distance and slowness are made by threads that hold messages
+//! back, so ignore the CPU of such runs.
 
 #[allow(dead_code)]
 #[path = "../../../crates/replication/src/relay/mod.rs"]
@@ -45,6 +45,9 @@ struct Flags {
     /// From halfway, node 1 forwards this much later.
     #[arg(long, default_value_t = 0)]
     slow_ms: u64,
+    /// Node N is in site N mod 3, and a message between sites takes this long.
+    #[arg(long, default_value_t = 0)]
+    apart_ms: u64,
     #[arg(long, default_value_t = 13500)]
     port: u16,
     #[arg(long, hide = true)]
@@ -62,7 +65,8 @@ struct Node {
     timer: Condvar,
     /// What a block is, after its number.
     pattern: Vec<u8>,
-    late: mpsc::Sender<(Instant, NodeId, Bytes)>,
+    /// For each member, what is held back.
+    late: Vec<mpsc::Sender<(Instant, Channel, Bytes)>>,
 }
 
 struct State {
@@ -85,19 +89,25 @@ impl Node {
         let silent = faulty && (1..=self.flags.silent).contains(&self.id);
         for (to, frame) in state.transport.sends.drain(..).filter(|_| !silent) {
             state.sent_bytes += frame.len();
-            if faulty && self.id == 1 && self.flags.slow_ms > 0 {
-                let due = Instant::now() + Duration::from_millis(self.flags.slow_ms);
-                self.late.send((due, to, frame)).unwrap();
-            } else {
-                self.peers.send(to, Channel::Entries, frame);
-            }
+            let slow_ms = if faulty && self.id == 1 { self.flags.slow_ms } else { 0 };
+            self.send(to, Channel::Entries, frame, slow_ms);
         }
         for block in state.transport.deliveries.drain(..).filter(|it| !silent && it.len() > 8) {
             assert!(block[8..] == self.pattern);
-            self.peers.send(0, Channel::Control, Bytes::copy_from_slice(&block[..8]));
+            self.send(0, Channel::Control, Bytes::copy_from_slice(&block[..8]), 0);
         }
         if state.transport.relay.deadline_us() < state.alarm_us {
             self.timer.notify_one();
+        }
+    }
+
+    fn send(&self, to: NodeId, channel: Channel, frame: Bytes, slow_ms: u64) {
+        let delay_ms = slow_ms + if to % 3 == self.id % 3 { 0 } else { self.flags.apart_ms };
+        if delay_ms == 0 {
+            self.peers.send(to, channel, frame);
+        } else {
+            let due = Instant::now() + Duration::from_millis(delay_ms);
+            self.late[usize::from(to)].send((due, channel, frame)).unwrap();
         }
     }
 
@@ -141,7 +151,8 @@ impl Node {
     fn latency(&self, count: usize, acks: NodeId) -> String {
         let state = self.state.lock();
         let wait_ms = |(sent, all): &(Instant, Vec<Instant>)| {
-            all.get(usize::from(acks) - 1).map_or(f64::INFINITY, |at| (*at - *sent).as_secs_f64() * 1e3)
+            all.get(usize::from(acks) - 1)
+                .map_or(f64::INFINITY, |at| (*at - *sent).as_secs_f64() * 1e3)
         };
         let mut waits: Vec<_> = state.blocks.iter().rev().take(count).map(wait_ms).collect();
         waits.sort_by(f64::total_cmp);
@@ -159,10 +170,12 @@ fn cpu_us() -> f64 {
 
 fn start(id: NodeId, flags: &Flags, keys: &Path) -> Arc<Node> {
     let address = |id: NodeId| format!("127.0.0.{}:{}", id + 1, flags.port + u16::from(id));
-    let members = Members((0..flags.members).map(|id| Member { id, address: address(id) }).collect());
+    let members =
+        Members((0..flags.members).map(|id| Member { id, address: address(id) }).collect());
     let credentials = Authority::load(keys).unwrap().issue(id).unwrap();
-    let options = Options { id, listen: address(id), members, credentials, genesis: Default::default() };
-    let (late, delayed) = mpsc::channel();
+    let options =
+        Options { id, listen: address(id), members, credentials, genesis: Default::default() };
+    let (late, delayed): (_, Vec<_>) = (0..flags.members).map(|_| mpsc::channel()).unzip();
     let transport = Transport::new(flags.way, id, flags.members);
     let node = Arc::new(Node {
         id,
@@ -178,20 +191,25 @@ fn start(id: NodeId, flags: &Flags, keys: &Path) -> Arc<Node> {
         let handler = node.clone();
         node.peers.on(channel, move |from, incoming| match incoming {
             Incoming::Message(ack) if channel == Channel::Control => handler.on_ack(ack),
-            Incoming::Message(frame) => handler.step(&mut handler.state.lock(), |transport, now_us| {
-                transport.receive(now_us, from, frame);
-            }),
+            Incoming::Message(frame) => {
+                handler.step(&mut handler.state.lock(), |transport, now_us| {
+                    transport.receive(now_us, from, frame);
+                })
+            }
             Incoming::LinkReset => {}
         });
     }
-    let (timer, peers) = (node.clone(), node.peers.clone());
+    let timer = node.clone();
     std::thread::spawn(move || timer.run_timer());
-    std::thread::spawn(move || {
-        for (due, to, frame) in delayed {
-            sleep(due.saturating_duration_since(Instant::now()));
-            peers.send(to, Channel::Entries, frame);
-        }
-    });
+    for (delayed, to) in delayed.into_iter().zip(0..) {
+        let peers = node.peers.clone();
+        std::thread::spawn(move || {
+            for (due, channel, frame) in delayed {
+                sleep(due.saturating_duration_since(Instant::now()));
+                peers.send(to, channel, frame);
+            }
+        });
+    }
     node
 }
 
@@ -223,7 +241,8 @@ fn main() {
     let (leader, count, leader_us, copies) = run(0, &flags, keys.path());
     let output = |child: std::process::Child| child.wait_with_output().unwrap().stdout;
     let parse = |bytes| String::from_utf8(bytes).unwrap().trim().parse::<f64>().unwrap();
-    let follower_us = children.into_iter().map(output).map(parse).sum::<f64>() / f64::from(flags.members - 1);
+    let follower_us =
+        children.into_iter().map(output).map(parse).sum::<f64>() / f64::from(flags.members - 1);
     println!(
         "{:8} {copies:.2} copies; µs a block: leader {leader_us:.0}, a follower {follower_us:.0}; \
          ms p50/p99/most: majority {}, all {}",
