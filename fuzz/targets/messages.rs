@@ -13,7 +13,7 @@ fn check<T: Wire>(bytes: &Bytes) {
     }
 }
 
-const DECODERS: [fn(&Bytes); 9] = [
+const DECODERS: [fn(&Bytes); 10] = [
     check::<Key>,
     check::<Value>,
     check::<Hint>,
@@ -22,6 +22,7 @@ const DECODERS: [fn(&Bytes); 9] = [
     check::<forewarn_audit::Message>,
     check::<forewarn_block::Genesis>,
     check::<forewarn_consensus::Message>,
+    check::<forewarn_replication::Frame>,
     check::<forewarn_sequencer::protocol::Message>,
 ];
 

@@ -7,7 +7,8 @@
 //!                             +--> Events <-- the node's applier
 //! ```
 //!
-//! The rules are all in `forewarn-consensus`. This crate only carries them out.
+//! The rules are all in `forewarn-consensus`. This crate carries them out, and gets the leader's
+//! blocks to the followers through a [`relay`].
 
 mod driver;
 mod events;
@@ -33,6 +34,8 @@ use forewarn_log::{LogReader, LogWriter};
 use forewarn_peers::{Channel, Peers};
 use forewarn_types::{Member, Niceness, NodeId, Position};
 use parking_lot::Mutex;
+#[cfg(feature = "fuzzing")]
+pub use relay::Frame;
 
 /// How long a leader that has handed over waits to hear its successor.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);

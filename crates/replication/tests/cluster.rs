@@ -3,6 +3,8 @@
 #[path = "../../peers/tests/support/mod.rs"]
 mod support;
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -13,6 +15,7 @@ use forewarn_log::Log;
 use forewarn_peers::{Authority, Peers};
 use forewarn_replication::{ChangeError, Event, Options, Replication, Role};
 use forewarn_types::{Members, NodeId, Payload, Position};
+use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
@@ -231,6 +234,46 @@ fn nine_nodes_keep_committing_after_losing_four_with_the_leader() {
     lost.iter().for_each(|&id| cluster.crash(id));
     cluster.commit(50, 20_000);
     lost.iter().for_each(|&id| cluster.boot(id));
+    cluster.await_agreement();
+}
+
+/// Adds up what the nodes that start under it forward for a leader.
+#[derive(Default)]
+struct ForwardedBytes(Arc<AtomicU64>);
+
+impl Recorder for ForwardedBytes {
+    fn register_counter(&self, key: &Key, _: &Metadata) -> Counter {
+        let is_it = key.labels().any(|label| label.value() == "forward");
+        if is_it { Counter::from_arc(self.0.clone()) } else { Counter::noop() }
+    }
+    fn register_gauge(&self, _: &Key, _: &Metadata) -> Gauge {
+        Gauge::noop()
+    }
+    fn register_histogram(&self, _: &Key, _: &Metadata) -> Histogram {
+        Histogram::noop()
+    }
+    fn describe_counter(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+    fn describe_gauge(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+    fn describe_histogram(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+}
+
+/// Relaying needs the core to send equal messages one after another, which nothing else checks.
+#[test]
+fn large_blocks_are_relayed_to_all_and_outlive_their_relays() {
+    const BLOCK_BYTES: usize = 50_000;
+    let forwarded = ForwardedBytes::default();
+    let mut cluster = metrics::with_local_recorder(&forwarded, || Cluster::start(9, 4 << 20));
+    eventually("a block to be forwarded to seven followers", || {
+        let before = forwarded.0.load(Relaxed);
+        cluster.commit(1, BLOCK_BYTES);
+        cluster.await_agreement();
+        (forwarded.0.load(Relaxed) - before >= 7 * BLOCK_BYTES as u64).then_some(())
+    });
+    for lost in cluster.followers().into_iter().take(4) {
+        (0..20).for_each(|_| cluster.commit(1, BLOCK_BYTES));
+        cluster.crash(lost);
+    }
+    (0..20).for_each(|_| cluster.commit(1, BLOCK_BYTES));
     cluster.await_agreement();
 }
 
