@@ -15,6 +15,8 @@ pub enum Way {
     Direct,
     /// One follower in turn forwards the whole block.
     Rotating,
+    /// The same with no notices, and commits relayed too: the fewest messages that a leader could send.
+    Bare,
     /// Each follower forwards a stripe of it.
     Stripes,
     /// Each follower forwards a Reed-Solomon shard, and any half of them rebuild it.
@@ -67,6 +69,9 @@ impl Transport {
         let (needed, spare) = self.shape();
         if self.way == Way::Rotating {
             self.relay.send(now_us, &self.followers, message);
+        } else if self.way == Way::Bare {
+            let relay = self.followers[number as usize % self.followers.len()];
+            self.sends.push((relay, shard(number, WHOLE, &message)));
         } else if self.way == Way::Direct || message.len() < 1024 {
             let frame = shard(number, WHOLE, &message);
             self.sends.extend(self.followers.iter().map(|to| (*to, frame.clone())));
@@ -89,12 +94,12 @@ impl Transport {
         }
         let (number, place) = (u64::from_le_bytes(*frame.first_chunk().unwrap()), frame[8]);
         let piece = frame.slice(HEADER_BYTES..);
-        if place == WHOLE {
-            return self.deliveries.push(piece);
-        }
-        if from == 0 {
+        if from == 0 && (place != WHOLE || self.way == Way::Bare) {
             let others = self.followers.iter().filter(|to| **to != self.id);
             self.sends.extend(others.map(|to| (*to, frame.clone())));
+        }
+        if place == WHOLE {
+            return self.deliveries.push(piece);
         }
         let (needed, spare) = self.shape();
         let slot = self.shards.entry(number).or_insert_with(|| Some(BTreeMap::new()));
