@@ -7,6 +7,7 @@
 
 mod environment;
 mod machine;
+mod program;
 mod refusal;
 mod rehearsal;
 mod sandbox;
@@ -16,6 +17,7 @@ mod view;
 mod writes;
 
 pub use machine::{Checks, Executed, Failure, Machine};
+pub use program::{Conclusion, Programs, Run, Runner, Stage, Totals};
 pub use refusal::precheck;
 pub use rehearsal::{Rehearsal, Rehearser};
 pub use sandbox::{CallError, Sandbox};

@@ -11,6 +11,7 @@ use revm::context_interface::cfg::GasParams;
 use revm::handler::validation::{
     validate_initial_tx_gas_with_gas_params, validate_priority_fee_tx,
 };
+use revm::interpreter::InitialAndFloorGas;
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
 
 use crate::environment::{spec_id, transaction_env_with};
@@ -18,10 +19,18 @@ use crate::environment::{spec_id, transaction_env_with};
 /// Refuses a transaction that no state would make valid, without a read or a signature check.
 pub fn precheck(spec: &ChainSpec, transaction: &Transaction) -> Result<(), Refusal> {
     let tx = transaction_env_with(transaction, Address::ZERO, iter::repeat(None));
-    check_without_state(spec, &tx).map_err(|invalid| refusal(&invalid, &tx, spec.base_fee))
+    check_without_state(spec, &tx)
+        .map(drop)
+        .map_err(|invalid| refusal(&invalid, &tx, spec.base_fee))
 }
 
-fn check_without_state(spec: &ChainSpec, tx: &TxEnv) -> Result<(), Invalid> {
+/// The intrinsic gas and the floor of a transaction that passes [`precheck`].
+pub(crate) fn gas_terms(spec: &ChainSpec, transaction: &Transaction) -> Option<InitialAndFloorGas> {
+    let tx = transaction_env_with(transaction, Address::ZERO, iter::repeat(None));
+    check_without_state(spec, &tx).ok()
+}
+
+fn check_without_state(spec: &ChainSpec, tx: &TxEnv) -> Result<InitialAndFloorGas, Invalid> {
     let require = |holds: bool, invalid: Invalid| if holds { Ok(()) } else { Err(invalid) };
     let (gas_limit, cap) = (tx.gas_limit, TRANSACTION_GAS_MAX);
     let delegates = tx.tx_type == alloy_consensus::TxType::Eip7702 as u8;
@@ -38,25 +47,20 @@ fn check_without_state(spec: &ChainSpec, tx: &TxEnv) -> Result<(), Invalid> {
         Invalid::CreateInitCodeSizeLimit,
     )?;
     require(tx.nonce < u64::MAX, Invalid::NonceOverflowInTransaction)?;
-    intrinsic_gas(spec.fork, tx).map(drop)
+    initial_gas(spec.fork, tx)
 }
 
 /// The least gas limit that `tx` may have, or the error if it has less.
 pub(crate) fn intrinsic_gas(fork: Fork, tx: &TxEnv) -> Result<u64, Invalid> {
+    initial_gas(fork, tx).map(|gas| gas.initial_total_gas().max(gas.floor_gas()))
+}
+
+fn initial_gas(fork: Fork, tx: &TxEnv) -> Result<InitialAndFloorGas, Invalid> {
     static PRICES: LazyLock<[GasParams; 3]> = LazyLock::new(|| {
         [Fork::Cancun, Fork::Prague, Fork::Osaka].map(|fork| GasParams::new_spec(spec_id(fork)))
     });
     let prices = &PRICES[fork as usize];
-    let gas = validate_initial_tx_gas_with_gas_params(
-        tx,
-        spec_id(fork),
-        prices,
-        false,
-        false,
-        u64::MAX,
-        None,
-    )?;
-    Ok(gas.initial_total_gas().max(gas.floor_gas()))
+    validate_initial_tx_gas_with_gas_params(tx, spec_id(fork), prices, false, false, u64::MAX, None)
 }
 
 /// Words revm's verdict as geth would.

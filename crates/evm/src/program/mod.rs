@@ -1,0 +1,66 @@
+//! Programs: what a kind of call does, without the EVM.
+//!
+//! One run of revm is shadowed symbolically (`trace`) and becomes a `path`: a graph of pure
+//! functions of the transaction, the block and the state before it, with the guards under which
+//! the EVM goes that way, and the writes, logs and gas that result. A path whose guards all hold
+//! gives exactly revm's result. The paths of one kind of call to one code form a tree, a program,
+//! which says where to go on when a guard fails. The tree is only a way to search: no result
+//! depends on it.
+//!
+//! A worker takes a [`Run`] as far as committed values allow, a level of keys at a time
+//! ([`Runner::advance`]). The executor then redoes only what depends on values that have changed
+//! ([`Runner::conclude`]). Whatever no path covers is left to revm.
+//!
+//! `docs/programs.md` says what is covered, and `journal/programs.md` argues that it is exact.
+
+mod call;
+mod digest;
+mod gas;
+mod library;
+mod path;
+mod registers;
+mod run;
+mod runner;
+mod trace;
+mod word;
+
+pub use library::{Programs, Totals};
+pub use run::{Conclusion, Run, Stage};
+pub use runner::Runner;
+
+/// What bounds the cost of programs. A transaction past a limit is left to revm.
+mod limits {
+    /// A call's data.
+    pub const DATA_BYTES_MAX: usize = 8 << 10;
+    /// Addresses and keys in an access list, which is searched for each cold access.
+    pub const LISTED_MAX: usize = 256;
+    /// The work of one trace, in instructions. Copying a word, or a look-up, counts as one.
+    pub const TRACE_STEPS_MAX: usize = 60_000;
+    /// The memory of one call frame.
+    pub const MEMORY_BYTES_MAX: usize = 32 << 10;
+    pub const DEPTH_MAX: usize = 24;
+    /// A path's reads. Each new key is compared with all the others.
+    pub const READS_MAX: usize = 160;
+    /// A path's operations, and so a run's registers, of 32 bytes each.
+    pub const OPERATIONS_MAX: usize = 4096;
+    /// The operands of all of a path's operations, which bound the time of a run.
+    pub const OPERANDS_MAX: usize = 32 << 10;
+    /// Signature checks in one path, which the executor may have to repeat.
+    pub const SIGNATURES_MAX: usize = 16;
+    /// The keys that one run may collect, on all the paths that it tries.
+    pub const RUN_KEYS_MAX: usize = 4 * READS_MAX;
+    /// How often a run may change paths in one call.
+    pub const SWITCHES_MAX: u32 = 24;
+
+    /// The library. When it is full, a new path replaces those that are least used.
+    pub const PATHS_MAX: usize = 2048;
+    pub const LIBRARY_BYTES_MAX: usize = 64 << 20;
+    /// The paths for one selector and length of data, which a failed guard searches in order.
+    pub const FAMILY_PATHS_MAX: usize = 256;
+    /// One path, with the code that it ran.
+    pub const PATH_BYTES_MAX: usize = 512 << 10;
+    /// Programs that may disagree with revm before the library gives up on all of them.
+    pub const RETIRED_MAX: usize = 64;
+
+    const _: () = assert!(READS_MAX < u8::MAX as usize && OPERANDS_MAX < u16::MAX as usize);
+}

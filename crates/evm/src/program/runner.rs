@@ -1,0 +1,247 @@
+//! One thread's use of the library, and the comparisons that keep revm the authority.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use alloy_primitives::{Address, B256};
+use forewarn_types::{BlockEnv, Key, Transaction, Value};
+
+use super::call::{Call, Shape};
+use super::library::{Library, Programs, Shelf};
+use super::path::{CODE_DECIDED, Path, secret_hash};
+use super::run::{Bench, Conclusion, Run, Stage};
+use super::trace::{Recording, trace};
+use crate::machine::{Checks, Executed, Failure, Machine};
+use crate::view::{StateView, Unavailable};
+
+/// Runs that advance together: enough to fill the lanes, and few enough to stay in the cache.
+const TOGETHER: usize = 32;
+/// One use in so many is counted.
+const COUNTED: u64 = 32;
+/// The executor compares a path's first results with revm's, and then one in so many.
+const PROBATION: u32 = 8;
+const COMPARED: u64 = 512;
+/// Callees whose code a runner remembers, where one shape of call goes to several codes.
+const CALLEES: usize = 1024;
+
+/// Not `Send`: build it on the thread that uses it.
+pub struct Runner {
+    library: Arc<Library>,
+    shelf: Arc<Shelf>,
+    bench: Bench,
+    machine: Machine,
+    /// A hash of a shape and a callee, and the code trail that its last run had.
+    callees: Box<[(u64, u64)]>,
+    /// The state of the draws that pick samples, which users cannot foresee.
+    draws: u64,
+}
+
+impl Runner {
+    pub fn new(programs: &Programs) -> Self {
+        Self {
+            library: programs.0.clone(),
+            shelf: Arc::default(),
+            bench: Bench::default(),
+            machine: Machine::new(&programs.0.spec),
+            callees: vec![(0, 0); CALLEES].into(),
+            draws: secret_hash(std::thread::current().id()) | 1,
+        }
+    }
+
+    /// A run that has yet to be advanced, or `None` if there is no program for this kind of call.
+    /// `env` may be a guess.
+    pub fn start(
+        &mut self,
+        transaction: &Transaction,
+        sender: Address,
+        env: &BlockEnv,
+    ) -> Option<Run> {
+        self.library.refresh(&mut self.shelf);
+        let (shape, to) = Shape::of(transaction)?;
+        let family = self.shelf.family(shape)?;
+        let call = Call::new(&self.library.spec, transaction, sender)?;
+        let remembered = family.mixed.then(|| secret_hash((shape, to))).and_then(|callee| {
+            let (known, trail) = self.callees[callee as usize % CALLEES];
+            (known == callee).then(|| self.shelf.likeliest(shape, CODE_DECIDED, trail))?
+        });
+        let wary = family.mixed && remembered.is_none();
+        Some(Run::new(remembered.unwrap_or(&family.paths[0]), call, *env, wary))
+    }
+
+    /// Takes each run that is reading as far as its supplied values allow, with the digests of the
+    /// whole batch side by side.
+    pub fn advance(&mut self, runs: &mut [(&mut Run, &Transaction)]) {
+        self.library.refresh(&mut self.shelf);
+        for runs in runs.chunks_mut(TOGETHER) {
+            let mut moving: [bool; TOGETHER] = std::array::from_fn(|at| {
+                runs.get(at).is_some_and(|(run, _)| run.stage() == Stage::Reading)
+            });
+            while moving.contains(&true) {
+                for (at, (run, transaction)) in runs.iter_mut().enumerate() {
+                    if moving[at] {
+                        self.bench.batched_as = Some(at);
+                        moving[at] = run.advance(&self.shelf, transaction, &mut self.bench);
+                        if run.stage() == Stage::Ready {
+                            self.note_ready(run);
+                        }
+                    }
+                }
+                self.bench.batch.finish(|job| {
+                    let run = &mut *runs[job.run].0;
+                    let path = self.shelf.path(run.path()).expect("it has just run on this shelf");
+                    run.accept_digest(path, job.operation, job.output.into());
+                });
+            }
+        }
+    }
+
+    fn note_ready(&mut self, run: &Run) {
+        let counted = self.draw().is_multiple_of(COUNTED);
+        let Some(path) = self.shelf.path(run.path()) else { return };
+        // Payees without code are too many to remember, and their paths read nothing else.
+        if run.is_wary() && !path.codes.is_empty() {
+            let callee = secret_hash((path.shape, run.callee()));
+            self.callees[callee as usize % CALLEES] = (callee, path.code_trail());
+        }
+        if counted {
+            self.library.hit(path);
+            self.library.tidy();
+        }
+    }
+
+    /// At the transaction's turn, on a run at any stage. It may be called again for the same run.
+    /// A transaction that is invalid, by its nonce or otherwise, is never exact.
+    pub fn conclude(
+        &mut self,
+        run: &mut Run,
+        view: &mut impl StateView,
+        env: &BlockEnv,
+        transaction: &Transaction,
+    ) -> Conclusion {
+        self.library.refresh(&mut self.shelf);
+        let draw = self.draw();
+        let counted = draw.is_multiple_of(COUNTED);
+        let conclusion =
+            run.conclude(&self.shelf, view, env, transaction, &mut self.bench, counted);
+        let Conclusion::Exact(executed) = &conclusion else { return conclusion };
+        let path = self.shelf.path(run.path()).expect("it has just run on this shelf");
+        if counted {
+            self.library.hit(path);
+        }
+        let on_probation = path.agreed.load(Relaxed) < PROBATION;
+        if !on_probation && !draw.is_multiple_of(COMPARED) {
+            return conclusion;
+        }
+        let view = &mut Compared { view, path, run, strayed: false };
+        let truth = self.machine.execute(view, env, transaction, run.sender(), Checks::All);
+        if truth == Err(Failure::Unavailable) && !view.strayed {
+            return conclusion;
+        }
+        if truth.as_ref() != Ok(executed) {
+            report(&self.library, path, transaction, Some(executed), &truth);
+            return truth.map_or(Conclusion::Left, Conclusion::Exact);
+        }
+        if on_probation {
+            path.agreed.fetch_add(1, Relaxed);
+        }
+        conclusion
+    }
+
+    /// Whether [`Self::learn`] would look at this transaction, which no program covered.
+    pub fn wants(&mut self, transaction: &Transaction) -> bool {
+        Shape::of(transaction).is_some_and(|(shape, to)| self.library.may_trace(shape, to))
+    }
+
+    /// Derives a path from a transaction that no program covered, if the library wants to. `view`
+    /// must hold all that it reads, and revm must have been seen to finish it quickly. The sender's
+    /// nonce and balance are ignored.
+    pub fn learn(
+        &mut self,
+        view: &mut dyn StateView,
+        env: &BlockEnv,
+        transaction: &Transaction,
+        sender: Address,
+    ) {
+        if !self.wants(transaction) {
+            return;
+        }
+        let Some((shape, to)) = Shape::of(transaction) else { return };
+        let Some(call) = Call::new(&self.library.spec, transaction, sender) else { return };
+        let view = &mut Recording::new(view, &call, transaction.nonce());
+        // A batch of one new kind of call comes here whole, and only its first needs a trace.
+        if let Some(mut run) = self.start(transaction, sender, env)
+            && run.conclude(&self.shelf, view, env, transaction, &mut self.bench, false).is_exact()
+        {
+            return;
+        }
+        let (steps, path) = trace(&self.library.spec, view, env, transaction, shape, &call);
+        let path = path.inspect_err(|why| tracing::debug!(%to, why, "a call has no program"));
+        let path = path.ok().map(Arc::new).filter(|path| {
+            let alone = Shelf::new(0, std::slice::from_ref(path));
+            let mut run = Run::new(path, call, *env, false);
+            let conclusion = run.conclude(&alone, view, env, transaction, &mut self.bench, false);
+            if run.is_abandoned() {
+                return false;
+            }
+            let truth = self.machine.execute(view, env, transaction, sender, Checks::All);
+            let executed = if let Conclusion::Exact(it) = &conclusion { Some(it) } else { None };
+            let agrees = executed.is_some() && truth.as_ref().ok() == executed;
+            if !agrees {
+                report(&self.library, path, transaction, executed, &truth);
+            }
+            agrees
+        });
+        self.library.traced(shape, to, steps, path);
+    }
+
+    /// Xorshift*.
+    fn draw(&mut self) -> u64 {
+        self.draws ^= self.draws >> 12;
+        self.draws ^= self.draws << 25;
+        self.draws ^= self.draws >> 27;
+        self.draws.wrapping_mul(0x2545_f491_4f6c_dd1d) >> 32
+    }
+}
+
+#[cold]
+fn report(
+    library: &Library,
+    path: &Path,
+    transaction: &Transaction,
+    executed: Option<&Executed>,
+    truth: &Result<Executed, Failure>,
+) {
+    let summary = |it: &Executed| (it.outcome.success, it.outcome.gas_used, it.writes.len());
+    tracing::error!(
+        transaction = %transaction.hash,
+        program = ?executed.map(summary),
+        revm = ?truth.as_ref().map(summary),
+        "a program disagreed with revm and was retired; revm's result stands. Please report this"
+    );
+    library.retire(path);
+}
+
+/// The executor's view, for a comparison. Programs read no code, so the view may not hold any.
+struct Compared<'a, V> {
+    view: &'a mut V,
+    path: &'a Path,
+    run: &'a Run,
+    /// revm has asked for a key that the program did not.
+    strayed: bool,
+}
+
+impl<V: StateView> StateView for Compared<'_, V> {
+    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        if let Some((_, code)) = self.path.codes.iter().find(|(hash, _)| Key::Code(*hash) == *key) {
+            return Ok(Value::Code(code.clone()));
+        }
+        self.run.read_again(self.view, key).unwrap_or_else(|| {
+            self.strayed = true;
+            self.view.get(key)
+        })
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
+        self.view.block_hash(number)
+    }
+}

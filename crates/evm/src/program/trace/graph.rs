@@ -1,0 +1,276 @@
+//! The words of a trace, as a graph of pure functions, and the guards that the trace relies on.
+//!
+//! Every rewrite here holds for all inputs that pass the guards so far. None may look at a node's
+//! value in this one trace, except to choose a guard's outcome.
+
+use alloy_primitives::U256;
+use alloy_primitives::map::{HashMap, HashSet};
+use revm::bytecode::opcode::*;
+
+use crate::program::call::Input;
+use crate::program::digest::Digest;
+use crate::program::gas::store_price;
+use crate::program::path::Test;
+use crate::program::word::{apply, apply_modular, ones};
+
+pub type Id = u32;
+pub const ZERO: Id = 0;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Node {
+    Constant(U256),
+    Input(Input),
+    Apply(u8, [Id; 2]),
+    Modular(u8, [Id; 3]),
+    StorePrice([Id; 3]),
+    Digest(Digest, Blob),
+    /// Of the place with this index, before the transaction: its word or balance, or another field.
+    Read(usize),
+    CodeHash(usize),
+    Nonce(usize),
+    GasLeft {
+        events: usize,
+        fixed: u32,
+    },
+}
+
+/// The first `bytes` of some words.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Blob {
+    pub words: Vec<Id>,
+    pub bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Decision {
+    Guard(Test, [Id; 2], bool),
+    /// Which earlier place, if any, has the same key as the place with this index.
+    Place(usize),
+}
+
+/// What is certain of a word: it has no bit outside `may`, and every bit in `must`.
+#[derive(Clone, Copy)]
+pub struct Bits {
+    may: U256,
+    must: U256,
+}
+
+impl Bits {
+    pub const ANY: Self = Self::within(U256::MAX);
+
+    pub const fn within(may: U256) -> Self {
+        Self { may, must: U256::ZERO }
+    }
+}
+
+struct Entry {
+    node: Node,
+    value: U256,
+    bits: Bits,
+    /// An earlier node or a constant that a guard has shown to be equal, or itself.
+    same: Id,
+}
+
+pub struct Graph {
+    entries: Vec<Entry>,
+    ids: HashMap<Node, Id>,
+    pub decisions: Vec<Decision>,
+    decided: HashSet<Decision>,
+}
+
+impl Graph {
+    pub fn new() -> Self {
+        let (ids, decided) = Default::default();
+        let mut graph = Self { entries: Vec::new(), ids, decisions: Vec::new(), decided };
+        graph.constant(U256::ZERO);
+        graph
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn node(&self, id: Id) -> &Node {
+        &self.entries[id as usize].node
+    }
+
+    /// In this trace.
+    pub fn value(&self, id: Id) -> U256 {
+        self.entries[id as usize].value
+    }
+
+    pub fn resolve(&self, mut id: Id) -> Id {
+        while self.entries[id as usize].same != id {
+            id = self.entries[id as usize].same;
+        }
+        id
+    }
+
+    pub fn as_constant(&self, id: Id) -> Option<U256> {
+        if let Node::Constant(value) = self.node(self.resolve(id)) { Some(*value) } else { None }
+    }
+
+    fn bits(&self, id: Id) -> Bits {
+        self.entries[id as usize].bits
+    }
+
+    pub fn add(&mut self, node: Node, value: U256, bits: Bits) -> Id {
+        if let Some(&id) = self.ids.get(&node) {
+            return self.resolve(id);
+        }
+        let id = self.entries.len() as Id;
+        self.ids.insert(node.clone(), id);
+        self.entries.push(Entry { node, value, bits, same: id });
+        id
+    }
+
+    pub fn constant(&mut self, value: U256) -> Id {
+        self.add(Node::Constant(value), value, Bits { may: value, must: value })
+    }
+
+    pub fn number(&mut self, value: usize) -> Id {
+        self.constant(U256::from(value))
+    }
+
+    /// `opcode` with `a` on top of the stack.
+    pub fn apply(&mut self, opcode: u8, a: Id, b: Id) -> Id {
+        let (mut a, mut b) = (self.resolve(a), self.resolve(b));
+        let fixed = |id| self.as_constant(id).is_some();
+        match opcode {
+            GT => return self.apply(LT, b, a),
+            SGT => return self.apply(SLT, b, a),
+            // One order for each pair, with any constant second.
+            ADD | MUL | AND | OR | XOR | EQ if (fixed(a), a) > (fixed(b), b) => (a, b) = (b, a),
+            _ => {}
+        }
+        let value = apply(opcode, &self.value(a), &self.value(b));
+        if fixed(a) && fixed(b) {
+            return self.constant(value);
+        }
+        if let Some(simpler) = self.simplify(opcode, a, b) {
+            return simpler;
+        }
+        let bits = self.bits_of(opcode, a, b);
+        if bits.may == bits.must {
+            return self.constant(bits.must);
+        }
+        self.add(Node::Apply(opcode, [a, b]), value, bits)
+    }
+
+    fn simplify(&mut self, opcode: u8, a: Id, b: Id) -> Option<Id> {
+        let (x, y) = (self.bits(a), self.bits(b));
+        let power_of_two = self.as_constant(b).filter(|value| value.is_power_of_two());
+        Some(match (opcode, self.node(a)) {
+            (ADD | SUB | OR | XOR, _) if b == ZERO => a,
+            (SHL | SHR, _) if a == ZERO => b,
+            (SUB | XOR | LT | SLT, _) if a == b => ZERO,
+            (EQ, _) if a == b => self.number(1),
+            (AND, _) if (x.may & !y.must).is_zero() => a,
+            // A field that is taken out of a word into which it has just been packed.
+            (AND, &Node::Apply(OR, [left, right])) => {
+                let masked = |id| (self.bits(id).may & y.may).is_zero();
+                let kept = if masked(left) { right } else { masked(right).then_some(left)? };
+                self.apply(AND, kept, b)
+            }
+            (SLT, _) if !x.may.bit(255) && !y.may.bit(255) => self.apply(LT, a, b),
+            (MUL | DIV, _) => {
+                let bits = self.number(power_of_two?.trailing_zeros());
+                self.apply(if opcode == MUL { SHL } else { SHR }, bits, a)
+            }
+            _ => return None,
+        })
+    }
+
+    fn bits_of(&self, opcode: u8, a: Id, b: Id) -> Bits {
+        let (x, y) = (self.bits(a), self.bits(b));
+        let exactly = |holds: bool| Bits { may: U256::from(holds), must: U256::from(holds) };
+        match opcode {
+            AND => Bits { may: x.may & y.may, must: x.must & y.must },
+            OR => Bits { may: x.may | y.may, must: x.must | y.must },
+            SHL | SHR if x.may == x.must => {
+                Bits { may: apply(opcode, &x.may, &y.may), must: apply(opcode, &x.may, &y.must) }
+            }
+            LT if x.may < y.must => exactly(true),
+            LT if x.must >= y.may => exactly(false),
+            EQ if !(x.must & !y.may).is_zero() || !(y.must & !x.may).is_zero() => exactly(false),
+            LT | SLT | EQ => Bits::within(U256::ONE),
+            ADD => Bits::within(ones(x.may.bit_len().max(y.may.bit_len()) + 1)),
+            MUL => Bits::within(ones(x.may.bit_len() + y.may.bit_len())),
+            DIV | MOD => Bits::within(ones(x.may.bit_len())),
+            BYTE => Bits::within(ones(8)),
+            _ => Bits::ANY,
+        }
+    }
+
+    pub fn modular(&mut self, opcode: u8, operands: [Id; 3]) -> Id {
+        let [a, b, modulus] = operands.map(|id| self.value(id));
+        let value = apply_modular(opcode, &a, &b, &modulus);
+        self.function(Node::Modular(opcode, operands), &operands, value, Bits::ANY)
+    }
+
+    pub fn store_price(&mut self, operands: [Id; 3]) -> Id {
+        let [original, current, new] = operands.map(|id| self.value(id));
+        let value = store_price(&original, &current, &new);
+        self.function(Node::StorePrice(operands), &operands, value, Bits::ANY)
+    }
+
+    pub fn digest(&mut self, digest: Digest, input: &Blob) -> Id {
+        let bytes = input.words.iter().flat_map(|&id| self.value(id).to_be_bytes::<32>());
+        let value = digest.of(&bytes.take(input.bytes).collect::<Vec<_>>());
+        let bits = Bits::within(ones(if digest == Digest::Recover { 160 } else { 256 }));
+        self.function(Node::Digest(digest, input.clone()), &input.words, value, bits)
+    }
+
+    fn function(&mut self, node: Node, operands: &[Id], value: U256, bits: Bits) -> Id {
+        if operands.iter().all(|&id| self.as_constant(id).is_some()) {
+            return self.constant(value);
+        }
+        self.add(node, value, bits)
+    }
+
+    /// Whether `id` is not zero, with a guard that it stays so.
+    pub fn branch(&mut self, id: Id) -> bool {
+        let mut tested = self.resolve(id);
+        while let Node::Apply(EQ, [inner, ZERO]) = *self.node(tested) {
+            tested = self.resolve(inner);
+        }
+        match *self.node(tested) {
+            Node::Apply(EQ | SUB | XOR, [a, b]) => self.guard(Test::Equal, a, b),
+            Node::Apply(LT, [a, b]) => self.guard(Test::Less, a, b),
+            _ => self.guard(Test::Equal, tested, ZERO),
+        };
+        !self.value(id).is_zero()
+    }
+
+    /// The value of `id`, with a guard that it keeps it.
+    pub fn fix(&mut self, id: Id) -> U256 {
+        let value = self.value(id);
+        let constant = self.constant(value);
+        self.guard(Test::Fixed, id, constant);
+        value
+    }
+
+    /// The outcome of a test, with a guard that it stays the same.
+    pub fn guard(&mut self, test: Test, a: Id, b: Id) -> bool {
+        let (a, b) = (self.resolve(a), self.resolve(b));
+        let (x, y) = (self.value(a), self.value(b));
+        let outcome = if test == Test::Less { x < y } else { x == y };
+        let fixed = |id| self.as_constant(id).is_some();
+        if a == b || (fixed(a) && fixed(b)) {
+            return outcome;
+        }
+        let (kept, dropped) = if (!fixed(a), a) < (!fixed(b), b) { (a, b) } else { (b, a) };
+        let operands = if test == Test::Less { [a, b] } else { [dropped, kept] };
+        let decision = Decision::Guard(test, operands, outcome);
+        if self.decided.insert(decision) {
+            self.decisions.push(decision);
+        }
+        if outcome && test != Test::Less {
+            let known = self.bits(dropped);
+            let bits = &mut self.entries[kept as usize].bits;
+            *bits = Bits { may: bits.may & known.may, must: bits.must | known.must };
+            self.entries[dropped as usize].same = kept;
+        }
+        outcome
+    }
+}

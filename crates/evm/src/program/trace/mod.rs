@@ -1,0 +1,242 @@
+//! Derives a path by shadowing one run of revm.
+//!
+//! revm does the real work, and the tracer keeps a symbolic copy of each stack, memory and slot.
+//! Before every instruction the two stacks must agree. Anything that the tracer does not
+//! understand ends the trace without a path.
+
+mod bytes;
+mod compile;
+mod frames;
+mod graph;
+mod instructions;
+mod places;
+
+use alloy_consensus::Transaction as _;
+use alloy_eips::eip2930::AccessListItem;
+use alloy_primitives::B256;
+use alloy_primitives::map::HashMap;
+use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value};
+use revm::bytecode::Bytecode;
+use revm::interpreter::interpreter_types::LoopControl;
+use revm::interpreter::{CallInputs, CallOutcome, InstructionResult, Interpreter};
+use revm::precompile::{PrecompileSpecId, Precompiles};
+use revm::{InspectEvm, Inspector};
+
+use self::frames::Frame;
+use self::graph::{Bits, Blob, Graph, Id, Node};
+use self::places::{Place, Transient};
+use super::call::{Call, Input, Shape};
+use super::gas::{self, Charge, Event};
+use super::limits::{SIGNATURES_MAX, TRACE_STEPS_MAX};
+use super::path::Path;
+use super::word::ones;
+use crate::environment::{Context, new_evm, spec_id, transaction_env};
+use crate::view::{StateView, Unavailable};
+
+/// The error says why there is no path.
+type Traced<T = ()> = Result<T, &'static str>;
+
+const DIVERGED: &str = "the shadow has diverged from revm";
+/// What a signature check counts as, which limits how many a path has.
+const SIGNATURE_STEPS: usize = TRACE_STEPS_MAX / SIGNATURES_MAX;
+
+/// Returns the steps that it took as well.
+pub fn trace(
+    spec: &ChainSpec,
+    view: &mut Recording,
+    env: &BlockEnv,
+    transaction: &Transaction,
+    shape: Shape,
+    call: &Call,
+) -> (usize, Traced<Path>) {
+    let mut tracer = Tracer {
+        spec,
+        env,
+        transaction,
+        call,
+        listed: transaction.envelope.access_list().map_or(&[], |list| list),
+        precompiles: Precompiles::new(PrecompileSpecId::from_spec_id(spec_id(spec.fork))),
+        graph: Graph::new(),
+        frames: Vec::new(),
+        prepared: None,
+        places: Vec::new(),
+        sender: 0,
+        coinbase: 0,
+        transients: Vec::new(),
+        codes: Vec::new(),
+        logs: Vec::new(),
+        events: Vec::new(),
+        fixed: 0,
+        gas_expected: 0,
+        afterwards: Afterwards::Nothing,
+        steps: 0,
+        state: Ok(()),
+        success: None,
+    };
+    let path = tracer.prepare_transaction(view, shape).and_then(|()| {
+        let result = new_evm(spec, env, view, &mut tracer)
+            .inspect_one_tx(transaction_env(transaction, call.sender));
+        tracer.state?;
+        result.map_err(|_| "the transaction is invalid, or state is unavailable")?;
+        tracer.compile(shape)
+    });
+    (tracer.steps, path)
+}
+
+struct Tracer<'a> {
+    spec: &'a ChainSpec,
+    env: &'a BlockEnv,
+    transaction: &'a Transaction,
+    call: &'a Call,
+    listed: &'a [AccessListItem],
+    precompiles: &'static Precompiles,
+
+    graph: Graph,
+    frames: Vec<Frame>,
+    /// The frame that revm is about to enter.
+    prepared: Option<Frame>,
+    places: Vec<Place>,
+    /// The first places of these two accounts.
+    sender: usize,
+    coinbase: usize,
+    transients: Vec<Transient>,
+    codes: Vec<(B256, Bytecode)>,
+    logs: Vec<Logged>,
+
+    events: Vec<Event<Id>>,
+    /// The fixed gas since the last event.
+    fixed: u32,
+    /// The gas that the running instruction would leave if it cost only what its events charge.
+    gas_expected: u64,
+    afterwards: Afterwards,
+
+    steps: usize,
+    state: Traced,
+    success: Option<bool>,
+}
+
+struct Logged {
+    address: Id,
+    topics: Vec<Id>,
+    data: Blob,
+}
+
+/// What remains to be done when revm has run the instruction.
+enum Afterwards {
+    Nothing,
+    PushConstant,
+    PushGas,
+    /// Any other fixed cost would mean that the tracer is wrong about warmth or a store's price.
+    ExpectWarmPrice,
+}
+
+impl Tracer<'_> {
+    fn input(&mut self, input: Input, bits: Bits) -> Id {
+        let value = self.call.input(input, self.transaction, self.env);
+        self.graph.add(Node::Input(input), value, bits)
+    }
+
+    /// Records a charge that comes to `gas` in this trace.
+    fn charge(&mut self, charge: Charge<Id>, gas: u32) {
+        self.events.push(Event { fixed: std::mem::take(&mut self.fixed), charge });
+        self.gas_expected = self.gas_expected.saturating_sub(gas.into());
+    }
+
+    fn before(&mut self, real: &Interpreter, view: &mut dyn StateView) -> Traced {
+        self.steps += 1;
+        if self.steps > TRACE_STEPS_MAX {
+            return Err("too many steps");
+        }
+        let stack = &self.frames.last().ok_or(DIVERGED)?.stack;
+        let top = stack.last().map(|&id| self.graph.value(id));
+        if stack.len() != real.stack.len() || top.as_ref() != real.stack.data().last() {
+            return Err(DIVERGED);
+        }
+        self.gas_expected = real.gas.remaining();
+        self.shadow(real, view)
+    }
+
+    fn after(&mut self, real: &mut Interpreter) -> Traced {
+        if real.bytecode.instruction_result().is_some_and(|result| result.is_halt()) {
+            return Err("a frame halts");
+        }
+        let fixed = self.gas_expected.checked_sub(real.gas.remaining()).ok_or(DIVERGED)? as u32;
+        self.fixed += fixed;
+        let top = real.stack.data().last().copied().unwrap_or_default();
+        match std::mem::replace(&mut self.afterwards, Afterwards::Nothing) {
+            Afterwards::ExpectWarmPrice if fixed != gas::WARM => return Err(DIVERGED),
+            Afterwards::Nothing | Afterwards::ExpectWarmPrice => {}
+            Afterwards::PushConstant => {
+                let constant = self.graph.constant(top);
+                self.push(constant);
+            }
+            Afterwards::PushGas => {
+                let node = Node::GasLeft { events: self.events.len(), fixed: self.fixed };
+                let gas = self.graph.add(node, top, Bits::within(ones(64)));
+                self.frame().gas_seen = Some(gas);
+                self.push(gas);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<V: StateView> Inspector<Context<V>> for Tracer<'_> {
+    fn step(&mut self, real: &mut Interpreter, context: &mut Context<V>) {
+        let view = &mut context.journaled_state.database.0;
+        self.state = self.state.and_then(|()| self.before(real, view));
+        if self.state.is_err() {
+            real.halt(InstructionResult::OutOfGas);
+        }
+    }
+
+    fn step_end(&mut self, real: &mut Interpreter, _: &mut Context<V>) {
+        self.state = self.state.and_then(|()| self.after(real));
+    }
+
+    fn call(&mut self, _: &mut Context<V>, real: &mut CallInputs) -> Option<CallOutcome> {
+        self.state = self.state.and_then(|()| self.enter(real));
+        None
+    }
+
+    fn call_end(&mut self, _: &mut Context<V>, _: &CallInputs, real: &mut CallOutcome) {
+        self.state = self.state.and_then(|()| self.leave(real));
+    }
+}
+
+/// A view that gives each key one value however often it is asked, and in which the sender has the
+/// transaction's nonce and can pay.
+pub struct Recording<'a> {
+    view: &'a mut dyn StateView,
+    values: HashMap<Key, Value>,
+    call: Call,
+    nonce: u64,
+}
+
+impl<'a> Recording<'a> {
+    pub fn new(view: &'a mut dyn StateView, call: &Call, nonce: u64) -> Self {
+        Self { view, values: HashMap::default(), call: call.clone(), nonce }
+    }
+}
+
+impl StateView for Recording<'_> {
+    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        if let Some(value) = self.values.get(key) {
+            return Ok(value.clone());
+        }
+        let mut value = self.view.get(key)?;
+        if *key == Key::Account(self.call.sender) {
+            let mut account = value.account();
+            (account.nonce, account.balance) = (self.nonce, account.balance.max(self.call.upfront));
+            value =
+                if account == Default::default() { Value::Absent } else { Value::Account(account) };
+        }
+        self.values.insert(*key, value.clone());
+        Ok(value)
+    }
+
+    /// No path covers `BLOCKHASH`.
+    fn block_hash(&mut self, _: u64) -> Result<B256, Unavailable> {
+        Err(Unavailable)
+    }
+}
