@@ -3,7 +3,8 @@
 //! It reads through the public API, so the objects are exactly those that clients get, and the node
 //! serves it at the priority of any other query.
 
-use std::io::{self, BufWriter, ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
+use std::ops::RangeInclusive;
 use std::thread;
 use std::time::Duration;
 
@@ -43,38 +44,48 @@ pub fn run(args: &Args) -> Result<()> {
     );
     ensure!(first <= last, "--from is after --to");
 
-    let (mut out, mut line) = (BufWriter::new(io::stdout().lock()), ProgressLine::new());
+    let (mut out, mut line) = (io::stdout().lock(), ProgressLine::new());
     for start in (first..=last).step_by((FETCHERS * BLOCKS_EACH) as usize) {
-        let texts: Vec<Result<String>> = thread::scope(|scope| {
-            let fetchers: Vec<_> = (0..FETCHERS)
-                .map(|fetcher| start + fetcher * BLOCKS_EACH)
-                .map(|start| start..=last.min(start + BLOCKS_EACH - 1))
-                .map(|numbers| {
-                    scope.spawn(|| numbers.map(|number| fetch(&client, number)).collect())
-                })
-                .collect();
-            fetchers
-                .into_iter()
-                .map(|fetcher| fetcher.join().expect("fetching does not panic"))
-                .collect()
-        });
-        for text in texts {
-            match out.write_all(text?.as_bytes()).and_then(|()| out.flush()) {
+        let end = last.min(start + FETCHERS * BLOCKS_EACH - 1);
+        for (number, text) in (start..).zip(fetch_all(&client, start..=end)) {
+            // Every block before this one has been written, and none after it.
+            let stopped =
+                || format!("the export stops before block {number}; go on with --from {number}");
+            match out.write_all(text.with_context(stopped)?.as_bytes()).and_then(|()| out.flush()) {
                 // The reader, such as `head`, has all that it wants.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
-                written => written.context("cannot write the blocks")?,
+                written => written
+                    .context("cannot write it, so remove any unfinished last line")
+                    .with_context(stopped)?,
             }
         }
-        line.show(&format!("exporting: block {} of {}", HumanCount(start), HumanCount(last)));
+        line.show(&format!("exporting: block {} of {}", HumanCount(end), HumanCount(last)));
     }
     Ok(())
 }
 
+/// Each block's line, in order, as far as the first failure. What follows that is of no use.
+fn fetch_all(client: &Client, numbers: RangeInclusive<u64>) -> Vec<Result<String>> {
+    let last = *numbers.end();
+    let fetch_from = |start: u64| {
+        let mut texts = Vec::new();
+        for number in start..=last.min(start + BLOCKS_EACH - 1) {
+            if texts.last().is_none_or(Result::is_ok) {
+                texts.push(fetch(client, number));
+            }
+        }
+        texts
+    };
+    thread::scope(|scope| {
+        let starts = numbers.step_by(BLOCKS_EACH as usize);
+        let fetchers: Vec<_> = starts.map(|start| scope.spawn(move || fetch_from(start))).collect();
+        fetchers.into_iter().flat_map(|it| it.join().expect("fetching does not panic")).collect()
+    })
+}
+
 fn fetch(client: &Client, number: u64) -> Result<String> {
     let get = |method, params| -> Result<Box<RawValue>> {
-        let object: Option<_> =
-            client.call(method, params).with_context(|| format!("cannot export block {number}"))?;
-        object.with_context(|| format!("the node does not have block {number}"))
+        client.call::<Option<_>>(method, params)?.context("the node does not have that block")
     };
     let block = get("eth_getBlockByNumber", json!([U64::from(number), true]))?;
     let receipts = get("eth_getBlockReceipts", json!([U64::from(number)]))?;
