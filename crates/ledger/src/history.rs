@@ -13,7 +13,10 @@ use forewarn_state::Use;
 use forewarn_types::{Key, Value};
 
 use crate::recent::Before;
-use crate::{Error, Ledger, Result};
+use crate::{Error, Ledger, Result, postings};
+
+/// Of the log. Each step ends with a flush, and a restart repeats at most one.
+const RESTORE_STEP_BYTES: usize = 256 << 20;
 
 /// The state after one block. Its reads may wait for the disk, and leave the cache as it is.
 pub struct View {
@@ -50,9 +53,37 @@ impl Ledger {
 
     /// The oldest block whose state is served.
     pub fn oldest_state(&self) -> u64 {
-        let window = self.0.history_blocks.map(|blocks| self.head_number().saturating_sub(blocks));
-        // The window may once have been narrower.
-        window.unwrap_or(0).max(self.store().keys_kept_from().saturating_sub(1))
+        // The window may once have been narrower, here or on the node that the store came from.
+        self.oldest_wanted().max(self.store().keys_kept_from().saturating_sub(1))
+    }
+
+    fn oldest_wanted(&self) -> u64 {
+        self.0.history_blocks.map_or(0, |blocks| self.head_number().saturating_sub(blocks))
+    }
+
+    /// How many blocks of this node's window have state that it cannot yet serve.
+    pub fn history_lacking(&self) -> u64 {
+        let kept = self.store().keys_kept_from().saturating_sub(1);
+        kept.saturating_sub(self.oldest_wanted())
+    }
+
+    /// Indexes the newest of those blocks again, from the log, so that [`Self::oldest_state`] moves
+    /// back a step. `pace` is told each block's length.
+    pub fn restore_history(&self, mut pace: impl FnMut(u64)) -> Result<()> {
+        let (store, log) = (self.store(), self.0.log.with_priority(Priority::Background));
+        let (mut from, mut bytes) = (store.keys_kept_from(), 0);
+        while from > self.oldest_wanted() + 1 && bytes < RESTORE_STEP_BYTES {
+            from -= 1;
+            let encoded = log.block(from)?;
+            let block = self.decode(from, &encoded)?;
+            store.restore_postings(&postings(&self.0.salt, &block)[..block.writes.len()])?;
+            bytes += encoded.len();
+            pace(encoded.len() as u64);
+        }
+        if bytes > 0 {
+            store.keys_restored_from(from)?;
+        }
+        Ok(())
     }
 
     fn check_window(&self, number: u64) -> Result<()> {

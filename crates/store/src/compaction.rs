@@ -211,7 +211,7 @@ impl Job {
                 let oldest = self.has_oldest;
                 self.merge::<Entries>(shared, !oldest, |_, value| !oldest || value != ABSENT)
             } else {
-                let from = shared.keys_kept_from.load(Relaxed);
+                let from = shared.keys_wanted_from.load(Relaxed);
                 let keep = |tag, block| block >= from || !TagKind::Key.marks(tag);
                 self.merge::<Postings>(shared, true, |key, _| keep(key.tag, key.block))
             }

@@ -6,7 +6,6 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use forewarn_types::wire::DecodeError;
@@ -57,6 +56,11 @@ impl Unsaved {
         self.take_unnamed()
     }
 
+    /// Notes a change to the manifest that is not in the runs.
+    pub fn touch(&mut self) {
+        self.is_changed = true;
+    }
+
     fn take_unnamed(&mut self) -> Vec<Part> {
         let is_unnamed = |part: &mut Part| !self.named.contains(&part.summary.id);
         self.retired.extract_if(.., is_unnamed).collect()
@@ -89,7 +93,7 @@ impl Shared {
         let manifest = Manifest {
             salt: self.salt,
             position: version.flushed,
-            keys_kept_from: self.keys_kept_from.load(Relaxed),
+            keys_kept_from: self.keys_kept_from(),
             tables: version.tables.each_ref().map(|runs| runs.iter().map(summarise).collect()),
         };
         // Until the rename is durable, a crash could leave either manifest.

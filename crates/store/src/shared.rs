@@ -95,7 +95,10 @@ pub struct Shared {
     pub changed: Condvar,
     pub closing: AtomicBool,
     pub closed: Condvar,
-    pub keys_kept_from: AtomicU64,
+    /// Merges drop the postings of keys before this block. It is 0 after opening.
+    pub keys_wanted_from: AtomicU64,
+    /// Before this block, an earlier run or another node may have dropped them.
+    pub keys_whole_from: AtomicU64,
     /// Memory that flushes and merges are using.
     pub working_bytes: AtomicU64,
     pub damage: Mutex<Damage>,
@@ -104,6 +107,10 @@ pub struct Shared {
 }
 
 impl Shared {
+    pub fn keys_kept_from(&self) -> u64 {
+        self.keys_wanted_from.load(Relaxed).max(self.keys_whole_from.load(Relaxed))
+    }
+
     #[inline]
     pub fn version(&self) -> Arc<Version> {
         self.version.read().clone()

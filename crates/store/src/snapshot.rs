@@ -1,6 +1,5 @@
 //! The whole store at one position, to be read from end to end while it goes on changing.
 
-use std::slice;
 use std::sync::Arc;
 
 use forewarn_types::{Key, Position, Value};
@@ -62,20 +61,19 @@ impl Snapshot {
         scanned.map_err(|error| shared.noticed(error))
     }
 
-    /// Visits every posting, in no order, and returns each thread's tally. One that was applied
-    /// with two different log entries may come twice.
+    /// Visits every posting once, in no order, and returns each thread's tally.
     pub fn scan_postings<S: Default + Send>(
         &self,
         threads: usize,
         visit: impl Fn(&mut S, &Posting) + Sync,
     ) -> Result<Vec<S>> {
         let (shared, runs) = (&self.shared, &self.tables[Postings::NUMBER]);
-        let parts = runs.iter().flat_map(|run| run.parts.iter().map(move |part| (run, part)));
-        let parts: Vec<_> = parts.collect();
-        let chunk_bytes = shared.budget.chunk_bytes();
-        let scanned = workers::share(threads, parts.len(), |tally, task| {
-            let (run, prefixes) = (slice::from_ref(parts[task].0), parts[task].1.prefixes());
-            let mut merge = Merge::<Postings>::new(&shared.disk, run, prefixes, chunk_bytes)?;
+        // A restored posting may be in two runs, so they are merged. A part is read whole for each
+        // range that it overlaps, so the ranges are few.
+        let (bits, chunk_bytes) = (threads.max(1).ilog2(), shared.budget.chunk_bytes());
+        let scanned = workers::share(threads, 1 << bits, |tally, task| {
+            let prefixes = prefix_range(task as u64, bits);
+            let mut merge = Merge::<Postings>::new(&shared.disk, runs, prefixes, chunk_bytes)?;
             while let Some((posting, _)) = merge.current() {
                 visit(tally, posting);
                 merge.advance()?;

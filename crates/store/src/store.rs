@@ -85,7 +85,8 @@ impl Store {
             changed: Default::default(),
             closing: Default::default(),
             closed: Default::default(),
-            keys_kept_from: manifest.keys_kept_from.into(),
+            keys_wanted_from: Default::default(),
+            keys_whole_from: manifest.keys_kept_from.into(),
             unsaved: Unsaved::new(&manifest).into(),
             saved: Saved::new(manifest).into(),
             working_bytes: Default::default(),
@@ -194,12 +195,35 @@ impl Store {
 
     /// Lets later merges drop the [`TagKind::Key`] postings of blocks before `block`.
     pub fn forget_keys_before(&self, block: u64) {
-        self.shared().keys_kept_from.fetch_max(block, Relaxed);
+        self.shared().keys_wanted_from.fetch_max(block, Relaxed);
     }
 
     /// The first block whose [`TagKind::Key`] postings are sure to be kept, across restarts too.
     pub fn keys_kept_from(&self) -> u64 {
-        self.shared().keys_kept_from.load(Relaxed)
+        self.shared().keys_kept_from()
+    }
+
+    /// Gives back postings of blocks before [`Self::keys_kept_from`], which it may still hold.
+    pub fn restore_postings(&self, postings: &[Posting]) -> Result<()> {
+        let applier = &mut *self.0.applier.lock();
+        applier.batch.set(&self.shared().salt, &[]);
+        if !applier.active.has_room(&applier.batch, postings.len()) {
+            self.freeze(applier, postings.len())?;
+        }
+        applier.active.postings.insert(postings);
+        // These shorten no replay, so they count only as far as a flush must find them.
+        applier.applies = applier.applies.max(1);
+        Ok(())
+    }
+
+    /// Lowers [`Self::keys_kept_from`] to `block`, durably. The postings of keys in all the blocks
+    /// between must have been restored since the store was opened.
+    pub fn keys_restored_from(&self, block: u64) -> Result<()> {
+        // First, or a crash could keep the promise and lose the postings.
+        self.flush()?;
+        self.shared().keys_whole_from.fetch_min(block, Relaxed);
+        self.shared().unsaved.lock().touch();
+        self.shared().save()
     }
 
     /// Calls `alarm` once, with the first damage that any read or merge finds or has found. No

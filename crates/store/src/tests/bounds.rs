@@ -179,3 +179,32 @@ fn merges_drop_only_the_key_postings_outside_the_window() {
     drop(store);
     assert_eq!(open(dir.path(), SMALL).keys_kept_from(), 3);
 }
+
+#[test]
+fn restored_postings_outlive_merges_and_are_promised_only_once_durable() {
+    let dir = tempfile::tempdir().unwrap();
+    Store::create(dir.path(), SALT).unwrap();
+    let store = open(dir.path(), SMALL);
+    let tag = store.key_tag(&key(0));
+    store.forget_keys_before(6);
+    for block in 1..=6 {
+        store.apply(at(block), &[], &[Posting { tag, block }]).unwrap();
+        store.flush().unwrap();
+    }
+    eventually("old postings go", || !store.postings(tag, 0..=9, 9).unwrap().contains(&1));
+    store.restore_postings(&[Posting { tag, block: 5 }]).unwrap();
+    drop(store);
+
+    let store = open(dir.path(), SMALL);
+    for block in (1..=5).rev() {
+        assert_eq!(store.keys_kept_from(), block + 1);
+        store.restore_postings(&[Posting { tag, block }]).unwrap();
+        store.keys_restored_from(block).unwrap();
+    }
+    drop(store);
+    let store = open(dir.path(), SMALL);
+    assert_eq!((store.keys_kept_from(), store.position()), (1, at(6)));
+    assert_eq!(store.postings(tag, 0..=9, 9).unwrap(), [1, 2, 3, 4, 5, 6]);
+    let counts = store.snapshot().unwrap().scan_postings(2, |count: &mut u64, _| *count += 1);
+    assert_eq!(counts.unwrap().iter().sum::<u64>(), 6);
+}
