@@ -45,6 +45,8 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [slow-leader](slow-leader.md) | A leader that does much worse than it has proven possible hands over |
 | [block-log](block-log.md) | Plain appends, a footer in each segment, and no thread for the core |
 | [rejoin](rejoin.md) | Copy up to four followers' files, then start as an old disk |
+| [guards](guards.md) | Prove that a node can be spared, and try a program before becoming it |
+| [lost-history](lost-history.md) | Index old state again from the log, and mend a lost archive in place |
 | [operations](operations.md) | An operator's certificate, restart in place, and backup as a rejoin |
 
 | Storage | Decision |

@@ -19,7 +19,7 @@ Stopping a node and letting a supervisor start it closes its port for a moment, 
 
 Five nodes restarted in 2.4 s at 10,000 a second: none refused, none lost, 5 resubmitted by the load generator, and the slowest payment took 506 ms. I take the 5 to be requests written to an idle keep-alive connection just as it closed, which HTTP cannot prevent; I did not trace them.
 
-A node reads its configuration before it agrees to restart. Otherwise one typo copied to every host would stop the cluster one node at a time.
+A node [checks its configuration](guards.md) before it agrees to restart. Otherwise one typo copied to every host would stop the cluster one node at a time.
 
 ## Backup is a rejoin
 

@@ -27,8 +27,11 @@ pub enum Request {
     },
     /// To the leader. Answered once the node has caught up and the change has committed.
     AddMember(Member),
-    /// To the leader. Answered once the change has committed.
+    /// To the leader. Answered once the change has committed. Declined unless a majority of those
+    /// that would remain show that they can commit.
     RemoveMember(NodeId),
+    /// To the leader. Granted once a majority without this node have shown that they can commit.
+    Spare(NodeId),
     /// Reads the node's whole state. Answered by a [`Scan`].
     Scan,
     /// Answered by whether the next block has set the state root to the scan's. If not, the node
@@ -37,7 +40,7 @@ pub enum Request {
     /// Lifts the audit's halt, on every node.
     ClearHalt,
     /// Stop in good order, and start again in the same process from the program and the
-    /// configuration now on disk. Answered before the stop begins.
+    /// configuration now on disk, unless they would fail. Answered before the stop begins.
     Restart,
     Backup,
 }
@@ -52,8 +55,11 @@ pub struct Report {
     pub lag: u64,
     /// Why it takes no transactions.
     pub alarm: Option<String>,
-    /// An alarm that leaves it working, such as a wrong clock.
+    /// An alarm that leaves it working, such as a wrong clock or a lost archive.
     pub warning: Option<String>,
+    /// It knows of no leader.
+    #[serde(default)]
+    pub leaderless: bool,
     /// The voters, by its log. Empty while it has none.
     pub members: Members,
     pub version: String,

@@ -15,4 +15,4 @@ mod rotation;
 pub use error::{Difference, Error, Result};
 pub use offline::{Report, check_store, replay, scan_state, verify};
 pub use progress::Progress;
-pub use rotation::{Alarm, Auditor, Cluster, Message};
+pub use rotation::{Alarm, Auditor, Cluster, Message, damaged_alarm_file};

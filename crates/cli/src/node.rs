@@ -12,11 +12,11 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use forewarn_config::NodeFolder;
-use forewarn_node::{Exit, Start};
+use forewarn_node::{Exit, Start, successor};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Uid, geteuid};
 
-use crate::process::start_logging;
+use crate::process::{print, start_logging};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,24 +30,36 @@ pub struct Args {
     /// The public socket, from the run before a restart
     #[arg(long, hide = true, value_parser = clap::value_parser!(RawFd).range(3..))]
     listener: Option<RawFd>,
+    /// Where the program is installed, if this process was not started from there
+    #[arg(long, hide = true)]
+    program: Option<PathBuf>,
+    /// Only say whether this program could take over from the running node that this describes
+    #[arg(long, hide = true)]
+    succeed: Option<String>,
 }
 
 pub fn run(args: &Args) -> Result<()> {
+    if let Some(predecessor) = &args.succeed {
+        return successor::check(&args.dir, predecessor).map(|()| print(successor::FIT));
+    }
     let listener = args.listener.map(inherit).transpose()?;
     start_logging(&NodeFolder::new(&args.dir).load_config()?.logging);
     refuse_root_in_a_users_folder(&args.dir, geteuid())?;
     // Now, because once an upgrade has replaced the file this names a deleted one.
-    let program = std::env::current_exe().context("cannot find this program's file")?;
-    let Exit::Restart(listener) =
-        forewarn_node::run(&args.dir, Start { force: args.force_start, listener })?
-    else {
+    let installed = args.program.clone().map_or_else(std::env::current_exe, Ok);
+    let installed = installed.context("cannot find this program's file")?;
+    let start = Start { force: args.force_start, program: installed.clone(), listener };
+    let Exit::Restart { listener, program } = forewarn_node::run(&args.dir, start)? else {
         return Ok(());
     };
     fcntl_setfd(&listener, FdFlags::empty())?;
     let mut again = Command::new(&program);
     again
+        .arg0(&installed)
         .args(["node", "--dir"])
         .arg(&args.dir)
+        .arg("--program")
+        .arg(&installed)
         .arg(format!("--listener={}", listener.as_raw_fd()));
     Err(again.exec()).with_context(|| format!("cannot restart as {}", program.display()))
 }

@@ -15,12 +15,8 @@ use serde_json::{Value, json};
 const PAYEE: Address = Address::repeat_byte(0x77);
 const SMALL: [&str; 4] = ["--cache", "64MiB", "--worker-threads", "2"];
 
-fn host(devnet: &Devnet, id: u8) -> String {
-    format!("127.0.0.1:{}", devnet.ports.base() + u16::from(id))
-}
-
 fn hosts(devnet: &Devnet, count: u8) -> String {
-    (0..count).map(|id| host(devnet, id)).collect::<Vec<_>>().join(",")
+    (0..count).map(|id| devnet.host(id)).collect::<Vec<_>>().join(",")
 }
 
 fn start_nodes(devnet: &mut Devnet, count: u8) {
@@ -90,15 +86,8 @@ fn init_makes_a_production_cluster_that_only_its_operator_administers() {
 
     start_nodes(&mut cluster, 4);
     let follower = cluster.follower();
-    let pay = [
-        "pay",
-        "--rpc",
-        &host(&cluster, follower),
-        "--to",
-        &PAYEE.to_string(),
-        "--value",
-        "1.5gwei",
-    ];
+    let pay =
+        ["pay", "--rpc", &cluster.host(follower), "--to", &PAYEE.to_string(), "--value", "1.5gwei"];
     let receipt: Value = serde_json::from_str(&succeeds(&mut forewarn(pay))).unwrap();
     assert_eq!(
         cluster.client(follower).balance(PAYEE, &receipt["blockNumber"]),
@@ -152,7 +141,7 @@ fn nodes_are_added_replaced_and_removed_under_load() {
     let mut devnet = Devnet::start(5, &[]);
     succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
     under_load(&[devnet.client(1), devnet.client(2)], || {
-        let add = ["add-node", "--host", &host(&devnet, 5)];
+        let add = ["add-node", "--host", &devnet.host(5)];
         succeeds(devnet.command(&add).arg("--create-only"));
         devnet.start_node(5);
         succeeds(&mut devnet.command(&add));
@@ -161,7 +150,7 @@ fn nodes_are_added_replaced_and_removed_under_load() {
 
         // The new machine takes the dead one's address, but not its id.
         devnet.end_node(4, Signal::KILL);
-        let replace = ["replace-node", "4", "--host", &host(&devnet, 4)];
+        let replace = ["replace-node", "4", "--host", &devnet.host(4)];
         succeeds(devnet.command(&replace).arg("--create-only"));
         devnet.start_node(6);
         succeeds(&mut devnet.command(&replace));
@@ -175,7 +164,7 @@ fn nodes_are_added_replaced_and_removed_under_load() {
     }
     assert_eq!(devnet.client(4).send(&Wallet::new(9).pay(PAYEE, 1))["status"], "0x1");
     let added =
-        succeeds(&mut devnet.command(&["add-node", "--create-only", "--host", &host(&devnet, 0)]));
+        succeeds(&mut devnet.command(&["add-node", "--create-only", "--host", &devnet.host(0)]));
     assert!(added.contains("node 7"), "{added}");
 }
 

@@ -163,8 +163,7 @@ fn every_releases_backup_is_restored_and_goes_on() {
     for_each_sample(|old, answers| {
         let (backup, mut new) = (old.scratch().join("backup"), Devnet::unstarted());
         succeeds(forewarn(["replay", "--dir"]).arg(&backup));
-        let hosts: Vec<_> =
-            (0..5).map(|id| format!("127.0.0.1:{}", new.ports.base() + id)).collect();
+        let hosts: Vec<_> = (0..5).map(|id| new.host(id)).collect();
         let mut restore = new.command(&["restore", "--hosts", &hosts.join(",")]);
         restore.args(["--cache", "64MiB", "--worker-threads", "2", "--lose-later-blocks"]);
         succeeds(restore.arg("--from").arg(&backup));

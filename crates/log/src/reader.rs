@@ -14,7 +14,7 @@ use crate::catalog::Shared;
 use crate::segment::{Segment, damaged, path};
 use crate::{Error, Result, format};
 
-/// Damaged segments remembered for repair. Any more are found again by a later read.
+/// Damaged segments remembered for repair. Older ones are found again by a later read.
 const DAMAGE_MAX: usize = 64;
 
 /// Reads the durable entries, committed or not. Every read blocks, and checks its checksums.
@@ -99,17 +99,20 @@ impl LogReader {
         )
     }
 
-    /// The first index of a segment in which a read has met damage, for [`Self::repair`].
+    /// The first index of the newest segment in which a read has met damage, for [`Self::repair`].
     pub fn damage(&self) -> Option<u64> {
-        self.shared.damage.lock().first().copied()
+        self.shared.damage.lock().last().copied()
     }
 
     /// Notes damage in the segment that starts at `after`, if `result` is such.
     pub(crate) fn noting_damage<T>(&self, after: Position, result: Result<T>) -> Result<T> {
         if let Err(error @ Error::Damaged { .. }) = &result {
             let mut damage = self.shared.damage.lock();
-            if damage.len() < DAMAGE_MAX && damage.insert(after.index + 1) {
+            if damage.insert(after.index + 1) {
                 tracing::error!("{error}");
+            }
+            if damage.len() > DAMAGE_MAX {
+                damage.pop_first();
             }
         }
         result

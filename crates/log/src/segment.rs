@@ -68,10 +68,7 @@ pub fn damaged(path: &Path, index: u64, cause: &'static str) -> Error {
 pub fn open_file(disk: &Disk, dir: &Path, after: Position) -> Result<ReadFile> {
     let path = path(dir, after);
     disk.open(&path).map_err(|error| match error.kind() {
-        // A dangling link is an archive volume that is not mounted: nothing to repair.
-        ErrorKind::NotFound if !path.is_symlink() => {
-            damaged(&path, after.index + 1, "the file is missing")
-        }
+        ErrorKind::NotFound => damaged(&path, after.index + 1, "the file is missing"),
         _ => error.into(),
     })
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::fs;
 use std::io;
 use std::os::unix::fs::symlink;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use forewarn_types::{Entry, Position};
 
@@ -165,6 +165,11 @@ impl LogReader {
         // An open handle would keep the old file's space.
         handles.lock().retain(|segment| segment.after != after);
         Ok(true)
+    }
+
+    /// The file, or the link to the archive, of the segment that holds `index`.
+    pub fn segment_path(&self, index: u64) -> PathBuf {
+        segment::path(&self.shared.dir, self.bounds(index).after)
     }
 
     fn bounds(&self, index: u64) -> Bounds {

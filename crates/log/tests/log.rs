@@ -302,7 +302,8 @@ fn archived_segments_are_still_served() {
 
     subject.reopen();
     drop(archive);
-    assert!(matches!(subject.reader.block(1), Err(Error::Io(_))));
+    assert!(matches!(subject.reader.block(1), Err(Error::Damaged { index: 1, .. })));
+    assert_eq!(subject.reader.damage(), Some(1));
 }
 
 #[test]

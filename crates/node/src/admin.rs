@@ -11,6 +11,7 @@ use forewarn_replication::ChangeError;
 use forewarn_rpc::Backend;
 use serde_json::{Value, json};
 
+use crate::strength::{Absence, can_spare};
 use crate::{Node, workers};
 
 /// Opens the admin port, for the life of the process.
@@ -52,12 +53,13 @@ impl Node {
         let for_good = |error: anyhow::Error| Declined::ForGood(format!("{error:#}"));
         let changed = match request {
             Request::Status => return Ok(json!(self.report())),
-            // A mistake in the file must stop the restart, not the node.
             Request::Restart => {
-                let config = self.folder.load_config();
-                return config
-                    .map(|_| Value::Null)
-                    .map_err(|error| Declined::ForGood(error.to_string()));
+                return self.try_successor().map(|()| Value::Null).map_err(for_good);
+            }
+            Request::Spare(id) => {
+                let spared =
+                    can_spare(&replica()?.replication, self.config.id, *id, Absence::Restart);
+                return spared.map(|()| Value::Null);
             }
             Request::Backup => return replica().map(|_| Value::Null),
             Request::Scan => {
@@ -79,7 +81,11 @@ impl Node {
             Request::AddMember(member) => {
                 replica()?.replication.add_member(member.clone()).map(Value::from)
             }
-            Request::RemoveMember(id) => replica()?.replication.remove_member(*id).map(Value::from),
+            Request::RemoveMember(id) => {
+                let replication = &replica()?.replication;
+                can_spare(replication, self.config.id, *id, Absence::Removal)?;
+                replication.remove_member(*id).map(Value::from)
+            }
         };
         changed.or_else(|error| match (request, &error) {
             // An earlier attempt got there.
@@ -97,7 +103,8 @@ impl Node {
     }
 
     fn report(&self) -> Report {
-        let forewarn_rpc::Status { role, head, term, lag, alarm, is_halted, .. } = self.status();
+        let forewarn_rpc::Status { role, head, term, lag, alarm, is_halted, leader, .. } =
+            self.status();
         let (alarm, warning) = if is_halted { (alarm, None) } else { (None, alarm) };
         let role = match role {
             forewarn_rpc::Role::Leader => Role::Leader,
@@ -113,6 +120,7 @@ impl Node {
             lag,
             alarm,
             warning,
+            leaderless: leader.is_none(),
             members: members.unwrap_or_default(),
             version,
             started_ms: self.started_ms,

@@ -54,7 +54,9 @@ impl Backend for Node {
             (role == Role::Leader).then_some(NodeStatus { id, role, reachable: true, lag: 0 });
         let mut nodes: Vec<_> = followers.chain(own).collect();
         nodes.sort_by_key(|node| node.id);
-        let (alarm, warning) = (replica.alarm(), replica.timekeeper.alarm());
+        let warnings = replica.timekeeper.alarm().into_iter().chain(self.site.warnings());
+        let (alarm, warning) =
+            (replica.alarm(), warnings.reduce(|all, next| format!("{all}; {next}")));
         Status {
             role,
             head: position.block,

@@ -15,10 +15,12 @@ mod retry;
 mod router;
 mod signals;
 mod standby;
+mod strength;
+pub mod successor;
 
 use std::mem::ManuallyDrop;
 use std::net::{TcpListener, ToSocketAddrs};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
@@ -54,6 +56,7 @@ struct Node {
     damaged: watch::Sender<bool>,
     restart_asked: Notify,
     force: bool,
+    program: PathBuf,
     /// Unix time.
     started_ms: u64,
     replica: OnceLock<Arc<Replica>>,
@@ -65,6 +68,8 @@ pub struct Start {
     /// The operator accepts losing blocks that only absent nodes hold, so that a bare majority can
     /// start a stopped cluster.
     pub force: bool,
+    /// Where the program is installed, and an upgrade would replace it.
+    pub program: PathBuf,
     /// From [`Exit::Restart`].
     pub listener: Option<TcpListener>,
 }
@@ -75,7 +80,11 @@ pub enum Exit {
     Signalled,
     /// It must run again in a fresh process, because an operator asked, or to replace a damaged
     /// store with a peer's. Clients queue at its public socket meanwhile.
-    Restart(TcpListener),
+    Restart {
+        listener: TcpListener,
+        /// The installed one if it has just passed its trial, and otherwise the running one.
+        program: PathBuf,
+    },
 }
 
 /// Runs the node in `dir` until SIGINT or SIGTERM, or until it cannot go on safely. Its
@@ -93,7 +102,7 @@ pub fn run(dir: &Path, start: Start) -> anyhow::Result<Exit> {
         .thread_name("api")
         .enable_all()
         .build()?;
-    let node = Arc::new(Node::new(folder, config, start.force)?);
+    let node = Arc::new(Node::new(folder, config, &start)?);
     let result = runtime.block_on(serve(node, start.listener, signals, &lock));
     // A slow read for a client that has gone must not hold up the exit.
     runtime.shutdown_background();
@@ -101,7 +110,7 @@ pub fn run(dir: &Path, start: Start) -> anyhow::Result<Exit> {
 }
 
 impl Node {
-    fn new(folder: NodeFolder, config: NodeConfig, force: bool) -> anyhow::Result<Self> {
+    fn new(folder: NodeFolder, config: NodeConfig, start: &Start) -> anyhow::Result<Self> {
         let disk = Disk::new(config.disk)?;
         if let Some(delay) = config.faults.fill_delay {
             disk.delay_reads(delay);
@@ -128,10 +137,15 @@ impl Node {
             site,
             damaged,
             restart_asked,
-            force,
+            force: start.force,
+            program: start.program.clone(),
             started_ms,
             replica: OnceLock::new(),
         })
+    }
+
+    fn try_successor(&self) -> anyhow::Result<()> {
+        successor::try_out(&self.program, self.folder.dir(), &self.config.listen)
     }
 }
 
@@ -205,7 +219,16 @@ async fn serve(
             }
         }
     }
-    Ok(kept.map_or(Exit::Signalled, Exit::Restart))
+    let Some(listener) = kept else { return Ok(Exit::Signalled) };
+    // Damage restarts a node unasked, perhaps in the middle of an upgrade.
+    let program = match node.try_successor() {
+        Ok(()) => node.program.clone(),
+        Err(error) => {
+            tracing::warn!("restarting with the running program: {error:#}");
+            successor::RUNNING_PROGRAM.into()
+        }
+    };
+    Ok(Exit::Restart { listener, program })
 }
 
 /// The inherited socket, unless the configuration has moved the port since.

@@ -60,10 +60,14 @@ impl Replica {
             Replication::start(writer, &reader, peers.clone(), ledger.position(), options);
         let timekeeper = Timekeeper::start(peers.clone(), replication.clone(), ledger.clone())?;
         let consensus = replication.clone();
-        let donor = site.serve(ledger.clone(), &reader, move || match consensus.status().role {
-            Role::Follower => Standing::Follower,
-            Role::Leader => Standing::Leader,
-            Role::Recovering => Standing::Recovering,
+        let donor = site.serve(ledger.clone(), &reader, move || {
+            let status = consensus.status();
+            match status.role {
+                Role::Leader => Standing::Leader,
+                // One that is cut off, or has been removed, may be as old as one that recovers.
+                Role::Follower if status.leader.is_some() => Standing::Follower,
+                _ => Standing::Recovering,
+            }
         });
         let auditor = audit::start(node, &ledger, &replication, &router)?;
         Ok((

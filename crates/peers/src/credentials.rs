@@ -106,6 +106,11 @@ impl Credentials {
         })
     }
 
+    /// Fails unless these are usable keys of node `id`.
+    pub fn check(&self, id: NodeId) -> io::Result<()> {
+        self.tls(&node_name(id)).map(drop)
+    }
+
     /// TLS 1.3 settings for dialling and for accepting as `name`.
     pub(crate) fn tls(&self, name: &ServerName) -> io::Result<(ClientConfig, ServerConfig)> {
         let authority = CertificateDer::from_pem_slice(self.authority.as_bytes())

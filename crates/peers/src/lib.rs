@@ -17,7 +17,7 @@ mod link;
 mod listener;
 mod operator;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{Shutdown, TcpListener};
 use std::sync::Arc;
@@ -29,6 +29,7 @@ pub use connection::Connection;
 pub use credentials::{Authority, Credentials};
 use forewarn_types::{Members, Niceness, NodeId};
 use handshake::Identity;
+pub use handshake::VERSION as PROTOCOL_VERSION;
 #[cfg(feature = "fuzzing")]
 pub use handshake::fuzz_handshake;
 use link::Link;
@@ -91,6 +92,8 @@ struct Shared {
 #[derive(Default)]
 struct Registry {
     members: Members,
+    /// Where each node that has dialled this one last said that it listens.
+    advertised: BTreeMap<NodeId, String>,
     handlers: BTreeMap<Channel, Handler>,
     server: Option<Server>,
     links: BTreeMap<(NodeId, Channel), Arc<Link>>,
@@ -168,6 +171,14 @@ impl Peers {
         self.0.registry.read().members.clone()
     }
 
+    /// Every other node that this one has heard of: the members, those configured, and those that
+    /// have dialled it. With an empty or old log, only the last may still exist.
+    pub fn known(&self) -> BTreeSet<NodeId> {
+        let registry = self.0.registry.read();
+        let listed = registry.members.ids().chain(self.0.seeds.ids());
+        listed.chain(registry.advertised.keys().copied()).filter(|&id| id != self.id()).collect()
+    }
+
     /// A removed member keeps its links until they break, so that it can hear of its removal.
     pub fn set_members(&self, members: Members) {
         let mut registry = self.0.registry.write();
@@ -175,9 +186,9 @@ impl Peers {
         registry.link_members(&self.0);
     }
 
-    /// Opens a call to the member `to`, which must [`Self::serve`] it.
+    /// Opens a call to the [`Self::known`] node `to`, which must [`Self::serve`] it.
     pub fn call(&self, to: NodeId) -> io::Result<Connection> {
-        self.0.dial(to, "", None)
+        self.0.dial(to, None)
     }
 
     /// Answers calls, each on a thread of its own.
@@ -208,18 +219,16 @@ impl Peers {
 }
 
 impl Shared {
-    /// Tries each address known for `to`: the one that it `advertised`, the members', and the one
+    /// Tries each address known for `to`: the one that it advertised, the members', and the one
     /// configured here. Any may be out of date, and the certificate shows who answered.
-    fn dial(
-        &self,
-        to: NodeId,
-        advertised: &str,
-        channel: Option<Channel>,
-    ) -> io::Result<Connection> {
-        let members = self.registry.read().members.clone();
+    fn dial(&self, to: NodeId, channel: Option<Channel>) -> io::Result<Connection> {
+        let registry = self.registry.read();
+        let (members, advertised) =
+            (registry.members.clone(), registry.advertised.get(&to).cloned());
+        drop(registry);
         let own = self.identity.id;
         let own_address = address(&self.seeds, own).or(address(&members, own)).unwrap_or_default();
-        let known = [Some(advertised), address(&members, to), address(&self.seeds, to)];
+        let known = [advertised.as_deref(), address(&members, to), address(&self.seeds, to)];
         let mut failure = io::Error::other(format!("node {to} has no known address"));
         for (nth, candidate) in known.iter().enumerate() {
             if let Some(address) = candidate.filter(|it| !it.is_empty())
@@ -249,19 +258,13 @@ impl Registry {
     fn link_members(&mut self, shared: &Arc<Shared>) {
         for id in self.members.ids().collect::<Vec<_>>() {
             for channel in Channel::ALL {
-                self.link(shared, id, channel, "");
+                self.link(shared, id, channel);
             }
         }
     }
 
     /// The link with `peer`, started if it is new. `None` if the channel is not open.
-    fn link(
-        &mut self,
-        shared: &Arc<Shared>,
-        peer: NodeId,
-        channel: Channel,
-        advertised: &str,
-    ) -> Option<Arc<Link>> {
+    fn link(&mut self, shared: &Arc<Shared>, peer: NodeId, channel: Channel) -> Option<Arc<Link>> {
         let handler = self.handlers.get(&channel)?;
         if let Some(link) = self.links.get(&(peer, channel)) {
             return Some(link.clone());
@@ -269,7 +272,7 @@ impl Registry {
         if self.stopped || peer == shared.identity.id {
             return None;
         }
-        let link = Link::start(shared.clone(), peer, channel, advertised.into(), handler.clone());
+        let link = Link::start(shared.clone(), peer, channel, handler.clone());
         self.links.insert((peer, channel), link.clone());
         Some(link)
     }

@@ -46,8 +46,6 @@ pub(crate) struct Link {
 
 #[derive(Default)]
 struct State {
-    /// Where the peer last said that it listens.
-    advertised: String,
     outbound: Option<Socket>,
     inbound: Option<Socket>,
     queue: Vec<Bytes>,
@@ -66,14 +64,13 @@ impl Link {
         shared: Arc<Shared>,
         peer: NodeId,
         channel: Channel,
-        advertised: String,
         handler: Handler,
     ) -> Arc<Self> {
         let link = Arc::new(Self {
             peer,
             channel,
             handler,
-            state: Mutex::new(State { advertised, ..State::default() }),
+            state: Mutex::default(),
             wake: Condvar::new(),
             writer: Mutex::new(None),
             delivering: Mutex::new(()),
@@ -133,7 +130,7 @@ impl Link {
     }
 
     /// Delivers what arrives on `connection`, until it ends or another replaces it.
-    pub fn deliver(&self, mut connection: Connection, advertised: String) {
+    pub fn deliver(&self, mut connection: Connection) {
         self.channel.set_thread_priority();
         let socket = connection.socket();
         {
@@ -141,7 +138,6 @@ impl Link {
             if state.closed {
                 return;
             }
-            state.advertised = advertised;
             state.inbound.replace(socket.clone()).iter().for_each(Socket::close);
             self.nudge(&mut state);
         }
@@ -177,8 +173,7 @@ impl Link {
         self.channel.set_thread_priority();
         let mut delay = REDIAL_DELAY_MIN;
         loop {
-            let advertised = self.state.lock().advertised.clone();
-            let error = match shared.dial(self.peer, &advertised, Some(self.channel)) {
+            let error = match shared.dial(self.peer, Some(self.channel)) {
                 Ok(connection) => {
                     delay = REDIAL_DELAY_MIN;
                     let Err(error) = self.pump(connection);

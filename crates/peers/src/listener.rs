@@ -82,11 +82,13 @@ pub(crate) fn accept_until_stopped(shared: &Arc<Shared>, listener: &TcpListener)
 
 fn serve(shared: &Arc<Shared>, mut connection: Connection, hello: Hello) -> io::Result<()> {
     let accept = [Answer::Accepted.to_bytes()];
+    // Even if this node is not ready: to become so, it may need a copy from the dialler.
+    shared.registry.write().advertised.insert(hello.from, hello.address);
     if let Some(channel) = hello.channel {
-        let link = shared.registry.write().link(shared, hello.from, channel, &hello.address);
+        let link = shared.registry.write().link(shared, hello.from, channel);
         if let Some(link) = link {
             connection.send(&accept)?;
-            link.deliver(connection, hello.address);
+            link.deliver(connection);
             return Ok(());
         }
     } else {

@@ -49,7 +49,7 @@ pub fn back_up(
     let wanted: BTreeSet<Part> = genesis.parts.iter().chain(&store.parts).cloned().collect();
     let pool = Pool::open(&disk, data.join("incoming"), &folders, &wanted)?;
     pool.fill(&mut donor, &wanted, Vec::new)?;
-    log::copy(&mut donor, &mut writer, &reader, held)?;
+    log::copy(&mut donor, &mut writer, &reader, held, drop)?;
 
     folder::assemble(&disk, &pool.dir, &folders.genesis, &genesis)?;
     disk.replace(folders.genesis_record(), &genesis_record)?;

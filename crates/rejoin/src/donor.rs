@@ -38,7 +38,7 @@ pub struct Donor {
 /// fails is unlikely to be chosen twice.
 pub fn find(site: &Site, applied: u64) -> Vec<Donor> {
     let (sender, answers) = mpsc::channel();
-    for id in site.peers.members().ids().filter(|&id| id != site.peers.id()) {
+    for id in site.peers.known() {
         let (peers, sender, rate) = (site.peers.clone(), sender.clone(), site.upkeep.copy_rate);
         std::thread::spawn(move || match Donor::call(&peers, id, applied, rate.as_u64()) {
             Ok(donor) => drop(sender.send(donor)),

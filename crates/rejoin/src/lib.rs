@@ -20,6 +20,7 @@
 //! data/copied          see `Opened::copied`
 //! ```
 
+mod archive;
 mod backup;
 mod donor;
 mod folder;
@@ -31,6 +32,7 @@ mod protocol;
 mod serve;
 mod upkeep;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -42,6 +44,7 @@ use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
 use forewarn_peers::Peers;
 pub use open::Opened;
+use parking_lot::Mutex;
 pub use protocol::Standing;
 pub use serve::Server;
 
@@ -54,11 +57,14 @@ pub struct Site {
     /// The genesis's identity.
     genesis: B256,
     upkeep: Upkeep,
+    /// Why each job of upkeep failed, if it did the last time.
+    failing: Mutex<BTreeMap<&'static str, String>>,
 }
 
 impl Site {
     pub fn new(data: &Path, disk: Disk, peers: Peers, genesis: B256, upkeep: Upkeep) -> Self {
-        Self { data: data.into(), folders: Folders::new(data), disk, peers, genesis, upkeep }
+        let (folders, failing) = (Folders::new(data), Mutex::default());
+        Self { data: data.into(), folders, disk, peers, genesis, upkeep, failing }
     }
 
     /// Records that the node has caught up, so its log is its own again.

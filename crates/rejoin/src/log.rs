@@ -14,11 +14,13 @@ const LEFT_TO_THE_LEADER_BYTES: usize = 16 << 20;
 
 /// Makes the log hold all that `donor` has applied. Entries up to `applied`, or the commit mark,
 /// are known here to be committed. Later ones give way to the donor's, as to a leader's.
+/// `copied` is told each index up to which the log has come to be the donor's.
 pub fn copy(
     donor: &mut Donor,
     writer: &mut LogWriter,
     reader: &LogReader,
     applied: u64,
+    copied: impl Fn(u64),
 ) -> Result<()> {
     let mark = reader.commit_mark().filter(|&mark| reader.shape().contains(mark));
     let applied = mark.map_or(applied, |mark| mark.index.max(applied));
@@ -27,7 +29,7 @@ pub fn copy(
     let mut previous = usize::MAX;
     loop {
         donor.describe(u64::MAX)?;
-        let bytes = copy_described(donor, writer, reader, applied)?;
+        let bytes = copy_described(donor, writer, reader, applied, &copied)?;
         if bytes <= LEFT_TO_THE_LEADER_BYTES || bytes >= std::mem::replace(&mut previous, bytes) {
             return Ok(());
         }
@@ -40,6 +42,7 @@ fn copy_described(
     writer: &mut LogWriter,
     reader: &LogReader,
     applied: u64,
+    copied: impl Fn(u64),
 ) -> Result<usize> {
     // Every donor gives the first entry, applied or not.
     let (mut shape, end) = (reader.shape(), donor.description.position.index.max(1));
@@ -51,6 +54,7 @@ fn copy_described(
     }
     let (mut report, mut bytes) = (Report::new("copying the log", "entries", end), 0);
     while held < end {
+        copied(held);
         let entries = donor.entries(held + 1, true)?;
         held =
             entries.last().with_context(|| format!("node {} sent no entries", donor.id))?.id.index;
@@ -75,6 +79,7 @@ fn copy_described(
 
 /// Mends the segment that holds `index`. What one donor lacks is asked of the next.
 pub fn repair(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
+    site.stand_in_if_lost(&reader.segment_path(index))?;
     let mut failure = None;
     for mut donor in donor::find(site, u64::MAX) {
         let fetch = |first| {

@@ -10,7 +10,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use forewarn_audit::{Progress, check_store};
+use forewarn_audit::{Progress, check_store, damaged_alarm_file};
 use forewarn_block::Genesis;
 use forewarn_ledger::{self as ledger, Ledger, decode_block, read_genesis};
 use forewarn_log::{Log, LogReader, LogWriter};
@@ -22,6 +22,7 @@ use crate::donor::{self, Donor};
 use crate::folder;
 use crate::pool::Pool;
 use crate::protocol::{Offer, Part, Standing};
+use crate::upkeep::ARCHIVING;
 use crate::{Report, Site, log};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -78,6 +79,9 @@ impl Site {
                     .and_then(|it| self.fetch(it, &survey, &mut writer, &reader))
             } else {
                 match Ledger::open(&self.data, self.disk.clone(), reader.clone(), options.clone()) {
+                    Ok(ledger) if let Some(alarm) = damaged_alarm_file(&self.data) => {
+                        self.replace_alarm(&alarm, ledger)
+                    }
                     Ok(ledger) => {
                         folder::remove_all(&self.staging())?;
                         folder::remove_all(&self.set_aside())?;
@@ -162,7 +166,9 @@ impl Site {
         });
         let whole = survey.genesis_is_whole && kept.is_some_and(|store| store.lacking.is_empty());
         let candidate = if whole { None } else { self.fetch_parts(&mut donor, survey, kept)? };
-        log::copy(&mut donor, writer, reader, applied)?;
+        // The node's own volume may have no room for the whole log.
+        let archive = |copied| self.note(ARCHIVING, self.archive_old(reader, copied));
+        log::copy(&mut donor, writer, reader, applied, archive)?;
         let Some(genesis) = candidate else {
             ensure!(reader.end().index >= applied.max(1), "node {} is too far behind", donor.id);
             return Ok(());
@@ -174,7 +180,7 @@ impl Site {
         fs::rename(self.candidate(), &self.folders.store)?;
         self.disk.sync_dir(&self.data)?;
         match donor::find(self, reader.end().index).first_mut() {
-            Some(donor) => log::copy(donor, writer, reader, reader.end().index),
+            Some(donor) => log::copy(donor, writer, reader, reader.end().index, archive),
             None => Ok(()),
         }
     }
@@ -215,6 +221,31 @@ impl Site {
             None => folder::assemble(&self.disk, &pool.dir, &self.candidate(), &store)?,
         }
         Ok(kept.is_none().then_some(genesis))
+    }
+
+    /// Removes a damaged alarm file, and with it the store unless a scan shows that to be sound.
+    fn replace_alarm(&self, alarm: &Path, ledger: Ledger) -> Result<()> {
+        tracing::error!(
+            "{} is damaged; checking the state that it may have warned of",
+            alarm.display()
+        );
+        match scan(ledger.store(), ledger.head().header.state_root) {
+            Ok(_) => {}
+            Err(forewarn_audit::Error::Store(error)) => {
+                self.discard_damaged(&error);
+                return Err(error.into());
+            }
+            Err(error) => {
+                let (path, cause) =
+                    (self.folders.store.join(folder::MANIFEST), "its state is wrong");
+                // Closing may save a manifest.
+                drop(ledger);
+                let damage = forewarn_store::Error::Damaged { path: path.into(), offset: 0, cause };
+                ensure!(self.discard_damaged(&damage), error);
+                self.disk.sync_dir(&self.folders.store)?;
+            }
+        }
+        folder::remove(alarm)
     }
 
     /// Scans the whole candidate against the state root of the block that it claims to hold.

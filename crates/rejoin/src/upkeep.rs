@@ -1,9 +1,10 @@
-//! What keeps a running node's data whole: threads that mend and archive the log, and one that
-//! slowly reads everything, so that damage is found while peers still hold sound copies.
+//! What keeps a running node's data whole: threads that mend and archive the log, one that indexes
+//! the history that the store lacks, and one that slowly reads everything, so that damage is found
+//! while peers still hold sound copies.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -13,19 +14,25 @@ use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_store::Checkpoint;
+use metrics::gauge;
 
+use crate::archive::Patrol;
 use crate::pace::Pace;
-use crate::protocol::Standing;
+use crate::protocol::{Part, Standing};
 use crate::serve::Server;
 use crate::{Site, folder, log};
 
 const REPAIR_POLL: Duration = Duration::from_millis(200);
-const ARCHIVE_POLL: Duration = Duration::from_secs(1);
-/// Before each pass, so that a small node is not read without end, and a starting one not at all.
+const POLL: Duration = Duration::from_secs(1);
+/// After each pass, so that a small node is not read without end.
 const SCRUB_PAUSE: Duration = Duration::from_secs(10);
+/// Indexing a byte of log costs the store's flushes and merges more than copying it costs anyone.
+const COPY_RATE_PER_INDEX_RATE: u64 = 4;
 
-enum File {
-    Part(PathBuf),
+pub(crate) const ARCHIVING: &str = "archiving the log";
+
+enum File<'a> {
+    Part { dir: &'a Path, part: Part },
     Segment { first: u64 },
 }
 
@@ -63,54 +70,119 @@ impl Site {
         let alarm = on_damage.clone();
         ledger.store().on_damage(move |error| alarm(error));
 
-        let (site, reader) = (self.clone(), log.with_priority(Priority::Query));
-        repeat("log-repair", REPAIR_POLL, move || match reader.damage() {
-            Some(index) => log::repair(&site, &reader, index),
-            None => Ok(()),
+        let reader = log.with_priority(Priority::Query);
+        self.repeat("log-repair", "repairing the log", REPAIR_POLL, move |site| {
+            while let Some(index) = reader.damage() {
+                log::repair(site, &reader, index)?;
+            }
+            Ok(())
         })?;
         let log = log.with_priority(Priority::Background);
-        if let Some(archive) = &self.upkeep.archive {
-            // A folder for each node, so that several can share a volume.
-            let archive = archive.join(format!("node-{}", self.peers.id()));
-            let (upkeep, ledger, log) = (self.upkeep.clone(), ledger.clone(), log.clone());
-            let kept = (upkeep.archive_after.as_u64() / upkeep.segment.as_u64()) as usize;
-            repeat("log-archive", ARCHIVE_POLL, move || {
-                // Not its parents: a volume that is not mounted must not be stood in for.
-                if !archive.is_dir() {
-                    fs::create_dir(&archive)
-                        .map_err(|error| anyhow::anyhow!("{}: {error}", archive.display()))?;
-                }
-                let mut pace = Pace::new(upkeep.copy_rate.as_u64());
-                while log.archive_one(&archive, ledger.position().index, kept, |it| pace.pay(it))? {
-                }
-                Ok(())
+        let (reader, mut patrol) = (log.clone(), Patrol::default());
+        self.repeat("log-patrol", "looking for lost files", POLL, move |_| patrol.round(&reader))?;
+        if self.upkeep.archive.is_some() {
+            let (ledger, log) = (ledger.clone(), log.clone());
+            self.repeat("log-archive", ARCHIVING, POLL, move |site| {
+                site.archive_old(&log, ledger.position().index)
+            })?;
+        }
+        if ledger.history_lacking() > 0 {
+            let ledger = ledger.clone();
+            self.repeat("history", "indexing old state", POLL, move |site| {
+                site.restore_history(&ledger)
             })?;
         }
         if self.upkeep.scrub_rate.as_u64() > 0 {
-            let site = self.clone();
-            repeat("scrub", SCRUB_PAUSE, move || site.scrub(&log, &*on_damage))?;
+            self.repeat("scrub", "looking for damage", POLL, move |site| {
+                site.scrub(&log, &*on_damage).map(|()| thread::sleep(SCRUB_PAUSE))
+            })?;
         }
         Ok(())
+    }
+
+    /// What is failing, for the operator. The node still commits, and serves what it can read.
+    pub fn warnings(&self) -> Vec<String> {
+        self.failing.lock().iter().map(|(job, cause)| format!("{job} fails: {cause}")).collect()
+    }
+
+    /// Keeps a job's failure among the warnings until the job works, and logs each new one once.
+    pub(crate) fn note(&self, job: &'static str, outcome: Result<()>) {
+        let mut failing = self.failing.lock();
+        match outcome.map_err(|error| format!("{error:#}")) {
+            Ok(()) => drop(failing.remove(job)),
+            Err(cause) if failing.get(job) == Some(&cause) => {}
+            Err(cause) => {
+                tracing::error!("{job} fails, and will be tried again: {cause}");
+                failing.insert(job, cause);
+            }
+        }
+        gauge!("forewarn_upkeep_failing").set(failing.len() as f64);
+    }
+
+    /// Does `work` after each `pause`.
+    fn repeat(
+        self: &Arc<Self>,
+        thread_name: &str,
+        job: &'static str,
+        pause: Duration,
+        mut work: impl FnMut(&Self) -> Result<()> + Send + 'static,
+    ) -> std::io::Result<()> {
+        let site = self.clone();
+        let run = move || {
+            loop {
+                thread::sleep(pause);
+                site.note(job, work(&site));
+            }
+        };
+        thread::Builder::new().name(thread_name.into()).spawn(run).map(drop)
+    }
+
+    /// A store that came from a peer or a backup, or whose `history_blocks` was smaller, has
+    /// dropped postings that this node wants. The log holds all that they were made from.
+    fn restore_history(&self, ledger: &Ledger) -> Result<()> {
+        let mut pace = Pace::new(self.upkeep.copy_rate.as_u64() / COPY_RATE_PER_INDEX_RATE);
+        loop {
+            let lacking = ledger.history_lacking();
+            gauge!("forewarn_history_lacking_blocks").set(lacking as f64);
+            if lacking == 0 {
+                return Ok(());
+            }
+            let oldest = ledger.oldest_state();
+            tracing::warn!(oldest, lacking, "older state is not served until it is indexed again");
+            ledger.restore_history(|bytes| pace.pay(bytes))?;
+        }
     }
 
     /// One pass. It starts at a random place, so frequent restarts do not leave the end unread.
     fn scrub(&self, log: &LogReader, on_damage: &dyn Fn(&forewarn_store::Error)) -> Result<()> {
         let mut pace = Pace::new(self.upkeep.scrub_rate.as_u64());
-        let mut paths = BTreeMap::new();
+        let listed = |dir| Checkpoint::read(dir).inspect_err(on_damage).map(folder::parts);
+        let mut parts = BTreeMap::new();
         for dir in [&self.folders.genesis, &self.folders.store] {
-            let parts = folder::parts(Checkpoint::read(dir).inspect_err(on_damage)?);
-            paths.extend(parts.into_iter().map(|part| (part.name.clone(), dir.join(part.name))));
+            for part in listed(dir)? {
+                // A part in both folders is one file, unless a copy of the node has split it.
+                let inode = dir.join(&part.name).metadata().map(|file| file.ino()).ok();
+                parts.insert((part.name.clone(), inode), File::Part { dir, part });
+            }
         }
         let segments = log.segments().into_iter().map(|first| File::Segment { first });
-        let mut files: Vec<_> = paths.into_values().map(File::Part).chain(segments).collect();
+        let mut files: Vec<_> = parts.into_values().chain(segments).collect();
         let start = rand::random_range(0..files.len());
         files.rotate_left(start);
         for file in files {
             match file {
-                File::Part(part) => {
-                    // One that a merge has since removed fails too, but not as damaged.
-                    let checked = forewarn_store::check_part(&self.disk, &part, |it| pace.pay(it));
-                    checked.unwrap_or_else(|error| on_damage(&error));
+                File::Part { dir, part } => {
+                    let path = dir.join(&part.name);
+                    if folder::holds(dir, &part) {
+                        // One that a merge removes meanwhile fails too, but not as damaged.
+                        let checked =
+                            forewarn_store::check_part(&self.disk, &path, |it| pace.pay(it));
+                        checked.unwrap_or_else(|error| on_damage(&error));
+                    // In this order, since a merge removes a part only once no manifest names it.
+                    } else if listed(dir)?.contains(&part) {
+                        let (path, cause) = (path.into(), "the file is missing or cut short");
+                        on_damage(&forewarn_store::Error::Damaged { path, offset: 0, cause });
+                    }
                 }
                 // The reader notes any damage for the repairing thread.
                 File::Segment { first } => drop(log.verify_segment(first, |it| pace.pay(it))),
@@ -118,24 +190,4 @@ impl Site {
         }
         Ok(())
     }
-}
-
-/// Does `work` after each `pause`, and logs each new kind of failure once.
-fn repeat(
-    name: &'static str,
-    pause: Duration,
-    mut work: impl FnMut() -> Result<()> + Send + 'static,
-) -> std::io::Result<()> {
-    let mut last_failure = None;
-    let run = move || {
-        loop {
-            thread::sleep(pause);
-            let failure = work().err().map(|error| format!("{error:#}"));
-            if let Some(new) = failure.as_ref().filter(|_| failure != last_failure) {
-                tracing::warn!("{name} failed, and will try again: {new}");
-            }
-            last_failure = failure;
-        }
-    };
-    thread::Builder::new().name(name.into()).spawn(run).map(drop)
 }

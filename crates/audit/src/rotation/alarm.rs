@@ -21,6 +21,7 @@ use tokio::sync::watch;
 
 use crate::{Difference, Error, Result};
 
+const FILE_NAME: &str = "alarm";
 const MAGIC: [u8; 9] = *b"FWALARMS\x01";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -121,6 +122,13 @@ fn read_finding(reader: &mut Reader) -> Result<Option<Difference>, DecodeError> 
     present.then(|| Ok(Difference { block: reader.varint()?, what: reader.read()? })).transpose()
 }
 
+/// The alarm file of `data_dir`, if it is damaged. Its halt would come again from peers, but it may
+/// have been all that said that this replica's state is wrong.
+pub fn damaged_alarm_file(data_dir: &Path) -> Option<PathBuf> {
+    let path = data_dir.join(FILE_NAME);
+    Record::from_file(&std::fs::read(&path).ok()?).is_err().then_some(path)
+}
+
 /// Keeps the record on disk, and its alarm in the ledger, the logs, the metrics and a watch.
 pub(super) struct AlarmFile {
     path: PathBuf,
@@ -132,7 +140,7 @@ pub(super) struct AlarmFile {
 
 impl AlarmFile {
     pub fn open(data_dir: &Path, disk: Disk, ledger: Ledger) -> Result<(Self, Record)> {
-        let path = data_dir.join("alarm");
+        let path = data_dir.join(FILE_NAME);
         let read = match std::fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Record::default()),
             read => read.and_then(|bytes| Record::from_file(&bytes).map_err(io::Error::other)),

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-pub use alarm::Alarm;
+pub use alarm::{Alarm, damaged_alarm_file};
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use forewarn_block::Block;

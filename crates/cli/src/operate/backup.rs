@@ -62,7 +62,8 @@ pub fn backup(args: &BackupArgs) -> Result<()> {
         .reports()
         .filter(|(_, report)| report.alarm.is_none() && !report.members.0.is_empty());
     let best = sound.max_by_key(|(_, report)| {
-        (report.role != Role::Recovering, report.role == Role::Follower, report.head)
+        let is_whole = report.warning.is_none();
+        (report.role != Role::Recovering, is_whole, report.role == Role::Follower, report.head)
     });
     let host = match args.node {
         Some(id) => cluster.host(id)?,

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use forewarn_admin::{Report, Request, Role};
-use forewarn_config::Host;
 use forewarn_types::NodeId;
 use humantime_serde::re::humantime::parse_duration;
 
@@ -32,9 +31,13 @@ pub fn run(args: &Args) -> Result<()> {
     let (leader, _) = cluster.leader()?;
     hosts.sort_by_key(|host| host.id == leader.id);
     for host in hosts {
-        check_strength(&cluster, host)?;
+        let doing = format!("checking that node {} can be spared", host.id);
+        let check_strength = || cluster.ask_leader::<()>(&doing, &Request::Spare(host.id));
+        check_strength()?;
         if cluster.leader()?.0.id == host.id {
             cluster.ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
+            // The new leader may reach other nodes than the old one did.
+            check_strength()?;
         }
         let failed = || format!("cannot restart node {}", host.id);
         let before: Report = cluster.ask(host, &Request::Status).with_context(failed)?;
@@ -45,23 +48,6 @@ pub fn run(args: &Args) -> Result<()> {
             _ => Ok(()),
         })?;
         print(format_args!("node {} is serving again", host.id));
-    }
-    Ok(())
-}
-
-/// Refuses to stop a node without which too few would be left to commit.
-fn check_strength(cluster: &Cluster, stopping: &Host) -> Result<()> {
-    let members = cluster.leader()?.1.members;
-    let survey = cluster.survey();
-    let counts = |(host, report): &(&Host, &Report)| {
-        host.id != stopping.id && members.contains(host.id) && report.role != Role::Recovering
-    };
-    if survey.reports().filter(counts).count() < members.majority() {
-        bail!(
-            "restarting node {} would leave no majority:\n{}",
-            stopping.id,
-            survey.problems().join("\n")
-        );
     }
     Ok(())
 }

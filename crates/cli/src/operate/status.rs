@@ -77,6 +77,9 @@ impl Survey {
                 Some(format!("node {id} has an alarm: {alarm}"))
             }
             Ok(Report { role: Role::Recovering, .. }) => Some(format!("node {id} is recovering")),
+            Ok(Report { leaderless: true, .. }) if members.is_some() => {
+                Some(format!("node {id} does not hear the leader"))
+            }
             Ok(_) => None,
         });
         let unlisted = members.into_iter().flat_map(|members| members.ids());

@@ -241,9 +241,14 @@ impl Devnet {
     }
 
     pub fn start_node_with(&mut self, id: u8, flags: &[&str]) {
+        self.start_node_as(id, &program(), flags);
+    }
+
+    pub fn start_node_as(&mut self, id: u8, program: &Path, flags: &[&str]) {
         let log =
             File::options().create(true).append(true).open(self.node_dir(id).join("node.log"));
-        let mut command = self.node_command(id, &["node"]);
+        let mut command = Command::new(program);
+        command.args(["node", "--dir"]).arg(self.node_dir(id)).stdin(Stdio::null());
         if let Some(clock) = self.clocks.get(&id) {
             clock.govern(&mut command);
         }
@@ -260,8 +265,29 @@ impl Devnet {
         clock.shift(seconds).unwrap();
     }
 
+    /// The node's port, as operators' commands take it.
+    pub fn host(&self, id: u8) -> String {
+        format!("127.0.0.1:{}", self.ports.base() + u16::from(id))
+    }
+
+    /// What `forewarn status` finds wrong, a line each.
+    pub fn problems(&self) -> String {
+        let output = self.command(&["status", "--json"]).output().unwrap();
+        let status: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let problems = status["problems"].as_array().unwrap().iter();
+        problems.map(|problem| format!("{}\n", problem.as_str().unwrap())).collect()
+    }
+
+    /// Runs `add-node` to its end, for the node that will get `id`.
+    pub fn add_node(&mut self, id: u8) {
+        let add = ["add-node", "--host", &self.host(id)];
+        succeeds(self.command(&add).arg("--create-only"));
+        self.start_node(id);
+        succeeds(&mut self.command(&add));
+    }
+
     pub fn url(&self, id: u8) -> String {
-        format!("http://127.0.0.1:{}", self.ports.base() + u16::from(id))
+        format!("http://{}", self.host(id))
     }
 
     pub fn client(&self, id: u8) -> Client {

@@ -100,7 +100,7 @@ pub(super) fn load(
     }
     let last_hash = B256::from_slice(&next(B256::len_bytes())?.0);
     let (stored, computed) = next(size_of::<u32>())?;
-    if stored != computed.to_le_bytes() || !blocks.is_sorted() {
+    if stored != computed.to_le_bytes() || !blocks.is_sorted() || offset != file.size()? {
         return Err(io::Error::other("its checksum is wrong"));
     }
     Ok((sums, Saved { blocks, last_hash }))

@@ -1,6 +1,11 @@
 //! Real nodes that lose or damage their data, and get it back from their peers.
 
+mod archive;
+mod damage;
+#[path = "../harness/mod.rs"]
 mod harness;
+mod history;
+mod members;
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -134,6 +139,15 @@ fn flip(path: &Path, offset: u64) {
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[byte[0] ^ 0x10], offset).unwrap();
+}
+
+/// Leaves a stopped node's store with sound checksums, and one slot too many.
+fn add_wrong_slot(data: &Path) {
+    let store =
+        Store::open(&data.join("store"), Disk::cached().unwrap(), Default::default()).unwrap();
+    let (key, new) = (Key::Slot(PAYEE, Default::default()), Value::slot(U256::ONE));
+    store.apply(store.position(), &[Write { key, old: Value::Absent, new }], &[]).unwrap();
+    store.flush().unwrap();
 }
 
 #[test]
@@ -341,42 +355,15 @@ fn a_copy_that_does_not_match_its_state_root_is_never_used() {
     let id = cluster.devnet.follower();
     cluster.devnet.stop();
     fs::remove_dir_all(cluster.data(id)).unwrap();
-    // The only donor has a store whose checksums are sound, and which holds one slot too many.
+    // The only donor.
     let donor = (id + 1) % 5;
-    let dir = cluster.data(donor).join("store");
-    let store = Store::open(&dir, Disk::cached().unwrap(), Default::default()).unwrap();
-    let (key, new) = (Key::Slot(PAYEE, Default::default()), Value::slot(U256::ONE));
-    store.apply(store.position(), &[Write { key, old: Value::Absent, new }], &[]).unwrap();
-    store.flush().unwrap();
-    drop(store);
+    add_wrong_slot(&cluster.data(donor));
     [donor, id].into_iter().for_each(|id| cluster.devnet.start_node(id));
     cluster.await_log(id, "does not match its state root");
     assert!(!cluster.data(id).join("store/manifest").exists());
 
     cluster.wipe(donor);
     (0..5).filter(|&other| other != id).for_each(|other| cluster.devnet.start_node(other));
-    cluster.check(id);
-}
-
-#[test]
-fn old_segments_move_to_the_archive_and_are_still_served() {
-    let mut cluster = Cluster::start(|upkeep, scratch| {
-        upkeep.archive = Some(scratch.into());
-        upkeep.archive_after = ByteSize::kib(8);
-    });
-    let (id, emptied) = (cluster.devnet.follower(), cluster.devnet.leader());
-    for id in 0..5 {
-        eventually("segments move", || {
-            let kept = segments(&cluster.data(id)).iter().filter(|path| !path.is_symlink()).count();
-            (kept <= 4).then_some(())
-        });
-    }
-    assert!(
-        !files(&cluster.devnet.scratch().join(format!("node-{id}")), |it| it == "log").is_empty()
-    );
-    cluster.wipe(emptied);
-    cluster.devnet.start_node(emptied);
-    cluster.check(emptied);
     cluster.check(id);
 }
 

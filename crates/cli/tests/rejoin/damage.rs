@@ -1,0 +1,167 @@
+//! Every kind of file under `data/`, damaged in every way, on a node that is then started.
+
+use super::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    /// At this offset, or with a negative one from the end.
+    Flip(i64),
+    FlipMiddle,
+    /// By a whole page if it has several, so that every checksum left is right.
+    Cut,
+    Empty,
+    Lengthen,
+    Remove,
+}
+
+/// The magic, its version, the last page's header, and the checksum at the end.
+const HARMS: [Harm; 10] = [
+    Harm::Flip(0),
+    Harm::Flip(6),
+    Harm::Flip(8),
+    Harm::Flip(-4096),
+    Harm::Flip(-1),
+    Harm::FlipMiddle,
+    Harm::Cut,
+    Harm::Empty,
+    Harm::Lengthen,
+    Harm::Remove,
+];
+
+impl Harm {
+    /// Returns what the file then holds.
+    fn inflict(self, path: &Path) -> Option<Vec<u8>> {
+        let length = path.metadata().unwrap().len();
+        let resize = |to| fs::File::options().write(true).open(path).unwrap().set_len(to).unwrap();
+        match self {
+            Self::Flip(offset) => flip(path, offset.rem_euclid(length as i64) as u64),
+            Self::FlipMiddle => flip(path, length / 2),
+            Self::Cut => resize(length - if length > 4096 { 4096 } else { 1 }),
+            Self::Empty => resize(0),
+            Self::Lengthen => resize(length + 1),
+            Self::Remove => fs::remove_file(path).unwrap(),
+        }
+        fs::read(path).ok()
+    }
+}
+
+fn start_and_await_repair(cluster: &mut Cluster, id: u8, path: &Path, harmed: Option<Vec<u8>>) {
+    let logged = cluster.log(id).len();
+    cluster.devnet.start_node(id);
+    eventually("the damage is gone", || {
+        let has_started = cluster.log(id)[logged..].contains("caught up");
+        (has_started && (harmed.is_none() || fs::read(path).ok() != harmed)).then_some(())
+    });
+    // Damage is logged before its file goes.
+    eventually("the node is back", || {
+        cluster.log(id)[logged..].rsplit("it will be replaced").next()?.find("caught up")
+    });
+}
+
+/// Harms the file that `pick` names in each way in turn. Each time it must be replaced or removed,
+/// and the node must then be right.
+fn sweep(pick: impl Fn(&Path) -> PathBuf) {
+    let mut cluster = Cluster::start(|_, _| {});
+    let id = cluster.devnet.follower();
+    // Giving a backup makes the node save its store, so that it has parts of every kind.
+    let mut backup = cluster.devnet.command(&["backup", "--node", &id.to_string()]);
+    succeeds(backup.arg("--to").arg(cluster.devnet.scratch().join("backup")));
+    cluster.devnet.end_node(id, Signal::KILL);
+    for harm in HARMS {
+        let path = pick(&cluster.data(id));
+        eprintln!("{harm:?} in {}", path.display());
+        let harmed = harm.inflict(&path);
+        start_and_await_repair(&mut cluster, id, &path, harmed);
+        cluster.check(id);
+    }
+}
+
+/// The largest of those that the store's manifest names, as the likeliest to outlive a merge.
+fn part(dir: &Path, table: &str) -> PathBuf {
+    let parts = forewarn_store::Checkpoint::read(dir).unwrap().files.into_iter();
+    dir.join(parts.filter(|(name, _)| name.ends_with(table)).max_by_key(|it| it.1).unwrap().0)
+}
+
+#[test]
+fn the_genesis_record_is_repaired() {
+    sweep(|data| data.join("genesis/chain"));
+}
+
+#[test]
+fn the_genesis_manifest_is_repaired() {
+    sweep(|data| data.join("genesis/manifest"));
+}
+
+#[test]
+fn a_part_of_the_genesis_is_repaired() {
+    sweep(|data| part(&data.join("genesis"), "entries"));
+}
+
+#[test]
+fn the_stores_manifest_is_repaired() {
+    sweep(|data| data.join("store/manifest"));
+}
+
+#[test]
+fn a_part_of_entries_is_repaired() {
+    sweep(|data| part(&data.join("store"), "entries"));
+}
+
+#[test]
+fn a_part_of_postings_is_repaired() {
+    sweep(|data| part(&data.join("store"), "postings"));
+}
+
+#[test]
+fn a_sealed_segment_is_repaired() {
+    sweep(|data| segments(data)[1].clone());
+}
+
+#[test]
+fn the_sums_are_made_again() {
+    sweep(|data| data.join("sums"));
+}
+
+#[test]
+fn a_damaged_alarm_file_costs_the_store_only_if_that_is_wrong() {
+    let mut cluster = Cluster::start(|_, _| {});
+    let id = cluster.stop_follower();
+    for is_wrong in [false, true] {
+        if is_wrong {
+            add_wrong_slot(&cluster.data(id));
+        }
+        fs::write(cluster.data(id).join("alarm"), b"FWALARMS\x01 and then noise").unwrap();
+        cluster.devnet.start_node(id);
+        cluster.check(id);
+        assert_eq!(cluster.log(id).contains("its state is wrong"), is_wrong);
+    }
+}
+
+#[test]
+fn whatever_interrupted_work_left_behind_may_be_damaged() {
+    let mut cluster = Cluster::start(|_, _| {});
+    let id = cluster.stop_follower();
+    let (data, genesis) = (cluster.data(id), part(&cluster.data(id).join("genesis"), "entries"));
+    let name = genesis.file_name().unwrap().to_str().unwrap();
+    let noise = vec![0x5a; genesis.metadata().unwrap().len() as usize];
+    for suffix in ["", ".partial"] {
+        let leftovers = [
+            &format!("rejoin/parts/{name}{suffix}"),
+            "rejoin/store/manifest",
+            "offers/1-0/manifest",
+            "scratch-genesis/manifest",
+            "damaged/manifest",
+            "store/manifest.tmp",
+            "sums.tmp",
+            "copied",
+        ];
+        for path in leftovers.map(|path| data.join(path)) {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, &noise).unwrap();
+        }
+        fs::remove_file(&genesis).unwrap();
+        let _ = fs::remove_file(data.join("store").join(name));
+        start_and_await_repair(&mut cluster, id, &genesis, Some(noise.clone()));
+        cluster.check(id);
+    }
+}

@@ -1,0 +1,123 @@
+//! The program that a restart in place would run, and a trial of it beforehand.
+//!
+//! Once the process has been replaced there is no way back. So the running node first starts the
+//! program on disk as a child, which [`check`]s all that it can without the node's data and ports.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Read};
+use std::net::{TcpListener, ToSocketAddrs};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use forewarn_config::{Listen, NodeFolder};
+use forewarn_peers::{Credentials, PROTOCOL_VERSION};
+use serde::{Deserialize, Serialize};
+
+/// The running program, even if its file has since been replaced or deleted.
+pub const RUNNING_PROGRAM: &str = "/proc/self/exe";
+/// Another program, or an empty file that a shell would run, also ends without an error.
+pub const FIT: &str = "fit to run this node";
+const PATIENCE: Duration = Duration::from_secs(10);
+const OUTPUT_BYTES_MAX: u64 = 4096;
+
+/// What the running node tells its successor, in `forewarn node --succeed JSON`. Every later version
+/// must go on reading it.
+#[derive(Serialize, Deserialize)]
+struct Predecessor {
+    protocol: u8,
+    /// The ports that it holds, and will free.
+    ports: Vec<u16>,
+}
+
+fn addresses(Listen { rpc, peers, admin }: &Listen) -> [&str; 3] {
+    [rpc, peers, admin]
+}
+
+/// Fails unless `program` says that it could take over from this process, which holds `listen`.
+pub(crate) fn try_out(program: &Path, dir: &Path, listen: &Listen) -> Result<()> {
+    let ports = addresses(listen).into_iter().filter_map(|it| it.rsplit_once(':')?.1.parse().ok());
+    let predecessor = Predecessor { protocol: PROTOCOL_VERSION, ports: ports.collect() };
+    let trial = || {
+        ensure!(is_whole(program)?, "the file is cut short");
+        let (output, input) = std::io::pipe()?;
+        let mut child = Command::new(program)
+            .args(["node", "--succeed", &serde_json::to_string(&predecessor)?, "--dir"])
+            .arg(dir)
+            .stdin(Stdio::null())
+            .stdout(input.try_clone()?)
+            .stderr(input)
+            .spawn()?;
+        let deadline = Instant::now() + PATIENCE;
+        while child.try_wait()?.is_none() {
+            if Instant::now() > deadline {
+                child.kill().and_then(|()| child.wait())?;
+                bail!("it hangs");
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+        let (status, mut said) = (child.wait()?, Vec::new());
+        output.take(OUTPUT_BYTES_MAX).read_to_end(&mut said)?;
+        match String::from_utf8_lossy(&said).trim() {
+            said if status.success() && said.ends_with(FIT) => Ok(()),
+            "" => bail!("it said nothing, and ended with {status}"),
+            said => bail!("{}", said.trim_start_matches("error: ")),
+        }
+    };
+    trial().with_context(|| format!("{} could not take over", program.display()))
+}
+
+/// The successor's side of the trial.
+pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
+    let Predecessor { protocol, ports } = serde_json::from_str(predecessor)?;
+    ensure!(
+        protocol == PROTOCOL_VERSION,
+        "it speaks version {PROTOCOL_VERSION} of the peer protocol, and the cluster {protocol}; \
+         stop every node, and then start them all with it"
+    );
+    let folder = NodeFolder::new(dir);
+    let config = folder.load_config()?;
+    let keys = Credentials::load(&folder.keys()).and_then(|keys| keys.check(config.id));
+    keys.context("cannot load the node's keys")?;
+    if let Ok(genesis) = forewarn_ledger::read_genesis(&folder.data()) {
+        ensure!(genesis.identity() == config.cluster.genesis, "cluster.genesis is not the data's");
+    }
+    for address in addresses(&config.listen) {
+        let is_freed = || {
+            address.to_socket_addrs().is_ok_and(|mut all| all.all(|it| ports.contains(&it.port())))
+        };
+        match TcpListener::bind(address) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse && is_freed() => {}
+            bound => drop(bound.with_context(|| format!("cannot listen on {address}"))?),
+        }
+    }
+    Ok(())
+}
+
+/// False for a 64-bit ELF file that ends before its table of sections does, which linkers put last.
+/// Such a file may pass a trial, and crash only when it needs a page that is missing.
+fn is_whole(program: &Path) -> std::io::Result<bool> {
+    let mut header = [0; 64];
+    let length = fs::metadata(program)?.len();
+    File::open(program)?.read_at(&mut header, 0)?;
+    let field = |at: usize, bytes: usize| {
+        header[at..at + bytes].iter().rfold(0, |number, &byte| number << 8 | u64::from(byte))
+    };
+    let end = field(0x28, 8).saturating_add(field(0x3a, 2) * field(0x3c, 2));
+    Ok(!header.starts_with(b"\x7fELF\x02\x01") || end <= length)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_successor_of_another_peer_protocol_declines() {
+        let predecessor = Predecessor { protocol: PROTOCOL_VERSION + 1, ports: Vec::new() };
+        let error = check(Path::new("unread"), &serde_json::to_string(&predecessor).unwrap());
+        assert!(error.unwrap_err().to_string().contains("stop every node"));
+    }
+}
