@@ -15,10 +15,30 @@ fn faults(ports: &Ports, flags: &str) -> std::process::Command {
 }
 
 #[test]
-fn one_fault_of_each_kind_breaks_no_promise() {
+fn one_fault_of_each_kind_of_machine_disk_and_network_breaks_no_promise() {
+    let kinds =
+        "kill,stop,stall,pause,partition,mute,deafen,bridge,roll-back,empty,flip,blackout,amnesia";
+    breaks_no_promise(&format!("--faults 13 --seed 1 --fault-kinds {kinds}"), 13);
+}
+
+#[test]
+fn changes_of_members_among_other_faults_break_no_promise() {
+    breaks_no_promise(
+        "--faults 10 --seed 1 --fault-kinds resize,replace,blackout,roll-back,empty",
+        5,
+    );
+}
+
+#[test]
+#[ignore = "needs libfaketime"]
+fn wrong_clocks_among_every_other_kind_break_no_promise() {
+    breaks_no_promise("--faults 17 --seed 1", 17);
+}
+
+fn breaks_no_promise(flags: &str, kinds: usize) {
     let ports = Ports::take();
-    let verdict = last_line(&succeeds(&mut faults(&ports, "--faults 13 --seed 1")));
-    assert_eq!(verdict["faults"].as_object().unwrap().len(), 13);
+    let verdict = last_line(&succeeds(&mut faults(&ports, flags)));
+    assert_eq!(verdict["faults"].as_object().unwrap().len(), kinds);
     for (promise, finding) in verdict["promises"].as_object().unwrap() {
         assert!(finding["checks"].as_u64() > Some(0), "{promise} was not checked");
     }
@@ -80,6 +100,11 @@ mod planted {
             "--faults 4 --fault-kinds blackout",
             &["caught-up-first"],
         );
+    }
+
+    #[test]
+    fn a_leader_that_trusts_its_own_clock() {
+        is_caught("own-clock", "--faults 4 --fault-kinds clock", &["true-time"]);
     }
 
     #[test]

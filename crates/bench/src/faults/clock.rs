@@ -11,6 +11,7 @@ pub struct FakeClock {
     library: PathBuf,
     /// Holds the shift. The process reads it again once a second.
     file: PathBuf,
+    seconds: i64,
 }
 
 impl FakeClock {
@@ -20,12 +21,18 @@ impl FakeClock {
         let places = [&*multiarch, "lib64", "lib", "local/lib"];
         let places = places.map(|dir| format!("/usr/{dir}/faketime/libfaketimeMT.so.1").into());
         let library = places.into_iter().find(|path: &PathBuf| path.exists());
-        let clock = Self { library: library.context("libfaketime is not installed")?, file };
+        let mut clock =
+            Self { library: library.context("libfaketime is not installed")?, file, seconds: 0 };
         clock.shift(0)?;
         Ok(clock)
     }
 
-    pub fn shift(&self, seconds: i64) -> Result<()> {
+    pub fn is_shifted(&self) -> bool {
+        self.seconds != 0
+    }
+
+    pub fn shift(&mut self, seconds: i64) -> Result<()> {
+        self.seconds = seconds;
         let draft = self.file.with_extension("new");
         let written = fs::write(&draft, format!("{seconds:+}\n"));
         written.and_then(|()| fs::rename(&draft, &self.file)).context("cannot shift a clock")

@@ -35,7 +35,7 @@ pub(super) async fn record(clients: &Clients, patience: Duration) -> Result<()> 
         }
         Some((node, head?.1[0].saturating_to::<u64>()))
     };
-    let heads = join_all((0..ports.count()).map(head_of)).await;
+    let heads = join_all(ports.seated().into_iter().map(head_of)).await;
     let (serving, heads): (Vec<_>, Vec<_>) = heads.into_iter().flatten().unzip();
     let last =
         heads.into_iter().max().context("no node answers, so there is no chain to judge by")?;
@@ -76,7 +76,8 @@ async fn fetch(clients: &Clients, nodes: &[usize], numbers: &[u64]) {
             }
         }
         let (number, hash, parent) = (header.number.to(), header.hash, header.parent_hash);
-        clients.ports.recorder.put(Event::Block(Block { number, hash, parent, ours }));
+        let time_ms = header.timestamp_millis.map(|ms| ms.to());
+        clients.ports.recorder.put(Event::Block(Block { number, hash, parent, time_ms, ours }));
     }
     for wanted in unseen.chunks(BATCH) {
         for &node in nodes.iter().cycle() {

@@ -43,6 +43,7 @@ pub(super) struct Header {
     pub number: U64,
     pub hash: B256,
     pub parent_hash: B256,
+    pub timestamp_millis: Option<U64>,
     pub transactions: Vec<B256>,
     base_fee_per_gas: U128,
 }
@@ -71,7 +72,7 @@ fn address_of(key: &SecretKey) -> Address {
 impl Corner {
     /// Funds new wallets from `funder`, which sends one transaction, and deploys the contract.
     pub async fn open(ports: &Ports, funder: B256, seed: u64) -> Result<Self> {
-        let nodes = 0..ports.count();
+        let nodes = ports.seated().into_iter();
         let funder = SecretKey::from_secret_bytes(funder.0).context("--funder is no key")?;
         let from = address_of(&funder);
         let calls = [
@@ -97,6 +98,7 @@ impl Corner {
         let opening = Opening {
             version: record::VERSION,
             seed,
+            began_ms: Some(ports.recorder.began_ms),
             block: 0,
             gas_price,
             lockers: address_of(&bank).create(0),

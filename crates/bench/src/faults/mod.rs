@@ -69,6 +69,15 @@ pub(crate) struct Flags {
 }
 
 impl Flags {
+    /// Those that the run may draw.
+    fn kinds(&self) -> &[Kind] {
+        match (self.faults, &self.fault_kinds[..]) {
+            (None | Some(0), _) => &[],
+            (_, []) => clap::ValueEnum::value_variants(),
+            (_, chosen) => chosen,
+        }
+    }
+
     pub fn are_given(&self) -> bool {
         self.faults.is_some() || self.judge.is_some()
     }
@@ -99,11 +108,12 @@ pub(crate) fn run(options: &Options) -> Result<()> {
 }
 
 async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorder>) -> Result<()> {
-    let (mut endpoints, mut injector) = (options.endpoints.clone(), None);
+    let given = options.endpoints.iter().map(|endpoint| (endpoint.clone(), Arc::default()));
+    let (mut endpoints, mut injector) = (given.collect::<Vec<_>>(), None);
     if endpoints.is_empty() {
         let network = Arc::new(Network::default());
         let nodes = nodes::create(options, &dir.join("devnet"), &network, recorder).await?;
-        endpoints = nodes.iter().map(|node| node.endpoint.clone()).collect();
+        endpoints = nodes.iter().map(|node| (node.endpoint.clone(), node.vacant.clone())).collect();
         let ports = Ports::new(endpoints.clone(), recorder.clone());
         injector = Some(Injector::start(nodes, ports, network, seed).await?);
     }
@@ -117,7 +127,7 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
     let mut patience = COMEBACK;
     match (&mut injector, options.faults.faults) {
         (Some(injector), Some(count @ 1..)) => {
-            if let Err(error) = injector.run(count, &options.faults.fault_kinds).await {
+            if let Err(error) = injector.run(count, options.faults.kinds()).await {
                 recorder.outage(format!("{error:#}"));
                 patience = AFTER_FAILURE;
             }

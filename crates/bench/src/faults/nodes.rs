@@ -6,12 +6,16 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
+use super::clock::FakeClock;
+use super::injector::{Kind, SPARE_SEATS};
 use super::network::Network;
 use super::record::{Event, Recorder};
 use crate::args::Options;
@@ -21,11 +25,22 @@ use crate::{cluster, system};
 /// From the base port. The devnet's own peer ports go to the proxies, and the nodes move up.
 const PUBLIC_PEERS: u16 = 33;
 const PRIVATE_PEERS: u16 = 49;
+/// How long a running node may take to see that its clock has been shifted.
+const CLOCK_LAG: Duration = Duration::from_secs(2);
 
+/// A seat, which is a set of ports, and the member that has it. The record names nodes by seat.
 pub(super) struct Node {
-    id: usize,
+    seat: usize,
+    /// The same as the seat, until members change.
+    pub id: usize,
+    pub vacant: Arc<AtomicBool>,
+    /// Only in a run that shifts clocks.
+    clock: Option<FakeClock>,
+    /// When its clock is to be set right, or last was.
+    true_from: Option<Instant>,
     pub endpoint: Endpoint,
     binary: PathBuf,
+    cluster_dir: PathBuf,
     dir: PathBuf,
     process: Option<Child>,
     /// Whether its files, or its old copy, may hold damage that it has had no cause to find.
@@ -42,8 +57,11 @@ pub(super) async fn create(
     network: &Arc<Network>,
     recorder: &Arc<Recorder>,
 ) -> Result<Vec<Node>> {
-    let nodes_max = PRIVATE_PEERS - PUBLIC_PEERS;
-    ensure!(options.nodes <= nodes_max.into(), "a fault run has at most {nodes_max} nodes");
+    let draws = |some: [Kind; 2]| some.iter().any(|kind| options.faults.kinds().contains(kind));
+    let spare = if draws([Kind::Resize, Kind::Replace]) { SPARE_SEATS } else { 0 };
+    let (founders, nodes_max) =
+        (options.nodes as usize, usize::from(PRIVATE_PEERS - PUBLIC_PEERS) - spare);
+    ensure!(founders <= nodes_max, "a run with these faults has at most {nodes_max} nodes");
     let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let mut devnet = Command::new(&binary);
     devnet.args(["devnet", "--create-only", "--base-port", &options.base_port.to_string()]);
@@ -51,31 +69,92 @@ pub(super) async fn create(
     let made = made.with_context(|| format!("cannot run {}", binary.display()))?;
     ensure!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr).trim());
     let mut nodes = Vec::new();
-    for id in 0..options.nodes as usize {
-        let (dir, rpc) = (dir.join(format!("node{id}")), options.base_port + id as u16);
-        let (public, private) = (rpc + PUBLIC_PEERS, rpc + PRIVATE_PEERS);
-        let [old, new] = [public, private].map(|port| format!("peers = \"127.0.0.1:{port}\""));
-        let settings = fs::read_to_string(dir.join("forewarn.toml"))?;
-        ensure!(settings.contains(&old), "node {id}'s forewarn.toml lacks `{old}`");
-        fs::write(dir.join("forewarn.toml"), settings.replace(&old, &new))?;
-        network.proxy(id, public, private).await?;
-        let node = Node {
-            id,
+    for seat in 0..founders + spare {
+        let rpc = options.base_port + seat as u16;
+        network.proxy(seat, rpc + PUBLIC_PEERS, rpc + PRIVATE_PEERS).await?;
+        let clock = draws([Kind::Clock, Kind::BootClock])
+            .then(|| FakeClock::new(dir.join(format!("clock{seat}"))));
+        let mut node = Node {
+            seat,
+            id: 0,
+            vacant: Arc::new(true.into()),
+            clock: clock.transpose().context("cannot shift clocks: leave clock and boot-clock out of --fault-kinds, or mend this")?,
+            true_from: None,
             endpoint: format!("http://127.0.0.1:{rpc}").parse()?,
             binary: binary.clone(),
-            dir,
+            cluster_dir: dir.into(),
+            dir: PathBuf::new(),
             process: None,
             flipped: false,
             network: network.clone(),
             recorder: recorder.clone(),
         };
-        node.keep_old_copy()?;
+        if seat < founders {
+            node.take_seat(seat)?;
+        }
         nodes.push(node);
     }
     Ok(nodes)
 }
 
 impl Node {
+    /// Gives the seat to the member `id`, whose folder exists, and puts it behind the proxy.
+    fn take_seat(&mut self, id: usize) -> Result<()> {
+        (self.id, self.dir, self.flipped) = (id, self.cluster_dir.join(format!("node{id}")), false);
+        let [old, new] = [PUBLIC_PEERS, PRIVATE_PEERS]
+            .map(|step| format!("peers = \"127.0.0.1:{}\"", self.endpoint.address.port() + step));
+        let settings = fs::read_to_string(self.dir.join("forewarn.toml"))?;
+        ensure!(settings.contains(&old), "node {id}'s forewarn.toml lacks `{old}`");
+        fs::write(self.dir.join("forewarn.toml"), settings.replace(&old, &new))?;
+        self.vacant.store(false, Relaxed);
+        self.keep_old_copy()
+    }
+
+    /// Makes the folder of the new member `id`, by the command that is to add it.
+    pub fn enlist(&mut self, id: usize, arguments: &[String]) -> Result<()> {
+        let status = self.operate(&[arguments, &["--create-only".into()]].concat())?.wait()?;
+        ensure!(status.success(), "cannot make node {id}: see operator.log");
+        self.take_seat(id)
+    }
+
+    /// Ends a node that is no longer a member. Its log is kept.
+    pub fn dismiss(&mut self) -> Result<()> {
+        self.vacant.store(true, Relaxed);
+        self.empty().and_then(|()| remove(&self.dir.join("old-data")))
+    }
+
+    /// Starts an operator's command on the cluster.
+    pub fn operate(&self, arguments: &[String]) -> Result<Child> {
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.cluster_dir.join("operator.log"))?;
+        let mut command = Command::new(&self.binary);
+        command.args(arguments).arg("--dir").arg(&self.cluster_dir);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        Ok(system::signal_when_we_end(&mut command, libc::SIGKILL).spawn()?)
+    }
+
+    pub fn shift_clock(&mut self, seconds: i64, held: Duration) -> Result<()> {
+        self.true_from = Some(Instant::now() + held);
+        self.clock.as_mut().expect("this run shifts clocks").shift(seconds)
+    }
+
+    /// Sets the clock right once that is due.
+    pub fn tend_clock(&mut self) -> Result<()> {
+        let (Some(clock), Some(from)) = (&mut self.clock, self.true_from) else { return Ok(()) };
+        if from <= Instant::now() && clock.is_shifted() {
+            clock.shift(0)?;
+            self.true_from = Some(Instant::now());
+        }
+        self.true_from.take_if(|from| from.elapsed() > CLOCK_LAG);
+        Ok(())
+    }
+
+    pub fn may_have_wrong_clock(&self) -> bool {
+        self.true_from.is_some()
+    }
+
     /// Starts it if it is stopped, and wakes it if it is paused.
     pub fn resume(&mut self) -> Result<()> {
         if self.process.is_some() {
@@ -83,14 +162,15 @@ impl Node {
             return Ok(());
         }
         let at = self.recorder.now();
-        self.recorder.put(Event::Started { at, node: self.id });
+        self.recorder.put(Event::Started { at, node: self.seat });
         let mut log = File::options().create(true).append(true).open(self.dir.join("node.log"))?;
         writeln!(log, "--- started at {:.1} s of the fault run", at as f64 / 1e6)?;
         let mut command = Command::new(&self.binary);
         command.args(["node", "--dir"]).arg(&self.dir).stdin(Stdio::null()).stderr(log);
+        self.clock.iter().for_each(|clock| clock.govern(&mut command));
         // A paused process ignores any gentler signal.
         let process = system::signal_when_we_end(&mut command, libc::SIGKILL).spawn()?;
-        self.network.runs_as(self.id, process.id());
+        self.network.runs_as(self.seat, process.id());
         self.process = Some(process);
         Ok(())
     }
@@ -167,7 +247,7 @@ impl Node {
         let (id, endpoint, dir) = (self.id as u32, self.endpoint.clone(), self.dir.clone());
         let listed = cluster::Node { id, endpoint, pid: 0, dir };
         let complaint = cluster::audit(&self.binary, subcommand, &listed)?.err();
-        self.recorder.put(Event::Audited { node: self.id, flipped: self.flipped, complaint });
+        self.recorder.put(Event::Audited { node: self.seat, flipped: self.flipped, complaint });
         Ok(())
     }
 }

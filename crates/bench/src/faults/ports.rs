@@ -3,8 +3,8 @@
 //! A request is sent once and never repeated here: whether a refused transaction may be applied
 //! depends on every copy that left, so each must be in the record.
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -37,16 +37,23 @@ struct Port {
     endpoint: Endpoint,
     idle: Mutex<Vec<TcpStream>>,
     waiting: AtomicUsize,
+    /// No member has this address at present.
+    vacant: Arc<AtomicBool>,
 }
 
 impl Ports {
-    pub fn new(endpoints: Vec<Endpoint>, recorder: Arc<Recorder>) -> Self {
-        let port = |endpoint| Port { endpoint, idle: Mutex::default(), waiting: 0.into() };
+    pub fn new(endpoints: Vec<(Endpoint, Arc<AtomicBool>)>, recorder: Arc<Recorder>) -> Self {
+        let port = |(endpoint, vacant)| Port {
+            endpoint,
+            vacant,
+            idle: Mutex::default(),
+            waiting: 0.into(),
+        };
         Self { ports: endpoints.into_iter().map(port).collect(), recorder }
     }
 
-    pub fn count(&self) -> usize {
-        self.ports.len()
+    pub fn seated(&self) -> Vec<usize> {
+        (0..self.ports.len()).filter(|&at| !self.ports[at].vacant.load(Relaxed)).collect()
     }
 
     pub fn endpoint(&self, node: usize) -> &Endpoint {
@@ -55,7 +62,8 @@ impl Ports {
 
     /// Any node, the leader and the dead included, but seldom one with a crowd waiting.
     pub fn pick(&self, random: &mut SmallRng) -> usize {
-        let mut draw = || random.random_range(0..self.count());
+        let seated = self.seated();
+        let mut draw = || seated[random.random_range(0..seated.len())];
         let free = (0..8).map(|_| draw()).find(|&at| self.ports[at].waiting.load(Relaxed) < CROWD);
         free.unwrap_or_else(draw)
     }

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 use std::sync::Mutex;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use alloy_primitives::{Address, B256};
 use anyhow::{Context, Result, ensure};
@@ -63,6 +63,8 @@ pub(super) enum Event {
 pub(super) struct Opening {
     pub version: u32,
     pub seed: u64,
+    /// The Unix time at which the recorder's clock read zero.
+    pub began_ms: Option<u64>,
     pub block: u64,
     pub gas_price: u128,
     /// The contract of [`Action::Sweep`]. It starts with no money and no storage.
@@ -251,12 +253,14 @@ pub(super) struct Block {
     pub number: u64,
     pub hash: B256,
     pub parent: B256,
+    pub time_ms: Option<u64>,
     /// The recorder's own transactions, each after its index in the block.
     pub ours: Vec<(u64, TransactionId)>,
 }
 
 pub(super) struct Recorder {
     began: Instant,
+    pub began_ms: u64,
     /// After a failed write, its error: a record with a hole proves nothing.
     file: Mutex<std::io::Result<BufWriter<File>>>,
 }
@@ -266,7 +270,8 @@ impl Recorder {
         let file =
             File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
         let file = Mutex::new(Ok(BufWriter::with_capacity(1 << 18, file)));
-        Ok(Self { began: Instant::now(), file })
+        let began_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        Ok(Self { began: Instant::now(), began_ms, file })
     }
 
     pub fn now(&self) -> u64 {

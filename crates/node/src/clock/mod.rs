@@ -106,6 +106,11 @@ impl Timekeeper {
         change(&mut state);
         let now = Moment::now();
         let verdict = state.survey.judge(&state.members, now);
+        #[cfg(feature = "planted-bugs")]
+        let verdict = match forewarn_types::planted("own-clock") {
+            true => Verdict::Agreed { expires_ms: u64::MAX },
+            false => verdict,
+        };
         match verdict {
             Verdict::Agreed { expires_ms } => self.clock.vouch(now, expires_ms),
             Verdict::Disputed { .. } | Verdict::Unheard => self.clock.withdraw(),

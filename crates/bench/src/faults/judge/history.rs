@@ -62,6 +62,11 @@ impl Progress {
         self.0.dedup_by(|later, kept| later.1 <= kept.1);
     }
 
+    /// When `block` was first known to be there.
+    pub fn reached(&self, block: u64) -> Option<u64> {
+        self.0.get(self.0.partition_point(|&(_, known)| known < block)).map(|&(at, _)| at)
+    }
+
     pub fn before(&self, time: u64) -> u64 {
         self.0[..self.0.partition_point(|&(at, _)| at < time)].last().map_or(0, |&(_, block)| block)
     }

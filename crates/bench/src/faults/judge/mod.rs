@@ -10,6 +10,7 @@ mod history;
 mod queries;
 #[cfg(test)]
 mod tests;
+mod time;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -35,6 +36,7 @@ pub(super) enum Promise {
     ExactReads,
     AdvisoryHints,
     CaughtUpFirst,
+    TrueTime,
     MoneyConserved,
     RefusalsRestOnCommits,
     RefusedIsNotApplied,
@@ -85,6 +87,7 @@ pub(super) fn judge(events: &[Event]) -> Result<Verdict> {
     let promises = Promise::value_variants().iter().map(|&it| (it, Finding::default())).collect();
     let mut verdict = Verdict { seed: opening.seed, promises, ..Verdict::default() };
     let history = History::new(opening, events, &mut verdict)?;
+    time::blocks(&history, &mut verdict);
 
     // A start is written before its process exists, so before any answer from that process.
     let mut starts = HashMap::<usize, Vec<u64>>::default();

@@ -10,6 +10,7 @@ use crate::faults::record::{
 };
 
 const WEALTH: u128 = 1_000_000;
+const BEGAN_MS: u64 = 1_800_000_000_000;
 const GAS: u128 = 21_000;
 /// Wallet 0's balance at the end.
 const LEFT: u128 = WEALTH - 2 * GAS - 507;
@@ -55,7 +56,8 @@ fn read(node: usize, start: u64, block: Option<u64>, values: &[(Item, u128)]) ->
 
 fn block(number: u64, ours: &[u64]) -> Event {
     let ours = (0..).zip(ours.iter().copied()).collect();
-    Event::Block(Block { number, hash: hash(number), parent: hash(number - 1), ours })
+    let time_ms = Some(BEGAN_MS + number);
+    Event::Block(Block { number, hash: hash(number), parent: hash(number - 1), time_ms, ours })
 }
 
 fn closing(balance: u128, locker: u128) -> Event {
@@ -99,7 +101,15 @@ fn honest() -> Vec<Event> {
     let wallets = vec![(Address::ZERO, WEALTH), (Address::ZERO, 0)];
     let (version, lockers) = (VERSION, Address::ZERO);
     vec![
-        Event::Opening(Opening { version, seed: 1, block: 1, gas_price: 1, lockers, wallets }),
+        Event::Opening(Opening {
+            version,
+            seed: 1,
+            began_ms: Some(BEGAN_MS),
+            block: 1,
+            gas_price: 1,
+            lockers,
+            wallets,
+        }),
         signed(0, 0, 0, 500, Action::Pay { to: 1 }),
         signed(1, 0, 1, 7, Action::Sweep { from: 3, to: 4 }),
         signed(2, 0, 0, 600, Action::Pay { to: 1 }),
@@ -194,6 +204,22 @@ fn a_node_neither_goes_back_nor_restarts_behind() {
     assert_eq!(broken_with([lagging(0)]), [CaughtUpFirst]);
     assert_eq!(broken_with([Event::Started { at: 80, node: 3 }, lagging(3)]), [CaughtUpFirst]);
     assert_eq!(broken_with([Event::Started { at: 20, node: 3 }, lagging(3)]), []);
+}
+
+#[test]
+fn block_time_is_near_the_true_time_and_never_goes_back() {
+    let shifted = |blocks: std::ops::RangeInclusive<u64>, by_ms: i64| {
+        broken_by_edit(|event| match event {
+            Event::Block(block) if blocks.contains(&block.number) => {
+                block.time_ms = block.time_ms.map(|ms| ms.saturating_add_signed(by_ms));
+            }
+            _ => {}
+        })
+    };
+    assert_eq!([shifted(1..=3, 2000), shifted(1..=3, -2000)], [[], []]);
+    for (blocks, by_ms) in [(3..=3, 4000), (1..=3, -4000), (3..=3, -2)] {
+        assert_eq!(shifted(blocks, by_ms), [TrueTime]);
+    }
 }
 
 #[test]

@@ -3,7 +3,10 @@
 //! A node counts as faulty from its fault until it serves again. The seed fixes the draws, but who
 //! leads and who is back depend on timing, so a seed repeats a run only roughly.
 
+mod members;
+
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -16,6 +19,8 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
+use self::members::Change;
+pub(super) use self::members::SPARE_SEATS;
 use super::COMEBACK;
 use super::network::{Cut, Network};
 use super::nodes::Node;
@@ -27,6 +32,9 @@ use crate::world::name_of;
 /// One fails the run, which still goes on to see what else breaks.
 const DEATHS_MAX: u32 = 4;
 const STATUS_TIMEOUT: Duration = Duration::from_millis(200);
+const YEAR: i64 = 365 * 86_400;
+/// In seconds, either way. The least is within what the nodes tolerate.
+const SHIFTS: [i64; 6] = [1, 4, 60, 3600, YEAR, 54 * YEAR];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub(crate) enum Kind {
@@ -56,18 +64,37 @@ pub(crate) enum Kind {
     Blackout,
     /// A bare majority commits; one of it loses its data and joins the minority, still cut off.
     Amnesia,
+    /// Their wall clocks step together, by a second to decades, and later step back.
+    Clock,
+    /// Killed, and started with such a clock.
+    BootClock,
+    /// A member is added or removed. Then some get disks from before that.
+    Resize,
+    /// A member is replaced. Then some get disks from before that.
+    Replace,
 }
 
 enum Health {
     Serving,
-    Struck { until: Instant, cuts: Vec<Cut>, stopping: bool },
+    Struck {
+        until: Instant,
+        cuts: Vec<Cut>,
+        stopping: bool,
+    },
     Returning,
+    /// No member has this seat.
+    Vacant,
 }
 
 pub(super) struct Injector {
     pub nodes: Vec<Node>,
     health: Vec<Health>,
     leader: Option<usize>,
+    /// How many members there were at the start.
+    founders: usize,
+    change: Option<Change>,
+    /// A change is done, and no disk has been rolled back since.
+    owes_old_disks: bool,
     /// Processes that ended with no cause from us.
     deaths: u32,
     /// Its own, so that asking for status does not queue behind the clients.
@@ -84,10 +111,23 @@ impl Injector {
         network: Arc<Network>,
         seed: u64,
     ) -> Result<Self> {
-        nodes.iter_mut().try_for_each(Node::resume)?;
-        let health = nodes.iter().map(|_| Health::Returning).collect();
+        let founders = nodes.iter().filter(|node| !node.vacant.load(Relaxed)).count();
+        nodes[..founders].iter_mut().try_for_each(Node::resume)?;
+        let health = |at| if at < founders { Health::Returning } else { Health::Vacant };
+        let health = (0..nodes.len()).map(health).collect();
         let random = SmallRng::seed_from_u64(!seed);
-        let mut injector = Self { nodes, health, leader: None, deaths: 0, ports, network, random };
+        let mut injector = Self {
+            nodes,
+            health,
+            leader: None,
+            founders,
+            change: None,
+            owes_old_disks: false,
+            deaths: 0,
+            ports,
+            network,
+            random,
+        };
         injector.await_room(injector.tolerated()).await?;
         Ok(injector)
     }
@@ -99,16 +139,19 @@ impl Injector {
             let gap = self.random.random_range(100..1_200);
             self.pass(Duration::from_millis(gap)).await?;
             if deck.is_empty() {
-                deck = if kinds.is_empty() { Kind::value_variants() } else { kinds }.to_vec();
+                deck = kinds.to_vec();
                 deck.shuffle(&mut self.random);
             }
+            self.bring_old_disks().await?;
             self.strike(deck.pop().expect("just filled")).await?;
         }
+        self.finish_change().await?;
         self.await_room(self.tolerated()).await
     }
 
     fn tolerated(&self) -> usize {
-        (self.nodes.len() - 1) / 2
+        let members = self.change.as_ref().map_or(self.all_but(&[]).len(), |it| it.members_min);
+        (members - 1) / 2
     }
 
     fn serving(&self) -> Vec<usize> {
@@ -117,10 +160,19 @@ impl Injector {
 
     /// How many more nodes may fail.
     fn room(&self) -> usize {
-        self.tolerated().saturating_sub(self.nodes.len() - self.serving().len())
+        self.tolerated().saturating_sub(self.all_but(&self.serving()).len())
     }
 
     async fn strike(&mut self, kind: Kind) -> Result<()> {
+        if matches!(kind, Kind::Resize | Kind::Replace | Kind::Amnesia) {
+            self.finish_change().await?;
+        }
+        if matches!(kind, Kind::Resize | Kind::Replace) {
+            self.await_room(1).await?;
+            let seats = self.begin_change(kind)?;
+            self.announce(kind, &seats, Duration::ZERO);
+            return Ok(());
+        }
         let count = match kind {
             Kind::Amnesia => self.tolerated(),
             _ => [1, 1, 1, 2, 2, 3, 4, 4][self.random.random_range(0..8)].min(self.tolerated()),
@@ -132,19 +184,25 @@ impl Injector {
             Kind::Kill | Kind::Stop | Kind::RollBack | Kind::Empty | Kind::Flip => 0..1_500,
             Kind::Blackout => 0..500,
             Kind::Amnesia => 2_000..4_000,
+            Kind::Clock | Kind::BootClock => 2_000..6_000,
             _ => 500..5_000,
         }));
+        self.announce(kind, &victims, held);
+        match kind {
+            Kind::Blackout => self.black_out(&victims, held),
+            Kind::Amnesia => self.amnesia(&victims, held).await,
+            Kind::Clock | Kind::BootClock => self.shift_clocks(kind, &victims, held),
+            _ => self.hit(kind, &victims, held),
+        }
+    }
+
+    fn announce(&self, kind: Kind, victims: &[usize], held: Duration) {
         let (at, name, held_ms) = (self.ports.recorder.now(), name_of(&kind), held.as_millis());
         let leader = self.leader.map_or("nobody".into(), |id| id.to_string());
         eprintln!("{:7.1} s  {name} {victims:?} for {held_ms} ms; {leader} led", at as f64 / 1e6);
         let fault =
-            Event::Fault { at, kind: name, nodes: victims.clone(), held_ms: held_ms as u64 };
+            Event::Fault { at, kind: name, nodes: victims.to_vec(), held_ms: held_ms as u64 };
         self.ports.recorder.put(fault);
-        match kind {
-            Kind::Blackout => self.black_out(&victims, held),
-            Kind::Amnesia => self.amnesia(&victims, held).await,
-            _ => self.hit(kind, &victims, held),
-        }
     }
 
     /// Nodes that serve. Half the time, the leader is among them.
@@ -155,7 +213,7 @@ impl Injector {
         victims.sort_by_key(|&at| (Some(at) == self.leader) != leader_first);
         if kind == Kind::Flip {
             // Damage can lie unnoticed for the rest of the run, so only a minority ever gets any.
-            victims.retain(|&at| at < self.tolerated());
+            victims.retain(|&at| at < (self.founders - 1) / 2);
         }
         victims.truncate(count);
         victims
@@ -191,7 +249,7 @@ impl Injector {
                     }
                     node.flip_bits(&mut self.random)?;
                 }
-                Kind::Blackout | Kind::Amnesia => unreachable!("these are made of the others"),
+                _ => unreachable!("these are made of the others"),
             }
             let (until, stopping) = (Instant::now() + held, kind == Kind::Stop);
             self.health[at] = Health::Struck { until, cuts, stopping };
@@ -200,10 +258,21 @@ impl Injector {
         Ok(())
     }
 
+    /// All by the same amount, so that they bear one another out.
+    fn shift_clocks(&mut self, kind: Kind, victims: &[usize], held: Duration) -> Result<()> {
+        let size = SHIFTS.choose(&mut self.random).expect("there are shifts");
+        let seconds = if self.random.random() { *size } else { -size };
+        for &at in victims {
+            self.nodes[at].shift_clock(seconds, held)?;
+            self.health[at] = Health::Returning;
+        }
+        if kind == Kind::BootClock { self.hit(Kind::Kill, victims, Duration::ZERO) } else { Ok(()) }
+    }
+
     fn black_out(&mut self, losers: &[usize], held: Duration) -> Result<()> {
         self.nodes.iter().for_each(|node| node.signal(libc::SIGKILL));
         self.nodes.iter_mut().for_each(Node::kill);
-        for health in &mut self.health {
+        for health in self.health.iter_mut().filter(|it| !matches!(it, Health::Vacant)) {
             let until = Instant::now() + held.mul_f64(self.random.random());
             *health = Health::Struck { until, cuts: Vec::new(), stopping: false };
         }
@@ -226,7 +295,7 @@ impl Injector {
     }
 
     fn all_but(&self, some: &[usize]) -> Vec<usize> {
-        (0..self.nodes.len()).filter(|at| !some.contains(at)).collect()
+        self.ports.seated().into_iter().filter(|at| !some.contains(at)).collect()
     }
 
     fn apply_cuts(&self) {
@@ -263,7 +332,9 @@ impl Injector {
         struct Status {
             role: Role,
         }
+        self.tend_change()?;
         for (id, (node, health)) in self.nodes.iter_mut().zip(&mut self.health).enumerate() {
+            node.tend_clock()?;
             let stopping = matches!(health, Health::Struck { stopping: true, .. });
             if let Some(status) = node.reap().filter(|status| !(stopping && status.success())) {
                 let words = node.last_words();
@@ -282,7 +353,7 @@ impl Injector {
         self.apply_cuts();
         let call = [("forewarn_status", json!([]))];
         let role = async |at: usize| {
-            if matches!(self.health[at], Health::Struck { .. }) {
+            if matches!(self.health[at], Health::Struck { .. } | Health::Vacant) {
                 return None;
             }
             let status = timeout(STATUS_TIMEOUT, self.ports.results::<Status>(at, &call)).await;
@@ -290,8 +361,9 @@ impl Injector {
         };
         let roles = join_all((0..self.nodes.len()).map(role)).await;
         self.leader = roles.iter().position(|&role| role == Some(Role::Leader));
-        for (health, role) in self.health.iter_mut().zip(roles) {
+        for ((health, role), node) in self.health.iter_mut().zip(roles).zip(&self.nodes) {
             match role {
+                Some(_) if node.may_have_wrong_clock() => *health = Health::Returning,
                 Some(Role::Recovering) => *health = Health::Returning,
                 Some(_) => *health = Health::Serving,
                 None => {}
@@ -314,6 +386,7 @@ impl Injector {
                 sleep(RETRY).await;
             }
         }
+        self.nodes.retain(|node| !node.vacant.load(Relaxed));
         let (last, rest) = self.nodes.split_last().expect("a cluster has nodes");
         std::thread::scope(|scope| {
             let replay = scope.spawn(|| last.audit("replay"));

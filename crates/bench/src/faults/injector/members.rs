@@ -1,0 +1,113 @@
+//! Changes the members with the operator's own commands, one change at a time, while other faults
+//! go on. When a change is done, some nodes get disks from before it.
+//!
+//! The cluster never has fewer members than it began with. A new node takes a vacant seat's ports.
+
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::{Health, Injector, Kind};
+use crate::faults::COMEBACK;
+
+/// The most members that are added, beyond those at the start.
+const GROWTH_MAX: usize = 2;
+/// A replacement joins before its predecessor leaves, and so needs one more.
+pub(in crate::faults) const SPARE_SEATS: usize = GROWTH_MAX + 1;
+
+pub(super) struct Change {
+    arguments: Vec<String>,
+    command: Child,
+    began: Instant,
+    leaving: Option<usize>,
+    /// The fewest members that the cluster has before, during or after it.
+    pub members_min: usize,
+}
+
+impl Drop for Change {
+    fn drop(&mut self) {
+        let _ = self.command.kill().and_then(|()| self.command.wait());
+    }
+}
+
+impl Injector {
+    /// Returns the seats that it concerns. No other change may be under way.
+    pub(super) fn begin_change(&mut self, kind: Kind) -> Result<Vec<usize>> {
+        let seated = self.all_but(&[]);
+        let growth = seated.len() - self.founders;
+        let shrinks =
+            kind == Kind::Resize && growth > 0 && (growth == GROWTH_MAX || self.random.random());
+        let leaving = (shrinks || kind == Kind::Replace).then(|| {
+            let any = *seated.choose(&mut self.random).expect("a cluster has nodes");
+            self.leader.filter(|_| self.random.random()).unwrap_or(any)
+        });
+        let mut arguments = match leaving.map(|at| self.nodes[at].id.to_string()) {
+            Some(id) if shrinks => vec!["remove-node".into(), id],
+            Some(id) => vec!["replace-node".into(), id],
+            None => vec!["add-node".into()],
+        };
+        let vacant = self.health.iter().position(|health| matches!(health, Health::Vacant));
+        let joining = vacant.filter(|_| !shrinks);
+        if let Some(at) = joining {
+            let id = self.nodes.iter().map(|node| node.id).max().unwrap_or_default() + 1;
+            arguments.extend(["--host".into(), self.nodes[at].endpoint.address.to_string()]);
+            self.nodes[at].enlist(id, &arguments)?;
+            self.nodes[at].resume()?;
+            self.health[at] = Health::Returning;
+        }
+        let (command, began) = (self.nodes[0].operate(&arguments)?, Instant::now());
+        let members_min = seated.len() - usize::from(shrinks);
+        self.change = Some(Change { arguments, command, began, leaving, members_min });
+        Ok(leaving.into_iter().chain(joining).collect())
+    }
+
+    /// Runs a command again if a fault made it fail, as an operator would.
+    pub(super) fn tend_change(&mut self) -> Result<()> {
+        let Some(change) = &mut self.change else { return Ok(()) };
+        let (status, command) = (change.command.try_wait()?, change.arguments.join(" "));
+        if status.is_some_and(|status| status.success()) {
+            if let Some(at) = change.leaving {
+                self.nodes[at].dismiss()?;
+                self.health[at] = Health::Vacant;
+            }
+            (self.change, self.owes_old_disks) = (None, true);
+            return Ok(());
+        }
+        ensure!(
+            change.began.elapsed() < 2 * COMEBACK,
+            "`{command}` does not finish: see operator.log"
+        );
+        if status.is_some() {
+            change.command = self.nodes[0].operate(&change.arguments)?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn finish_change(&mut self) -> Result<()> {
+        while self.change.is_some() {
+            self.tend().await?;
+        }
+        self.bring_old_disks().await
+    }
+
+    /// After a change, rolls back as many nodes as may fail, half the time in a blackout. A copy is
+    /// from the node's last kill, and so as a rule from before the change.
+    pub(super) async fn bring_old_disks(&mut self) -> Result<()> {
+        if !std::mem::take(&mut self.owes_old_disks) {
+            return Ok(());
+        }
+        let count = self.tolerated();
+        self.await_room(count).await?;
+        let victims = self.choose(Kind::RollBack, count);
+        let held = Duration::from_millis(self.random.random_range(0..500));
+        let kind = if self.random.random() { Kind::Blackout } else { Kind::RollBack };
+        self.announce(kind, &victims, held);
+        if kind == Kind::Blackout {
+            self.black_out(&[], held)?;
+        }
+        self.hit(Kind::RollBack, &victims, held)
+    }
+}
