@@ -40,10 +40,10 @@ test("deploys a token, pays, and reads its events and history", async () => {
 
 test("pays ether, inspects the payment and replays it", async () => {
   const payee = newAccount().address;
-  const { transactionHash, blockHash } = await send(payee, "--value", "2ether");
+  const { transactionHash, blockHash, blockNumber } = await send(payee, "--value", "2ether");
   assert.equal(await cast("balance", "--ether", payee), "2.000000000000000000");
   assert.equal(await cast("tx", transactionHash, "to"), payee);
   assert.equal(await cast("receipt", transactionHash, "gasUsed"), "21000");
-  assert.equal(await cast("block", "latest", "--field", "hash"), blockHash);
+  assert.equal(await cast("block", String(Number(blockNumber)), "--field", "hash"), blockHash);
   assert.match(await cast("run", transactionHash), /successfully executed.*Gas used: 21000/s);
 });

@@ -75,8 +75,8 @@ test("a timeout may still be applied, a refusal never is, and sending again pays
   const receipt = await rpc(follower(1), SYNC, first);
   await rpc(follower(2), SYNC, second);
   assert.deepEqual(await rpc(follower(3), SYNC, first), receipt);
+  await sleep(2_100);
   assert.equal(await rpc(follower(2), "eth_sendRawTransaction", first), receipt.transactionHash);
-  await sleep(200);
   assert.equal(await rpc(balancer, "eth_getBalance", to, "pending"), "0x2");
 });
 

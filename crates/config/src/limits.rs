@@ -18,6 +18,9 @@ pub struct Limits {
     pub batch_calls_max: usize,
     /// Gas for one `eth_call` or trace. A call that asks for more gets this much.
     pub call_gas_max: u64,
+    /// The most that a transaction may offer in fees: its gas times its highest price. One that
+    /// offers more is refused. Zero allows any fee.
+    pub fee_gwei_max: u64,
     /// Logs in one reply. A range with more is refused, unless it is a single block.
     pub logs_max: usize,
     /// Blocks that one log query may have to open. The index skips the others for free.
@@ -35,6 +38,7 @@ impl Default for Limits {
             request_bytes_max: 5 << 20,
             batch_calls_max: 1_000,
             call_gas_max: 50_000_000,
+            fee_gwei_max: 1_000_000_000,
             logs_max: 20_000,
             log_blocks_max: 10_000,
             latest_wait: Duration::from_millis(250),
@@ -49,6 +53,7 @@ impl Display for Limits {
             request_bytes_max,
             batch_calls_max,
             call_gas_max,
+            fee_gwei_max,
             logs_max,
             log_blocks_max,
             latest_wait,
@@ -66,6 +71,8 @@ request_bytes_max = {request_bytes_max}
 batch_calls_max = {batch_calls_max}
 # Gas for one eth_call or trace.
 call_gas_max = {call_gas_max}
+# The most that a transaction may offer in fees. 1000000000 is one ether; 0 allows any fee.
+fee_gwei_max = {fee_gwei_max}
 # Logs in one reply, and the blocks that one log query may have to open.
 logs_max = {logs_max}
 log_blocks_max = {log_blocks_max}

@@ -20,7 +20,7 @@ pub use machine::{Checks, Executed, Failure, Machine};
 pub use program::{Conclusion, Programs, Run, Runner, Stage, Totals};
 pub use refusal::precheck;
 pub use rehearsal::{Rehearsal, Rehearser};
-pub use sandbox::{CallError, Sandbox};
+pub use sandbox::{CallError, OpcodeOptions, PrestateOptions, Sandbox, Tracer};
 pub use speculator::{Speculation, Speculator};
 pub use steps::{Seen, StepLister};
 pub use view::{MemoryState, StateView, Unavailable};

@@ -8,12 +8,15 @@ use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
 use metrics::{Counter, counter};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, Pinned};
+use crate::claims::Claims;
 use crate::error::{Error, Result};
 use crate::leader_head::LeaderHead;
+use crate::limits::WORK_TIMEOUT;
 use crate::methods::{Feeds, Filters, SubmitMetrics};
-use crate::pool::Pools;
+use crate::pool::{Pool, Pools};
 use crate::relay::Relay;
+use crate::room::{Lanes, Room};
 use crate::{Backend, Limits};
 
 pub(crate) struct Api {
@@ -23,10 +26,12 @@ pub(crate) struct Api {
     pub limits: Limits,
     pub pools: Pools,
     pub relay: Relay,
+    pub claims: Claims,
     pub filters: Filters,
     pub feeds: Feeds,
     pub submit_metrics: SubmitMetrics,
     pub budget: Budget,
+    lanes: Arc<Lanes>,
     pub leader_head: LeaderHead,
     pub calls: Counter,
 }
@@ -40,23 +45,40 @@ impl Api {
             limits,
             pools: Pools::new(),
             relay: Relay::start(backend.clone(), api.clone()),
+            claims: Claims::start(api.clone()),
             filters: Filters::new(),
             feeds,
             submit_metrics: SubmitMetrics::new(),
             leader_head: LeaderHead::start(backend.clone()),
             budget: Budget::default(),
+            lanes: Arc::default(),
             calls: counter!("forewarn_rpc_calls_total"),
             backend,
         }))
     }
 
     /// A block at or below the head.
-    pub async fn block(&self, ledger: &Ledger, number: u64) -> Result<Arc<Block>> {
+    pub async fn block(&self, ledger: &Ledger, number: u64) -> Result<Pinned> {
         if let Some(block) = ledger.recent_block(number) {
-            return Ok(block);
+            return Ok(Pinned::recent(block));
         }
-        let ledger = ledger.clone();
-        self.pools.lookups.run(move || read_block(&ledger, number)).await
+        let (ledger, budget) = (ledger.clone(), self.budget.clone());
+        self.pools.lookups.run(move || Pinned::new(read_block(&ledger, number)?, &budget)).await
+    }
+
+    /// Runs a `job` that may need much time and memory. It is given its room and its deadline.
+    pub async fn work<T: Send + 'static>(
+        &self,
+        pool: &Pool,
+        job: impl FnOnce(&mut Room, Instant) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (hold, lanes) = (self.budget.hold(), self.lanes.clone());
+        let work = move || {
+            let deadline = Instant::now() + WORK_TIMEOUT;
+            let mut room = Room::new(hold, lanes, deadline);
+            Ok((job(&mut room, deadline), room.finish()))
+        };
+        pool.run(work).await?.0
     }
 }
 

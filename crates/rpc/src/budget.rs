@@ -4,18 +4,27 @@
 //! Everything is counted in one sum, and each kind of claim may raise it only so far. So bulk never
 //! crowds out a small read, nor any read a payment.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::mem::take;
+use std::ops::Deref;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
+use forewarn_block::Block;
+use parking_lot::Mutex;
+
+use crate::error::{Error, Result};
 use crate::limits::{
     HELD_FOR_LARGE_READS_MAX, HELD_FOR_LARGE_REQUESTS_MAX, HELD_FOR_READS_MAX,
     HELD_FOR_RECEIPTS_MAX, HELD_FOR_REQUESTS_MAX, SMALL_BYTES_MAX,
 };
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Budget {
     used: Arc<AtomicUsize>,
+    /// By address, so that a thousand reads of one block count it once.
+    pins: Arc<Mutex<HashMap<usize, Weak<Pin>>>>,
 }
 
 impl Budget {
@@ -45,6 +54,15 @@ pub(crate) struct Hold {
 }
 
 impl Hold {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Moves all of it into a new hold.
+    pub fn split(&mut self) -> Self {
+        Self { used: self.used.clone(), bytes: take(&mut self.bytes) }
+    }
+
     /// False, and no change, if the budget has no room.
     #[must_use]
     pub fn grow(&mut self, bytes: usize, claim: Claim) -> bool {
@@ -68,6 +86,69 @@ impl Hold {
 impl Drop for Hold {
     fn drop(&mut self) {
         self.used.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// A block that a read is using.
+#[derive(Clone)]
+pub(crate) struct Pinned {
+    /// Dropped first, so that no other block has this one's address while it is listed.
+    pin: Option<Arc<Pin>>,
+    block: Arc<Block>,
+}
+
+struct Pin {
+    address: usize,
+    budget: Budget,
+    _hold: Hold,
+}
+
+impl Pinned {
+    /// One of the newest blocks, which the ledger keeps anyway.
+    pub fn recent(block: Arc<Block>) -> Self {
+        Self { pin: None, block }
+    }
+
+    /// Counts a block that has been read from the disk.
+    pub fn new(block: Arc<Block>, budget: &Budget) -> Result<Self> {
+        Self::recent(block).counted(budget)
+    }
+
+    /// Counts even a recent block, for a read that may outlast the ledger's use of it.
+    pub fn counted(mut self, budget: &Budget) -> Result<Self> {
+        let (address, mut pins) = (Arc::as_ptr(&self.block).addr(), budget.pins.lock());
+        self.pin = self.pin.take().or_else(|| pins.get(&address)?.upgrade());
+        if self.pin.is_none() {
+            let mut hold = budget.hold();
+            if !hold.grow(self.block.memory_bytes(), Claim::Read) {
+                return Err(Error::out_of_memory());
+            }
+            let pin = Arc::new(Pin { address, budget: budget.clone(), _hold: hold });
+            pins.insert(address, Arc::downgrade(self.pin.insert(pin)));
+        }
+        Ok(self)
+    }
+
+    pub fn downgrade(self) -> Weak<Block> {
+        Arc::downgrade(&self.block)
+    }
+}
+
+impl Deref for Pinned {
+    type Target = Block;
+
+    fn deref(&self) -> &Block {
+        &self.block
+    }
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        let mut pins = self.budget.pins.lock();
+        // Another read may have pinned the block afresh.
+        if pins.get(&self.address).is_some_and(|pin| pin.strong_count() == 0) {
+            pins.remove(&self.address);
+        }
     }
 }
 

@@ -2,8 +2,11 @@
 
 use std::fmt::Display;
 
+use alloy_eips::BlockId;
 use forewarn_evm::CallError;
 use serde::{Deserialize, Serialize};
+
+use crate::limits::WORK_TIMEOUT;
 
 pub(crate) type Result<T> = std::result::Result<T, Error>;
 
@@ -54,8 +57,15 @@ impl Error {
         Self::new(-32000, message)
     }
 
-    pub fn no_such_block() -> Self {
-        Self::failed("header not found")
+    pub fn no_such_block(id: BlockId) -> Self {
+        Self::failed(if id.is_hash() { "header for hash not found" } else { "header not found" })
+    }
+
+    pub fn no_block_to_trace(id: BlockId) -> Self {
+        match (id.as_block_hash(), id.as_u64()) {
+            (Some(hash), _) => Self::failed(format_args!("block {hash} not found")),
+            (_, number) => Self::failed(format_args!("block #{} not found", number.unwrap_or(0))),
+        }
     }
 
     /// This node cannot answer now; another may.
@@ -64,7 +74,13 @@ impl Error {
     }
 
     pub fn out_of_memory() -> Self {
-        Self::limit("server busy: requests and unsent replies fill its memory; retry")
+        Self::limit(
+            "server busy: requests, running calls and unsent replies fill its memory; retry",
+        )
+    }
+
+    pub fn is_limit(&self) -> bool {
+        self.code == -32005
     }
 
     pub fn limit(message: impl Display) -> Self {
@@ -90,7 +106,11 @@ impl From<CallError> for Error {
     fn from(error: CallError) -> Self {
         match &error {
             CallError::BadRequest(_) => Self::invalid_params(error),
-            CallError::Failed(_) | CallError::TimedOut => Self::failed(error),
+            CallError::Failed(_) => Self::failed(error),
+            CallError::TimedOut => {
+                Self::failed(format_args!("execution aborted (timeout = {WORK_TIMEOUT:?})"))
+            }
+            CallError::NoRoom => Self::out_of_memory(),
             CallError::Reverted(output) => Self::new(3, &error).with_data(output),
             CallError::Unavailable => Self::internal(error),
         }

@@ -29,6 +29,12 @@ impl Json {
         json
     }
 
+    pub fn of_data(bytes: impl AsRef<[u8]>) -> Self {
+        let mut json = Self::with_capacity(4 + 2 * bytes.as_ref().len());
+        json.data(bytes);
+        json
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }

@@ -4,8 +4,10 @@
 //! ```text
 //! server/    sockets, HTTP routes, WebSocket      bytes
 //! protocol   JSON-RPC framing                     calls
+//! args/      arguments, as geth reads them
 //! request/   one body: its height and its budget
 //! methods/   one file for each family of methods  from memory, or through `pool`
+//! claims/    which of equal sends is the payment
 //! objects    blocks, receipts and logs as JSON
 //! reply      the answers, wrapped and sent
 //! ```
@@ -15,20 +17,24 @@
 //! A connection with much to parse or send leaves those threads meanwhile (`seat`).
 
 mod api;
+mod args;
 mod backend;
 mod budget;
+mod claims;
 mod error;
 mod json;
 mod leader_head;
 mod limits;
 mod methods;
 mod objects;
+mod outline;
 mod pool;
 mod prometheus;
 mod protocol;
 mod relay;
 mod reply;
 mod request;
+mod room;
 mod seat;
 mod server;
 

@@ -3,7 +3,7 @@
 //! Receipts and logs are on the payment path and are written directly. The rest go through alloy.
 
 use alloy_consensus::transaction::Recovered;
-use alloy_consensus::{Transaction as _, TxEnvelope, Typed2718};
+use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_primitives::Log;
 use alloy_rlp::{Encodable, length_of_length};
@@ -12,6 +12,7 @@ use forewarn_block::{Block, Included};
 use forewarn_types::Transaction;
 
 use crate::json::Json;
+use crate::outline::Outline;
 
 pub(crate) fn envelope(included: &Included) -> TxEnvelope {
     TxEnvelope::decode_2718_exact(&included.raw).expect("a committed transaction decodes")
@@ -41,15 +42,16 @@ pub(crate) fn block_bytes(block: &Block, full: bool) -> usize {
 
 impl Json {
     pub fn receipt(&mut self, block: &Block, index: usize) -> &mut Self {
-        let included @ Included { sender, outcome, .. } = &block.transactions[index];
-        let (tx, before) = (envelope(included), block.preceding(index));
-        let created = tx.is_create().then(|| sender.create(tx.nonce()));
-        let price = tx.effective_gas_price(block.header.base_fee_per_gas);
-        self.raw(r#"{"type":"#).quantity(tx.ty());
+        let Included { raw, sender, outcome, .. } = &block.transactions[index];
+        let tx = Outline::of(raw).expect("a committed transaction decodes");
+        let (created, before) =
+            (tx.to.is_none().then(|| sender.create(tx.nonce)), block.preceding(index));
+        let price = tx.price(block.header.base_fee_per_gas.unwrap_or(0));
+        self.raw(r#"{"type":"#).quantity(tx.kind);
         self.raw(r#","status":"#).quantity(outcome.success);
         self.place(block, index);
         self.raw(r#","from":"#).data(sender);
-        self.raw(r#","to":"#).data_or_null(tx.to());
+        self.raw(r#","to":"#).data_or_null(tx.to);
         self.raw(r#","contractAddress":"#).data_or_null(created);
         self.raw(r#","gasUsed":"#).quantity(outcome.gas_used);
         self.raw(r#","cumulativeGasUsed":"#).quantity(before.gas_used + outcome.gas_used);

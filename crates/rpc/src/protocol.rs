@@ -3,17 +3,18 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use serde::de::{SeqAccess, Visitor};
+use serde::de::{MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
+use crate::args::{Arg, Read};
 use crate::error::{Error, Result};
 
 /// One more than any method takes, which is enough to say "too many".
 const PARAMS_KEPT: usize = 5;
 
-type Elements<'a> = SmallVec<[&'a RawValue; PARAMS_KEPT]>;
+type Elements<'a> = SmallVec<[&'a str; PARAMS_KEPT]>;
 
 pub(crate) enum Body<'a> {
     Single(Call<'a>),
@@ -53,7 +54,7 @@ impl<'a> Body<'a> {
                 "batch too large: {count} calls, limit {calls_max}"
             ))),
             _ => Ok(Self::Batch(
-                calls.iter().map(|call| Call::parse(call.get()).unwrap_or_default()).collect(),
+                calls.iter().map(|call| Call::parse(call).unwrap_or_default()).collect(),
             )),
         }
     }
@@ -72,8 +73,11 @@ impl<'a> Call<'a> {
 
     pub fn open(&self) -> Result<(Cow<'a, str>, Params<'a>)> {
         let invalid = |cause| Error::invalid_request(format_args!("invalid request: {cause}"));
-        let method = self.method.and_then(string).ok_or_else(|| invalid("no method is named"))?;
-        if self.jsonrpc.and_then(string).is_none_or(|version| version != "2.0") {
+        let method = self
+            .method
+            .and_then(|it| string(it.get()))
+            .ok_or_else(|| invalid("no method is named"))?;
+        if self.jsonrpc.and_then(|it| string(it.get())).is_none_or(|version| version != "2.0") {
             return Err(invalid("jsonrpc must be \"2.0\""));
         }
         if self.id.is_some_and(|id| id.get().starts_with(['{', '[', 't', 'f'])) {
@@ -108,40 +112,85 @@ impl<'a> Call<'a> {
 
 /// The first `kept` elements of an array, and how many it has. Keeping them all would let a body
 /// of `1,1,1…` take eight times its size.
-fn elements(text: &str, kept: usize) -> serde_json::Result<(Elements<'_>, usize)> {
-    struct First(usize);
+fn elements(text: &str, kept: usize) -> Read<(Elements<'_>, usize)> {
+    let (mut first, mut count) = (Elements::new(), 0);
+    each_element(text, |element| {
+        count += 1;
+        first.extend((count <= kept).then_some(element));
+        Ok(())
+    })?;
+    Ok((first, count))
+}
 
-    impl<'a> Visitor<'a> for First {
-        type Value = (Elements<'a>, usize);
+/// Passes on each element of an array, as JSON.
+pub(crate) fn each_element<'a>(
+    text: &'a str,
+    mut visit: impl FnMut(&'a str) -> Read<()>,
+) -> Read<()> {
+    walk(text, '[', "an array", |_, element| visit(element))
+}
 
-        fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
-            out.write_str("an array")
-        }
+/// Passes on each key and value of an object, as JSON.
+pub(crate) fn each_entry<'a>(
+    text: &'a str,
+    visit: impl FnMut(&'a str, &'a str) -> Read<()>,
+) -> Read<()> {
+    walk(text, '{', "an object", visit)
+}
 
-        fn visit_seq<A: SeqAccess<'a>>(
-            self,
-            mut array: A,
-        ) -> std::result::Result<Self::Value, A::Error> {
-            let (mut first, mut count) = (Elements::new(), 0);
-            while let Some(element) = array.next_element()? {
-                count += 1;
-                if count <= self.0 {
-                    first.push(element);
-                }
-            }
-            Ok((first, count))
+fn walk<'a>(
+    text: &'a str,
+    bracket: char,
+    wanted: &str,
+    visit: impl FnMut(&'a str, &'a str) -> Read<()>,
+) -> Read<()> {
+    /// With where it leaves its function's error.
+    struct Walk<'e, F>(F, &'e mut Read<()>);
+
+    impl<'a, F: FnMut(&'a str, &'a str) -> Read<()>> Walk<'_, F> {
+        fn visit<E: serde::de::Error>(&mut self, key: &'a str, value: &'a RawValue) -> Parsed<E> {
+            *self.1 = self.0(key, value.get());
+            self.1.as_ref().map_err(|_| E::custom("")).copied()
         }
     }
 
-    let mut parser = serde_json::Deserializer::from_str(text);
-    let elements = parser.deserialize_seq(First(kept))?;
-    parser.end().map(|()| elements)
+    type Parsed<E> = std::result::Result<(), E>;
+
+    impl<'a, F: FnMut(&'a str, &'a str) -> Read<()>> Visitor<'a> for Walk<'_, F> {
+        type Value = ();
+
+        fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
+            out.write_str("an array or an object")
+        }
+
+        fn visit_seq<A: SeqAccess<'a>>(mut self, mut array: A) -> Parsed<A::Error> {
+            while let Some(element) = array.next_element()? {
+                self.visit("", element)?;
+            }
+            Ok(())
+        }
+
+        fn visit_map<A: MapAccess<'a>>(mut self, mut object: A) -> Parsed<A::Error> {
+            while let Some((key, value)) = object.next_entry::<&RawValue, _>()? {
+                self.visit(key.get(), value)?;
+            }
+            Ok(())
+        }
+    }
+
+    if !text.starts_with(bracket) {
+        return Err(format!("want {wanted}, have {text:.40}"));
+    }
+    let (mut parser, mut visited) = (serde_json::Deserializer::from_str(text), Ok(()));
+    let parsed = parser.deserialize_any(Walk(visit, &mut visited)).and_then(|()| parser.end());
+    visited.and(parsed.map_err(|error| error.to_string()))
 }
 
-fn string(value: &RawValue) -> Option<Cow<'_, str>> {
-    let text = value.get().strip_prefix('"')?.strip_suffix('"')?;
+/// What `json` says, if it is a string.
+pub(crate) fn string(json: &str) -> Option<Cow<'_, str>> {
+    let text = json.strip_prefix('"')?.strip_suffix('"')?;
     if text.contains('\\') {
-        serde_json::from_str(value.get()).ok().map(Cow::Owned)
+        serde_json::from_str(json).ok().map(Cow::Owned)
     } else {
         Some(Cow::Borrowed(text))
     }
@@ -151,6 +200,12 @@ fn string(value: &RawValue) -> Option<Cow<'_, str>> {
 pub(crate) struct Params<'a>(Elements<'a>);
 
 impl<'a> Params<'a> {
+    /// The most that they take once read: lists grow by doubling, and an override is large even
+    /// when it is empty.
+    pub fn memory_bytes(&self) -> usize {
+        self.0.iter().map(|param| 2 * param.len() + 512 * param.matches('{').count()).sum()
+    }
+
     pub fn at_most(&self, count: usize) -> Result<&Self> {
         if self.0.len() > count {
             let message = format_args!("too many arguments, want at most {count}");
@@ -159,19 +214,16 @@ impl<'a> Params<'a> {
         Ok(self)
     }
 
-    pub fn required<T: Deserialize<'a>>(&self, index: usize) -> Result<T> {
+    pub fn required<T: Arg<'a>>(&self, index: usize) -> Result<T> {
         self.optional(index)?.ok_or_else(|| {
             Error::invalid_params(format_args!("missing value for required argument {index}"))
         })
     }
 
     /// Null counts as absent.
-    pub fn optional<T: Deserialize<'a>>(&self, index: usize) -> Result<Option<T>> {
+    pub fn optional<T: Arg<'a>>(&self, index: usize) -> Result<Option<T>> {
         let Some(param) = self.0.get(index) else { return Ok(None) };
-        serde_json::from_str(param.get()).map_err(|error| {
-            let error = error.to_string();
-            // The position is within the argument, which would only mislead.
-            let cause = error.rsplit_once(" at line ").map_or(&*error, |(cause, _)| cause);
+        Arg::read(param).map_err(|cause| {
             Error::invalid_params(format_args!("invalid argument {index}: {cause:.300}"))
         })
     }
@@ -202,7 +254,7 @@ mod tests {
                 Err(_) => Vec::new(),
             };
             for call in calls {
-                let answer = call.open().and_then(|(_, params)| params.required::<String>(0));
+                let answer = call.open().and_then(|(_, params)| params.required::<Cow<str>>(0));
                 let mut writer = ReplyWriter::default();
                 writer.answer(call.id(), answer.map(Json::of));
                 prop_assert!(serde_json::from_slice::<&RawValue>(&writer.finish(()).concat()).is_ok());

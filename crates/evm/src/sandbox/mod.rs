@@ -4,6 +4,7 @@
 //! [`crate::Machine`] must keep: any sender, no fee, more gas, overridden state.
 
 mod estimate;
+mod meter;
 mod overlay;
 mod trace;
 
@@ -19,11 +20,14 @@ use revm::context::result::{EVMError, ExecutionResult, HaltReason, ResultAndStat
 use revm::context_interface::either::Either;
 use revm::handler::MainnetContext;
 use revm::inspector::NoOpInspector;
-use revm::{ExecuteEvm, InspectEvm, Inspector};
+use revm::precompile::{PrecompileSpecId, Precompiles};
+use revm::{InspectEvm, Inspector};
 use revm_inspectors::access_list::AccessListInspector;
 
+use self::meter::{Meter, Room, Watch};
 use self::overlay::Overlay;
-use crate::environment::{Evm, new_evm};
+pub use self::trace::{OpcodeOptions, PrestateOptions, Tracer};
+use crate::environment::{Evm, new_evm, spec_id};
 use crate::refusal::refusal;
 use crate::view::{StateView, Unavailable, ViewDatabase};
 
@@ -42,6 +46,8 @@ pub enum CallError {
     Reverted(Bytes),
     #[error("execution aborted (timeout)")]
     TimedOut,
+    #[error("there is no room for it now")]
+    NoRoom,
     #[error("state is unavailable")]
     Unavailable,
 }
@@ -67,26 +73,30 @@ pub struct Sandbox<'v> {
     block: BlockOverrides,
     state: Overlay<'v>,
     gas_max: u64,
-    traced_bytes: usize,
+    /// The logs of the transactions that have been replayed.
+    logs_before: u64,
 }
 
 impl<'v> Sandbox<'v> {
-    /// A call gets at most `gas_max`. After `deadline` no further read or run starts.
+    /// `view` is the state after block `height`. A call gets at most `gas_max`, and is stopped at
+    /// `deadline`, or when `room` refuses it more memory.
     pub fn new(
         spec: &ChainSpec,
         env: BlockEnv,
+        height: u64,
         view: &'v mut dyn StateView,
         gas_max: u64,
         deadline: Instant,
+        room: Room<'v>,
     ) -> Self {
-        let state = Overlay::new(view, deadline);
+        let state = Overlay::new(view, height, Meter::new(deadline, room));
         Self {
             spec: spec.clone(),
             env,
             block: BlockOverrides::default(),
             state,
             gas_max,
-            traced_bytes: 0,
+            logs_before: 0,
         }
     }
 
@@ -95,7 +105,21 @@ impl<'v> Sandbox<'v> {
         self.state.extend(values);
     }
 
+    /// Stops what runs from now on at `timeout`, if that comes before the deadline.
+    pub fn hurry(&mut self, timeout: Option<Instant>) {
+        self.state.meter.timeout = timeout;
+    }
+
     pub fn override_state(&mut self, overrides: StateOverride) -> Result<()> {
+        let precompiles = Precompiles::new(PrecompileSpecId::from_spec_id(spec_id(self.spec.fork)));
+        let mut recoded = overrides.iter().filter(|(_, account)| account.code.is_some());
+        if let Some((address, _)) = recoded.find(|(address, _)| precompiles.contains(address)) {
+            let message =
+                format!("account {address} is a precompile, whose code cannot be overridden");
+            return Err(CallError::BadRequest(message));
+        }
+        let replaced = overrides.iter().filter(|(_, account)| account.state.is_some());
+        self.state.wipe(replaced.map(|(address, _)| *address).collect());
         overrides.into_iter().try_for_each(|(address, account)| self.state.set(address, account))
     }
 
@@ -114,9 +138,17 @@ impl<'v> Sandbox<'v> {
     pub fn access_list(&mut self, request: TransactionRequest) -> Result<AccessListResult> {
         let mut tx = self.prepare(request, TRANSACTION_GAS_MAX)?;
         tx.tx_type = tx.tx_type.max(TxType::Eip2930 as u8);
-        for _ in 0..ACCESS_LIST_ROUNDS_MAX {
+        for round in 0..ACCESS_LIST_ROUNDS_MAX {
             let mut inspector = AccessListInspector::new(tx.access_list.clone());
             let result = self.inspect(tx.clone(), &mut inspector)?.result;
+            // As in geth, an entry for an account that is warm anyway stays only if it is used.
+            if round == 0 {
+                let given = tx.access_list.len();
+                tx.access_list.0.retain(|item| !inspector.excluded().contains(&item.address));
+                if tx.access_list.len() < given {
+                    continue;
+                }
+            }
             let access_list = inspector.into_access_list();
             if access_list == tx.access_list {
                 let gas_used = U256::from(result.tx_gas_used());
@@ -128,16 +160,14 @@ impl<'v> Sandbox<'v> {
         Err(CallError::Failed("the access list does not settle: it depends on the gas left".into()))
     }
 
-    /// Fills in what `request` leaves out. Its gas is at most `gas_max`, and unless the request
+    /// Fills in what `request` leaves out, and like geth takes its nonce from the state.
+    /// Its gas is at most `gas_max`, and unless the request
     /// names it, at most what the sender can pay for.
     fn prepare(&mut self, request: TransactionRequest, gas_max: u64) -> Result<TxEnv> {
         let bad = |message: String| Err(CallError::BadRequest(message));
         let dynamic = request.max_fee_per_gas.or(request.max_priority_fee_per_gas).is_some();
         if dynamic && request.gas_price.is_some() {
             return bad("both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified".into());
-        }
-        if request.blob_versioned_hashes.is_some_and(|hashes| !hashes.is_empty()) {
-            return bad("transaction type not supported: blob transactions".into());
         }
         let want = self.spec.chain_id;
         if let Some(have) = request.chain_id.filter(|&have| have != want) {
@@ -159,7 +189,7 @@ impl<'v> Sandbox<'v> {
         };
 
         let tip = request.max_priority_fee_per_gas.or(request.gas_price).unwrap_or(0);
-        let least = if tip == 0 { 0 } else { tip.saturating_add(self.spec.base_fee.into()) };
+        let least = if tip == 0 { 0 } else { tip.saturating_add(self.base_fee().into()) };
         let gas_price = request.gas_price.or(request.max_fee_per_gas).unwrap_or(least);
         let caller = request.from.unwrap_or_default();
         let sender = self.state.read(&Key::Account(caller))?.account();
@@ -181,30 +211,43 @@ impl<'v> Sandbox<'v> {
                 .map(|signed| Either::Right(signed.into_recovered()))
                 .collect(),
         };
-        let affordable = (sender.balance.saturating_sub(tx.value))
-            .checked_div(U256::from(gas_price))
-            .map_or(u64::MAX, |gas| gas.saturating_to());
-        // Below the cost of any transaction, "insufficient funds" names the cause better than
-        // "intrinsic gas too low".
-        tx.gas_limit = tx.gas_limit.min(request.gas.unwrap_or(affordable.max(TRANSFER_GAS)));
+        let gas = match request.gas {
+            Some(gas) => gas,
+            None => self.affordable_gas(&tx)?,
+        };
+        tx.gas_limit = tx.gas_limit.min(gas);
         Ok(tx)
     }
 
+    fn affordable_gas(&mut self, tx: &TxEnv) -> Result<u64> {
+        let balance = self.state.read(&Key::Account(tx.caller))?.account().balance;
+        let gas = balance.saturating_sub(tx.value).checked_div(U256::from(tx.gas_price));
+        // Below the cost of any transaction, "insufficient funds" names the cause better than
+        // "intrinsic gas too low".
+        Ok(gas.map_or(u64::MAX, |gas| gas.saturating_to()).max(TRANSFER_GAS))
+    }
+
+    fn base_fee(&self) -> u64 {
+        self.block.base_fee.map_or(self.spec.base_fee, |fee| fee.saturating_to())
+    }
+
     fn run(&mut self, tx: TxEnv) -> Result<ExecutionResult> {
-        let ran = self.evm(&tx, NoOpInspector)?.transact(tx.clone());
-        ran.map(|ran| ran.result).map_err(|error| self.explain(error, &tx))
+        self.inspect(tx, NoOpInspector).map(|ran| ran.result)
     }
 
     fn inspect<I>(&mut self, tx: TxEnv, inspector: I) -> Result<ResultAndState>
     where
         I: for<'o> Inspector<Context<'o, 'v>>,
     {
-        let ran = self.evm(&tx, inspector)?.inspect_tx(tx.clone());
+        self.state.meter.check()?;
+        let ran = self.evm(&tx, (Watch::default(), inspector)).inspect_tx(tx.clone());
+        self.state.meter.check()?;
         ran.map_err(|error| self.explain(error, &tx))
     }
 
-    fn evm<I>(&mut self, tx: &TxEnv, inspector: I) -> Result<Evm<&mut Overlay<'v>, I>> {
-        self.state.check_deadline()?;
+    fn evm<I>(&mut self, tx: &TxEnv, inspector: I) -> Evm<&mut Overlay<'v>, I> {
+        // As in geth, a call that names no fee pays none.
+        let base_fee = if tx.gas_price == 0 { 0 } else { self.base_fee() };
         let mut evm = new_evm(&self.spec, &self.env, &mut self.state, inspector);
         let (cfg, block, overrides) = (&mut evm.ctx.cfg, &mut evm.ctx.block, &self.block);
         cfg.disable_eip3607 = true;
@@ -215,20 +258,20 @@ impl<'v> Sandbox<'v> {
         block.gas_limit = overrides.gas_limit.unwrap_or(block.gas_limit);
         block.beneficiary = overrides.coinbase.unwrap_or(block.beneficiary);
         block.prevrandao = overrides.random.or(block.prevrandao);
-        block.basefee = match overrides.base_fee {
-            // As in geth, a call that names no fee pays none.
-            _ if tx.gas_price == 0 => 0,
-            Some(fee) => fee.saturating_to(),
-            None => block.basefee,
-        };
-        Ok(evm)
+        block.basefee = base_fee;
+        if let Some((fee, blobs)) =
+            overrides.blob_base_fee.zip(block.blob_excess_gas_and_price.as_mut())
+        {
+            blobs.blob_gasprice = fee.saturating_to();
+        }
+        evm
     }
 
     fn explain(&self, error: EVMError<Unavailable>, tx: &TxEnv) -> CallError {
         match error {
             EVMError::Database(Unavailable) => self.state.failure(),
             EVMError::Transaction(invalid) => {
-                CallError::Failed(refusal(&invalid, tx, self.spec.base_fee).to_string())
+                CallError::Failed(refusal(&invalid, tx, self.base_fee()).to_string())
             }
             other => CallError::Failed(other.to_string()),
         }
@@ -244,7 +287,14 @@ fn output(result: ExecutionResult) -> Result<Bytes> {
         ExecutionResult::Revert { output, .. } => Err(CallError::Reverted(output)),
         ExecutionResult::Halt { reason, .. } => Err(CallError::Failed(match reason {
             HaltReason::OutOfGas(_) => "out of gas".into(),
-            HaltReason::OpcodeNotFound | HaltReason::InvalidFEOpcode => "invalid opcode".into(),
+            HaltReason::InvalidFEOpcode => "invalid opcode: INVALID".into(),
+            HaltReason::OpcodeNotFound | HaltReason::NotActivated => "invalid opcode".into(),
+            HaltReason::StackOverflow => "stack limit reached".into(),
+            HaltReason::OutOfOffset => "return data out of bounds".into(),
+            HaltReason::CreateCollision => "contract address collision".into(),
+            HaltReason::CreateContractStartingWithEF => {
+                "invalid code: must not begin with 0xef".into()
+            }
             HaltReason::InvalidJump => "invalid jump destination".into(),
             HaltReason::CreateContractSizeLimit => "max code size exceeded".into(),
             other => other.to_string(),

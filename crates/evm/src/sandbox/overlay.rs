@@ -1,20 +1,19 @@
 //! The sandbox's state: overrides and replayed writes over a view, and every value read so far, so
 //! that an estimate's many runs pay for each cold read once.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::time::Instant;
 
 use alloy_primitives::map::{AddressSet, HashMap};
-use alloy_primitives::{Address, B256, U256, keccak256};
+use alloy_primitives::{Address, B256, keccak256};
 use alloy_rpc_types_eth::state::AccountOverride;
 use forewarn_types::{Key, Value};
-use revm::bytecode::Bytecode;
-use revm::state::AccountInfo;
-use revm::{Database, DatabaseRef};
 
+use super::meter::Meter;
 use super::{CallError, Result};
-use crate::view::{StateView, Unavailable, ViewDatabase};
+use crate::view::{StateView, Unavailable};
+
+/// A value here, and again in revm, in tables that grow by doubling.
+const VALUE_BYTES: usize = 768;
 
 type Read<T> = std::result::Result<T, Unavailable>;
 
@@ -24,13 +23,15 @@ pub(super) struct Overlay<'v> {
     /// Accounts whose storage was replaced whole.
     wiped: AddressSet,
     pub block_hashes: BTreeMap<u64, B256>,
-    deadline: Instant,
+    /// The view's block.
+    height: u64,
+    pub meter: Meter<'v>,
 }
 
 impl<'v> Overlay<'v> {
-    pub fn new(view: &'v mut dyn StateView, deadline: Instant) -> Self {
+    pub fn new(view: &'v mut dyn StateView, height: u64, meter: Meter<'v>) -> Self {
         let (values, wiped, block_hashes) = Default::default();
-        Self { view, values, wiped, block_hashes, deadline }
+        Self { view, values, wiped, block_hashes, height, meter }
     }
 
     pub fn read(&mut self, key: &Key) -> Result<Value> {
@@ -38,7 +39,22 @@ impl<'v> Overlay<'v> {
     }
 
     pub fn extend(&mut self, values: impl IntoIterator<Item = (Key, Value)>) {
-        self.values.extend(values);
+        values.into_iter().for_each(|(key, value)| self.insert(key, value));
+    }
+
+    fn insert(&mut self, key: Key, value: Value) {
+        let code_bytes = if let Value::Code(code) = &value { code.len() } else { 0 };
+        if self.values.insert(key, value).is_none() {
+            // With a bit for each byte, to mark where it may jump.
+            self.meter.kept += VALUE_BYTES + code_bytes + code_bytes / 8;
+        }
+    }
+
+    /// Makes these accounts' slots zero, whatever the view or a replay put there.
+    pub fn wipe(&mut self, accounts: AddressSet) {
+        self.values
+            .retain(|key, _| !matches!(key, Key::Slot(owner, _) if accounts.contains(owner)));
+        self.wiped.extend(accounts);
     }
 
     pub fn set(&mut self, address: Address, changes: AccountOverride) -> Result<()> {
@@ -54,25 +70,18 @@ impl<'v> Overlay<'v> {
         account.nonce = changes.nonce.unwrap_or(account.nonce);
         if let Some(code) = changes.code {
             account.code_hash = keccak256(&code);
-            self.values.insert(Key::Code(account.code_hash), Value::code(code));
+            self.insert(Key::Code(account.code_hash), Value::code(code));
         }
-        self.values.insert(Key::Account(address), Value::Account(account));
-        if changes.state.is_some() {
-            self.wiped.insert(address);
-        }
+        self.insert(Key::Account(address), Value::Account(account));
         for (slot, word) in changes.state.or(changes.state_diff).unwrap_or_default() {
-            self.values.insert(Key::Slot(address, slot), Value::slot(word.into()));
+            self.insert(Key::Slot(address, slot), Value::slot(word.into()));
         }
         Ok(())
     }
 
-    pub fn check_deadline(&self) -> Result<()> {
-        if Instant::now() < self.deadline { Ok(()) } else { Err(CallError::TimedOut) }
-    }
-
     /// Why a read has just failed.
     pub fn failure(&self) -> CallError {
-        self.check_deadline().err().unwrap_or(CallError::Unavailable)
+        self.meter.stopped().unwrap_or(CallError::Unavailable)
     }
 }
 
@@ -84,42 +93,22 @@ impl StateView for Overlay<'_> {
         if matches!(key, Key::Slot(address, _) if self.wiped.contains(address)) {
             return Ok(Value::Absent);
         }
-        self.check_deadline().map_err(|_| Unavailable)?;
+        self.meter.check().map_err(|_| Unavailable)?;
         let value = self.view.get(key)?;
-        self.values.insert(*key, value.clone());
+        self.insert(*key, value.clone());
         Ok(value)
     }
 
     fn block_hash(&mut self, number: u64) -> Read<B256> {
-        self.block_hashes.get(&number).copied().map_or_else(|| self.view.block_hash(number), Ok)
-    }
-}
-
-/// A view behind a shared reference, which is how the tracers ask for one.
-pub(super) struct Shared<V>(RefCell<ViewDatabase<V>>);
-
-impl<V> Shared<V> {
-    pub fn new(view: V) -> Self {
-        Self(RefCell::new(ViewDatabase(view)))
-    }
-}
-
-impl<V: StateView> DatabaseRef for Shared<V> {
-    type Error = Unavailable;
-
-    fn basic_ref(&self, address: Address) -> Read<Option<AccountInfo>> {
-        self.0.borrow_mut().basic(address)
-    }
-
-    fn code_by_hash_ref(&self, hash: B256) -> Read<Bytecode> {
-        self.0.borrow_mut().code_by_hash(hash)
-    }
-
-    fn storage_ref(&self, address: Address, slot: U256) -> Read<U256> {
-        self.0.borrow_mut().storage(address, slot)
-    }
-
-    fn block_hash_ref(&self, number: u64) -> Read<B256> {
-        self.0.borrow_mut().block_hash(number)
+        match self.block_hashes.get(&number) {
+            Some(hash) => Ok(*hash),
+            // An overridden number makes blocks that do not exist look recent.
+            None if number > self.height => Ok(B256::ZERO),
+            None => self
+                .meter
+                .check()
+                .map_err(|_| Unavailable)
+                .and_then(|()| self.view.block_hash(number)),
+        }
     }
 }

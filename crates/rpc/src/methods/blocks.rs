@@ -1,21 +1,21 @@
 //! Blocks, transactions and receipts. What does not exist is `null`.
 
-use std::sync::Arc;
-
+use alloy_eips::BlockId;
 use alloy_primitives::U64;
 use forewarn_block::Block;
 
+use crate::budget::Pinned;
 use crate::error::Result;
 use crate::json::Json;
 use crate::objects::{block_bytes, receipt_bytes, transaction_bytes};
 use crate::protocol::Params;
 use crate::request::Request;
 
-type Place = Option<(Arc<Block>, usize)>;
+type Place = Option<(Pinned, usize)>;
 
-pub(super) async fn block(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+pub(super) async fn block(request: &Request<'_>, id: BlockId, params: &Params<'_>) -> Result<Json> {
     let full = params.at_most(2)?.optional(1)?.unwrap_or(false);
-    let Some(block) = request.find_block(params.required(0)?).await? else {
+    let Some(block) = request.find_block(id).await? else {
         return Ok(Json::null());
     };
     request.render(block_bytes(&block, full), move |json| json.block(&block, full)).await
@@ -34,10 +34,12 @@ pub(super) async fn receipts(request: &Request<'_>, params: &Params<'_>) -> Resu
 
 pub(super) async fn count(
     request: &Request<'_>,
+    id: BlockId,
     params: &Params<'_>,
     count: fn(&Block) -> usize,
 ) -> Result<Json> {
-    let block = request.find_block(params.at_most(1)?.required(0)?).await?;
+    params.at_most(1)?;
+    let block = request.find_block(id).await?;
     Ok(Json::of(block.map(|block| U64::from(count(&block)))))
 }
 
@@ -57,9 +59,13 @@ pub(super) async fn transaction(request: &Request<'_>, params: &Params<'_>) -> R
     render_transaction(request, by_hash(request, params).await?).await
 }
 
-pub(super) async fn transaction_at(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let index: usize = params.at_most(2)?.required::<U64>(1)?.saturating_to();
-    let block = request.find_block(params.required(0)?).await?;
+pub(super) async fn transaction_at(
+    request: &Request<'_>,
+    id: BlockId,
+    params: &Params<'_>,
+) -> Result<Json> {
+    let index = params.at_most(2)?.required::<u64>(1)? as usize;
+    let block = request.find_block(id).await?;
     let block = block.filter(|block| index < block.transactions.len());
     render_transaction(request, block.map(|block| (block, index))).await
 }

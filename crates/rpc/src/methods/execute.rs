@@ -1,24 +1,19 @@
 //! The methods that run the EVM: calls, estimates, access lists and traces.
 
-use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use alloy_eips::BlockId;
-use alloy_primitives::U64;
 use alloy_rpc_types_eth::state::StateOverride;
 use alloy_rpc_types_eth::{BlockOverrides, TransactionRequest};
-use alloy_rpc_types_trace::geth::{
-    GethDebugTracingCallOptions, GethDebugTracingOptions, TraceResult,
-};
-use forewarn_block::Block;
+use forewarn_block::Included;
 use forewarn_evm::{CallError, Sandbox};
 use forewarn_types::BlockEnv;
-use serde::Serialize;
 
 use super::prefetch::prefetch;
+use crate::args::{TraceCallOptions, TraceOptions};
+use crate::budget::Pinned;
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::limits::WORK_TIMEOUT;
 use crate::objects::decode;
 use crate::pool::Pool;
 use crate::protocol::Params;
@@ -30,68 +25,114 @@ struct Setting {
     /// The block whose state it reads.
     height: u64,
     env: BlockEnv,
+    replay: Option<Replay>,
+    /// These apply after the replay.
     state: Option<StateOverride>,
     block: Option<BlockOverrides>,
-    /// The next block, and how many of its transactions will be run again.
-    replay: Option<(Arc<Block>, usize)>,
 }
+
+struct Replay {
+    /// The one after the setting's height.
+    block: Pinned,
+    /// How many of its transactions run before the job, and how many have run by its end.
+    before: usize,
+    through: usize,
+}
+
+type Ran<T> = std::result::Result<T, CallError>;
 
 pub(super) async fn call(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (call, setting) = parse(request, params).await?;
-    run(request, &request.api.pools.calls, setting, |sandbox| sandbox.call(call)).await
+    let call = |sandbox: &mut Sandbox| sandbox.call(call).map(Json::of_data);
+    run(request, &request.api.pools.calls, setting, call).await
 }
 
 pub(super) async fn estimate_gas(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (call, setting) = parse_for_sending(request, params).await?;
-    let estimate = |sandbox: &mut Sandbox| sandbox.estimate_gas(call).map(U64::from);
+    let estimate = |sandbox: &mut Sandbox| sandbox.estimate_gas(call).map(Json::of_quantity);
     run(request, &request.api.pools.calls, setting, estimate).await
 }
 
 pub(super) async fn access_list(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (call, setting) = parse_for_sending(request, params).await?;
-    run(request, &request.api.pools.calls, setting, |sandbox| sandbox.access_list(call)).await
+    let list = |sandbox: &mut Sandbox| sandbox.access_list(call).map(Json::of);
+    run(request, &request.api.pools.calls, setting, list).await
 }
 
 pub(super) async fn trace_call(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let call = params.at_most(3)?.required(0)?;
-    let options: GethDebugTracingCallOptions = params.optional(2)?.unwrap_or_default();
-    let setting = Setting {
-        state: options.state_overrides,
-        block: options.block_overrides,
-        ..Setting::at(request, params.optional(1)?.unwrap_or_default()).await?
+    let (call, id) = (params.at_most(3)?.required(0)?, params.optional(1)?.unwrap_or_default());
+    let TraceCallOptions { trace, state, block, index } = params.optional(2)?.unwrap_or_default();
+    let setting = match index.map(|index| index as usize) {
+        None => Setting::at(request, id).await?,
+        Some(index) => {
+            let block = traceable(request, id).await?;
+            if index >= block.transactions.len().max(1) {
+                let hash = block.hash;
+                let message =
+                    format_args!("transaction index {index} out of range for block {hash}");
+                return Err(Error::failed(message));
+            }
+            Setting::replaying(block, index, index)
+        }
     };
-    let trace = |sandbox: &mut Sandbox| sandbox.trace_call(call, options.tracing_options);
-    run(request, &request.api.pools.scans, setting, trace).await
+    let trace = move |sandbox: &mut Sandbox| {
+        within(sandbox, trace.timeout, |sandbox| sandbox.trace_call(call, trace.tracer)).map(Json)
+    };
+    run(request, &request.api.pools.scans, Setting { state, block, ..setting }, trace).await
 }
 
 pub(super) async fn trace_transaction(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let options: GethDebugTracingOptions = params.at_most(2)?.optional(1)?.unwrap_or_default();
+    let options = params.at_most(2)?.optional(1)?.unwrap_or_default();
     let found = request.find_transaction(params.required(0)?).await?;
     let (block, index) = found.ok_or_else(|| Error::failed("transaction not found"))?;
-    let setting = Setting::replaying(&block, index + 1);
+    let block = block.counted(&request.api.budget)?;
+    let setting = Setting::replaying(block.clone(), index, index + 1);
+    let trace =
+        move |sandbox: &mut Sandbox| trace(sandbox, &block.transactions[index], &options).map(Json);
+    run(request, &request.api.pools.scans, setting, trace).await
+}
+
+pub(super) async fn trace_block(
+    request: &Request<'_>,
+    id: BlockId,
+    params: &Params<'_>,
+) -> Result<Json> {
+    let options = params.at_most(2)?.optional(1)?.unwrap_or_default();
+    let block = traceable(request, id).await?;
+    let setting = Setting::replaying(block.clone(), 0, block.transactions.len());
     let trace = move |sandbox: &mut Sandbox| {
-        for earlier in &block.transactions[..index] {
-            sandbox.replay(&decode(earlier), earlier.sender)?;
+        let mut json = Json::default();
+        json.raw("[");
+        for traced in &block.transactions {
+            json.element().raw(r#"{"txHash":"#).data(traced.hash).raw(r#","result":"#);
+            json.raw(trace(sandbox, traced, &options)?).raw("}");
         }
-        let traced = &block.transactions[index];
-        sandbox.trace_transaction(&decode(traced), traced.sender, options)
+        json.raw("]");
+        Ok(json)
     };
     run(request, &request.api.pools.scans, setting, trace).await
 }
 
-pub(super) async fn trace_block(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let options: GethDebugTracingOptions = params.at_most(2)?.optional(1)?.unwrap_or_default();
-    let block = request.find_block(params.required(0)?).await?.ok_or_else(Error::no_such_block)?;
-    let setting = Setting::replaying(&block, block.transactions.len());
-    let trace = move |sandbox: &mut Sandbox| {
-        let traces = block.transactions.iter().map(|traced| {
-            let result =
-                sandbox.trace_transaction(&decode(traced), traced.sender, options.clone())?;
-            Ok(TraceResult::Success { result, tx_hash: Some(traced.hash) })
-        });
-        traces.collect::<std::result::Result<Vec<_>, _>>()
-    };
-    run(request, &request.api.pools.scans, setting, trace).await
+fn trace(sandbox: &mut Sandbox, traced: &Included, options: &TraceOptions) -> Ran<Vec<u8>> {
+    within(sandbox, options.timeout, |sandbox| {
+        sandbox.trace_transaction(&decode(traced), traced.sender, options.tracer)
+    })
+}
+
+fn within<T>(
+    sandbox: &mut Sandbox,
+    timeout: Option<Duration>,
+    job: impl FnOnce(&mut Sandbox) -> T,
+) -> T {
+    sandbox.hurry(timeout.and_then(|timeout| Instant::now().checked_add(timeout)));
+    job(sandbox)
+}
+
+async fn traceable(request: &Request<'_>, id: BlockId) -> Result<Pinned> {
+    match request.find_block(id).await?.ok_or_else(|| Error::no_block_to_trace(id))? {
+        block if block.number() == 0 => Err(Error::failed("genesis is not traceable")),
+        block => block.counted(&request.api.budget),
+    }
 }
 
 /// The arguments of `eth_call`: a call, a block, state overrides and block overrides.
@@ -124,38 +165,43 @@ fn next_block(request: &Request<'_>, head: BlockEnv) -> BlockEnv {
 }
 
 impl Setting {
-    /// For running the first `count` of `block`'s transactions again.
-    fn replaying(block: &Arc<Block>, count: usize) -> Self {
-        let (height, replay) = (block.number().saturating_sub(1), Some((block.clone(), count)));
-        Self { height, env: block.env(), replay, ..Self::default() }
+    fn replaying(block: Pinned, before: usize, through: usize) -> Self {
+        let (height, env) = (block.number() - 1, block.env());
+        Self { height, env, replay: Some(Replay { block, before, through }), ..Self::default() }
     }
 
     async fn at(request: &Request<'_>, id: BlockId) -> Result<Self> {
-        let block = request.find_block(id).await?.ok_or_else(Error::no_such_block)?;
+        let block = request.find_block(id).await?.ok_or_else(|| Error::no_such_block(id))?;
         let env = if id.is_pending() { next_block(request, block.env()) } else { block.env() };
         Ok(Self { height: block.number(), env, ..Self::default() })
     }
 }
 
-async fn run<T: Serialize>(
+async fn run(
     request: &Request<'_>,
     pool: &Pool,
     setting: Setting,
-    job: impl FnOnce(&mut Sandbox) -> std::result::Result<T, CallError> + Send + 'static,
+    job: impl FnOnce(&mut Sandbox) -> Ran<Json> + Send + 'static,
 ) -> Result<Json> {
     let (ledger, gas_max) = (request.ledger()?.clone(), request.api.limits.call_gas_max);
-    let room = setting.replay.as_ref().map(|(block, _)| request.reserve(block.memory_bytes()));
-    let _room = room.transpose()?;
-    let work = move || {
-        let (mut view, deadline) = (ledger.at(setting.height)?, Instant::now() + WORK_TIMEOUT);
-        let mut sandbox = Sandbox::new(ledger.spec(), setting.env, &mut view, gas_max, deadline);
-        if let Some((block, count)) = setting.replay {
-            sandbox.preload(prefetch(&ledger, &block, count, deadline));
-        }
-        sandbox.override_block(setting.block.unwrap_or_default());
-        let overridden = sandbox.override_state(setting.state.unwrap_or_default());
-        let result = overridden.and_then(|()| job(&mut sandbox));
-        result.map(Json::of).map_err(|error| view.take_error().map_or(error.into(), Error::from))
-    };
-    pool.run(work).await
+    let Setting { height, env, replay, state, block } = setting;
+    let spare = request.api.budget.hold();
+    let work = request.api.work(pool, move |room, deadline| {
+        let (mut view, mut room) = (ledger.at(height)?, |bytes| room.fit(bytes).is_ok());
+        let mut sandbox =
+            Sandbox::new(ledger.spec(), env, height, &mut view, gas_max, deadline, &mut room);
+        let run = || {
+            if let Some(Replay { block, before, through }) = replay {
+                sandbox.preload(prefetch(&ledger, &block, through, deadline, spare));
+                for earlier in &block.transactions[..before] {
+                    sandbox.replay(&decode(earlier), earlier.sender)?;
+                }
+            }
+            sandbox.override_block(block.unwrap_or_default());
+            sandbox.override_state(state.unwrap_or_default())?;
+            job(&mut sandbox)
+        };
+        run().map_err(|error| view.take_error().map_or(error.into(), Error::from))
+    });
+    work.await
 }

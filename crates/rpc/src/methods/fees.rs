@@ -4,24 +4,25 @@
 use std::time::Instant;
 
 use alloy_consensus::Transaction as _;
-use alloy_primitives::U64;
 use alloy_rpc_types_eth::FeeHistory;
 use forewarn_block::Block;
 
 use crate::api::read_block;
+use crate::args::{Count, Plain};
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::limits::{FEE_HISTORY_BLOCKS_MAX, FEE_HISTORY_PERCENTILES_MAX, WORK_TIMEOUT};
+use crate::limits::{FEE_HISTORY_BLOCKS_MAX, FEE_HISTORY_PERCENTILES_MAX};
 use crate::objects::envelope;
 use crate::protocol::Params;
 use crate::request::Request;
+use crate::room::Room;
 
 /// The protocol's minimum. There are no blobs to raise it.
 pub(super) const BLOB_BASE_FEE: u128 = 1;
 
 pub(super) async fn history(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let count: u64 = params.at_most(3)?.required::<U64>(0)?.to();
-    let percentiles: Vec<f64> = params.optional(2)?.unwrap_or_default();
+    let Count(count) = params.at_most(3)?.required(0)?;
+    let percentiles = params.optional(2)?.map_or(Vec::new(), |Plain::<Vec<f64>>(all)| all);
     if percentiles.len() > FEE_HISTORY_PERCENTILES_MAX
         || !percentiles.is_sorted()
         || percentiles.iter().any(|percentile| !(0.0..=100.0).contains(percentile))
@@ -32,12 +33,16 @@ pub(super) async fn history(request: &Request<'_>, params: &Params<'_>) -> Resul
         )));
     }
     let newest = request.number(params.required(1)?).await?;
+    if count == 0 {
+        return Ok(Json(br#"{"oldestBlock":"0x0","gasUsedRatio":[]}"#.into()));
+    }
     if !request.has_block(newest).await? {
         return Err(Error::failed(format_args!("request beyond head block: requested {newest}")));
     }
     let ledger = request.ledger()?.clone();
-    let work = move || {
-        let deadline = Instant::now() + WORK_TIMEOUT;
+    let work = move |room: &mut Room, deadline| {
+        // Each tip is a number and then text.
+        room.fit(count.min(FEE_HISTORY_BLOCKS_MAX) as usize * percentiles.len() * 64)?;
         let (mut used, mut rewards) = (Vec::new(), Vec::new());
         // Newest first: the method may return fewer blocks than were asked for, and says so.
         for number in (0..=newest).rev().take(count.min(FEE_HISTORY_BLOCKS_MAX) as usize) {
@@ -62,7 +67,7 @@ pub(super) async fn history(request: &Request<'_>, params: &Params<'_>) -> Resul
             reward: (!percentiles.is_empty()).then_some(rewards),
         }))
     };
-    request.api.pools.scans.run(work).await
+    request.api.work(&request.api.pools.scans, work).await
 }
 
 /// The tip at each percentile of the block's gas.

@@ -7,14 +7,13 @@
 //! Changes may be lost on their way to the relaying node, after the cursor has moved. So that node
 //! confirms them, and no later poll runs until it has. A filter whose changes are not confirmed ends.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::U128;
-use alloy_rpc_types_eth::Filter;
 use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
 use parking_lot::Mutex;
@@ -23,12 +22,15 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::logs;
 use crate::api::read_block;
+use crate::args::Filter;
 use crate::budget::Claim;
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::{FILTER_LIFETIME, WATCH_TERMS, WATCHES_MAX, WORK_TIMEOUT};
+use crate::objects::transaction_bytes;
 use crate::protocol::Params;
 use crate::request::{Origin, Request};
+use crate::room::Room;
 
 /// Covers the owner's queue and its work.
 const RELAY_TIMEOUT: Duration = WORK_TIMEOUT.saturating_mul(2);
@@ -37,15 +39,17 @@ const CONFIRM_TIMEOUT: Duration = Duration::from_secs(5);
 /// The method that does so. Only a node may call it.
 pub(super) const CONFIRM: &str = "forewarn_confirmChanges";
 const NO_CHANGES: &[u8] = b"[]";
-/// A poll returns about this many hashes at most, and leaves the rest for the next.
-const HASHES_MAX: usize = 20_000;
+/// A poll returns about this much of blocks or transactions, and leaves the rest for the next.
+const POLL_BYTES_MAX: usize = 1 << 20;
 
 /// What a filter or a subscription follows.
 #[derive(Clone)]
 pub(super) enum Topic {
     Blocks,
     /// There is no pool to watch, so these are the committed transactions.
-    Transactions,
+    Transactions {
+        whole: bool,
+    },
     Logs(Arc<Filter>),
 }
 
@@ -78,7 +82,7 @@ impl Filters {
 
     /// Room on this node for one more filter or subscription.
     pub(super) fn reserve(&self, topic: &Topic) -> Result<OwnedSemaphorePermit> {
-        let terms = if let Topic::Logs(filter) = topic { logs::terms(filter) } else { 0 };
+        let terms = if let Topic::Logs(filter) = topic { filter.terms() } else { 0 };
         let weight = (1 + terms / WATCH_TERMS) as u32;
         self.room.clone().try_acquire_many_owned(weight).map_err(|_| {
             Error::limit(format_args!("too many filters and subscriptions: limit {WATCHES_MAX}"))
@@ -115,9 +119,23 @@ impl Cursor {
 
 pub(super) async fn new_logs(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let filter: Filter = params.at_most(1)?.required(0)?;
-    logs::check(&filter)?;
-    filter.block_option.ensure_valid_block_range().map_err(Error::invalid_params)?;
+    check_bounds(&filter)?;
     install(request, Topic::Logs(Arc::new(filter))).await
+}
+
+pub(super) fn check_bounds(filter: &Filter) -> Result<()> {
+    match filter.blocks.bounds() {
+        Some(bounds) if bounds.is_empty() => {
+            Err(Error::invalid_params("invalid block range params"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The id in the first argument. Any string is one, but only ours are ever found.
+pub(super) fn id(params: &Params) -> Result<U128> {
+    params.at_most(1)?.required::<Cow<str>>(0)?;
+    Ok(U128::from(params.required::<u128>(0).unwrap_or(0)))
 }
 
 pub(super) async fn new_blocks(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
@@ -126,8 +144,8 @@ pub(super) async fn new_blocks(request: &Request<'_>, params: &Params<'_>) -> Re
 }
 
 pub(super) async fn new_transactions(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    params.at_most(0)?;
-    install(request, Topic::Transactions).await
+    let whole = params.at_most(1)?.optional(0)?.unwrap_or(false);
+    install(request, Topic::Transactions { whole }).await
 }
 
 async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
@@ -144,7 +162,7 @@ pub(super) async fn use_filter(
     method: &str,
     params: &Params<'_>,
 ) -> Result<Json> {
-    let (api, id) = (request.api, params.at_most(1)?.required::<U128>(0)?);
+    let (api, id) = (request.api, id(params)?);
     let owner = id.byte(0);
     if owner != api.id
         && !matches!(request.origin, Origin::Peer)
@@ -172,7 +190,7 @@ pub(super) async fn use_filter(
 }
 
 pub(super) fn confirm(request: &Request, params: &Params) -> Result<Json> {
-    let cursor = request.api.filters.poll(params.required(0)?).ok_or_else(not_found)?;
+    let cursor = request.api.filters.poll(id(params)?).ok_or_else(not_found)?;
     cursor.unconfirmed.send_replace(None);
     Ok(Json::null())
 }
@@ -189,9 +207,8 @@ async fn changes(request: &Request<'_>, id: U128, cursor: &Cursor) -> Result<Jso
     }
     let (mut from, mut to) = (*next, request.latest().await?);
     if let Topic::Logs(filter) = &cursor.topic {
-        let (first, last) = filter.block_option.as_range();
-        from = from.max(first.and_then(BlockNumberOrTag::as_number).unwrap_or(from));
-        to = to.min(last.and_then(BlockNumberOrTag::as_number).unwrap_or(to));
+        let (first, last) = filter.blocks.bounds().map_or((0, 0), RangeInclusive::into_inner);
+        (from, to) = (from.max(first), to.min(last));
     }
     if from > to {
         return Ok(Json(NO_CHANGES.into()));
@@ -203,7 +220,9 @@ async fn changes(request: &Request<'_>, id: U128, cursor: &Cursor) -> Result<Jso
         }
         topic => {
             let ledger = request.ledger()?.clone();
-            request.api.pools.scans.run(move || hashes(&ledger, &topic, from..=to)).await?
+            let list =
+                move |room: &mut Room, deadline| list(&ledger, &topic, from..=to, room, deadline);
+            request.api.work(&request.api.pools.scans, list).await?
         }
     };
     // The cursor moves only once nothing can refuse the changes any more.
@@ -215,20 +234,36 @@ async fn changes(request: &Request<'_>, id: U128, cursor: &Cursor) -> Result<Jso
     Ok(changes)
 }
 
-/// The hashes of the first blocks of `range`, or of their transactions, and the last block covered.
-fn hashes(ledger: &Ledger, topic: &Topic, range: RangeInclusive<u64>) -> Result<(Json, u64)> {
-    let deadline = Instant::now() + WORK_TIMEOUT;
-    let (mut hashes, mut through) = (Vec::new(), *range.start());
+/// The first blocks of `range`, or their transactions, and the last block covered.
+fn list(
+    ledger: &Ledger,
+    topic: &Topic,
+    range: RangeInclusive<u64>,
+    room: &mut Room,
+    deadline: std::time::Instant,
+) -> Result<(Json, u64)> {
+    let (mut json, mut through) = (Json::default(), *range.start());
+    json.raw("[");
     for number in range {
         let block = read_block(ledger, number)?;
-        match topic {
-            Topic::Blocks => hashes.push(block.hash),
-            _ => hashes.extend(block.transactions.iter().map(|included| included.hash)),
+        if let Topic::Transactions { whole } = *topic {
+            for (index, included) in block.transactions.iter().enumerate() {
+                room.fit(2 * (json.len() + transaction_bytes(included)))?;
+                let json = json.element();
+                if whole {
+                    json.transaction(&block, index)
+                } else {
+                    json.data(included.hash)
+                };
+            }
+        } else {
+            json.element().data(block.hash);
         }
         through = number;
-        if hashes.len() >= HASHES_MAX || Instant::now() > deadline {
+        if json.len() >= POLL_BYTES_MAX || std::time::Instant::now() > deadline {
             break;
         }
     }
-    Ok((Json::of(hashes), through))
+    json.raw("]");
+    Ok((json, through))
 }

@@ -7,19 +7,19 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Instant;
 
-use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{Log, U64};
-use alloy_rpc_types_eth::{Filter, FilterBlockOption};
 use forewarn_block::Block;
 use forewarn_ledger::Ledger;
 use serde_json::json;
 
 use crate::Limits;
 use crate::api::read_block;
+use crate::args::{Blocks, Filter};
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::limits::{FILTER_TERMS_MAX, REPLY_BYTES_MAX, WORK_TIMEOUT};
+use crate::limits::REPLY_BYTES_MAX;
 use crate::request::Request;
+use crate::room::Room;
 
 /// The logs of a range's first blocks.
 pub(super) struct Page {
@@ -31,38 +31,23 @@ pub(super) struct Page {
 }
 
 pub(super) async fn get(request: &Request<'_>, filter: Filter) -> Result<Json> {
-    check(&filter)?;
-    let (from, to) = range(request, filter.block_option).await?.into_inner();
+    let (from, to) = range(request, filter.blocks).await?.into_inner();
     let Page { logs, through, cut } = page(request, Arc::new(filter), from..=to).await?;
     let Some(limit) = cut else { return Ok(logs) };
     let message = format_args!("{limit}. Try with this block range [{from:#x}, {through:#x}].");
     Err(Error::limit(message).with_data(json!({"from": U64::from(from), "to": U64::from(through)})))
 }
 
-pub(super) fn terms(filter: &Filter) -> usize {
-    filter.address.len() + filter.topics.iter().map(|any| any.len()).sum::<usize>()
-}
-
-pub(super) fn check(filter: &Filter) -> Result<()> {
-    if terms(filter) > FILTER_TERMS_MAX {
-        let message = format_args!("exceed max addresses or topics: limit {FILTER_TERMS_MAX}");
-        return Err(Error::invalid_params(message));
-    }
-    Ok(())
-}
-
-async fn range(request: &Request<'_>, blocks: FilterBlockOption) -> Result<RangeInclusive<u64>> {
+async fn range(request: &Request<'_>, blocks: Blocks) -> Result<RangeInclusive<u64>> {
     let (from, to) = match blocks {
-        FilterBlockOption::AtBlockHash(hash) => {
+        Blocks::Hash(hash) => {
             let number = request.find_height(hash.into()).await?;
             return number
                 .map(|number| number..=number)
                 .ok_or_else(|| Error::failed("unknown block"));
         }
-        FilterBlockOption::Range { from_block, to_block } => (from_block, to_block),
+        Blocks::Range(from, to) => (request.number(from).await?, request.number(to).await?),
     };
-    let number = |tag: Option<BlockNumberOrTag>| request.number(tag.unwrap_or_default());
-    let (from, to) = (number(from).await?, number(to).await?);
     if from > to {
         let message = format_args!("invalid block range params: from {from} is after to {to}");
         return Err(Error::invalid_params(message));
@@ -83,7 +68,9 @@ pub(super) async fn page(
     range: RangeInclusive<u64>,
 ) -> Result<Page> {
     let (ledger, limits) = (request.ledger()?.clone(), request.api.limits.clone());
-    request.api.pools.scans.run(move || search(&ledger, &filter, range, &limits)).await
+    let search =
+        move |room: &mut Room, deadline| search(&ledger, &filter, range, &limits, room, deadline);
+    request.api.work(&request.api.pools.scans, search).await
 }
 
 fn search(
@@ -91,19 +78,20 @@ fn search(
     filter: &Filter,
     range: RangeInclusive<u64>,
     limits: &Limits,
+    room: &mut Room,
+    deadline: Instant,
 ) -> Result<Page> {
-    let deadline = Instant::now() + WORK_TIMEOUT;
-    let addresses: Vec<_> = filter.address.iter().copied().collect();
-    let topics: Vec<Vec<_>> =
-        filter.topics.iter().map(|any| any.iter().copied().collect()).collect();
+    let Filter { addresses, topics, .. } = filter;
     let mut page = Page { logs: Json::default(), through: *range.end(), cut: None };
     page.logs.raw("[");
     let mut count = 0;
-    for (opened, number) in ledger.blocks_with_logs(range, &addresses, &topics)?.enumerate() {
+    for (opened, number) in ledger.blocks_with_logs(range, addresses, topics)?.enumerate() {
         let number = number?;
         let (count_before, bytes_before) = (count, page.logs.len());
         let block = read_block(ledger, number)?;
         for (index, log_index, log) in matching(&block, filter) {
+            // The buffer grows by doubling, and is copied as it does.
+            room.fit(2 * (page.logs.len() + 2 * log.data.data.len()))?;
             page.logs.element().log(&block, index, log_index, log);
             count += 1;
         }
@@ -126,7 +114,7 @@ fn search(
         page.through = number - 1;
         break;
     }
-    page.logs.raw("]");
+    page.logs.raw("]").0.shrink_to_fit();
     Ok(page)
 }
 

@@ -11,11 +11,14 @@ mod state;
 mod submit;
 mod subscribe;
 
+use alloy_eips::BlockId;
 use alloy_primitives::{Bytes, keccak256};
 
 pub(crate) use self::filters::Filters;
 pub(crate) use self::submit::SubmitMetrics;
 pub(crate) use self::subscribe::{Feeds, Notice, Subscriber, Subscriptions};
+use crate::args::Plain;
+use crate::claims;
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::protocol::Params;
@@ -36,10 +39,13 @@ pub(crate) async fn dispatch(
         filters::CONFIRM if matches!(request.origin, Origin::Peer) => {
             filters::confirm(request, params)
         }
+        claims::METHOD if matches!(request.origin, Origin::Peer) => {
+            claims::decide(request.api, &params.required::<Plain<Vec<_>>>(0)?.0).map(Json::of)
+        }
         _ => {
             // Boxed, or every payment would carry a future the size of the largest method's.
             let read = Box::pin(read(request, method, params));
-            let _room = request.reserve(size_of_val(&*read))?;
+            let _room = request.reserve(size_of_val(&*read) + params.memory_bytes())?;
             let result = read.await?;
             // A poll admits its own result, before it moves its cursor.
             if method == "eth_getFilterChanges" { Ok(result) } else { request.admit(result) }
@@ -53,6 +59,10 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
     }
     let spec = || request.ledger().map(|ledger| ledger.spec());
     let constant = |json: Json| params.at_most(0).map(|_| json);
+    let id = || match method.contains("Hash") {
+        true => params.required(0).map(BlockId::hash),
+        false => params.required(0).map(BlockId::Number),
+    };
     match method {
         "forewarn_status" => constant(Json::of(request.api.backend.status())),
         "forewarn_report" => node::report(request, params).await,
@@ -82,19 +92,23 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
         "eth_getStorageAt" => state::slot(request, params).await,
         "eth_getStorageValues" => state::slots(request, params).await,
 
-        "eth_getBlockByNumber" | "eth_getBlockByHash" => blocks::block(request, params).await,
+        "eth_getBlockByNumber" | "eth_getBlockByHash" => {
+            blocks::block(request, id()?, params).await
+        }
         "eth_getBlockReceipts" => blocks::receipts(request, params).await,
         "eth_getBlockTransactionCountByNumber" | "eth_getBlockTransactionCountByHash" => {
-            blocks::count(request, params, |block| block.transactions.len()).await
+            blocks::count(request, id()?, params, |block| block.transactions.len()).await
         }
         "eth_getUncleCountByBlockNumber" | "eth_getUncleCountByBlockHash" => {
-            blocks::count(request, params, |_| 0).await
+            blocks::count(request, id()?, params, |_| 0).await
         }
-        "eth_getUncleByBlockNumberAndIndex" | "eth_getUncleByBlockHashAndIndex" => Ok(Json::null()),
+        "eth_getUncleByBlockNumberAndIndex" | "eth_getUncleByBlockHashAndIndex" => {
+            id().and(params.at_most(2)?.required::<u64>(1)).map(|_| Json::null())
+        }
         "eth_getTransactionByHash" => blocks::transaction(request, params).await,
         "eth_getRawTransactionByHash" => blocks::raw_transaction(request, params).await,
         "eth_getTransactionByBlockNumberAndIndex" | "eth_getTransactionByBlockHashAndIndex" => {
-            blocks::transaction_at(request, params).await
+            blocks::transaction_at(request, id()?, params).await
         }
 
         "eth_call" => execute::call(request, params).await,
@@ -103,7 +117,7 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
         "debug_traceCall" => execute::trace_call(request, params).await,
         "debug_traceTransaction" => execute::trace_transaction(request, params).await,
         "debug_traceBlockByNumber" | "debug_traceBlockByHash" => {
-            execute::trace_block(request, params).await
+            execute::trace_block(request, id()?, params).await
         }
 
         "eth_getLogs" => logs::get(request, params.at_most(1)?.required(0)?).await,

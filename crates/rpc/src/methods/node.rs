@@ -5,6 +5,7 @@ use std::time::Duration;
 use forewarn_types::NodeId;
 use serde_json::json;
 
+use crate::args::Plain;
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::prometheus;
@@ -16,7 +17,8 @@ const RELAY_TIMEOUT: Duration = Duration::from_millis(700);
 
 pub(super) async fn report(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let api = request.api;
-    if let Some(node) = params.at_most(1)?.optional::<NodeId>(0)?.filter(|&node| node != api.id) {
+    let node = params.at_most(1)?.optional(0)?.map(|Plain::<NodeId>(node)| node);
+    if let Some(node) = node.filter(|&node| node != api.id) {
         let answer = api.relay.call(node, "forewarn_report", (), RELAY_TIMEOUT).await;
         return answer
             .ok_or_else(|| Error::unavailable(format_args!("node {node} is unreachable")))?;

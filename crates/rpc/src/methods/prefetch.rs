@@ -13,17 +13,23 @@ use std::time::Instant;
 use alloy_primitives::B256;
 use alloy_primitives::map::HashMap;
 use forewarn_block::Block;
-use forewarn_evm::{Checks, Machine, StateView, Unavailable};
+use forewarn_evm::{Sandbox, StateView, Unavailable};
 use forewarn_ledger::{Ledger, View};
 use forewarn_types::{Key, Value};
 use parking_lot::Mutex;
 
+use crate::budget::{Claim, Hold};
 use crate::objects::decode;
 
 /// They inherit the pool's low priority, and mostly wait for the disk.
 const THREADS_MAX: usize = 16;
 /// Fewer transactions than this do not pay for a thread.
 const TRANSACTIONS_PER_THREAD: usize = 2;
+/// What one transaction may use here. The replay reads for one that needs more.
+const RUN_BYTES_MAX: usize = 1 << 20;
+/// What each thread may add to the values that are known, and what one of them counts for.
+const FOUND_BYTES_MAX: usize = 1 << 20;
+const VALUE_BYTES: usize = 256;
 
 /// Values from just before `block` that its first `count` transactions are likely to read.
 pub(super) fn prefetch(
@@ -31,20 +37,22 @@ pub(super) fn prefetch(
     block: &Block,
     count: usize,
     deadline: Instant,
+    mut spare: Hold,
 ) -> HashMap<Key, Value> {
     let (known, next) = (Mutex::new(ledger.old_values(block).collect()), AtomicUsize::new(0));
+    let (spec, height) = (ledger.spec(), block.number() - 1);
     let work = || {
-        let Ok(view) = ledger.at(block.number() - 1) else { return };
-        let (mut view, mut machine) =
-            (Recorder { view, known: &known, deadline }, Machine::new(ledger.spec()));
+        let Ok(view) = ledger.at(height) else { return };
+        let mut view = Recorder { view, known: &known, found_bytes: 0 };
         while let Some(included) = block.transactions[..count].get(next.fetch_add(1, Relaxed)) {
-            let (transaction, sender) = (decode(included), included.sender);
-            let _ =
-                machine.execute(&mut view, &block.env(), &transaction, sender, Checks::Speculative);
+            let room = &mut |bytes| bytes <= RUN_BYTES_MAX;
+            let _ = Sandbox::new(spec, block.env(), height, &mut view, u64::MAX, deadline, room)
+                .explore(&decode(included), included.sender);
         }
     };
     thread::scope(|scope| {
-        for _ in 0..THREADS_MAX.min(count / TRANSACTIONS_PER_THREAD) {
+        let threads = 0..THREADS_MAX.min(count / TRANSACTIONS_PER_THREAD);
+        for _ in threads.take_while(|_| spare.grow(RUN_BYTES_MAX + FOUND_BYTES_MAX, Claim::Read)) {
             // With fewer threads, or none, the replay is only slower.
             let _ = thread::Builder::new().spawn_scoped(scope, work);
         }
@@ -55,18 +63,20 @@ pub(super) fn prefetch(
 struct Recorder<'a> {
     view: View,
     known: &'a Mutex<HashMap<Key, Value>>,
-    deadline: Instant,
+    found_bytes: usize,
 }
 
 impl StateView for Recorder<'_> {
     fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
-        if Instant::now() > self.deadline {
+        if self.found_bytes > FOUND_BYTES_MAX {
             return Err(Unavailable);
         }
         if let Some(value) = self.known.lock().get(key) {
             return Ok(value.clone());
         }
         let value = self.view.get(key)?;
+        self.found_bytes +=
+            VALUE_BYTES + if let Value::Code(code) = &value { code.len() } else { 0 };
         self.known.lock().insert(*key, value.clone());
         Ok(value)
     }

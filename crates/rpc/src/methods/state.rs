@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use alloy_eips::BlockId;
-use alloy_primitives::{Address, B256, U256};
+use alloy_primitives::{Address, B256};
 use forewarn_types::{Account, Key, Value};
 use futures::future::try_join_all;
 
+use crate::args::{Entries, Slot};
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::{CALL_BYTES, INLINE_READS_MAX, STORAGE_VALUES_MAX};
@@ -33,14 +34,18 @@ pub(super) async fn code(request: &Request<'_>, params: &Params<'_>) -> Result<J
 }
 
 pub(super) async fn slot(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let key = Key::Slot(params.at_most(3)?.required(0)?, params.required::<U256>(1)?.into());
+    let key = Key::Slot(params.at_most(3)?.required(0)?, params.required::<Slot>(1)?.0);
     let height = height(request, params.optional(2)?.unwrap_or_default()).await?;
     Ok(Json::of(B256::from(read(request, height, key).await?.word())))
 }
 
 pub(super) async fn slots(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let wanted: BTreeMap<Address, Vec<U256>> = params.at_most(2)?.required(0)?;
+    let Entries::<Address, Vec<Slot>>(wanted) = params.at_most(2)?.required(0)?;
+    let wanted = BTreeMap::from_iter(wanted);
     let count = wanted.values().map(Vec::len).sum::<usize>();
+    if count == 0 {
+        return Err(Error::invalid_params("empty request"));
+    }
     if count > STORAGE_VALUES_MAX {
         return Err(Error::limit(format_args!("too many slots: limit {STORAGE_VALUES_MAX}")));
     }
@@ -48,9 +53,8 @@ pub(super) async fn slots(request: &Request<'_>, params: &Params<'_>) -> Result<
     // As a batch of the same reads would be.
     let _room = request.reserve(count * CALL_BYTES)?;
     request.step_aside_if(count > INLINE_READS_MAX).await;
-    let keys = wanted
-        .iter()
-        .flat_map(|(&at, slots)| slots.iter().map(move |&it| Key::Slot(at, it.into())));
+    let keys =
+        wanted.iter().flat_map(|(&at, slots)| slots.iter().map(move |it| Key::Slot(at, it.0)));
     let reads: Vec<_> = keys.map(|key| read(request, height, key)).collect();
     let mut values = try_join_all(reads).await?.into_iter().map(|it| B256::from(it.word()));
     let words = wanted.iter().map(|(at, slots)| (at, values.by_ref().take(slots.len()).collect()));
@@ -64,7 +68,7 @@ async fn account(request: &Request<'_>, params: &Params<'_>) -> Result<(u64, Acc
 }
 
 async fn height(request: &Request<'_>, id: BlockId) -> Result<u64> {
-    request.find_height(id).await?.ok_or_else(Error::no_such_block)
+    request.find_height(id).await?.ok_or_else(|| Error::no_such_block(id))
 }
 
 async fn read(request: &Request<'_>, height: u64, key: Key) -> Result<Value> {

@@ -4,13 +4,13 @@
 //! misses nothing. All of them are rendered by one low-priority thread, which the applier wakes
 //! once for each block however many there are.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::{B256, Log, U128};
-use alloy_rpc_types_eth::Filter;
 use forewarn_block::Block;
 use forewarn_ledger::Ledger;
 use parking_lot::Mutex;
@@ -18,10 +18,11 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::filters::{Topic, new_id};
+use super::filters::{self, Topic, new_id};
 use super::logs;
 use crate::api::Api;
-use crate::budget::{Claim, Hold};
+use crate::args::Filter;
+use crate::budget::{Claim, Hold, Pinned};
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::{SUBSCRIBER_LAG_MAX, SUBSCRIPTIONS_MAX};
@@ -115,16 +116,22 @@ fn subscriber<'a>(request: &Request<'a>) -> Result<&'a Subscriber> {
 
 pub(super) fn subscribe(request: &Request, params: &Params) -> Result<Json> {
     let (subscriber, ledger) = (subscriber(request)?, request.ledger()?);
-    let topic = match params.at_most(2)?.required(0)? {
-        "newHeads" => Topic::Blocks,
-        "newPendingTransactions" if params.optional(1)? != Some(true) => Topic::Transactions,
+    let topic = match &*params.at_most(2)?.required::<Cow<str>>(0)? {
+        "newHeads" => params.at_most(1).map(|_| Topic::Blocks)?,
+        "newPendingTransactions" => {
+            Topic::Transactions { whole: params.optional(1)?.unwrap_or(false) }
+        }
         "logs" => {
             let filter: Filter = params.optional(1)?.unwrap_or_default();
-            logs::check(&filter)?;
+            filters::check_bounds(&filter)?;
+            if filter.blocks.bounds().is_none() {
+                let message = "a subscription follows new blocks; use eth_getLogs for a blockHash";
+                return Err(Error::invalid_params(message));
+            }
             Topic::Logs(Arc::new(filter))
         }
         _ => {
-            let known = "newHeads, logs, or newPendingTransactions with hashes only";
+            let known = "newHeads, logs or newPendingTransactions";
             return Err(Error::invalid_params(format_args!("unknown subscription; use {known}")));
         }
     };
@@ -150,7 +157,7 @@ pub(super) fn subscribe(request: &Request, params: &Params) -> Result<Json> {
 }
 
 pub(super) fn unsubscribe(request: &Request, params: &Params) -> Result<Json> {
-    let id: U128 = params.at_most(1)?.required(0)?;
+    let id = filters::id(params)?;
     Ok(Json::of(subscriber(request)?.subscriptions.active.lock().remove(&id).is_some()))
 }
 
@@ -183,15 +190,21 @@ impl Feed {
             return Err("the subscriber is too slow; fetch what it missed, and subscribe again");
         }
         let ledger = api.backend.ledger().ok_or(GONE)?;
-        let fetch = || async { api.block(&ledger, next).await.map_err(|_| GONE) };
+        let fetch = || async {
+            loop {
+                match api.block(&ledger, next).await {
+                    Err(error) if error.is_limit() => sleep(BUDGET_POLL).await,
+                    block => return block.map_err(|_| GONE),
+                }
+            }
+        };
         let (mut block, mut sent) = (fetch().await?, 0);
         while self.items(&block).nth(sent).is_some() {
             // A feed that waits does not keep its block in memory.
-            let waiting = Arc::downgrade(&block);
-            drop(block);
+            let waiting = block.downgrade();
             let room = self.outbox.reserve().await.map_err(|_| GONE)?;
             block = match waiting.upgrade() {
-                Some(block) => block,
+                Some(block) => Pinned::recent(block),
                 None => fetch().await?,
             };
             let (messages, mut hold) = (self.messages(&block, sent), api.budget.hold());
@@ -210,10 +223,18 @@ impl Feed {
     fn items<'a>(&'a self, block: &'a Block) -> Box<dyn Iterator<Item = Item<'a>> + Send + 'a> {
         match &self.topic {
             Topic::Blocks => Box::new([Item::Header].into_iter()),
-            Topic::Transactions => {
+            Topic::Transactions { whole: true } => {
+                Box::new((0..block.transactions.len()).map(Item::Transaction))
+            }
+            Topic::Transactions { whole: false } => {
                 Box::new(block.transactions.iter().map(|tx| Item::Hash(tx.hash)))
             }
-            Topic::Logs(filter) => Box::new(logs::matching(block, filter).map(Item::Log)),
+            Topic::Logs(filter) => match filter.blocks.bounds() {
+                Some(bounds) if bounds.contains(&block.number()) => {
+                    Box::new(logs::matching(block, filter).map(Item::Log))
+                }
+                _ => Box::new(std::iter::empty()),
+            },
         }
     }
 
@@ -227,6 +248,7 @@ impl Feed {
             match item {
                 Item::Header => json.header(block),
                 Item::Hash(hash) => json.data(hash),
+                Item::Transaction(index) => json.transaction(block, index),
                 Item::Log((index, log_index, log)) => json.log(block, index, log_index, log),
             };
             bytes += json.raw("}}").len();
@@ -243,5 +265,6 @@ impl Feed {
 enum Item<'a> {
     Header,
     Hash(B256),
+    Transaction(usize),
     Log((usize, usize, &'a Log)),
 }

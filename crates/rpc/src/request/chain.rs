@@ -1,15 +1,14 @@
 //! The chain as one request sees it: the block that its tags name, and how long it waits for more.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::B256;
-use forewarn_block::Block;
 use forewarn_ledger::Ledger;
 use tokio::time::timeout;
 
 use super::Request;
+use crate::budget::Pinned;
 use crate::error::{Error, Result};
 use crate::limits::{BLOCK_WAIT, BLOCK_WAIT_DISTANCE_MAX, PENDING_WAIT};
 
@@ -89,13 +88,17 @@ impl Request<'_> {
         }
     }
 
-    pub async fn find_block(&self, id: BlockId) -> Result<Option<Arc<Block>>> {
+    pub async fn find_block(&self, id: BlockId) -> Result<Option<Pinned>> {
         let ledger = self.ledger()?;
         match id {
             BlockId::Hash(hash) => {
                 self.latest().await?;
-                let ledger = ledger.clone();
-                self.api.pools.lookups.run(move || Ok(ledger.block_by_hash(hash.block_hash)?)).await
+                let (ledger, budget) = (ledger.clone(), self.api.budget.clone());
+                let find = move || {
+                    let found = ledger.block_by_hash(hash.block_hash)?;
+                    found.map(|block| Pinned::new(block, &budget)).transpose()
+                };
+                self.api.pools.lookups.run(find).await
             }
             BlockId::Number(tag) => match self.number(tag).await? {
                 number if self.has_block(number).await? => {
@@ -107,13 +110,14 @@ impl Request<'_> {
     }
 
     /// A committed transaction's block and index. "None" too is said only after catching up.
-    pub async fn find_transaction(&self, hash: B256) -> Result<Option<(Arc<Block>, usize)>> {
+    pub async fn find_transaction(&self, hash: B256) -> Result<Option<(Pinned, usize)>> {
         let ledger = self.ledger()?;
-        if let found @ Some(_) = ledger.recent_transaction(hash) {
+        let recent = || ledger.recent_transaction(hash).map(|(it, at)| (Pinned::recent(it), at));
+        if let found @ Some(_) = recent() {
             return Ok(found);
         }
         self.latest().await?;
-        if let found @ Some(_) = ledger.recent_transaction(hash) {
+        if let found @ Some(_) = recent() {
             return Ok(found);
         }
         // Clients poll for payments in flight, and waking a thread would be most of what that
@@ -121,8 +125,12 @@ impl Request<'_> {
         if !ledger.may_have_transaction(hash) {
             return Ok(None);
         }
-        let ledger = ledger.clone();
-        self.api.pools.lookups.run(move || Ok(ledger.find_transaction(hash)?)).await
+        let (ledger, budget) = (ledger.clone(), self.api.budget.clone());
+        let find = move || {
+            let found = ledger.find_transaction(hash)?;
+            found.map(|(block, index)| Ok((Pinned::new(block, &budget)?, index))).transpose()
+        };
+        self.api.pools.lookups.run(find).await
     }
 }
 

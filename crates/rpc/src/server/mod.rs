@@ -130,6 +130,7 @@ impl Server {
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
             .max_buf_size(http::BUFFER_BYTES_MAX)
+            .half_close(true)
             .auto_date_header(false)
             .serve_connection(TokioIo::new(socket), service)
             .with_upgrades();

@@ -106,9 +106,11 @@ async fn what_does_not_exist_is_null_but_its_state_is_an_error() {
     ] {
         assert_eq!(node.ask(method, params).await, Value::Null, "{method}");
     }
-    for id in [json!("0xffffff"), json!(unknown)] {
+    for (id, words) in
+        [(json!("0xffffff"), "header not found"), (json!(unknown), "header for hash not found")]
+    {
         let error = node.error("eth_getBalance", json!([REGISTER, id])).await;
-        assert_error(&error, -32000, "header not found");
+        assert_error(&error, -32000, words);
     }
 }
 

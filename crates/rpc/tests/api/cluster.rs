@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::sync::{Barrier, oneshot};
 use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
 
 /// Long enough that no test depends on how fast the machine is.
 pub const PATIENT: Duration = Duration::from_secs(60);
@@ -46,6 +47,12 @@ pub struct Script {
     pub verdict: Option<SubmitError>,
     /// Submissions wait here before they are answered.
     pub barrier: Option<Arc<Barrier>>,
+    /// Submissions wait here before they are decided.
+    pub gate: Option<Arc<Barrier>>,
+    /// The node with this id leads.
+    pub term: NodeId,
+    /// Stops the clocks.
+    pub time_ms: Option<u64>,
     pub last_timeout: Option<Duration>,
     pub leaderless: bool,
     pub recovering: bool,
@@ -144,10 +151,15 @@ impl Backend for Member {
     fn status(&self) -> Status {
         let script = self.shared.script.lock();
         Status {
-            role: if script.recovering { Role::Recovering } else { Role::Follower },
+            role: match () {
+                _ if script.recovering => Role::Recovering,
+                _ if !script.leaderless && script.term == self.id => Role::Leader,
+                _ => Role::Follower,
+            },
+            term: script.term.into(),
             head: self.shared.ledgers[usize::from(self.id)].head_number(),
             id: self.id,
-            leader: (!script.leaderless).then_some(0),
+            leader: (!script.leaderless).then_some(script.term),
             lag: script.lag,
             alarm: script.alarm.clone(),
             is_halted: script.alarm.is_some(),
@@ -156,7 +168,7 @@ impl Backend for Member {
     }
 
     fn time_ms(&self) -> Option<u64> {
-        Some(forewarn_types::Moment::now().wall_ms)
+        self.shared.script.lock().time_ms.or(Some(forewarn_types::Moment::now().wall_ms))
     }
 
     fn submit(
@@ -167,12 +179,20 @@ impl Backend for Member {
     ) -> BoxFuture<'static, Result<Submitted, SubmitError>> {
         let mut script = self.shared.script.lock();
         script.last_timeout = Some(timeout);
-        let result = script.verdict.clone().map_or(Ok(()), Err).map(|()| Submitted {
-            hash: keccak256(&raw),
-            included: Some((self.shared.commit(vec![raw]), 0)),
-        });
+        let (shared, verdict) = (self.shared.clone(), script.verdict.clone());
+        let decide = move || {
+            let hash = keccak256(&raw);
+            let original = shared.ledgers[0].recent_transaction(hash);
+            let include = || original.unwrap_or_else(|| (shared.commit(vec![raw]), 0));
+            verdict.map_or_else(|| Ok(Submitted { hash, included: Some(include()) }), Err)
+        };
+        let decided = match script.gate.clone() {
+            Some(gate) => async move { gate.wait().await }.map(|_| decide()).boxed(),
+            None => std::future::ready(decide()).boxed(),
+        };
         let barrier = script.barrier.clone();
         Box::pin(async move {
+            let result = decided.await;
             if let Some(barrier) = barrier {
                 barrier.wait().await;
             }
@@ -197,6 +217,15 @@ impl Backend for Member {
     fn on_peer_message(&self, handler: PeerHandler) {
         assert!(self.shared.handlers[usize::from(self.id)].set(handler).is_ok());
     }
+}
+
+pub async fn eventually(condition: impl AsyncFn() -> bool) {
+    let waiting = async {
+        while !condition().await {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(PATIENT, waiting).await.unwrap();
 }
 
 pub fn call(id: usize, method: &str, params: Value) -> Value {

@@ -7,7 +7,7 @@ use serde_json::{Value, from_value, json};
 
 use crate::cluster::{Cluster, Node, assert_error, hex};
 
-const PROBE: Address = Address::repeat_byte(0xaa);
+pub const PROBE: Address = Address::repeat_byte(0xaa);
 
 /// Runs `code` as the contract `PROBE`.
 async fn probe(node: &Node, method: &str, code: &str, call: Value) -> Result<Value, Value> {
@@ -16,7 +16,7 @@ async fn probe(node: &Node, method: &str, code: &str, call: Value) -> Result<Val
     node.try_ask(method, json!([call, "latest", {PROBE.to_string(): {"code": code}}])).await
 }
 
-fn word(number: u64) -> Value {
+pub fn word(number: u64) -> Value {
     json!(B256::from(U256::from(number)))
 }
 

@@ -32,6 +32,9 @@ async fn logs_match_by_address_and_by_topic_in_its_position() {
         (json!({"fromBlock": "0x0", "topics": [null, [slot(0), slot(2)]]}), vec![2, 3, 5, 6]),
         (json!({"fromBlock": "0x0", "toBlock": "0x2", "topics": [second]}), vec![101, 102]),
         (json!({"fromBlock": "0x0", "topics": [null, second]}), vec![]),
+        (json!({"topics": [[null, first], null]}), vec![6, 106]),
+        (json!({"topics": [first, null, null]}), vec![]),
+        (json!({"FromBlock": "0x5", "Topics": [first]}), vec![5, 6]),
         (json!({"fromBlock": "0x0", "address": Wallet::new(0).address}), vec![]),
     ] {
         let logs = cluster.nodes[0].ask("eth_getLogs", json!([filter])).await;

@@ -1,8 +1,10 @@
 //! The API as a client sees it, over real sockets and real ledgers, with consensus played by the
 //! test. `tests/clients` runs the client libraries against a real cluster.
 
+mod arguments;
 mod chain;
 mod cluster;
+mod duplicates;
 mod execute;
 mod filters;
 mod freshness;
@@ -11,4 +13,5 @@ mod memory;
 mod server;
 mod submit;
 mod subscriptions;
+mod traces;
 mod websocket;

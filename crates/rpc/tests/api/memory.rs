@@ -1,16 +1,13 @@
 //! What clients can make a node hold, by sending much and reading nothing.
 
-use std::time::Duration;
-
 use alloy_primitives::{U256, hex};
 use forewarn_ledger::testing::Wallet;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
 use tokio_tungstenite::connect_async;
 
-use crate::cluster::{Cluster, Node, PATIENT, assert_error, call, hex};
+use crate::cluster::{Cluster, Node, assert_error, call, eventually, hex};
 
 /// The arguments of a call that ends with 3 MiB of data, which is 6 MiB of hex.
 fn large_call(opcode: &str) -> Value {
@@ -34,15 +31,6 @@ async fn send_half_and_stall(node: &Node) -> impl Sized + use<> {
     socket
 }
 
-async fn eventually(condition: impl AsyncFn() -> bool) {
-    let waiting = async {
-        while !condition().await {
-            sleep(Duration::from_millis(20)).await;
-        }
-    };
-    timeout(PATIENT, waiting).await.unwrap();
-}
-
 async fn assert_small_calls_are_served(node: &Node) {
     let receipt =
         node.ask("eth_sendRawTransactionSync", json!([hex(Wallet::new(0).register(1, 1))])).await;
@@ -55,7 +43,7 @@ async fn unread_replies_and_reverts_refuse_only_large_reads_until_their_clients_
     let cluster = Cluster::start(1).await;
     let node = &cluster.nodes[0];
     let mut stalled = Vec::new();
-    for opcode in ["f3", "fd"].repeat(4) {
+    for opcode in ["f3", "fd"].repeat(6) {
         let batch = json!(vec![call(1, "eth_call", large_call(opcode)); 4]);
         stalled.push(post_and_stall(node, &batch.to_string()).await);
     }
@@ -70,11 +58,12 @@ async fn half_sent_messages_refuse_only_large_requests_until_their_clients_go() 
     let cluster = Cluster::start(1).await;
     let node = &cluster.nodes[0];
     let mut stalled = Vec::new();
-    for _ in 0..64 {
+    let large = call(1, "eth_chainId", json!([])).to_string() + &" ".repeat((5 << 20) - 100);
+    // Messages that overflow together are all dropped, so no fixed number is sure to leave it full.
+    while node.post(&large).await.status() != 503 {
+        assert!(stalled.len() < 96, "{} messages of 4 MiB are held", stalled.len());
         stalled.push(send_half_and_stall(node).await);
     }
-    let large = call(1, "eth_chainId", json!([])).to_string() + &" ".repeat((5 << 20) - 100);
-    eventually(async || node.post(&large).await.status() == 503).await;
     assert_small_calls_are_served(node).await;
     drop(stalled);
     eventually(async || node.post(&large).await.status() == 200).await;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Barrier;
 use tokio::time::sleep;
@@ -163,4 +164,18 @@ async fn a_stop_lets_a_payment_in_flight_finish() {
     let reply: Value = payment.await.unwrap().unwrap().json().await.unwrap();
     assert_eq!(reply["result"]["status"], "0x1");
     server.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_client_that_shuts_its_sending_side_still_gets_its_reply() {
+    let cluster = Cluster::start(1).await;
+    // A block that is yet to come, so that the reply waits and the shutdown is seen first.
+    let body = call(1, "eth_getBlockByNumber", json!(["0x9", false])).to_string();
+    let mut stream = TcpStream::connect(cluster.nodes[0].address).await.unwrap();
+    let request = format!("POST / HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.shutdown().await.unwrap();
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).await.unwrap();
+    assert!(reply.ends_with(r#""result":null}"#), "{reply}");
 }

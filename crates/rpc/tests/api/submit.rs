@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::keccak256;
+use alloy_consensus::{SignableTransaction, TxEnvelope, TxLegacy};
+use alloy_eips::Encodable2718;
+use alloy_primitives::{Signature, keccak256};
 use forewarn_ledger::testing::Wallet;
+use forewarn_rpc::Limits;
 use forewarn_rpc::SubmitError::{Refused, Unavailable, Unknown};
 use forewarn_types::Refusal;
 use serde_json::{Value, json};
@@ -24,14 +27,15 @@ async fn the_sync_call_takes_a_timeout_in_any_form_that_clients_send() {
         (vec![], 10_000),
         (vec![Value::Null], 10_000),
         (vec![json!(0)], 10_000),
-        (vec![json!(-1)], 10_000),
-        (vec![json!("soon")], 10_000),
-        (vec![json!(u64::MAX)], 10_000),
+        (vec![json!(u64::MAX)], 60_000),
     ] {
         let raw = wallet.register(1, 1);
         let receipt = node.ask(SYNC, json!([vec![json!(hex(&raw))], timeout].concat())).await;
         assert_eq!(cluster.script().last_timeout, Some(Duration::from_millis(expected_ms)));
         assert_eq!(receipt, node.ask("eth_getTransactionReceipt", json!([keccak256(raw)])).await);
+    }
+    for timeout in [json!(-1), json!("soon"), json!(1.5)] {
+        assert_error(&node.error(SYNC, json!(["0x00", timeout])).await, -32602, "argument 1");
     }
 }
 
@@ -80,5 +84,27 @@ async fn the_payments_of_a_batch_are_queued_in_order_and_wait_together() {
     for id in 0..200 {
         assert_eq!(replies[id]["id"], id);
         assert_eq!(replies[id]["result"]["blockNumber"], format!("{:#x}", id + 1));
+    }
+}
+
+#[tokio::test]
+async fn a_fee_over_one_ether_is_refused_unless_the_cap_is_lifted() {
+    let offering = |gas_price| {
+        let tx = TxLegacy { gas_price, gas_limit: 100_000, ..TxLegacy::default() };
+        json!([hex(TxEnvelope::from(tx.into_signed(Signature::test_signature())).encoded_2718())])
+    };
+    let (capped, one_ether) = (Cluster::start(1).await, 10u128.pow(13));
+    let lifted = Cluster::with(1, Limits { fee_gwei_max: 0, ..Limits::default() }).await;
+    for (cluster, price, words) in [
+        (&capped, one_ether, "passed on"),
+        (&capped, one_ether + 1, "exceeds the configured cap (1.00 ether)"),
+        (&capped, 21 * one_ether, "tx fee (21.00 ether) exceeds"),
+        (&capped, u128::MAX, "exceeds"),
+        (&lifted, u128::MAX, "passed on"),
+    ] {
+        cluster.script().verdict = Some(Refused(Refusal::Invalid("passed on".into())));
+        for method in [SYNC, "eth_sendRawTransaction"] {
+            assert_error(&cluster.nodes[0].error(method, offering(price)).await, -32000, words);
+        }
     }
 }

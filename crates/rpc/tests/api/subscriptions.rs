@@ -4,6 +4,7 @@ use alloy_primitives::{U256, hex};
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
 use futures::SinkExt;
+use futures::future::join_all;
 use serde_json::json;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
@@ -74,4 +75,31 @@ async fn subscriptions_and_messages_have_limits() {
 
     node.stop();
     assert_eq!(client.close_code().await, CloseCode::Away);
+}
+
+#[tokio::test]
+async fn subscriptions_and_filters_keep_to_their_blocks_and_give_whole_transactions_if_asked() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let (mut logs, mut whole) = (Client::connect(node).await, Client::connect(node).await);
+    let old = json!({"blockHash": cluster.commit([wallet.register(0, 1)]).hash});
+    for params in [json!(["logs", old]), json!(["newHeads", {}])] {
+        assert_eq!(logs.ask("eth_subscribe", params).await["code"], -32602);
+    }
+    let filters =
+        [("eth_newFilter", json!([old])), ("eth_newPendingTransactionFilter", json!([true]))];
+    let ids = join_all(filters.map(|(method, params)| node.ask(method, params))).await;
+    logs.ask("eth_subscribe", json!(["logs", {"fromBlock": "0x3", "toBlock": "0x3"}])).await;
+    whole.ask("eth_subscribe", json!(["newPendingTransactions", true])).await;
+    let blocks = [2, 3, 4].map(|value| cluster.commit([wallet.register(0, value)]));
+    assert_eq!(logs.next().await["params"]["result"]["blockNumber"], "0x3");
+
+    let mut transactions = Vec::new();
+    for block in blocks {
+        let expected = node.ask("eth_getTransactionByHash", json!([block.transactions[0].hash]));
+        assert_eq!(whole.next().await["params"]["result"], *transactions.push_mut(expected.await));
+    }
+    assert_eq!(logs.ask("eth_blockNumber", json!([])).await, "0x4");
+    assert_eq!(node.ask("eth_getFilterChanges", json!([ids[0]])).await, json!([]));
+    assert_eq!(node.ask("eth_getFilterChanges", json!([ids[1]])).await, json!(transactions));
 }

@@ -1,0 +1,136 @@
+//! `callTracer` and `4byteTracer`, which record calls.
+
+use alloy_primitives::{Address, Log, U256};
+use alloy_rpc_types_trace::geth::{CallConfig, CallFrame, FourByteFrame};
+use revm::Inspector;
+use revm::context::TxEnv;
+use revm::interpreter::{CallInputs, CallOutcome, CreateInputs, CreateOutcome};
+use revm_inspectors::tracing::{FourByteInspector, TracingInspector, TracingInspectorConfig};
+
+use super::{Traced, write};
+use crate::sandbox::meter::meter;
+use crate::sandbox::{Context, Result, Sandbox};
+
+/// What a call or a log counts for, besides its data.
+const RECORD_BYTES: usize = 256;
+
+impl Sandbox<'_> {
+    pub(super) fn trace_calls(&mut self, tx: TxEnv, options: CallConfig) -> Result<Traced> {
+        let tracer = TracingInspector::new(TracingInspectorConfig::from_geth_call_config(&options));
+        let (top_only, logs) =
+            (options.only_top_call == Some(true), options.with_log == Some(true));
+        let mut recorder = Recorder { tracer, top_only, logs, depth: 0 };
+        let ran = self.inspect(tx.clone(), &mut recorder)?;
+        let mut tracer = recorder.tracer;
+        tracer.set_transaction_gas_limit(tx.gas_limit);
+        tracer.set_transaction_caller(tx.caller);
+        let mut top = tracer.geth_builder().geth_call_traces(options, ran.result.tx_gas_used());
+        drop(tracer);
+        if top_only {
+            // The calls that were not recorded may have logged too.
+            let mut all = ran.result.logs().iter().zip(self.logs_before..);
+            for own in &mut top.logs {
+                let same = |log: &Log| {
+                    own.address == Some(log.address)
+                        && own.topics.as_deref() == Some(log.topics())
+                        && own.data.as_ref() == Some(&log.data.data)
+                };
+                own.index = all.find(|(log, _)| same(log)).map(|(_, index)| index);
+            }
+        } else {
+            number_logs(&mut top, &mut self.logs_before.clone());
+        }
+        let mut text = Vec::new();
+        write(&mut text, top);
+        Ok((text, ran))
+    }
+
+    pub(super) fn trace_selectors(&mut self, tx: TxEnv) -> Result<Traced> {
+        let (mut tracer, mut text) = (FourByteInspector::default(), Vec::new());
+        let ran = self.inspect(tx, &mut tracer)?;
+        self.state.meter.traced += 64 * tracer.inner().len();
+        self.state.meter.check()?;
+        write(&mut text, FourByteFrame::from(tracer));
+        Ok((text, ran))
+    }
+}
+
+/// Gives each log its index in the block, as its receipt does. Reverted ones are gone already.
+fn number_logs(frame: &mut CallFrame, next: &mut u64) {
+    let mut logs = frame.logs.iter_mut().peekable();
+    for position in 0..=frame.calls.len() {
+        while let Some(log) = logs.next_if(|log| log.position == Some(position as u64)) {
+            log.index = Some(*next);
+            *next += 1;
+        }
+        if let Some(call) = frame.calls.get_mut(position) {
+            number_logs(call, next);
+        }
+    }
+}
+
+/// Shows the tracer the calls that are wanted, and counts what it keeps of them.
+struct Recorder {
+    tracer: TracingInspector,
+    top_only: bool,
+    logs: bool,
+    depth: usize,
+}
+
+impl Recorder {
+    /// Whether the current frame is recorded. If so, counts `bytes`.
+    fn records(&self, context: &mut Context, bytes: usize) -> bool {
+        let wanted = !self.top_only || self.depth == 1;
+        meter(context).traced += if wanted { bytes } else { 0 };
+        wanted
+    }
+}
+
+impl Inspector<Context<'_, '_>> for Recorder {
+    fn call(&mut self, context: &mut Context, inputs: &mut CallInputs) -> Option<CallOutcome> {
+        self.depth += 1;
+        let bytes = RECORD_BYTES + inputs.input.len();
+        self.records(context, bytes).then(|| self.tracer.call(context, inputs))?
+    }
+
+    fn call_end(&mut self, context: &mut Context, inputs: &CallInputs, end: &mut CallOutcome) {
+        if self.records(context, end.result.output.len()) {
+            self.tracer.call_end(context, inputs, end);
+        }
+        self.depth -= 1;
+    }
+
+    fn create(
+        &mut self,
+        context: &mut Context,
+        inputs: &mut CreateInputs,
+    ) -> Option<CreateOutcome> {
+        self.depth += 1;
+        let bytes = RECORD_BYTES + inputs.init_code().len();
+        self.records(context, bytes).then(|| self.tracer.create(context, inputs))?
+    }
+
+    fn create_end(
+        &mut self,
+        context: &mut Context,
+        inputs: &CreateInputs,
+        end: &mut CreateOutcome,
+    ) {
+        if self.records(context, end.result.output.len()) {
+            self.tracer.create_end(context, inputs, end);
+        }
+        self.depth -= 1;
+    }
+
+    fn log(&mut self, context: &mut Context, log: Log) {
+        if self.logs && self.records(context, RECORD_BYTES + log.data.data.len()) {
+            self.tracer.log(context, log);
+        }
+    }
+
+    fn selfdestruct(&mut self, contract: Address, heir: Address, value: U256) {
+        if !self.top_only {
+            Inspector::<Context>::selfdestruct(&mut self.tracer, contract, heir, value);
+        }
+    }
+}

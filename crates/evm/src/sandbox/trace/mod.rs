@@ -1,0 +1,82 @@
+//! geth's built-in tracers, over committed transactions and over calls. A trace is JSON text.
+
+mod calls;
+mod opcodes;
+mod prestate;
+
+use alloy_primitives::Address;
+use alloy_rpc_types_eth::TransactionRequest;
+use alloy_rpc_types_trace::geth::CallConfig;
+use forewarn_types::{Key, Transaction};
+use revm::context::TxEnv;
+use revm::context::result::ResultAndState;
+use revm::inspector::NoOpInspector;
+use serde::Serialize;
+
+pub use self::opcodes::OpcodeOptions;
+pub use self::prestate::PrestateOptions;
+use super::{Result, Sandbox};
+use crate::environment::transaction_env;
+use crate::writes::net_writes;
+
+#[derive(Clone, Copy)]
+pub enum Tracer {
+    Opcodes(OpcodeOptions),
+    Calls(CallConfig),
+    Prestate(PrestateOptions),
+    Selectors,
+    Nothing,
+}
+
+type Traced = (Vec<u8>, ResultAndState);
+
+impl Sandbox<'_> {
+    /// Runs a committed transaction and keeps its writes, to reach the state before the next.
+    pub fn replay(&mut self, transaction: &Transaction, sender: Address) -> Result<()> {
+        let ran = self.inspect(transaction_env(transaction, sender), NoOpInspector)?;
+        self.keep(&ran)
+    }
+
+    /// Runs a transaction out of its turn, only for the reads that it makes.
+    pub fn explore(&mut self, transaction: &Transaction, sender: Address) -> Result<()> {
+        let nonce = self.state.read(&Key::Account(sender))?.account().nonce;
+        self.run(TxEnv { nonce, ..transaction_env(transaction, sender) }).map(drop)
+    }
+
+    /// Like [`Self::replay`], with a trace.
+    pub fn trace_transaction(
+        &mut self,
+        transaction: &Transaction,
+        sender: Address,
+        tracer: Tracer,
+    ) -> Result<Vec<u8>> {
+        let (trace, ran) = self.trace(transaction_env(transaction, sender), tracer)?;
+        self.keep(&ran).map(|()| trace)
+    }
+
+    pub fn trace_call(&mut self, request: TransactionRequest, tracer: Tracer) -> Result<Vec<u8>> {
+        let tx = self.prepare(request, self.gas_max)?;
+        self.trace(tx, tracer).map(|(trace, _)| trace)
+    }
+
+    fn keep(&mut self, ran: &ResultAndState) -> Result<()> {
+        let writes = net_writes(&ran.state, &mut self.state).map_err(|_| self.state.failure())?;
+        self.state.extend(writes.into_iter().map(|write| (write.key, write.new)));
+        self.logs_before += ran.result.logs().len() as u64;
+        Ok(())
+    }
+
+    fn trace(&mut self, tx: TxEnv, tracer: Tracer) -> Result<Traced> {
+        match tracer {
+            Tracer::Opcodes(options) => self.trace_opcodes(tx, options),
+            Tracer::Calls(options) => self.trace_calls(tx, options),
+            Tracer::Prestate(options) => self.trace_prestate(tx, options),
+            Tracer::Selectors => self.trace_selectors(tx),
+            Tracer::Nothing => Ok((b"{}".into(), self.inspect(tx, NoOpInspector)?)),
+        }
+    }
+}
+
+fn write(out: &mut Vec<u8>, value: impl Serialize) {
+    serde_json::to_writer(out, &value).expect("a trace has a JSON form");
+}

@@ -1,0 +1,105 @@
+//! Which logs a query, a filter or a subscription wants.
+
+use std::ops::RangeInclusive;
+
+use alloy_eips::BlockNumberOrTag;
+use alloy_primitives::{Address, B256, Log};
+
+use super::{Arg, Fields, Read, Unread};
+use crate::limits::FILTER_TERMS_MAX;
+use crate::protocol::each_element;
+
+const TOPICS_MAX: usize = 4;
+
+/// Each list is sorted, and an empty one allows anything.
+#[derive(Clone, Default)]
+pub(crate) struct Filter {
+    pub blocks: Blocks,
+    pub addresses: Vec<Address>,
+    /// By position.
+    pub topics: Vec<Vec<B256>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Blocks {
+    Hash(B256),
+    Range(BlockNumberOrTag, BlockNumberOrTag),
+}
+
+impl Default for Blocks {
+    fn default() -> Self {
+        Self::Range(BlockNumberOrTag::Latest, BlockNumberOrTag::Latest)
+    }
+}
+
+impl Blocks {
+    /// The blocks that count as they arrive. `None` for a hash, which names one that has come.
+    pub fn bounds(self) -> Option<RangeInclusive<u64>> {
+        let Self::Range(from, to) = self else { return None };
+        let to = if to.is_earliest() { Some(0) } else { to.as_number() };
+        Some(from.as_number().unwrap_or(0)..=to.unwrap_or(u64::MAX))
+    }
+}
+
+impl Filter {
+    pub fn terms(&self) -> usize {
+        self.addresses.len() + self.topics.iter().map(Vec::len).sum::<usize>()
+    }
+
+    /// As in geth, a position that allows any topic still needs one.
+    pub fn matches(&self, log: &Log) -> bool {
+        fn allows<T: Ord>(any: &[T], it: &T) -> bool {
+            any.is_empty() || any.binary_search(it).is_ok()
+        }
+        allows(&self.addresses, &log.address)
+            && self.topics.len() <= log.topics().len()
+            && self.topics.iter().zip(log.topics()).all(|(any, topic)| allows(any, topic))
+    }
+}
+
+impl Arg<'_> for Filter {
+    fn read(json: &str) -> Read<Self> {
+        Fields::read(json, |fields| {
+            let range = (fields.take("fromBlock")?, fields.take("toBlock")?);
+            let blocks = match (fields.take("blockHash")?, range) {
+                (None, (from, to)) => {
+                    Blocks::Range(from.unwrap_or_default(), to.unwrap_or_default())
+                }
+                (Some(hash), (None, None)) => Blocks::Hash(hash),
+                _ => return Err("cannot specify both blockHash and fromBlock/toBlock".into()),
+            };
+            let addresses = fields.take("address")?.map(|OneOrMany(all)| all).unwrap_or_default();
+            let mut topics = Vec::new();
+            each_element(fields.take("topics")?.map_or("[]", |Unread(list)| list), |position| {
+                if topics.len() == TOPICS_MAX {
+                    return Err(format!("exceed max topics: limit {TOPICS_MAX}"));
+                }
+                let OneOrMany::<Option<B256>>(any) =
+                    Arg::read(position).map_err(|cause| format!("topics: {cause}"))?;
+                // A null among the alternatives allows any topic.
+                topics.push(any.into_iter().collect::<Option<_>>().unwrap_or_default());
+                Ok(())
+            })?;
+            Some(Self { blocks, addresses, topics })
+                .filter(|filter| filter.terms() <= FILTER_TERMS_MAX)
+                .ok_or_else(too_many_terms)
+        })
+    }
+}
+
+fn too_many_terms() -> String {
+    format!("exceed max addresses or topics: limit {FILTER_TERMS_MAX}")
+}
+
+/// Sorted, without repeats.
+struct OneOrMany<T>(Vec<T>);
+
+impl<'a, T: Arg<'a> + Ord> Arg<'a> for OneOrMany<T> {
+    fn read(json: &'a str) -> Read<Self> {
+        let mut all = if json.starts_with('[') { Vec::read(json)? } else { vec![T::read(json)?] };
+        all.sort_unstable();
+        all.dedup();
+        all.shrink_to_fit();
+        Ok(Self(all))
+    }
+}

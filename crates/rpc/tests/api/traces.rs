@@ -1,0 +1,138 @@
+//! The tracers' options, and their results in geth's shapes.
+
+use alloy_eips::eip7702::Authorization;
+use alloy_primitives::{Address, KECCAK256_EMPTY, Signature, U256, keccak256};
+use forewarn_ledger::testing::{REGISTER, Wallet};
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, Node, assert_error, hex};
+use crate::execute::{PROBE, word};
+
+const SPIN: &str = "0x5b5f56";
+
+/// Traces a call with 600,000 gas to `code`.
+async fn trace(node: &Node, code: &str, mut options: Value) -> Result<Value, Value> {
+    options["stateOverrides"] = json!({PROBE.to_string(): {"code": code}});
+    let params = json!([{"to": PROBE, "gas": "0x927c0"}, "latest", options]);
+    node.try_ask("debug_traceCall", params).await
+}
+
+#[tokio::test]
+async fn the_opcode_logger_shows_each_step_as_geth_does() {
+    let cluster = Cluster::start(1).await;
+    // Stores 7 in slot 0, clears it, reads it, writes a byte of memory, and pops too much.
+    let (code, options) = ("0x60075f555f5f555f545f5350", json!({"EnableMemory": true}));
+    let traced = trace(&cluster.nodes[0], code, options).await.unwrap();
+    let (steps, zero) = (&traced["structLogs"], hex([0; 32]));
+    let store = json!({
+        "pc": 3, "op": "SSTORE", "gas": 578_995, "gasCost": 22_100, "depth": 1,
+        "stack": ["0x7", "0x0"], "storage": {&zero: word(7)},
+    });
+    assert_eq!(steps[2], store);
+    assert_eq!(
+        (&steps[5]["refund"], &steps[7]["storage"]),
+        (&json!(19_900), &json!({&zero: zero}))
+    );
+    assert_eq!((&steps[9]["memory"], &steps[10]["memory"]), (&Value::Null, &json!([zero])));
+    assert_eq!(steps[10]["error"], "stack underflow");
+    assert_eq!((&traced["gas"], &traced["failed"]), (&json!(600_000), &json!(true)));
+    assert_eq!(traced["returnValue"], "0x");
+}
+
+#[tokio::test]
+async fn the_opcode_loggers_limit_is_in_bytes_and_the_transaction_runs_to_its_end() {
+    let cluster = Cluster::start(1).await;
+    let traced = trace(&cluster.nodes[0], SPIN, json!({"limit": 1_000})).await.unwrap();
+    let sizes = traced["structLogs"].as_array().unwrap().iter().map(|step| step.to_string().len());
+    let (total, last) = (sizes.clone().sum::<usize>(), sizes.clone().next_back().unwrap());
+    assert!(total - last <= 1_000 && 1_000 < total, "{traced}");
+    assert_eq!(traced["gas"], 600_000);
+}
+
+#[tokio::test]
+async fn a_traces_timeout_stops_a_loop_that_reads_nothing() {
+    let cluster = Cluster::start(1).await;
+    let options = |timeout| json!({"tracer": "noopTracer", "timeout": timeout});
+    let error = trace(&cluster.nodes[0], SPIN, options("50us")).await.unwrap_err();
+    assert_error(&error, -32000, "execution timeout");
+    assert_eq!(trace(&cluster.nodes[0], SPIN, options("1m0.5s")).await, Ok(json!({})));
+}
+
+#[tokio::test]
+async fn a_call_may_be_traced_before_any_transaction_of_a_block() {
+    let cluster = Cluster::start(1).await;
+    let mut wallet = Wallet::new(0);
+    cluster.commit([1, 2, 3].map(|value| wallet.register(0, value)));
+    let (code, at) = ("0x5f545f5260205ff3", REGISTER.to_string());
+    for (index, account, expected) in [
+        (json!("0x0"), json!({"code": code}), 0),
+        (json!("0x2"), json!({"code": code}), 2),
+        (json!("0x2"), json!({"code": code, "state": {}}), 0),
+        (json!(null), json!({"code": code}), 3),
+    ] {
+        let options = json!({"txIndex": index, "stateOverrides": {&at: account}});
+        let traced =
+            cluster.nodes[0].ask("debug_traceCall", json!([{"to": REGISTER}, "0x1", options]));
+        assert_eq!(traced.await["returnValue"], word(expected));
+    }
+}
+
+#[tokio::test]
+async fn the_call_tracer_numbers_logs_as_receipts_do_and_records_no_more_than_is_asked() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let block = cluster.commit([1, 2].map(|value| wallet.register(0, value)));
+    let config = |top| json!({"tracer": "callTracer", "tracerConfig": {"withLog": true, "onlyTopCall": top}});
+    let traced =
+        node.ask("debug_traceTransaction", json!([block.transactions[1].hash, config(false)]));
+    assert_eq!(traced.await["logs"][0]["index"], "0x1");
+
+    let calls_then_logs = format!("0x5f5f5f5f5f73{}5af15f5fa0", &hex(REGISTER)[2..]);
+    for top in [false, true] {
+        let traced = trace(node, &calls_then_logs, config(top)).await.unwrap();
+        assert_eq!((&traced["logs"][0]["index"], traced["calls"].is_null()), (&json!("0x1"), top));
+    }
+    // Passes 64 KiB to an empty account, for as long as it has gas.
+    let wide = "0x5b5f5f61ffff5f60ff5afa505f56";
+    assert_error(&trace(node, wide, config(false)).await.unwrap_err(), -32000, "onlyTopCall");
+    assert_eq!(trace(node, wide, config(true)).await.unwrap()["error"], "out of gas");
+}
+
+#[tokio::test]
+async fn the_prestate_tracer_takes_each_of_geths_options() {
+    let cluster = Cluster::start(1).await;
+    let (code, probe, caller) = ("0x60075f55", hex(PROBE), hex(Address::ZERO));
+    let traced = async |config| {
+        let options = json!({"tracer": "prestateTracer", "tracerConfig": config});
+        trace(&cluster.nodes[0], code, options).await.unwrap()
+    };
+    let (hash, zero) = (keccak256([0x60, 7, 0x5f, 0x55]), hex([0; 32]));
+    let whole = json!({"balance": "0x0", "code": code, "codeHash": hash, "storage": {&zero: zero}});
+    assert_eq!(traced(json!({})).await, json!({&probe: whole}));
+    let bare = traced(json!({"disableCode": true, "disableStorage": true})).await;
+    assert_eq!(bare, json!({&probe: {"balance": "0x0", "codeHash": hash}}));
+    assert_eq!(traced(json!({"includeEmpty": true})).await[&caller], json!({"balance": "0x0"}));
+    let diff = json!({
+        "pre": {&probe: {"balance": "0x0", "code": code, "codeHash": hash}},
+        "post": {&probe: {"storage": {&zero: word(7)}}, &caller: {"nonce": 1}},
+    });
+    assert_eq!(traced(json!({"diffMode": true})).await, diff);
+}
+
+#[tokio::test]
+async fn a_cleared_delegation_shows_as_empty_code() {
+    let cluster = Cluster::start(1).await;
+    let clear = Authorization { chain_id: U256::ZERO, address: Address::ZERO, nonce: 0 };
+    let clear = clear.into_signed(Signature::test_signature());
+    let owner = hex(clear.recover_authority().unwrap());
+    let options = json!({
+        "tracer": "prestateTracer", "tracerConfig": {"diffMode": true},
+        "stateOverrides": {&owner: {"code": format!("0xef0100{}", &hex(REGISTER)[2..])}},
+    });
+    let params = json!([{"to": PROBE, "authorizationList": [clear]}, "latest", options]);
+    let traced = cluster.nodes[0].ask("debug_traceCall", params).await;
+    assert_eq!(
+        traced["post"][&owner],
+        json!({"code": "0x", "codeHash": KECCAK256_EMPTY, "nonce": 1})
+    );
+}

@@ -1,0 +1,101 @@
+// Equal bytes that are sent twice, by a cached nonce or by a retry. They pay once.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import http from "node:http";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { JsonRpcProvider, Wallet } from "ethers";
+import { createWalletClient, fallback, http as transport, keccak256, parseEther } from "viem";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+
+import { rpc } from "./support/rpc.mjs";
+import { balancer, chain, connect, newAccount } from "./support/setting.mjs";
+
+async function newPayer() {
+  const key = generatePrivateKey();
+  await connect(balancer).sendTransactionSync({ to: privateKeyToAccount(key).address, value: parseEther("1") });
+  const to = newAccount().address;
+  return { key, to, paid: async () => BigInt(await rpc(balancer, "eth_getBalance", to, "pending")) };
+}
+
+/** An ethers wallet with every default. */
+function ethersWallet(context, key, url) {
+  const provider = new JsonRpcProvider(url);
+  context.after(() => provider.destroy());
+  return new Wallet(key, provider);
+}
+
+/** A proxy that loses the first reply to each send. It then hangs up, or asks again after `retryMs`. */
+async function lossy(context, retryMs) {
+  const seen = new Set();
+  const server = http.createServer(async (request, response) => {
+    const body = (await request.toArray()).join("");
+    const ask = async () => (await fetch(balancer, { method: "POST", body })).text();
+    const send = [JSON.parse(body)].flat().find(({ method }) => method.startsWith("eth_sendRaw"));
+    if (send && !seen.has(send.params[0])) {
+      seen.add(send.params[0]);
+      await ask();
+      if (retryMs === undefined) return response.destroy();
+      await sleep(retryMs);
+    }
+    response.setHeader("content-type", "application/json").end(await ask());
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return { url: `http://127.0.0.1:${server.address().port}`, seen };
+}
+
+/** A retry may succeed, or name the transaction. It may not suggest signing another. */
+async function assertInvitesNoSecondPayment(sending, seen) {
+  const outcome = await sending.catch((error) => error);
+  const hash = keccak256([...seen][0]);
+  if (!(outcome instanceof Error)) return assert.equal(outcome.hash ?? outcome.transactionHash ?? outcome, hash);
+  assert.match(outcome.message, new RegExp(`duplicate: applied as ${hash}; do not sign again`));
+  for (let error = outcome; error; error = error.cause) {
+    assert.doesNotMatch(`${error.name} ${error.code} ${error.shortMessage}`, /nonce/i);
+  }
+}
+
+test("ethers reports one success for each payment made, in turn or all at once", async (context) => {
+  const { key, to, paid } = await newPayer();
+  const wallet = ethersWallet(context, key, balancer);
+  const pay = (wallet) => wallet.sendTransaction({ to, value: 1 }).then((sent) => sent.wait()).then(() => 1n, () => 0n);
+  let successes = 0n;
+  for (let count = 0; count < 10; count++) successes += await pay(wallet);
+  assert.equal(await paid(), successes);
+  // Each has its own provider, so their sends reach different followers together.
+  const wallets = Array.from({ length: 8 }, () => ethersWallet(context, key, balancer));
+  for (let round = 0; round < 10; round++) {
+    for (const success of await Promise.all(wallets.map(pay))) successes += success;
+    await sleep(300);
+  }
+  assert.ok(successes > 5n);
+  assert.equal(await paid(), successes);
+});
+
+for (const retryMs of [0, 2_200]) {
+  test(`ethers reports no nonce error when a proxy retries after ${retryMs} ms`, async (context) => {
+    const [{ key, to, paid }, { url, seen }] = [await newPayer(), await lossy(context, retryMs)];
+    const sending = ethersWallet(context, key, url).sendTransaction({ to, value: 1 });
+    await assertInvitesNoSecondPayment(sending, seen);
+    if (retryMs) await sending;
+    assert.equal(await paid(), 1n);
+  });
+}
+
+for (const method of ["sendTransaction", "sendTransactionSync"]) {
+  for (const retryMs of [undefined, 0, 2_200]) {
+    const retry = retryMs === undefined ? "its fallback retries" : `a proxy retries after ${retryMs} ms`;
+    test(`viem's ${method} reports no nonce error when ${retry}`, async (context) => {
+      const [{ key, to, paid }, { url, seen }] = [await newPayer(), await lossy(context, retryMs)];
+      const transports = fallback([transport(url), transport(balancer)]);
+      const client = createWalletClient({ account: privateKeyToAccount(key), chain, transport: transports });
+      const sending = client[method]({ to, value: 1n });
+      await assertInvitesNoSecondPayment(sending, seen);
+      if (retryMs || method.endsWith("Sync")) await sending;
+      assert.equal(await paid(), 1n);
+    });
+  }
+}
