@@ -23,7 +23,7 @@ const DECODERS: [fn(&Bytes); 10] = [
     check::<forewarn_block::Genesis>,
     check::<forewarn_consensus::Message>,
     check::<forewarn_replication::Frame>,
-    check::<forewarn_sequencer::protocol::Message>,
+    check::<forewarn_pipeline::protocol::Message>,
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

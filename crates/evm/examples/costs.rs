@@ -1,4 +1,4 @@
-//! What execution and speculation cost on one thread, with the state in a hash map.
+//! What execution costs on one thread, with the state in a hash map.
 //!
 //! `cargo run --release -p forewarn-evm --example costs`. Each figure is the best of many short
 //! rounds, which a busy machine disturbs least.
@@ -11,7 +11,7 @@ use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::map::HashMap;
 use alloy_primitives::{Address, B256, Signature, U256, hex, keccak256};
-use forewarn_evm::{Checks, Machine, Speculator, StateView, Unavailable, precheck};
+use forewarn_evm::{Checks, Machine, StateView, Unavailable, precheck};
 use forewarn_types::{Account, BlockEnv, ChainSpec, Fork, Key, Transaction, Value};
 
 #[global_allocator]
@@ -102,7 +102,7 @@ fn main() {
     let transfers: Vec<_> = (0..WALLETS)
         .map(|index| (wallet(index), transaction(TOKEN, transfer(wallet(7 * index + 1)))))
         .collect();
-    let (mut machine, speculator) = (Machine::new(&SPEC), Speculator::new(&SPEC));
+    let mut machine = Machine::new(&SPEC);
     let run = |machine: &mut Machine,
                (sender, transaction): &(Address, Arc<Transaction>),
                resident| {
@@ -111,20 +111,10 @@ fn main() {
     };
     let mut by_retrying =
         |item: &_| assert!((0..).any(|resident| run(&mut machine, item, resident)));
-    let by_parking = |(sender, transaction): &(Address, Arc<Transaction>)| {
-        let mut speculation = speculator.start(ENV, transaction.clone(), *sender);
-        let mut one = view(0);
-        while speculation.run(&mut |key| one.get(key).ok()).is_some() {
-            one.resident = 1;
-        }
-        assert!(speculation.finish().unwrap().outcome.success);
-    };
     let surveys = vec![(wallet(0), transaction(SURVEY, Vec::new())); 10];
 
     time("token transfer, every read cold, by retrying", &transfers, 1000, &mut by_retrying);
-    time("token transfer, every read cold, by parking", &transfers, 1000, by_parking);
     time("1,000 cold reads, by retrying", &surveys, 1, &mut by_retrying);
-    time("1,000 cold reads, by parking", &surveys, 1, by_parking);
     time("token transfer, on a new machine", &transfers, 1000, |item| {
         assert!(run(&mut Machine::new(&SPEC), item, usize::MAX))
     });

@@ -1,4 +1,4 @@
-//! The one execution function, [`Machine::execute`], and speculation on top of it.
+//! The one execution function, [`Machine::execute`], and ways to do its work ahead of time.
 //!
 //! Execution is a pure function of a transaction, a block's environment and the values that it
 //! reads through a [`StateView`]. It changes nothing: it returns the writes, and the caller decides
@@ -11,8 +11,7 @@ mod program;
 mod refusal;
 mod rehearsal;
 mod sandbox;
-mod speculator;
-mod steps;
+mod supervision;
 mod view;
 mod writes;
 
@@ -21,6 +20,4 @@ pub use program::{Conclusion, Programs, Run, Runner, Stage, Totals};
 pub use refusal::precheck;
 pub use rehearsal::{Rehearsal, Rehearser};
 pub use sandbox::{CallError, OpcodeOptions, PrestateOptions, Sandbox, Tracer};
-pub use speculator::{Speculation, Speculator};
-pub use steps::{Seen, StepLister};
 pub use view::{MemoryState, StateView, Unavailable};

@@ -5,26 +5,31 @@
 
 use std::cell::Cell;
 use std::ptr::NonNull;
+use std::time::Duration;
 
 use alloy_primitives::{Address, B256, U256};
-use forewarn_types::{BlockEnv, ChainSpec, Fork, Key, Outcome, Refusal, Transaction, Value, Write};
-use revm::bytecode::opcode::{BLOCKHASH, KECCAK256, NUMBER, REVERT};
+use forewarn_types::{BlockEnv, ChainSpec, Key, Outcome, Refusal, Transaction, Value, Write};
+use revm::bytecode::opcode::{BLOCKHASH, NUMBER, TIMESTAMP};
 use revm::context::result::{EVMError, ExecutionResult, HaltReason};
-use revm::context::{self, JournalTr, Transaction as _, TxEnv};
+use revm::context::{self, JournalTr, Transaction as _};
 use revm::handler::instructions::InstructionProvider;
-use revm::handler::{FrameResult, Handler, post_execution};
-use revm::interpreter::instructions::{control, system};
+use revm::handler::{FrameResult, Handler, MainnetHandler, post_execution};
+use revm::interpreter::instructions::block_info;
 use revm::interpreter::interpreter::EthInterpreter;
-use revm::interpreter::{Host, Instruction, InstructionContext, InstructionResult};
+use revm::interpreter::interpreter_action::FrameInit;
+use revm::interpreter::{Host, Instruction, InstructionResult};
 
 use crate::environment::{Context, Evm, new_evm, transaction_env};
-use crate::refusal::{intrinsic_gas, refusal};
+use crate::refusal::refusal;
+use crate::supervision;
 use crate::view::{StateView, Unavailable};
 use crate::writes::net_writes;
 
 /// Accounts that the machine keeps room for. Clearing a table costs its capacity, so one wide
 /// transaction must not leave it large for all that follow.
 const ACCOUNTS_KEPT: usize = 28;
+/// No block's number. See [`Machine::numberless`].
+pub(crate) const ASKED_TIME: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Checks {
@@ -59,26 +64,17 @@ impl From<Unavailable> for Failure {
 /// Not `Send`: build it on the thread that uses it.
 pub struct Machine {
     evm: Box<Evm<LentView>>,
-    fork: Fork,
     handler: Watchful,
 }
 
 impl Machine {
     pub fn new(spec: &ChainSpec) -> Self {
         let evm = new_evm(spec, &BlockEnv::default(), LentView(None), ());
-        Self { evm: Box::new(evm), fork: spec.fork, handler: Watchful::default() }
-    }
-
-    /// A machine on which `REVERT` returns successfully. A run that trips a check only because of a
-    /// guessed value then still shows what it wrote before. Its results are never true.
-    pub fn heedless(spec: &ChainSpec) -> Self {
-        let mut machine = Self::new(spec);
-        machine.replace(REVERT, Instruction::new(control::ret));
-        machine
+        Self { evm: Box::new(evm), handler: Watchful::default() }
     }
 
     /// A machine that answers any question about the block's number by asking its view for a block
-    /// hash, which the view must refuse.
+    /// hash, which the view must refuse. It asks for that of [`ASKED_TIME`] when it reads the time.
     pub(crate) fn numberless(spec: &ChainSpec) -> Self {
         let mut machine = Self::new(spec);
         for opcode in [NUMBER, BLOCKHASH] {
@@ -88,25 +84,11 @@ impl Machine {
             });
             machine.replace(opcode, abort);
         }
-        machine
-    }
-
-    /// A machine that tells [`StateView::hashed`] what it hashes.
-    pub(crate) fn showing_hashes(spec: &ChainSpec) -> Self {
-        let mut machine = Self::new(spec);
-        machine.replace(
-            KECCAK256,
-            Instruction::new(|InstructionContext { interpreter, host }| {
-                let [start, bytes] =
-                    [0, 1].map(|depth| interpreter.stack.peek(depth).unwrap_or_default());
-                system::keccak256(InstructionContext { interpreter, host })?;
-                if !bytes.is_zero() {
-                    let input = interpreter.memory.slice_len(start.to(), bytes.to());
-                    host.journaled_state.database.0.view().hashed(&input);
-                }
-                Ok(())
-            }),
-        );
+        let noting = Instruction::new(|context| {
+            Host::block_hash(context.host, ASKED_TIME);
+            block_info::timestamp(context)
+        });
+        machine.replace(TIMESTAMP, noting);
         machine
     }
 
@@ -119,11 +101,6 @@ impl Machine {
     /// Whether the last transaction loaded the coinbase's account before its fee was paid in.
     pub(crate) fn used_coinbase(&self) -> bool {
         self.handler.used_coinbase.get()
-    }
-
-    /// The EVM memory that it keeps: the most that any transaction has needed.
-    pub(crate) fn memory_bytes(&self) -> usize {
-        self.evm.ctx.local.shared_memory_buffer.borrow().capacity()
     }
 
     /// Everything that a contract can ask about its block, for test suites that dictate what our
@@ -141,46 +118,12 @@ impl Machine {
         sender: Address,
         checks: Checks,
     ) -> Result<Executed, Failure> {
-        self.run(view, env, transaction_env(transaction, sender), checks)
-    }
-
-    /// Speculates with at most `gas_budget` beyond the intrinsic cost. Also returns whether the
-    /// budget may have cut the run short.
-    pub(crate) fn speculate(
-        &mut self,
-        view: &mut dyn StateView,
-        env: &BlockEnv,
-        transaction: &Transaction,
-        sender: Address,
-        gas_budget: u64,
-    ) -> (Result<Executed, Failure>, bool) {
-        let mut tx = transaction_env(transaction, sender);
-        let asked = tx.gas_limit;
-        if asked > gas_budget
-            && let Ok(intrinsic) = intrinsic_gas(self.fork, &tx)
-        {
-            tx.gas_limit = asked.min(intrinsic.saturating_add(gas_budget));
-        }
-        let allowed = tx.gas_limit;
-        let result = self.run(view, env, tx, Checks::Speculative);
-        // A callee that runs dry leaves each of its callers a 64th, so not all of the gas is used.
-        let ran_dry =
-            matches!(&result, Ok(executed) if executed.outcome.gas_used > allowed - allowed / 4);
-        (result, allowed < asked && ran_dry)
-    }
-
-    fn run(
-        &mut self,
-        view: &mut dyn StateView,
-        env: &BlockEnv,
-        tx: TxEnv,
-        checks: Checks,
-    ) -> Result<Executed, Failure> {
+        self.handler.supervised = view.time_left().is_some();
         let context = &mut self.evm.ctx;
         context.block.number = U256::from(env.number);
         context.block.timestamp = U256::from(env.timestamp);
         context.cfg.disable_balance_check = checks == Checks::Speculative;
-        context.tx = tx;
+        context.tx = transaction_env(transaction, sender);
         // SAFETY: only the lifetime changes. The pointer is set on every entry before anything is
         // read, and is followed only within this call, during which `view` stays borrowed.
         let view: NonNull<dyn StateView> = unsafe { std::mem::transmute(NonNull::from(view)) };
@@ -226,16 +169,28 @@ impl Machine {
     }
 }
 
-/// Mainnet's rules, and one observation.
+/// Mainnet's rules, one observation, and [`supervision`] for a view that wants it.
 #[derive(Default)]
 struct Watchful {
     used_coinbase: Cell<bool>,
+    supervised: bool,
 }
 
 impl Handler for Watchful {
     type Evm = Evm<LentView>;
     type Error = EVMError<Unavailable>;
     type HaltReason = HaltReason;
+
+    fn run_exec_loop(
+        &mut self,
+        evm: &mut Self::Evm,
+        first: FrameInit,
+    ) -> Result<FrameResult, Self::Error> {
+        match self.supervised {
+            true => supervision::run(evm, first),
+            false => MainnetHandler::default().run_exec_loop(evm, first),
+        }
+    }
 
     fn reward_beneficiary(
         &self,
@@ -255,7 +210,7 @@ struct LentView(Option<NonNull<dyn StateView>>);
 
 impl LentView {
     fn view(&mut self) -> &mut dyn StateView {
-        // SAFETY: `Machine::run` sets the pointer from an exclusive borrow that outlives every
+        // SAFETY: `Machine::execute` sets the pointer from an exclusive borrow that outlives every
         // read.
         unsafe { self.0.expect("reads happen only during an execution").as_mut() }
     }
@@ -268,5 +223,14 @@ impl StateView for LentView {
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
         self.view().block_hash(number)
+    }
+
+    fn time_left(&mut self) -> Option<Duration> {
+        self.view().time_left()
+    }
+
+    fn has_guessed(&self) -> bool {
+        // SAFETY: as in `Self::view`.
+        self.0.is_some_and(|view| unsafe { view.as_ref() }.has_guessed())
     }
 }

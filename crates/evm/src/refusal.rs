@@ -50,11 +50,6 @@ fn check_without_state(spec: &ChainSpec, tx: &TxEnv) -> Result<InitialAndFloorGa
     initial_gas(spec.fork, tx)
 }
 
-/// The least gas limit that `tx` may have, or the error if it has less.
-pub(crate) fn intrinsic_gas(fork: Fork, tx: &TxEnv) -> Result<u64, Invalid> {
-    initial_gas(fork, tx).map(|gas| gas.initial_total_gas().max(gas.floor_gas()))
-}
-
 fn initial_gas(fork: Fork, tx: &TxEnv) -> Result<InitialAndFloorGas, Invalid> {
     static PRICES: LazyLock<[GasParams; 3]> = LazyLock::new(|| {
         [Fork::Cancun, Fork::Prague, Fork::Osaka].map(|fork| GasParams::new_spec(spec_id(fork)))

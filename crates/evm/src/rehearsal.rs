@@ -1,4 +1,4 @@
-//! Runs a transaction before its turn, on another thread, so that its turn costs only a check.
+//! Runs a slow transaction before its turn, on another thread, so that its turn costs only a check.
 //!
 //! Execution is a pure function of the transaction, the block's environment and the values read.
 //! So a rehearsal *is* the execution, if those turn out the same. Two of them never would:
@@ -8,13 +8,10 @@
 //!   the same whatever its balance, and is moved onto the balance that it has by then.
 
 use alloy_primitives::{Address, B256};
-use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value, Write, prefetch};
+use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value, Write};
 
-use crate::machine::{Checks, Executed, Machine};
+use crate::machine::{ASKED_TIME, Checks, Executed, Machine};
 use crate::view::{StateView, Unavailable};
-
-/// A transaction that reads more is too likely to meet another's write.
-const READS_MAX: usize = 64;
 
 pub struct Rehearser {
     machine: Machine,
@@ -22,18 +19,23 @@ pub struct Rehearser {
 }
 
 pub struct Rehearsal {
-    timestamp: u64,
+    /// If the transaction asked for it.
+    timestamp: Option<u64>,
     reads: Vec<(Key, Value)>,
     /// Whether the last read was the coinbase, and only to pay it.
     pays_coinbase: bool,
     /// Taken by the first check.
     executed: Option<Executed>,
-    stood: bool,
 }
 
 impl Rehearser {
     pub fn new(spec: &ChainSpec) -> Self {
         Self { machine: Machine::numberless(spec), coinbase: Key::Account(spec.coinbase) }
+    }
+
+    /// For test suites that dictate what our chains keep constant.
+    pub fn machine_mut(&mut self) -> &mut Machine {
+        &mut self.machine
     }
 
     /// `None` if `read` lacks a value, or the transaction is refused or cannot be rehearsed.
@@ -44,13 +46,14 @@ impl Rehearser {
         transaction: &Transaction,
         sender: Address,
     ) -> Option<Rehearsal> {
-        let mut view = Recording { read, reads: Vec::with_capacity(16) };
+        let mut view = Recording { read, reads: Vec::new(), asked_time: false };
         let env = BlockEnv { number: 0, timestamp };
         let executed =
             self.machine.execute(&mut view, &env, transaction, sender, Checks::All).ok()?;
-        let reads = view.reads;
+        let Recording { reads, asked_time, .. } = view;
         let pays_coinbase = !self.machine.used_coinbase() && reads.last()?.0 == self.coinbase;
-        Some(Rehearsal { timestamp, reads, pays_coinbase, executed: Some(executed), stood: false })
+        let timestamp = asked_time.then_some(timestamp);
+        Some(Rehearsal { timestamp, reads, pays_coinbase, executed: Some(executed) })
     }
 }
 
@@ -58,33 +61,23 @@ impl Rehearsal {
     /// What executing the transaction on `view` would give, if the rehearsal shows that. Only the
     /// first call can succeed.
     pub fn confirm(&mut self, view: &mut impl StateView, env: &BlockEnv) -> Option<Executed> {
-        let mut executed = self.executed.take().filter(|_| env.timestamp == self.timestamp)?;
+        let in_time = self.timestamp.is_none_or(|timestamp| timestamp == env.timestamp);
+        let mut executed = self.executed.take().filter(|_| in_time)?;
         for (index, (key, seen)) in self.reads.iter().enumerate() {
-            match (seen, view.get(key).ok()?) {
-                // The key is the code's hash.
-                (Value::Code(_), Value::Code(_)) => {}
-                (seen, now) if *seen == now => {}
-                (_, now) if self.pays_coinbase && index + 1 == self.reads.len() => {
+            match view.changed(key, seen).ok()? {
+                None => {}
+                Some(now) if self.pays_coinbase && index + 1 == self.reads.len() => {
                     move_payment(executed.writes.iter_mut().find(|write| write.key == *key)?, now)?;
                 }
-                _ => return None,
+                Some(_) => return None,
             }
         }
-        self.stood = true;
         Some(executed)
     }
 
-    /// Whether [`Self::confirm`] has succeeded.
-    pub fn stood(&self) -> bool {
-        self.stood
-    }
-
-    pub fn prefetch(&self) {
-        prefetch(&*self.reads);
-        if let Some(executed) = &self.executed {
-            prefetch(&*executed.writes);
-            prefetch(&*executed.outcome.logs);
-        }
+    /// Each key that it read, with the value that it saw.
+    pub fn reads(&self) -> &[(Key, Value)] {
+        &self.reads
     }
 }
 
@@ -101,16 +94,18 @@ fn move_payment(write: &mut Write, now: Value) -> Option<()> {
 struct Recording<'a> {
     read: &'a mut dyn FnMut(&Key) -> Option<Value>,
     reads: Vec<(Key, Value)>,
+    asked_time: bool,
 }
 
 impl StateView for Recording<'_> {
     fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
-        let value = (self.read)(key).filter(|_| self.reads.len() < READS_MAX).ok_or(Unavailable)?;
+        let value = (self.read)(key).ok_or(Unavailable)?;
         self.reads.push((*key, value.clone()));
         Ok(value)
     }
 
-    fn block_hash(&mut self, _: u64) -> Result<B256, Unavailable> {
-        Err(Unavailable)
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
+        self.asked_time = true;
+        if number == ASKED_TIME { Ok(B256::ZERO) } else { Err(Unavailable) }
     }
 }

@@ -1,6 +1,7 @@
 //! What execution reads, and how revm's questions become reads of flat keys.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use alloy_primitives::{Address, B256, U256, keccak256};
 use forewarn_types::{Key, Value, Write};
@@ -28,8 +29,16 @@ pub trait StateView {
         Ok(Some(self.get(key)?).filter(|value| value != seen))
     }
 
-    /// Is shown each input of `KECCAK256`, but only by a machine that was built to.
-    fn hashed(&mut self, _input: &[u8]) {}
+    /// How much longer the run may take, if there is a limit. At zero it ends as [`Unavailable`].
+    fn time_left(&mut self) -> Option<Duration> {
+        None
+    }
+
+    /// Whether a value that it gave was a guess. A run with a limit then steers clear of reverts,
+    /// to show as many keys as it can. Its result is never true.
+    fn has_guessed(&self) -> bool {
+        false
+    }
 }
 
 impl<V: StateView + ?Sized> StateView for &mut V {
@@ -45,8 +54,12 @@ impl<V: StateView + ?Sized> StateView for &mut V {
         (**self).changed(key, seen)
     }
 
-    fn hashed(&mut self, input: &[u8]) {
-        (**self).hashed(input);
+    fn time_left(&mut self) -> Option<Duration> {
+        (**self).time_left()
+    }
+
+    fn has_guessed(&self) -> bool {
+        (**self).has_guessed()
     }
 }
 

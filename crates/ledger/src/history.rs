@@ -136,6 +136,14 @@ impl View {
         }
     }
 
+    /// The value, if a later block has written the key. It reads no state, only history.
+    pub fn overwritten(&self, key: &Key) -> Option<Value> {
+        match self.ledger.before(key, self.ledger.0.salt.key_tag(key), self.number + 1).ok()? {
+            Before::Written { block, old } => self.value_before(key, block, old).ok(),
+            Before::Unwritten { .. } => None,
+        }
+    }
+
     /// The value just before `block`, which claims that it was `old`.
     fn value_before(&self, key: &Key, block: u64, old: Value) -> Result<Value> {
         if self.ledger.0.doubt.covers(block) {

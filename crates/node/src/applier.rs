@@ -1,13 +1,13 @@
 //! The one thread that changes the ledger and the node's role. It takes replication's events in
-//! order, so a sequencer is gone before any block of its successor is applied.
+//! order, so a leader is gone before any block of its successor is applied.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, bail};
 use forewarn_block::Block;
+use forewarn_pipeline::drive::{LeaderDriver, LeaderOptions};
 use forewarn_replication::Event;
-use forewarn_sequencer::Sequencer;
 use forewarn_state::Urgency;
 use forewarn_types::{Entry, Niceness, Payload};
 
@@ -23,7 +23,7 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
     let replica = node.replica.get_or_init(|| Arc::new(replica));
     #[cfg(feature = "planted-bugs")]
     replica.caught_up.store(forewarn_types::planted("serve-while-recovering"), Ordering::Release);
-    // The term that this node leads, and the block that its sequencer must start after.
+    // The term that this node leads, and the block that it must start after.
     let mut opening = None;
     let standby = Standby::start(replica.ledger.state().clone())?;
     Niceness::Pipeline.set();
@@ -79,10 +79,10 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
 }
 
 fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<Option<Arc<Block>>> {
-    let sequencer = replica.router.sequencer();
+    let leader = replica.router.leader();
     let mut decoded = None;
     if let Payload::Block { number, bytes } = &entry.payload {
-        let sealed = sequencer.as_ref().and_then(|sequencer| sequencer.sealed(*number));
+        let sealed = leader.as_ref().and_then(|leader| leader.sealed(*number));
         let block = sealed.map_or_else(|| replica.ledger.decode(*number, bytes), Ok)?;
         // Blocks from before this node caught up had their turn, or missed it, long ago.
         if replica.caught_up.load(Ordering::Relaxed) {
@@ -96,8 +96,8 @@ fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<Option<Arc<Block>>>
             // Until its next flush, the store on disk would rest on a wrong root and fail `verify`.
             patiently(replica, || Ok(replica.ledger.store().flush()?))?;
         }
-        if let Some(sequencer) = sequencer {
-            sequencer.applied(block.number());
+        if let Some(leader) = leader {
+            leader.applied(block.number());
         }
         replica.router.gateway().applied(block);
     }
@@ -106,17 +106,17 @@ fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<Option<Arc<Block>>>
 
 fn lead(node: &Node, replica: &Replica, term: u64) -> anyhow::Result<()> {
     let Replica { ledger, replication, router, .. } = replica;
-    let options = forewarn_sequencer::Options {
+    let options = LeaderOptions {
         term,
         warming: node.config.warming,
-        warmers: workers(&node.config),
-        witness_share: router.gateway().witness_share(),
-        last_leaders_form: router.leaders_form(),
+        workers: workers(&node.config),
+        wishes: router.gateway().wishes(),
+        programs: router.gateway().programs().clone(),
     };
     let clock = replica.timekeeper.clock.clone();
     let cluster =
         Arc::new(Term { term, router: router.clone(), replication: replication.clone(), clock });
     let tip = patiently(replica, || ledger.tip())?;
     Ok(router
-        .lead(|| Sequencer::start(options, ledger.clone(), tip, node.disk.clone(), cluster))?)
+        .lead(|| LeaderDriver::start(options, ledger.clone(), tip, node.disk.clone(), cluster))?)
 }

@@ -39,9 +39,7 @@ impl Backend for Node {
         let (consensus, position) = (replica.replication.status(), replica.ledger.position());
         let role = match consensus.role {
             _ if self.serving().is_none() => Role::Recovering,
-            forewarn_replication::Role::Leader if replica.router.sequencer().is_some() => {
-                Role::Leader
-            }
+            forewarn_replication::Role::Leader if replica.router.leader().is_some() => Role::Leader,
             _ => Role::Follower,
         };
         let followers = consensus.followers.iter().map(|follower| NodeStatus {

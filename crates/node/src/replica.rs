@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use forewarn_audit::Auditor;
 use forewarn_block::Lattice;
-use forewarn_gateway::Gateway;
 use forewarn_ledger::Ledger;
+use forewarn_pipeline::drive::{GatewayDriver, GatewayOptions};
 use forewarn_rejoin::{Opened, Server, Standing};
 use forewarn_replication::{Events, Replication, Role};
 use parking_lot::Mutex;
@@ -32,7 +32,7 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn open(node: &Node) -> anyhow::Result<(Self, Events)> {
-        let Node { config, disk, peers, site, .. } = node;
+        let Node { config, peers, site, .. } = node;
         let options = forewarn_ledger::Options {
             cache_bytes: config.cache_bytes(),
             sums_bytes_max: config.sums_bytes_max(),
@@ -44,10 +44,13 @@ impl Replica {
         site.keep_up(&ledger, &reader, move || {
             damaged.send_replace(true);
         })?;
-        let options =
-            forewarn_gateway::Options { workers: workers(config), faults: config.faults.clone() };
+        let options = GatewayOptions {
+            id: config.id,
+            workers: workers(config),
+            faults: config.faults.clone(),
+        };
         let router = Router::start(peers.clone(), |link| {
-            Gateway::start(options, ledger.clone(), disk.clone(), link)
+            GatewayDriver::start(options, ledger.clone(), link)
         })?;
         let options =
             forewarn_replication::Options { copied, force: node.force, ..Default::default() };

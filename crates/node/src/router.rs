@@ -1,40 +1,33 @@
-//! Carries messages between gateways and the leader's sequencer, on this node or another.
+//! Carries messages between gateways and the leader, on this node or another.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use forewarn_gateway::{Gateway, Link};
 use forewarn_peers::{Channel, Incoming, Peers};
+use forewarn_pipeline::drive::{Cluster, GatewayDriver, LeaderDriver, Link};
+use forewarn_pipeline::protocol::Message;
 use forewarn_replication::Replication;
-use forewarn_sequencer::protocol::{Form, Message};
-use forewarn_sequencer::{Cluster, Sequencer};
 use forewarn_types::wire::Wire;
 use forewarn_types::{AgreedClock, NodeId};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 
 pub(crate) struct Router {
     peers: Peers,
-    gateway: OnceLock<Gateway>,
+    gateway: OnceLock<GatewayDriver>,
     /// Present while this node leads.
-    sequencer: RwLock<Option<Arc<Sequencer>>>,
+    leader: RwLock<Option<Arc<LeaderDriver>>>,
     halted: AtomicBool,
-    leaders_form: Mutex<Form>,
 }
 
 impl Router {
     pub fn start(
         peers: Peers,
-        gateway: impl FnOnce(Link) -> io::Result<Gateway>,
+        gateway: impl FnOnce(Link) -> io::Result<GatewayDriver>,
     ) -> io::Result<Arc<Self>> {
-        let router = Arc::new(Self {
-            peers,
-            gateway: OnceLock::new(),
-            sequencer: RwLock::default(),
-            halted: false.into(),
-            leaders_form: Mutex::default(),
-        });
+        let (gateway_place, leader, halted) = Default::default();
+        let router = Arc::new(Self { peers, gateway: gateway_place, leader, halted });
         let sender = router.clone();
         let gateway = gateway(Box::new(move |to, message| sender.send(to, message)))?;
         router.gateway.get_or_init(|| gateway);
@@ -49,17 +42,12 @@ impl Router {
         Ok(router)
     }
 
-    pub fn gateway(&self) -> &Gateway {
+    pub fn gateway(&self) -> &GatewayDriver {
         self.gateway.wait()
     }
 
-    pub fn sequencer(&self) -> Option<Arc<Sequencer>> {
-        self.sequencer.read().clone()
-    }
-
-    /// The last that any leader told this node.
-    pub fn leaders_form(&self) -> Form {
-        *self.leaders_form.lock()
+    pub fn leader(&self) -> Option<Arc<LeaderDriver>> {
+        self.leader.read().clone()
     }
 
     /// While halted, this node refuses whatever is forwarded to it.
@@ -68,13 +56,13 @@ impl Router {
     }
 
     pub fn step_down(&self) {
-        *self.sequencer.write() = None;
+        *self.leader.write() = None;
     }
 
-    /// Starts a sequencer. Messages wait meanwhile, since it announces itself at once.
-    pub fn lead(&self, start: impl FnOnce() -> io::Result<Sequencer>) -> io::Result<()> {
-        let mut sequencer = self.sequencer.write();
-        *sequencer = Some(Arc::new(start()?));
+    /// Starts leading. Messages wait meanwhile, since a leader announces itself at once.
+    pub fn lead(&self, start: impl FnOnce() -> io::Result<LeaderDriver>) -> io::Result<()> {
+        let mut leader = self.leader.write();
+        *leader = Some(Arc::new(start()?));
         Ok(())
     }
 
@@ -86,33 +74,26 @@ impl Router {
         self.peers.send(to, Channel::Gateway, message.to_bytes())
     }
 
-    /// What comes for a sequencer that is gone is dropped. Its gateway sends it to the next leader.
+    /// What comes for a leader that is gone is dropped. Its gateway sends it to the next one.
     fn deliver(&self, from: NodeId, message: Message) {
         match message {
-            // A witness of its own would cost the leader more reads than it saves.
-            Message::Open { term, .. } if from == self.peers.id() => {
-                self.gateway().open(from, term, Default::default())
-            }
-            Message::Open { term, witnesses } => self.gateway().open(from, term, witnesses),
-            Message::Replies { round, replies } => self.gateway().replies(round, replies),
-            Message::Form(form) => *self.leaders_form.lock() = form,
-            Message::Forward { round, transactions } => match self.sequencer() {
-                Some(sequencer) if self.halted.load(Ordering::Relaxed) => {
-                    sequencer.refuse(from, round, &transactions)
+            Message::Downward(message) => self.gateway().hear(from, message),
+            Message::Head { question, number } => self.gateway().head_answered(question, number),
+            Message::Upward(message) => {
+                if let Some(leader) = self.leader() {
+                    leader.hear(from, message);
                 }
-                Some(sequencer) => sequencer.forward(from, round, transactions),
-                None => {}
-            },
-            Message::AskHead { round, question } => {
-                if let Some(sequencer) = self.sequencer() {
-                    sequencer.ask_head(from, round, question);
+            }
+            Message::AskHead { term, question } => {
+                if let Some(leader) = self.leader() {
+                    leader.ask_head(from, term, question);
                 }
             }
         }
     }
 }
 
-/// The cluster, as the sequencer of one term sees it.
+/// The cluster, as the leader of one term sees it.
 pub(crate) struct Term {
     pub term: u64,
     pub router: Arc<Router>,
@@ -127,6 +108,10 @@ impl Cluster for Term {
 
     fn is_halted(&self) -> bool {
         self.router.halted.load(Ordering::Relaxed)
+    }
+
+    fn members(&self) -> Vec<NodeId> {
+        self.router.peers.members().ids().collect()
     }
 
     fn propose(&self, number: u64, block: Bytes) {
@@ -144,15 +129,5 @@ impl Cluster for Term {
 
     fn send(&self, to: NodeId, message: Message) {
         self.router.send(to, message);
-    }
-
-    fn broadcast(&self, message: Message) {
-        self.router.peers.members().ids().for_each(|id| self.send(id, message.clone()));
-    }
-
-    fn start_handover(&self) {
-        if let Some(successor) = self.replication.start_handover(self.term) {
-            tracing::warn!(successor, "handing over, as this node has become too slow to lead");
-        }
     }
 }

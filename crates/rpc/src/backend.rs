@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use forewarn_gateway::{SubmitError, Submitted, Wait};
 use forewarn_ledger::Ledger;
+use forewarn_pipeline::{SubmitError, Submitted, Wait};
 use forewarn_types::NodeId;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};

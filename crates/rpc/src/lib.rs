@@ -39,7 +39,7 @@ mod seat;
 mod server;
 
 pub use backend::{Backend, NodeStatus, PeerHandler, Role, Status};
-pub use forewarn_gateway::{SubmitError, Submitted, Wait};
+pub use forewarn_pipeline::{SubmitError, Submitted, Wait};
 pub use limits::Limits;
 pub use prometheus::install_metrics;
 pub use server::serve;

@@ -1,12 +1,15 @@
-//! What a simulated node does above consensus: it applies committed entries, and sequences while
-//! it leads.
+//! What a simulated node does above consensus: it applies committed entries, serves its
+//! clients, and makes blocks while it leads.
 
+use bytes::Bytes;
+use forewarn_pipeline::protocol::Message;
 use forewarn_types::NodeId;
+use forewarn_types::wire::Wire;
 use rand::RngExt;
 
 use crate::checkers::Checked;
 use crate::node::{Input, Node};
-use crate::payments::{Fill, Sequencer};
+use crate::payments::Term;
 use crate::world::World;
 
 impl World {
@@ -16,11 +19,12 @@ impl World {
         };
         for entry in disk.written.log.iter().take(index as usize).skip(process.applied as usize) {
             let block = self.books.block(entry);
-            block.iter().for_each(|block| process.replica.apply(block.clone()));
-            if let Some(sequencer) = &mut process.sequencer {
-                let writes = block.as_ref().map_or(&[][..], |block| &block.writes);
-                sequencer.applied(entry.id.index, writes, &process.replica);
-                sequencer.check_replies(&mut self.books)?;
+            if let Some(block) = block {
+                process.replica.apply(block.clone());
+                process.station.apply(entry.id.index, &block);
+            }
+            if let Some(leading) = &mut process.leading {
+                leading.applied(entry.id.index, &process.replica);
             }
         }
         process.applied = process.applied.max(index);
@@ -28,15 +32,17 @@ impl World {
         if self.rng.random_bool(0.2) {
             disk.durable.applied = process.applied.min(process.announced);
         }
-        self.books.check_served(&process.replica)
+        self.books.check_served(&process.replica)?;
+        process.station.check_verdicts(&mut self.books)
     }
 
-    pub fn start_sequencing(&mut self, id: NodeId, term: u64) -> Checked {
+    pub fn start_leading(&mut self, id: NodeId, term: u64) -> Checked {
         let announced = self.process(id).map_or(0, |process| process.announced);
         self.apply_through(id, announced)?;
-        let bug = self.setup.wiring_bug;
+        let (bug, members, now_ms) = (self.setup.wiring_bug, self.ids().collect(), self.now_ms);
         if let Some(process) = self.process(id) {
-            process.sequencer = Some(Box::new(Sequencer::new(term, &process.replica, bug)));
+            let node = (&*process.station, &process.replica);
+            process.leading = Some(Box::new(Term::new(term, members, now_ms, node, bug)));
         }
         self.schedule(self.now_ms, id, Input::Turn { term });
         Ok(())
@@ -45,37 +51,66 @@ impl World {
     /// Every turn appends something, so that the log moves for as long as anyone leads.
     pub fn take_turn(&mut self, id: NodeId, term: u64) -> Checked {
         let Some(process) = &mut self.nodes[usize::from(id)].process else { return Ok(()) };
-        let Some(sequencer) = process.sequencer.as_mut().filter(|it| it.term == term) else {
+        let Some(leading) = process.leading.as_mut().filter(|it| it.term == term) else {
             return Ok(());
         };
-        let turn = sequencer.turn(self.now_ms, &process.replica, &self.books, &mut self.rng);
-        if turn.blocks.is_empty()
-            && let Some(index) = process.core.confirm(self.now_ms, term)
-        {
-            sequencer.confirming(index, &process.replica);
-        }
+        let turn = leading.turn(self.now_ms, &process.replica, &mut self.rng);
+        let wants_blank = turn.blocks.is_empty() || turn.confirms;
         for (number, bytes) in turn.blocks {
             process.core.propose(self.now_ms, term, number, bytes);
+        }
+        if wants_blank
+            && let Some(index) = process.core.confirm(self.now_ms, term)
+            && turn.confirms
+        {
+            leading.confirming(index);
         }
         // After the turn's entries, whose commit would otherwise spare the leader every roll call.
         if process.core.question(self.now_ms, term) {
             process.questions.push_back(self.history.last_index());
         }
-        sequencer.check_replies(&mut self.books)?;
-        for fill in turn.fills {
-            let at_ms = self.now_ms + self.rng.random_range(0..=4 * self.weather.flush_ms_max);
-            self.schedule(at_ms, id, Input::Filled { term, fill });
+        for (to, message) in turn.messages {
+            self.post(id, to, &Message::Downward(message));
         }
         let at_ms = self.now_ms + self.rng.random_range(0..=self.setup.block_gap_ms_max);
         self.schedule(at_ms, id, Input::Turn { term });
         Ok(())
     }
 
-    pub fn fill(&mut self, id: NodeId, term: u64, fill: Fill) {
-        if let Some(process) = self.process(id)
-            && let Some(sequencer) = process.sequencer.as_mut().filter(|it| it.term == term)
-        {
-            sequencer.filled(fill, &process.replica);
+    pub fn serve_clients(&mut self, id: NodeId) -> Checked {
+        let Some(process) = &mut self.nodes[usize::from(id)].process else { return Ok(()) };
+        if self.recovered.contains(&id) && self.rng.random_bool(0.4) {
+            process.station.submit(self.now_ms, &mut self.books, &mut self.rng);
         }
+        let messages = process.station.tick(self.now_ms, &process.replica, &mut self.rng);
+        process.station.check_verdicts(&mut self.books)?;
+        for (to, message) in messages {
+            self.post(id, to, &Message::Upward(message));
+        }
+        let at_ms = self.now_ms + self.rng.random_range(1..=2 * self.setup.block_gap_ms_max + 20);
+        self.schedule(at_ms, id, Input::Clients);
+        Ok(())
+    }
+
+    /// Encoded, so that the codec is under test too.
+    fn post(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        let arrivals =
+            self.network.arrivals((from, to, true), self.now_ms, &self.weather, &mut self.rng);
+        let arrivals = if from == to { [Some(self.now_ms), None] } else { arrivals };
+        for at_ms in arrivals.into_iter().flatten() {
+            self.schedule(at_ms, to, Input::Payments { from, bytes: message.to_bytes() });
+        }
+    }
+
+    pub fn deliver(&mut self, id: NodeId, from: NodeId, bytes: &Bytes) -> Checked {
+        let Some(process) = &mut self.nodes[usize::from(id)].process else { return Ok(()) };
+        match (Message::from_bytes(bytes).expect("a node encoded it"), &mut process.leading) {
+            (Message::Downward(message), _) => process.station.hear(from, message, self.now_ms),
+            (Message::Upward(message), Some(leading)) => {
+                leading.hear(from, message, self.now_ms, &process.replica, &mut self.rng)
+            }
+            _ => {}
+        }
+        process.station.check_verdicts(&mut self.books)
     }
 }

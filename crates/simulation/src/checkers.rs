@@ -22,6 +22,8 @@ pub enum Promise {
     ExactReads,
     /// A refusal rests on committed state that is no older than the submission.
     TrueRefusals,
+    /// Nothing is applied that was refused every time it was sent.
+    RefusedIsNotApplied,
     /// A leader that is confirmed has all that any node had committed when it was questioned.
     CurrentHead,
     /// The cluster commits again once a majority is well.

@@ -3,8 +3,8 @@
 //! | The product's own code | Simulated |
 //! |---|---|
 //! | The consensus core and its codec | Clocks, disks, the network, and the threads of the driver |
-//! | The executor, its scouts, and the outlet that holds refusals back | Clients, gateways, warmers and the cache |
-//! | The EVM, sealing, the block codec, and the sums that check witnesses | The state store: a map in memory |
+//! | Gateways, warming, the leader, and their codec | Clients, and the threads of their drivers |
+//! | The EVM, sealing, the block codec, the cache, and the sums that check witnesses | The state store: a map in memory |
 //!
 //! `storm` draws a cluster and its faults from a seed. Tests that need a particular story drive a
 //! `World` themselves. Either way, every step is checked against each `Promise`. `model` stands

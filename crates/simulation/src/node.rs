@@ -10,7 +10,7 @@ use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
 use crate::disk::Disk;
-use crate::payments::{Fill, Replica, Sequencer, WiringBug};
+use crate::payments::{Replica, Station, Term, WiringBug};
 use crate::world::World;
 
 #[derive(Default)]
@@ -34,7 +34,8 @@ pub struct Process {
     /// For each question to the core, how much any node had committed by then.
     pub questions: VecDeque<u64>,
     pub replica: Replica,
-    pub sequencer: Option<Box<Sequencer>>,
+    pub station: Box<Station>,
+    pub leading: Option<Box<Term>>,
 }
 
 pub enum Input {
@@ -57,9 +58,12 @@ pub enum Input {
     Turn {
         term: u64,
     },
-    Filled {
-        term: u64,
-        fill: Fill,
+    /// The gateway's turn, and its clients'.
+    Clients,
+    /// Between a gateway and the leader.
+    Payments {
+        from: NodeId,
+        bytes: Bytes,
     },
 }
 
@@ -76,7 +80,10 @@ impl World {
             Input::Message { from, bytes } => {
                 core.receive(now_ms, from, Message::from_bytes(&bytes).expect("a core encoded it"));
             }
-            Input::LinkReset(peer) => core.link_reset(now_ms, peer),
+            Input::LinkReset(peer) => {
+                core.link_reset(now_ms, peer);
+                process.station.link_broke(peer);
+            }
             Input::Flush { .. } if now_ms < disk.stalled_until_ms => {
                 let at_ms = disk.stalled_until_ms;
                 self.schedule(at_ms, id, input);
@@ -104,7 +111,8 @@ impl World {
             }
             Input::Applied(index) => self.apply_through(id, index)?,
             Input::Turn { term } => self.take_turn(id, term)?,
-            Input::Filled { term, fill } => self.fill(id, term, fill),
+            Input::Clients => self.serve_clients(id)?,
+            Input::Payments { from, bytes } => self.deliver(id, from, &bytes)?,
         }
         self.drain(id)
     }
@@ -210,9 +218,9 @@ impl World {
                 let at_ms = self.now_ms + self.rng.random_range(0..=self.weather.flush_ms_max);
                 self.schedule(at_ms, id, Input::Applied(index));
             }
-            Event::Leading { term } => self.start_sequencing(id, term)?,
+            Event::Leading { term } => self.start_leading(id, term)?,
             Event::Following { .. } => {
-                process.sequencer = None;
+                process.leading = None;
                 process.questions.clear();
             }
             Event::Confirmed => {

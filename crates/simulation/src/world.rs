@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use forewarn_consensus::{Alarm, Boot, Config, Core, LogWrite, Status};
+use forewarn_pipeline::planted::PLANTED;
 use forewarn_types::{Entry, LogId, Member, Members, NodeId, Payload};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -11,7 +12,7 @@ use crate::checkers::{Checked, History, Promise, Violation, require};
 use crate::disk::{Disk, Image};
 use crate::network::{Network, Weather};
 use crate::node::{Input, Node, Process};
-use crate::payments::{Books, Replica, WiringBug};
+use crate::payments::{Books, Replica, Station, WiringBug};
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -70,6 +71,10 @@ pub struct World {
 impl World {
     /// A cluster as set-up leaves it. No node runs yet.
     pub fn new(setup: Setup) -> Self {
+        PLANTED.set(match setup.wiring_bug {
+            Some(WiringBug::Pipeline(bug)) => Some(bug),
+            _ => None,
+        });
         let members = Members((0..setup.members).map(Self::member).collect());
         let id = LogId { term: 0, index: 1 };
         let first = Entry { id, payload: Payload::Members(members.clone()) };
@@ -118,7 +123,7 @@ impl World {
     /// The node that leads the newest term, among those that believe they lead.
     pub fn leader(&self) -> Option<NodeId> {
         let term = |id: NodeId| {
-            self.nodes[usize::from(id)].process.as_ref()?.sequencer.as_ref().map(|it| it.term)
+            self.nodes[usize::from(id)].process.as_ref()?.leading.as_ref().map(|it| it.term)
         };
         self.ids().filter(|&id| term(id).is_some()).max_by_key(|&id| term(id))
     }
@@ -139,7 +144,7 @@ impl World {
     pub fn start_forced(&mut self, id: NodeId, kept: u64) {
         self.overridden = true;
         self.history.forget_after(kept);
-        self.books = Books::default();
+        self.books = Books::after_override();
         self.history
             .entries()
             .try_for_each(|entry| self.books.commit(entry))
@@ -183,8 +188,10 @@ impl World {
             applied: 0,
             questions: Default::default(),
             replica: Replica::default(),
-            sequencer: None,
+            station: Box::new(Station::new(nonce)),
+            leading: None,
         });
+        self.schedule(self.now_ms, id, Input::Clients);
         self.schedule(self.now_ms, id, Input::Timer);
     }
 
@@ -204,7 +211,9 @@ impl World {
         node.disk = Disk::holding(std::mem::take(&mut node.disk.durable));
         self.recovered.remove(&id);
         // Messages under way may still reach the node's next run.
-        self.agenda.retain(|_, (to, input)| *to != id || matches!(input, Input::Message { .. }));
+        self.agenda.retain(|_, (to, input)| {
+            *to != id || matches!(input, Input::Message { .. } | Input::Payments { .. })
+        });
         if how == Crash::Kill {
             self.ids().for_each(|peer| self.reset_link(peer, id));
         }
@@ -339,7 +348,7 @@ impl World {
 
     /// Only a message outlasts the run of the node that it was meant for.
     pub fn schedule(&mut self, at_ms: u64, id: NodeId, input: Input) {
-        if self.is_up(id) || matches!(input, Input::Message { .. }) {
+        if self.is_up(id) || matches!(input, Input::Message { .. } | Input::Payments { .. }) {
             self.scheduled += 1;
             self.agenda.insert((at_ms, self.scheduled), (id, input));
         }

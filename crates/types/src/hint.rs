@@ -1,55 +1,8 @@
-//! What a follower tells the leader about a transaction. The leader believes none of it.
+//! What a leader asks of its followers' hints, and how a test cluster spoils them.
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{DecodeError, Reader, Wire, put_varint};
-use crate::{Key, Witness};
-
-/// Keys in one hint. A wider transaction travels with a partial hint.
-pub const HINT_KEYS_MAX: usize = 256;
-/// Witnesses in one hint. The leader reads any further cold keys itself.
-pub const HINT_WITNESSES_MAX: usize = 32;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Hint {
-    /// The committed block that the follower speculated on.
-    pub seen_at: u64,
-    /// The keys touched, in order of first use.
-    pub keys: Vec<Key>,
-    /// Whether speculation ran to the transaction's end within its budget.
-    pub complete: bool,
-    /// Whether the sender could not have paid, at that block.
-    pub unfunded: bool,
-    /// The buckets of the keys that the follower read from its disk, if the leader asked for them.
-    pub witnesses: Vec<Witness>,
-}
-
-impl Hint {
-    /// Roughly what its witnesses take, in memory and in a message.
-    pub fn witness_bytes(&self) -> usize {
-        self.witnesses.iter().map(|witness| size_of::<Witness>() + witness.entries.len()).sum()
-    }
-}
-
-impl Wire for Hint {
-    fn encode(&self, out: &mut Vec<u8>) {
-        put_varint(out, self.seen_at);
-        out.push(self.complete.into());
-        out.push(self.unfunded.into());
-        self.keys.encode(out);
-        self.witnesses.encode(out);
-    }
-
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self {
-            seen_at: reader.varint()?,
-            complete: reader.flag()?,
-            unfunded: reader.flag()?,
-            keys: reader.list(HINT_KEYS_MAX)?,
-            witnesses: reader.list(HINT_WITNESSES_MAX)?,
-        })
-    }
-}
+use crate::wire::{DecodeError, Reader, Wire};
 
 /// The witnesses that a leader wants.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -100,8 +53,10 @@ pub enum HintFault {
     Lagging,
     /// Real but unrelated keys.
     Wrong,
-    /// As many cold keys as a hint may hold.
+    /// 256 cold keys.
     Flood,
     /// The right keys, with witnesses of which half lie about them.
     Forged,
+    /// Now and then a false proof of the signature, which spoils the leader's check of a whole batch.
+    Proofs,
 }

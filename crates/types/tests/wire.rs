@@ -6,8 +6,7 @@ use alloy_primitives::{Address, B256, KECCAK256_EMPTY, U256, hex};
 use bytes::Bytes;
 use forewarn_types::wire::{Reader, Wire, put_erratic_varint, put_varint};
 use forewarn_types::{
-    Account, Entry, HINT_KEYS_MAX, Hint, Key, LogId, Member, Members, Payload, Refusal,
-    Transaction, Value,
+    Account, Entry, Key, LogId, Member, Members, Payload, Refusal, Transaction, Value,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -123,11 +122,6 @@ proptest! {
     }
 
     #[test]
-    fn hints(seen_at in number(), keys in vec(key(), 0..12), complete: bool, damage in damage()) {
-        check(&Hint { seen_at, keys, complete, ..Hint::default() }, &damage);
-    }
-
-    #[test]
     fn a_damaged_transaction_is_refused_or_is_someone_elses(damage in damage()) {
         let sender = |raw| Transaction::decode(raw)?.recover_sender();
         let raw = damaged(&SIGNED, &damage);
@@ -145,8 +139,8 @@ fn lengths_and_numbers_beyond_their_limits_are_refused() {
     *huge.last_mut().unwrap() = 2;
     assert!(Reader::new(&huge).varint().is_err());
     assert!(Reader::new(&[33; 40]).word().is_err());
-    let keys = vec![Key::Account(Address::ZERO); HINT_KEYS_MAX + 1];
-    assert!(Hint::from_bytes(&Hint { keys, ..Hint::default() }.to_bytes()).is_err());
+    let keys = vec![Key::Account(Address::ZERO); 3].to_bytes();
+    assert!(Reader::new(&keys).list::<Key>(2).is_err());
 }
 
 #[test]

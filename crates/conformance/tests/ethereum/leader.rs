@@ -1,17 +1,22 @@
-//! The leader's executor over a cold cache, for one transaction.
+//! The leader's preparers and executor over a cold cache, for one transaction.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256, keccak256};
 use forewarn_disk::Priority;
-use forewarn_evm::{Checks, Machine, MemoryState, Speculator, StateView, Unavailable};
-use forewarn_sequencer::executor::{Candidate, Cut, Executor, Host, Miss, Ticket};
-use forewarn_state::{State, Use};
+use forewarn_evm::Programs;
+use forewarn_pipeline::leader::Cut;
+use forewarn_pipeline::protocol::{Hint, Reply};
+use forewarn_pipeline::testing::Rig;
+use forewarn_pipeline::warm::{Order, Tier, Warmer};
+use forewarn_state::State;
 use forewarn_store::Store;
-use forewarn_types::{BlockEnv, ChainSpec, HINT_KEYS_MAX, Key, Refusal, Transaction, Value};
+use forewarn_types::{BlockEnv, ChainSpec, Key, Refusal, Transaction};
 
 const CACHE_BYTES: usize = 16 << 20;
+/// Until a hold ends, the made-up clock moves this much a step.
+const STEP: Duration = Duration::from_millis(20);
 
 pub struct Attempt<'a> {
     pub store: &'a Store,
@@ -26,22 +31,27 @@ pub struct Attempt<'a> {
 impl Attempt<'_> {
     /// The keys that a follower would name.
     pub fn right_hint(&self) -> Vec<Key> {
-        let speculator = Speculator::new(self.spec);
-        let mut speculation = speculator.start(self.env, self.transaction.clone(), self.sender);
+        let desk = self.rig().desk;
+        let mut warmer =
+            Warmer::new(Tier::Large, self.spec, &Programs::new(self.spec), desk.state.clone());
+        let (transaction, sender, hint) = (self.transaction.clone(), self.sender, Hint::default());
+        warmer.start(Order {
+            tag: (),
+            transaction,
+            sender,
+            hint,
+            heeds_funds: true,
+            testify: None,
+        });
         let mut keys = Vec::new();
-        let mut read = |key: &Key| {
-            (keys.len() < HINT_KEYS_MAX).then(|| {
-                keys.push(*key);
-                self.store.get_blocking(key, Priority::Guess).unwrap()
-            })
-        };
-        // It stops early only when the hint is full.
-        speculation.run(&mut read);
+        while warmer.in_hand() > 0 {
+            warmer.turn(&desk, |warmed| keys = warmed.keys);
+        }
         keys
     }
 
-    /// Every other key is replaced by one that is not needed, so that the executor meets a cache
-    /// that is warm in part.
+    /// Every other key is replaced by one that is not needed, so that the executor meets a pack
+    /// that is right in part.
     pub fn wrong_hint(right: &[Key]) -> Vec<Key> {
         let spoil = |(index, key): (usize, &Key)| match *key {
             _ if index % 2 == 1 => *key,
@@ -52,88 +62,38 @@ impl Attempt<'_> {
         right.iter().enumerate().map(spoil).collect()
     }
 
-    /// Warms a new cache from `hint`, and runs the executor until it decides.
+    /// Runs the leader on a new cache until it decides.
     pub fn execute(&self, hint: &[Key]) -> (State, Result<Cut, Refusal>) {
-        let state = State::over(self.store.clone(), CACHE_BYTES);
-        let mut leader =
-            Leader { attempt: self, state, loaded: Vec::new(), wide: None, verdict: None };
-        hint.iter().for_each(|key| drop(leader.load(key)));
-
-        let now = Duration::from_secs(self.env.timestamp);
-        let mut executor = Executor::new(self.spec, self.env.number - 1, 0, 16);
-        executor.machine_mut().block_mut().prevrandao = Some(self.prevrandao);
-        executor.set_time(now.as_millis() as u64, &mut leader);
-        executor.enqueue(Candidate::new(self.transaction.clone(), self.sender, ()));
-        while executor.step(&mut leader) {
-            leader.loaded.drain(..).for_each(|ticket| executor.loaded(ticket));
-            leader.wide.take().into_iter().for_each(|candidate| executor.enqueue(candidate));
+        let mut rig = self.rig();
+        let hint = Hint { keys: hint.to_vec(), ..Hint::default() };
+        rig.leader.take_checked(self.transaction.clone(), self.sender, hint);
+        loop {
+            rig.step();
+            rig.desk.now += STEP;
+            if std::mem::take(&mut rig.desk.wants_confirmation) {
+                rig.leader.confirmed();
+            }
+            let mut replies = rig.desk.sent.drain(..).flat_map(|(_, message)| message.replies);
+            let refusal = replies.find_map(|(_, reply)| match reply {
+                Reply::Refused(refusal, _) => Some(Err(refusal)),
+                _ => None,
+            });
+            drop(replies);
+            if let Some(verdict) = rig.desk.cuts.pop_front().map(Ok).or(refusal) {
+                return (rig.desk.state, verdict);
+            }
         }
-        executor.cut(&mut leader);
-        (leader.state, leader.verdict.expect("the executor went idle without a verdict"))
-    }
-}
-
-struct Leader<'a> {
-    attempt: &'a Attempt<'a>,
-    state: State,
-    loaded: Vec<Ticket>,
-    wide: Option<Candidate<()>>,
-    verdict: Option<Result<Cut, Refusal>>,
-}
-
-impl Leader<'_> {
-    fn load(&self, key: &Key) -> Value {
-        self.state.load_blocking(*key, Priority::Guess).unwrap()
-    }
-}
-
-impl StateView for Leader<'_> {
-    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
-        Ok(self.load(key))
     }
 
-    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
-        MemoryState::default().block_hash(number)
-    }
-}
-
-impl Host for Leader<'_> {
-    type Notes = ();
-
-    fn resident(&mut self, key: &Key) -> Option<Value> {
-        self.state.resident(key, Use::Real)
-    }
-
-    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
-        StateView::block_hash(self, number)
-    }
-
-    fn fetch(&mut self, _: &mut Candidate<()>, misses: &[Miss], ticket: Ticket) {
-        misses.iter().for_each(|miss| drop(self.load(&miss.key)));
-        self.loaded.push(ticket);
-    }
-
-    fn withdrawn(&self, _: &Candidate<()>) -> bool {
-        false
-    }
-
-    fn included(&mut self, _: Candidate<()>, _: &[Key]) {}
-
-    fn refused(&mut self, _: Candidate<()>, refusal: Refusal, _: u64) {
-        self.verdict = Some(Err(refusal));
-    }
-
-    fn held(&mut self, _: &Candidate<()>) {}
-
-    fn too_wide(&mut self, candidate: Candidate<()>) {
-        let Attempt { spec, env, prevrandao, transaction, sender, .. } = self.attempt;
-        let mut warmer = Machine::new(spec);
-        warmer.block_mut().prevrandao = Some(*prevrandao);
-        let _ = warmer.execute(self, env, transaction, *sender, Checks::Speculative);
-        self.wide = Some(candidate);
-    }
-
-    fn cut(&mut self, cut: Cut) {
-        self.verdict = Some(Ok(cut));
+    fn rig(&self) -> Rig<Store> {
+        let (state, store) = (State::over(self.store.clone(), CACHE_BYTES), self.store.clone());
+        let load = move |key: &Key| Some(store.get_blocking(key, Priority::Guess).unwrap());
+        let mut rig = Rig::new(self.spec, self.env, state, load);
+        // A halted leader makes no idle block, which would take the test's block number.
+        rig.desk.is_halted = true;
+        for machine in [rig.leader.machine_mut(), rig.rehearser.machine_mut()] {
+            machine.block_mut().prevrandao = Some(self.prevrandao);
+        }
+        rig
     }
 }

@@ -1,8 +1,8 @@
-//! Execution and speculation, on states held in memory.
+//! Execution, on states held in memory.
 
 mod refusals;
 mod rehearsals;
-mod speculation;
+mod supervision;
 mod writes;
 
 use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEnvelope};

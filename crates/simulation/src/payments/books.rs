@@ -20,6 +20,8 @@ pub struct Books {
     applied: BTreeSet<B256>,
     /// Each value that an account has had, with how many transactions had been applied by then.
     accounts: BTreeMap<Address, Vec<(usize, Account)>>,
+    /// For each transaction, its submissions that have not been refused. `None` after an override.
+    unrefused: Option<BTreeMap<B256, u32>>,
     decoded: BTreeMap<LogId, Arc<Block>>,
     pub refusals: u64,
 }
@@ -42,6 +44,7 @@ impl Default for Books {
             machine: Machine::new(&SPEC),
             applied: BTreeSet::new(),
             accounts: WORKLOAD.senders.iter().map(|sender| opening(sender.address)).collect(),
+            unrefused: Some(BTreeMap::new()),
             decoded: BTreeMap::new(),
             refusals: 0,
             replay,
@@ -50,6 +53,32 @@ impl Default for Books {
 }
 
 impl Books {
+    /// For a log that an operator has cut short, whose submissions are no longer known.
+    pub fn after_override() -> Self {
+        Self { unrefused: None, ..Self::default() }
+    }
+
+    pub fn submit(&mut self, checked: &forewarn_pipeline::gateway::Checked) -> Submission {
+        let (transaction, sender) = (checked.transaction.clone(), checked.sender);
+        self.unrefused.iter_mut().for_each(|it| *it.entry(transaction.hash).or_default() += 1);
+        Submission { transaction, sender, after: self.transactions() }
+    }
+
+    fn check_unrefused(&self, hash: &B256) -> Checked {
+        let is_refused = self.unrefused.as_ref().is_some_and(|it| it.get(hash) == Some(&0));
+        require(!(is_refused && self.applied.contains(hash)), Promise::RefusedIsNotApplied, || {
+            format!("{hash} is applied, though every submission of it was refused")
+        })
+    }
+
+    pub fn check_receipt(&self, submission: &Submission, block: &Block, index: usize) -> Checked {
+        let is_true = self.replay.hash(block.number()) == Ok(block.hash)
+            && block.transactions[index].hash == submission.transaction.hash;
+        require(is_true || self.unrefused.is_none(), Promise::ExactReads, || {
+            format!("a receipt in block {} is not as committed", block.number())
+        })
+    }
+
     pub fn transactions(&self) -> usize {
         self.applied.len()
     }
@@ -76,6 +105,7 @@ impl Books {
             require(self.applied.insert(included.hash), Promise::AtMostOnce, || {
                 format!("block {} applies {} again", block.number(), included.hash)
             })?;
+            self.check_unrefused(&included.hash)?;
             let transaction =
                 Transaction::decode(included.raw.clone()).expect("a client signed it");
             let (state, env) = (&mut self.replay, block.env());
@@ -114,6 +144,13 @@ impl Books {
     pub fn check_refusal(&mut self, submission: &Submission, refusal: &Refusal) -> Checked {
         self.refusals += 1;
         let Submission { transaction, sender, after } = submission;
+        // The gateway's driver turns this one into the original receipt.
+        let is_original = matches!(refusal, Refusal::NonceTooLow { .. })
+            && self.applied.contains(&transaction.hash);
+        if let Some(unrefused) = self.unrefused.as_mut().filter(|_| !is_original) {
+            *unrefused.get_mut(&transaction.hash).expect("it was submitted") -= 1;
+            self.check_unrefused(&transaction.hash)?;
+        }
         let history = &self.accounts[sender];
         let since = &history[history.partition_point(|(at, _)| at <= after) - 1..];
         let justifies = |(_, account): &(usize, Account)| match refusal {

@@ -1,29 +1,37 @@
-//! What runs on top of the log: clients' payments, the leader's executor, each node's replica, and
-//! the checkers of what clients see.
+//! What runs on top of the log: clients, each node's gateway and replica, the leader, and the
+//! checkers of what clients see.
 
 mod books;
 mod replica;
-mod sequencer;
-mod witnesses;
+mod station;
+mod term;
 mod workload;
+
+use std::time::Duration;
 
 pub use books::Books;
 pub use replica::Replica;
-pub use sequencer::{Fill, Sequencer};
+pub use station::Station;
+pub use term::Term;
 
-/// Mistakes in the wiring around the executor, which the checkers must catch.
+/// Mistakes in the wiring around the pipeline, which the checkers must catch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WiringBug {
     /// A replica applies and serves blocks that are flushed but not committed.
     ReadUncommitted,
-    /// A refusal leaves as soon as it is decided.
-    RefuseAtOnce,
     /// A refusal waits for its basis, but not for proof that the leader still leads.
     RefuseUnconfirmed,
     /// The executor drops a block's writes before the cache has them.
     ForgetWritesEarly,
-    /// A fill installs the value from when its read began, as if there were no lease.
+    /// A preparer gets the value from before the last block, as from a fill with no lease.
     StaleFill,
-    /// A witness is believed without comparing its sum.
+    /// A preparer gets a forged value, as from a witness that is not compared with its sum.
     TrustWitness,
+    /// One in the pipeline itself.
+    Pipeline(forewarn_pipeline::planted::Bug),
+}
+
+/// The pipeline's clock runs fast, so that holds expire within a run.
+fn pipeline_time(now_ms: u64) -> Duration {
+    Duration::from_millis(now_ms * 5)
 }

@@ -7,6 +7,7 @@ use alloy_primitives::{Address, U256, hex};
 use forewarn_block::{Genesis, GenesisHeader, Lattice};
 use forewarn_evm::MemoryState;
 use forewarn_ledger::testing::{SPEC, Wallet, contract};
+use forewarn_pipeline::gateway::Checked;
 use forewarn_types::{Account, Key, Transaction, Value};
 
 const WALLETS: u64 = 16;
@@ -34,7 +35,7 @@ pub struct Workload {
 pub struct Sender {
     pub address: Address,
     /// Two rivals for each nonce.
-    pub transactions: Vec<[Arc<Transaction>; 2]>,
+    pub transactions: Vec<[Checked; 2]>,
 }
 
 impl Workload {
@@ -56,7 +57,13 @@ impl Workload {
                     signer.nonce = nonce;
                     signer.pay(to, wei)
                 });
-                signed.map(|raw| Arc::new(Transaction::decode(raw).expect("it was just signed")))
+                signed.map(|raw| {
+                    let transaction =
+                        Arc::new(Transaction::decode(raw).expect("it was just signed"));
+                    let proven = Transaction::prove_senders(&[&transaction]).remove(0);
+                    let (sender, proof) = proven.expect("it was just signed");
+                    Checked { transaction, sender, proof: Some(proof) }
+                })
             };
             Sender { address: wallet.address, transactions: (0..NONCES).map(rivals).collect() }
         };

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, thread};
 
 use forewarn_consensus::Bug;
+use forewarn_pipeline::planted;
 
 use crate::checkers::Promise;
 use crate::payments::WiringBug;
@@ -71,6 +72,10 @@ fn in_core(bug: Bug) -> impl Fn(&mut Setup) {
     move |setup| setup.consensus.bug = Some(bug)
 }
 
+fn in_pipeline(bug: planted::Bug) -> impl Fn(&mut Setup) {
+    in_wiring(WiringBug::Pipeline(bug))
+}
+
 fn in_wiring(bug: WiringBug) -> impl Fn(&mut Setup) {
     move |setup| setup.wiring_bug = Some(bug)
 }
@@ -122,7 +127,22 @@ fn a_read_of_uncommitted_state_is_caught() {
 
 #[test]
 fn a_refusal_from_uncommitted_state_is_caught() {
-    assert_caught(in_wiring(WiringBug::RefuseAtOnce), Promise::TrueRefusals);
+    assert_caught(in_pipeline(planted::Bug::RefuseAtOnce), Promise::TrueRefusals);
+}
+
+#[test]
+fn a_refusal_while_an_earlier_leader_has_a_copy_is_caught() {
+    assert_caught(in_pipeline(planted::Bug::ForgetCopies), Promise::RefusedIsNotApplied);
+}
+
+#[test]
+fn a_copy_that_outlives_its_round_is_caught() {
+    assert_caught(in_pipeline(planted::Bug::KeepWithdrawn), Promise::RefusedIsNotApplied);
+}
+
+#[test]
+fn a_pack_older_than_the_executors_memory_is_caught() {
+    assert_caught(in_pipeline(planted::Bug::TrustOldPacks), Promise::Replayable);
 }
 
 #[test]

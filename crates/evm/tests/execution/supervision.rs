@@ -1,0 +1,92 @@
+//! Runs with a time limit, and runs on guesses.
+
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use forewarn_evm::Unavailable;
+
+use super::*;
+
+/// Has time for so many looks at the clock, and guesses that the keys in `cold` are absent.
+struct Supervisor {
+    state: MemoryState,
+    looks: u32,
+    cold: Vec<Key>,
+    guessed: Vec<Key>,
+}
+
+impl Supervisor {
+    fn new(state: MemoryState, looks: u32) -> Self {
+        Self { state, looks, cold: Vec::new(), guessed: Vec::new() }
+    }
+}
+
+impl StateView for Supervisor {
+    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        if self.cold.contains(key) {
+            self.guessed.push(*key);
+            return Ok(Value::Absent);
+        }
+        self.state.get(key)
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
+        self.state.block_hash(number)
+    }
+
+    fn time_left(&mut self) -> Option<Duration> {
+        self.looks = self.looks.saturating_sub(1);
+        Some(Duration::from_micros(self.looks.into()))
+    }
+
+    fn has_guessed(&self) -> bool {
+        !self.guessed.is_empty()
+    }
+}
+
+#[test]
+fn a_run_with_time_enough_is_an_ordinary_one_and_one_without_leaves_no_trace() {
+    let (mut state, transaction) = (chain_of(500), encoded(call(CONTRACT)));
+    let expected = execute(&mut state, &transaction);
+    let mut machine = Machine::new(&SPEC);
+    let mut run = |looks| {
+        let mut view = Supervisor::new(state.clone(), looks);
+        machine.execute(&mut view, &ENV, &transaction, SENDER, Checks::All)
+    };
+    assert!(expected.as_ref().unwrap().outcome.gas_used > 1_000_000);
+    assert_eq!(run(20), Err(Failure::Unavailable));
+    assert_eq!(run(100), expected);
+}
+
+#[test]
+fn a_loop_of_short_calls_is_stopped_too() {
+    // Calls itself with a byte of input, on which it stops at once, until the gas is gone.
+    let code = hex!("36 6012 57 5b 5f 5f 6001 5f 30 5a fa 50 6004 56 00 5b 00");
+    let mut view = Supervisor::new(state_with(&code), 10);
+    assert_eq!(execute(&mut view, &encoded(call(CONTRACT))), Err(Failure::Unavailable));
+}
+
+#[test]
+fn a_precompile_that_would_outlast_the_time_is_not_begun() {
+    let blake2 = |rounds: u32| {
+        let input = [&rounds.to_be_bytes()[..], &[0; 209]].concat().into();
+        encoded(TxEip1559 { input, ..call(Address::with_last_byte(9)) })
+    };
+    let run = |rounds| execute(&mut Supervisor::new(state_with(&[]), 1000), &blake2(rounds));
+    assert_eq!(run(4_000_000), Err(Failure::Unavailable));
+    assert_eq!(run(1000), execute(&mut state_with(&[]), &blake2(1000)));
+    assert!(run(1000).unwrap().outcome.success);
+}
+
+#[test]
+fn a_guess_that_trips_a_check_does_not_hide_the_keys_behind_it() {
+    // Requires slot 1, reverting by way of a helper as Solidity does, and then reads slot 2.
+    let code = hex!("6001 54 6011 57 600b 600f 56 5b 5f 5f fd 5b 56 5b 6002 54 00");
+    let (state, transaction) = (state_with(&code), encoded(call(CONTRACT)));
+    let cold = vec![slot(CONTRACT, 1), slot(CONTRACT, 2)];
+    let mut guessing = Supervisor { cold: cold.clone(), ..Supervisor::new(state.clone(), 100) };
+    execute(&mut guessing, &transaction).unwrap();
+    assert_eq!(guessing.guessed, cold);
+    let knowing = execute(&mut Supervisor::new(state, 100), &transaction);
+    assert!(!knowing.unwrap().outcome.success);
+}

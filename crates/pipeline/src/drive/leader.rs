@@ -1,0 +1,384 @@
+//! Runs one term's [`Leader`] on a thread of its own, with the pools that work for it.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use alloy_primitives::B256;
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, Sender};
+use forewarn_block::{Block, Tip};
+use forewarn_disk::{Disk, Priority};
+use forewarn_evm::{Programs, Rehearser};
+use forewarn_ledger::Ledger;
+use forewarn_state::{Loaded, Reader, Urgency, Use, Want};
+use forewarn_types::{Key, Niceness, NodeId, Value, Warming, Witnesses, thread_cpu_time};
+use metrics::{Counter, counter};
+use slab::Slab;
+
+use super::Chain;
+use super::pool::{Pool, Shape};
+use super::sealer::{self, Sealed, Sealers};
+use crate::leader::{Cut, Host, Job, Leader, Options, Prepared, Preparer, Task, rehearse};
+use crate::protocol::{Downward, Message, Upward, Wishes};
+use crate::warm::{Surroundings, Tier};
+
+/// Under load the executor naps between bursts, so that nobody pays to wake it.
+const NAP: Duration = Duration::from_micros(150);
+const IDLE_WAIT: Duration = Duration::from_millis(10);
+/// Gateways' messages that wait for the executor. One beyond is lost, and its round starts again.
+const ARRIVALS_BYTES_MAX: usize = 64 << 20;
+/// Half a second of a burst, in 60 MB.
+const REMEMBERED_KEYS_MAX: usize = 400_000;
+/// Inputs between turns.
+const INPUTS_MAX: usize = 64;
+
+/// What the leader needs from the rest of the cluster. No method may block for long.
+pub trait Cluster: Send + Sync + 'static {
+    /// The Unix time, if a majority of the members agree with it.
+    fn time_ms(&self) -> Option<u64>;
+    /// Whether the audit has stopped the chain.
+    fn is_halted(&self) -> bool;
+    fn members(&self) -> Vec<NodeId>;
+    /// Appends a block to the replicated log, unless this term is over.
+    fn propose(&self, number: u64, block: Bytes);
+    /// Calls `done` once an entry appended after this call has committed in this term.
+    fn confirm(&self, done: Box<dyn FnOnce() + Send>);
+    /// Calls `done` once this node has applied all that any node had committed by this call,
+    /// unless the term ends first or too many wait.
+    fn when_current(&self, done: Box<dyn FnOnce() + Send>);
+    /// Sends to a node's gateway, this node's own included. It may be lost.
+    fn send(&self, to: NodeId, message: Message);
+}
+
+pub struct LeaderOptions {
+    pub term: u64,
+    pub warming: Warming,
+    /// The most threads that check and warm transactions.
+    pub workers: usize,
+    /// The last leader's.
+    pub wishes: Wishes,
+    pub programs: Programs,
+}
+
+/// The channel for these has no bound. [`ARRIVALS_BYTES_MAX`] and admission limit what can be in it.
+enum Input {
+    Upward(NodeId, Upward, usize),
+    Prepared(Vec<Prepared>),
+    Rehearsed(Box<Job>),
+    Applied(u64),
+    Confirmed,
+    Stop,
+}
+
+struct Shared {
+    term: u64,
+    ledger: Ledger,
+    cluster: Arc<dyn Cluster>,
+    sealed: Arc<Sealed>,
+    inputs: Sender<Input>,
+    arrivals_bytes: AtomicUsize,
+    is_stopped: AtomicBool,
+}
+
+impl Shared {
+    fn tell(&self, input: Input) {
+        // It fails only when the term is over.
+        let _ = self.inputs.send(input);
+    }
+}
+
+/// Lives for one term. Its threads end when it is dropped.
+pub struct LeaderDriver(Arc<Shared>);
+
+impl LeaderDriver {
+    /// Starts leading. The ledger must have applied this term's first entry, and `tip` is its head.
+    pub fn start(
+        options: LeaderOptions,
+        ledger: Ledger,
+        tip: Tip,
+        disk: Disk,
+        cluster: Arc<dyn Cluster>,
+    ) -> io::Result<Self> {
+        let LeaderOptions { term, warming, workers, wishes, programs } = options;
+        let (inputs, receiver) = crossbeam_channel::unbounded();
+        let (head, head_timestamp_ms) = (tip.header.number, tip.timestamp_ms);
+        let (sealed, arrivals_bytes, is_stopped) = Default::default();
+        let shared = Shared { term, ledger, cluster, sealed, inputs, arrivals_bytes, is_stopped };
+        let shared = Arc::new(shared);
+        let preparers = [
+            start_preparers(Tier::Ordinary, workers, warming, &shared, &programs)?,
+            start_preparers(Tier::Large, workers.div_ceil(4), warming, &shared, &programs)?,
+        ];
+        let rehearsals_max = workers.div_ceil(2).clamp(2, 4);
+        let rehearsers = start_rehearsers(rehearsals_max, &shared)?;
+        let sealers = sealer::start(&shared.sealed, tip, &shared.cluster)?;
+        let driver = Self(shared.clone());
+        thread::Builder::new().name("executor".into()).spawn(move || {
+            Niceness::Urgent.set();
+            let options = Options {
+                term,
+                warming,
+                wishes,
+                rehearsals_max,
+                remembered_keys_max: REMEMBERED_KEYS_MAX,
+                head,
+                head_timestamp_ms,
+            };
+            let leader = Leader::new(options, shared.ledger.spec(), &programs, Duration::ZERO);
+            let host = Machinery {
+                reader: shared.ledger.state().reader(),
+                shared,
+                disk,
+                preparers,
+                rehearsers,
+                sealers,
+                fetches: Slab::new(),
+                loaded: Vec::new(),
+                first_block: head + 1,
+                started: Instant::now(),
+                cpu_micros: counter!("forewarn_executor_cpu_microseconds_total"),
+            };
+            run(leader, host, &receiver);
+        })?;
+        Ok(driver)
+    }
+
+    pub fn hear(&self, from: NodeId, message: Upward) {
+        let forwards = message.forwards.iter().map(|it| 256 + it.raw.len() + it.hint.bytes());
+        let bytes = 64 * message.offers.len() + forwards.sum::<usize>();
+        if self.0.arrivals_bytes.fetch_add(bytes, Relaxed) < ARRIVALS_BYTES_MAX {
+            self.0.tell(Input::Upward(from, message, bytes));
+        } else {
+            self.0.arrivals_bytes.fetch_sub(bytes, Relaxed);
+        }
+    }
+
+    /// Names this node's head, once that is known to be current. It would not be on a leader that
+    /// has been deposed, nor on one that applies a block after a follower has receipted it.
+    pub fn ask_head(&self, from: NodeId, term: u64, question: u64) {
+        let (ledger, cluster) = (self.0.ledger.clone(), self.0.cluster.clone());
+        if term == self.0.term {
+            self.0.cluster.when_current(Box::new(move || {
+                cluster.send(from, Message::Head { question, number: ledger.head_number() });
+            }));
+        }
+    }
+
+    /// Block `number` as this term sealed it, which saves the ledger from decoding it.
+    pub fn sealed(&self, number: u64) -> Option<Arc<Block>> {
+        self.0.sealed.get(number)
+    }
+
+    /// Reports that the ledger has applied this term's blocks up to `number`.
+    pub fn applied(&self, number: u64) {
+        self.0.sealed.forget_through(number);
+        self.0.tell(Input::Applied(number));
+    }
+}
+
+impl Drop for LeaderDriver {
+    fn drop(&mut self) {
+        self.0.is_stopped.store(true, Relaxed);
+        self.0.sealed.close();
+        self.0.tell(Input::Stop);
+    }
+}
+
+fn start_preparers(
+    tier: Tier,
+    threads: usize,
+    warming: Warming,
+    shared: &Arc<Shared>,
+    programs: &Programs,
+) -> io::Result<Pool<Task>> {
+    let shape = match tier {
+        Tier::Ordinary => Shape {
+            name: "preparer",
+            threads,
+            niceness: Niceness::Pipeline,
+            batch_max: 256,
+            wake_at: 32,
+        },
+        _ => Shape {
+            name: "preparer-large",
+            threads,
+            niceness: Niceness::Ordinary,
+            batch_max: 32,
+            wake_at: 1,
+        },
+    };
+    let (pool, shared, programs) = (Pool::new(&shape), shared.clone(), programs.clone());
+    pool.start(&shape, move || {
+        let (shared, ledger) = (shared.clone(), &shared.ledger);
+        let mut preparer =
+            Preparer::new(tier, warming, ledger.spec(), &programs, ledger.state().clone());
+        move |tasks| {
+            let prepared = preparer.turn(tasks, &Chain { ledger: &shared.ledger, old_state: None });
+            if !prepared.is_empty() {
+                shared.tell(Input::Prepared(prepared));
+            }
+            preparer.is_busy()
+        }
+    })?;
+    Ok(pool)
+}
+
+fn start_rehearsers(threads: usize, shared: &Arc<Shared>) -> io::Result<Pool<Box<Job>>> {
+    let shape =
+        Shape { name: "rehearser", threads, niceness: Niceness::Spare, batch_max: 1, wake_at: 1 };
+    let (pool, shared) = (Pool::new(&shape), shared.clone());
+    pool.start(&shape, move || {
+        let shared = shared.clone();
+        move |jobs: Vec<Box<Job>>| {
+            let ledger = &shared.ledger;
+            for mut job in jobs {
+                let timestamp = Chain { ledger, old_state: None }.env().timestamp;
+                let load = |key: &Key| ledger.state().load_blocking(*key, Priority::Guess).ok();
+                // Made afresh, because a machine keeps the most memory that it has ever needed.
+                rehearse(&mut job, &mut Rehearser::new(ledger.spec()), timestamp, load);
+                shared.tell(Input::Rehearsed(job));
+            }
+            false
+        }
+    })?;
+    Ok(pool)
+}
+
+fn run(mut leader: Leader, mut host: Machinery, inputs: &Receiver<Input>) {
+    let (mut waited, mut cpu_time) = (None, thread_cpu_time());
+    while !host.shared.is_stopped.load(Relaxed) {
+        for input in waited.take().into_iter().chain(inputs.try_iter().take(INPUTS_MAX)) {
+            match input {
+                Input::Upward(from, message, bytes) => {
+                    host.shared.arrivals_bytes.fetch_sub(bytes, Relaxed);
+                    leader.hear(from, message, &mut host);
+                }
+                Input::Prepared(prepared) => {
+                    prepared.into_iter().for_each(|it| leader.prepared(it))
+                }
+                Input::Rehearsed(job) => leader.rehearsed(job),
+                Input::Applied(number) => {
+                    leader.applied(number);
+                    let before = std::mem::replace(&mut cpu_time, thread_cpu_time());
+                    host.cpu_micros.increment((cpu_time - before).as_micros() as u64);
+                }
+                Input::Confirmed => leader.confirmed(),
+                Input::Stop => return,
+            }
+        }
+        if host.reader.in_flight() > 0 {
+            host.reader.poll(|loaded| host.loaded.push(loaded));
+        }
+        for Loaded { token, value, .. } in host.loaded.drain(..) {
+            let (key, seen_at) = host.fetches.remove(token as usize);
+            leader.loaded(&key, value.ok(), seen_at);
+        }
+        if leader.turn(&mut host) || !inputs.is_empty() {
+            continue;
+        } else if leader.is_busy() || !host.fetches.is_empty() {
+            thread::sleep(NAP);
+        } else {
+            waited = inputs.recv_timeout(IDLE_WAIT).ok();
+        }
+    }
+}
+
+/// The leader's [`Host`] on a real node.
+struct Machinery {
+    shared: Arc<Shared>,
+    disk: Disk,
+    preparers: [Pool<Task>; 2],
+    rehearsers: Pool<Box<Job>>,
+    sealers: Sealers,
+    reader: Reader,
+    /// The lanes' reads, by token, and those of them that have ended.
+    fetches: Slab<(Key, u64)>,
+    loaded: Vec<Loaded>,
+    first_block: u64,
+    started: Instant,
+    cpu_micros: Counter,
+}
+
+impl Host for Machinery {
+    fn now(&mut self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn cpu_time(&mut self) -> Duration {
+        thread_cpu_time()
+    }
+
+    fn unix_ms(&mut self) -> Option<u64> {
+        self.shared.cluster.time_ms()
+    }
+
+    fn is_halted(&mut self) -> bool {
+        self.shared.cluster.is_halted()
+    }
+
+    fn has_arrivals(&mut self) -> bool {
+        self.shared.arrivals_bytes.load(Relaxed) > 0 || self.shared.is_stopped.load(Relaxed)
+    }
+
+    fn resident(&mut self, key: &Key) -> Option<Value> {
+        self.shared.ledger.state().resident(key, Use::Real)
+    }
+
+    fn load(&mut self, key: &Key) -> Option<Value> {
+        self.shared.ledger.state().load_blocking(*key, Priority::Needed).ok()
+    }
+
+    fn fetch(&mut self, keys: &[Key], seen_at: u64) {
+        let want = |key: &Key| Want {
+            key: *key,
+            token: self.fetches.insert((*key, seen_at)) as u64,
+            priority: Priority::Needed,
+            usage: Use::Real,
+            witnesses: Witnesses::NONE,
+            testify: None,
+        };
+        let wants: Vec<_> = keys.iter().map(want).collect();
+        self.reader.read(&wants, |loaded| self.loaded.push(loaded));
+    }
+
+    fn block_hash(&mut self, number: u64) -> Option<B256> {
+        let sealed = (number >= self.first_block).then(|| self.shared.sealed.wait_for_hash(number));
+        sealed.flatten().or_else(|| self.shared.ledger.block_hash(number))
+    }
+
+    fn disk(&mut self) -> (f32, Option<u8>) {
+        (self.disk.load(), self.shared.ledger.state().bucket_bits())
+    }
+
+    fn hurry_sums(&mut self, urgency: Urgency) {
+        self.shared.ledger.state().hurry_sums(urgency);
+    }
+
+    fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
+        self.preparers[tier as usize].push(tasks);
+    }
+
+    fn rehearse(&mut self, job: Box<Job>) {
+        self.rehearsers.push([job]);
+    }
+
+    fn seal(&mut self, cut: Cut, spent: Vec<Box<Job>>) {
+        self.sealers.seal(cut, spent);
+    }
+
+    fn confirm(&mut self) {
+        let inputs = self.shared.inputs.clone();
+        self.shared.cluster.confirm(Box::new(move || drop(inputs.send(Input::Confirmed))));
+    }
+
+    fn members(&mut self) -> Vec<NodeId> {
+        self.shared.cluster.members()
+    }
+
+    fn send(&mut self, to: NodeId, message: Downward) {
+        self.shared.cluster.send(to, Message::Downward(message));
+    }
+}

@@ -1,0 +1,243 @@
+//! The one overload rule, by sender.
+//!
+//! A transaction is admitted if its sender's share fits in the [`Meter`]. Two things keep a refusal
+//! from stranding a busy sender's other nonces:
+//!
+//! - A nonce below one that is admitted is never refused for load. The gap was counted in the share.
+//! - Once a nonce is refused, the sender's later ones are refused too, until it is sent again.
+
+use std::collections::hash_map::Entry;
+use std::mem::take;
+use std::time::Duration;
+
+use alloy_primitives::Address;
+use foldhash::HashMap;
+
+use super::meter::Meter;
+use crate::protocol::Offer;
+
+/// Undecided transactions of one sender, with the gaps between them.
+const SENDER_COUNT_MAX: u64 = 16_384;
+/// Undecided transactions in all.
+const COUNT_MAX: usize = 150_000;
+/// Refused senders are remembered in two generations of this many.
+const SHED_MAX: usize = 100_000;
+/// How long a refusal turns later nonces away unseen. It may have been of a copy that was applied.
+const SHED_FOR: Duration = Duration::from_secs(1);
+/// How far out of order the nonces of a sender that is sending again may arrive.
+const RESENT_DISORDER: u64 = 1024;
+/// A sender's transactions queue behind others' for this many times as long as its own will take.
+const BUSY_PENALTY: f32 = 2.0;
+
+/// Why a transaction is refused as overloaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Cause {
+    Backlog,
+    EarlierNonce,
+    Memory,
+    Holds,
+    Lane,
+    Slow,
+    Halted,
+}
+
+impl Cause {
+    /// Their labels in the metrics, in order.
+    pub const NAMES: [&str; 7] =
+        ["backlog", "earlier_nonce", "memory", "holds", "lane", "slow", "halted"];
+}
+
+/// A sender with undecided transactions.
+struct Sender {
+    count: u64,
+    /// Of its ordinary transactions, and of its large ones.
+    weights: [u64; 2],
+    /// The lowest nonce that is undecided, as far as is known, and the highest.
+    low: u64,
+    top: u64,
+}
+
+/// The nonces of one sender that were refused for load.
+#[derive(Clone, Copy)]
+struct Shed {
+    /// The lowest that has not been admitted since.
+    next: u64,
+    last: u64,
+    is_resending: bool,
+    at: Duration,
+}
+
+/// An admitted transaction's place in the books. It must be given to [`Admission::finish`].
+#[derive(Debug)]
+pub struct Admitted {
+    pub offer: Offer,
+    /// Whether it counts in the backlog. One that waits for its sender or its contract does not.
+    is_metered: bool,
+    /// When the fair queue would serve it.
+    pub(super) turn: Duration,
+}
+
+impl Admitted {
+    fn class(&self) -> usize {
+        self.offer.weight.is_large().into()
+    }
+
+    fn weight(&self) -> u64 {
+        self.offer.weight.0.into()
+    }
+}
+
+pub(super) struct Admission {
+    /// For ordinary transactions, and for large ones.
+    pub meters: [Meter; 2],
+    senders: HashMap<Address, Sender>,
+    count: usize,
+    /// The newer generation first.
+    shed: [HashMap<Address, Shed>; 2],
+}
+
+impl Admission {
+    pub fn new(capacity: u32) -> Self {
+        Self {
+            meters: [Meter::new(capacity), Meter::new(0)],
+            senders: HashMap::default(),
+            count: 0,
+            shed: Default::default(),
+        }
+    }
+
+    pub fn admit(&mut self, offer: Offer, now: Duration) -> Result<Admitted, Cause> {
+        let (class, weight) = (usize::from(offer.weight.is_large()), u64::from(offer.weight.0));
+        self.meters[class].offer(weight);
+        let sender = self.senders.get(&offer.sender);
+        let count = sender.map_or(1, |sender| sender.count + 1);
+        if self.count >= COUNT_MAX || count > 2 * SENDER_COUNT_MAX {
+            return Err(Cause::Memory);
+        }
+        let is_waited_for = sender.is_some_and(|sender| offer.nonce < sender.top);
+        if !offer.patient && !is_waited_for {
+            // The nonces in between will have to be taken, and are likely to be as heavy.
+            let span = sender.map_or(1, |it| (offer.nonce - it.low).saturating_add(1).max(count));
+            let share = sender.map_or(weight, |sender| {
+                (sender.weights[class] + weight).saturating_mul(span) / count
+            });
+            if self.follows_refusal(&offer, now) {
+                return Err(Cause::EarlierNonce);
+            } else if span > SENDER_COUNT_MAX || !self.meters[class].has_room(share) {
+                return Err(Cause::Backlog);
+            }
+        }
+        if let Some(shed) = self.shed_of(&offer.sender).filter(|shed| offer.nonce >= shed.next) {
+            (shed.next, shed.is_resending) = (offer.nonce.saturating_add(1), true);
+        }
+        Ok(self.enter(offer, now))
+    }
+
+    /// Books a transaction without asking.
+    pub fn enter(&mut self, offer: Offer, now: Duration) -> Admitted {
+        let mut admitted = Admitted { offer, is_metered: true, turn: now };
+        let (class, weight, nonce) = (admitted.class(), admitted.weight(), offer.nonce);
+        let new = Sender { count: 0, weights: [0; 2], low: nonce, top: nonce };
+        let sender = self.senders.entry(offer.sender).or_insert(new);
+        if sender.count > 0 {
+            let own_delay = sender.weights[class] as f32 / self.meters[class].calm_capacity();
+            admitted.turn += Duration::from_secs_f32(BUSY_PENALTY * own_delay);
+        }
+        (sender.low, sender.top) = (sender.low.min(nonce), sender.top.max(nonce));
+        sender.count += 1;
+        sender.weights[class] += weight;
+        self.count += 1;
+        self.meters[class].enter(weight);
+        admitted
+    }
+
+    /// Takes a transaction out of the backlog. It still counts in its sender's share.
+    pub fn set_aside(&mut self, admitted: &mut Admitted) {
+        if take(&mut admitted.is_metered) {
+            self.meters[admitted.class()].leave(admitted.weight());
+        }
+    }
+
+    /// `is_served` if the executor gave it a verdict. What is shed or withdrawn proves no capacity.
+    pub fn finish(&mut self, admitted: &mut Admitted, is_served: bool) {
+        self.set_aside(admitted);
+        let (class, weight) = (admitted.class(), admitted.weight());
+        self.count -= 1;
+        let Entry::Occupied(mut entry) = self.senders.entry(admitted.offer.sender) else {
+            unreachable!("a sender is listed while it has a transaction")
+        };
+        let sender = entry.get_mut();
+        sender.count -= 1;
+        sender.weights[class] -= weight;
+        if is_served {
+            self.meters[class].complete(weight);
+            sender.low = admitted.offer.nonce.clamp(sender.low, sender.top);
+        }
+        if sender.count == 0 {
+            entry.remove();
+        }
+    }
+
+    /// Notes a refusal for load. Every one must come here.
+    pub fn shed(&mut self, offer: &Offer, cause: Cause, now: Duration) {
+        self.meters[usize::from(offer.weight.is_large())].refuse_if(cause == Cause::Backlog);
+        // Its gateway offers it again.
+        if offer.patient {
+            return;
+        }
+        let nonce = offer.nonce;
+        match self.shed_of(&offer.sender) {
+            Some(shed) if cause == Cause::EarlierNonce => shed.last = shed.last.max(nonce),
+            Some(shed) => {
+                let next = if shed.next > shed.last { nonce } else { shed.next.min(nonce) };
+                *shed = Shed { next, last: shed.last.max(nonce), is_resending: false, at: now };
+            }
+            None => {
+                if self.shed[0].len() >= SHED_MAX {
+                    self.shed.swap(0, 1);
+                    self.shed[0].clear();
+                }
+                let shed = Shed { next: nonce, last: nonce, is_resending: false, at: now };
+                self.shed[0].insert(offer.sender, shed);
+            }
+        }
+    }
+
+    /// Whether the nonce that a sender's held transactions wait for may have been refused.
+    pub fn has_shed(&mut self, sender: &Address, expected: u64) -> bool {
+        self.shed_of(sender).is_some_and(|shed| expected <= shed.last)
+    }
+
+    /// The executor has found that a sender is still waiting for `expected`, which was refused.
+    pub fn confirm_shed(&mut self, sender: &Address, expected: u64, now: Duration) {
+        if let Some(shed) = self.shed_of(sender) {
+            *shed = Shed { next: expected, is_resending: false, at: now, ..*shed };
+        }
+    }
+
+    /// The number of a sender's undecided transactions.
+    pub fn count_of(&self, sender: &Address) -> u64 {
+        self.senders.get(sender).map_or(0, |sender| sender.count)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    fn follows_refusal(&mut self, offer: &Offer, now: Duration) -> bool {
+        self.shed_of(&offer.sender).is_some_and(|shed| {
+            let disorder = if shed.is_resending { RESENT_DISORDER } else { 0 };
+            let is_open = shed.next <= shed.last && now < shed.at + SHED_FOR;
+            is_open && offer.nonce > shed.next.saturating_add(disorder)
+        })
+    }
+
+    /// Also moves it to the newer generation, so that a busy sender is not forgotten.
+    fn shed_of(&mut self, sender: &Address) -> Option<&mut Shed> {
+        let [newer, older] = &mut self.shed;
+        if !older.is_empty() {
+            newer.extend(older.remove_entry(sender));
+        }
+        newer.get_mut(sender)
+    }
+}

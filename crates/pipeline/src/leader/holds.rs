@@ -1,0 +1,159 @@
+//! Jobs whose nonce is early. Eight followers reorder one sender's transactions, so a gap usually
+//! closes within milliseconds. A hold lasts for as long as its sender makes progress.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
+use std::time::Duration;
+
+use alloy_primitives::Address;
+use foldhash::HashMap;
+
+use super::Leader;
+use super::admission::Cause;
+use super::job::Job;
+use crate::protocol::Reply;
+use crate::warm::Tier;
+
+/// A sender that has stood this long, with nothing else on its way, waits for a nonce that the
+/// leader does not have. Its jobs leave the backlog, and their clients get their hashes.
+const STUCK_AFTER: Duration = Duration::from_millis(25);
+/// After this long that is so whatever else is on its way, and the packs are dropped.
+const COLD_AFTER: Duration = Duration::from_millis(250);
+/// How long the nonce may take to come: if nothing else is on its way, and at most.
+const HOLD_TIME: Duration = Duration::from_secs(5);
+const HOLD_TIME_MAX: Duration = Duration::from_secs(60);
+/// Room for jobs whose clients have their hashes. Past it, others are refused before they get one.
+const ANNOUNCED_BYTES_MAX: usize = 48 << 20;
+/// Jobs of one sender that are warmed again together, once its gap has closed.
+const REWARMED_MAX: usize = 512;
+
+/// One sender's held jobs.
+struct Gap {
+    id: u64,
+    /// By nonce and arrival: rivals for one nonce are all held.
+    jobs: BTreeMap<(u64, u64), Box<Job>>,
+    expected: u64,
+    progress_at: Duration,
+    /// Whether a job may have yet to be announced, and to lose its pack.
+    has_new: bool,
+    has_warm: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Holds {
+    gaps: HashMap<Address, Gap>,
+    /// When to look at each gap next, in order.
+    reviews: VecDeque<(Duration, Address, u64)>,
+    serial: u64,
+    pub announced_bytes: usize,
+}
+
+impl Holds {
+    pub fn insert(&mut self, job: Box<Job>, expected: u64, now: Duration) {
+        self.serial += 1;
+        let (id, sender) = (self.serial, job.sender);
+        let gap = self.gaps.entry(sender).or_insert_with(|| {
+            self.reviews.push_back((now + STUCK_AFTER, sender, id));
+            let jobs = BTreeMap::new();
+            Gap { id, jobs, expected, progress_at: now, has_new: true, has_warm: true }
+        });
+        (gap.has_new, gap.has_warm) = (true, true);
+        gap.jobs.insert((job.transaction.nonce(), id), job);
+    }
+
+    /// The sender's nonce has become `nonce`. Hands over the jobs that no longer wait.
+    pub fn release(
+        &mut self,
+        sender: &Address,
+        nonce: u64,
+        now: Duration,
+        mut ready: impl FnMut(Box<Job>),
+    ) {
+        let Some(gap) = self.gaps.get_mut(sender) else { return };
+        (gap.expected, gap.progress_at) = (nonce, now);
+        while let Some(first) = gap.jobs.first_entry().filter(|first| first.key().0 <= nonce) {
+            ready(first.remove());
+        }
+        match gap.jobs.first_key_value() {
+            Some((_, next)) => next.prefetch(),
+            None => drop(self.gaps.remove(sender)),
+        }
+    }
+
+    /// Takes the sender's next jobs that need warming again, so that their reads overlap.
+    pub fn take_cold(&mut self, sender: &Address, fresh_from: u64) -> Vec<Box<Job>> {
+        let Some(gap) = self.gaps.get_mut(sender) else { return Vec::new() };
+        let end = (gap.expected.saturating_add(REWARMED_MAX as u64), 0);
+        let is_cold = |job: &Job| job.pack.is_none() || job.label.seen_at < fresh_from;
+        let cold = gap.jobs.extract_if(..end, |_, job| job.tier != Tier::Slow && is_cold(job));
+        cold.map(|(_, job)| job).collect()
+    }
+
+    pub fn take_if(&mut self, is_taken: impl Fn(&Job) -> bool) -> Vec<Box<Job>> {
+        let mut taken = Vec::new();
+        for gap in self.gaps.values_mut() {
+            taken.extend(gap.jobs.extract_if(.., |_, job| is_taken(job)).map(|(_, job)| job));
+        }
+        taken
+    }
+}
+
+impl Leader {
+    pub(super) fn review_holds(&mut self) {
+        let now = self.now;
+        while let Some((_, sender, id)) = self.holds.reviews.pop_front_if(|(due, ..)| *due <= now) {
+            if self.holds.gaps.get(&sender).is_none_or(|gap| gap.id != id) {
+                continue;
+            }
+            let mut gap = self.holds.gaps.remove(&sender).expect("it was just found");
+            self.review(&sender, &mut gap);
+            if !gap.jobs.is_empty() {
+                self.holds.gaps.insert(sender, gap);
+                self.holds.reviews.push_back((now + STUCK_AFTER, sender, id));
+            }
+        }
+    }
+
+    fn review(&mut self, sender: &Address, gap: &mut Gap) {
+        let stood_for = self.now - gap.progress_at;
+        let is_alone = self.admission.count_of(sender) == gap.jobs.len() as u64;
+        if stood_for < if is_alone { STUCK_AFTER } else { COLD_AFTER } {
+            return;
+        }
+        if stood_for >= if is_alone { HOLD_TIME } else { HOLD_TIME_MAX } {
+            for (_, mut job) in take(&mut gap.jobs) {
+                job.is_overdue = true;
+                self.ready.push(job);
+            }
+            return;
+        }
+        // A hash would promise a receipt, which rests on the client's sending that nonce again.
+        let was_shed = self.admission.has_shed(sender, gap.expected);
+        let is_cold = stood_for >= COLD_AFTER;
+        if was_shed && is_cold {
+            self.admission.confirm_shed(sender, gap.expected, self.now);
+        }
+        if !(gap.has_new || is_cold && gap.has_warm) {
+            return;
+        }
+        (gap.has_new, gap.has_warm) = (was_shed && !is_cold, !is_cold);
+        for (place, mut job) in take(&mut gap.jobs) {
+            self.admission.set_aside(&mut job.label.admitted);
+            if is_cold {
+                self.drop_pack(&mut job);
+            }
+            let is_full = self.holds.announced_bytes + job.label.bytes > ANNOUNCED_BYTES_MAX;
+            if job.is_announced || was_shed && !is_cold {
+                gap.jobs.insert(place, job);
+            } else if job.label.admitted.offer.patient || !(was_shed || is_full) {
+                self.holds.announced_bytes += job.label.bytes;
+                job.is_announced = true;
+                self.reply(&job.label, Reply::Held);
+                job.label.admitted.offer.patient = true;
+                gap.jobs.insert(place, job);
+            } else {
+                self.shed(job, if was_shed { Cause::EarlierNonce } else { Cause::Holds });
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! A transaction inside the leader: a [`Parcel`] as it came, and a [`Job`] once it is checked.
+
+use std::sync::Arc;
+
+use alloy_primitives::Address;
+use bytes::Bytes;
+use foldhash::HashMap;
+use forewarn_evm::Rehearsal;
+use forewarn_types::{Key, NodeId, Transaction, Value, prefetch};
+
+use super::admission::Admitted;
+use crate::protocol::{Hint, Weight};
+use crate::warm::{Pack, Tier, Warmth};
+
+/// Where a transaction came from, and what it holds of the leader's bounded room.
+#[derive(Debug)]
+pub struct Label {
+    pub(super) node: NodeId,
+    /// Names its gateway's round. See [`super::origins`].
+    pub(super) epoch: u64,
+    pub(super) admitted: Admitted,
+    /// The transaction's memory; its hint's, until it is warm; and its pack's.
+    pub(super) bytes: usize,
+    pub(super) hint_bytes: usize,
+    pub(super) pack_bytes: usize,
+    /// What it takes of the window between the fair queue and its first attempt.
+    pub(super) window: Option<Weight>,
+    /// Its pack is as new as this block, or newer.
+    pub(super) seen_at: u64,
+    /// The executor remembers every write after this block for its sake, within a limit.
+    pub(super) pin: Option<u64>,
+}
+
+impl Label {
+    pub(super) fn new(node: NodeId, epoch: u64, admitted: Admitted) -> Self {
+        let (bytes, hint_bytes, pack_bytes, window, seen_at, pin) = Default::default();
+        Self { node, epoch, admitted, bytes, hint_bytes, pack_bytes, window, seen_at, pin }
+    }
+}
+
+pub struct Parcel {
+    pub(super) label: Label,
+    pub(super) raw: Bytes,
+    pub(super) hint: Hint,
+}
+
+pub struct Job {
+    pub(super) label: Label,
+    pub(super) transaction: Arc<Transaction>,
+    pub(super) sender: Address,
+    pub(super) tier: Tier,
+    /// `None` once it has been dropped to save memory.
+    pub(super) pack: Option<Pack>,
+    pub(super) warmth: Warmth,
+    /// Keys that were read on its follower's word, and have yet to prove useful.
+    pub(super) hinted: u32,
+    pub(super) slow: Option<Box<Slow>>,
+    /// Times that it has waited: for reads of its own, and behind others' plans.
+    pub(super) stalls: u8,
+    pub(super) bounces: u8,
+    /// Its gateway has been told that it is held.
+    pub(super) is_announced: bool,
+    /// It has been held for as long as it may, so a nonce gap is now a refusal.
+    pub(super) is_overdue: bool,
+}
+
+/// What a job in [`Tier::Slow`] has besides.
+#[derive(Default)]
+pub(super) struct Slow {
+    pub rehearsals: u8,
+    /// Values that are not committed yet, for the next rehearsal.
+    pub pending: HashMap<Key, Value>,
+    pub rehearsal: Option<Rehearsal>,
+}
+
+impl Job {
+    pub(super) fn new(label: Label, transaction: Arc<Transaction>, sender: Address) -> Box<Self> {
+        let tier =
+            if label.admitted.offer.weight.is_large() { Tier::Large } else { Tier::Ordinary };
+        Box::new(Self {
+            label,
+            transaction,
+            sender,
+            tier,
+            pack: Some(Pack::default()),
+            warmth: Warmth::Whole,
+            hinted: 0,
+            slow: None,
+            stalls: 0,
+            bounces: 0,
+            is_announced: false,
+            is_overdue: false,
+        })
+    }
+
+    /// Whether its turn may take the executor milliseconds.
+    pub(super) fn is_costly(&self) -> bool {
+        self.tier != Tier::Ordinary && !matches!(self.pack, Some(Pack::Run(_)))
+    }
+
+    /// Another core wrote it, so each line of it is a slow miss.
+    pub(super) fn prefetch(&self) {
+        prefetch(&*self.transaction);
+        if let Some(Pack::Run(run)) = &self.pack {
+            prefetch(run.reads());
+        }
+    }
+}

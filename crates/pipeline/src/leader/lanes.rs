@@ -1,0 +1,169 @@
+//! Jobs that met a cold key at their turn, because a value that picks it had changed.
+//!
+//! Such a job waits in a *lane*, and what it expects to write to values that pick keys becomes the
+//! lane's *plan*. A later job that reads a planned key runs on top of the plan, to learn its own
+//! cold keys, and waits behind. So the reads behind a hot counter overlap, while jobs that read
+//! nothing planned pass by. Once a lane's reads are in, it is dissolved, and its jobs are tried
+//! again in order. A plan is only a forecast: no result rests on it.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::mem::{replace, swap};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use forewarn_types::{Key, Value};
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::job::Job;
+
+/// The jobs that a lane plans for: at first, at least and at most.
+const WINDOW_FIRST: usize = 64;
+const WINDOW_MIN: usize = 4;
+const WINDOW_MAX: usize = 2048;
+/// A lane that plans for no more is serial: each job's keys depend on the last one's cold values.
+const WINDOW_SERIAL: usize = 16;
+
+pub(super) type LaneId = usize;
+
+struct Lane {
+    /// The first `planned` have run on the plan. The others only wait.
+    jobs: VecDeque<Box<Job>>,
+    planned: usize,
+    window: usize,
+    keys: Vec<Key>,
+    /// The reads that it waits for.
+    awaited: u32,
+    is_due: bool,
+    /// Since when it has had jobs beyond its window.
+    full_since: Option<Duration>,
+}
+
+/// A dissolved lane, whose jobs are being tried again.
+pub(super) struct Retrial {
+    pub jobs: VecDeque<Box<Job>>,
+    pub finished: usize,
+    window: usize,
+    full_since: Option<Duration>,
+    /// The lanes that it has founded. They wait for all the reads that it starts.
+    founded: SmallVec<[LaneId; 2]>,
+}
+
+impl Retrial {
+    pub fn has_founded(&self, id: LaneId) -> bool {
+        self.founded.contains(&id)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Lanes {
+    lanes: Slab<Lane>,
+    plan: HashMap<Key, (LaneId, Value)>,
+    /// Reads under way, and the lanes that wait for each.
+    reads: HashMap<Key, SmallVec<[LaneId; 2]>>,
+    due: VecDeque<LaneId>,
+}
+
+impl Lanes {
+    pub fn planned(&self, key: &Key) -> Option<&(LaneId, Value)> {
+        if self.plan.is_empty() { None } else { self.plan.get(key) }
+    }
+
+    pub fn found(&mut self, retrial: Option<&mut Retrial>) -> LaneId {
+        let window = retrial.as_ref().map_or(WINDOW_FIRST, |retrial| {
+            (retrial.window * 3 / 4).max(WINDOW_MIN + 4 * retrial.finished).min(WINDOW_MAX)
+        });
+        let (jobs, keys) = (VecDeque::new(), Vec::new());
+        let lane =
+            Lane { jobs, planned: 0, window, keys, awaited: 0, is_due: false, full_since: None };
+        let id = self.lanes.insert(lane);
+        retrial.into_iter().for_each(|retrial| retrial.founded.push(id));
+        id
+    }
+
+    pub fn has_room(&self, id: LaneId) -> bool {
+        self.lanes[id].planned < self.lanes[id].window
+    }
+
+    /// For how long a serial lane has had more jobs than it plans for.
+    pub fn serial_since(&self, id: LaneId) -> Option<Duration> {
+        self.lanes[id].full_since.filter(|_| self.lanes[id].window <= WINDOW_SERIAL)
+    }
+
+    pub fn len_of(&self, id: LaneId) -> usize {
+        self.lanes[id].jobs.len()
+    }
+
+    /// Adds a job to a lane's plan. Leaves in `misses` the keys that nobody is reading yet.
+    pub fn plan(
+        &mut self,
+        id: LaneId,
+        job: Box<Job>,
+        writes: Vec<(Key, Value)>,
+        misses: &mut Vec<Key>,
+        retrial: Option<&Retrial>,
+    ) {
+        let lane = &mut self.lanes[id];
+        // Waiting for every newcomer's reads too, a busy lane would never be tried again.
+        let waits = lane.jobs.is_empty() || retrial.is_some_and(|it| it.has_founded(id));
+        lane.jobs.push_back(job);
+        lane.planned += 1;
+        for (key, value) in writes {
+            lane.keys.push(key);
+            self.plan.insert(key, (id, value));
+        }
+        misses.retain(|key| {
+            let entry = self.reads.entry(*key);
+            let is_new = matches!(entry, Entry::Vacant(_));
+            let waiting = entry.or_default();
+            if waits && waiting.last() != Some(&id) {
+                waiting.push(id);
+                lane.awaited += 1;
+            }
+            is_new
+        });
+    }
+
+    /// Puts a job behind a full lane, with the rest of the retrial that it came from.
+    pub fn queue(&mut self, id: LaneId, job: Box<Job>, rest: Option<&mut Retrial>, now: Duration) {
+        let lane = &mut self.lanes[id];
+        lane.jobs.push_back(job);
+        let mut since = None;
+        if let Some(rest) = rest {
+            // The rest may be thousands, and the lane is a few jobs.
+            lane.jobs.drain(..).rev().for_each(|job| rest.jobs.push_front(job));
+            swap(&mut lane.jobs, &mut rest.jobs);
+            since = rest.full_since;
+        }
+        lane.full_since = lane.full_since.or(since).or(Some(now));
+    }
+
+    pub fn loaded(&mut self, key: &Key) {
+        for id in self.reads.remove(key).unwrap_or_default() {
+            let lane = &mut self.lanes[id];
+            lane.awaited -= 1;
+            if lane.awaited == 0 && !replace(&mut lane.is_due, true) {
+                self.due.push_back(id);
+            }
+        }
+    }
+
+    /// Dissolves a lane whose reads are in.
+    pub fn take_due(&mut self) -> Option<Retrial> {
+        let id = std::iter::from_fn(|| self.due.pop_front()).find(|id| {
+            // The retrial that founded it may have given it more reads since.
+            self.lanes[*id].is_due = false;
+            self.lanes[*id].awaited == 0
+        })?;
+        let Lane { jobs, window, keys, full_since, .. } = self.lanes.remove(id);
+        for key in keys {
+            if let Entry::Occupied(entry) = self.plan.entry(key)
+                && entry.get().0 == id
+            {
+                entry.remove();
+            }
+        }
+        Some(Retrial { jobs, finished: 0, window, full_since, founded: SmallVec::new() })
+    }
+}

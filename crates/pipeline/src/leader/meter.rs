@@ -1,0 +1,143 @@
+//! How much work may wait: what the leader completes in [`DELAY`], and a credit.
+
+use std::time::Duration;
+
+/// The delay that a standing queue is held to, in seconds.
+const DELAY: f32 = 0.1;
+/// Further delay that is borne for a while: after calm, and by a new leader.
+const CREDIT_CALM: f32 = 0.3;
+const CREDIT_NEW: f32 = 1.2;
+/// Seconds of credit that a second of overload spends, or a second of calm gives back.
+const CREDIT_PACE: f32 = 0.25;
+/// Weight a second that is assumed until a queue shows less: 40,000 ordinary payments.
+const CAPACITY_ASSUMED: f32 = 400_000.0;
+const CAPACITY_MIN: f32 = 2_000.0;
+/// The weight of the newest sample in an average.
+const SMOOTHING: f32 = 0.25;
+/// How long after a refusal the gateways go on offering first, in seconds.
+const WARY_FOR: f32 = 0.5;
+
+/// All amounts are weights.
+pub(super) struct Meter {
+    backlog: u64,
+    // Since the last sample.
+    backlog_min: u64,
+    offered: u64,
+    completed: u64,
+    /// Completed and offered in a second, lately.
+    rate: f32,
+    offered_rate: f32,
+    /// What could be completed in a second. Only a standing queue shows that it has fallen.
+    capacity: f32,
+    /// The capacity when the queue was last short, which a stall does not touch.
+    calm_capacity: f32,
+    /// In seconds of that.
+    credit: f32,
+    is_standing: bool,
+    since_refusal: f32,
+}
+
+impl Meter {
+    /// Starts from the last leader's `capacity`, since the load is the same.
+    pub fn new(capacity: u32) -> Self {
+        let capacity = CAPACITY_ASSUMED.max(capacity as f32);
+        Self {
+            backlog: 0,
+            backlog_min: 0,
+            offered: 0,
+            completed: 0,
+            rate: 0.0,
+            offered_rate: 0.0,
+            capacity,
+            calm_capacity: capacity,
+            credit: CREDIT_NEW,
+            is_standing: false,
+            since_refusal: WARY_FOR,
+        }
+    }
+
+    fn limit(&self) -> u64 {
+        (self.capacity * DELAY + self.calm_capacity * self.credit) as u64
+    }
+
+    /// Whether a sender may have `share` waiting. It may have as much as is still free, so the
+    /// busiest senders are refused first, and one alone can take only half.
+    pub fn has_room(&self, share: u64) -> bool {
+        self.backlog == 0 || self.backlog + share <= self.limit()
+    }
+
+    pub fn offer(&mut self, weight: u64) {
+        self.offered += weight;
+    }
+
+    pub fn refuse_if(&mut self, is_refused: bool) {
+        if is_refused {
+            self.since_refusal = 0.0;
+        }
+    }
+
+    pub fn enter(&mut self, weight: u64) {
+        self.backlog += weight;
+    }
+
+    pub fn leave(&mut self, weight: u64) {
+        self.backlog -= weight;
+        self.backlog_min = self.backlog_min.min(self.backlog);
+    }
+
+    pub fn complete(&mut self, weight: u64) {
+        self.completed += weight;
+    }
+
+    /// Takes the time since the last sample, a few dozen milliseconds.
+    pub fn sample(&mut self, elapsed: Duration) {
+        let seconds = elapsed.as_secs_f32();
+        let smooth = |average: &mut f32, sample: f32| *average += SMOOTHING * (sample - *average);
+        smooth(&mut self.rate, self.completed as f32 / seconds);
+        smooth(&mut self.offered_rate, self.offered as f32 / seconds);
+        self.is_standing = self.backlog_min as f32 > self.rate * DELAY / 2.0;
+        if self.is_standing {
+            smooth(&mut self.capacity, self.rate.max(CAPACITY_MIN));
+        } else {
+            let recovered = (self.capacity + self.calm_capacity * seconds).min(CAPACITY_ASSUMED);
+            self.capacity = self.capacity.max(self.rate).max(recovered);
+        }
+        let step = CREDIT_PACE * seconds;
+        if self.backlog as f32 > self.capacity * DELAY || self.since_refusal == 0.0 {
+            self.credit = (self.credit - step).max(0.0);
+        } else {
+            self.credit += (CREDIT_CALM - self.credit).clamp(-step / 8.0, step);
+            self.calm_capacity = self.calm_capacity.max(self.capacity);
+            self.calm_capacity += (self.capacity - self.calm_capacity) * seconds.min(1.0) / 2.0;
+        }
+        self.since_refusal += seconds;
+        (self.backlog_min, self.offered, self.completed) = (self.backlog, 0, 0);
+    }
+
+    /// Whether refusals are near enough that gateways should ask before they work.
+    pub fn is_wary(&self) -> bool {
+        self.since_refusal < WARY_FOR || 4 * self.backlog > 3 * self.limit()
+    }
+
+    pub fn is_standing(&self) -> bool {
+        self.is_standing
+    }
+
+    /// The share of what is offered that gets completed.
+    pub fn served(&self) -> f32 {
+        (self.rate / self.offered_rate.max(1.0)).min(1.0)
+    }
+
+    pub fn capacity(&self) -> f32 {
+        self.capacity
+    }
+
+    pub fn calm_capacity(&self) -> f32 {
+        self.calm_capacity
+    }
+
+    /// How long the backlog will take.
+    pub fn delay(&self) -> Duration {
+        Duration::from_secs_f32(self.backlog as f32 / self.capacity)
+    }
+}

@@ -1,0 +1,412 @@
+//! The leader of one term: the one place where order and results are decided.
+//!
+//! ```text
+//! Upward -> admission -> fair queue -> [prepare] -> ready -> execute -> pending -> [seal]
+//!                                          ^                  |  early nonce: holds
+//!                                          '------------------'  cold key:    lanes
+//!                                                                out of time: [rehearse]
+//! ```
+//!
+//! It is a deterministic state machine. Its [`Host`] runs the bracketed steps on other threads and
+//! lends it the cache, so it never waits for a read. All uncommitted state is inside it, and
+//! dropping it leaves no trace.
+
+mod admission;
+mod demand;
+mod execute;
+mod holds;
+mod intake;
+mod job;
+mod lanes;
+mod meter;
+mod origins;
+mod pending;
+mod prepare;
+mod view;
+mod written;
+
+use std::collections::VecDeque;
+use std::mem::take;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use forewarn_evm::{Machine, Programs, Runner};
+use forewarn_state::Urgency;
+use forewarn_types::{ChainSpec, Key, NodeId, Refusal, Value, Warming, WitnessRequest};
+use metrics::{Counter, Gauge, counter, gauge};
+
+use self::admission::{Admission, Cause};
+use self::demand::{Demand, is_saturated};
+use self::execute::Ready;
+use self::holds::Holds;
+use self::intake::Intake;
+pub use self::job::Job;
+use self::job::Label;
+use self::lanes::Lanes;
+use self::origins::Origins;
+pub use self::pending::Cut;
+use self::pending::Pending;
+pub use self::prepare::{Prepared, Preparer, Task, rehearse};
+use crate::planted::{self, Bug};
+use crate::protocol::{Downward, Reply, Wishes};
+use crate::warm::Tier;
+
+/// The least time between blocks. Every block costs each node a write, an fsync and several
+/// wake-ups, whatever it holds. After a quiet spell a block is cut at once.
+const BLOCK_INTERVAL: Duration = Duration::from_millis(3);
+/// Each transaction lengthens it by this, up to a limit, because in a burst CPU is scarcer than
+/// milliseconds: a block lasts 4 ms at 20,000 a second, and 7.5 ms at 60,000.
+const BLOCK_INTERVAL_STEP: Duration = Duration::from_micros(10);
+const BLOCK_INTERVAL_MAX: Duration = Duration::from_millis(14);
+/// Execution pauses while blocks that are cut and not applied are older or larger than this, or
+/// this many refusals wait for them. That bounds uncommitted state, and moves the wait to admission.
+const UNAPPLIED_AGE_MAX: Duration = Duration::from_millis(200);
+const UNAPPLIED_BYTES_MAX: usize = 24 << 20;
+const REFUSALS_WAITING_MAX: usize = 8192;
+/// A block that was open across a longer gap in time, such as a pause of the machine, takes no more.
+const TIME_JUMP_MS_MAX: u64 = 500;
+const REPLY_INTERVAL: Duration = Duration::from_micros(700);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
+const BEACON_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The leader's surroundings. Only [`Self::load`] and [`Self::block_hash`] may block.
+pub trait Host {
+    /// By a monotonic clock.
+    fn now(&mut self) -> Duration;
+    /// Of the calling thread.
+    fn cpu_time(&mut self) -> Duration;
+    /// The Unix time, if a majority of the members agree with it.
+    fn unix_ms(&mut self) -> Option<u64>;
+    /// Whether the audit has stopped the chain.
+    fn is_halted(&mut self) -> bool;
+    /// Whether transactions wait to be given to [`Leader::hear`].
+    fn has_arrivals(&mut self) -> bool;
+
+    /// A key's committed value, if it is in memory.
+    fn resident(&mut self, key: &Key) -> Option<Value>;
+    /// The same, from the disk if need be.
+    fn load(&mut self, key: &Key) -> Option<Value>;
+    /// Starts reads, and later calls [`Leader::loaded`] for each key, with `seen_at`.
+    fn fetch(&mut self, keys: &[Key], seen_at: u64);
+    /// The hash of an earlier block, which may have been cut but not yet committed.
+    fn block_hash(&mut self, number: u64) -> Option<B256>;
+    /// The disk's load, and the bits of the buckets that witnesses can be checked for, if any can.
+    fn disk(&mut self) -> (f32, Option<u8>);
+    fn hurry_sums(&mut self, urgency: Urgency);
+
+    /// Gives tasks to a [`Preparer`] of that tier, and its results to [`Leader::prepared`].
+    fn prepare(&mut self, tier: Tier, tasks: Vec<Task>);
+    /// Calls [`rehearse`] on another thread, and then [`Leader::rehearsed`].
+    fn rehearse(&mut self, job: Box<Job>);
+    /// Makes the next block and proposes it. `spent` is only to be freed, on another thread.
+    fn seal(&mut self, cut: Cut, spent: Vec<Box<Job>>);
+    /// Calls [`Leader::confirmed`] once an entry appended after this call has committed.
+    fn confirm(&mut self);
+
+    fn members(&mut self) -> Vec<NodeId>;
+    /// It may be lost.
+    fn send(&mut self, to: NodeId, message: Downward);
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub term: u64,
+    pub warming: Warming,
+    /// The last leader's, since the load is the same.
+    pub wishes: Wishes,
+    /// The slow transactions that may run at once.
+    pub rehearsals_max: usize,
+    /// Written keys that are kept for packs. Beyond this, the oldest packs go stale.
+    pub remembered_keys_max: usize,
+    /// The committed head, and its time.
+    pub head: u64,
+    pub head_timestamp_ms: u64,
+}
+
+/// A verdict that rests on state. A deposed leader's state is committed but old, and it would tell
+/// a client "insufficient funds" for a payment that its successor has receipted. So a verdict leaves
+/// only once an entry appended *after* it has committed.
+struct Verdict {
+    node: NodeId,
+    epoch: u64,
+    ticket: u64,
+    reply: Reply,
+}
+
+/// A block that is cut and not applied.
+struct Unapplied {
+    cut_at: Duration,
+    bytes: usize,
+    verdicts: Vec<Verdict>,
+}
+
+struct Gauges {
+    overloads: [Counter; Cause::NAMES.len()],
+    queue_delay: Gauge,
+    commit_delay: Gauge,
+    witness_demand: Gauge,
+}
+
+pub struct Leader {
+    options: Options,
+    coinbase: Key,
+    now: Duration,
+    unix_ms: u64,
+    origins: Origins,
+    admission: Admission,
+    intake: Intake,
+    ready: Ready,
+    holds: Holds,
+    lanes: Lanes,
+    machine: Machine,
+    runner: Runner,
+    pending: Pending,
+    /// The open block's jobs, and the verdicts since the last cut.
+    spent: Vec<Box<Job>>,
+    verdicts: Vec<Verdict>,
+    /// Verdicts that wait for [`Self::confirmed`].
+    confirming: Option<Vec<Verdict>>,
+    unapplied: VecDeque<Unapplied>,
+    wishes: Wishes,
+    demand: Demand,
+    cut_at: Duration,
+    replied_at: Duration,
+    sampled_at: Duration,
+    beacon_due: Duration,
+    gauges: Gauges,
+}
+
+impl Leader {
+    pub fn new(options: Options, spec: &ChainSpec, programs: &Programs, now: Duration) -> Self {
+        let hints = options.warming == Warming::Hints;
+        Self {
+            options,
+            coinbase: Key::Account(spec.coinbase),
+            now,
+            unix_ms: 0,
+            origins: Origins::default(),
+            admission: Admission::new(options.wishes.capacity),
+            intake: Intake::default(),
+            ready: Ready::default(),
+            holds: Holds::default(),
+            lanes: Lanes::default(),
+            machine: Machine::new(spec),
+            runner: Runner::new(programs),
+            pending: Pending::new(spec.block_gas_limit, &options),
+            spent: Vec::new(),
+            verdicts: Vec::new(),
+            confirming: None,
+            unapplied: VecDeque::new(),
+            wishes: Wishes { hints, ..Wishes::default() },
+            demand: Demand::new(options.wishes.witnesses.share),
+            cut_at: now,
+            replied_at: now,
+            sampled_at: now,
+            beacon_due: now,
+            gauges: Gauges {
+                overloads: Cause::NAMES
+                    .map(|it| counter!("forewarn_overloads_total", "cause" => it)),
+                queue_delay: gauge!("forewarn_queue_delay_seconds"),
+                commit_delay: gauge!("forewarn_commit_delay_seconds"),
+                witness_demand: gauge!("forewarn_witness_demand"),
+            },
+        }
+    }
+
+    /// For test suites that dictate what our chains keep constant.
+    pub fn machine_mut(&mut self) -> &mut Machine {
+        &mut self.machine
+    }
+
+    /// Whether it has no transaction and owes no verdict.
+    pub fn is_empty(&self) -> bool {
+        self.admission.is_empty() && self.verdicts.is_empty() && self.pending.open_len() == 0
+    }
+
+    /// Whether something will fall due within a millisecond or so, with no further input.
+    pub fn is_busy(&self) -> bool {
+        self.admission.meters.iter().any(|meter| !meter.delay().is_zero())
+            || self.pending.open_len() > 0
+            || !self.verdicts.is_empty()
+            || self.origins.has_replies
+    }
+
+    /// Does what is due, for a few hundred microseconds. Returns whether it executed anything.
+    pub fn turn(&mut self, host: &mut impl Host) -> bool {
+        self.now = host.now();
+        self.review_holds();
+        let worked = self.keep_time(host) && !self.is_paused() && self.execute(host);
+        self.dispatch(host);
+        let interval = BLOCK_INTERVAL + BLOCK_INTERVAL_STEP * self.pending.open_len() as u32;
+        if self.now >= self.cut_at + interval.min(BLOCK_INTERVAL_MAX) {
+            self.end_block(host);
+        }
+        self.write_to_gateways(host);
+        worked
+    }
+
+    /// The cache now holds the state after block `number`.
+    pub fn applied(&mut self, number: u64) {
+        for _ in self.pending.applied_through()..number {
+            let block =
+                self.unapplied.pop_front().expect("this term cut every block since its start");
+            self.gauges.commit_delay.set(self.now - block.cut_at);
+            self.release(block.verdicts);
+        }
+        self.pending.applied(number);
+    }
+
+    /// Answers [`Host::confirm`].
+    pub fn confirmed(&mut self) {
+        let verdicts = self.confirming.take().unwrap_or_default();
+        self.release(verdicts);
+    }
+
+    /// Returns whether there is a time to execute at. Starts each idle second with an empty block,
+    /// so that the head's time is never old.
+    fn keep_time(&mut self, host: &mut impl Host) -> bool {
+        let Some(unix_ms) = host.unix_ms() else { return false };
+        if self.pending.open_len() > 0 && unix_ms > self.unix_ms + TIME_JUMP_MS_MAX {
+            self.cut(host);
+        }
+        let is_new_second = unix_ms / 1000 != self.unix_ms / 1000;
+        self.unix_ms = unix_ms;
+        let is_idle = self.pending.open_len() == 0 && self.unapplied.is_empty();
+        if is_new_second && is_idle && !host.is_halted() {
+            self.cut(host);
+        }
+        true
+    }
+
+    fn is_paused(&self) -> bool {
+        let is_old = |block: &Unapplied| self.now > block.cut_at + UNAPPLIED_AGE_MAX;
+        self.unapplied.front().is_some_and(is_old)
+            || self.unapplied.iter().map(|block| block.bytes).sum::<usize>() > UNAPPLIED_BYTES_MAX
+            || self.verdicts.len() >= REFUSALS_WAITING_MAX
+    }
+
+    /// Cuts the open block. With none coming, a blank entry confirms the verdicts instead.
+    fn end_block(&mut self, host: &mut impl Host) {
+        if self.pending.open_len() > 0 {
+            self.cut(host);
+        } else if !self.verdicts.is_empty()
+            && self.unapplied.is_empty()
+            && self.confirming.is_none()
+        {
+            (self.confirming, self.cut_at) = (Some(take(&mut self.verdicts)), self.now);
+            host.confirm();
+        }
+    }
+
+    fn cut(&mut self, host: &mut impl Host) {
+        if planted::has(Bug::RefuseAtOnce) {
+            let verdicts = take(&mut self.verdicts);
+            self.release(verdicts);
+        }
+        let (cut, bytes) = self.pending.cut(self.unix_ms);
+        self.cut_at = self.now;
+        let verdicts = take(&mut self.verdicts);
+        self.unapplied.push_back(Unapplied { cut_at: self.now, bytes, verdicts });
+        let next = Vec::with_capacity(self.spent.len() * 5 / 4);
+        host.seal(cut, std::mem::replace(&mut self.spent, next));
+    }
+
+    fn release(&mut self, verdicts: Vec<Verdict>) {
+        for Verdict { node, epoch, ticket, reply } in verdicts {
+            self.origins.reply(node, epoch, ticket, reply);
+        }
+    }
+
+    /// Sends the replies, and a beacon to every gateway when its time comes or the wishes change.
+    fn write_to_gateways(&mut self, host: &mut impl Host) {
+        let elapsed = self.now - self.sampled_at;
+        if elapsed >= SAMPLE_INTERVAL {
+            self.sampled_at = self.now;
+            self.admission.meters.iter_mut().for_each(|meter| meter.sample(elapsed));
+            self.origins.refill(elapsed);
+            self.gauges.queue_delay.set(self.admission.meters[0].delay());
+        }
+        if self.now < self.replied_at + REPLY_INTERVAL && self.now < self.beacon_due {
+            return;
+        }
+        let before = self.wishes;
+        self.wishes.offers_first = self.admission.meters.each_ref().map(|meter| meter.is_wary());
+        let is_beacon = self.now >= self.beacon_due;
+        if is_beacon {
+            self.beacon_due = self.now + BEACON_INTERVAL;
+            self.wishes.capacity = self.admission.meters[0].calm_capacity() as u32;
+            self.wishes.witnesses = self.steer_witnesses(host);
+        }
+        let mut receivers = self.origins.take_owed();
+        if is_beacon || self.wishes != before {
+            receivers.extend(host.members());
+            receivers.sort_unstable();
+            receivers.dedup();
+        }
+        for node in receivers {
+            self.replied_at = self.now;
+            host.send(node, self.origins.write(node, self.options.term, self.wishes));
+        }
+    }
+
+    fn steer_witnesses(&mut self, host: &mut impl Host) -> WitnessRequest {
+        let ((load, bits), meter) = (host.disk(), &self.admission.meters[0]);
+        // Building the sums slows a leader, so that waits while jobs queue for anything but the disk.
+        host.hurry_sums(match (is_saturated(load), meter.is_standing()) {
+            (true, _) => Urgency::Now,
+            (false, false) => Urgency::Soon,
+            (false, true) => Urgency::Someday,
+        });
+        // Steering while witnesses cannot be checked would only wind the demand up.
+        let request = bits.filter(|_| self.wishes.hints).map_or_else(Default::default, |bits| {
+            WitnessRequest { bits, share: self.demand.steer(load, meter.served()) }
+        });
+        self.gauges.witness_demand.set(f64::from(request.share) / 255.0);
+        request
+    }
+
+    /// Sends a reply that rests on no state.
+    fn reply(&mut self, label: &Label, reply: Reply) {
+        self.origins.reply(label.node, label.epoch, label.admitted.offer.ticket, reply);
+    }
+
+    /// Gives a verdict on the state as it is now.
+    fn refuse(&mut self, label: &Label, refusal: Refusal) {
+        let (ticket, reply) =
+            (label.admitted.offer.ticket, Reply::Refused(refusal, self.pending.basis()));
+        self.verdicts.push(Verdict { node: label.node, epoch: label.epoch, ticket, reply });
+    }
+
+    /// Refuses a job for load.
+    fn shed(&mut self, mut job: Box<Job>, cause: Cause) {
+        let Label { node, epoch, ref admitted, .. } = job.label;
+        self.turn_away(node, epoch, &admitted.offer, cause);
+        self.finish(&mut job, false);
+    }
+
+    /// Gives back all that a job holds. `is_served` if it got a verdict on state.
+    fn finish(&mut self, job: &mut Job, is_served: bool) {
+        if job.is_announced {
+            self.holds.announced_bytes -= job.label.bytes;
+        }
+        self.finish_label(&mut job.label, is_served);
+    }
+
+    fn finish_label(&mut self, label: &mut Label, is_served: bool) {
+        self.intake.bytes -= label.bytes;
+        self.intake.hint_bytes -= label.hint_bytes;
+        self.release_pack(label);
+        self.intake.leave_window(label);
+        self.admission.finish(&mut label.admitted, is_served);
+    }
+
+    fn drop_pack(&mut self, job: &mut Job) {
+        job.pack = None;
+        self.release_pack(&mut job.label);
+    }
+
+    fn release_pack(&mut self, label: &mut Label) {
+        self.intake.pack_bytes -= take(&mut label.pack_bytes);
+        label.pin.take().into_iter().for_each(|pin| self.pending.unpin(pin));
+    }
+}

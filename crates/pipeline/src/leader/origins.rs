@@ -1,0 +1,192 @@
+//! What the leader knows of each gateway: its round, the replies that it is owed, and how far its
+//! hints may be followed.
+//!
+//! Each round that the leader takes up gets an *epoch*. A transaction whose epoch is no longer its
+//! gateway's is withdrawn: it is dropped wherever it next turns up, and gets no verdict.
+
+use std::collections::BTreeMap;
+use std::mem::{replace, take};
+use std::time::Duration;
+
+use forewarn_types::NodeId;
+use metrics::{Counter, counter};
+
+use crate::planted::{self, Bug};
+use crate::protocol::{Downward, Hint, Reply, Round, Wishes};
+use crate::warm::Tally;
+
+/// A follower that spoils a batch of signatures has its proofs ignored for this long.
+const PROOFS_IGNORED_FOR: Duration = Duration::from_secs(10);
+
+/// What a follower may yet cost the leader. Useful hints earn it back, and time does slowly.
+struct Allowance {
+    left: f32,
+    max: f32,
+    per_second: f32,
+}
+
+impl Allowance {
+    fn add(&mut self, amount: f32) {
+        self.left = (self.left + amount).clamp(-self.max, self.max);
+    }
+}
+
+pub(super) struct Origin {
+    round: Round,
+    other_run: Round,
+    /// `None` once a message of the round has gone missing.
+    epoch: Option<u64>,
+    received: u64,
+    sent: u64,
+    replies: Vec<(u64, Reply)>,
+    /// Keys that may be read on its word. Each that is used earns an eighth of another.
+    keys: Allowance,
+    /// Witnesses that may fail, each a 2^-64 chance at a forgery. Honest ones fail when their bucket
+    /// is written on the way, so four that pass earn one.
+    witnesses: Allowance,
+    proofs_from: Duration,
+    /// Hinted keys used, wasted and ignored; witnesses passed, failed and ignored.
+    counters: [[Counter; 3]; 2],
+    witness_bytes: Counter,
+    spoiled_batches: Counter,
+}
+
+impl Origin {
+    fn new(node: NodeId) -> Self {
+        let follower = [("follower", node.to_string())];
+        let by_outcome = |name: &'static str, outcomes: [&'static str; 3]| {
+            outcomes.map(|it| counter!(name, "follower" => node.to_string(), "outcome" => it))
+        };
+        Self {
+            round: Round::default(),
+            other_run: Round::default(),
+            epoch: None,
+            received: 0,
+            sent: 0,
+            replies: Vec::new(),
+            keys: Allowance { left: 16_384.0, max: 65_536.0, per_second: 1000.0 },
+            witnesses: Allowance { left: 256.0, max: 256.0, per_second: 16.0 },
+            proofs_from: Duration::ZERO,
+            counters: [
+                by_outcome("forewarn_hint_keys_total", ["used", "wasted", "ignored"]),
+                by_outcome("forewarn_witnesses_total", ["passed", "failed", "ignored"]),
+            ],
+            witness_bytes: counter!("forewarn_witness_bytes_total", &follower),
+            spoiled_batches: counter!("forewarn_spoiled_batches_total", &follower),
+        }
+    }
+
+    /// Removes from a hint what this follower has no allowance for, or the leader no room for.
+    pub fn screen(&mut self, hint: &mut Hint, has_room: bool, now: Duration) {
+        let (keys, witnesses) = (hint.keys.len(), hint.witnesses.len());
+        if keys > 0 && (!has_room || self.keys.left < keys as f32) {
+            self.counters[0][2].increment(keys as u64);
+            hint.keys = Vec::new();
+        }
+        if witnesses > 0 {
+            self.witness_bytes.increment(hint.witnesses.bytes() as u64);
+            if !has_room || self.witnesses.left < 1.0 {
+                self.counters[1][2].increment(witnesses as u64);
+                hint.witnesses = Default::default();
+            }
+        }
+        hint.proof.take_if(|_| now < self.proofs_from);
+    }
+
+    pub fn warmed(&mut self, tally: Tally) {
+        self.keys.add(-(tally.hinted as f32));
+        if tally.witnessed + tally.doubted > 0 {
+            self.witnesses.add(tally.witnessed as f32 / 4.0 - tally.doubted as f32);
+            self.counters[1][0].increment(tally.witnessed.into());
+            self.counters[1][1].increment(tally.doubted.into());
+        }
+    }
+
+    /// Execution has read `used` of the keys that one hint named.
+    pub fn settle(&mut self, hinted: u32, used: u32) {
+        let used = used.min(hinted);
+        self.keys.add(used as f32 * 1.125);
+        self.counters[0][0].increment(used.into());
+        self.counters[0][1].increment((hinted - used).into());
+    }
+
+    pub fn spoiled(&mut self, now: Duration) {
+        self.proofs_from = now + PROOFS_IGNORED_FOR;
+        self.spoiled_batches.increment(1);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Origins {
+    by_node: BTreeMap<NodeId, Origin>,
+    epochs: u64,
+    pub has_replies: bool,
+    /// Some round has ended since this was last cleared.
+    pub has_withdrawn: bool,
+}
+
+impl Origins {
+    pub fn get(&mut self, node: NodeId) -> &mut Origin {
+        self.by_node.entry(node).or_insert_with(|| Origin::new(node))
+    }
+
+    /// The epoch of a message, unless its round is over.
+    pub fn receive(&mut self, node: NodeId, round: Round, sequence: u64) -> Option<u64> {
+        let origin = self.by_node.entry(node).or_insert_with(|| Origin::new(node));
+        if round.boot != origin.round.boot {
+            // A late message from the gateway's last run must not revive a round of either run.
+            let other = replace(&mut origin.other_run, origin.round);
+            origin.round =
+                if other.boot == round.boot { other } else { Round { number: 0, ..round } };
+            self.has_withdrawn |= origin.epoch.take().is_some();
+        }
+        if round.number < origin.round.number {
+            return None;
+        } else if round != origin.round {
+            self.epochs += 1;
+            self.has_withdrawn |= origin.epoch.replace(self.epochs).is_some();
+            (origin.round, origin.received, origin.sent) = (round, 0, 0);
+            origin.replies.clear();
+        }
+        if sequence != origin.received {
+            self.has_withdrawn |= origin.epoch.take().is_some();
+        }
+        origin.received += 1;
+        origin.epoch
+    }
+
+    pub fn is_live(&self, node: NodeId, epoch: u64) -> bool {
+        self.by_node.get(&node).is_some_and(|origin| origin.epoch == Some(epoch))
+            || planted::has(Bug::KeepWithdrawn)
+    }
+
+    pub fn reply(&mut self, node: NodeId, epoch: u64, ticket: u64, reply: Reply) {
+        if let Some(origin) = self.by_node.get_mut(&node).filter(|it| it.epoch == Some(epoch)) {
+            origin.replies.push((ticket, reply));
+            self.has_replies = true;
+        }
+    }
+
+    /// The gateways that are owed replies.
+    pub fn take_owed(&mut self) -> Vec<NodeId> {
+        let owed = self.by_node.iter().filter(|(_, origin)| !origin.replies.is_empty());
+        if take(&mut self.has_replies) { owed.map(|(node, _)| *node).collect() } else { Vec::new() }
+    }
+
+    /// The next message for a gateway, with all that it is owed.
+    pub fn write(&mut self, node: NodeId, term: u64, wishes: Wishes) -> Downward {
+        let origin = self.get(node);
+        origin.sent += 1;
+        // The gateway takes a wrong number for a lost message, and starts another round.
+        let (round, sequence) = (origin.round, origin.epoch.map_or(u64::MAX, |_| origin.sent - 1));
+        Downward { term, wishes, round, sequence, replies: take(&mut origin.replies) }
+    }
+
+    pub fn refill(&mut self, elapsed: Duration) {
+        for Origin { keys, witnesses, .. } in self.by_node.values_mut() {
+            [keys, witnesses]
+                .into_iter()
+                .for_each(|it| it.add(it.per_second * elapsed.as_secs_f32()));
+        }
+    }
+}

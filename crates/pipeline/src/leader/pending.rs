@@ -1,0 +1,178 @@
+//! Uncommitted state: the open block, and the writes of blocks that are cut but not yet applied.
+//!
+//! It lies over the cache and dies with the leader, so a lost leadership leaves no trace. A write
+//! stays here until the cache has it, and until no pack is older than it. So a value that a warmer
+//! read is still right at its turn, unless its key is here.
+
+use std::collections::VecDeque;
+use std::mem::{replace, take};
+
+use alloy_consensus::Transaction as _;
+use forewarn_block::Included;
+use forewarn_types::{BlockEnv, Key, Transaction, Value, Write};
+
+use super::Options;
+use super::written::Ring;
+
+/// A block ends once it has passed this size, by a rough count.
+const BLOCK_BYTES_MAX: usize = 1 << 20;
+
+/// A block's contents, in their final order.
+pub struct Cut {
+    pub env: BlockEnv,
+    pub timestamp_ms: u64,
+    pub transactions: Vec<Included>,
+    pub writes: Vec<Write>,
+}
+
+/// The state after one block.
+#[derive(Default)]
+struct Remembered {
+    /// The ring's entries that came with the next block.
+    entries: usize,
+    /// The jobs that need all later writes remembered.
+    pins: usize,
+}
+
+pub(super) struct Pending {
+    gas_limit: u64,
+    keys_max: usize,
+    ring: Ring,
+    /// From block `fresh_from` to the last that was cut.
+    remembered: VecDeque<Remembered>,
+    fresh_from: u64,
+    applied: u64,
+    // The open block.
+    number: u64,
+    timestamp_ms: u64,
+    transactions: Vec<Included>,
+    writes: Vec<Write>,
+    entries: usize,
+    gas_used: u64,
+    bytes: usize,
+}
+
+impl Pending {
+    pub fn new(gas_limit: u64, options: &Options) -> Self {
+        let Options { head, head_timestamp_ms, remembered_keys_max: keys_max, .. } = *options;
+        Self {
+            gas_limit,
+            keys_max,
+            ring: Ring::default(),
+            remembered: [Remembered::default()].into(),
+            fresh_from: head,
+            applied: head,
+            number: head + 1,
+            timestamp_ms: head_timestamp_ms,
+            transactions: Vec::new(),
+            writes: Vec::new(),
+            entries: 0,
+            gas_used: 0,
+            bytes: 0,
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, key: &Key) -> Option<&Value> {
+        self.ring.get(key)
+    }
+
+    /// Every write of a later block is here.
+    pub fn fresh_from(&self) -> u64 {
+        self.fresh_from
+    }
+
+    pub fn applied_through(&self) -> u64 {
+        self.applied
+    }
+
+    pub fn open_len(&self) -> usize {
+        self.transactions.len()
+    }
+
+    /// The newest block with a write that an attempt could have seen.
+    pub fn basis(&self) -> u64 {
+        self.number - u64::from(self.transactions.is_empty())
+    }
+
+    pub fn has_room(&self, transaction: &Transaction) -> bool {
+        let gas = self.gas_used.saturating_add(transaction.envelope.gas_limit());
+        self.transactions.is_empty() || gas <= self.gas_limit && self.bytes < BLOCK_BYTES_MAX
+    }
+
+    /// The open block's environment. Its time runs until its first transaction fixes it.
+    pub fn env(&mut self, unix_ms: u64) -> BlockEnv {
+        if self.transactions.is_empty() {
+            self.timestamp_ms = self.timestamp_ms.max(unix_ms);
+        }
+        BlockEnv { number: self.number, timestamp: self.timestamp_ms / 1000 }
+    }
+
+    pub fn push(&mut self, included: Included, writes: Vec<Write>) {
+        let logs = included.outcome.logs.iter().map(|log| 128 + log.data.data.len());
+        self.bytes += included.raw.len() + logs.sum::<usize>();
+        self.gas_used += included.outcome.gas_used;
+        self.transactions.push(included);
+        for write in writes {
+            let (entry, is_new) = self.ring.entry(&write.key, self.entries);
+            self.entries += usize::from(is_new);
+            entry.value = write.new.clone();
+            match entry.write {
+                Some(index) => self.writes[index as usize].new = write.new,
+                None => {
+                    self.bytes +=
+                        64 + if let Value::Code(code) = &write.new { code.len() } else { 0 };
+                    entry.write = Some(self.writes.len() as u32);
+                    self.writes.push(write);
+                }
+            }
+        }
+    }
+
+    /// Keeps a committed value that is as new as block `seen_at`, unless there is a newer one.
+    pub fn remember(&mut self, key: &Key, value: Value, seen_at: u64) {
+        if seen_at >= self.fresh_from && self.ring.get(key).is_none() {
+            self.ring.entry(key, self.entries).0.value = value;
+            self.entries += 1;
+        }
+    }
+
+    /// Ends the open block, even an empty one. Also returns its rough size.
+    pub fn cut(&mut self, unix_ms: u64) -> (Cut, usize) {
+        let env = self.env(unix_ms);
+        let (writes, transactions) = (self.writes.len(), self.transactions.len());
+        let cut = Cut {
+            env,
+            timestamp_ms: self.timestamp_ms,
+            transactions: replace(&mut self.transactions, Vec::with_capacity(transactions * 5 / 4)),
+            writes: replace(&mut self.writes, Vec::with_capacity(writes * 5 / 4)),
+        };
+        self.remembered.back_mut().expect("the last block stays").entries = take(&mut self.entries);
+        self.remembered.push_back(Remembered::default());
+        (self.number, self.gas_used) = (self.number + 1, 0);
+        (cut, take(&mut self.bytes))
+    }
+
+    /// Keeps every write after the applied block, which it returns, until [`Self::unpin`].
+    pub fn pin(&mut self) -> u64 {
+        self.remembered[(self.applied - self.fresh_from) as usize].pins += 1;
+        self.applied
+    }
+
+    pub fn unpin(&mut self, pin: u64) {
+        if let Some(index) = pin.checked_sub(self.fresh_from) {
+            self.remembered[index as usize].pins -= 1;
+        }
+    }
+
+    /// The cache now holds the state after block `number`.
+    pub fn applied(&mut self, number: u64) {
+        self.applied = number;
+        while self.fresh_from < number
+            && (self.remembered[0].pins == 0 || self.ring.len() > self.keys_max)
+        {
+            self.ring.forget(self.remembered.pop_front().expect("it was just read").entries);
+            self.fresh_from += 1;
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! What one attempt of one job is allowed to see.
+
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use forewarn_evm::{StateView, Unavailable};
+use forewarn_types::{Key, Value};
+
+use super::Host;
+use super::lanes::{LaneId, Lanes};
+use super::pending::Pending;
+use crate::protocol::HINT_KEYS_MAX;
+use crate::warm::{Budget, Pack};
+
+/// What an attempt does about a cold key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum OnMiss {
+    Stop,
+    /// Takes it to be absent and goes on, to learn what else it needs.
+    Guess,
+    /// Waits for the disk.
+    Block,
+}
+
+/// What an attempt met.
+#[derive(Default)]
+pub(super) struct Trace {
+    pub misses: Vec<Key>,
+    /// The first lane whose plan it read.
+    pub lane: Option<LaneId>,
+    pub reads: u32,
+    pub is_out_of_time: bool,
+}
+
+impl Trace {
+    /// Whether the attempt saw no guess and no plan, so that its result may stand.
+    pub fn is_real(&self) -> bool {
+        self.misses.is_empty() && self.lane.is_none()
+    }
+}
+
+pub(super) struct View<'a, H> {
+    pub lanes: Option<&'a Lanes>,
+    pub pending: &'a Pending,
+    /// Whether `pending` has every write that is newer than the job's values.
+    pub is_fresh: bool,
+    pub pack: Option<&'a Pack>,
+    pub host: &'a mut H,
+    pub on_miss: OnMiss,
+    pub budget: Budget,
+    /// It ends as soon as another transaction arrives.
+    pub yields: bool,
+    pub trace: &'a mut Trace,
+}
+
+impl<'a, H: Host> View<'a, H> {
+    /// The key's value, if it is planned or may have changed since the job was warmed.
+    #[inline]
+    fn newest(&mut self, key: &Key) -> Option<&'a Value> {
+        self.trace.reads += 1;
+        if let Some((lane, value)) = self.lanes.and_then(|lanes| lanes.planned(key)) {
+            self.trace.lane.get_or_insert(*lane);
+            return Some(value);
+        }
+        self.pending.get(key)
+    }
+
+    fn committed(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        if self.on_miss == OnMiss::Block {
+            self.time_left().filter(|left| !left.is_zero()).ok_or(Unavailable)?;
+            return self.host.load(key).ok_or(Unavailable);
+        }
+        self.host.resident(key).ok_or_else(|| {
+            self.trace.misses.push(*key);
+            Unavailable
+        })
+    }
+
+    #[inline]
+    pub fn get_with(&mut self, pack: Option<&Pack>, key: &Key) -> Result<Value, Unavailable> {
+        let pack = pack.filter(|_| self.is_fresh);
+        if let Some(value) = self.newest(key).or_else(|| pack?.get(key)) {
+            return Ok(value.clone());
+        }
+        let may_guess = self.on_miss == OnMiss::Guess && self.trace.misses.len() < HINT_KEYS_MAX;
+        self.committed(key).or_else(|cold| if may_guess { Ok(Value::Absent) } else { Err(cold) })
+    }
+}
+
+impl<H: Host> StateView for View<'_, H> {
+    #[inline]
+    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        self.get_with(self.pack, key)
+    }
+
+    #[inline]
+    fn changed(&mut self, key: &Key, seen: &Value) -> Result<Option<Value>, Unavailable> {
+        // The key is the code's hash, and code is never removed.
+        if matches!(seen, Value::Code(_)) {
+            return Ok(None);
+        }
+        match self.newest(key) {
+            Some(value) => Ok((value != seen).then(|| value.clone())),
+            None if self.is_fresh => Ok(None),
+            None => Ok(Some(self.committed(key)?).filter(|value| value != seen)),
+        }
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
+        self.host.block_hash(number).ok_or(Unavailable)
+    }
+
+    fn time_left(&mut self) -> Option<Duration> {
+        let left = match self.yields {
+            true if self.host.has_arrivals() => Duration::ZERO,
+            true => self.budget.left(self.host.now()),
+            false => self.budget.left(self.host.cpu_time()),
+        };
+        self.trace.is_out_of_time |= left.is_zero();
+        Some(left)
+    }
+
+    fn has_guessed(&self) -> bool {
+        !self.trace.misses.is_empty()
+    }
+}

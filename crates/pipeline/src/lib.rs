@@ -1,0 +1,30 @@
+//! A payment's path, from the node that a client sends it to until it is in a proposed block.
+//!
+//! ```text
+//! any node    check      decode, recover the sender             drive/gateway.rs
+//!             keep       until it is decided                    gateway.rs
+//!             warm       run it ahead, to make the hint         warm/
+//! the leader  admit      the one overload rule                  leader/admission.rs
+//!             prepare    check the signature; read its values   leader/prepare.rs, warm/
+//!             execute    order and results, from memory only    leader/execute.rs
+//!             seal       roots, commitment and hash; propose    drive/sealer.rs
+//! any node    answer     find it in a committed block           gateway.rs
+//! ```
+//!
+//! [`gateway::Gateway`], [`warm::Warmer`] and [`leader::Leader`] decide, and have no thread, clock
+//! or socket. [`drive`] runs them on a real node, and the simulation runs them too.
+
+#![forbid(unsafe_code)]
+#![allow(clippy::vec_box, reason = "a job is large, and moves from queue to queue")]
+
+pub mod drive;
+pub mod gateway;
+pub mod leader;
+pub mod planted;
+pub mod protocol;
+#[cfg(feature = "testing")]
+pub mod testing;
+pub mod warm;
+
+pub use drive::{SubmitError, Submitted};
+pub use gateway::Wait;

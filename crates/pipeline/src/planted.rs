@@ -1,0 +1,32 @@
+//! Mistakes that the simulation and the fault run must catch. Only test builds can make them.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A verdict leaves when its block is cut, not when that commits.
+    RefuseAtOnce,
+    /// A gateway passes on "overloaded" for a transaction that it forwarded in an earlier round.
+    ForgetCopies,
+    /// The leader goes on with the copies of a round that is over.
+    KeepWithdrawn,
+    /// The executor believes a pack that is older than the writes it remembers.
+    TrustOldPacks,
+}
+
+/// Whether this thread has the bug. Each simulation has a thread to itself, and a node names its
+/// bug in the environment.
+#[inline]
+pub(crate) fn has(bug: Bug) -> bool {
+    #[cfg(feature = "planted-bugs")]
+    if PLANTED.get() == Some(bug)
+        || bug == Bug::RefuseAtOnce && forewarn_types::planted("uncommitted-refusal")
+    {
+        return true;
+    }
+    let _ = bug;
+    false
+}
+
+#[cfg(feature = "planted-bugs")]
+thread_local! {
+    pub static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+}

@@ -1,0 +1,437 @@
+//! The one way to read a transaction's values before its turn, on a follower and on the leader.
+//!
+//! All keys that are known are read at once, for a whole batch, and then the keys that those values
+//! pick. A program gives them exactly. Without one they come from the hint, or from a [`scout`].
+//! Values may be from different blocks, so what is computed here is a forecast.
+
+mod scout;
+
+use std::mem::{replace, take};
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_consensus::Transaction as _;
+use alloy_primitives::{Address, B256, U256};
+use foldhash::{HashMap, HashSet};
+use forewarn_disk::Priority;
+use forewarn_evm::{Checks, Machine, Programs, Run, Runner, Stage};
+use forewarn_state::{Backing, Loaded, Reader, Source, State, Use, Want};
+use forewarn_types::{BlockEnv, ChainSpec, Key, Proof, Transaction, Value, Witness};
+use slab::Slab;
+
+use self::scout::Pass;
+use crate::protocol::{HINT_KEYS_MAX, Hint};
+
+/// How much of a thread a transaction may take at a time, and so which threads run it. One that
+/// runs out moves to the next tier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tier {
+    Ordinary,
+    Large,
+    /// Run to its end on a thread that no other tier waits for.
+    Slow,
+}
+
+impl Tier {
+    pub fn next(self) -> Self {
+        if self == Self::Ordinary { Self::Large } else { Self::Slow }
+    }
+
+    /// For one run under revm, where a payment takes 10 to 100 µs, and 600 cold reads 2 ms.
+    pub(crate) fn budget(self) -> Budget {
+        Budget::new(Duration::from_micros([400, 10_000, 0][self as usize]))
+    }
+
+    /// Runs that may end at a cold key: one for each level of its reads.
+    pub(crate) fn passes_max(self) -> u8 {
+        [16, 24, 24][self as usize]
+    }
+}
+
+/// A limit on a thread's CPU time, from when it is first asked.
+pub(crate) struct Budget {
+    limit: Duration,
+    end: Option<Duration>,
+}
+
+impl Budget {
+    pub fn new(limit: Duration) -> Self {
+        Self { limit, end: None }
+    }
+
+    pub fn left(&mut self, cpu_time: Duration) -> Duration {
+        self.end.get_or_insert(cpu_time + self.limit).saturating_sub(cpu_time)
+    }
+}
+
+/// What a warmer needs besides the state.
+pub trait Surroundings {
+    /// A guess at the next block's.
+    fn env(&self) -> BlockEnv;
+    fn block_hash(&self, number: u64) -> Option<B256>;
+    /// Of the calling thread.
+    fn cpu_time(&self) -> Duration;
+    /// An older value to use instead of the committed one, for a follower that pretends to lag.
+    fn outdated(&self, _: &Key) -> Option<Value> {
+        None
+    }
+}
+
+/// A transaction to warm.
+pub struct Order<T> {
+    pub tag: T,
+    pub transaction: Arc<Transaction>,
+    pub sender: Address,
+    pub hint: Hint,
+    /// Stop early if the sender cannot pay.
+    pub heeds_funds: bool,
+    /// Make a witness for each disk read, for buckets of these bits.
+    pub testify: Option<u8>,
+}
+
+/// Committed values that a transaction is likely to read.
+#[allow(clippy::large_enum_variant, reason = "most are runs, and a box would be one more miss")]
+pub enum Pack {
+    /// With its program's run on them.
+    Run(Run),
+    Values(HashMap<Key, Value>),
+}
+
+impl Default for Pack {
+    fn default() -> Self {
+        Self::Values(HashMap::default())
+    }
+}
+
+impl Pack {
+    pub fn get(&self, key: &Key) -> Option<&Value> {
+        match self {
+            Self::Run(run) => run.reads().iter().find(|(read, _)| read == key).map(|it| &it.1),
+            Self::Values(values) => values.get(key),
+        }
+    }
+
+    /// Roughly.
+    pub fn bytes(&self) -> usize {
+        let values = match self {
+            Self::Run(run) => 2 * run.reads().len(),
+            Self::Values(values) => values.capacity(),
+        };
+        values * size_of::<(Key, Value)>()
+    }
+}
+
+/// How far warming got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Warmth {
+    /// The transaction ran to its end on the pack.
+    Whole,
+    /// The hint's keys are read, but nothing has shown them to be the right ones.
+    Hinted,
+    Unfunded,
+    /// It needs the next tier, or a read failed.
+    OutOfTime,
+}
+
+/// What came of a transaction's reads.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    /// Keys that were read because the hint named them.
+    pub hinted: u32,
+    pub witnessed: u32,
+    /// Witnesses that were tried and failed.
+    pub doubted: u32,
+}
+
+pub struct Warmed<T> {
+    pub tag: T,
+    pub transaction: Arc<Transaction>,
+    pub sender: Address,
+    pub warmth: Warmth,
+    pub pack: Pack,
+    pub tally: Tally,
+    /// What the last pass read, if it was scouted.
+    pub keys: Vec<Key>,
+    pub witnesses: Vec<Witness>,
+}
+
+impl<T> Warmed<T> {
+    /// What a follower tells the leader.
+    pub fn hint(&mut self, proof: Option<Proof>) -> Hint {
+        self.keys.truncate(HINT_KEYS_MAX);
+        let (unfunded, keys) = (self.warmth == Warmth::Unfunded, take(&mut self.keys));
+        let mut hint = Hint { proof, unfunded, keys, ..Hint::default() };
+        self.witnesses.drain(..).for_each(|witness| hint.witnesses.push(witness));
+        hint
+    }
+}
+
+#[allow(clippy::large_enum_variant, reason = "most are runs, and a box would be one more miss")]
+enum Phase {
+    New,
+    /// Only the sender's account is being read.
+    Funds,
+    Program(Run),
+    Hinted,
+    Scouting,
+}
+
+struct Draft<T> {
+    order: Order<T>,
+    phase: Phase,
+    /// Unless it is in [`Phase::Program`]: the values so far, and the keys of the level being read.
+    values: HashMap<Key, Value>,
+    level: Vec<Key>,
+    awaited: usize,
+    failed: bool,
+    passes: u8,
+    keys: Vec<Key>,
+    tally: Tally,
+    witnesses: Vec<Witness>,
+}
+
+/// One for each thread.
+pub struct Warmer<T, B: Backing> {
+    tier: Tier,
+    state: State<B>,
+    reader: Reader<B>,
+    runner: Runner,
+    machine: Machine,
+    drafts: Slab<Draft<T>>,
+    /// The drafts that wait for no read.
+    due: Vec<usize>,
+}
+
+impl<T, B: Backing> Warmer<T, B> {
+    pub fn new(tier: Tier, spec: &ChainSpec, programs: &Programs, state: State<B>) -> Self {
+        Self {
+            tier,
+            reader: state.reader(),
+            state,
+            runner: Runner::new(programs),
+            machine: Machine::new(spec),
+            drafts: Slab::new(),
+            due: Vec::new(),
+        }
+    }
+
+    /// The transactions under way.
+    pub fn in_hand(&self) -> usize {
+        self.drafts.len()
+    }
+
+    pub fn start(&mut self, order: Order<T>) {
+        self.due.push(self.drafts.insert(Draft {
+            order,
+            phase: Phase::New,
+            values: HashMap::default(),
+            level: Vec::new(),
+            awaited: 0,
+            failed: false,
+            passes: 0,
+            keys: Vec::new(),
+            tally: Tally::default(),
+            witnesses: Vec::new(),
+        }));
+    }
+
+    /// Takes every transaction as far as it can go without waiting for the disk.
+    pub fn turn(&mut self, surroundings: &impl Surroundings, mut done: impl FnMut(Warmed<T>)) {
+        let (drafts, due) = (&mut self.drafts, &mut self.due);
+        self.reader.poll(|loaded| supply(drafts, due, loaded));
+        if self.due.is_empty() {
+            return;
+        }
+        let env = surroundings.env();
+        while !self.due.is_empty() {
+            let mut due = take(&mut self.due);
+            due.sort_unstable();
+            due.iter().for_each(|slot| self.begin(*slot, &env));
+            self.advance_programs(&due);
+            due.retain(|slot| {
+                let warmth = self.step(*slot, &env, surroundings);
+                warmth.map(|warmth| done(self.drafts.remove(*slot).finish(warmth))).is_none()
+            });
+            self.read_levels(&due, surroundings);
+        }
+    }
+
+    /// Chooses where a new transaction's keys come from.
+    fn begin(&mut self, slot: usize, env: &BlockEnv) {
+        let draft = &mut self.drafts[slot];
+        let Order { transaction, sender, hint, .. } = &draft.order;
+        if matches!(draft.phase, Phase::New) && hint.unfunded {
+            (draft.phase, draft.level) = (Phase::Funds, vec![Key::Account(*sender)]);
+        } else if matches!(draft.phase, Phase::New | Phase::Funds) && !draft.is_unfunded() {
+            match self.runner.start(transaction, *sender, env) {
+                Some(run) => draft.phase = Phase::Program(run),
+                None => draft.do_without_program(),
+            }
+        }
+    }
+
+    fn advance_programs(&mut self, sorted_slots: &[usize]) {
+        let (mut drafts, mut runs) = (self.drafts.iter_mut(), Vec::new());
+        for slot in sorted_slots {
+            if let Some((_, draft)) = drafts.find(|(at, _)| at == slot)
+                && let (Phase::Program(run), false) = (&mut draft.phase, draft.failed)
+            {
+                runs.push((run, &*draft.order.transaction));
+            }
+        }
+        self.runner.advance(&mut runs);
+    }
+
+    /// Ends a draft, or else leaves it with a level to read.
+    fn step(&mut self, slot: usize, env: &BlockEnv, around: &impl Surroundings) -> Option<Warmth> {
+        let draft = &mut self.drafts[slot];
+        if draft.failed {
+            draft.phase = Phase::Scouting;
+            return Some(Warmth::OutOfTime);
+        }
+        if let Phase::Program(run) = &draft.phase {
+            match run.stage() {
+                Stage::Ready => return Some(Warmth::Whole),
+                Stage::Reading if !draft.is_unfunded() => return None,
+                Stage::Reading | Stage::Left => draft.do_without_program(),
+            }
+        }
+        if draft.is_unfunded() {
+            return Some(Warmth::Unfunded);
+        }
+        let Order { transaction, sender, .. } = &draft.order;
+        if !draft.level.is_empty() {
+            return None;
+        } else if matches!(draft.phase, Phase::Hinted) && !self.runner.wants(transaction) {
+            return Some(Warmth::Hinted);
+        }
+        (draft.phase, draft.passes) = (Phase::Scouting, draft.passes + 1);
+        let mut pass = Pass {
+            values: &mut draft.values,
+            resident: &|key| around.outdated(key).or_else(|| self.state.resident(key, Use::Real)),
+            surroundings: around,
+            budget: self.tier.budget(),
+            reads: Vec::new(),
+            misses: HashSet::default(),
+        };
+        let ran = self.machine.execute(&mut pass, env, transaction, *sender, Checks::Speculative);
+        draft.keys = take(&mut pass.reads);
+        if pass.misses.is_empty() {
+            if ran == Err(forewarn_evm::Failure::Unavailable) {
+                return Some(Warmth::OutOfTime);
+            }
+            pass.budget = Budget::new(Duration::MAX / 2);
+            self.runner.learn(&mut pass, env, transaction, *sender);
+            return Some(Warmth::Whole);
+        }
+        draft.level = draft.keys.iter().filter(|key| pass.misses.remove(*key)).copied().collect();
+        let is_too_wide = draft.values.len() + draft.level.len() > 2 * HINT_KEYS_MAX;
+        (is_too_wide || draft.passes >= self.tier.passes_max()).then_some(Warmth::OutOfTime)
+    }
+
+    fn read_levels(&mut self, slots: &[usize], surroundings: &impl Surroundings) {
+        let priority = if self.tier == Tier::Ordinary { Priority::Needed } else { Priority::Guess };
+        let (mut wants, mut loaded) = (Vec::with_capacity(8 * slots.len()), Vec::new());
+        for &slot in slots {
+            let draft = &mut self.drafts[slot];
+            draft.awaited = draft.wanted().len();
+            assert!(draft.awaited > 0, "a draft that is not done has a key to read");
+        }
+        for &slot in slots {
+            let draft = &self.drafts[slot];
+            let Order { hint: Hint { witnesses, .. }, testify, .. } = &draft.order;
+            for index in draft.wanted() {
+                let (key, token) = (*draft.key(index), (slot as u64) << 32 | index as u64);
+                match surroundings.outdated(&key) {
+                    None => {
+                        let (usage, testify) = (Use::Real, *testify);
+                        wants.push(Want { key, token, priority, usage, witnesses, testify })
+                    }
+                    Some(value) => loaded.push(Loaded {
+                        token,
+                        value: Ok(value),
+                        source: Source::Memory,
+                        witness: None,
+                        doubted: false,
+                    }),
+                }
+            }
+        }
+        loaded.reserve(wants.len());
+        self.reader.read(&wants, |value| loaded.push(value));
+        loaded.into_iter().for_each(|loaded| supply(&mut self.drafts, &mut self.due, loaded));
+    }
+}
+
+fn supply<T>(drafts: &mut Slab<Draft<T>>, due: &mut Vec<usize>, loaded: Loaded) {
+    let (slot, index) = ((loaded.token >> 32) as usize, loaded.token as u32 as usize);
+    let draft = &mut drafts[slot];
+    draft.tally.witnessed += u32::from(loaded.source == Source::Witness);
+    draft.tally.doubted += u32::from(loaded.doubted);
+    draft.witnesses.extend(loaded.witness);
+    match (loaded.value, &mut draft.phase) {
+        (Ok(value), Phase::Program(run)) => run.supply(index, value),
+        (Ok(value), _) => drop(draft.values.insert(draft.level[index], value)),
+        (Err(_), _) => draft.failed = true,
+    }
+    draft.awaited -= 1;
+    if draft.awaited == 0 {
+        draft.level.clear();
+        due.push(slot);
+    }
+}
+
+impl<T> Draft<T> {
+    fn wanted(&self) -> std::ops::Range<usize> {
+        match &self.phase {
+            Phase::Program(run) => run.supplied()..run.reads().len(),
+            _ => 0..self.level.len(),
+        }
+    }
+
+    fn key(&self, index: usize) -> &Key {
+        match &self.phase {
+            Phase::Program(run) => &run.reads()[index].0,
+            _ => &self.level[index],
+        }
+    }
+
+    fn is_unfunded(&self) -> bool {
+        let Order { transaction, sender, heeds_funds, .. } = &self.order;
+        let key = Key::Account(*sender);
+        let account = match &self.phase {
+            Phase::Program(run) => {
+                run.reads()[..run.supplied()].iter().find(|it| it.0 == key).map(|it| &it.1)
+            }
+            _ => self.values.get(&key),
+        };
+        account.filter(|_| *heeds_funds).is_some_and(|account| {
+            let envelope = &transaction.envelope;
+            let fee = U256::from(envelope.gas_limit()) * U256::from(envelope.max_fee_per_gas());
+            account.account().balance < fee.saturating_add(envelope.value())
+        })
+    }
+
+    /// Goes on with the hint's keys, or else as a scout.
+    fn do_without_program(&mut self) {
+        if let Phase::Program(run) = replace(&mut self.phase, Phase::Scouting) {
+            self.values.extend(run.reads()[..run.supplied()].iter().cloned());
+        }
+        if !self.order.hint.keys.is_empty() {
+            (self.phase, self.level) = (Phase::Hinted, take(&mut self.order.hint.keys));
+            self.tally.hinted = self.level.len() as u32;
+            self.values.reserve(self.level.len());
+            self.level.retain(|key| !self.values.contains_key(key));
+        }
+    }
+
+    fn finish(self, warmth: Warmth) -> Warmed<T> {
+        let Order { tag, transaction, sender, .. } = self.order;
+        let pack = match self.phase {
+            Phase::Program(run) => Pack::Run(run),
+            _ => Pack::Values(self.values),
+        };
+        let Self { tally, keys, witnesses, .. } = self;
+        Warmed { tag, transaction, sender, warmth, pack, tally, keys, witnesses }
+    }
+}

@@ -1,0 +1,236 @@
+//! One term's leader and its preparers, wired as the real driver wires them, over a cache whose
+//! reads end late.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use bytes::Bytes;
+use forewarn_block::{Body, Tip};
+use forewarn_evm::Rehearser;
+use forewarn_ledger::testing::SPEC;
+use forewarn_pipeline::leader::{Cut, Host, Job, Leader, Options, Preparer, Task, rehearse};
+use forewarn_pipeline::protocol::{Downward, Upward};
+use forewarn_pipeline::warm::Tier;
+use forewarn_state::{Simulated, State, Urgency, Use};
+use forewarn_types::{Key, NodeId, Value, Warming};
+use rand::RngExt;
+use rand::rngs::SmallRng;
+
+use super::station::{BUCKET_BITS, Chain, Station};
+use super::{Replica, WiringBug, pipeline_time};
+
+pub struct Term {
+    pub term: u64,
+    leader: Leader,
+    preparers: [Preparer<Simulated>; 2],
+    desk: Desk,
+    /// The entry that the leader's verdicts wait for.
+    confirmation: Option<u64>,
+}
+
+/// What a turn asks of the node.
+#[derive(Default)]
+pub struct Turn {
+    pub blocks: Vec<(u64, Bytes)>,
+    pub messages: Vec<(NodeId, Downward)>,
+    /// It wants [`Term::confirming`].
+    pub confirms: bool,
+}
+
+/// All that the leader's host owns.
+struct Desk {
+    bug: Option<WiringBug>,
+    members: Vec<NodeId>,
+    state: State<Simulated>,
+    tip: Tip,
+    sealed: BTreeMap<u64, B256>,
+    tasks: [Vec<Task>; 2],
+    rehearsals: VecDeque<Box<Job>>,
+    /// The lanes' reads, each with the value that it had at its start.
+    fetches: Vec<(Key, Value, u64)>,
+    cpu_time: Duration,
+    turn: Turn,
+}
+
+impl Term {
+    pub fn new(
+        term: u64,
+        members: Vec<NodeId>,
+        now_ms: u64,
+        (station, replica): (&Station, &Replica),
+        bug: Option<WiringBug>,
+    ) -> Self {
+        let (head, warming, state) = (replica.head(), Warming::Hints, &station.state);
+        let options = Options {
+            term,
+            warming,
+            wishes: station.wishes(),
+            rehearsals_max: 2,
+            remembered_keys_max: 4,
+            head: head.number(),
+            head_timestamp_ms: head.timestamp_ms,
+        };
+        let preparer = |tier| Preparer::new(tier, warming, &SPEC, &station.programs, state.clone());
+        let desk = Desk {
+            bug,
+            members,
+            state: state.clone(),
+            tip: replica.tip(),
+            sealed: BTreeMap::new(),
+            tasks: Default::default(),
+            rehearsals: VecDeque::new(),
+            fetches: Vec::new(),
+            cpu_time: Duration::ZERO,
+            turn: Turn::default(),
+        };
+        Self {
+            term,
+            leader: Leader::new(options, &SPEC, &station.programs, pipeline_time(now_ms)),
+            preparers: [Tier::Ordinary, Tier::Large].map(preparer),
+            desk,
+            confirmation: None,
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        message: Upward,
+        now_ms: u64,
+        replica: &Replica,
+        rng: &mut SmallRng,
+    ) {
+        self.leader.hear(
+            from,
+            message,
+            &mut Machinery { desk: &mut self.desk, replica, now_ms, rng },
+        );
+    }
+
+    /// Moves every stage on by a few steps, and leaves some work half done.
+    pub fn turn(&mut self, now_ms: u64, replica: &Replica, rng: &mut SmallRng) -> Turn {
+        let (leader, desk) = (&mut self.leader, &mut self.desk);
+        for _ in 0..rng.random_range(1..8) {
+            if desk.bug == Some(WiringBug::ForgetWritesEarly) {
+                leader.applied(desk.tip.header.number);
+            }
+            desk.state.store().end_reads(|| rng.random_bool(0.8));
+            for (preparer, tasks) in self.preparers.iter_mut().zip(&mut desk.tasks) {
+                let prepared = preparer.turn(take(tasks), &Chain { replica, bug: desk.bug });
+                prepared.into_iter().for_each(|prepared| leader.prepared(prepared));
+            }
+            for (key, value, seen_at) in desk.fetches.extract_if(.., |_| rng.random_bool(0.8)) {
+                leader.loaded(&key, Some(value), seen_at);
+            }
+            if let Some(mut job) = desk.rehearsals.pop_front() {
+                let timestamp = replica.head().env().timestamp;
+                rehearse(&mut job, &mut Rehearser::new(&SPEC), timestamp, |key| {
+                    Some(replica.value(key))
+                });
+                leader.rehearsed(job);
+            }
+            leader.turn(&mut Machinery { desk, replica, now_ms, rng });
+        }
+        take(&mut desk.turn)
+    }
+
+    /// The node has appended the entry at `index`, after a turn that asked for one.
+    pub fn confirming(&mut self, index: u64) {
+        match self.desk.bug {
+            Some(WiringBug::RefuseUnconfirmed) => self.leader.confirmed(),
+            _ => self.confirmation = Some(index),
+        }
+    }
+
+    /// The replica has applied the entry at `index`.
+    pub fn applied(&mut self, index: u64, replica: &Replica) {
+        if self.desk.bug != Some(WiringBug::ForgetWritesEarly) {
+            self.leader.applied(replica.head().number());
+        }
+        if self.confirmation.take_if(|at| *at <= index).is_some() {
+            self.leader.confirmed();
+        }
+    }
+}
+
+struct Machinery<'a> {
+    desk: &'a mut Desk,
+    replica: &'a Replica,
+    now_ms: u64,
+    rng: &'a mut SmallRng,
+}
+
+impl Host for Machinery<'_> {
+    fn now(&mut self) -> Duration {
+        pipeline_time(self.now_ms)
+    }
+
+    fn cpu_time(&mut self) -> Duration {
+        self.desk.cpu_time += Duration::from_micros(self.rng.random_range(0..100));
+        self.desk.cpu_time
+    }
+
+    fn unix_ms(&mut self) -> Option<u64> {
+        Some(self.now_ms)
+    }
+
+    /// Now and then, so that a message meets a leader that refuses it whole, as a full one would.
+    fn is_halted(&mut self) -> bool {
+        self.rng.random_ratio(1, 10)
+    }
+
+    fn has_arrivals(&mut self) -> bool {
+        false
+    }
+
+    fn resident(&mut self, key: &Key) -> Option<Value> {
+        self.desk.state.resident(key, Use::Real)
+    }
+
+    fn load(&mut self, key: &Key) -> Option<Value> {
+        Some(self.replica.value(key))
+    }
+
+    fn fetch(&mut self, keys: &[Key], seen_at: u64) {
+        self.desk.fetches.extend(keys.iter().map(|key| (*key, self.replica.value(key), seen_at)));
+    }
+
+    fn block_hash(&mut self, number: u64) -> Option<B256> {
+        self.desk.sealed.get(&number).copied().or_else(|| self.replica.hash(number).ok())
+    }
+
+    fn disk(&mut self) -> (f32, Option<u8>) {
+        (self.rng.random(), Some(BUCKET_BITS))
+    }
+
+    fn hurry_sums(&mut self, _: Urgency) {}
+
+    fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
+        self.desk.tasks[tier as usize].extend(tasks);
+    }
+
+    fn rehearse(&mut self, job: Box<Job>) {
+        self.desk.rehearsals.push_back(job);
+    }
+
+    fn seal(&mut self, cut: Cut, _: Vec<Box<Job>>) {
+        let body = Body::new(cut.env, cut.timestamp_ms, cut.transactions, cut.writes);
+        let (block, bytes) = self.desk.tip.seal(body);
+        self.desk.sealed.insert(block.number(), block.hash);
+        self.desk.turn.blocks.push((block.number(), bytes));
+    }
+
+    fn confirm(&mut self) {
+        self.desk.turn.confirms = true;
+    }
+
+    fn members(&mut self) -> Vec<NodeId> {
+        self.desk.members.clone()
+    }
+
+    fn send(&mut self, to: NodeId, message: Downward) {
+        self.desk.turn.messages.push((to, message));
+    }
+}
