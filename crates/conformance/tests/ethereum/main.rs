@@ -2,6 +2,7 @@
 //! `ethereum-tests/`; docs/conformance.md lists what is skipped.
 
 mod leader;
+mod programs;
 mod state;
 mod transactions;
 
@@ -53,19 +54,27 @@ fn json_files(dir: &Path) -> Vec<PathBuf> {
     files.filter(|path| path.extension().is_some_and(|extension| extension == "json")).collect()
 }
 
-/// Runs every test of a suite, prints what was skipped, and fails if any case did.
-fn run_suite<T: DeserializeOwned>(suite: &str, run: impl Fn(T) -> Vec<Verdict> + Sync) {
+/// The result and the name of every test of a suite, if its files are at hand.
+fn for_each_test<T: DeserializeOwned, R: Send>(
+    suite: &str,
+    run: impl Fn(T) -> R + Sync,
+) -> Option<Vec<(R, String)>> {
     let Some(root) = env::var_os("FOREWARN_CONFORMANCE") else {
-        return eprintln!("{suite} not run: FOREWARN_CONFORMANCE is not set");
+        eprintln!("{suite} not run: FOREWARN_CONFORMANCE is not set");
+        return None;
     };
     let files = json_files(&Path::new(&root).join("ethereum-tests").join(suite));
-    let verdicts: Vec<_> = (files.par_iter().with_max_len(1))
-        .flat_map_iter(|path| {
-            let tests: BTreeMap<String, T> = serde_json::from_slice(&fs::read(path).unwrap())
-                .unwrap_or_else(|error| panic!("{}: {error}", path.display()));
-            tests.into_iter().map(|(name, test)| (run(test), name))
-        })
-        .collect();
+    let results = (files.par_iter().with_max_len(1)).flat_map_iter(|path| {
+        let tests: BTreeMap<String, T> = serde_json::from_slice(&fs::read(path).unwrap())
+            .unwrap_or_else(|error| panic!("{}: {error}", path.display()));
+        tests.into_iter().map(|(name, test)| (run(test), name))
+    });
+    Some(results.collect())
+}
+
+/// Runs every test of a suite, prints what was skipped, and fails if any case did.
+fn run_suite<T: DeserializeOwned>(suite: &str, run: impl Fn(T) -> Vec<Verdict> + Sync) {
+    let Some(verdicts) = for_each_test(suite, run) else { return };
     let (mut passed, mut failed, mut skipped) = (0, 0, BTreeMap::<_, Vec<_>>::new());
     for (cases, name) in &verdicts {
         let excuse = DIFFERENCES.iter().find(|(_, names)| names.contains(&name.as_str()));
@@ -97,6 +106,14 @@ fn run_suite<T: DeserializeOwned>(suite: &str, run: impl Fn(T) -> Vec<Verdict> +
 #[test]
 fn state_tests_pass_with_no_right_and_wrong_hints() {
     run_suite("GeneralStateTests", state::run);
+}
+
+#[test]
+fn programs_agree_with_revm_on_mutated_state_tests() {
+    let tally = programs::Tally::default();
+    if for_each_test("GeneralStateTests", |test| programs::run(test, &tally)).is_some() {
+        tally.judge();
+    }
 }
 
 #[test]

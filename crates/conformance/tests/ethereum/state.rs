@@ -59,26 +59,39 @@ struct Case {
 
 type Entries = BTreeMap<Key, Value>;
 
+impl Test {
+    pub fn spec(&self) -> ChainSpec {
+        ChainSpec {
+            chain_id: 1,
+            fork: Fork::Cancun,
+            base_fee: self.env.current_base_fee.to(),
+            block_gas_limit: self.env.current_gas_limit.to(),
+            coinbase: self.env.current_coinbase,
+        }
+    }
+
+    pub fn pre(&self) -> Entries {
+        entries(&self.pre)
+    }
+
+    pub fn transactions(&self) -> impl Iterator<Item = Transaction> {
+        let cases = self.post.get("Cancun").into_iter().flatten();
+        cases.filter_map(|case| Transaction::decode(case.txbytes.0.clone()).ok())
+    }
+}
+
 pub fn run(test: Test) -> Vec<Verdict> {
     let Some(cases) = test.post.get("Cancun") else { return Vec::new() };
     let dir = tempfile::tempdir().unwrap();
     Store::create(dir.path(), Salt::random()).unwrap();
     let options = Options { memory_bytes: 8 << 20, ..Options::default() };
     let store = Store::open(dir.path(), Disk::cached().unwrap(), options).unwrap();
-    let pre = entries(&test.pre);
+    let pre = test.pre();
     let create =
         |(key, new): (&Key, &Value)| Write { key: *key, old: Value::Absent, new: new.clone() };
     store.apply(next(&store), &pre.iter().map(create).collect::<Vec<_>>(), &[]).unwrap();
 
-    let Env { current_base_fee, current_coinbase, current_gas_limit, .. } = test.env;
-    let spec = ChainSpec {
-        chain_id: 1,
-        fork: Fork::Cancun,
-        base_fee: current_base_fee.to(),
-        block_gas_limit: current_gas_limit.to(),
-        coinbase: current_coinbase,
-    };
-    let genesis = Genesis { spec, header: Default::default(), lattice: lattice(&pre) };
+    let genesis = Genesis { spec: test.spec(), header: Default::default(), lattice: lattice(&pre) };
     let run = |case| check(&store, &genesis, &test.env, case);
     cases.iter().map(|case| run(case).map_or_else(Verdict::Failed, |()| Verdict::Passed)).collect()
 }

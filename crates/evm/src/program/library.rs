@@ -1,30 +1,21 @@
-//! A node's paths: which are kept, in what order they are tried, and when more may be derived.
+//! A node's paths: which are kept, and in what order they are tried.
 //!
 //! Threads read an immutable [`Shelf`], and fetch the next when its version changes.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use alloy_primitives::Address;
 use alloy_primitives::map::{HashMap, HashSet};
 use forewarn_types::ChainSpec;
 use parking_lot::Mutex;
 
+use super::budget::Budget;
 use super::call::Shape;
 use super::limits::{FAMILY_PATHS_MAX, LIBRARY_BYTES_MAX, PATHS_MAX, RETIRED_MAX};
-use super::path::{Path, secret_hash};
+use super::path::Path;
 
-/// Tracing is paid for in steps. Each transaction that no program covers earns a few, so past the
-/// savings that a node starts with, tracing adds a bounded share to what revm costs anyway.
-const STEPS_EARNED: i64 = 24;
-const STEPS_SAVED_MAX: i64 = 4_000_000;
-/// What a trace costs besides its steps: compiling, checking and a new shelf.
-const STEPS_OVERHEAD: i64 = 3_000;
-/// After a call could not be traced, so many like it are passed over.
-const PASSED_OVER: u8 = 32;
-const PASSED_OVER_KINDS: usize = 4096;
 /// Sampled hits after which all counts are halved.
 const HITS_HALF_LIFE: u64 = 1 << 16;
 
@@ -39,7 +30,7 @@ pub struct Totals {
     pub bytes: usize,
     /// Traces, whether or not they gave a path.
     pub traces: u64,
-    /// Results of a path that were not revm's. Each is a bug.
+    /// Results of a path, or steps of a trace, that were not revm's. Each is a bug.
     pub mismatches: u64,
 }
 
@@ -51,8 +42,7 @@ impl Programs {
             stock: Mutex::default(),
             disordered: AtomicBool::new(false),
             hits: AtomicU64::new(0),
-            savings: AtomicI64::new(STEPS_SAVED_MAX),
-            passed_over: (0..PASSED_OVER_KINDS).map(|_| AtomicU8::new(0)).collect(),
+            budget: Budget::new(),
         }))
     }
 
@@ -72,8 +62,7 @@ pub(super) struct Library {
     /// The shelf's order may no longer be that of the hits.
     disordered: AtomicBool,
     hits: AtomicU64,
-    savings: AtomicI64,
-    passed_over: Box<[AtomicU8]>,
+    pub budget: Budget,
 }
 
 #[derive(Default)]
@@ -167,46 +156,35 @@ impl Library {
         }
     }
 
-    /// Notes a call that no program covered, and says whether it may be traced.
-    pub fn may_trace(&self, shape: Shape, to: Address) -> bool {
-        let earn = |saved| (saved < STEPS_SAVED_MAX).then_some(saved + STEPS_EARNED);
-        let (Ok(saved) | Err(saved)) = self.savings.try_update(Relaxed, Relaxed, earn);
-        let wait = self.passed_over(shape, to).try_update(Relaxed, Relaxed, |n| n.checked_sub(1));
-        saved > 0 && wait.is_err()
-    }
-
-    /// Charges for a trace of so many steps, and keeps its path if it gave one.
-    pub fn traced(&self, shape: Shape, to: Address, steps: usize, path: Option<Arc<Path>>) {
-        self.savings.fetch_sub(steps as i64 + STEPS_OVERHEAD, Relaxed);
+    /// Counts a trace, and keeps its path if it gave one.
+    pub fn traced(&self, path: Option<Arc<Path>>) {
         metrics::counter!("forewarn_program_traces_total").increment(1);
         let mut stock = self.stock.lock();
         stock.totals.traces += 1;
-        match path.filter(|path| stock.admits(path)) {
-            Some(path) => {
-                stock.make_room(&path);
-                stock.paths.push(path);
-                self.publish(&mut stock);
-            }
-            None => self.passed_over(shape, to).store(PASSED_OVER, Relaxed),
+        if let Some(path) = path.filter(|path| stock.admits(path)) {
+            stock.make_room(&path);
+            stock.paths.push(path);
+            self.publish(&mut stock);
         }
+    }
+
+    /// Counts a disagreement with revm.
+    pub fn mismatched(&self) {
+        metrics::counter!("forewarn_program_mismatches_total").increment(1);
+        self.stock.lock().totals.mismatches += 1;
     }
 
     /// `path` has disagreed with revm. Its siblings share its beginning, so they go too, for good.
     pub fn retire(&self, path: &Path) {
-        metrics::counter!("forewarn_program_mismatches_total").increment(1);
+        self.mismatched();
         let program = (path.shape, path.code_trail());
         let mut stock = self.stock.lock();
-        stock.totals.mismatches += 1;
         if stock.retired.len() < RETIRED_MAX {
             stock.retired.insert(program);
         }
         let some_trust = stock.retired.len() < RETIRED_MAX;
         stock.paths.retain(|other| some_trust && (other.shape, other.code_trail()) != program);
         self.publish(&mut stock);
-    }
-
-    fn passed_over(&self, shape: Shape, to: Address) -> &AtomicU8 {
-        &self.passed_over[secret_hash((shape, to)) as usize % PASSED_OVER_KINDS]
     }
 
     fn publish(&self, stock: &mut Stock) {

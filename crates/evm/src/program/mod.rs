@@ -13,6 +13,7 @@
 //!
 //! `docs/programs.md` says what is covered, and `journal/programs.md` argues that it is exact.
 
+mod budget;
 mod call;
 mod digest;
 mod gas;

@@ -10,7 +10,7 @@ use super::call::{Call, Shape};
 use super::library::{Library, Programs, Shelf};
 use super::path::{CODE_DECIDED, Path, secret_hash};
 use super::run::{Bench, Conclusion, Run, Stage};
-use super::trace::{Recording, trace};
+use super::trace::{DIVERGED, Recording, trace};
 use crate::machine::{Checks, Executed, Failure, Machine};
 use crate::view::{StateView, Unavailable};
 
@@ -149,7 +149,7 @@ impl Runner {
 
     /// Whether [`Self::learn`] would look at this transaction, which no program covered.
     pub fn wants(&mut self, transaction: &Transaction) -> bool {
-        Shape::of(transaction).is_some_and(|(shape, to)| self.library.may_trace(shape, to))
+        Shape::of(transaction).is_some_and(|(shape, to)| self.library.budget.allows(shape, to))
     }
 
     /// Derives a path from a transaction that no program covered, if the library wants to. `view`
@@ -175,7 +175,15 @@ impl Runner {
             return;
         }
         let (steps, path) = trace(&self.library.spec, view, env, transaction, shape, &call);
-        let path = path.inspect_err(|why| tracing::debug!(%to, why, "a call has no program"));
+        self.library.budget.charge(shape, to, steps);
+        match path {
+            Err(DIVERGED) => {
+                tracing::error!(transaction = %transaction.hash, "{DIVERGED}. Please report this");
+                self.library.mismatched();
+            }
+            Err(why) => tracing::debug!(%to, why, "a call has no program"),
+            Ok(_) => {}
+        }
         let path = path.ok().map(Arc::new).filter(|path| {
             let alone = Shelf::new(0, std::slice::from_ref(path));
             let mut run = Run::new(path, call, *env, false);
@@ -191,7 +199,7 @@ impl Runner {
             }
             agrees
         });
-        self.library.traced(shape, to, steps, path);
+        self.library.traced(path);
     }
 
     /// Xorshift*.

@@ -182,12 +182,11 @@ impl Run {
                     return None;
                 }
                 let unused = call.gas_price * u128::from(call.gas_limit - gas_used);
-                after.balance = after.balance.checked_add(U256::from(unused))?;
+                credit(&mut after, unused);
                 after.nonce += 1;
             }
             if read == path.coinbase {
-                let tip = call.tip * u128::from(gas_used);
-                after.balance = after.balance.checked_add(U256::from(tip))?;
+                credit(&mut after, call.tip * u128::from(gas_used));
             }
             if after != before {
                 writes.push(Write { key: *key, old: stored(before), new: stored(after) });
@@ -216,6 +215,12 @@ impl Run {
         let index = self.find(key)?;
         Some(self.ask(view, index).map(|new| new.unwrap_or_else(|| self.reads[index].1.clone())))
     }
+}
+
+/// As revm does, it pays nothing that would overflow.
+#[inline]
+fn credit(account: &mut Account, amount: u128) {
+    account.balance = account.balance.checked_add(U256::from(amount)).unwrap_or(account.balance);
 }
 
 #[inline]

@@ -36,7 +36,7 @@ use crate::view::{StateView, Unavailable};
 /// The error says why there is no path.
 type Traced<T = ()> = Result<T, &'static str>;
 
-const DIVERGED: &str = "the shadow has diverged from revm";
+pub const DIVERGED: &str = "a trace disagreed with revm and was dropped";
 /// What a signature check counts as, which limits how many a path has.
 const SIGNATURE_STEPS: usize = TRACE_STEPS_MAX / SIGNATURES_MAX;
 

@@ -1,0 +1,7 @@
+//! Tries programs against revm. The tests, the fuzzer and the timings share this code.
+
+#![forbid(unsafe_code)]
+
+pub mod random;
+pub mod rig;
+pub mod traffic;
