@@ -90,7 +90,7 @@ impl Display for Upkeep {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
         let [copy_rate, scrub_rate, segment, archive_after] =
             [self.copy_rate, self.scrub_rate, self.segment, self.archive_after].map(exact);
-        let archive = optional("archive", self.archive.as_ref(), "\"/mnt/archive\"");
+        let archive = optional("archive", self.archive.as_ref(), "\"/mnt/archive/forewarn\"");
         write!(
             out,
             r#"[upkeep]

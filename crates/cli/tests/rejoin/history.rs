@@ -38,7 +38,14 @@ fn a_rejoin_and_a_backup_keep_the_history_that_their_donor_has_dropped() {
     devnet.end_node(0, Signal::KILL);
     fs::remove_dir_all(devnet.node_dir(0).join("data")).unwrap();
     devnet.start_node(0);
-    await_whole_history(&devnet.client(0), &blocks);
+    // New blocks' postings meanwhile share the buffers, flushes and merges with the old ones.
+    let (rejoined, payee) = (devnet.client(0), Address::repeat_byte(0x78));
+    std::thread::scope(|scope| {
+        let waiter = scope.spawn(|| await_whole_history(&rejoined, &blocks));
+        while !waiter.is_finished() {
+            devnet.client(1).send(&wallet.pay(payee, 1));
+        }
+    });
     devnet.stop();
     succeeds(&mut devnet.node_command(0, &["verify"]));
 
