@@ -24,6 +24,11 @@ elect a new leader, and its late blocks never commit.
 
 A wrong clock only *steers* elections. Barring the node outright would stop a cold start, where only the best log may stand.
 
+## Cost
+
+From killing the leader of nine to a receipt, nine times in each of two alternate runs, on one busy host: medians of 110 and 103 ms,
+against 101 and 101 ms for 0.1.0. Every run spread over about 83 to 130 ms. An idle block takes 166 bytes of log.
+
 ## What we had not expected
 
 - An empty block that carried the lattice already meant a correction of the state root. One idle block in 128 must carry it, or a

@@ -26,13 +26,18 @@ async function timed(method, ...params) {
 }
 
 const ask = async (...call) => (await timed(...call)).result;
-const head = Number(await ask("eth_blockNumber"));
+const hashesIn = async (number) => (await ask("eth_getBlockByNumber", hex(number), false)).transactions;
+// An idle chain ends in empty blocks.
+let head = Number(await ask("eth_blockNumber"));
+while (head > 0 && !(await hashesIn(head)).length) head--;
+if (!head) throw new Error("the chain has no transactions to sample");
 
 const samples = [];
 let transactions = 0;
 while (samples.length < count) {
   const number = randomInt(head) + 1;
   const { hash: blockHash, transactions: hashes } = await ask("eth_getBlockByNumber", hex(number), false);
+  if (!hashes.length) continue;
   const hash = hashes[randomInt(hashes.length)];
   const { from, to, input, value } = await ask("eth_getTransactionByHash", hash);
   const { logs } = await ask("eth_getTransactionReceipt", hash);
@@ -45,7 +50,7 @@ while (samples.length < count) {
 
 const before = ({ number }) => hex(number - 1);
 const unknown = () => `0x${randomBytes(32).toString("hex")}`;
-const newest = (await ask("eth_getBlockByNumber", hex(head), false)).transactions[0];
+const newest = (await hashesIn(head))[0];
 const filter = await ask("eth_newBlockFilter");
 const cases = [
   ["eth_chainId", "", () => []],
