@@ -73,7 +73,6 @@ impl Driver {
                     if self.peers.send(to, Channel::Entries, frame) {
                         state.ordered.sent_bytes[purpose as usize].increment(bytes);
                     } else if purpose == Purpose::Own {
-                        state.ordered.relay.link_reset(to);
                         state.core.link_reset(self.now_ms(), to);
                     }
                 }

@@ -13,9 +13,9 @@ use crate::relay::{Frame, Output, Relay};
 pub enum Way {
     /// A copy to each follower.
     Direct,
-    /// One follower in turn forwards the whole block.
+    /// One follower in turn forwards the block, or a piece of a large one.
     Rotating,
-    /// The same with no notices, and commits relayed too: the fewest messages that a leader could send.
+    /// Whole blocks with no notices, and commits relayed too: the fewest messages that a leader could send.
     Bare,
     /// Each follower forwards a stripe of it.
     Stripes,

@@ -2,40 +2,53 @@
 //!
 //! ```text
 //! frame     kind (1 byte), then the kind's fields in the order declared below
-//! id        varint
-//! message   varint length, then the bytes
+//! u64       varint
+//! list      varint count, then the items; so are bytes
 //! ```
 
 use bytes::Bytes;
 use forewarn_types::NodeId;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
 
-/// The first three kinds each stand for the sender's next message.
+/// Of nodes, or of pieces.
+const LIST_MAX: usize = 256;
+
+/// The first two kinds each stand for the sender's next message.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Frame {
     Direct(Bytes),
-    /// The receiver also sends a copy to each of `onward`.
-    Carry {
-        id: u64,
-        onward: Vec<NodeId>,
-        message: Bytes,
-    },
-    /// The message comes as a copy.
+    /// Of the message's pieces, those that are not `carried` come as copies.
     Notice {
         id: u64,
+        sent_us: u64,
+        pieces: u8,
+        carried: Vec<Piece>,
     },
-    /// From a relay, or from `origin` itself when it was asked.
+    /// A piece from a relay, or from `origin` itself when it was asked.
     Copy {
         origin: NodeId,
         id: u64,
-        message: Bytes,
+        place: u8,
+        bytes: Bytes,
     },
-    /// No copy came in time.
+    /// No copy of this piece came in time.
     Missing {
         id: u64,
+        place: u8,
     },
-    /// For each relay, the longest that its copies lately came after the origin's own frame, in µs.
-    Report(Vec<(NodeId, u64)>),
+    /// Since the last report: the least that a notice queued, and the latest that each relay was.
+    Report {
+        backlog_us: u64,
+        delays_us: Vec<(NodeId, u64)>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Piece {
+    pub place: u8,
+    /// The receiver sends a copy to each.
+    pub onward: Vec<NodeId>,
+    pub bytes: Bytes,
 }
 
 impl Wire for Frame {
@@ -45,29 +58,29 @@ impl Wire for Frame {
                 out.push(0);
                 put_bytes(out, message);
             }
-            Self::Carry { id, onward, message } => {
+            Self::Notice { id, sent_us, pieces, carried } => {
                 out.push(1);
                 put_varint(out, *id);
-                put_bytes(out, onward);
-                put_bytes(out, message);
+                put_varint(out, *sent_us);
+                out.push(*pieces);
+                carried.encode(out);
             }
-            Self::Notice { id } => {
-                out.push(2);
+            Self::Copy { origin, id, place, bytes } => {
+                out.extend([2, *origin]);
                 put_varint(out, *id);
+                out.push(*place);
+                put_bytes(out, bytes);
             }
-            Self::Copy { origin, id, message } => {
-                out.extend([3, *origin]);
+            Self::Missing { id, place } => {
+                out.push(3);
                 put_varint(out, *id);
-                put_bytes(out, message);
+                out.push(*place);
             }
-            Self::Missing { id } => {
+            Self::Report { backlog_us, delays_us } => {
                 out.push(4);
-                put_varint(out, *id);
-            }
-            Self::Report(delays) => {
-                out.push(5);
-                put_varint(out, delays.len() as u64);
-                for (relay, delay_us) in delays {
+                put_varint(out, *backlog_us);
+                put_varint(out, delays_us.len() as u64);
+                for (relay, delay_us) in delays_us {
                     out.push(*relay);
                     put_varint(out, *delay_us);
                 }
@@ -78,31 +91,49 @@ impl Wire for Frame {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(match reader.byte()? {
             0 => Self::Direct(reader.shared_bytes()?),
-            1 => Self::Carry {
-                id: reader.varint()?,
-                onward: (0..node_count(reader)?)
-                    .map(|_| reader.byte())
-                    .collect::<Result<_, _>>()?,
-                message: reader.shared_bytes()?,
-            },
-            2 => Self::Notice { id: reader.varint()? },
-            3 => Self::Copy {
+            1 => {
+                let (id, sent_us, pieces) = (reader.varint()?, reader.varint()?, reader.byte()?);
+                let carried: Vec<Piece> = reader.list(LIST_MAX)?;
+                if carried.iter().any(|piece| piece.place >= pieces) {
+                    return Err(DecodeError("a piece has no place in its message"));
+                }
+                Self::Notice { id, sent_us, pieces, carried }
+            }
+            2 => Self::Copy {
                 origin: reader.byte()?,
                 id: reader.varint()?,
-                message: reader.shared_bytes()?,
+                place: reader.byte()?,
+                bytes: reader.shared_bytes()?,
             },
-            4 => Self::Missing { id: reader.varint()? },
-            5 => {
-                let count = node_count(reader)?;
-                let delay = |_| Ok((reader.byte()?, reader.varint()?));
-                Self::Report((0..count).map(delay).collect::<Result<_, _>>()?)
-            }
+            3 => Self::Missing { id: reader.varint()?, place: reader.byte()? },
+            4 => Self::Report {
+                backlog_us: reader.varint()?,
+                delays_us: list(reader, |reader| Ok((reader.byte()?, reader.varint()?)))?,
+            },
             _ => return Err(DecodeError("unknown kind of frame")),
         })
     }
 }
 
-fn node_count(reader: &mut Reader) -> Result<usize, DecodeError> {
-    let count = reader.count()?;
-    if count <= 1 << NodeId::BITS { Ok(count) } else { Err(DecodeError("too many nodes")) }
+impl Wire for Piece {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.push(self.place);
+        put_bytes(out, &self.onward);
+        put_bytes(out, &self.bytes);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (place, onward) = (reader.byte()?, list(reader, |reader| reader.byte())?);
+        Ok(Self { place, onward, bytes: reader.shared_bytes()? })
+    }
+}
+
+fn list<T>(
+    reader: &mut Reader,
+    read: impl Fn(&mut Reader) -> Result<T, DecodeError>,
+) -> Result<Vec<T>, DecodeError> {
+    match reader.count()? {
+        count @ ..=LIST_MAX => (0..count).map(|_| read(reader)).collect(),
+        _ => Err(DecodeError("a list is too long")),
+    }
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use forewarn_types::NodeId;
 
+use super::backlog::Backlog;
 use super::frame::Frame;
 use super::recent::Recent;
 use super::{KEPT_BYTES_MAX, PATIENCE_US};
@@ -21,115 +22,131 @@ pub struct Inbox {
     /// In the sender's order. Between calls, the first is awaited.
     held: VecDeque<Held>,
     held_bytes: usize,
-    /// Copies that came before the sender's own frame.
-    early: Recent<NodeId>,
-    /// When the sender's own frame came, for each id.
+    /// Copies that came before the sender's own frame, each with its relay and its place.
+    early: Recent<(NodeId, u8)>,
+    backlog: Backlog,
+    /// When the copies were due, for each id.
     announced: VecDeque<(u64, u64)>,
     /// The worst for each relay since the last report.
     delays_us: BTreeMap<NodeId, u64>,
+    /// The least since the last report, if any notice has come.
+    backlog_us: Option<u64>,
     next_report_us: u64,
 }
 
-enum Held {
-    Here(Bytes),
-    Awaited { id: u64, since_us: u64, asked: bool },
+struct Held {
+    /// `None` for a message that came whole.
+    id: Option<u64>,
+    pieces: Vec<Option<Bytes>>,
+    due_us: u64,
+    asked: bool,
+}
+
+impl Held {
+    fn is_whole(&self) -> bool {
+        self.pieces.iter().all(Option::is_some)
+    }
+
+    fn bytes(&self) -> usize {
+        self.pieces.iter().flatten().map(Bytes::len).sum()
+    }
 }
 
 impl Inbox {
     /// The sender's next message is here.
-    pub fn push(&mut self, message: Bytes) {
-        self.held_bytes += message.len();
-        self.hold(Held::Here(message));
+    pub fn push(&mut self, now_us: u64, message: Bytes) {
+        self.hold(now_us, None, vec![Some(message)]);
     }
 
-    /// The sender's next message is `id`, which came with the frame or must come as a copy.
-    pub fn announce(&mut self, now_us: u64, id: u64, mut message: Option<Bytes>) {
+    /// The sender's next message is `id`. The pieces that are not here come as copies.
+    pub fn announce(&mut self, now_us: u64, sent_us: u64, id: u64, pieces: Vec<Option<Bytes>>) {
         if self.announced.len() == ANNOUNCED_MAX {
             self.announced.pop_front();
         }
-        self.announced.push_back((id, now_us));
-        while let Some((relay, copy)) = self.early.take(id) {
-            self.time(relay, 0);
-            message = Some(copy);
-        }
-        match message {
-            Some(message) => self.push(message),
-            None => self.hold(Held::Awaited { id, since_us: now_us, asked: false }),
+        let backlog_us = self.backlog.measure(now_us, sent_us);
+        self.backlog_us = Some(self.backlog_us.map_or(backlog_us, |least| least.min(backlog_us)));
+        let due_us = now_us + backlog_us;
+        self.announced.push_back((id, due_us));
+        self.hold(due_us, Some(id), pieces);
+        while let Some(((relay, place), bytes)) = self.early.take(id) {
+            self.copy(now_us, Some(relay), id, place, bytes);
         }
     }
 
     /// `relay` is `None` for a copy from the sender itself.
-    pub fn copy(&mut self, now_us: u64, relay: Option<NodeId>, id: u64, message: Bytes) {
-        let announced = self.announced.iter().rfind(|(known, _)| *known == id).copied();
-        if let (Some(relay), Some((_, at_us))) = (relay, announced) {
-            self.time(relay, now_us - at_us);
+    pub fn copy(&mut self, now_us: u64, relay: Option<NodeId>, id: u64, place: u8, bytes: Bytes) {
+        match (relay, self.announced.iter().rfind(|(known, _)| *known == id)) {
+            (Some(relay), Some((_, due_us))) => {
+                let worst_us = self.delays_us.entry(relay).or_default();
+                *worst_us = now_us.saturating_sub(*due_us).max(*worst_us);
+            }
+            (Some(relay), None) if self.held.iter().all(|held| held.id != Some(id)) => {
+                return self.early.push(now_us, id, (relay, place), bytes);
+            }
+            _ => {}
         }
-        let is_it = |held: &&mut Held| matches!(held, Held::Awaited { id: it, .. } if *it == id);
-        if let Some(held) = self.held.iter_mut().find(is_it) {
-            self.held_bytes += message.len();
-            *held = Held::Here(message);
-        } else if let (Some(relay), None) = (relay, announced) {
-            self.early.push(now_us, id, relay, message);
+        if let Some(held) = self.held.iter_mut().find(|held| held.id == Some(id))
+            && let Some(piece @ None) = held.pieces.get_mut(usize::from(place))
+        {
+            self.held_bytes += bytes.len();
+            *piece = Some(bytes);
         }
     }
 
+    /// The next message, if it is whole.
     pub fn pop(&mut self) -> Option<Bytes> {
-        match self.held.pop_front_if(|held| matches!(held, Held::Here(_)))? {
-            Held::Here(message) => {
-                self.held_bytes -= message.len();
-                Some(message)
-            }
-            Held::Awaited { .. } => None,
-        }
+        let held = self.held.pop_front_if(|held| held.is_whole())?;
+        self.held_bytes -= held.bytes();
+        let mut pieces = Vec::from_iter(held.pieces.into_iter().flatten());
+        if pieces.len() == 1 { pieces.pop() } else { Some(pieces.concat().into()) }
     }
 
     /// What is due to the sender by now.
     pub fn tick(&mut self, now_us: u64) -> Vec<Frame> {
         self.early.expire(now_us);
-        if matches!(self.held.front(), Some(Held::Awaited { since_us, .. }) if now_us >= since_us + GIVE_UP_US)
-        {
+        if self.held.iter().any(|held| now_us >= held.due_us + GIVE_UP_US) {
             self.lose_held();
         }
         let mut frames = Vec::new();
-        for held in &mut self.held {
-            if let Held::Awaited { id, since_us, asked: asked @ false } = held
-                && now_us >= *since_us + PATIENCE_US
-            {
-                *asked = true;
-                frames.push(Frame::Missing { id: *id });
-            }
+        for held in self.held.iter_mut().filter(|it| !it.asked && now_us >= it.due_us + PATIENCE_US)
+        {
+            held.asked = true;
+            let missing = held.pieces.iter().zip(0..=u8::MAX).filter(|(piece, _)| piece.is_none());
+            frames.extend(
+                missing.filter_map(|(_, place)| Some(Frame::Missing { id: held.id?, place })),
+            );
         }
-        if now_us >= self.next_report_us && !self.delays_us.is_empty() {
+        if now_us >= self.next_report_us && self.has_news() {
             self.next_report_us = now_us + REPORT_GAP_US;
-            frames.push(Frame::Report(std::mem::take(&mut self.delays_us).into_iter().collect()));
+            frames.push(Frame::Report {
+                backlog_us: self.backlog_us.take().unwrap_or(0),
+                delays_us: std::mem::take(&mut self.delays_us).into_iter().collect(),
+            });
         }
         frames
     }
 
     pub fn deadline_us(&self) -> u64 {
-        let waits = self.held.iter().filter_map(|held| match held {
-            Held::Awaited { since_us, asked: false, .. } => Some(since_us + PATIENCE_US),
-            Held::Awaited { since_us, asked: true, .. } => Some(since_us + GIVE_UP_US),
-            Held::Here(_) => None,
-        });
-        let report = (!self.delays_us.is_empty()).then_some(self.next_report_us);
+        let waits = (self.held.iter().filter(|held| !held.is_whole()))
+            .map(|held| held.due_us + if held.asked { GIVE_UP_US } else { PATIENCE_US });
+        let report = self.has_news().then_some(self.next_report_us);
         waits.chain(report).fold(self.early.deadline_us(), u64::min)
     }
 
-    pub fn lose_held(&mut self) {
+    fn has_news(&self) -> bool {
+        self.backlog_us.is_some() || !self.delays_us.is_empty()
+    }
+
+    fn lose_held(&mut self) {
         (self.held, self.held_bytes) = (VecDeque::new(), 0);
     }
 
-    fn hold(&mut self, held: Held) {
-        if self.held.len() >= HELD_MAX || !self.held.is_empty() && self.held_bytes > KEPT_BYTES_MAX
-        {
-            return self.lose_held();
+    fn hold(&mut self, due_us: u64, id: Option<u64>, pieces: Vec<Option<Bytes>>) {
+        if self.held.len() >= HELD_MAX || self.held_bytes > KEPT_BYTES_MAX {
+            self.lose_held();
         }
+        let held = Held { id, pieces, due_us, asked: false };
+        self.held_bytes += held.bytes();
         self.held.push_back(held);
-    }
-
-    fn time(&mut self, relay: NodeId, delay_us: u64) {
-        let worst = self.delays_us.entry(relay).or_default();
-        *worst = delay_us.max(*worst);
     }
 }

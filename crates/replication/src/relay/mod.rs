@@ -7,13 +7,15 @@
 //! ```
 //!
 //! The notice keeps the message's place on the direct link, and starts a clock. A follower that has
-//! no copy after [`PATIENCE_US`] asks the leader for one, and that route is then avoided.
+//! no copy after [`PATIENCE_US`] asks the leader for one, and that route is then avoided. A long
+//! message is cut into pieces, each with a relay of its own, so that no relay sends a long burst.
 //!
 //! Consensus sees what a link would give it: each sender's messages unchanged, in order and at most
 //! once. Some are lost only if a link with the sender itself breaks, fills, or stalls for a second.
 //!
 //! This is a state machine with no clock, thread or I/O. journal/relaying.md has the alternatives.
 
+mod backlog;
 mod frame;
 mod inbox;
 mod recent;
@@ -26,12 +28,16 @@ use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
 
 pub use self::frame::Frame;
+use self::frame::Piece;
 use self::inbox::Inbox;
 use self::recent::Recent;
 use self::routes::{Plan, Routes};
 
 /// A smaller message costs the sender little more than a notice does, so it goes directly.
 const RELAYED_BYTES_MIN: usize = 8 << 10;
+/// The most that a relay should forward for one piece: 4 ms at 1 Gbit/s, and pieces of 64 KiB for nine
+/// members. Smaller pieces would cost every follower more wake-ups.
+const BURST_BYTES: usize = 448 << 10;
 /// This, and a round trip, is what a relay that dies can add to a block.
 const PATIENCE_US: u64 = 15_000;
 /// For each list of messages: twice the window that consensus allows a follower.
@@ -56,8 +62,8 @@ pub struct Relay {
     id: NodeId,
     next_message_id: u64,
     routes: Routes,
-    /// With each follower's relay.
-    sent: Recent<BTreeMap<NodeId, NodeId>>,
+    /// With each follower's relay, for each piece.
+    sent: Recent<Vec<BTreeMap<NodeId, NodeId>>>,
     inboxes: BTreeMap<NodeId, Inbox>,
     /// Only a tick moves it later, so that a timer need not be set for each message.
     deadline_us: u64,
@@ -85,50 +91,70 @@ impl Relay {
         }
         let id = self.next_message_id;
         self.next_message_id = id.wrapping_add(1);
-        let Plan { carriers, relayed } = self.routes.plan(now_us, followers);
-        let (alone, relays): (Vec<_>, Vec<_>) =
-            carriers.into_iter().partition(|it| it.1.is_empty());
-        let carry = |onward| Frame::Carry { id, onward, message: message.clone() };
-        for (relay, onward) in relays {
-            self.emit([relay], carry(onward), Purpose::Own);
+        let forwarded_bytes = message.len() * (followers.len() - 1);
+        let pieces = forwarded_bytes.div_ceil(BURST_BYTES).min(followers.len()) as u8;
+        let mut loads: BTreeMap<NodeId, Vec<Piece>> = BTreeMap::new();
+        let plan = |place| {
+            let Plan { carriers, relayed } = self.routes.plan(now_us, followers);
+            for (carrier, onward) in carriers {
+                let bytes = cut(&message, pieces, place);
+                loads.entry(carrier).or_default().push(Piece { place, onward, bytes });
+            }
+            relayed
+        };
+        let relays = (0..pieces).map(plan).collect();
+        let others = Vec::from_iter(followers.iter().copied().filter(|to| !loads.contains_key(to)));
+        let notice = |carried| Frame::Notice { id, sent_us: now_us, pieces, carried };
+        for (to, carried) in loads {
+            self.emit([to], notice(carried), Purpose::Own);
         }
-        self.emit(alone.into_iter().map(|(to, _)| to), carry(Vec::new()), Purpose::Own);
-        self.emit(relayed.keys().copied(), Frame::Notice { id }, Purpose::Own);
-        self.sent.push(now_us, id, relayed, message);
+        self.emit(others, notice(Vec::new()), Purpose::Own);
+        self.sent.push(now_us, id, relays, message);
         self.deadline_us = self.deadline_us.min(self.sent.deadline_us());
     }
 
     pub fn receive(&mut self, now_us: u64, from: NodeId, frame: Frame) {
         match frame {
-            Frame::Direct(message) => self.with_inbox(from, |inbox| inbox.push(message)),
-            Frame::Carry { id, onward, message } => {
-                let copy = Frame::Copy { origin: from, id, message: message.clone() };
-                self.emit(onward, copy, Purpose::Forward);
-                self.with_inbox(from, |inbox| inbox.announce(now_us, id, Some(message)));
+            Frame::Direct(message) => self.with_inbox(from, |inbox| inbox.push(now_us, message)),
+            Frame::Notice { id, sent_us, pieces, carried } => {
+                let mut here = vec![None; pieces.into()];
+                for Piece { place, onward, bytes } in carried {
+                    here[usize::from(place)] = Some(bytes.clone());
+                    self.emit(
+                        onward,
+                        Frame::Copy { origin: from, id, place, bytes },
+                        Purpose::Forward,
+                    );
+                }
+                self.with_inbox(from, |inbox| inbox.announce(now_us, sent_us, id, here));
             }
-            Frame::Notice { id } => self.with_inbox(from, |inbox| inbox.announce(now_us, id, None)),
-            Frame::Copy { origin, id, message } => {
+            Frame::Copy { origin, id, place, bytes } => {
                 let relay = (from != origin).then_some(from);
-                self.with_inbox(origin, |inbox| inbox.copy(now_us, relay, id, message));
+                self.with_inbox(origin, |inbox| inbox.copy(now_us, relay, id, place, bytes));
             }
-            Frame::Missing { id } => {
-                let Some((relayed, message)) = self.sent.get(id) else { return };
-                let Some(relay) = relayed.get(&from) else { return };
+            Frame::Missing { id, place } => {
+                let Some((relays, message)) = self.sent.get(id) else { return };
+                let Some(relay) = relays.get(usize::from(place)).and_then(|it| it.get(&from))
+                else {
+                    return;
+                };
                 self.routes.miss(*relay, from);
-                let copy = Frame::Copy { origin: self.id, id, message: message.clone() };
-                self.emit([from], copy, Purpose::Repair);
+                let bytes = cut(message, relays.len() as u8, place);
+                self.emit(
+                    [from],
+                    Frame::Copy { origin: self.id, id, place, bytes },
+                    Purpose::Repair,
+                );
             }
-            Frame::Report(delays) => {
-                delays.into_iter().for_each(|(relay, us)| self.routes.report(relay, from, us));
+            Frame::Report { backlog_us, delays_us } => {
+                self.routes.report(now_us, from, backlog_us, &delays_us);
             }
         }
     }
 
-    /// The link with `peer` is down, or has refused a frame.
+    /// Drops what is held from `peer`. Delivered later, it would make a dead leader seem alive.
     pub fn link_reset(&mut self, peer: NodeId) {
-        self.routes.forget(peer);
-        // Delivered later, they would make a dead leader seem alive.
-        self.inboxes.get_mut(&peer).into_iter().for_each(Inbox::lose_held);
+        self.inboxes.remove(&peer);
     }
 
     pub fn tick(&mut self, now_us: u64) {
@@ -166,6 +192,11 @@ impl Relay {
             self.outputs.push_back(Output::Send { to, frame, purpose });
         }
     }
+}
+
+fn cut(message: &Bytes, pieces: u8, place: u8) -> Bytes {
+    let edge = |place: usize| message.len() * place / usize::from(pieces);
+    message.slice(edge(place.into())..edge(usize::from(place) + 1))
 }
 
 #[cfg(test)]

@@ -1,8 +1,13 @@
 //! The sender's choice of relays.
 //!
-//! A route from a relay to a follower is used only once that follower has reported it quick. Routes
-//! that are not in use are measured by *trials*: the relay forwards a message that the followers also
-//! get another way. So a dead, slow or distant relay delays nothing while it stays so.
+//! A route from a relay to a follower is taken to be quick until that follower says otherwise, so a
+//! new leader sends one copy from the start. Routes that are out of use are measured by *trials*: the
+//! relay forwards a piece that the followers also get another way. So a dead, slow or distant relay
+//! delays nothing while it stays so.
+//!
+//! That holds only while the sender could send more copies. Once its own frames stand in a queue, it is
+//! *strained*: avoiding a relay would load the rest and itself, until all seemed slow. So every
+//! follower that still reports then takes its turn.
 
 use std::collections::BTreeMap;
 
@@ -20,8 +25,14 @@ const MISS_US: u64 = 2 * PATIENCE_US;
 const TRIAL_AFTER_US: u64 = 500_000;
 /// A trial can cost the sender one more copy, so they are at least this far apart.
 const TRIAL_GAP_US: u64 = 100_000;
+/// A queue this long, for the whole time between two reports of half the followers, is strain.
+const STRAIN_BACKLOG_US: u64 = 10_000;
+/// Strain outlasts its last sign by this, so that the routes' figures can recover from it.
+const STRAIN_US: u64 = 5_000_000;
+/// A follower that has missed two reports may be gone.
+const HEARD_US: u64 = 500_000;
 
-/// Who gets the message itself, and to whom each of them forwards it.
+/// Who gets a piece from the sender, and to whom each of them forwards it.
 #[derive(Debug, Default)]
 pub struct Plan {
     pub carriers: BTreeMap<NodeId, Vec<NodeId>>,
@@ -40,10 +51,13 @@ pub struct Routes {
 struct Record {
     /// What going through this relay adds, for each follower that has said.
     delays_us: BTreeMap<NodeId, u64>,
+    /// Until when its last report shows it alive, and its last report of a queue counts.
+    heard_until_us: u64,
+    strained_until_us: u64,
     /// The last plan that depended on it.
     used_in: u64,
     /// When it last forwarded to every follower.
-    tried_us: Option<u64>,
+    tried_us: u64,
 }
 
 /// What one relay could do for the followers that are left.
@@ -56,14 +70,21 @@ struct Offer {
 impl Routes {
     pub fn plan(&mut self, now_us: u64, followers: &[NodeId]) -> Plan {
         self.plans += 1;
+        for follower in followers {
+            self.relays
+                .entry(*follower)
+                .or_insert_with(|| Record { tried_us: now_us, ..Record::default() });
+        }
         let mut plan = Plan::default();
         let mut left = followers.to_vec();
-        while let Some(Offer { relay, onward, .. }) = self.best_offer(&left) {
+        while let Some(Offer { relay, onward, .. }) =
+            self.offer_under_strain(now_us, &left).or_else(|| self.best_offer(&left))
+        {
             left.retain(|id| *id != relay && !onward.contains(id));
             let record = self.relays.entry(relay).or_default();
             record.used_in = self.plans;
             if onward.len() + 1 == followers.len() {
-                record.tried_us = Some(now_us);
+                record.tried_us = now_us;
             }
             plan.relayed.extend(onward.iter().map(|id| (*id, relay)));
             plan.carriers.insert(relay, onward);
@@ -80,12 +101,28 @@ impl Routes {
     }
 
     /// Bad news counts for more than good, so that a relay that is often slow stays out.
-    pub fn report(&mut self, relay: NodeId, follower: NodeId, delay_us: u64) {
-        let delay_us = delay_us.min(2 * MISS_US);
-        let known =
-            self.relays.entry(relay).or_default().delays_us.entry(follower).or_insert(delay_us);
-        *known =
-            if delay_us > *known { (*known + delay_us) / 2 } else { (3 * *known + delay_us) / 4 };
+    pub fn report(
+        &mut self,
+        now_us: u64,
+        follower: NodeId,
+        backlog_us: u64,
+        delays_us: &[(NodeId, u64)],
+    ) {
+        let record = self.relays.entry(follower).or_default();
+        record.heard_until_us = now_us + HEARD_US;
+        if backlog_us >= STRAIN_BACKLOG_US {
+            record.strained_until_us = now_us + STRAIN_US;
+        }
+        for &(relay, delay_us) in delays_us {
+            let delay_us = delay_us.min(2 * MISS_US);
+            let known =
+                self.relays.entry(relay).or_default().delays_us.entry(follower).or_insert(delay_us);
+            *known = if delay_us > *known {
+                (*known + delay_us) / 2
+            } else {
+                (3 * *known + delay_us) / 4
+            };
+        }
     }
 
     pub fn miss(&mut self, relay: NodeId, follower: NodeId) {
@@ -93,9 +130,12 @@ impl Routes {
         *known = MISS_US.max(*known);
     }
 
-    /// Stops using `relay` until a trial has shown its routes again.
-    pub fn forget(&mut self, relay: NodeId) {
-        self.relays.entry(relay).or_default().delays_us.clear();
+    fn offer_under_strain(&self, now_us: u64, left: &[NodeId]) -> Option<Offer> {
+        let signs = left.iter().filter(|id| now_us < self.relays[id].strained_until_us).count();
+        let heard = left.iter().filter(|id| now_us < self.relays[id].heard_until_us);
+        let relay = *heard.min_by_key(|id| self.relays[id].used_in)?;
+        let onward = || left.iter().copied().filter(|id| *id != relay).collect();
+        (2 * signs >= left.len()).then(|| Offer { relay, onward: onward(), mean_delay_us: 0 })
     }
 
     /// Of the relays that reach the most of `left` and are nearly the quickest, the least lately used.
@@ -109,9 +149,9 @@ impl Routes {
     }
 
     fn offer(&self, relay: NodeId, left: &[NodeId]) -> Option<Offer> {
-        let delays_us = &self.relays.get(&relay)?.delays_us;
+        let delays_us = &self.relays[&relay].delays_us;
         let (onward, delays_us): (Vec<_>, Vec<_>) = (left.iter().filter(|id| **id != relay))
-            .filter_map(|id| Some((*id, *delays_us.get(id)?)))
+            .map(|id| (*id, delays_us.get(id).copied().unwrap_or(0)))
             .filter(|(_, delay_us)| *delay_us <= DELAY_MAX_US)
             .unzip();
         let mean_delay_us = delays_us.iter().sum::<u64>().checked_div(onward.len() as u64)?;
@@ -119,12 +159,11 @@ impl Routes {
     }
 
     fn start_trial(&mut self, now_us: u64, followers: &[NodeId]) -> Option<NodeId> {
-        let tried_us = |id: &NodeId| self.relays.get(id).and_then(|record| record.tried_us);
-        let relay = followers.iter().copied().min_by_key(tried_us)?;
-        let due_us = tried_us(&relay).map_or(0, |at| self.next_trial_us.max(at + TRIAL_AFTER_US));
+        let relay = followers.iter().copied().min_by_key(|id| self.relays[id].tried_us)?;
+        let due_us = self.next_trial_us.max(self.relays[&relay].tried_us + TRIAL_AFTER_US);
         (now_us >= due_us).then(|| {
             self.next_trial_us = now_us + TRIAL_GAP_US;
-            self.relays.entry(relay).or_default().tried_us = Some(now_us);
+            self.relays.entry(relay).or_default().tried_us = now_us;
             relay
         })
     }

@@ -10,7 +10,6 @@ use super::*;
 
 const MS: u64 = 1_000;
 const SECOND: u64 = 1_000 * MS;
-const BLOCK_BYTES: usize = 2 * RELAYED_BYTES_MIN;
 
 enum Event {
     Arrive { from: NodeId, to: NodeId, frame: Bytes },
@@ -27,6 +26,10 @@ struct Network {
     /// Each node's site, and the time from one site to another.
     sites: Vec<u8>,
     apart_us: u64,
+    /// What each node can send, in bytes a µs, and when it will have sent what it has.
+    uplink: usize,
+    sending_until_us: Vec<u64>,
+    block_bytes: Range<usize>,
     /// Nodes that hear and say nothing.
     silent: Vec<NodeId>,
     /// A node, the share of its frames that are late, and by how much.
@@ -54,6 +57,9 @@ impl Network {
             event_count: 0,
             sites: vec![0; members.into()],
             apart_us: 0,
+            uplink: usize::MAX,
+            sending_until_us: vec![0; members.into()],
+            block_bytes: RELAYED_BYTES_MIN..150_000,
             silent: Vec::new(),
             slow: None,
             refusals: 0.0,
@@ -117,8 +123,10 @@ impl Network {
         }
         let late = self.slow.filter(|slow| slow.0 == from && self.random.random_bool(slow.1));
         let delay_us = self.distance_us(from, to) + self.random.random_range(50..400);
+        let sent_us = &mut self.sending_until_us[usize::from(from)];
+        *sent_us = self.now_us.max(*sent_us) + (frame.len() / self.uplink) as u64;
         let busy_until_us = self.busy_until_us.entry((from, to)).or_default();
-        let at_us = (self.now_us + delay_us + late.map_or(0, |slow| slow.2)).max(*busy_until_us);
+        let at_us = (*sent_us + delay_us + late.map_or(0, |slow| slow.2)).max(*busy_until_us);
         *busy_until_us = at_us;
         self.schedule(at_us, Event::Arrive { from, to, frame });
     }
@@ -151,6 +159,8 @@ impl Network {
 
     fn send(&mut self, bytes: usize) {
         let mut message = vec![0; bytes];
+        // No two pieces are alike.
+        message.iter_mut().step_by(1000).for_each(|byte| *byte = self.random.random());
         message[..8].copy_from_slice(&self.sent.len().to_le_bytes());
         let (message, followers) = (Bytes::from(message), Vec::from_iter(self.followers()));
         self.sent.push((message.clone(), self.now_us));
@@ -163,8 +173,10 @@ impl Network {
         let (first, end_us) = (self.sent.len(), self.now_us + duration_us);
         self.bytes_sent.fill(0);
         while self.now_us < end_us {
-            for bytes in [BLOCK_BYTES, 8] {
+            for bytes in [self.random.random_range(self.block_bytes.clone()), 8] {
                 self.send(bytes);
+                // As consensus does, it waits while too much is on its way.
+                self.wait(self.sending_until_us[0].saturating_sub(self.now_us + 300 * MS));
                 let pause_us = self.random.random_range(500..7 * MS);
                 self.wait(pause_us);
             }
@@ -208,7 +220,7 @@ fn settled(seeds: u64) -> impl Iterator<Item = Network> {
             let seed = seed * 100_000 + u64::from(members) + apart_us;
             let mut network = Network::new(seed, members).in_three_sites(apart_us);
             let first = network.run(SECOND);
-            assert!(network.worst_us(&first) < 11 * MS, "seed {seed}");
+            assert!(network.worst_us(&first) < PATIENCE_US + 2 * apart_us + 2 * MS, "seed {seed}");
             network
         })
     })
@@ -239,6 +251,32 @@ fn a_leader_far_from_everyone_sends_a_copy_to_each_site() {
     let messages = network.run(3 * SECOND);
     assert!((2.0..2.15).contains(&network.copies(0, &messages)));
     assert!(network.worst_us(&messages) < MS);
+}
+
+/// At 1 Gbit/s, the leader cannot send three copies of these, nor a relay seven within its time.
+#[test]
+fn a_thin_uplink_carries_large_blocks_and_recovers_from_a_jam() {
+    for (members, seed) in [4, 9, 16, 32].into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+        let mut network = Network::new(seed, members);
+        (network.uplink, network.block_bytes) = (125, 200_000..400_000);
+        let flows_after = |network: &mut Network, duration_us| {
+            network.run(duration_us);
+            let messages = network.run(SECOND);
+            assert!(network.copies(0, &messages) < 1.2, "{members} members, seed {seed}");
+            assert!(network.worst_us(&messages) < 40 * MS, "{members} members, seed {seed}");
+        };
+        flows_after(&mut network, 0);
+        (0..40).for_each(|_| network.send(400_000));
+        flows_after(&mut network, 2 * SECOND);
+        for relay in network.followers() {
+            network.followers().for_each(|to| network.nodes[0].routes.miss(relay, to));
+        }
+        flows_after(&mut network, 2 * SECOND);
+        // With 32 members, a link this thin jams again now and then, once the strain is forgotten.
+        if members < 32 {
+            flows_after(&mut network, 5 * SECOND);
+        }
+    }
 }
 
 #[test]
@@ -320,13 +358,17 @@ fn no_fault_reorders_a_message_or_stops_later_ones() {
     }
 }
 
+fn notice(id: u64) -> Frame {
+    Frame::Notice { id, sent_us: 0, pieces: 1, carried: Vec::new() }
+}
+
 #[test]
 fn nothing_is_delivered_from_before_a_reset() {
     let mut follower = Relay::new(1, 0);
-    follower.receive(0, 0, Frame::Notice { id: 7 });
+    follower.receive(0, 0, notice(7));
     follower.receive(1, 0, Frame::Direct("behind it".into()));
     follower.link_reset(0);
-    follower.receive(2, 2, Frame::Copy { origin: 0, id: 7, message: "late".into() });
+    follower.receive(2, 2, Frame::Copy { origin: 0, id: 7, place: 0, bytes: "late".into() });
     follower.receive(3, 0, Frame::Direct("new".into()));
     assert_eq!(follower.output(), Some(Output::Deliver { from: 0, message: "new".into() }));
     assert_eq!(follower.output(), None);
@@ -335,27 +377,27 @@ fn nothing_is_delivered_from_before_a_reset() {
 #[test]
 fn what_waits_is_bounded() {
     let (mut follower, message) = (Relay::new(1, 0), Bytes::from(vec![0; 1 << 20]));
-    follower.receive(0, 0, Frame::Notice { id: 0 });
+    follower.receive(0, 0, notice(0));
     for id in 1..=100 {
-        follower.receive(0, 2, Frame::Copy { origin: 0, id, message: message.clone() });
+        follower.receive(0, 2, Frame::Copy { origin: 0, id, place: 0, bytes: message.clone() });
     }
     // Too much behind the awaited message gives it up, and the stream goes on.
     (0..40).for_each(|_| follower.receive(0, 0, Frame::Direct(message.clone())));
     assert!((1..10).contains(&std::iter::from_fn(|| follower.output()).count()));
-    follower.receive(0, 0, Frame::Notice { id: 100 });
+    follower.receive(0, 0, notice(100));
     assert!(follower.output().is_some());
-    follower.receive(0, 0, Frame::Notice { id: 60 });
+    follower.receive(0, 0, notice(60));
     assert_eq!(follower.output(), None);
 }
 
 proptest! {
     #[test]
     fn any_bytes_are_refused_or_round_trip_and_do_no_harm(
-        frames in prop::collection::vec(prop::collection::vec(0..6u8, 0..7), 0..200),
+        frames in prop::collection::vec(prop::collection::vec(0..5u8, 0..9), 0..200),
     ) {
         let mut relay = Relay::new(1, 0);
         for (bytes, now_ms) in frames.into_iter().zip(0..) {
-            relay.send(now_ms * MS, &[0, 2, 3], vec![0; BLOCK_BYTES].into());
+            relay.send(now_ms * MS, &[0, 2, 3], vec![0; RELAYED_BYTES_MIN].into());
             if let Ok(frame) = Frame::from_bytes(&bytes.into()) {
                 prop_assert_eq!(Frame::from_bytes(&frame.to_bytes()), Ok(frame.clone()));
                 relay.receive(now_ms * MS, now_ms as NodeId % 4, frame);
