@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::U256;
+use alloy_primitives::{B256, U256};
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rayon::prelude::*;
@@ -18,11 +18,14 @@ use serde_json::{Value, json};
 
 use crate::client::{Client, Endpoint, LIMIT_EXCEEDED, Receipt, RpcError};
 use crate::load::{Fate, Inclusion, Load, Record};
-use crate::model::{Account, Model, Saved};
+use crate::model::{Account, Block, Model, Saved};
+use crate::workload::Kind;
 use crate::world::World;
 
 const EXAMPLES_MAX: usize = 10;
 const BATCH_CALLS: usize = 250;
+/// Receipts that are held at once, while they are checked.
+const RECEIPTS_AT_ONCE: usize = 50_000;
 const CONNECTIONS: usize = 8;
 /// A chain that has applied nothing for this long has applied all the lost payments that it will.
 const STILLNESS: Duration = Duration::from_secs(3);
@@ -56,6 +59,11 @@ pub struct Checked {
     pub block: u64,
     pub receipts: usize,
     pub reverted: usize,
+    pub receipts_beside: usize,
+    /// Payments that were never refused and, in the end, not applied either.
+    pub undecided: usize,
+    /// Those of them that the plain call had answered with a hash.
+    pub hashes_never_applied: usize,
     /// Nonces, balances and slots that the load wrote, and how many values each node was asked for.
     pub values_written: usize,
     pub values_read: usize,
@@ -82,7 +90,7 @@ pub fn check(
     saved: Option<&Saved>,
 ) -> Result<Checked> {
     let mut client = Client::new(&nodes[0]);
-    if saved.is_some() && load.records().any(|record| record.fate == Fate::Lost) {
+    if (alone || saved.is_some()) && load.records().any(|record| record.fate == Fate::Lost) {
         wait_until_still(&mut client)?;
     }
     let block = common_head(nodes)?;
@@ -114,7 +122,12 @@ pub fn check(
         }
         let part = settings.streams[usize::from(record.stream)].part;
         let (_, &time) = times.range(..=block).next_back().expect("the first block's is known");
-        let outcome = model.apply(part, &record.payment, inclusion.fee, time);
+        let parent_hash = match world.parts[part].kind {
+            Kind::Lottery => patiently(|| client.header(block - 1))?.hash,
+            _ => B256::ZERO,
+        };
+        let context = Block { number: *block, time, parent_hash };
+        let outcome = model.apply(part, &record.payment, inclusion.fee, context);
         if against_model && outcome.reverted != inclusion.outcome.reverted {
             flag(if outcome.reverted { "should have reverted" } else { "should have succeeded" });
         } else if against_model && outcome != inclusion.outcome {
@@ -139,16 +152,21 @@ pub fn check(
     if let Some(saved) = saved {
         saved.save(&model, &load.retired(), block, client.header(block)?.hash)?;
     }
-    let (receipts, values_read, nodes_read) = (applied.len(), expected.len(), nodes.len());
-    let reverted = applied.iter().filter(|(inclusion, _)| inclusion.outcome.reverted).count();
+    let is_beside = |record: &Record| !settings.streams[usize::from(record.stream)].is_main();
+    let undecided = || {
+        load.records().filter(|it| it.fate == Fate::Lost && !it.resent && it.inclusion.is_none())
+    };
     Ok(Checked {
         against_model,
         block,
-        receipts,
-        reverted,
+        receipts: applied.len(),
+        reverted: applied.iter().filter(|(inclusion, _)| inclusion.outcome.reverted).count(),
+        receipts_beside: applied.iter().filter(|(_, record)| is_beside(record)).count(),
+        undecided: undecided().count(),
+        hashes_never_applied: undecided().filter(|record| record.acknowledged).count(),
         values_written,
-        values_read,
-        nodes_read,
+        values_read: expected.len(),
+        nodes_read: nodes.len(),
         wrong,
     })
 }
@@ -219,23 +237,28 @@ fn fetch_missing_receipts(
     wrong: &mut Wrong,
 ) -> Result<()> {
     let parts: Vec<_> = load.settings().streams.iter().map(|it| &world.parts[it.part]).collect();
-    let missing: Vec<_> = (load.records_mut())
-        .filter(|record| !record.resent)
-        .filter(|record| {
-            record.inclusion.is_none() && matches!(record.fate, Fate::Receipted | Fate::Lost)
-        })
-        .collect();
-    let calls: Vec<_> =
-        missing.iter().map(|it| ("eth_getTransactionReceipt", json!([it.hash]))).collect();
-    for (record, receipt) in missing.into_iter().zip(ask::<Receipt>(node, &calls)?) {
-        let verdict = match receipt {
-            Some(receipt) => {
-                record.include(&receipt, world, &*parts[usize::from(record.stream)].workload)
-            }
-            None if record.fate == Fate::Lost => Ok(()),
-            None => Err(format!("{} was in a block, but has no receipt", record.hash)),
-        };
-        verdict.unwrap_or_else(|flaw| wrong.add(flaw));
+    let part_of = |record: &Record| parts[usize::from(record.stream)];
+    let missing = load.records_mut().filter(|record| {
+        let was_sent = matches!(record.fate, Fate::Receipted | Fate::Lost);
+        was_sent && !record.resent && record.inclusion.is_none()
+    });
+    // A shout's receipt is 13 MB of text.
+    let (mut large, mut small): (Vec<_>, Vec<_>) =
+        missing.partition(|record| part_of(record).kind == Kind::Shout);
+    let large = large.chunks_mut(CONNECTIONS).map(|records| (records, 1));
+    let small = small.chunks_mut(RECEIPTS_AT_ONCE).map(|records| (records, BATCH_CALLS));
+    for (records, batch_calls) in large.chain(small) {
+        let calls: Vec<_> =
+            records.iter().map(|it| ("eth_getTransactionReceipt", json!([it.hash]))).collect();
+        let receipts = ask_in_batches::<Receipt>(node, &calls, batch_calls)?;
+        for (record, receipt) in records.iter_mut().zip(receipts) {
+            let verdict = match receipt {
+                Some(receipt) => record.include(&receipt, world, &*part_of(record).workload),
+                None if record.fate == Fate::Lost => Ok(()),
+                None => Err(format!("{} was in a block, but has no receipt", record.hash)),
+            };
+            verdict.unwrap_or_else(|flaw| wrong.add(flaw));
+        }
     }
     Ok(())
 }
@@ -292,11 +315,19 @@ pub fn ask<T: DeserializeOwned + Send>(
     node: &Endpoint,
     calls: &[(&str, Value)],
 ) -> Result<Vec<Option<T>>> {
+    ask_in_batches(node, calls, BATCH_CALLS)
+}
+
+fn ask_in_batches<T: DeserializeOwned + Send>(
+    node: &Endpoint,
+    calls: &[(&str, Value)],
+    batch_calls: usize,
+) -> Result<Vec<Option<T>>> {
     let shares =
-        calls.par_chunks(calls.len().div_ceil(CONNECTIONS).max(BATCH_CALLS)).map(|share| {
+        calls.par_chunks(calls.len().div_ceil(CONNECTIONS).max(batch_calls)).map(|share| {
             let mut client = Client::new(node);
             share
-                .chunks(BATCH_CALLS)
+                .chunks(batch_calls)
                 .map(|batch| patiently(|| client.batch(batch)))
                 .collect::<Result<Vec<_>>>()
         });

@@ -38,14 +38,20 @@ pub enum Role {
     Recovering,
 }
 
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Status {
+    pub role: Role,
+    pub term: Option<u64>,
+}
+
 impl Client {
     /// `None` if the node does not answer, or is not a Forewarn node.
+    pub fn status(&mut self) -> Option<Status> {
+        self.call("forewarn_status", json!([])).ok()
+    }
+
     pub fn role(&mut self) -> Option<Role> {
-        #[derive(Deserialize)]
-        struct Status {
-            role: Role,
-        }
-        Some(self.call::<Status>("forewarn_status", json!([])).ok()?.role)
+        Some(self.status()?.role)
     }
 }
 

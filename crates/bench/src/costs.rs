@@ -8,7 +8,7 @@ use std::time::Instant;
 use serde::Serialize;
 
 use crate::client::{Client, Endpoint};
-use crate::cluster::Role;
+use crate::cluster::{Role, Status};
 use crate::system::{self, Usage};
 
 /// Takes samples of a fixed list of nodes.
@@ -26,6 +26,7 @@ pub(crate) struct Sample {
 
 struct NodeSample {
     role: Role,
+    term: Option<u64>,
     usage: Option<Usage>,
     /// By name and labels, as Prometheus writes them.
     metrics: BTreeMap<String, f64>,
@@ -39,7 +40,7 @@ impl Probe {
 
     pub fn sample(&mut self) -> Sample {
         let node = |(client, pid): &mut (Client, Option<u32>)| {
-            let (role, text) = (client.role()?, client.get("/metrics").ok()?);
+            let (Status { role, term }, text) = (client.status()?, client.get("/metrics").ok()?);
             let lines = text.lines().filter(|line| line.starts_with("forewarn_"));
             let metrics = lines.filter_map(|line| {
                 let (name, value) = line.rsplit_once(' ')?;
@@ -47,6 +48,7 @@ impl Probe {
             });
             Some(NodeSample {
                 role,
+                term,
                 usage: pid.and_then(system::usage),
                 metrics: metrics.collect(),
             })
@@ -62,7 +64,7 @@ impl Probe {
 }
 
 impl Sample {
-    fn leader(&self) -> Option<usize> {
+    pub fn leader(&self) -> Option<usize> {
         self.nodes.iter().position(|node| node.as_ref().is_some_and(|it| it.role == Role::Leader))
     }
 
@@ -73,6 +75,19 @@ impl Sample {
             leader.sum("forewarn_cache_bytes", "")
                 / leader.sum("forewarn_cache_capacity_bytes", ""),
         )
+    }
+
+    /// The highest of any node.
+    pub fn term(&self) -> f64 {
+        let terms = self.nodes.iter().flatten().filter_map(|node| node.term);
+        terms.max().map_or(f64::NAN, |term| term as f64)
+    }
+
+    /// All the nodes' counts of transactions that they accepted and then dropped.
+    pub fn dropped(&self) -> f64 {
+        let series = self.nodes.iter().flatten().flat_map(|node| &node.metrics);
+        let dropped = series.filter(|(name, _)| name.starts_with("forewarn_dropped"));
+        dropped.fold(0.0, |sum, (_, count)| sum + count)
     }
 
     pub fn resident_peak_bytes(&self) -> Option<u64> {

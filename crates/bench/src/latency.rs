@@ -31,6 +31,10 @@ pub(crate) struct Outcomes {
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub max_ms: f64,
+    /// The highest of the p99s of each endpoint's payments.
+    pub worst_node_p99_ms: f64,
+    /// From falling due to being sent. Past a few milliseconds, the generator is part of the result.
+    pub send_delay_p99_ms: f64,
     /// Among receipted payments only.
     pub receipted_p99_ms: f64,
     /// From falling due to being refused. With `--alone`, only of the payments that went alone.
@@ -55,6 +59,19 @@ impl Outcomes {
         let receipted = sorted(&|it| it.fate == Fate::Receipted);
         let is_timed = |it: &Record| settings.alone_one_in.is_none() || settings.is_alone(it);
         let refused = sorted(&|it| it.fate == Fate::Refused && is_timed(it));
+        let mut delays = Vec::new();
+        let mut by_node = vec![(0, Vec::new()); settings.endpoints.len()];
+        for (record, (sent_us, node)) in due().filter_map(|it| Some((it, it.sent?))) {
+            delays.push(sent_us.saturating_sub(record.due_us));
+            let (sent, times) = &mut by_node[usize::from(node)];
+            *sent += 1;
+            times.extend((record.fate == Fate::Receipted).then(|| record.latency_us()));
+        }
+        delays.sort_unstable();
+        let node_p99s = by_node.into_iter().map(|(sent, mut times)| {
+            times.sort_unstable();
+            quantile_ms(&times, sent, 0.99)
+        });
         let (offered, arrived) =
             (due().count(), arrivals(load, span_us.clone()).filter(own).count());
         Self {
@@ -73,6 +90,8 @@ impl Outcomes {
             p99_ms: quantile_ms(&receipted, offered, 0.99),
             p999_ms: quantile_ms(&receipted, offered, 0.999),
             max_ms: quantile_ms(&receipted, offered, 1.0),
+            worst_node_p99_ms: node_p99s.fold(0.0, f64::max),
+            send_delay_p99_ms: quantile_ms(&delays, delays.len(), 0.99),
             receipted_p99_ms: quantile_ms(&receipted, receipted.len(), 0.99),
             refused_p50_ms: quantile_ms(&refused, refused.len(), 0.5),
             refused_p99_ms: quantile_ms(&refused, refused.len(), 0.99),

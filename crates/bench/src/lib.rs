@@ -41,7 +41,7 @@ pub use crate::faults::FakeClock;
 use crate::scratch::Scratch;
 use crate::world::World;
 
-/// Prints a report whose last line is JSON. Fails if any answer was wrong.
+/// Prints a report whose last line is JSON. Fails if any answer was wrong, or any condition missed.
 pub fn run(args: Args) -> Result<()> {
     let options = args.options("")?;
     if options.faults.are_given() {
@@ -75,17 +75,20 @@ pub fn run(args: Args) -> Result<()> {
         let drawn = std::fs::write(path, plot::draw(&reports));
         drawn.with_context(|| format!("cannot write {}", path.display()))?;
     }
+    let mut missed = 0;
     match (options.scenario, &reports[..]) {
         (None, [report]) => println!("{}", serde_json::to_string(report)?),
         (None, _) => println!("{}", json!({"runs": reports})),
         (Some(scenario), _) => {
             let conditions = scenario.judge(&reports);
             conditions.iter().for_each(|condition| println!("{condition}"));
-            let held = conditions.iter().all(|condition| condition.held);
+            missed = conditions.iter().filter(|condition| !condition.held).count();
+            let held = missed == 0;
             println!("{}", json!({"runs": reports, "conditions": conditions, "verdict": held}));
         }
     }
     let wrong: u64 = reports.iter().map(|report| report.checked.wrong.count).sum();
     ensure!(wrong == 0, "{wrong} answers were wrong");
+    ensure!(missed == 0, "{missed} of the scenario's conditions were missed");
     Ok(())
 }

@@ -16,6 +16,8 @@ use crate::workload::{Kind, Senders};
 use crate::world::World;
 
 const RATE_PER_THREAD: u32 = 40_000;
+/// Their receipts have more logs to read.
+const REALISTIC_RATE_PER_THREAD: u32 = 30_000;
 const NO_SUCH_METHOD: i64 = -32601;
 
 /// Makes sure that the ledger holds `world`. With `--model`, also returns where the model stands.
@@ -56,7 +58,12 @@ pub(crate) fn settings(
 
     // A call in a request of its own costs about three times as much to send.
     let weight = if options.batch == 1 { 3 * (1 + u32::from(options.lookups)) } else { 1 };
-    let threads = 1 + options.rate_max().saturating_mul(weight) / RATE_PER_THREAD;
+    let streams = streams(options, world);
+    let rate_per_thread = match streams.iter().all(|stream| stream.senders == Senders::Waiting) {
+        true => RATE_PER_THREAD,
+        false => REALISTIC_RATE_PER_THREAD,
+    };
+    let threads = 1 + options.rate_max().saturating_mul(weight) / rate_per_thread;
     let threads = options.threads.unwrap_or(threads.min(64));
     ensure!(
         threads * options.shard.count <= world.wallets.count(),
@@ -64,7 +71,7 @@ pub(crate) fn settings(
     );
     let settings = Settings {
         endpoints,
-        streams: streams(options, world),
+        streams,
         confirm,
         after_refusal: options.after_refusal,
         batch_calls_max: options.batch.into(),
@@ -88,7 +95,7 @@ fn holds(client: &mut Client, world: &World) -> Result<bool> {
     let last_wallet = json!([world.wallets.address(world.wallets.count() - 1), "latest"]);
     holds &= !client.call::<U256>("eth_getBalance", last_wallet)?.is_zero();
     // A smaller state lacks the last row of each workload's largest table.
-    for part in world.parts.iter().filter(|part| part.kind != Kind::Contended) {
+    for part in world.parts.iter().filter(|part| part.kind.fills_slots()) {
         let table = part.tables.iter().max_by_key(|table| table.rows).expect("it has tables");
         if table.rows > 0 && (table.initial)(table.rows - 1) != [0; 4] {
             let last_row = json!([table.contract, (table.slot)(table.rows - 1), "latest"]);

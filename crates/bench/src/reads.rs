@@ -21,6 +21,10 @@ const IDLE_POLL: Duration = Duration::from_millis(20);
 /// How often a reader sends each request that it prepares, so that it costs little itself.
 const REPEATS: usize = 4;
 const BATCH_CALLS: usize = 1_000;
+/// Stores a word at 200,000, and calls itself.
+const FRAMES_CODE: &str = "0x5f62030d40525f5f5f5f5f305af100";
+/// Counts up, and stores each number under itself, while it has more than 60,000 gas.
+const TRANSIENT_CODE: &str = "0x5f5b60010180805d61ea605a1160015700";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum Read {
@@ -38,6 +42,10 @@ pub(crate) enum Read {
     Receipts,
     /// An eth_call with a megabyte of input.
     Uploads,
+    /// 200 eth_calls in a batch, that each call themselves as deep as they can, with 200 KB a frame.
+    Frames,
+    /// 200 eth_calls in a batch, that each fill transient storage.
+    Transient,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -65,6 +73,8 @@ impl Read {
             Self::History => "history",
             Self::Receipts => "receipts",
             Self::Uploads => "uploads",
+            Self::Frames => "frames",
+            Self::Transient => "transient",
         }
     }
 
@@ -91,6 +101,11 @@ impl Read {
                 // Loops while it has more than 255 gas.
                 let code = json!({&nobody: {"code": "0x5b60ff5a115f57"}});
                 vec![("eth_call", json!([{"to": nobody, "gas": "0xf42400"}, "latest", code]))]
+            }
+            Self::Frames | Self::Transient => {
+                let code = if self == Self::Frames { FRAMES_CODE } else { TRANSIENT_CODE };
+                let call = json!([{"to": nobody}, "latest", {&nobody: {"code": code}}]);
+                vec![("eth_call", call); 200]
             }
             Self::History => (0..BATCH_CALLS)
                 .map(|_| wallets.address(random_range(0..wallets.count())))

@@ -13,6 +13,8 @@ use crate::reads::Tally;
 use crate::workload::Kind;
 use crate::world::{Recipe, name_of};
 
+const SEND_DELAY_NOTED_MS: f64 = 10.0;
+
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Report {
     pub name: String,
@@ -36,6 +38,12 @@ pub(crate) struct Report {
     pub stored_bytes_per_payment: Option<f64>,
     /// The highest of any node.
     pub resident_peak_bytes: Option<u64>,
+    pub cache_bytes: Option<u64>,
+    /// How far the term rose, and whether another node led at the end than at the start.
+    pub elections: f64,
+    pub leader_moved: bool,
+    /// Transactions that the nodes counted as dropped after they had been accepted.
+    pub dropped: f64,
     /// The highest rate offered that kept p99 within 100 ms.
     pub highest_rate: Option<f64>,
     /// Of the last phase, or of the highest rate in a search or sweep. They come last, for tools
@@ -73,6 +81,9 @@ impl fmt::Display for Outcomes {
         )?;
         let Self { offered, refused, lost, unsent, resubmitted, receipted_p99_ms, .. } = self;
         let Self { refused_p50_ms, refused_p99_ms, hash_without_receipt, resent, .. } = self;
+        if self.send_delay_p99_ms > SEND_DELAY_NOTED_MS {
+            write!(out, "; the generator sent late, p99 {:.1}", self.send_delay_p99_ms)?;
+        }
         if self.reverted > 0 {
             write!(out, "; {:.1}% reverted", 100.0 * self.reverted as f64 / self.receipted as f64)?;
         }
@@ -150,6 +161,9 @@ impl fmt::Display for Report {
         }
         if let Some(rate) = self.highest_rate {
             writeln!(out, "  highest rate offered with p99 within 100 ms: {rate:.0}/s")?;
+        }
+        if self.elections > 0.0 {
+            writeln!(out, "  {} elections", self.elections)?;
         }
         for (message, count) in &self.errors {
             writeln!(out, "  {count} errors: {message}")?;

@@ -18,7 +18,7 @@ use crate::reads::{Readers, Target};
 use crate::rejoin::Rejoin;
 use crate::report::{Report, Span};
 use crate::scratch::Scratch;
-use crate::workload::Kind;
+use crate::system::Stutter;
 use crate::world::World;
 use crate::{plan, system};
 
@@ -28,6 +28,8 @@ const FILL_STEPS_MAX: usize = 60;
 /// A search stops when its bounds are this close.
 const SEARCH_PRECISION: f64 = 1.05;
 const SEARCH_STEPS_MAX: usize = 20;
+/// A search gives up below this rate.
+const SEARCH_RATE_MIN: f64 = 50.0;
 const SWEEP_P99_MAX_MS: f64 = 1_000.0;
 
 /// The chain gets a folder in `home`, and starts from a state in `states`.
@@ -93,6 +95,7 @@ fn measure_on(
     drop(cluster);
     let grown = system::stored_bytes(&data(&audited[0])).saturating_sub(bytes_before);
     report.stored_bytes_per_payment = Some(grown as f64 / report.checked.receipts as f64);
+    report.cache_bytes = Some(options.cache().as_u64());
     report.state_bytes = Some(state_bytes);
     report.devnet_flags = Some(options.devnet_flags().join(" "));
     report.replayed = options.replay;
@@ -184,12 +187,17 @@ impl<'a> Run<'a> {
             let wait = (UNIX_EPOCH + Duration::from_secs(start)).duration_since(SystemTime::now());
             std::thread::sleep(wait.context("--start-at passed before the generator was ready")?);
         }
+        let first = self.probe.sample();
         if options.fill_cache > 0 {
             self.fill_cache()?;
         }
-        if options.search {
-            self.search()?;
-        } else if options.sweep.is_empty() {
+        let mut highest_rate = options.capacity.map(f64::from);
+        if options.search || options.overload && options.capacity.is_none() {
+            highest_rate = self.search()?;
+        }
+        if options.overload {
+            self.overload(highest_rate.unwrap_or(options.rate.into()))?;
+        } else if !options.search && options.sweep.is_empty() {
             let burst = options.burst.map(|rate| Phase {
                 name: "burst",
                 workload: options.workload,
@@ -210,7 +218,6 @@ impl<'a> Run<'a> {
             }
         }
 
-        let resident_peak_bytes = self.probe.sample().resident_peak_bytes();
         let nodes = match &self.cluster {
             Some(cluster) => follower_and_leader(cluster)?.map(|node| node.endpoint).into(),
             None => options.endpoints.iter().take(2).cloned().collect::<Vec<_>>(),
@@ -223,6 +230,7 @@ impl<'a> Run<'a> {
             !options.other_traffic,
             self.saved.as_ref(),
         )?;
+        let last = self.probe.sample();
         let within = self.phases.iter().filter(|phase| phase.main.p99_ms <= P99_LIMIT_MS);
         let stepped = options.search || !options.sweep.is_empty();
         let best = within.max_by(|a, b| a.rate.total_cmp(&b.rate)).filter(|_| stepped);
@@ -233,7 +241,7 @@ impl<'a> Run<'a> {
             state_bytes: None,
             devnet_flags: None,
             seed,
-            highest_rate: best.map(|phase| phase.rate),
+            highest_rate: highest_rate.or(best.map(|phase| phase.rate)),
             receipts_per_second: headline.receipts_per_second,
             p99_ms: headline.p99_ms,
             series: self.series,
@@ -244,7 +252,11 @@ impl<'a> Run<'a> {
             checked,
             replayed: false,
             stored_bytes_per_payment: None,
-            resident_peak_bytes,
+            resident_peak_bytes: last.resident_peak_bytes(),
+            cache_bytes: None,
+            elections: last.term() - first.term(),
+            leader_moved: last.leader() != first.leader(),
+            dropped: last.dropped() - first.dropped(),
         })
     }
 
@@ -272,8 +284,8 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    /// Raises the rate by half until it fails, then bisects.
-    fn search(&mut self) -> Result<()> {
+    /// Raises the rate by half until it fails, then bisects. Returns the highest that held.
+    fn search(&mut self) -> Result<Option<f64>> {
         let (mut held, mut failed, mut rate) = (None, None, f64::from(self.options.rate));
         for _ in 0..SEARCH_STEPS_MAX {
             *if self.offer(rate, None)? <= P99_LIMIT_MS { &mut held } else { &mut failed } =
@@ -282,11 +294,24 @@ impl<'a> Run<'a> {
                 Some((low, high)) if high <= low * SEARCH_PRECISION => break,
                 Some((low, high)) => (low * high).sqrt(),
                 None if held.is_some() => rate * 1.5,
+                None if rate < 2.0 * SEARCH_RATE_MIN => break,
                 None => rate / 2.0,
             }
             .ceil();
         }
-        Ok(())
+        Ok(held)
+    }
+
+    /// Offers twice `capacity`, between two spells of a rate that is easy to carry.
+    fn overload(&mut self, capacity: f64) -> Result<()> {
+        let Options { workload, seconds, burst_seconds, rate, .. } = *self.options;
+        let easy = f64::from(rate).min(capacity / 2.0);
+        let phases = [
+            Phase { name: "overload", workload, rate: 2.0 * capacity, seconds: burst_seconds },
+            Phase { name: "settling", workload, rate: easy, seconds: 1 },
+            Phase { name: "recovered", workload, rate: easy, seconds },
+        ];
+        self.offer(easy, phases).map(drop)
     }
 
     /// Offers a warm-up and a steady phase at `rate`, then `more`. Returns the last phase's p99.
@@ -309,7 +334,14 @@ impl<'a> Run<'a> {
         );
 
         let (mut samples, mut killed) = (Vec::new(), Ok(()));
+        let slow_second = options.slow_at.map(|second| options.warm_up.saturating_add(second));
+        let mut stutter = None;
         let start_us = self.load.run(&phases, |second| {
+            if let Some(cluster) = self.cluster.as_ref().filter(|_| Some(second) == slow_second) {
+                killed = cluster.leader().map(|leader| {
+                    stutter = Some(Stutter::start(cluster.nodes[leader].pid));
+                });
+            }
             if let Some(cluster) = self.cluster.as_mut().filter(|_| Some(second) == kill_second) {
                 killed = kill(cluster, options.kill_followers);
             }
@@ -323,6 +355,7 @@ impl<'a> Run<'a> {
             }
             samples.push(self.probe.sample());
         })?;
+        drop(stutter);
         killed?;
         let tallies = readers.finish();
 
@@ -376,7 +409,7 @@ impl<'a> Run<'a> {
         let of =
             |streams: &dyn Fn(&Stream) -> bool| Outcomes::of(&self.load, streams, span_us.clone());
         let is_part = |stream: &Stream, kind| {
-            matches!(stream.pace, Pace::Main { of: Kind::Mix, .. })
+            matches!(stream.pace, Pace::Main { of, .. } if of == phase.workload)
                 && self.world.parts[stream.part].kind == kind
         };
         let parts = phase.workload.parts().into_iter().filter(|&kind| kind != phase.workload);

@@ -6,6 +6,9 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 /// `/proc` counts CPU time in hundredths of a second on every architecture.
 const TICKS_PER_SECOND: f64 = 100.0;
@@ -13,6 +16,34 @@ const TICKS_PER_SECOND: f64 = 100.0;
 pub(crate) fn signal(pid: u32, signal: i32) {
     // SAFETY: `kill` touches no memory.
     unsafe { libc::kill(pid as i32, signal) };
+}
+
+/// Stops a process for 140 ms in every 200, as an overcommitted host would, until it is dropped.
+pub(crate) struct Stutter {
+    stop: Option<mpsc::Sender<()>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Stutter {
+    pub fn start(pid: u32) -> Self {
+        let (stop, stopped) = mpsc::channel();
+        let thread = thread::spawn(move || {
+            while stopped.recv_timeout(Duration::from_millis(60)) == Err(RecvTimeoutError::Timeout)
+            {
+                signal(pid, libc::SIGSTOP);
+                thread::sleep(Duration::from_millis(140));
+                signal(pid, libc::SIGCONT);
+            }
+        });
+        Self { stop: Some(stop), thread: Some(thread) }
+    }
+}
+
+impl Drop for Stutter {
+    fn drop(&mut self) {
+        self.stop = None;
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
 }
 
 /// Has the child sent SIGTERM when the calling thread ends, however it ends.

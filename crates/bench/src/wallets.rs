@@ -20,6 +20,8 @@ pub const CHAIN_ID: u64 = 7_357;
 pub const BASE_FEE: u64 = 1_000_000_000;
 /// Leaves room for a ledger whose base fee moves.
 const FEE_MAX: u128 = 100 * BASE_FEE as u128;
+/// Nodes refuse a transaction that offers more than one coin in all.
+const TOTAL_FEE_MAX: u128 = 10u128.pow(18);
 
 /// What a transaction does, apart from who sends it.
 #[derive(Clone, Debug)]
@@ -93,7 +95,7 @@ impl Signer {
             chain_id: CHAIN_ID,
             nonce,
             gas_limit: call.gas,
-            max_fee_per_gas: FEE_MAX,
+            max_fee_per_gas: FEE_MAX.min(TOTAL_FEE_MAX / u128::from(call.gas)),
             max_priority_fee_per_gas: 0,
             to: call.to.into(),
             value: U256::from(call.value),

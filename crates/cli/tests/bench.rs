@@ -60,6 +60,21 @@ fn the_realistic_workloads_agree_with_their_models_under_either_call() {
 }
 
 #[test]
+fn the_burdens_agree_with_their_models() {
+    let steps = "--then spin:2,passkeys:1,shout:1,spin-unfunded:5,passkeys-unfunded:5";
+    assert_checked(&report(&format!("--workload lottery --rate 20 {steps} --beside pay:50")));
+}
+
+#[test]
+fn a_missed_condition_fails_the_command() {
+    let ports = Ports::take();
+    // No cluster refuses anything at this rate, so the run shows nothing about overload.
+    let flags = "--scenario hashes --only mix --holding mix --then mix:200 --nodes 5 --base-port";
+    let output = fails(bench(flags).arg(ports.base().to_string()));
+    assert!(output.contains("of the scenario's conditions were missed"), "{output}");
+}
+
+#[test]
 fn a_saved_model_checks_a_series_of_runs_and_notices_one_that_it_missed() {
     let files = tempfile::tempdir().unwrap();
     let [genesis, state, model] = ["genesis", "state", "model"].map(|name| files.path().join(name));

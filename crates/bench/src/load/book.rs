@@ -43,6 +43,8 @@ pub struct Record {
     /// Zero until it is sent.
     pub hash: B256,
     pub due_us: u64,
+    /// When it was first sent, and the place among the endpoints of the one that got it.
+    pub sent: Option<(u64, u16)>,
     pub decided_us: u64,
     pub fate: Fate,
     /// Sent again, because its connection broke.
@@ -144,6 +146,7 @@ impl Book {
             ordinal: self.records.len() as u32,
             hash: B256::ZERO,
             due_us,
+            sent: None,
             decided_us: due_us,
             fate: if payment.is_some() { Fate::Pending } else { Fate::Unsent },
             resubmitted: false,
@@ -170,6 +173,7 @@ impl Book {
         if needed {
             let again = Record {
                 due_us,
+                sent: None,
                 fate: Fate::Pending,
                 resubmitted: in_doubt,
                 acknowledged: false,

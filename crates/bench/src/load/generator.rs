@@ -165,7 +165,9 @@ impl Generator {
             Confirm::Sync => "eth_sendRawTransactionSync",
             Confirm::Poll => "eth_sendRawTransaction",
         };
+        let sent = (self.shared.now_us(), self.pool.endpoint_of(connection) as u16);
         put_calls(&mut self.body, method, &ids, |body, id| {
+            self.book.records[id].sent.get_or_insert(sent);
             let hash = self.book.sign(id, &mut self.raw);
             put_hex(body, &self.raw);
             if settings.confirm == Confirm::Poll {

@@ -108,6 +108,11 @@ impl<R> Pool<R> {
         Ok(())
     }
 
+    /// The place among the endpoints of the one that a connection leads to.
+    pub fn endpoint_of(&self, token: usize) -> usize {
+        self.connections[token].as_ref().expect("an open connection").target
+    }
+
     /// Posts `body` on the connection that `next_free` has just returned.
     pub fn send(&mut self, token: usize, body: &[u8], request: R) {
         let connection = self.connections[token].as_mut().expect("a free connection");

@@ -41,8 +41,8 @@ impl<'a> Model<'a> {
         Self { world, accounts, written: written.collect() }
     }
 
-    /// Applies a payment of the world's workload number `part`, in a block with that time.
-    pub fn apply(&mut self, part: usize, payment: &Payment, fee: u64, time: u64) -> Outcome {
+    /// Applies a payment of the world's workload number `part`.
+    pub fn apply(&mut self, part: usize, payment: &Payment, fee: u64, block: Block) -> Outcome {
         let sender = &mut self.accounts[payment.sender as usize];
         sender.nonce += 1;
         sender.balance -= u128::from(fee);
@@ -50,7 +50,7 @@ impl<'a> Model<'a> {
             tables: &self.world.parts[part].tables,
             written: &mut self.written[part],
             accounts: &mut self.accounts,
-            time,
+            block,
             outcome: Outcome::default(),
         };
         self.world.parts[part].workload.apply(payment, &mut effects);
@@ -68,8 +68,18 @@ pub struct Effects<'a> {
     tables: &'a [Table],
     written: &'a mut [HashMap<u64, Word>],
     accounts: &'a mut [Account],
-    time: u64,
+    block: Block,
     outcome: Outcome,
+}
+
+/// What a contract can learn of the block that it runs in.
+#[derive(Clone, Copy, Debug)]
+pub struct Block {
+    pub number: u64,
+    /// In Unix seconds.
+    pub time: u64,
+    /// Zero, for the workloads that do not use it.
+    pub parent_hash: B256,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -79,9 +89,8 @@ pub struct Outcome {
 }
 
 impl Effects<'_> {
-    /// The block's, in Unix seconds.
-    pub(crate) fn time(&self) -> u64 {
-        self.time
+    pub(crate) fn block(&self) -> Block {
+        self.block
     }
 
     pub(crate) fn revert(&mut self) {

@@ -87,7 +87,8 @@ impl Banks {
         let merchant = effects.get(TERMINALS, payment.targets[0].into())[0];
         let bank = self.scale.address(payment.targets[1]);
         *effects.edit(HOLDS, id) = after_address(bank, amount as u32, OPEN);
-        *effects.edit(HOLD_DETAILS, id) = [account, merchant, effects.time() + HOLD_SECONDS, 0];
+        *effects.edit(HOLD_DETAILS, id) =
+            [account, merchant, effects.block().time + HOLD_SECONDS, 0];
         let topics = [self.events[0].0, word(id), self.scale.address(sender), bank];
         effects.log(self.address, &topics, &[amount, available - amount]);
     }
@@ -99,7 +100,7 @@ impl Banks {
         let (held, captures) = (hold[2] >> 32, payment.method == CAPTURE);
         let amount = if captures { payment.amount.into() } else { 0 };
         if hold != after_address(bank, held as u32, OPEN)
-            || captures && (effects.time() > expires || amount > held)
+            || captures && (effects.block().time > expires || amount > held)
         {
             return effects.revert();
         }

@@ -160,7 +160,8 @@ impl Workload for Checkout {
 
     fn apply(&self, payment: &Payment, effects: &mut Effects) {
         let [card, terminal] = payment.targets.map(u64::from);
-        let (sender, amount, now) = (payment.sender.into(), payment.amount.into(), effects.time());
+        let (sender, amount, now) =
+            (payment.sender.into(), payment.amount.into(), effects.block().time);
         let [budget, member, expires, frozen] = effects.get(CARDS, sender * self.cards_each + card);
         let [limit, used, updated, _] = effects.get(BUDGETS, budget - 1);
         let used = used.saturating_sub((now - updated) * limit / DAY) + amount;

@@ -9,6 +9,7 @@
 mod auction;
 mod banks;
 mod bulk;
+mod burden;
 mod checkout;
 mod contended;
 mod escrow;
@@ -65,6 +66,20 @@ pub enum Kind {
     Auction,
     /// checkout, bulk, banks, auction and transfer, in equal parts.
     Mix,
+    /// 16 million gas of cheap instructions in each transaction.
+    Spin,
+    /// The same, from senders who own nothing.
+    SpinUnfunded,
+    /// 16 million gas of P-256 signatures in each transaction, which takes up to a second.
+    Passkeys,
+    /// The same, from senders who own nothing.
+    PasskeysUnfunded,
+    /// 39,000 logs in each transaction.
+    Shout,
+    /// Up to 200 slots, picked by the parent's hash, the block's number or its time.
+    Lottery,
+    /// The six before this, in equal parts. They need next to no state.
+    Burdens,
 }
 
 /// Who sends a workload's payments, and when.
@@ -254,8 +269,18 @@ impl Kind {
             Self::Mix => {
                 vec![Self::Checkout, Self::Bulk, Self::Banks, Self::Auction, Self::Transfer]
             }
+            Self::Burdens => {
+                let costly =
+                    [Self::Spin, Self::SpinUnfunded, Self::Passkeys, Self::PasskeysUnfunded];
+                costly.into_iter().chain([Self::Shout, Self::Lottery]).collect()
+            }
             _ => vec![self],
         }
+    }
+
+    /// Whether its state is as large as [`Scale::slots`] says, and so takes a share of `--size`.
+    pub fn fills_slots(self) -> bool {
+        self != Self::Contended && !Self::Burdens.parts().contains(&self)
     }
 
     /// For one of [`Self::parts`].
@@ -278,7 +303,13 @@ impl Kind {
             Self::Bulk => Box::new(bulk::Bulk::new(address, scale)),
             Self::Banks => Box::new(banks::Banks::new(address, scale)),
             Self::Auction => Box::new(auction::Auction::new(address, scale)),
-            Self::Mix => unreachable!("it has only its parts' contracts"),
+            Self::Spin
+            | Self::SpinUnfunded
+            | Self::Passkeys
+            | Self::PasskeysUnfunded
+            | Self::Shout
+            | Self::Lottery => Box::new(burden::Burden::new(address, scale, self)),
+            Self::Mix | Self::Burdens => unreachable!("it has only its parts' contracts"),
         }
     }
 }
@@ -356,7 +387,7 @@ mod tests {
     fn no_two_rows_share_a_slot() {
         let scale = Scale { seed: 3, wallets: Arc::new(Wallets::new(3, 200)), slots: 20_000 };
         let mut seen = HashSet::new();
-        for kind in Kind::value_variants().iter().filter(|&&kind| kind != Kind::Mix) {
+        for kind in Kind::value_variants().iter().filter(|kind| kind.parts().len() == 1) {
             for table in kind.build(scale.clone()).tables() {
                 for row in 0..table.rows {
                     assert!(seen.insert((table.contract, (table.slot)(row))), "{kind:?}, {row}");

@@ -1,27 +1,29 @@
-//! The command line. A preset or a scenario is more command line, placed before the user's.
+//! The command line.
+
+mod presets;
 
 use std::collections::BTreeSet;
-use std::ffi::OsString;
 use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use clap::parser::ValueSource;
-use clap::{ArgMatches, Command, CommandFactory, FromArgMatches, Parser, value_parser};
+use clap::{Parser, value_parser};
 use serde::Serialize;
 
+pub use self::presets::Args;
+pub(crate) use self::presets::Variant;
 use crate::client::Endpoint;
 use crate::load::{AfterRefusal, Confirm, Shard};
 use crate::reads::{Read, Target};
-use crate::scenario::{self, Scenario};
+use crate::scenario::Scenario;
 use crate::workload::Kind;
 use crate::world::{Recipe, name_of};
 
-const QUILLMARK: &str = "--wallets 1500000 --slots 371000000 --cache 1GiB --nodes 9 --disk io2 \
-                         --rate 20000 --seconds 60 --fill-cache 20000";
 /// About what a slot takes on disk.
 const SLOT_BYTES: u64 = 55;
+/// The generator is sized for a search to end at up to this many times its first rate.
+const SEARCH_REACH: u32 = 4;
 const CACHE_MIN: ByteSize = ByteSize::mib(16);
 
 /// Load a ledger with signed payments, time the receipts, and check every answer.
@@ -48,7 +50,7 @@ pub(crate) struct Options {
     #[arg(long, default_value_t = 4_000_000, value_parser = value_parser!(u64).range(1..=u32::MAX.into()), help_heading = "State")]
     pub slots: u64,
     /// Instead of --slots: about this much state on disk, shared equally by its workloads.
-    #[arg(long, value_name = "SIZE", help_heading = "State")]
+    #[arg(long, overrides_with = "slots", value_name = "SIZE", help_heading = "State")]
     pub size: Option<ByteSize>,
     /// More workloads for the state to hold, so that one chain serves a series of runs.
     #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, value_name = "WORKLOADS", help_heading = "State")]
@@ -90,6 +92,12 @@ pub(crate) struct Options {
     /// Starting from --rate, search for the highest rate that keeps p99 within 100 ms.
     #[arg(long, conflicts_with_all = ["sweep", "burst"], help_heading = "Load")]
     pub search: bool,
+    /// Search likewise, then offer twice the rate found for --burst-seconds, then an easy rate again.
+    #[arg(long, conflicts_with_all = ["search", "sweep", "burst", "then", "reads", "kill_at", "rejoin_at"], help_heading = "Load")]
+    pub overload: bool,
+    /// With --overload, skip the search and take this as its result.
+    #[arg(long, value_parser = rate(), value_name = "RATE", help_heading = "Load")]
+    pub capacity: Option<u32>,
     /// Offer each of these rates in turn, until p99 passes a second.
     #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, value_parser = rate(), conflicts_with = "burst", value_name = "RATES", help_heading = "Load")]
     pub sweep: Vec<u32>,
@@ -123,7 +131,7 @@ pub(crate) struct Options {
     /// The most connections, to all nodes together.
     #[arg(long, default_value_t = 16_000, help_heading = "Load")]
     pub connections: usize,
-    /// Generator threads [default: one, and one more for each 40,000 a second; more with --batch 1]
+    /// Generator threads [default: one, and one more for each 30,000 or 40,000 a second; more with --batch 1]
     #[arg(long, value_parser = value_parser!(u32).range(1..=64), help_heading = "Load")]
     pub threads: Option<u32>,
     /// Seconds until an unanswered payment counts as lost.
@@ -163,6 +171,9 @@ pub(crate) struct Options {
     /// With --kill-at, kill this many followers instead.
     #[arg(long, requires = "kill_at", value_name = "COUNT", help_heading = "Cluster")]
     pub kill_followers: Option<usize>,
+    /// From this second of the steady phase on, stop the leader's process for 140 ms in every 200.
+    #[arg(long, conflicts_with_all = ["kill_at", "rejoin_at", "endpoints", "search", "sweep", "overload"], value_name = "SECOND", help_heading = "Cluster")]
+    pub slow_at: Option<u64>,
     /// Empty one follower's data and restart it, this many seconds after the steady phase begins.
     /// It gets no load, as behind a load balancer, and is one of the two nodes checked.
     #[arg(long, conflicts_with_all = ["kill_at", "endpoints", "search", "sweep"], value_name = "SECOND", help_heading = "Cluster")]
@@ -295,7 +306,13 @@ impl Options {
 
     /// The most payments a second that may fall due, as far as is known beforehand.
     pub fn rate_max(&self) -> u32 {
-        let rates = [self.rate * if self.search { 2 } else { 1 }, self.fill_cache].into_iter();
+        let capacity = self.capacity.unwrap_or(SEARCH_REACH * self.rate);
+        let highest = match (self.overload, self.search) {
+            (true, _) => 2 * capacity,
+            (_, true) => capacity,
+            _ => self.rate,
+        };
+        let rates = [highest, self.fill_cache].into_iter();
         let rates = rates.chain(self.burst).chain(self.sweep.iter().copied());
         let main = rates.chain(self.then.iter().map(|step| step.rate)).max().unwrap_or_default();
         main.saturating_add(self.beside.map_or(0, |beside| beside.rate))
@@ -308,7 +325,8 @@ impl Options {
         held.extend(self.holding.iter().flat_map(|kind| kind.parts()));
         let slots = self.size.map_or(self.slots, |size| {
             let slots = (size.as_u64() / SLOT_BYTES).saturating_sub(self.wallets.into());
-            (slots / held.len() as u64).clamp(1, u32::MAX.into())
+            (slots / held.iter().filter(|kind| kind.fills_slots()).count().max(1) as u64)
+                .clamp(1, u32::MAX.into())
         });
         // Another ledger has its state already, and only what is sent to can be checked.
         let workloads = Vec::from_iter(if self.endpoints.is_empty() { held } else { sent });
@@ -317,7 +335,8 @@ impl Options {
 
     pub fn cache(&self) -> ByteSize {
         let Recipe { workloads, slots, .. } = self.recipe();
-        let state_bytes = SLOT_BYTES * slots * workloads.len() as u64;
+        let sized = workloads.iter().filter(|kind| kind.fills_slots()).count().max(1);
+        let state_bytes = SLOT_BYTES * slots * sized as u64;
         self.cache.unwrap_or(CACHE_MIN.max(ByteSize(state_bytes / 20)))
     }
 
@@ -337,118 +356,5 @@ impl Options {
         all.extend(self.faulty_nodes().map(|id| format!("--hint-fault-nodes {id}")));
         all.extend(self.devnet.clone());
         all.join(" ").split_whitespace().map(str::to_owned).collect()
-    }
-}
-
-/// One run on one chain. `options.warming` has one mode.
-pub(crate) struct Variant {
-    pub name: String,
-    pub options: Options,
-}
-
-/// The flags that the user gave to `forewarn bench`.
-#[derive(Clone, Debug)]
-pub struct Args {
-    words: Vec<OsString>,
-}
-
-impl Args {
-    /// Later flags win: all scenarios' flags, `--quillmark`'s flags, `preset`, then the user's own.
-    pub(crate) fn options(&self, preset: &str) -> Result<Options> {
-        let given = Options::try_parse_from(&self.words)?;
-        let presets = [
-            given.scenario.map(|_| scenario::COMMON),
-            given.quillmark.then_some(QUILLMARK),
-            Some(preset),
-        ];
-        let presets = presets.into_iter().flatten().flat_map(str::split_whitespace);
-        Ok(Options::try_parse_from(presets.map(OsString::from).chain(self.words.clone()))?)
-    }
-
-    pub(crate) fn variants(&self) -> Result<Vec<Variant>> {
-        let options = self.options("")?;
-        let mut variants = Vec::new();
-        if let Some(scenario) = options.scenario {
-            for (name, preset) in scenario.runs() {
-                variants.push(Variant { name, options: self.options(&preset)? });
-            }
-        } else {
-            for mode in &options.warming {
-                let name = if options.endpoints.is_empty() { mode } else { "endpoints" }.to_owned();
-                let options = Options { warming: vec![mode.clone()], ..options.clone() };
-                variants.push(Variant { name, options });
-            }
-        }
-        let wanted = |name: &str| options.only.iter().any(|text| name.contains(text));
-        variants.retain(|variant| options.only.is_empty() || wanted(&variant.name));
-        ensure!(!variants.is_empty(), "--only matches no run");
-        Ok(variants)
-    }
-}
-
-impl FromArgMatches for Args {
-    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
-        let mut words = Vec::new();
-        for argument in Options::command().get_arguments() {
-            let id = argument.get_id().as_str();
-            if matches.value_source(id) != Some(ValueSource::CommandLine) {
-                continue;
-            }
-            for values in matches.get_raw_occurrences(id).into_iter().flatten() {
-                let mut word = OsString::from(format!("--{}", argument.get_long().unwrap_or(id)));
-                for (at, value) in
-                    values.enumerate().filter(|_| argument.get_action().takes_values())
-                {
-                    word.push(if at == 0 { "=" } else { "," });
-                    word.push(value);
-                }
-                words.push(word);
-            }
-        }
-        Ok(Self { words })
-    }
-
-    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
-        self.words.extend(Self::from_arg_matches(matches)?.words);
-        Ok(())
-    }
-}
-
-impl clap::Args for Args {
-    fn augment_args(command: Command) -> Command {
-        command.args(Options::command().get_arguments()).args_override_self(true)
-    }
-
-    fn augment_args_for_update(command: Command) -> Command {
-        Self::augment_args(command)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use clap::ValueEnum;
-
-    use super::*;
-
-    fn args(line: &str) -> Args {
-        let command =
-            <Args as clap::Args>::augment_args(Command::new("bench").no_binary_name(true));
-        Args::from_arg_matches(&command.get_matches_from(line.split(' '))).unwrap()
-    }
-
-    #[test]
-    fn the_users_flags_override_a_preset() {
-        let variants = args("--rate 7 --quillmark --warming self,off --replay").variants().unwrap();
-        let options = &variants[1].options;
-        assert_eq!((options.rate, options.wallets, options.replay), (7, 1_500_000, true));
-        assert_eq!(options.warming, ["off"]);
-    }
-
-    #[test]
-    fn every_scenario_is_a_valid_command_line() {
-        for name in Scenario::value_variants().iter().map(name_of) {
-            args(&format!("--scenario {name}")).variants().unwrap();
-            args(&format!("--scenario {name} --quillmark")).variants().unwrap();
-        }
     }
 }
