@@ -63,6 +63,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | Checking | Decision |
 |---|---|
 | [benchmark](benchmark.md) | Presignatures, a model without an EVM, and how `pay` was calibrated |
+| [realistic-workloads](realistic-workloads.md) | Five workloads frozen before any tuning; what a sender does after a refusal; a model that is saved between runs |
 | [fault-testing](fault-testing.md) | Judging real processes by the final chain, and the bugs that it found |
 | [separate-machines](separate-machines.md) | The closing checks on nine machines: power cuts, slow leaders, an upgrade and a restore |
 | [review](review.md) | What models that wrote none of the code found in it |

@@ -25,7 +25,7 @@ Wallet keys are consecutive numbers, so each address costs one point addition: 3
 
 With signing this cheap, a sender has one payment undecided at a time and takes its nonce when it sends. The cost: the
 main stream never exercises reordered nonces (`escrow` and `--beside pay:RATE:1000` do), and the very busiest wallets are
-drawn a little less often when latency is high.
+drawn a little less often when latency is high. That cost was larger than it looked: see [realistic-workloads](realistic-workloads.md).
 
 The whole generator then takes about 10 µs a payment at 20,000 a second, with sockets, JSON and receipt checks. Its HTTP
 client is our own, over `mio` and `httparse`. No general client was timed against it.

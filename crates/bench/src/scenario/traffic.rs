@@ -49,10 +49,15 @@ pub(super) fn add_runs(scenario: Scenario, runs: &mut Runs) {
                           --beside shout:1000";
             add("shouts-sync", shouts);
             add("shouts-plain", &format!("{shouts} --confirm poll"));
-            let reads = "--workload checkout --rate 10000 --seconds 4 --beside shout:1 --reads \
-                         frames,transient,logs,blocks,traces,calls,history,receipts,uploads";
+            // The first two keep a node busy into the next phase, so each has a run to itself.
+            let kinds =
+                ["frames", "transient", "logs,blocks,traces,calls,history,receipts,uploads"];
             for target in ["follower", "leader"] {
-                add(&format!("reads-{target}"), &format!("{reads} --reads-at {target}"));
+                for (name, reads) in ["frames", "transient", "reads"].into_iter().zip(kinds) {
+                    let load = "--workload checkout --rate 10000 --seconds 4 --beside shout:1";
+                    let flags = format!("{load} --reads {reads} --reads-at {target}");
+                    add(&format!("{name}-{target}"), &flags);
+                }
             }
             let overload = format!("--burst {TOO_MUCH} --burst-seconds 20 --lookups 3");
             add("overload", &format!("--workload mix {EVERYDAY} --seconds 1 {overload}"));
