@@ -12,7 +12,7 @@ const SATURATED_PAY: &str = "--workload pay --disk gp3 --rate 50000";
 const SATURATED_CHECKOUT: &str = "--workload checkout --disk gp3 --rate 23000";
 /// Begins the names of the runs that repeat others on `checkout`, and that are compared among themselves.
 const CHECKOUT: &str = "checkout-";
-const FAULTS: [&str; 6] = ["missing", "late", "lagging", "wrong", "flood", "forged"];
+const FAULTS: [&str; 7] = ["missing", "late", "lagging", "wrong", "flood", "forged", "proofs"];
 const LAGS: [u16; 2] = [100, 1_000];
 const TOGGLE_SECONDS: u64 = 5;
 /// Of the keys that `pay` uses, those outside its hot set: the payee's three records.
