@@ -92,18 +92,6 @@ impl Device {
     }
 }
 
-/// Lets a thread that polls anyway finish the reads that it started, which saves waking another
-/// and keeps their data on one core. A read that it leaves for a few milliseconds is finished for
-/// it. One for each thread, and it does nothing without a model.
-pub struct Poller(Option<modelled::Poller>);
-
-impl Poller {
-    /// Runs the callbacks of this thread's ended reads. Returns whether it has others.
-    pub fn poll(&mut self) -> bool {
-        self.0.as_mut().is_some_and(modelled::Poller::poll)
-    }
-}
-
 impl Disk {
     /// Install the metrics recorder first.
     pub fn new(model: DiskModel) -> io::Result<Self> {
@@ -140,9 +128,8 @@ impl Disk {
         ReadFile::open(path.as_ref(), self.0.direct_reads)
     }
 
-    /// Reads exactly `length` bytes, without blocking. `done` runs on a disk thread or in
-    /// [`Poller::poll`], where it delays other reads: it should take microseconds, and must not
-    /// wait for this disk.
+    /// Reads exactly `length` bytes, without blocking. `done` runs on a disk thread, where it
+    /// delays other reads: it should take microseconds, and must not wait for this disk.
     pub fn read(
         &self,
         file: &ReadFile,
@@ -159,14 +146,6 @@ impl Disk {
     /// For a thread that makes many reads, and can look for their ends by itself.
     pub fn ring(&self) -> Ring {
         Ring::new(self.clone())
-    }
-
-    /// A poller for the calling thread.
-    pub fn poller(&self) -> Poller {
-        match &self.0.device {
-            Device::Modelled(device) => Poller(Some(device.poller())),
-            Device::Direct(_) => Poller(None),
-        }
     }
 
     /// Reads exactly `length` bytes, on the caller's thread.

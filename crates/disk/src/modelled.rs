@@ -7,9 +7,7 @@
 //! Two kinds of caller spare that thread its wake-ups. One that has a [`Lane`] finishes its own
 //! reads, and one that blocks on an idle device sleeps until its operation's end by itself.
 
-use std::cell::Cell;
 use std::io;
-use std::marker::PhantomData;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -32,16 +30,8 @@ const BATCH_READS_MAX: usize = 20;
 const WORKERS: usize = 8;
 /// Copying more than this would hold up the reads behind it.
 const PROMPT_BYTES_MAX: usize = 64 << 10;
-/// The disk thread's own lane. Each poller has another.
+/// The disk thread's own. Each [`Lane`] has another.
 const OWN_LANE: usize = 0;
-/// How long an ended read is left for its poller. Others may be waiting for it too, and the poller
-/// may be busy, off its core, or itself blocked on that read.
-const GRACE_NS: u64 = 3_000_000;
-
-thread_local! {
-    /// The address of the [`Shared`] that this thread polls, and its lane there.
-    static POLLED: Cell<Option<(usize, usize)>> = const { Cell::new(None) };
-}
 
 enum Job {
     Read(Read),
@@ -63,10 +53,6 @@ struct Shared {
 
 struct Inner {
     schedule: Schedule<Job>,
-    /// Lanes whose pollers have gone.
-    free_lanes: Vec<usize>,
-    /// The lanes that the disk thread looks after.
-    served: Vec<usize>,
     /// Lanes whose rings have gone.
     left_lanes: Vec<usize>,
     /// When the thread will next look at the schedule; 0 while it is awake.
@@ -80,15 +66,6 @@ impl Inner {
         let delayed = self.delay_max_ns > 0 && priority != Priority::Background;
         if delayed { rand::random_range(0..self.delay_max_ns) } else { 0 }
     }
-
-    /// When the disk thread must next look at `lane`.
-    fn due_ns(&self, lane: usize) -> Option<u64> {
-        Some(self.schedule.next_event_ns(lane)? + grace_ns(lane))
-    }
-}
-
-fn grace_ns(lane: usize) -> u64 {
-    if lane == OWN_LANE { 0 } else { GRACE_NS }
 }
 
 impl Modelled {
@@ -101,8 +78,6 @@ impl Modelled {
             tick_ns: limits.latency.as_nanos() as u64 / TICKS_PER_LATENCY,
             inner: Mutex::new(Inner {
                 schedule,
-                free_lanes: Vec::new(),
-                served: vec![OWN_LANE],
                 left_lanes: Vec::new(),
                 wake_ns: 0,
                 delay_max_ns: 0,
@@ -121,9 +96,7 @@ impl Modelled {
     }
 
     pub fn read(&self, read: Read, priority: Priority) {
-        let polled = POLLED.get().filter(|(device, _)| *device == Arc::as_ptr(&self.0).addr());
-        let lane = polled.map_or(OWN_LANE, |(_, lane)| lane);
-        self.0.submit(lane, priority, read.length, Job::Read(read));
+        self.0.submit(priority, read.length, Job::Read(read));
     }
 
     pub fn lane(&self) -> Lane {
@@ -141,17 +114,6 @@ impl Modelled {
         Lane { shared: self.0.clone(), number, requests, ended, buffer }
     }
 
-    pub fn poller(&self) -> Poller {
-        let mut inner = self.0.inner.lock();
-        let lane = inner.free_lanes.pop().unwrap_or_else(|| {
-            let lane = inner.schedule.add_lane();
-            inner.served.push(lane);
-            lane
-        });
-        POLLED.set(Some((Arc::as_ptr(&self.0).addr(), lane)));
-        Poller { shared: self.0.clone(), lane, ended: Ended::default(), _thread: PhantomData }
-    }
-
     pub fn pay<T>(&self, priority: Priority, bytes: usize, work: impl FnOnce() -> T) -> T {
         let started = self.0.inner.lock().schedule.start_at_once(self.0.now_ns(), bytes);
         if let Some(end_ns) = started {
@@ -160,7 +122,7 @@ impl Modelled {
             return result;
         }
         let (wake, woken) = mpsc::sync_channel(0);
-        self.0.submit(OWN_LANE, priority, bytes, Job::Wake(wake));
+        self.0.submit(priority, bytes, Job::Wake(wake));
         let result = work();
         woken.recv().expect_err("the sender is only ever dropped");
         result
@@ -234,46 +196,21 @@ impl Drop for Lane {
     }
 }
 
-/// See [`crate::Poller`].
-pub(crate) struct Poller {
-    shared: Arc<Shared>,
-    lane: usize,
-    ended: Ended,
-    /// It stays on the thread whose reads it was made for.
-    _thread: PhantomData<*const ()>,
-}
-
-impl Poller {
-    pub fn poll(&mut self) -> bool {
-        let mut inner = self.shared.inner.lock();
-        self.ended.take(&mut inner.schedule, self.shared.now_ns(), self.lane);
-        let unfinished = inner.schedule.next_event_ns(self.lane).is_some();
-        drop(inner);
-        self.ended.finish(usize::MAX, &self.shared.workers);
-        unfinished
-    }
-}
-
-impl Drop for Poller {
-    fn drop(&mut self) {
-        POLLED.set(None);
-        self.shared.inner.lock().free_lanes.push(self.lane);
-    }
-}
-
 impl Shared {
     fn now_ns(&self) -> u64 {
         self.epoch.elapsed().as_nanos() as u64
     }
 
-    fn submit(&self, lane: usize, priority: Priority, bytes: usize, job: Job) {
+    fn submit(&self, priority: Priority, bytes: usize, job: Job) {
         let mut inner = self.inner.lock();
         let delay_ns = match job {
             Job::Read(_) => inner.draw_delay_ns(priority),
             _ => 0,
         };
-        inner.schedule.submit(self.now_ns(), lane, priority, bytes, delay_ns, job);
-        if inner.due_ns(lane).expect("just submitted") + self.tick_ns < inner.wake_ns {
+        inner.schedule.submit(self.now_ns(), OWN_LANE, priority, bytes, delay_ns, job);
+        if inner.schedule.next_event_ns(OWN_LANE).expect("just submitted") + self.tick_ns
+            < inner.wake_ns
+        {
             inner.wake_ns = 0;
             drop(inner);
             self.changed.notify_one();
@@ -293,23 +230,20 @@ impl Shared {
                 return;
             }
             let now_ns = self.now_ns();
-            let Inner { schedule, served, .. } = &mut *inner;
-            for &lane in served.iter() {
-                ended.take(schedule, now_ns.saturating_sub(grace_ns(lane)), lane);
-            }
+            ended.take(&mut inner.schedule, now_ns);
             in_flight.set(inner.schedule.in_flight() as f64);
             load.set(inner.schedule.load(now_ns));
             drop(inner);
             if !ended.reads.is_empty() || !ended.wakes.is_empty() {
                 rested_ns = now_ns + self.tick_ns;
             }
-            ended.finish(BATCH_READS_MAX, &self.workers);
+            ended.finish(&self.workers);
         }
     }
 
     /// Sleeps until the next event, and at least until `rested_ns`. False when it is time to exit.
     fn sleep(&self, inner: &mut MutexGuard<Inner>, rested_ns: u64) -> bool {
-        match inner.served.iter().filter_map(|&lane| inner.due_ns(lane)).min() {
+        match inner.schedule.next_event_ns(OWN_LANE) {
             Some(event_ns) => {
                 inner.wake_ns = event_ns.max(rested_ns);
                 let deadline = self.epoch + Duration::from_nanos(inner.wake_ns);
@@ -336,8 +270,8 @@ struct Ended {
 }
 
 impl Ended {
-    fn take(&mut self, schedule: &mut Schedule<Job>, by_ns: u64, lane: usize) {
-        while let Some(job) = schedule.pop_ended(by_ns, lane) {
+    fn take(&mut self, schedule: &mut Schedule<Job>, by_ns: u64) {
+        while let Some(job) = schedule.pop_ended(by_ns, OWN_LANE) {
             match job {
                 Job::Read(read) => self.reads.push(read),
                 Job::Wake(wake) => self.wakes.push(wake),
@@ -346,13 +280,13 @@ impl Ended {
         }
     }
 
-    /// Finishes up to `reads_max` reads on this thread, and hands the rest to the workers.
-    fn finish(&mut self, reads_max: usize, workers: &Sender<Vec<Read>>) {
+    /// Finishes up to [`BATCH_READS_MAX`] reads on this thread, and hands the rest to the workers.
+    fn finish(&mut self, workers: &Sender<Vec<Read>>) {
         let Self { reads, wakes, buffer } = self;
         wakes.clear();
         let hand_over = |batch| workers.send(batch).expect("workers outlive their sender");
-        while reads.len() > reads_max {
-            hand_over(reads.split_off(reads.len() - reads_max.min(reads.len() / 2)));
+        while reads.len() > BATCH_READS_MAX {
+            hand_over(reads.split_off(reads.len() - BATCH_READS_MAX.min(reads.len() / 2)));
         }
         buffer.resize(PROMPT_BYTES_MAX, 0);
         for read in reads.drain(..) {

@@ -94,32 +94,6 @@ fn a_modelled_disk_is_never_faster_than_its_model() {
     assert!(start.elapsed() > Duration::from_millis(200));
 }
 
-#[test]
-fn a_pollers_reads_end_no_sooner_and_end_even_if_it_never_polls() {
-    let (disk, file, bytes) = sample(DiskModel::Gp3);
-    let mut poller = disk.poller();
-    let (sender, results) = mpsc::channel();
-    let read = |offset: usize| {
-        let (sender, expected) = (sender.clone(), bytes[offset]);
-        disk.read(&file, offset as u64, 1, Priority::Needed, move |got| {
-            sender.send(got.is_ok_and(|got| got == [expected])).unwrap();
-        });
-    };
-    let started = Instant::now();
-    (0..8000).for_each(read);
-    while poller.poll() {
-        std::thread::yield_now();
-    }
-    assert!(started.elapsed() >= Duration::from_millis(100), "80,000 reads a second");
-    assert!(results.iter().take(8000).all(|same| same));
-
-    read(1);
-    assert!(results.recv().unwrap());
-    read(2);
-    drop(poller);
-    assert!(results.recv().unwrap());
-}
-
 fn drain(ring: &mut Ring, mut done: impl FnMut(u32, std::io::Result<&[u8]>)) {
     while ring.unfinished() > 0 {
         ring.reap(&mut done);

@@ -82,14 +82,9 @@ fn reads_are_exact_while_blocks_are_applied() {
         chain.append(&entries);
         let (ledger, done) = (&chain.ledger, &AtomicBool::new(false));
         // Half of the keys are served by the cache, and half by the store.
-        let _pins: Vec<_> = (1..=KEYS / 2)
-            .map(|half| register_slot(2 * half))
-            .map(|key| {
-                let pin = ledger.state().pin(&key);
-                ledger.state().load_blocking(key, forewarn_disk::Priority::Needed).unwrap();
-                pin
-            })
-            .collect();
+        for key in (1..=KEYS / 2).map(|half| register_slot(2 * half)) {
+            ledger.state().load_blocking(key, forewarn_disk::Priority::Needed).unwrap();
+        }
         thread::scope(|scope| {
             for age in [0, 0, 3] {
                 scope.spawn(move || {

@@ -6,26 +6,22 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
+use std::time::Duration;
 use std::{io, thread};
 
 use forewarn_block::Block;
 use forewarn_disk::Priority;
-use forewarn_state::{PREFETCH_KEYS, State, Waiter};
-use forewarn_types::{Key, Niceness, Value};
+use forewarn_state::{State, Use, Want};
+use forewarn_types::{Niceness, Witnesses, Write};
 
 const SAMPLE_EVERY: u64 = 16;
 /// Blocks that come while this many wait are skipped.
 const QUEUED_MAX: usize = 8;
+const POLL_EVERY: Duration = Duration::from_millis(1);
 
 /// Its thread ends when it is dropped.
 pub(crate) struct Standby {
     blocks: SyncSender<Arc<Block>>,
-}
-
-struct Nobody;
-
-impl Waiter for Nobody {
-    fn loaded(&self, _: &Key, _: forewarn_state::Result<Value>) {}
 }
 
 impl Standby {
@@ -33,13 +29,22 @@ impl Standby {
         let (sender, blocks) = sync_channel::<Arc<Block>>(QUEUED_MAX);
         thread::Builder::new().name("standby".into()).spawn(move || {
             Niceness::Upkeep.set();
-            let nobody: Arc<dyn Waiter> = Arc::new(Nobody);
+            let (mut reader, witnesses) = (state.reader(), Witnesses::NONE);
+            let (priority, usage) = (Priority::Query, Use::Real);
+            let want = |it: &Write| Want {
+                key: it.key,
+                token: 0,
+                priority,
+                usage,
+                witnesses,
+                testify: None,
+            };
             for block in blocks {
-                let keys: Vec<_> = block.writes.iter().map(|write| write.key).collect();
-                for keys in keys.chunks(PREFETCH_KEYS) {
-                    state.prefetch(keys.iter());
-                    keys.iter().for_each(|key| drop(state.fetch(key, Priority::Query, &nobody)));
-                    state.note_uses(keys);
+                reader.read(&Vec::from_iter(block.writes.iter().map(want)), drop);
+                // Only keys that were flushed in the meantime are read.
+                while reader.in_flight() > 0 {
+                    thread::sleep(POLL_EVERY);
+                    reader.poll(drop);
                 }
             }
         })?;

@@ -1,58 +1,49 @@
-//! The cache of committed state, over the store.
+//! The cache of committed state, over the store, and the witnesses that spare a leader its reads.
 //!
-//! **Contract.** Whatever a call returns or a waiter is given was the key's committed value at
-//! some moment since that call began, counting a block from anywhere within its [`State::apply`].
+//! **Contract.** Whatever a call returns or answers was the key's committed value at some moment
+//! since that call began, counting a block from anywhere within its [`State::apply`].
 //! Uncommitted state never enters, so a change of leader has nothing here to undo. The cache is
 //! write-through: no entry is dirty, and nothing is lost with it.
 //!
-//! **Leases.** A key has at most one entry. A miss turns it into a lease, atomically, *before* the
-//! store is looked at, and later readers join that lease. `apply` writes the store first and the
-//! entries second. So a read either began after the store's write, and sees it, or held its lease
-//! by the time `apply` reaches the entry, which voids the lease. A void lease fills nothing, and
-//! its waiters get the written value.
+//! **Leases.** A miss notes how many writes its key's set has had, *before* the store or a sum is
+//! looked at, and it may fill only while that count stands. `apply` writes the store and the sums
+//! first, and counts second. So a read either began after the store's write, and sees it, or has
+//! its lease voided by the count, or has filled by then and is overwritten.
 //!
-//! **Budget.** Every entry starts in a small staging area, and only [`Use::Real`] can earn it a
-//! place in the main one. Leased and pinned entries are never evicted. If they outgrow staging
-//! they are memory beyond the budget, so callers bound them, by [`State::staging_keys`].
+//! **Budget.** Every entry starts in staging, and only [`Use::Real`] can earn it a longer stay.
 
-mod entry;
-mod eviction;
-mod index;
-mod name;
+#![forbid(unsafe_code)]
+
+mod backing;
+mod cache;
 mod reader;
 mod report;
-mod shard;
-mod shards;
 mod simulated;
 #[cfg(test)]
 mod stale_fill_tests;
-mod stripe;
 mod sums;
 mod sync;
 mod witnesses;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use forewarn_disk::{Disk, Priority};
 pub use forewarn_store::{Error, Result};
 use forewarn_store::{Options, Posting, Store};
-use forewarn_types::{Bucket, Key, Position, Value, Write};
-use futures::channel::oneshot;
-use smallvec::SmallVec;
+use forewarn_types::{Key, Position, Value, Write};
+use metrics::{Gauge, gauge};
 
+pub use crate::backing::Backing;
+use crate::cache::{Cache, GROUP, Lease};
 pub use crate::reader::{Loaded, Reader, Source, Want};
+use crate::report::Totals;
 pub use crate::report::Usage;
-use crate::shard::{Claim, Lease};
-use crate::shards::Shards;
-pub use crate::shards::{PREFETCH_KEYS, Pin};
 pub use crate::simulated::Simulated;
+use crate::sums::Sums;
 pub use crate::sums::pace::Urgency;
 pub use crate::sums::scan::save_first_sums;
 pub use crate::sums::upkeep::{History, Witnessing};
-pub use crate::sums::{Sums, Testimony};
-pub use crate::witnesses::Witnessed;
 
 /// Why a value is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,88 +54,14 @@ pub enum Use {
     Speculative,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Fetch {
-    /// The waiter will not be called.
-    Resident(Value),
-    /// A disk read was spent.
-    Started,
-    /// The key was already being loaded.
-    Joined,
-}
-
-pub trait Waiter: Send + Sync {
-    /// Runs on any thread, perhaps before [`State::fetch`] returns, with no lock held, and should
-    /// take microseconds. Unless the key is pinned, it may already have been evicted again.
-    fn loaded(&self, key: &Key, value: Result<Value>);
-}
-
-/// What lies under the cache: the [`Store`], or a simulated one.
-pub trait Backing: Send + Sync + 'static {
-    /// Answers at once, or else through `done`, with nothing older than the last `apply` that
-    /// returned before the call.
-    fn get(
-        &self,
-        key: &Key,
-        priority: Priority,
-        done: impl FnOnce(Result<Value>) + Send + 'static,
-    ) -> Option<Value>;
-
-    /// Likewise for all the entries of the bucket of `key`, if it can.
-    fn bucket_of(
-        &self,
-        _: &Key,
-        _bits: u8,
-        _: Priority,
-        _done: impl FnOnce(Bucket, Result<Vec<(Key, Value)>>) + Send + 'static,
-    ) -> bool {
-        false
-    }
-
-    fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()>;
-
-    fn memory_bytes(&self) -> usize;
-}
-
-impl Backing for Store {
-    fn get(
-        &self,
-        key: &Key,
-        priority: Priority,
-        done: impl FnOnce(Result<Value>) + Send + 'static,
-    ) -> Option<Value> {
-        Store::get(self, key, priority, done)
-    }
-
-    fn bucket_of(
-        &self,
-        key: &Key,
-        bits: u8,
-        priority: Priority,
-        done: impl FnOnce(Bucket, Result<Vec<(Key, Value)>>) + Send + 'static,
-    ) -> bool {
-        let bucket = Bucket::of(self.place(key), bits);
-        self.bucket(bucket.number.into(), bits, priority, move |entries| done(bucket, entries));
-        true
-    }
-
-    fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()> {
-        Store::apply(self, position, writes, postings)
-    }
-
-    fn memory_bytes(&self) -> usize {
-        Store::memory_bytes(self)
-    }
-}
-
 pub struct State<B = Store>(Arc<Inner<B>>);
 
 struct Inner<B> {
     store: B,
-    shards: Arc<Shards>,
+    cache: Cache,
     sums: Option<Arc<Sums>>,
-    /// The store's memory at the last `apply`, for the metrics.
-    store_bytes: Arc<AtomicUsize>,
+    totals: Totals,
+    bytes_gauge: Gauge,
 }
 
 impl<B> Clone for State<B> {
@@ -167,32 +84,23 @@ impl State {
         let store = Store::open(dir, disk.clone(), Options { memory_bytes, ..Options::default() })?;
         let sums = witnessing.map_or(Ok(None), |it| sums::upkeep::start(&store, disk, it))?;
         let taken_bytes = memory_bytes + sums.as_ref().map_or(0, |sums| sums.bytes());
-        let state = Self::assemble(store, cache_bytes.saturating_sub(taken_bytes), sums);
-        report::publish_while_open(&state, cache_bytes);
-        Ok(state)
-    }
-
-    /// Makes looking up and fetching the first few dozen of `keys` quicker, by overlapping their
-    /// misses of the processor's cache. It reads no disk and changes nothing.
-    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
-        let mut missing = SmallVec::<[_; PREFETCH_KEYS]>::new();
-        self.0.shards.prefetch(keys.take(PREFETCH_KEYS), |key| missing.push(key));
-        if !missing.is_empty() {
-            self.0.store.prefetch(&missing);
-        }
+        let cache = Cache::new(cache_bytes.saturating_sub(taken_bytes), rand::random());
+        gauge!("forewarn_cache_capacity_bytes").set(cache_bytes as f64);
+        Ok(Self::assemble(store, cache, sums))
     }
 }
 
 impl<B: Backing> State<B> {
-    /// A cache of `entry_bytes` over an open store, without metrics or witnesses.
+    /// A cache of `entry_bytes` over an open store, without witnesses.
     pub fn over(store: B, entry_bytes: usize) -> Self {
-        Self::assemble(store, entry_bytes, None)
+        Self::assemble(store, Cache::new(entry_bytes, rand::random()), None)
     }
 
-    fn assemble(store: B, entry_bytes: usize, sums: Option<Arc<Sums>>) -> Self {
-        let store_bytes = Arc::new(store.memory_bytes().into());
-        let shards = Arc::new(Shards::new(entry_bytes));
-        Self(Arc::new(Inner { store, shards, sums, store_bytes }))
+    fn assemble(store: B, cache: Cache, sums: Option<Arc<Sums>>) -> Self {
+        let (totals, bytes_gauge) = (Totals::new(), gauge!("forewarn_cache_bytes"));
+        let state = Self(Arc::new(Inner { store, cache, sums, totals, bytes_gauge }));
+        state.report_bytes();
+        state
     }
 
     /// For everything but writing, which must go through [`Self::apply`].
@@ -201,131 +109,91 @@ impl<B: Backing> State<B> {
     }
 
     /// The value, if it is in the cache. Never starts or waits for a read.
-    #[inline]
     pub fn resident(&self, key: &Key, usage: Use) -> Option<Value> {
-        let (shard, name) = self.0.shards.locate(key);
-        shard.lock().resident(name, usage)
-    }
-
-    /// Counts a real use of each of `keys` that is in the cache.
-    pub fn note_uses(&self, keys: &[Key]) {
-        for keys in keys.chunks(PREFETCH_KEYS) {
-            for (shard, name) in self.0.shards.prefetch(keys.iter(), |_| {}) {
-                shard.lock().resident(name, Use::Real);
-            }
-        }
-    }
-
-    /// Brings `key` into the cache, without waiting and without counting as a use. Unless the
-    /// answer is [`Fetch::Resident`], `waiter` is called exactly once.
-    pub fn fetch(&self, key: &Key, priority: Priority, waiter: &Arc<dyn Waiter>) -> Fetch {
-        self.fetch_by(key, priority, waiter, |filler| {
-            self.0.store.get(key, priority, move |loaded| filler.fill(loaded))
-        })
-    }
-
-    /// `read` looks at the store, under a lease. It returns the value, or else uses the filler.
-    fn fetch_by(
-        &self,
-        key: &Key,
-        priority: Priority,
-        waiter: &Arc<dyn Waiter>,
-        read: impl FnOnce(Filler) -> Option<Value>,
-    ) -> Fetch {
-        let (shard, name) = self.0.shards.locate(key);
-        let claim = shard.lock().claim(name, priority, waiter);
-        let (lease, granted) = match claim {
-            Claim::Resident(value) => return Fetch::Resident(value),
-            Claim::Joined => return Fetch::Joined,
-            Claim::Granted(lease) => (lease, true),
-            Claim::Overtake(lease) => (lease, false),
-        };
-        let Some(value) = read(Filler { shard: shard.clone(), key: *key, lease }) else {
-            return Fetch::Started;
-        };
-        let loaded = Ok(value.clone());
-        let waiters = shard.lock().fill(&lease, &loaded, shard::Source::Memory);
-        // Whoever was granted the lease is its first waiter. If there are none, a write has
-        // voided the lease and calls them itself.
-        let answered = granted && !waiters.is_empty();
-        waiters.iter().skip(answered.into()).for_each(|waiter| waiter.loaded(key, loaded.clone()));
-        if answered { Fetch::Resident(value) } else { Fetch::Joined }
+        self.look(key, usage).ok()
     }
 
     /// The value, from the disk if need be. It is a real use unless `priority` is that of a query
     /// or of background work.
-    pub async fn load(&self, key: Key, priority: Priority) -> Result<Value> {
-        let usage = if priority < Priority::Query { Use::Real } else { Use::Speculative };
-        if let Some(value) = self.resident(&key, usage) {
-            return Ok(value);
-        }
-        let (sender, loaded) = oneshot::channel();
-        let waiter: Arc<dyn Waiter> = Arc::new(Once(parking_lot::Mutex::new(Some(sender))));
-        let value = match self.fetch(&key, priority, &waiter) {
-            Fetch::Resident(value) => value,
-            _ => loaded.await.expect("the waiter is held here until it is called")?,
-        };
-        Ok(self.resident(&key, usage).unwrap_or(value))
-    }
-
-    /// [`Self::load`], for a thread that may wait. Not from a [`Waiter`].
     pub fn load_blocking(&self, key: Key, priority: Priority) -> Result<Value> {
-        futures::executor::block_on(self.load(key, priority))
+        let usage = if priority < Priority::Query { Use::Real } else { Use::Speculative };
+        self.look(&key, usage).or_else(|lease| {
+            let (value, was_read) = self.0.store.get_blocking(&key, priority)?;
+            let (source, mut tally) =
+                (if was_read { Source::Disk } else { Source::Memory }, Usage::default());
+            self.fill(lease, &value, usage, source, &mut tally);
+            self.0.totals.add(tally);
+            Ok(value)
+        })
     }
 
-    /// Keeps `key` in the cache, from now or from its fill, until the pin is dropped.
-    pub fn pin(&self, key: &Key) -> Pin {
-        self.0.shards.pin(key)
+    fn look(&self, key: &Key, usage: Use) -> Result<Value, Lease> {
+        let (cache, mut tally) = (&self.0.cache, Usage::default());
+        let found = cache.get(cache.namer.name(key), usage, &mut tally, None);
+        self.0.totals.add(tally);
+        found
+    }
+
+    #[inline]
+    fn fill(&self, lease: Lease, value: &Value, usage: Use, source: Source, tally: &mut Usage) {
+        tally.misses += u64::from(usage == Use::Real);
+        tally.cold_reads += u64::from(usage == Use::Real && source != Source::Memory);
+        tally.disk_fills += u64::from(source == Source::Disk);
+        tally.witness_fills += u64::from(source == Source::Witness);
+        self.0.cache.fill(lease, value, usage);
     }
 
     /// Applies a committed block. One thread at a time. On an error nothing has changed.
     pub fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()> {
-        // Entries come last. Otherwise a lease, granted just after its entry was visited, could get
+        let Inner { store, cache, sums, .. } = &*self.0;
+        // Entries come last. Otherwise a lease, taken just after its set was visited, could get
         // the old value from the store or from a witness, and keep it.
-        self.0.store.apply(position, writes, postings)?;
-        self.0.sums.iter().for_each(|sums| sums.apply(position.block, writes));
-        for writes in writes.chunks(PREFETCH_KEYS) {
-            let located = self.0.shards.prefetch(writes.iter().map(|write| &write.key), |_| {});
-            for (Write { key, new, .. }, (shard, name)) in writes.iter().zip(located) {
-                let waiters = shard.lock().write(name, new);
-                waiters.iter().for_each(|waiter| waiter.loaded(key, Ok(new.clone())));
-            }
+        store.apply(position, writes, postings)?;
+        sums.iter().for_each(|sums| sums.apply(position.block, writes));
+        let mut names = Vec::new();
+        cache.namer.names(writes.iter().map(|write| &write.key), &mut names);
+        for (writes, names) in writes.chunks(GROUP).zip(names.chunks(GROUP)) {
+            cache.prefetch(names, false);
+            writes.iter().zip(names).for_each(|(write, name)| cache.write(*name, &write.new));
         }
-        self.0.store_bytes.store(self.0.store.memory_bytes(), Ordering::Relaxed);
+        self.report_bytes();
         Ok(())
     }
 
-    /// How many accounts and slots the staging area holds.
-    pub fn staging_keys(&self) -> usize {
-        self.0.shards.staging_keys()
+    fn report_bytes(&self) {
+        let sums_bytes = self.0.sums.as_ref().map_or(0, |sums| sums.bytes());
+        self.0
+            .bytes_gauge
+            .set((self.entry_bytes() + sums_bytes + self.0.store.memory_bytes()) as f64);
     }
 
-    /// Locks each shard in turn, so it is not for a hot path.
+    /// What the cache's entries take now.
+    pub fn entry_bytes(&self) -> usize {
+        self.0.cache.bytes()
+    }
+
     pub fn usage(&self) -> Usage {
-        self.0.shards.usage()
+        self.0.totals.usage()
     }
-}
 
-/// Ends a lease with what the disk returned.
-struct Filler {
-    shard: shards::Shared,
-    key: Key,
-    lease: Lease,
-}
-
-impl Filler {
-    fn fill(self, loaded: Result<Value>) {
-        let waiters = self.shard.lock().fill(&self.lease, &loaded, shard::Source::Disk);
-        waiters.iter().for_each(|waiter| waiter.loaded(&self.key, loaded.clone()));
+    /// How fast to build the sums that check witnesses, if they are not built yet.
+    pub fn hurry_sums(&self, urgency: Urgency) {
+        self.0.sums.iter().for_each(|sums| sums.hurry(urgency));
     }
-}
 
-struct Once(parking_lot::Mutex<Option<oneshot::Sender<Result<Value>>>>);
+    /// Checks no more witnesses until a restart, and then builds the sums afresh. For when a block
+    /// turns out to have had a wrong old value, which is in a sum for good.
+    pub fn condemn_sums(&self) {
+        self.0.sums.iter().for_each(|sums| sums.condemn());
+    }
 
-impl Waiter for Once {
-    fn loaded(&self, _: &Key, value: Result<Value>) {
-        let sender = self.0.lock().take().expect("a waiter is called once");
-        // The load may have been cancelled.
-        let _ = sender.send(value);
+    /// The buckets that this node can check witnesses of, by their bits. `None` until it can.
+    pub fn bucket_bits(&self) -> Option<u8> {
+        let bits = self.complete_sums()?.bits();
+        sums::upkeep::are_small_enough(self.0.store.entry_bytes(), bits).then_some(bits)
+    }
+
+    fn complete_sums(&self) -> Option<&Sums> {
+        self.0.sums.as_deref().filter(|sums| sums.is_complete())
     }
 }

@@ -1,13 +1,13 @@
 //! Gets many values at once for one worker, which keeps them.
 
-use std::sync::Arc;
-
 use forewarn_disk::Priority;
-use forewarn_store::Store;
+use forewarn_store::{Ask, Found, Salt, Store};
 use forewarn_types::{Key, Value, Witness, Witnesses};
-use parking_lot::Mutex;
+use slab::Slab;
 
-use crate::{Backing, Fetch, Result, State, Use, Waiter, Witnessed};
+use crate::cache::{Fetched, GROUP, Lease, Name};
+use crate::witnesses::{Drafts, Hearing, Tokens, Verdict};
+use crate::{Backing, Result, State, Usage, Use};
 
 #[derive(Clone, Copy)]
 pub struct Want<'a> {
@@ -37,38 +37,57 @@ pub struct Loaded {
     pub source: Source,
     /// Made because of [`Want::testify`].
     pub witness: Option<Witness>,
-    /// A witness was tried and failed: it is forged, or its bucket was written on the way.
+    /// A witness failed, and the disk was read instead. It is forged, or its bucket was written on the way.
     pub doubted: bool,
 }
 
-/// One for each worker. Each want is answered exactly once, with a value that was the key's
-/// committed one at some moment since [`Self::read`] was called.
-pub struct Reader<B: Backing = Store> {
-    state: State<B>,
-    ended: Arc<Mutex<Vec<(Key, Use, Loaded)>>>,
-    in_flight: usize,
+impl Loaded {
+    #[inline(always)]
+    fn new(token: u64, value: Result<Value>, source: Source) -> Self {
+        Self { token, value, source, witness: None, doubted: false }
+    }
 }
 
+/// One for each worker. Each want is answered exactly once, with a value that was the key's
+/// committed one at some moment since [`Self::read`] was called. Wants wait for the disk by their
+/// priority, and take about 400 bytes each meanwhile: the worker bounds their number.
+pub struct Reader<B: Backing = Store> {
+    lookups: B::Lookups,
+    state: State<B>,
+    salt: Salt,
+    pending: Slab<Pending>,
+    drafts: Drafts<Loaded>,
+    // The rest is only room to work in.
+    names: Vec<Name>,
+    misses: Vec<Miss>,
+    asks: Vec<Ask>,
+    tokens: Tokens,
+}
+
+struct Miss {
+    /// Among the wants.
+    at: usize,
+    lease: Lease,
+    /// Whether a witness has answered it, or has failed to.
+    answered: bool,
+    doubted: bool,
+}
+
+/// A want that the store is looking for.
 struct Pending {
     token: u64,
     usage: Use,
+    lease: Lease,
     doubted: bool,
-    witness: Mutex<Option<Witness>>,
-    ended: Arc<Mutex<Vec<(Key, Use, Loaded)>>>,
-}
-
-impl Waiter for Pending {
-    fn loaded(&self, key: &Key, value: Result<Value>) {
-        let Self { token, usage, doubted, .. } = *self;
-        let witness = self.witness.lock().take();
-        let loaded = Loaded { token, value, source: Source::Disk, witness, doubted };
-        self.ended.lock().push((*key, usage, loaded));
-    }
+    /// The key, its place and the leader's bucket bits.
+    testify: Option<(Key, u64, u8)>,
 }
 
 impl<B: Backing> State<B> {
     pub fn reader(&self) -> Reader<B> {
-        Reader { state: self.clone(), ended: Arc::default(), in_flight: 0 }
+        let (pending, drafts, names, misses, asks, tokens) = Default::default();
+        let (lookups, salt) = (self.store().lookups(), self.store().salt());
+        Reader { lookups, state: self.clone(), salt, pending, drafts, names, misses, asks, tokens }
     }
 }
 
@@ -76,57 +95,127 @@ impl<B: Backing> Reader<B> {
     /// Never blocks. Answers what it can at once, in any order, and leaves the rest to
     /// [`Self::poll`].
     pub fn read(&mut self, wants: &[Want], mut done: impl FnMut(Loaded)) {
-        let state = &self.state;
-        for &Want { key, token, priority, usage, witnesses, testify } in wants {
-            let mut answer = |value, source| {
-                done(Loaded { token, value: Ok(value), source, witness: None, doubted: false });
-            };
-            if let Some(value) = state.resident(&key, usage) {
-                answer(value, Source::Memory);
-                continue;
-            }
-            let witnessed = state.fill_from(&key, witnesses.as_slice());
-            if witnessed == Witnessed::Filled
-                && let Some(value) = state.resident(&key, usage)
-            {
-                answer(value, Source::Witness);
-                continue;
-            }
-            let (doubted, ended) = (witnessed == Witnessed::Failed, self.ended.clone());
-            let pending = Arc::new(Pending { token, usage, doubted, witness: None.into(), ended });
-            let waiter: Arc<dyn Waiter> = pending.clone();
-            let fetched = match testify.filter(|bits| *bits <= 32 && !matches!(key, Key::Code(_))) {
-                None => state.fetch(&key, priority, &waiter),
-                Some(bits) => state.fetch_by(&key, priority, &waiter, |filler| {
-                    state.store().bucket_of(&key, bits, priority, move |bucket, entries| {
-                        filler.fill(entries.map(|entries| {
-                            *pending.witness.lock() = Witness::new(bucket, &entries);
-                            let found = entries.into_iter().find(|(other, _)| *other == key);
-                            found.map(|(_, value)| value).unwrap_or_default()
-                        }));
-                    });
-                    None
-                }),
-            };
-            match fetched {
-                Fetch::Resident(value) => answer(value, Source::Memory),
-                Fetch::Started | Fetch::Joined => self.in_flight += 1,
+        let mut tally = Usage::default();
+        self.look_in_cache(wants, &mut tally, &mut done);
+        if !self.misses.is_empty() {
+            let places = self.salt.places(self.misses.iter().map(|miss| &wants[miss.at].key));
+            self.hear_witnesses(wants, &places, &mut tally, &mut done);
+            self.ask_store(wants, &places, &mut tally, &mut done);
+        }
+        self.state.0.totals.add(tally);
+    }
+
+    /// Takes a lease for each miss, before anything else is looked at.
+    fn look_in_cache(&mut self, wants: &[Want], tally: &mut Usage, done: &mut impl FnMut(Loaded)) {
+        let (cache, mut fetched) = (&self.state.0.cache, Fetched::default());
+        cache.namer.names(wants.iter().map(|want| &want.key), &mut self.names);
+        for (first, names) in (0..).step_by(GROUP).zip(self.names.chunks(GROUP)) {
+            cache.prefetch(names, true);
+            for (at, (want, name)) in (first..).zip(wants[first..].iter().zip(names)) {
+                match cache.get(*name, want.usage, tally, Some(&mut fetched)) {
+                    Ok(value) => done(Loaded::new(want.token, Ok(value), Source::Memory)),
+                    Err(lease) => {
+                        self.misses.push(Miss { at, lease, answered: false, doubted: false })
+                    }
+                }
             }
         }
+    }
+
+    fn hear_witnesses(
+        &mut self,
+        wants: &[Want],
+        places: &[u64],
+        tally: &mut Usage,
+        done: &mut impl FnMut(Loaded),
+    ) {
+        let state = &self.state;
+        let body = |miss: &Miss, place| wants[miss.at].witnesses.find(place);
+        let Some(sums) = state.complete_sums() else {
+            let bodies =
+                self.misses.iter().zip(places).filter_map(|(miss, place)| body(miss, *place));
+            tally.witnesses_unusable += bodies.count() as u64;
+            return;
+        };
+        let mut settle = |miss: &mut Miss, verdict| match verdict {
+            Verdict::Passed(value) => {
+                let Want { token, usage, .. } = wants[miss.at];
+                state.fill(miss.lease, &value, usage, Source::Witness, tally);
+                done(Loaded::new(token, Ok(value), Source::Witness));
+                miss.answered = true;
+            }
+            Verdict::Failed => miss.doubted = true,
+            Verdict::Unusable => tally.witnesses_unusable += 1,
+        };
+        for (misses, places) in self.misses.chunks_mut(GROUP).zip(places.chunks(GROUP)) {
+            let mut hearing = Hearing::new(sums, &mut self.tokens);
+            for (number, (miss, &place)) in misses.iter_mut().zip(places).enumerate() {
+                let hear = |body| hearing.hear(number, &wants[miss.at].key, place, body);
+                if let Some(verdict) = body(miss, place).and_then(hear) {
+                    settle(miss, verdict);
+                }
+            }
+            hearing.judge(|number, verdict| settle(&mut misses[number], verdict));
+        }
+    }
+
+    fn ask_store(
+        &mut self,
+        wants: &[Want],
+        places: &[u64],
+        tally: &mut Usage,
+        done: &mut impl FnMut(Loaded),
+    ) {
+        let Self { lookups, state, pending, misses, asks, .. } = self;
+        let left = misses.drain(..).zip(places).filter(|(miss, _)| !miss.answered);
+        asks.clear();
+        asks.extend(left.map(|(Miss { at, lease, doubted, .. }, &place)| {
+            let Want { key, token, priority, usage, testify: bucket_bits, .. } = wants[at];
+            let testify = bucket_bits.map(|bits| (key, place, bits));
+            let tag = pending.insert(Pending { token, usage, lease, doubted, testify }) as u32;
+            Ask { key, place, priority, bucket_bits, tag }
+        }));
+        state.store().start(lookups, asks, |tag, value| {
+            // A witness of a key that was just written fails honestly, and has cost no read.
+            let Pending { token, usage, lease, .. } = pending.remove(tag as usize);
+            state.fill(lease, &value, usage, Source::Memory, tally);
+            done(Loaded::new(token, Ok(value), Source::Memory));
+        });
     }
 
     /// Never blocks. Call it every 100-300 µs while wants are in flight.
     pub fn poll(&mut self, mut done: impl FnMut(Loaded)) {
-        let ended = std::mem::take(&mut *self.ended.lock());
-        for (key, usage, loaded) in ended {
-            self.in_flight -= 1;
-            self.state.resident(&key, usage);
-            done(loaded);
+        let Self { lookups, state, salt, pending, drafts, .. } = self;
+        if pending.is_empty() {
+            return;
         }
+        let mut tally = Usage::default();
+        B::poll(lookups, |Found { tag, value, bucket }| {
+            let Pending { token, usage, lease, doubted, testify } = pending.remove(tag as usize);
+            if let Ok(value) = &value {
+                state.fill(lease, value, usage, Source::Disk, &mut tally);
+            }
+            let loaded = Loaded { doubted, ..Loaded::new(token, value, Source::Disk) };
+            let drafted = match (&testify, bucket) {
+                (Some((key, place, bits)), Some(all)) => {
+                    drafts.push(salt, (key, *place, *bits), all, loaded)
+                }
+                _ => Err(loaded),
+            };
+            if let Err(loaded) = drafted {
+                tally.witnesses_withheld += u64::from(testify.is_some());
+                done(loaded);
+            }
+        });
+        drafts.finish(|loaded, witness| {
+            tally.witnesses_withheld += u64::from(witness.is_none());
+            done(Loaded { witness, ..loaded });
+        });
+        state.0.totals.add(tally);
     }
 
     /// The wants not yet answered.
     pub fn in_flight(&self) -> usize {
-        self.in_flight
+        self.pending.len()
     }
 }

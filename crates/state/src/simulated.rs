@@ -1,20 +1,34 @@
 //! A store in memory, with no thread or clock, under the real cache and the real sums.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
 
 use forewarn_disk::Priority;
-use forewarn_store::{Posting, Salt};
+use forewarn_store::{Ask, Found, Posting, Salt};
 use forewarn_types::{Bucket, Key, Position, Value, Write};
 use parking_lot::Mutex;
 
+use crate::cache::Cache;
 use crate::{Backing, Result, State, Sums};
 
 /// A read sees the state at its start, and ends only when [`Self::end_reads`] says so.
 #[derive(Default)]
 pub struct Simulated {
-    values: Mutex<BTreeMap<Key, Value>>,
-    reads: Mutex<VecDeque<Box<dyn FnOnce() + Send>>>,
+    /// By place, and none absent.
+    values: Mutex<BTreeMap<(u64, Key), Value>>,
+    reads: Mutex<Vec<(Read, Ended)>>,
 }
+
+struct Read {
+    tag: u32,
+    value: Result<Value>,
+    bucket: Option<Vec<(Key, Value)>>,
+}
+
+/// One reader's.
+#[derive(Clone, Default)]
+pub struct Ended(Arc<Mutex<Vec<Read>>>);
 
 impl State<Simulated> {
     /// Starts from `entries`, with a cache of `entry_bytes` and 2^`bits` buckets. Its secrets come
@@ -25,9 +39,14 @@ impl State<Simulated> {
         bits: u8,
         seed: u64,
     ) -> Self {
-        let sums = Sums::new(u128::from(seed).to_le_bytes(), Salt::default(), bits, 0);
+        let secret = u128::from(seed).to_le_bytes();
+        let sums = Sums::new(secret, Salt::default(), bits, 0);
         sums.declare_complete();
-        let state = Self::assemble(Simulated::default(), entry_bytes, Some(sums.into()));
+        let state = Self::assemble(
+            Simulated::default(),
+            Cache::new(entry_bytes, secret),
+            Some(sums.into()),
+        );
         let writes = entries.into_iter().map(|(key, new)| Write { key, old: Value::Absent, new });
         state.apply(Position::default(), &Vec::from_iter(writes), &[]).expect("it never fails");
         state
@@ -37,7 +56,7 @@ impl State<Simulated> {
 impl Simulated {
     /// The committed value.
     pub fn value(&self, key: &Key) -> Value {
-        self.values.lock().get(key).cloned().unwrap_or_default()
+        self.values.lock().get(&(self.salt().place(key), *key)).cloned().unwrap_or_default()
     }
 
     /// The reads that have not ended.
@@ -48,48 +67,64 @@ impl Simulated {
     /// Ends the reads that `pick` chooses. It is asked once about each, the oldest first. Their
     /// readers answer at their next poll.
     pub fn end_reads(&self, mut pick: impl FnMut() -> bool) {
-        let reads = std::mem::take(&mut *self.reads.lock());
-        for read in reads {
-            if pick() { read() } else { self.reads.lock().push_back(read) }
+        let mut reads = self.reads.lock();
+        reads.extract_if(.., |_| pick()).for_each(|(read, ended)| ended.0.lock().push(read));
+    }
+
+    /// Makes the reads that have not ended end in an error.
+    pub fn spoil_reads(&self) {
+        for (read, _) in self.reads.lock().iter_mut() {
+            (read.value, read.bucket) = (Err(io::Error::other("a simulated fault").into()), None);
         }
+    }
+
+    fn bucket(&self, Bucket { bits, number }: Bucket) -> Vec<(Key, Value)> {
+        let first = (u64::from(number) << (32 - bits) << 32, Key::Account(Default::default()));
+        let values = self.values.lock();
+        let all =
+            values.range(first..).take_while(|((at, _), _)| Bucket::of(*at, bits).number == number);
+        let entries = all.filter(|((_, key), _)| !matches!(key, Key::Code(_)));
+        entries.map(|((_, key), value)| (*key, value.clone())).collect()
     }
 }
 
 impl Backing for Simulated {
-    fn get(
-        &self,
-        key: &Key,
-        _: Priority,
-        done: impl FnOnce(Result<Value>) + Send + 'static,
-    ) -> Option<Value> {
-        let value = self.value(key);
-        self.reads.lock().push_back(Box::new(move || done(Ok(value))));
-        None
+    type Lookups = Ended;
+
+    fn lookups(&self) -> Ended {
+        Ended::default()
     }
 
-    fn bucket_of(
-        &self,
-        key: &Key,
-        bits: u8,
-        _: Priority,
-        done: impl FnOnce(Bucket, Result<Vec<(Key, Value)>>) + Send + 'static,
-    ) -> bool {
-        let of = |key: &Key| Bucket::of(Salt::default().place(key), bits);
-        let (bucket, values) = (of(key), self.values.lock());
-        let entries = values.iter().filter(|(key, value)| {
-            !matches!(key, Key::Code(_)) && !value.is_absent() && of(key) == bucket
-        });
-        let entries = entries.map(|(key, value)| (*key, value.clone())).collect();
-        self.reads.lock().push_back(Box::new(move || done(bucket, Ok(entries))));
-        true
+    fn start(&self, ended: &mut Ended, asks: &[Ask], _: impl FnMut(u32, Value)) {
+        for &Ask { key, place, bucket_bits, tag, .. } in asks {
+            let bits = bucket_bits.filter(|bits| *bits <= 32);
+            let bucket = bits.map(|bits| self.bucket(Bucket::of(place, bits)));
+            let read = Read { tag, value: Ok(self.value(&key)), bucket };
+            self.reads.lock().push((read, ended.clone()));
+        }
+    }
+
+    fn poll(ended: &mut Ended, mut found: impl FnMut(Found)) {
+        let reads = std::mem::take(&mut *ended.0.lock());
+        for Read { tag, value, bucket } in reads {
+            found(Found { tag, value, bucket: bucket.as_deref() });
+        }
+    }
+
+    fn get_blocking(&self, key: &Key, _: Priority) -> Result<(Value, bool)> {
+        Ok((self.value(key), true))
     }
 
     fn apply(&self, _: Position, writes: &[Write], _: &[Posting]) -> Result<()> {
-        self.values.lock().extend(writes.iter().map(|write| (write.key, write.new.clone())));
+        let mut values = self.values.lock();
+        for Write { key, new, .. } in writes {
+            let at = (self.salt().place(key), *key);
+            _ = if new.is_absent() { values.remove(&at) } else { values.insert(at, new.clone()) };
+        }
         Ok(())
     }
 
-    fn memory_bytes(&self) -> usize {
-        0
+    fn salt(&self) -> Salt {
+        Salt::default()
     }
 }

@@ -1,65 +1,78 @@
-//! The stale fill, on the real cache, under every order in which its locks can be taken.
+//! The stale fill, on the real cache, under every order of its threads' steps.
 //!
 //! Each block writes the next version of one key. No reader may get a
 //! version older than the last block applied before it asked, and the cache must end up with the
 //! last. Each race is run again with the lease check removed, and must then fail.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, U256};
 use forewarn_disk::Priority;
-use forewarn_store::{Posting, Salt};
-use forewarn_types::{Key, Position, Value, Witness, Write};
+use forewarn_store::{Ask, Found, Posting, Salt};
+use forewarn_types::{Key, Position, Value, Witness, Witnesses, Write};
+use shuttle::scheduler::{DfsScheduler, RandomScheduler, Scheduler};
 use shuttle::thread;
 
+use crate::cache::Cache;
 use crate::sums::Sums;
-use crate::sync::Mutex;
-use crate::{Backing, Fetch, Result, State, Use, Waiter, Witnessed};
+use crate::{Backing, Reader, Result, State, Use, Want, sync};
 
 const KEY: Key = Key::Slot(Address::ZERO, B256::ZERO);
 const OTHER: Key = Key::Account(Address::ZERO);
 
-type Completion = Box<dyn FnOnce() + Send>;
-
-/// A write buffer over a disk. A disk read sees the value at its start, and ends when the thread
-/// that began it says so, which lets shuttle put anything in between.
-struct SlowStore {
-    layers: Mutex<Layers>,
-    /// Never contended, so its lock need not be one of shuttle's choices.
-    reads: parking_lot::Mutex<HashMap<thread::ThreadId, Completion>>,
-}
+/// A write buffer over a disk. A disk read sees the value at its start, and ends at its reader's
+/// next poll, which lets shuttle put anything in between.
+struct SlowStore(parking_lot::Mutex<Layers>);
 
 struct Layers {
     buffered: Option<Value>,
     flushed: Value,
 }
 
+impl SlowStore {
+    fn layers(&self) -> parking_lot::MutexGuard<'_, Layers> {
+        sync::interleave(true);
+        self.0.lock()
+    }
+}
+
 impl Backing for SlowStore {
-    fn get(
-        &self,
-        key: &Key,
-        _: Priority,
-        done: impl FnOnce(Result<Value>) + Send + 'static,
-    ) -> Option<Value> {
+    type Lookups = Vec<(u32, Value)>;
+
+    fn lookups(&self) -> Self::Lookups {
+        Vec::new()
+    }
+
+    fn start(&self, reads: &mut Self::Lookups, asks: &[Ask], mut known: impl FnMut(u32, Value)) {
+        for Ask { key, tag, .. } in asks {
+            match self.get_blocking(key, Priority::Needed).unwrap() {
+                (value, true) => reads.push((*tag, value)),
+                (value, false) => known(*tag, value),
+            }
+        }
+    }
+
+    fn poll(reads: &mut Self::Lookups, mut found: impl FnMut(Found)) {
+        reads
+            .drain(..)
+            .for_each(|(tag, value)| found(Found { tag, value: Ok(value), bucket: None }));
+    }
+
+    fn get_blocking(&self, key: &Key, _: Priority) -> Result<(Value, bool)> {
         if *key != KEY {
-            return Some(Value::Absent);
+            return Ok((Value::Absent, false));
         }
-        let layers = self.layers.lock();
-        if layers.buffered.is_none() {
-            let value = layers.flushed.clone();
-            self.reads.lock().insert(thread::current().id(), Box::new(move || done(Ok(value))));
-        }
-        layers.buffered.clone()
+        let layers = self.layers();
+        Ok(layers.buffered.clone().map_or((layers.flushed.clone(), true), |it| (it, false)))
     }
 
     fn apply(&self, _: Position, writes: &[Write], _: &[Posting]) -> Result<()> {
-        self.layers.lock().buffered = Some(writes[0].new.clone());
+        self.layers().buffered = Some(writes[0].new.clone());
         Ok(())
     }
 
-    fn memory_bytes(&self) -> usize {
-        0
+    fn salt(&self) -> Salt {
+        Salt::default()
     }
 }
 
@@ -72,70 +85,62 @@ const DELETED: Versions = Versions(&[1, 0]);
 const CREATED: Versions = Versions(&[0, 2]);
 
 impl Versions {
+    /// Every word differs, so that a torn entry is no version.
     fn value(self, version: usize) -> Value {
-        Value::slot(U256::from(self.0[version]))
-    }
-}
-
-struct Reading {
-    oldest_allowed: usize,
-    answers: parking_lot::Mutex<Vec<Value>>,
-}
-
-impl Waiter for Reading {
-    fn loaded(&self, _: &Key, value: Result<Value>) {
-        self.answers.lock().push(value.unwrap());
+        Value::slot(U256::from_limbs([self.0[version]; 4]))
     }
 }
 
 struct Race {
     state: State<SlowStore>,
     versions: Versions,
-    planted: bool,
     applied: parking_lot::Mutex<usize>,
-    readings: parking_lot::Mutex<Vec<Arc<Reading>>>,
+    /// Each with the oldest version that it may be.
+    answers: parking_lot::Mutex<Vec<(u64, Value)>>,
 }
 
 impl Race {
-    /// A cache of no bytes keeps its newest entry, and evicts it for the next.
+    /// A cache of no bytes has one set, where a speculative entry stays until the next comes.
     fn new(versions: Versions, planted: bool) -> Self {
         let sums = Sums::new([7; 16], Salt::default(), 0, 0);
         sums.apply(0, &[Write { key: KEY, old: Value::Absent, new: versions.value(0) }]);
         sums.declare_complete();
-        let layers = Mutex::new(Layers { buffered: None, flushed: versions.value(0) });
-        let state =
-            State::assemble(SlowStore { layers, reads: Default::default() }, 0, Some(sums.into()));
-        state.0.shards.iter().for_each(|shard| shard.lock().skips_lease_check = planted);
-        Self { state, versions, planted, applied: 0.into(), readings: Default::default() }
+        let store = SlowStore(Layers { buffered: None, flushed: versions.value(0) }.into());
+        let mut cache = Cache::new(0, [9; 16]);
+        cache.skips_lease_check = planted;
+        let state = State::assemble(store, cache, Some(sums.into()));
+        Self { state, versions, applied: 0.into(), answers: Default::default() }
     }
 
-    fn read(&self, priority: Priority) {
-        self.start_read(priority);
-        self.finish_read();
+    fn read(&self) {
+        self.finish_read(self.start_read(Witnesses::NONE));
     }
 
-    fn start_read(&self, priority: Priority) {
-        let oldest_allowed = *self.applied.lock();
-        let reading = Arc::new(Reading { oldest_allowed, answers: Default::default() });
-        self.readings.lock().push(reading.clone());
-        let waiter: Arc<dyn Waiter> = reading;
-        if let Fetch::Resident(value) = self.state.fetch(&KEY, priority, &waiter) {
-            waiter.loaded(&KEY, Ok(value));
-        }
+    fn start_read(&self, witnesses: &Witnesses) -> Reader<SlowStore> {
+        let (mut reader, token) = (self.state.reader(), *self.applied.lock() as u64);
+        let (priority, usage) = (Priority::Guess, Use::Speculative);
+        let want = Want { key: KEY, token, priority, usage, witnesses, testify: None };
+        reader.read(&[want], |it| self.answers.lock().push((it.token, it.value.unwrap())));
+        reader
     }
 
-    fn finish_read(&self) {
-        let completion = self.state.store().reads.lock().remove(&thread::current().id());
-        completion.into_iter().for_each(|complete| complete());
+    fn finish_read(&self, mut reader: Reader<SlowStore>) {
+        reader.poll(|it| self.answers.lock().push((it.token, it.value.unwrap())));
+        assert_eq!(reader.in_flight(), 0);
     }
 
-    /// Offers a witness that the key has `value`, and reads what the cache then holds.
+    fn load(&self) {
+        let oldest = *self.applied.lock() as u64;
+        let value = self.state.load_blocking(KEY, Priority::Query).unwrap();
+        self.answers.lock().push((oldest, value));
+    }
+
+    /// Offers a witness that the key has `value`. If it fails, the disk's read never ends.
     fn testify(&self, value: Value) {
-        let entries = Vec::from_iter((!value.is_absent()).then_some((KEY, value)));
-        let witness = Witness::new(Default::default(), &entries).unwrap();
-        if self.state.fill_from(&KEY, &[witness]) == Witnessed::Filled {
-            self.read(Priority::Needed);
-        }
+        let mut opened = Vec::from_iter((!value.is_absent()).then_some((0, &value)));
+        let mut witnesses = Witnesses::default();
+        witnesses.push(Witness::new(Salt::default().place(&KEY), 0, &mut opened, &mut []).unwrap());
+        self.start_read(&witnesses);
     }
 
     fn write(&self) {
@@ -146,32 +151,32 @@ impl Race {
     }
 
     fn flush(&self) {
-        let mut layers = self.state.store().layers.lock();
+        let mut layers = self.state.store().layers();
         layers.flushed = layers.buffered.take().expect("a write came first");
     }
 
     fn evict(&self) {
-        drop(self.state.pin(&OTHER));
+        self.state.load_blocking(OTHER, Priority::Query).unwrap();
     }
 
     fn check(&self) {
-        self.read(Priority::Needed);
+        self.read();
         let last = *self.applied.lock();
         let resident = self.state.resident(&KEY, Use::Real);
         assert_eq!(resident, Some(self.versions.value(last)), "stale entry");
-        for reading in self.readings.lock().iter() {
-            let answers = reading.answers.lock();
-            let current = (reading.oldest_allowed..=last).map(|at| self.versions.value(at));
-            let current: Vec<_> = current.collect();
-            assert!(answers.iter().all(|answer| current.contains(answer)), "stale answer");
-            // The planted bug breaks this too, but must be caught for staleness.
-            assert!(self.planted || answers.len() == 1, "a reader is answered exactly once");
+        for (oldest, answer) in self.answers.lock().iter() {
+            let mut current = (*oldest as usize..=last).map(|at| self.versions.value(at));
+            assert!(current.any(|value| value == *answer), "stale answer {answer:?}");
         }
     }
 }
 
+/// Two threads take every order. Three have too many, and take a sample.
 fn explore(versions: Versions, planted: bool, threads: &'static [fn(&Race)]) -> usize {
-    let scheduler = shuttle::scheduler::DfsScheduler::new(None, false);
+    let scheduler: Box<dyn Scheduler + Send> = match threads.len() {
+        ..=2 => Box::new(DfsScheduler::new(None, false)),
+        _ => Box::new(RandomScheduler::new(30_000)),
+    };
     shuttle::Runner::new(scheduler, shuttle::Config::new()).run(move || {
         let race = Arc::new(Race::new(versions, planted));
         let spawn = |steps: &'static fn(&Race)| {
@@ -192,10 +197,6 @@ fn holds_only_by_the_lease(versions: Versions, threads: &'static [fn(&Race)]) {
     assert!(caught.downcast_ref::<String>().is_some_and(|message| message.contains("stale")));
 }
 
-fn prefetch(race: &Race) {
-    race.read(Priority::Guess);
-}
-
 fn write_flush_evict(race: &Race) {
     race.write();
     race.flush();
@@ -204,57 +205,72 @@ fn write_flush_evict(race: &Race) {
 
 #[test]
 fn a_fill_never_replaces_a_write() {
-    holds_only_by_the_lease(REWRITTEN, &[Race::write, prefetch]);
+    holds_only_by_the_lease(REWRITTEN, &[Race::write, Race::read]);
 }
 
 #[test]
 fn a_fill_never_returns_after_its_write_was_flushed_and_evicted() {
-    holds_only_by_the_lease(REWRITTEN, &[write_flush_evict, prefetch]);
+    holds_only_by_the_lease(REWRITTEN, &[write_flush_evict, Race::read]);
 }
 
 #[test]
 fn a_fill_never_revives_a_deleted_key() {
-    holds_only_by_the_lease(DELETED, &[write_flush_evict, prefetch]);
+    holds_only_by_the_lease(DELETED, &[write_flush_evict, Race::read]);
 }
 
 #[test]
 fn a_fill_of_absence_never_hides_a_new_key() {
-    holds_only_by_the_lease(CREATED, &[write_flush_evict, prefetch]);
+    holds_only_by_the_lease(CREATED, &[write_flush_evict, Race::read]);
 }
 
 #[test]
-fn a_second_reader_joins_the_lease_and_not_the_read() {
-    holds_only_by_the_lease(REWRITTEN, &[Race::write, prefetch, prefetch]);
+fn two_readers_of_one_key_each_obey_their_own_lease() {
+    holds_only_by_the_lease(REWRITTEN, &[Race::write, Race::read, Race::read]);
 }
 
 #[test]
-fn a_read_that_overtakes_a_query_obeys_the_same_lease() {
-    fn write_during_query(race: &Race) {
-        race.start_read(Priority::Query);
+fn a_blocking_load_obeys_its_lease() {
+    holds_only_by_the_lease(REWRITTEN, &[write_flush_evict, Race::load]);
+}
+
+#[test]
+fn a_read_that_overtakes_an_older_one_is_not_undone_by_it() {
+    fn write_during_read(race: &Race) {
+        let reader = race.start_read(Witnesses::NONE);
         write_flush_evict(race);
-        race.finish_read();
+        race.finish_read(reader);
     }
-    holds_only_by_the_lease(REWRITTEN, &[write_during_query, prefetch]);
+    holds_only_by_the_lease(REWRITTEN, &[write_during_read, Race::read, Race::load]);
 }
 
 #[test]
 fn an_old_fill_is_not_taken_for_a_new_lease_on_the_same_key() {
     fn write_then_miss(race: &Race) {
-        write_flush_evict(race);
-        race.read(Priority::Needed);
+        race.write();
+        race.flush();
+        race.read();
     }
-    holds_only_by_the_lease(REWRITTEN, &[write_then_miss, prefetch]);
+    holds_only_by_the_lease(REWRITTEN, &[write_then_miss, Race::read]);
 }
 
 #[test]
-fn a_deposed_leaders_prefetch_never_outlives_the_new_leaders_blocks() {
+fn a_deposed_leaders_read_never_outlives_the_new_leaders_blocks() {
     fn step_down_and_follow(race: &Race) {
-        let queued_transaction = race.state.pin(&KEY);
         race.write();
-        drop(queued_transaction);
-        write_flush_evict(race);
+        race.write();
+        race.flush();
     }
-    holds_only_by_the_lease(REWRITTEN, &[step_down_and_follow, prefetch]);
+    holds_only_by_the_lease(REWRITTEN, &[step_down_and_follow, Race::read]);
+}
+
+#[test]
+fn an_entry_is_never_torn_nor_left_stale_by_a_write_that_found_its_set_locked() {
+    fn fill_and_write(race: &Race) {
+        race.load();
+        race.write();
+    }
+    explore(REWRITTEN, false, &[fill_and_write, Race::read]);
+    holds_only_by_the_lease(REWRITTEN, &[fill_and_write, Race::evict, Race::read]);
 }
 
 #[test]
@@ -271,7 +287,7 @@ fn a_witness_from_a_follower_that_is_ahead_fills_nothing_early() {
     fn testify_early(race: &Race) {
         race.testify(race.versions.value(1));
         if race.state.resident(&KEY, Use::Speculative) == Some(race.versions.value(1)) {
-            assert!(race.state.store().layers.lock().buffered.is_some(), "ahead of the store");
+            assert!(race.state.store().layers().buffered.is_some(), "ahead of the store");
         }
     }
     println!("{} schedules", explore(REWRITTEN, false, &[Race::write, testify_early]));

@@ -4,27 +4,18 @@
 #[cfg(not(test))]
 pub(crate) use std::sync::atomic::AtomicU64;
 
-#[cfg(not(test))]
-pub(crate) use parking_lot::Mutex;
-
 #[cfg(test)]
 pub(crate) use shuttle::sync::atomic::AtomicU64;
 
-#[cfg(test)]
-pub(crate) struct Mutex<T>(shuttle::sync::Mutex<T>);
+/// How often a look-up meets a locked set before it counts as a miss. The lock is held for tens of
+/// nanoseconds, unless its holder has lost its core.
+pub(crate) const LOOKS_MAX: u32 = if cfg!(test) { 1 } else { 64 };
 
-#[cfg(test)]
-impl<T> Mutex<T> {
-    pub fn new(value: T) -> Self {
-        Self(shuttle::sync::Mutex::new(value))
-    }
-
-    /// Only prefetching tries, which changes nothing and would multiply the orders to explore.
-    pub fn try_lock(&self) -> Option<shuttle::sync::MutexGuard<'_, T>> {
-        None
-    }
-
-    pub fn lock(&self) -> shuttle::sync::MutexGuard<'_, T> {
-        self.0.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+/// Lets shuttle run another thread `here`, in the middle of an entry.
+#[inline(always)]
+pub(crate) fn interleave(_here: bool) {
+    #[cfg(test)]
+    if _here {
+        shuttle::thread::sleep(std::time::Duration::ZERO);
     }
 }

@@ -1,91 +1,41 @@
-//! The cache against a plain map, and its promises about memory and the hot set.
+//! The cache and its readers against a plain map, and its promises about memory and the hot set.
 
 use std::collections::HashMap;
-use std::io;
-use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, KECCAK256_EMPTY, U256};
 use forewarn_disk::Priority;
-use forewarn_state::{Backing, Fetch, Result, State, Use, Waiter};
-use forewarn_store::Posting;
-use forewarn_types::{Account, Key, Position, Value, Write};
-use parking_lot::Mutex;
+use forewarn_state::{Loaded, Reader, Simulated, Source, State, Use, Want};
+use forewarn_types::{Account, Key, Position, Value, Witnesses, Write};
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-type Done = Box<dyn FnOnce(Result<Value>) + Send>;
-
-/// Its reads end when the test says so.
-#[derive(Default)]
-struct ManualStore {
-    values: Mutex<HashMap<Key, Value>>,
-    reads: Mutex<Vec<(Value, Done)>>,
-}
-
-impl ManualStore {
-    fn value(&self, key: &Key) -> Value {
-        self.values.lock().get(key).cloned().unwrap_or_default()
-    }
-
-    fn finish_reads(&self) {
-        let reads = std::mem::take(&mut *self.reads.lock());
-        reads.into_iter().for_each(|(value, done)| done(Ok(value)));
-    }
-}
-
-impl Backing for ManualStore {
-    fn get(
-        &self,
-        key: &Key,
-        _: Priority,
-        done: impl FnOnce(Result<Value>) + Send + 'static,
-    ) -> Option<Value> {
-        self.reads.lock().push((self.value(key), Box::new(done)));
-        None
-    }
-
-    fn apply(&self, _: Position, writes: &[Write], _: &[Posting]) -> Result<()> {
-        self.values.lock().extend(writes.iter().map(|write| (write.key, write.new.clone())));
-        Ok(())
-    }
-
-    fn memory_bytes(&self) -> usize {
-        0
-    }
-}
-
-#[derive(Default)]
-struct Answers(Mutex<Vec<Result<Value>>>);
-
-impl Waiter for Answers {
-    fn loaded(&self, _: &Key, value: Result<Value>) {
-        self.0.lock().push(value);
-    }
-}
-
-fn waiter() -> Arc<dyn Waiter> {
-    Arc::new(Answers::default())
-}
+const BITS: u8 = 3;
 
 fn slot(number: u64) -> Key {
     Key::Slot(Address::ZERO, U256::from(number).into())
 }
 
-/// Keys of all kinds whose bytes coincide.
+/// Keys of all kinds whose bytes coincide, and slots in families.
 fn any_key(number: u8) -> Key {
-    let hash = B256::repeat_byte(number / 3);
-    [Key::Account(Address::from_word(hash)), Key::Slot(Address::ZERO, hash), Key::Code(hash)]
-        [usize::from(number % 3)]
+    let hash = B256::repeat_byte(number / 4);
+    let member = slot(u64::from(number) / 4 * 3 + 1);
+    [
+        Key::Account(Address::from_word(hash)),
+        Key::Slot(Address::ZERO, hash),
+        Key::Code(hash),
+        member,
+    ][usize::from(number % 4)]
 }
 
+/// Accounts fall on both sides of what an entry can hold.
 fn value_for(key: &Key, seed: u8) -> Value {
     let word = U256::MAX - U256::from(seed);
     match key {
         _ if seed.is_multiple_of(4) => Value::Absent,
         Key::Account(_) => Value::Account(Account {
-            nonce: !u64::from(seed),
-            balance: word,
+            nonce: !u64::from(seed) >> [0, 31, 32, 33, 60][usize::from(seed % 5)],
+            balance: word >> [0, 159, 160, 160, 161, 200, 250][usize::from(seed % 7)],
             code_hash: if seed % 2 == 1 { word.into() } else { KECCAK256_EMPTY },
         }),
         Key::Slot(..) => Value::slot(word),
@@ -93,122 +43,146 @@ fn value_for(key: &Key, seed: u8) -> Value {
     }
 }
 
-fn write(state: &State<ManualStore>, key: Key, new: Value) {
-    let write = Write { key, old: state.store().value(&key), new };
-    state.apply(Position::default(), &[write], &[]).unwrap();
+fn want(key: Key, usage: Use) -> Want<'static> {
+    let (priority, witnesses) = (Priority::Needed, Witnesses::NONE);
+    Want { key, token: 0, priority, usage, witnesses, testify: None }
 }
 
-fn prefetch(state: &State<ManualStore>, key: &Key) {
-    state.fetch(key, Priority::Guess, &waiter());
-    state.store().finish_reads();
+struct Node {
+    state: State<Simulated>,
+    reader: Reader<Simulated>,
 }
 
-/// Whether it was a hit.
-fn execute(state: &State<ManualStore>, key: &Key) -> bool {
-    let hit = state.resident(key, Use::Real).is_some();
-    if !hit {
-        prefetch(state, key);
-        state.resident(key, Use::Real).expect("just filled");
+impl Node {
+    fn new(bytes: usize) -> Self {
+        let state = State::simulated([], bytes, BITS, bytes as u64);
+        Self { reader: state.reader(), state }
     }
-    hit
+
+    fn write(&self, key: Key, new: Value) {
+        let write = Write { key, old: self.state.store().value(&key), new };
+        self.state.apply(Position::default(), &[write], &[]).unwrap();
+    }
+
+    fn read(&mut self, wants: &[Want]) -> Vec<Loaded> {
+        let mut answers = Vec::new();
+        self.reader.read(wants, |loaded| answers.push(loaded));
+        self.state.store().end_reads(|| true);
+        self.reader.poll(|loaded| answers.push(loaded));
+        answers
+    }
+
+    /// Whether it was a hit.
+    fn touch(&mut self, key: Key, usage: Use) -> bool {
+        self.read(&[want(key, usage)])[0].source == Source::Memory
+    }
 }
 
 proptest! {
+    /// Witnesses are kept while blocks overtake them, and some are made to lie.
     #[test]
-    fn the_cache_never_differs_from_the_store(
+    fn every_answer_was_committed_since_it_was_wanted(
         bytes in 0..20_000usize,
-        steps in prop::collection::vec((0..8, 0..150u8, any::<u8>()), 0..1500),
+        steps in prop::collection::vec((0..9, 0..150u8, any::<u8>()), 0..1500),
     ) {
-        let state = State::over(ManualStore::default(), bytes);
-        let answers = Arc::new(Answers::default());
-        let (mut pins, mut waits) = (Vec::new(), 0);
-        for (step, key, seed) in steps {
-            let key = any_key(key);
+        let mut node = Node::new(bytes);
+        let mut readers = [node.state.reader(), node.state.reader()];
+        let mut witnesses = HashMap::<Key, Witnesses>::new();
+        // Each unanswered want's key, and the values that it has had since.
+        let mut waiting = HashMap::<u64, (Key, Vec<Value>)>::new();
+        for (index, (step, number, seed)) in (0..).zip(steps) {
+            let (key, mut answers) = (any_key(number), Vec::new());
+            let (reader, store) = (&mut readers[usize::from(seed % 2)], node.state.store());
             match step {
-                0 | 1 => match state.fetch(&key, Priority::ALL[seed as usize % 5], &(answers.clone() as _)) {
-                    Fetch::Resident(value) => prop_assert_eq!(value, state.store().value(&key)),
-                    Fetch::Started | Fetch::Joined => waits += 1,
-                },
-                2 => write(&state, key, value_for(&key, seed)),
-                3 => pins.push((key, state.pin(&key), state.resident(&key, Use::Speculative).is_some())),
-                4 if !pins.is_empty() => {
-                    let (key, _pin, was_resident) = pins.swap_remove(seed as usize % pins.len());
-                    prop_assert!(!was_resident || state.resident(&key, Use::Speculative).is_some());
+                0..3 => {
+                    let wants: Vec<_> = (0..seed % 7 + 1).map(|at| {
+                        let (key, token) = (any_key(number + at % 5), 8 * index + u64::from(at));
+                        waiting.insert(token, (key, vec![store.value(&key)]));
+                        let witnesses = witnesses.get(&key).unwrap_or(Witnesses::NONE);
+                        let usage = if seed % 3 == 0 { Use::Speculative } else { Use::Real };
+                        Want { token, witnesses, testify: Some(BITS), ..want(key, usage) }
+                    }).collect();
+                    reader.read(&wants, |loaded| answers.push(loaded));
                 }
-                5 if !state.store().reads.lock().is_empty() => {
-                    let mut reads = state.store().reads.lock();
-                    let at = seed as usize % reads.len();
-                    let (value, done) = reads.swap_remove(at);
-                    done(Ok(value));
+                3 | 4 => {
+                    node.write(key, value_for(&key, seed));
+                    let wanted = waiting.values_mut().filter(|(other, _)| *other == key);
+                    wanted.for_each(|(_, values)| values.push(value_for(&key, seed)));
                 }
-                _ => if let Some(value) = state.resident(&key, Use::Real) {
-                    prop_assert_eq!(value, state.store().value(&key));
-                },
+                5 => {
+                    let mut picks = (0..8).cycle().map(|bit| number >> bit & 1 == 1);
+                    store.end_reads(|| picks.next().unwrap());
+                }
+                6 => reader.poll(|loaded| answers.push(loaded)),
+                7 => prop_assert_eq!(node.state.load_blocking(key, Priority::Needed).unwrap(), store.value(&key)),
+                _ => prop_assert!(node.state.resident(&key, Use::Real).is_none_or(|it| it == store.value(&key))),
+            }
+            for Loaded { token, value, witness, .. } in answers {
+                let (key, values) = waiting.remove(&token).expect("a want is answered once");
+                prop_assert!(values.contains(&value.unwrap()));
+                let kept = witnesses.entry(key).insert_entry(Witnesses::default()).into_mut();
+                let lie = witness.as_ref().filter(|_| token % 3 == 0).map(|it| it.falsified(token / 3));
+                lie.or(witness).into_iter().for_each(|witness| kept.push(witness));
             }
         }
-        state.store().finish_reads();
-        prop_assert_eq!(answers.0.lock().len(), waits);
+        prop_assert_eq!(readers[0].in_flight() + readers[1].in_flight(), waiting.len());
+        node.read(&[]);
+        readers.iter_mut().for_each(|it| it.poll(|loaded| drop(waiting.remove(&loaded.token))));
+        prop_assert!(waiting.is_empty());
     }
 }
 
 #[test]
-fn a_failed_read_reaches_every_waiter_and_is_not_remembered() {
-    let state = State::over(ManualStore::default(), 1 << 20);
-    let answers = Arc::new(Answers::default());
-    let fetch = || state.fetch(&slot(1), Priority::Needed, &(answers.clone() as _));
-    assert_eq!([fetch(), fetch()], [Fetch::Started, Fetch::Joined]);
-    let (_, done) = state.store().reads.lock().pop().unwrap();
-    done(Err(io::Error::other("bad").into()));
-    assert!(matches!(answers.0.lock()[..], [Err(_), Err(_)]));
-    assert_eq!(fetch(), Fetch::Started);
+fn a_failed_read_reaches_every_want_and_is_not_remembered() {
+    let mut node = Node::new(1 << 20);
+    node.reader.read(&[want(slot(1), Use::Real); 2], |_| unreachable!());
+    node.state.store().spoil_reads();
+    assert!(matches!(
+        node.read(&[])[..],
+        [Loaded { value: Err(_), .. }, Loaded { value: Err(_), .. }]
+    ));
+    assert_eq!([(); 2].map(|()| node.touch(slot(1), Use::Real)), [false, true]);
 }
 
 #[test]
-fn memory_returns_to_its_budget_after_pins_overrun_it() {
+fn slots_and_code_fill_the_budget_and_no_more() {
     const BYTES: usize = 2 << 20;
-    let state = State::over(ManualStore::default(), BYTES);
-    let pins: Vec<_> = (0..60_000).map(|number| state.pin(&slot(number))).collect();
-    (0..60_000).for_each(|number| prefetch(&state, &slot(number)));
-    assert!((0..60_000).all(|number| state.resident(&slot(number), Use::Real).is_some()));
-    drop(pins);
+    let mut node = Node::new(BYTES);
     for number in 0..200 {
         let key = Key::Code(U256::from(number).into());
-        write(&state, key, Value::code(vec![1; 24_000].into()));
-        execute(&state, &key);
+        node.write(key, Value::code(vec![1; 24_000].into()));
+        node.touch(key, Use::Real);
     }
-    (60_000..90_000).for_each(|number| _ = execute(&state, &slot(number)));
-    let bytes = state.usage().bytes;
-    assert!((BYTES * 9 / 10..BYTES + 30_000).contains(&bytes), "{bytes}");
+    (0..90_000).for_each(|number| _ = node.touch(slot(number), Use::Real));
+    let bytes = node.state.entry_bytes();
+    assert!((BYTES * 9 / 10..=BYTES).contains(&bytes), "{bytes}");
 }
 
 #[test]
 fn accounts_that_gain_and_lose_code_stay_within_the_budget() {
     const BYTES: usize = 1 << 20;
-    let state = State::over(ManualStore::default(), BYTES);
-    let mut random = SmallRng::seed_from_u64(1);
+    let (mut node, mut random) = (Node::new(BYTES), SmallRng::seed_from_u64(1));
     for _ in 0..200_000 {
         let key =
             Key::Account(Address::from_word(U256::from(random.random_range(0..20_000)).into()));
-        write(&state, key, value_for(&key, random.random()));
-        execute(&state, &key);
-        assert_eq!(state.resident(&key, Use::Real), Some(state.store().value(&key)));
+        node.write(key, value_for(&key, random.random()));
+        node.touch(key, Use::Real);
+        assert_eq!(node.state.resident(&key, Use::Real), Some(node.state.store().value(&key)));
     }
-    // Code's quarter is empty.
-    let bytes = state.usage().bytes;
-    assert!((BYTES * 7 / 10..BYTES * 77 / 100).contains(&bytes), "{bytes}");
+    let bytes = node.state.entry_bytes();
+    assert!((BYTES * 9 / 10..=BYTES).contains(&bytes), "{bytes}");
 }
 
 #[test]
 fn a_flood_of_prefetches_does_not_evict_the_hot_set() {
     let hot_hit_rate = |flood: u64| {
-        let state = State::over(ManualStore::default(), 2 << 20);
-        let mut random = SmallRng::seed_from_u64(1);
+        let (mut node, mut random) = (Node::new(2 << 20), SmallRng::seed_from_u64(1));
         let mut hits = 0;
         for step in 0..100_000 {
-            let hit = execute(&state, &slot(random.random_range(0..5_000)));
+            let hit = node.touch(slot(random.random_range(0..5_000)), Use::Real);
             hits += u32::from(hit && step >= 50_000);
-            execute(&state, &slot(random.random()));
-            (0..flood).for_each(|_| prefetch(&state, &slot(random.random())));
+            node.touch(slot(random.random()), Use::Real);
+            (0..flood).for_each(|_| _ = node.touch(slot(random.random()), Use::Speculative));
         }
         f64::from(hits) / 50_000.0
     };
@@ -217,12 +191,22 @@ fn a_flood_of_prefetches_does_not_evict_the_hot_set() {
 }
 
 #[test]
-fn only_a_read_that_execution_used_is_a_cold_read() {
-    let state = State::over(ManualStore::default(), 1 << 20);
-    (0..3).for_each(|number| prefetch(&state, &slot(number)));
-    state.resident(&slot(0), Use::Speculative);
-    state.resident(&slot(1), Use::Real);
-    state.resident(&slot(1), Use::Real);
-    let usage = state.usage();
-    assert_eq!((usage.disk_fills, usage.cold_reads, usage.misses, usage.hits), (3, 1, 1, 1));
+fn a_flood_of_code_does_not_evict_the_code_in_use() {
+    let mut node = Node::new(8 << 20);
+    let code = |number: u64| Key::Code(U256::from(number).into());
+    (0..1000).for_each(|number| node.write(code(number), Value::code(vec![1; 24_000].into())));
+    (0..40).for_each(|number| _ = node.touch(code(number), Use::Real));
+    (40..5000).for_each(|number| _ = node.touch(code(40 + number % 960), Use::Speculative));
+    assert!((0..40).all(|number| node.touch(code(number), Use::Real)));
+}
+
+#[test]
+fn only_a_read_for_a_real_use_is_a_cold_read() {
+    let mut node = Node::new(1 << 20);
+    node.touch(slot(0), Use::Speculative);
+    node.touch(slot(1), Use::Speculative);
+    (0..2).for_each(|_| _ = node.touch(slot(1), Use::Real));
+    (0..2).for_each(|_| _ = node.touch(slot(2), Use::Real));
+    let usage = node.state.usage();
+    assert_eq!((usage.disk_fills, usage.cold_reads, usage.misses, usage.hits), (3, 1, 2, 2));
 }

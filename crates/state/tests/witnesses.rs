@@ -7,11 +7,14 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use alloy_primitives::{Address, B256, U256};
+use alloy_primitives::{Address, B256, U256, keccak256};
 use forewarn_disk::{Disk, DiskModel, Priority};
-use forewarn_state::{Result, State, Use, Waiter, Witnessed, Witnessing, save_first_sums};
+use forewarn_state::{Loaded, Source, State, Use, Want, Witnessing, save_first_sums};
 use forewarn_store::{Salt, Store};
-use forewarn_types::{Account, Bucket, Key, Position, Value, Witness, Write};
+use forewarn_types::wire::Wire;
+use forewarn_types::{
+    Account, Bucket, Family, Key, Position, Token, Value, Witness, Witnesses, Write,
+};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
@@ -34,6 +37,41 @@ fn value(key: &Key, seed: u64) -> Value {
         Key::Account(_) => Value::Account(Account { nonce: seed, ..Account::default() }),
         _ => Value::slot(U256::from(seed)),
     }
+}
+
+/// As the format's description gives it.
+fn token((key, value): &(Key, Value)) -> Token {
+    let hash = keccak256([&SALT.0[..], &key.to_bytes(), &value.to_bytes()].concat());
+    [&[Family::of(key).unwrap().0.mark()], &hash[..20]].concat().try_into().unwrap()
+}
+
+/// Opens `opened` as members of the key's family, whatever they are.
+fn testimony(key: &Key, bits: u8, opened: &[(Key, Value)], closed: &[(Key, Value)]) -> Witnesses {
+    let mut opened: Vec<_> =
+        opened.iter().map(|(key, it)| (Family::of(key).unwrap().1, it)).collect();
+    let mut closed: Vec<_> = closed.iter().map(token).collect();
+    alone(Witness::new(SALT.place(key), bits, &mut opened, &mut closed).unwrap())
+}
+
+/// The entries of the key's family, and the others.
+fn split(key: &Key, entries: &[(Key, Value)]) -> (Entries, Entries) {
+    let family = |key| Family::of(key).unwrap().0;
+    let (own, others): (Vec<_>, Vec<_>) =
+        entries.iter().partition(|(it, _)| family(it) == family(key));
+    (own.into_iter().cloned().collect(), others.into_iter().cloned().collect())
+}
+
+fn alone(witness: Witness) -> Witnesses {
+    let mut witnesses = Witnesses::default();
+    witnesses.push(witness);
+    witnesses
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Witnessed {
+    Filled,
+    Failed,
+    Untried,
 }
 
 /// The committed blocks, from 1, and the state after the last.
@@ -118,7 +156,7 @@ impl Node {
         let witnessing =
             Witnessing { file: dir.path().join("sums"), bytes_max: 8 << bits, history };
         let (store, disk) = (dir.path().join("store"), Disk::new(DiskModel::Io2).unwrap());
-        let state = State::open(&store, disk, 16 << 20, Some(witnessing)).unwrap();
+        let state = State::open(&store, disk, 1 << 20, Some(witnessing)).unwrap();
         Self { state, dir, chain, bits, blocks_read }
     }
 
@@ -154,20 +192,55 @@ impl Node {
         Bucket::of(SALT.place(key), self.bits)
     }
 
-    /// Reads a cold key, as a follower does.
-    fn witness(&self, key: &Key) -> Witness {
-        struct Nobody;
-        impl Waiter for Nobody {
-            fn loaded(&self, _: &Key, _: Result<Value>) {}
+    fn read(&self, key: Key, witnesses: &Witnesses, testify: Option<u8>) -> Loaded {
+        let (mut reader, mut answer) = (self.state.reader(), None);
+        let (priority, usage) = (Priority::Needed, Use::Speculative);
+        let want = Want { key, token: 0, priority, usage, witnesses, testify };
+        reader.read(&[want], |loaded| answer = Some(loaded));
+        while reader.in_flight() > 0 {
+            thread::sleep(Duration::from_micros(200));
+            reader.poll(|loaded| answer = Some(loaded));
         }
-        let ((sender, witness), waiter) = (mpsc::channel(), Arc::new(Nobody) as _);
-        let send = move |witness| sender.send(witness).unwrap();
-        self.state.fetch_with_witness(key, self.bucket_of(key), Priority::Needed, &waiter, send);
-        witness.recv().unwrap()
+        answer.unwrap()
+    }
+
+    /// Makes the key cold, in the cache and in the store.
+    fn forget(&self, key: &Key) {
+        self.state.store().flush().unwrap();
+        for fills in (0..).take_while(|_| self.state.resident(key, Use::Speculative).is_some()) {
+            assert!(fills < 1_000_000, "a key that was never really used has stayed");
+            let other = Key::Code(rand::random::<[u8; 32]>().into());
+            self.state.load_blocking(other, Priority::Query).unwrap();
+        }
+    }
+
+    /// Checks the answer, whatever came of the witnesses.
+    fn hear(&self, key: &Key, witnesses: &Witnesses) -> Witnessed {
+        self.forget(key);
+        let (before, loaded) = (self.state.usage(), self.read(*key, witnesses, None));
+        assert_eq!(
+            loaded.value.unwrap(),
+            self.state.store().get_blocking(key, Priority::Needed).unwrap()
+        );
+        match loaded.source {
+            Source::Witness => Witnessed::Filled,
+            _ if loaded.doubted => Witnessed::Failed,
+            _ => {
+                let counted = self.state.usage().witnesses_unusable - before.witnesses_unusable;
+                assert!(
+                    counted <= 1
+                        && (counted == 1
+                            || loaded.source == Source::Memory
+                            || witnesses.find(SALT.place(key)).is_none())
+                );
+                Witnessed::Untried
+            }
+        }
     }
 
     fn offer(&self, key: &Key, entries: &[(Key, Value)]) -> Witnessed {
-        self.state.fill_from(key, &[Witness::new(self.bucket_of(key), entries).unwrap()])
+        let (opened, closed) = split(key, entries);
+        self.hear(key, &testimony(key, self.bits, &opened, &closed))
     }
 
     fn assert_every_bucket_is_summed(&self) {
@@ -179,8 +252,12 @@ impl Node {
             bucket.1.extend((!value.is_absent()).then(|| (*key, value.clone())));
         }
         for (key, entries) in buckets.values() {
+            let key = entries.first().map_or(key, |(present, _)| present);
             assert_eq!(self.offer(key, entries), Witnessed::Filled);
-            assert_eq!(self.state.resident(key, Use::Real).as_ref(), Some(&chain.state[key]));
+            assert_eq!(
+                self.state.resident(key, Use::Speculative).as_ref(),
+                Some(&chain.state[key])
+            );
         }
     }
 }
@@ -204,70 +281,82 @@ fn a_followers_witnesses_fill_any_leaders_cache_without_a_read() {
             follower.state.store().flush().unwrap();
         }
     }
+    let (mut read, mut witnessed, mut absent) = (0, 0, 0);
     for key in (0..KEYS + 400).step_by(7).map(key) {
-        let witness = [follower.witness(&key)];
         let expected = chain.lock().state.get(&key).cloned().unwrap_or_default();
-        assert_eq!(follower.state.load_blocking(key, Priority::Needed).unwrap(), expected);
+        let loaded = follower.read(key, Witnesses::NONE, Some(8));
+        assert_eq!(loaded.value.unwrap(), expected);
+        read += u64::from(loaded.source == Source::Disk);
+        // Only an absence can go unproved.
+        assert!(
+            loaded.witness.is_some() || loaded.source == Source::Memory || expected.is_absent()
+        );
+        let Some(witness) = loaded.witness else { continue };
+        (witnessed, absent) = (witnessed + 1, absent + u64::from(expected.is_absent()));
         for leader in [&leader, &next_leader] {
-            assert_eq!(leader.state.fill_from(&key, &witness), Witnessed::Filled);
-            assert_eq!(leader.state.resident(&key, Use::Real), Some(expected.clone()));
+            let loaded = leader.read(key, &alone(witness.clone()), None);
+            assert_eq!((loaded.source, loaded.value.unwrap()), (Source::Witness, expected.clone()));
         }
     }
+    assert!(witnessed > 300 && absent > 0, "{witnessed} and {absent}");
+    assert_eq!(follower.state.usage().witnesses_withheld, read - witnessed);
     let usage = leader.state.usage();
-    assert_eq!((usage.disk_fills, usage.witness_fills), (0, usage.cold_reads));
+    assert_eq!((usage.disk_fills, usage.witness_fills), (0, witnessed));
 }
 
 #[test]
 fn no_altered_bucket_fills_anything() {
     let chain = Chain::new();
     let leader = Node::new(&chain, 8).ready();
-    let (target, sibling) = (key(0), key(1));
-    let bucket = leader.bucket_of(&target);
-    let truth = chain.lock().bucket(bucket);
-    assert_eq!(
-        [truth[truth.len() - 1].0 == target, leader.bucket_of(&sibling) != bucket],
-        [false; 2]
-    );
-    let at = truth.iter().position(|(key, _)| *key == target).unwrap();
-    let other = chain.lock().bucket(Bucket { number: bucket.number ^ 1, ..bucket });
-    let altered = |alter: &dyn Fn(&mut Entries)| {
-        let mut entries = truth.clone();
-        alter(&mut entries);
-        entries
+    let (target, bucket) = (key(2), leader.bucket_of(&key(2)));
+    let (own, others) = split(&target, &chain.lock().bucket(bucket));
+    assert!(own.len() == 2 && own[0].0 == target && others.len() > 2);
+    let foreign = chain.lock().bucket(Bucket { number: bucket.number ^ 1, ..bucket });
+    type Alter<'a> = &'a dyn Fn(&mut Entries, &mut Entries);
+    let altered = |alter: Alter| {
+        let (mut own, mut others) = (own.clone(), others.clone());
+        alter(&mut own, &mut others);
+        leader.hear(&target, &testimony(&target, 8, &own, &others))
     };
-    for (name, entries) in [
-        ("forged", altered(&|it| it[at].1 = value(&target, 99))),
-        ("false absence", altered(&|it| drop(it.remove(at)))),
-        ("truncated", altered(&|it| drop(it.pop()))),
-        ("empty", Vec::new()),
-        ("duplicated", altered(&|it| it.push(it[at].clone()))),
-        ("a second value", altered(&|it| it.push((target, value(&target, 99))))),
-        ("swapped", altered(&|it| (it[at].0, it[at + 1].0) = (sibling, target))),
-        ("an added entry", altered(&|it| it.push(other[0].clone()))),
-        ("another bucket", other.clone()),
-    ] {
-        assert_eq!(leader.offer(&target, &entries), Witnessed::Failed, "{name}");
+    let lies: [(&str, Alter); 12] = [
+        ("forged", &|own, _| own[0].1 = value(&target, 99)),
+        ("false absence", &|own, _| drop(own.remove(0))),
+        ("an absent value", &|own, _| own[0].1 = Value::Absent),
+        ("truncated", &|_, others| drop(others.pop())),
+        ("empty", &|own, others| (*own, *others) = Default::default()),
+        ("a token twice", &|_, others| others.push(others[0].clone())),
+        ("opened and closed", &|own, others| others.push(own[0].clone())),
+        ("a second value", &|own, _| own.push((target, value(&target, 99)))),
+        ("swapped", &|own, _| (own[0].0, own[1].0) = (own[1].0, own[0].0)),
+        ("another family's value", &|own, others| std::mem::swap(&mut own[0], &mut others[0])),
+        ("an added entry", &|_, others| others.push(foreign[0].clone())),
+        ("another bucket", &|own, others| (*own, *others) = (Vec::new(), foreign.clone())),
+    ];
+    for (name, lie) in lies {
+        assert_eq!(altered(lie), Witnessed::Failed, "{name}");
     }
-    let witness = Witness::new(bucket, &truth).unwrap();
-    let bytes = &witness.entries;
-    let cut = (0..bytes.len()).map(|length| bytes.slice(..length));
-    let flipped = (0..bytes.len() * 8).map(|bit| {
+    // The sum is right, but the token's mark gives the hidden entry away.
+    assert_eq!(altered(&|own, others| others.push(own.remove(0))), Witnessed::Untried);
+    assert_eq!(leader.hear(&target, &testimony(&target, 9, &own, &others)), Witnessed::Untried);
+
+    let truth = testimony(&target, 8, &own, &others);
+    let bytes = truth.to_bytes();
+    for bit in 0..bytes.len() * 8 {
         let mut bytes = bytes.to_vec();
         bytes[bit / 8] ^= 1 << (bit % 8);
-        bytes.into()
-    });
-    for entries in cut.chain(flipped) {
-        assert_eq!(
-            leader.state.fill_from(&target, &[Witness { bucket, entries }]),
-            Witnessed::Failed
-        );
+        if let Ok(flipped) = Witnesses::from_bytes(&bytes.into()) {
+            assert_ne!(leader.hear(&target, &flipped), Witnessed::Filled, "bit {bit}");
+        }
     }
-    // A true witness says nothing of a key in another bucket, or of code.
-    let witness = [witness];
-    assert_eq!(leader.state.fill_from(&other[0].0, &witness), Witnessed::Untried);
-    assert_eq!(leader.state.fill_from(&Key::Code(B256::ZERO), &witness), Witnessed::Untried);
-    assert_eq!(leader.state.usage().bytes, 0);
-    assert_eq!(leader.state.fill_from(&target, &witness), Witnessed::Filled);
+    // A true witness says nothing of another family, or of code.
+    for key in [others[0].0, foreign[0].0, Key::Code(B256::ZERO)] {
+        assert_eq!(leader.hear(&key, &truth), Witnessed::Untried);
+    }
+    // The last is an absent member.
+    let between = Key::Slot(Address::repeat_byte(1), U256::from(33).into());
+    for key in [target, own[1].0, between] {
+        assert_eq!(leader.hear(&key, &truth), Witnessed::Filled);
+    }
 }
 
 #[test]
@@ -321,7 +410,7 @@ fn a_restart_serves_from_the_disk_until_the_saved_sums_have_caught_up() {
     let truth = chain.lock().bucket(node.bucket_of(&target));
     assert_eq!(node.state.bucket_bits(), None);
     assert_eq!([node.offer(&target, &truth), node.offer(&target, &[])], [Witnessed::Untried; 2]);
-    let loaded = node.state.load_blocking(target, Priority::Needed).unwrap();
+    let loaded = node.state.load_blocking(target, Priority::Query).unwrap();
     assert_eq!(loaded, chain.lock().state[&target]);
     drop(release);
     let node = node.ready();
@@ -341,11 +430,17 @@ fn condemned_sums_pass_nothing_and_are_built_again_at_a_restart() {
 }
 
 #[test]
-fn saved_sums_that_are_damaged_or_of_another_chain_are_built_again() {
+fn saved_sums_that_are_old_damaged_or_of_another_chain_are_built_again() {
     let chain = Chain::new();
     let mut node = Node::new(&chain, 8).ready().saved();
     let secret = |bytes: &[u8]| bytes[25..41].to_vec();
-    let spoilers: [fn(&mut Vec<u8>, &mut Chain); 6] = [
+    let spoilers: [fn(&mut Vec<u8>, &mut Chain); 7] = [
+        // Version 1 summed other things, in the same layout.
+        |bytes, _| {
+            bytes[6] = 1;
+            let (rest, checksum) = bytes.split_last_chunk_mut().unwrap();
+            *checksum = crc32fast::hash(rest).to_le_bytes();
+        },
         |bytes, _| bytes[8] = 200,
         |bytes, _| bytes[41] ^= 2,
         |bytes, _| bytes[100..2000].fill(0),

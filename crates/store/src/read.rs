@@ -195,12 +195,6 @@ pub(crate) fn prefetch(shared: &Shared, version: &Version, keys: &[Placed]) {
 }
 
 impl Store {
-    /// Makes [`Self::get`] of a few dozen keys quicker.
-    pub fn prefetch(&self, keys: &[&Key]) {
-        let keys = keys.iter().map(|key| Placed::new(&self.shared().salt, key));
-        prefetch(self.shared(), &self.shared().version(), &keys.collect::<SmallVec<[_; 32]>>());
-    }
-
     /// Returns the value if memory can tell, and then never calls `done`. Otherwise `done` gets
     /// it on a disk thread, nearly always after one read. [`Self::lookups`] is cheaper for many.
     ///
@@ -283,11 +277,6 @@ impl Store {
                 }
             });
         }
-    }
-
-    /// How many reads [`Self::bucket`] would make now.
-    pub fn bucket_reads(&self, prefix: u64, bits: u8) -> usize {
-        holders(self.shared(), &self.shared().version(), prefix_range(prefix, bits.into())).count()
     }
 
     /// False if the filters show that no block has `tag`. Never waits for the disk.

@@ -22,14 +22,14 @@ pub use cpu_time::{process_cpu_time, thread_cpu_time};
 pub use entry::{Entry, LogId, Member, Members, NodeId, Payload, Position};
 pub use forewarn_signatures::Proof;
 pub use hint::{HintFault, Warming, WitnessRequest};
-pub use huge_pages::{on_huge_pages, onto_huge_pages};
+pub use huge_pages::{on_huge_pages, zeroed_words};
 pub use niceness::Niceness;
-pub use prefetch::{prefetch, prefetch_at};
+pub use prefetch::prefetch;
 pub use refusal::Refusal;
 pub use sip::{SipHashes, sip_hash};
 pub use state::{Account, Key, Value, Write};
 pub use transaction::{Outcome, Senders, TRANSACTION_BYTES_MAX, TRANSACTION_GAS_MAX, Transaction};
-pub use witness::{Bucket, WITNESS_BYTES_MAX, Witness};
+pub use witness::{Bucket, Family, Testimony, Token, WITNESS_BYTES_MAX, Witness};
 pub use witnesses::Witnesses;
 
 /// Whether `FOREWARN_PLANTED_BUG` names this bug.

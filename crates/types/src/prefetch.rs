@@ -14,12 +14,6 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
-/// The same for a value that is no longer borrowed, and may even have gone.
-#[inline]
-pub fn prefetch_at<T>(value: *const T) {
-    prefetch_bytes(value.cast(), size_of::<T>());
-}
-
 #[inline]
 fn prefetch_bytes(start: *const i8, bytes: usize) {
     let skew = start.addr() % LINE;

@@ -20,8 +20,8 @@ pub fn sip_hash<const C: usize, const D: usize>(key: &[u8; 16], input: &[u8]) ->
     squeeze::<D>(absorb::<C>(state, last_word(input)))
 }
 
-/// Gives the [`sip_hash`] of each input.
-pub struct SipHashes<const C: usize, const D: usize> {
+/// Gives the [`sip_hash`] of each input, or if `WIDE` the two words of its 128-bit SipHash.
+pub struct SipHashes<const C: usize, const D: usize, const WIDE: bool = false> {
     start: State,
     /// The padded inputs that are not yet hashed, and how many words each has.
     words: [Lanes; WORDS_MAX],
@@ -30,15 +30,16 @@ pub struct SipHashes<const C: usize, const D: usize> {
     hashes: Vec<u64>,
 }
 
-impl<const C: usize, const D: usize> SipHashes<C, D> {
+impl<const C: usize, const D: usize, const WIDE: bool> SipHashes<C, D, WIDE> {
     /// With room for `count` hashes.
     pub fn new(key: &[u8; 16], count: usize) -> Self {
+        let [a, b, c, d] = start(key);
         Self {
-            start: start(key),
+            start: [a, if WIDE { b ^ 0xee } else { b }, c, d],
             words: [[0; LANES]; WORDS_MAX],
             counts: [0; LANES],
             waiting: 0,
-            hashes: Vec::with_capacity(count),
+            hashes: Vec::with_capacity(count << u8::from(WIDE)),
         }
     }
 
@@ -66,20 +67,29 @@ impl<const C: usize, const D: usize> SipHashes<C, D> {
     }
 
     fn hash_waiting(&mut self) {
-        let hashes = self.widest();
-        self.hashes.extend_from_slice(&hashes[..self.waiting]);
+        let [first, second] = self.widest();
+        if WIDE {
+            let pairs: [_; LANES] = std::array::from_fn(|lane| [first[lane], second[lane]]);
+            self.hashes.extend_from_slice(pairs[..self.waiting].as_flattened());
+        } else {
+            self.hashes.extend_from_slice(&first[..self.waiting]);
+        }
         self.waiting = 0;
     }
 
-    fn widest(&self) -> Lanes {
+    fn widest(&self) -> [Lanes; 2] {
         #[cfg(target_arch = "x86_64")]
         {
             #[target_feature(enable = "avx512f")]
-            fn avx512<const C: usize, const D: usize>(it: &SipHashes<C, D>) -> Lanes {
+            fn avx512<const C: usize, const D: usize, const WIDE: bool>(
+                it: &SipHashes<C, D, WIDE>,
+            ) -> [Lanes; 2] {
                 it.hash_lanes()
             }
             #[target_feature(enable = "avx2")]
-            fn avx2<const C: usize, const D: usize>(it: &SipHashes<C, D>) -> Lanes {
+            fn avx2<const C: usize, const D: usize, const WIDE: bool>(
+                it: &SipHashes<C, D, WIDE>,
+            ) -> [Lanes; 2] {
                 it.hash_lanes()
             }
             if is_x86_feature_detected!("avx512f") {
@@ -94,7 +104,7 @@ impl<const C: usize, const D: usize> SipHashes<C, D> {
     }
 
     #[inline(always)]
-    fn hash_lanes(&self) -> Lanes {
+    fn hash_lanes(&self) -> [Lanes; 2] {
         let [mut a, mut b, mut c, mut d] = self.start.map(|word| [word; LANES]);
         let longest = self.counts.into_iter().fold(0, u64::max);
         for (words, at) in self.words.iter().zip(0..longest) {
@@ -109,9 +119,11 @@ impl<const C: usize, const D: usize> SipHashes<C, D> {
             }
         }
         for lane in 0..LANES {
-            a[lane] = squeeze::<D>([a[lane], b[lane], c[lane], d[lane]]);
+            let state = [a[lane], b[lane], c[lane], d[lane]];
+            [a[lane], b[lane]] =
+                if WIDE { squeeze_wide::<D>(state) } else { [squeeze::<D>(state), 0] };
         }
-        a
+        [a, b]
     }
 }
 
@@ -145,6 +157,13 @@ fn squeeze<const D: usize>([a, b, c, d]: State) -> u64 {
 }
 
 #[inline(always)]
+fn squeeze_wide<const D: usize>([a, b, c, d]: State) -> [u64; 2] {
+    let [a, b, c, d] = rounds::<D>([a, b, c ^ 0xee, d]);
+    let [e, f, g, h] = rounds::<D>([a, b ^ 0xdd, c, d]);
+    [a ^ b ^ c ^ d, e ^ f ^ g ^ h]
+}
+
+#[inline(always)]
 fn rounds<const COUNT: usize>([mut a, mut b, mut c, mut d]: State) -> State {
     for _ in 0..COUNT {
         (a, c) = (a.wrapping_add(b), c.wrapping_add(d));
@@ -172,6 +191,11 @@ fn it_agrees_with_the_library_at_every_length_in_every_lane() {
         let expected = inputs.clone().map(|input| SipHasher13::new_with_key(key).hash(input));
         assert!(inputs.clone().map(|input| sip_hash::<1, 3>(key, input)).eq(expected.clone()));
         assert!(few.finish().into_iter().eq(expected), "{count} inputs");
+        let mut wide = SipHashes::<2, 4, true>::new(key, 0);
+        inputs.clone().for_each(|input| wide.push(input));
+        let library = siphasher::sip128::SipHasher24::new_with_key(key);
+        let expected = inputs.clone().flat_map(|it| <[_; 2]>::from(library.hash(it).as_u64()));
+        assert!(wide.finish().into_iter().eq(expected), "{count} inputs");
         let expected = inputs.map(|input| SipHasher24::new_with_key(key).hash(input));
         assert!(more.finish().into_iter().eq(expected), "{count} inputs");
     }

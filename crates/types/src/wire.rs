@@ -201,7 +201,12 @@ impl<'a> Reader<'a> {
     }
 
     pub fn shared_bytes(&mut self) -> Result<Bytes, DecodeError> {
-        let bytes = self.bytes()?;
+        let length = self.count()?;
+        self.take_shared(length)
+    }
+
+    pub fn take_shared(&mut self, length: usize) -> Result<Bytes, DecodeError> {
+        let bytes = self.take(length)?;
         Ok(match self.source {
             Some(source) => source.slice_ref(bytes),
             None => Bytes::copy_from_slice(bytes),

@@ -1,23 +1,24 @@
 //! A follower's claim about all the entries of one bucket of the state.
 //!
-//! An *entry* is an account's or a slot's key, then its value, in their [`Wire`] encodings. A
-//! bucket holds the keys whose place in the store starts with the same bits.
+//! An *entry* is an account or a slot that has a value. A *family* is the keys that share a place
+//! in the store: 32 neighbouring slots, and for the first 32 their account too. A witness *opens*
+//! the entries of one family, and gives only a [`Token`] for each other entry of its bucket.
 //!
 //! ```text
-//! witness   bits u8 | bucket varint | bytes: entries, in strictly ascending order
-//! entry     bytes shared with the entry before u8 | length of the rest u8 | the rest
+//! body     bucket bits u8 | bytes: opened entries, by ascending member | tokens, ascending
+//! opened   member u8 | bytes: the value's `Wire` encoding
 //! ```
 
-use bytes::Bytes;
+use alloy_primitives::{Address, B256, U256};
 
-use crate::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
+use crate::wire::{DecodeError, Reader, Wire};
 use crate::{Key, Value};
 
-/// About a hundred entries. A bucket that holds more is read from the leader's disk.
-pub const WITNESS_BYTES_MAX: usize = 6 << 10;
+/// About 190 entries. A bucket that holds more is read from the leader's disk.
+pub const WITNESS_BYTES_MAX: usize = 4 << 10;
 
-/// An account with a code hash and the largest nonce and balance takes 97.
-const ENTRY_BYTES_MAX: usize = 128;
+/// Stands for one entry: its [`Family::mark`], then 160 bits of a collision-resistant hash.
+pub type Token = [u8; 21];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Bucket {
@@ -33,131 +34,207 @@ impl Bucket {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Family {
+    address: Address,
+    first_slot: B256,
+}
+
+impl Family {
+    /// The member that is the account. Those before it are the slots.
+    const ACCOUNT: u8 = 32;
+
+    /// The key's family, and which member it is. `None` for code, which is in no bucket.
+    #[inline]
+    pub fn of(key: &Key) -> Option<(Self, u8)> {
+        match *key {
+            Key::Account(address) => {
+                Some((Self { address, first_slot: B256::ZERO }, Self::ACCOUNT))
+            }
+            Key::Slot(address, mut first_slot) => {
+                let member = first_slot[31] % Self::ACCOUNT;
+                first_slot[31] -= member;
+                Some((Self { address, first_slot }, member))
+            }
+            Key::Code(_) => None,
+        }
+    }
+
+    /// `None` if it has no such member.
+    #[inline]
+    pub fn key(&self, member: u8) -> Option<Key> {
+        let mut slot = self.first_slot;
+        slot[31] |= member;
+        match member {
+            ..Self::ACCOUNT => Some(Key::Slot(self.address, slot)),
+            Self::ACCOUNT if self.first_slot.is_zero() => Some(Key::Account(self.address)),
+            _ => None,
+        }
+    }
+
+    /// A token with another mark is of another family, which is what proves a key absent. Families
+    /// that share a mark only go without that proof, so the hash need not be strong.
+    #[inline]
+    pub fn mark(&self) -> u8 {
+        let words = self.address[4..].as_chunks().0.iter().chain(self.first_slot.as_chunks().0);
+        let mix = |hash: u64, word: &[u8; 8]| {
+            (hash.rotate_left(29) ^ u64::from_be_bytes(*word)).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        };
+        (words.fold(0, mix) >> 56) as u8
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Witness {
-    pub bucket: Bucket,
-    pub entries: Bytes,
+    /// The top of the family's place. It only helps to find the witness.
+    pub(crate) label: u32,
+    pub(crate) body: Vec<u8>,
+}
+
+/// What a witness says. It is well formed, and nothing more is known.
+#[derive(Clone, Copy, Debug)]
+pub struct Testimony<'a> {
+    pub bits: u8,
+    opened: &'a [u8],
+    /// No two are equal.
+    pub closed: &'a [Token],
+}
+
+pub(crate) fn label(place: u64) -> u32 {
+    (place >> 32) as u32
+}
+
+/// What tokens are sorted by.
+#[inline]
+fn rank(token: &Token) -> u64 {
+    u64::from_be_bytes(*token.first_chunk().expect("a token is longer"))
 }
 
 impl Witness {
-    /// `entries` are accounts and slots, none absent, in any order. `None` if they are too many.
-    pub fn new(bucket: Bucket, entries: &[(Key, Value)]) -> Option<Self> {
-        let mut flat = Vec::with_capacity(entries.len() * 80);
-        let mut spans = Vec::with_capacity(entries.len());
-        for (key, value) in entries {
-            let start = flat.len();
-            Self::put_entry(&mut flat, key, value);
-            spans.push(start..flat.len());
+    /// For the family at `place`. Its present members come in any order, as do the tokens of the
+    /// bucket's other entries. `None` if they are too many.
+    pub fn new(
+        place: u64,
+        bits: u8,
+        opened: &mut [(u8, &Value)],
+        closed: &mut [Token],
+    ) -> Option<Self> {
+        opened.sort_unstable_by_key(|(member, _)| *member);
+        closed.sort_unstable_by_key(rank);
+        // Room for the longest values, and for a length of two bytes.
+        let mut body = Vec::with_capacity(3 + 96 * opened.len() + size_of_val(closed));
+        body.extend([bits, 0]);
+        for (member, value) in opened {
+            body.extend([*member, 0]);
+            let start = body.len();
+            value.encode(&mut body);
+            body[start - 1] = (body.len() - start) as u8;
         }
-        spans.sort_unstable_by_key(|span| &flat[span.clone()]);
-        let (mut out, mut previous) = (Vec::with_capacity(flat.len() + 2 * spans.len()), &[][..]);
-        for entry in spans.into_iter().map(|span| &flat[span]) {
-            let shared = shared_bytes(entry, previous);
-            out.extend([shared as u8, (entry.len() - shared) as u8]);
-            out.extend_from_slice(&entry[shared..]);
-            previous = entry;
+        match body.len() - 2 {
+            length @ ..0x80 => body[1] = length as u8,
+            length => drop(body.splice(1..2, [length as u8 | 0x80, (length >> 7) as u8])),
         }
-        (out.len() <= WITNESS_BYTES_MAX).then(|| Self { bucket, entries: out.into() })
+        body.extend_from_slice(closed.as_flattened());
+        (body.len() <= WITNESS_BYTES_MAX).then_some(Self { label: label(place), body })
     }
 
-    /// For tests of the leader: a well-formed witness that lies, in a way that `choice` picks.
+    /// For tests of the leader: a well-formed witness that would change a result if it were
+    /// believed. `choice` picks the lie.
     pub fn falsified(&self, choice: u64) -> Self {
-        let mut entries = self.entries.to_vec();
-        entries.last_mut().into_iter().for_each(|byte| *byte ^= 1 << (choice % 8));
-        Self { bucket: self.bucket, entries: entries.into() }
+        let truth = Testimony::parse(&self.body).expect("only `new` makes one");
+        let decode =
+            |(member, bytes)| (member, Reader::new(bytes).read().expect("as `new` wrote it"));
+        let mut opened: Vec<(u8, Value)> = truth.opened().map(decode).collect();
+        if opened.is_empty() {
+            opened.extend((0..Family::ACCOUNT).map(|member| (member, Value::slot(U256::ONE))));
+        } else if choice.is_multiple_of(3) {
+            opened.clear();
+        } else {
+            opened.iter_mut().for_each(|(_, value)| match value {
+                Value::Account(account) => account.balance = !account.balance,
+                slot => *slot = Value::Slot(slot.word().wrapping_add(U256::ONE)),
+            });
+        }
+        let mut opened: Vec<_> = opened.iter().map(|(member, value)| (*member, value)).collect();
+        let place = u64::from(self.label) << 32;
+        let lie = Self::new(place, truth.bits, &mut opened, &mut truth.closed.to_vec());
+        lie.unwrap_or_else(|| Self { label: self.label, body: vec![truth.bits, 0] })
     }
+}
 
-    pub fn put_entry(out: &mut Vec<u8>, key: &Key, value: &Value) {
-        key.encode(out);
-        value.encode(out);
-    }
-
-    /// Visits each entry's bytes. They are distinct, or this fails; nothing else is checked.
+impl<'a> Testimony<'a> {
     #[inline]
-    pub fn visit(&self, mut visit: impl FnMut(&[u8])) -> Result<(), DecodeError> {
-        let mut reader = Reader::new(&self.entries);
-        let (mut entry, mut length) = ([0; ENTRY_BYTES_MAX], 0);
+    pub fn parse(body: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(body);
+        let (bits, opened) = (reader.byte()?, reader.bytes()?);
+        let (closed, []) = reader.take(reader.remaining())?.as_chunks() else {
+            return Err(DecodeError("a witness is cut short"));
+        };
+        let (mut reader, mut previous) = (Reader::new(opened), None);
         while reader.remaining() > 0 {
-            let [shared, rest] = reader.array()?.map(usize::from);
-            let rest = reader.take(rest)?;
-            let kept =
-                entry[..length].get(shared..).ok_or(DecodeError("an entry shares too much"))?;
-            if rest.first() <= kept.first() {
-                return Err(DecodeError("a witness's entries do not ascend"));
+            let (member, _) = (Some(reader.byte()?), reader.bytes()?);
+            if member <= std::mem::replace(&mut previous, member) {
+                return Err(DecodeError("a witness's members do not ascend"));
             }
-            length = shared + rest.len();
-            let room = entry.get_mut(shared..length).ok_or(DecodeError("an entry is too long"))?;
-            room.copy_from_slice(rest);
-            visit(&entry[..length]);
         }
-        Ok(())
-    }
-}
-
-/// The length of the common prefix. Neighbours mostly share an address, so it goes by words first.
-fn shared_bytes(left: &[u8], right: &[u8]) -> usize {
-    let words = left.as_chunks::<8>().0.iter().zip(right.as_chunks().0);
-    let start = 8 * words.take_while(|(left, right)| left == right).count();
-    start + left[start..].iter().zip(&right[start..]).take_while(|(a, b)| a == b).count()
-}
-
-impl Wire for Witness {
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.push(self.bucket.bits);
-        put_varint(out, self.bucket.number.into());
-        put_bytes(out, &self.entries);
+        if body.len() > WITNESS_BYTES_MAX || !closed.is_sorted_by(|a, b| rank(a) < rank(b)) {
+            return Err(DecodeError("a witness is too long, or its tokens do not ascend"));
+        }
+        Ok(Self { bits, opened, closed })
     }
 
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let (bits, number, entries) = (reader.byte()?, reader.varint()?, reader.bytes()?);
-        if bits > 32 || number >> bits > 0 || entries.len() > WITNESS_BYTES_MAX {
-            return Err(DecodeError("a witness is out of range"));
-        }
-        // Copied, because a small witness must not keep a large message alive.
-        let entries = Bytes::copy_from_slice(entries);
-        Ok(Self { bucket: Bucket { bits, number: number as u32 }, entries })
+    /// Each member, once, with its value's bytes.
+    #[inline]
+    pub fn opened(&self) -> impl Iterator<Item = (u8, &'a [u8])> + use<'a> {
+        let mut reader = Reader::new(self.opened);
+        std::iter::from_fn(move || Some((reader.byte().ok()?, reader.bytes().ok()?)))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use alloy_primitives::{Address, U256};
     use proptest::prelude::*;
 
     use super::*;
 
-    fn visited(witness: &Witness) -> Result<Vec<Vec<u8>>, DecodeError> {
-        let mut entries = Vec::new();
-        witness.visit(|entry| entries.push(entry.to_vec())).map(|()| entries)
-    }
-
     proptest! {
         #[test]
-        fn a_witness_gives_back_its_entries_in_order(
-            slots in prop::collection::hash_map((0..3u8, any::<u16>()), 1..u64::MAX, 0..40),
+        fn a_witness_gives_back_what_it_was_made_of_and_its_lies_do_not(
+            words in prop::collection::btree_map(0..32u8, (1..u64::MAX, 0..190usize), 0..32),
+            mut closed in prop::collection::vec(any::<Token>(), 0..100),
+            choice: u64,
         ) {
-            let entry = |((address, slot), word): ((u8, u16), u64)| {
-                let key = Key::Slot(Address::repeat_byte(address), U256::from(slot).into());
-                (key, Value::slot(U256::from(word)))
-            };
-            let entries: Vec<_> = slots.into_iter().map(entry).collect();
-            let witness = Witness::new(Bucket::of(u64::MAX, 32), &entries).unwrap();
-            let mut expected: Vec<_> =
-                entries.iter().map(|(key, value)| [key.to_bytes(), value.to_bytes()].concat()).collect();
-            expected.sort();
-            prop_assert_eq!(visited(&Witness::from_bytes(&witness.to_bytes()).unwrap()), Ok(expected));
+            let value = |(word, shift): (u64, usize)| Value::slot(U256::from(word) << shift);
+            let values: Vec<_> = words.into_iter().map(|(member, it)| (member, value(it))).collect();
+            let mut opened: Vec<_> = values.iter().rev().map(|(member, it)| (*member, it)).collect();
+            let witness = Witness::new(0, 24, &mut opened, &mut closed).unwrap();
+            let heard = Testimony::parse(&witness.body).unwrap();
+            prop_assert_eq!((heard.bits, heard.closed), (24, &closed[..]));
+            let expected = values.iter().map(|(member, value)| (*member, value.to_bytes().to_vec()));
+            prop_assert!(heard.opened().map(|(member, it)| (member, it.to_vec())).eq(expected));
+            let lie = witness.falsified(choice);
+            prop_assert!(Testimony::parse(&lie.body).unwrap().opened().ne(heard.opened()));
         }
 
         #[test]
-        fn any_bytes_give_distinct_entries_or_an_error(
-            bytes in prop::collection::vec(prop_oneof![9 => 0..3u8, 1 => any::<u8>()], 0..300),
-            cut in 0..300usize,
+        fn any_bytes_give_distinct_members_and_tokens_or_an_error(
+            bytes in prop::collection::vec(prop_oneof![30 => Just(0), 5 => 0..5u8, 1 => any::<u8>()], 0..70),
         ) {
-            let entries = Bytes::from(bytes[..cut.min(bytes.len())].to_vec());
-            let _ = Witness::from_bytes(&entries);
-            let mut seen: Vec<Vec<u8>> = Vec::new();
-            let _ = Witness { entries, ..Witness::default() }.visit(|entry| seen.push(entry.into()));
-            prop_assert!(seen.is_sorted_by(|a, b| a < b));
+            if let Ok(heard) = Testimony::parse(&bytes) {
+                prop_assert!(heard.closed.is_sorted_by(|a, b| a < b));
+                prop_assert!(heard.opened().is_sorted_by(|a, b| a.0 < b.0));
+            }
+        }
+
+        #[test]
+        fn a_key_is_one_member_of_one_family(address: [u8; 20], slot: u16, member: u8) {
+            let slot = Key::Slot(address.into(), U256::from(slot % 100).into());
+            for key in [Key::Account(address.into()), slot] {
+                let (family, own) = Family::of(&key).unwrap();
+                prop_assert_eq!(family.key(own), Some(key));
+                let other = family.key(member % 40).and_then(|key| Family::of(&key));
+                prop_assert!(other.is_none_or(|other| other == (family, member % 40)));
+            }
         }
     }
 }

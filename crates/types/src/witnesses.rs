@@ -1,52 +1,131 @@
 //! The witnesses that come with one transaction.
+//!
+//! ```text
+//! witnesses   count varint | for each: label u32, length u16, little-endian | their bodies
+//! ```
 
-use std::sync::Arc;
+use bytes::{Bytes, BytesMut};
 
 use crate::Witness;
-use crate::wire::{DecodeError, Reader, Wire};
+use crate::wire::{DecodeError, Reader, Wire, put_varint};
+use crate::witness::label;
 
-/// Cheap to clone.
+const HEADING_BYTES: usize = 6;
+
+/// Cheap to clone. Decoded by a shared [`Reader`], they are a slice of their message, and keep it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Witnesses(Option<Arc<Vec<Witness>>>);
+pub struct Witnesses(Option<Parts>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Parts {
+    headings: Bytes,
+    bodies: Bytes,
+}
+
+/// Each one's label and length.
+#[inline]
+fn headings(bytes: &[u8]) -> impl Iterator<Item = (u32, usize)> {
+    bytes.as_chunks::<HEADING_BYTES>().0.iter().map(|&[label @ .., low, high]| {
+        (u32::from_le_bytes(label), u16::from_le_bytes([low, high]).into())
+    })
+}
+
+/// In place, unless the bytes are shared.
+fn append(bytes: &mut Bytes, more: &[u8], room: usize) {
+    let mut grown = BytesMut::from(std::mem::take(bytes));
+    grown.reserve(more.len().max(room.saturating_sub(grown.len())));
+    grown.extend_from_slice(more);
+    *bytes = grown.freeze();
+}
 
 impl Witnesses {
     /// A transaction may bring this many. More are left out.
     pub const COUNT_MAX: usize = 4096;
     pub const NONE: &Self = &Self(None);
 
-    /// Leaves out a witness that says nothing new.
+    /// Leaves out a second witness of one family.
     pub fn push(&mut self, witness: Witness) {
-        if self.len() < Self::COUNT_MAX && !self.as_slice().contains(&witness) {
-            Arc::make_mut(self.0.get_or_insert_default()).push(witness);
+        /// About what a payment brings.
+        const ROOM: usize = 8;
+        if self.len() < Self::COUNT_MAX && self.labelled(witness.label).is_none() {
+            let Parts { headings, bodies } = self.0.get_or_insert_default();
+            let heading = u64::from(witness.label) | (witness.body.len() as u64) << 32;
+            append(headings, &heading.to_le_bytes()[..HEADING_BYTES], ROOM * HEADING_BYTES);
+            append(bodies, &witness.body, ROOM * 256);
         }
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
-        self.as_slice().len()
+        self.0.as_ref().map_or(0, |parts| parts.headings.len() / HEADING_BYTES)
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
+        self.0.is_none()
     }
 
-    /// About the size of their encoding.
+    /// The size of their encoding, but for the count.
     pub fn bytes(&self) -> usize {
-        self.as_slice().iter().map(|witness| 6 + witness.entries.len()).sum()
+        self.0.as_ref().map_or(0, |parts| parts.headings.len() + parts.bodies.len())
     }
 
-    pub fn as_slice(&self) -> &[Witness] {
-        self.0.as_deref().map_or(&[], |all| all)
+    /// The body of the first that claims to be of the family at `place`.
+    #[inline]
+    pub fn find(&self, place: u64) -> Option<&[u8]> {
+        self.labelled(label(place))
+    }
+
+    #[inline]
+    fn labelled(&self, wanted: u32) -> Option<&[u8]> {
+        let (parts, mut end) = (self.0.as_ref()?, 0);
+        let (_, length) = headings(&parts.headings).find(|(label, length)| {
+            end += length;
+            *label == wanted
+        })?;
+        Some(&parts.bodies[end - length..end])
     }
 }
 
 impl Wire for Witnesses {
     fn encode(&self, out: &mut Vec<u8>) {
-        crate::wire::put_varint(out, self.len() as u64);
-        self.as_slice().iter().for_each(|witness| witness.encode(out));
+        put_varint(out, self.len() as u64);
+        if let Some(Parts { headings, bodies }) = &self.0 {
+            out.extend_from_slice(headings);
+            out.extend_from_slice(bodies);
+        }
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let all = reader.list(Self::COUNT_MAX)?;
-        Ok(Self((!all.is_empty()).then(|| all.into())))
+        match reader.count()? {
+            0 => Ok(Self(None)),
+            count @ ..=Self::COUNT_MAX => {
+                let listed = reader.take_shared(count * HEADING_BYTES)?;
+                let bodies =
+                    reader.take_shared(headings(&listed).map(|(_, length)| length).sum())?;
+                Ok(Self(Some(Parts { headings: listed, bodies })))
+            }
+            _ => Err(DecodeError("too many witnesses")),
+        }
     }
+}
+
+#[test]
+fn each_is_found_by_its_place_in_a_slice_of_the_message() {
+    let witness =
+        |number: u32| Witness { label: number % 700, body: vec![number as u8; number as usize] };
+    let mut all = Witnesses::default();
+    (0..10).for_each(|number| all.push(witness(number)));
+    let earlier = all.clone();
+    (10..800).for_each(|number| all.push(witness(number)));
+    assert_eq!((earlier.len(), all.len()), (10, 700));
+    let message = all.to_bytes();
+    let decoded = Witnesses::from_bytes(&message).unwrap();
+    assert_eq!(decoded.bytes() + 2, message.len());
+    for number in 1..700 {
+        let body = decoded.find(u64::from(number) << 32 | 5).unwrap();
+        assert!(body == witness(number).body && message.as_ptr_range().contains(&body.as_ptr()));
+    }
+    assert_eq!(decoded.find(700 << 32), None);
+    assert!((0..5000).all(|length| Witnesses::from_bytes(&message.slice(..length)).is_err()));
 }

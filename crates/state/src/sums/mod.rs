@@ -1,4 +1,4 @@
-//! For each bucket of committed state, the sum of a keyed hash over its entries. A witness with
+//! For each bucket of committed state, the sum of a keyed hash over its entries' tokens. A witness with
 //! the same sum is the bucket's contents, but for a chance of 2^-64: journal/witnessed-hints.md
 //! has the argument.
 //!
@@ -12,26 +12,23 @@ mod saved;
 pub(crate) mod scan;
 pub(crate) mod upkeep;
 
-use std::mem;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
 use forewarn_store::Salt;
-use forewarn_types::wire::{Reader, Wire};
-use forewarn_types::{Bucket, Key, SipHashes, Value, Witness, Write, on_huge_pages, prefetch};
+use forewarn_types::{Bucket, Key, SipHashes, Token, Value, Write, on_huge_pages, prefetch};
 use parking_lot::Mutex;
-use siphasher::sip::SipHasher24;
 
 use self::pace::Urgency;
-use crate::shards::PREFETCH_KEYS;
+use crate::cache::GROUP;
 use crate::sync::AtomicU64;
+use crate::witnesses::Tokens;
 
-/// [`crate::State`] keeps its own. Only a simulation needs to make one.
-pub struct Sums {
+pub(crate) struct Sums {
     secret: [u8; 16],
     salt: Salt,
     bits: u8,
-    /// Each is read and changed alone, so relaxed order is enough. The shard's lock orders a sum
-    /// with the entries that it covers.
+    /// Each is read and changed alone, so relaxed order is enough. A lease's version orders a
+    /// sum with the entries that it covers.
     sums: Box<[AtomicU64]>,
     complete: AtomicBool,
     /// They were given a wrong old value, and prove nothing any more.
@@ -46,24 +43,6 @@ struct Applied {
     block: u64,
     /// Since the opening.
     writes: u64,
-}
-
-/// What a witness says of one key, if its sum turns out to be the bucket's.
-pub struct Testimony<'a> {
-    ours: &'a AtomicU64,
-    theirs: u64,
-    /// Left encoded until it is believed. Empty if the key has no entry.
-    value: Vec<u8>,
-}
-
-impl Testimony<'_> {
-    /// The key's committed value, if the witness is true at this instant.
-    pub fn verify(&self) -> Option<Value> {
-        (self.ours.load(Ordering::Relaxed) == self.theirs).then(|| match &self.value[..] {
-            [] => Value::Absent,
-            value => Value::decode(&mut Reader::new(value)).expect("this node encoded it too"),
-        })
-    }
 }
 
 impl Sums {
@@ -125,27 +104,37 @@ impl Sums {
         let changes = self.changes(writes);
         let mut applied = self.applied.lock();
         // Prefetches overlap only if they come close together.
-        for changes in changes.chunks(PREFETCH_KEYS) {
-            changes.iter().for_each(|(bucket, _)| prefetch(&self.sums[bucket.number as usize]));
+        for changes in changes.chunks(GROUP) {
+            changes.iter().for_each(|(bucket, _)| self.prefetch(*bucket));
             changes.iter().for_each(|&(bucket, change)| self.add(bucket, change));
         }
         *applied = Applied { block, writes: applied.writes + writes.len() as u64 };
     }
 
-    /// `None` if the witness is malformed. `bucket` is the key's.
-    pub fn hear(&self, key: &Key, bucket: Bucket, witness: &Witness) -> Option<Testimony<'_>> {
-        let ours = &self.sums[bucket.number as usize];
-        prefetch(ours);
-        let mut prefix = Vec::with_capacity(64);
-        key.encode(&mut prefix);
-        let mut testimony = Testimony { ours, theirs: 0, value: Vec::new() };
-        let visited = witness.visit(|entry| {
-            testimony.theirs = testimony.theirs.wrapping_add(self.hash(entry));
-            if let Some(value) = entry.strip_prefix(&prefix[..]) {
-                testimony.value = value.into();
-            }
-        });
-        visited.ok().map(|()| testimony)
+    pub fn salt(&self) -> &Salt {
+        &self.salt
+    }
+
+    #[inline]
+    pub fn prefetch(&self, bucket: Bucket) {
+        prefetch(&self.sums[bucket.number as usize]);
+    }
+
+    /// Whether the bucket has this sum, at this instant.
+    #[inline]
+    pub fn is(&self, bucket: Bucket, sum: u64) -> bool {
+        self.sums[bucket.number as usize].load(Ordering::Relaxed) == sum
+    }
+
+    /// What each token adds to its bucket's sum.
+    pub fn terms<'a>(
+        &self,
+        lists: impl IntoIterator<Item = &'a [Token], IntoIter: Clone>,
+    ) -> Vec<u64> {
+        let lists = lists.into_iter();
+        let mut terms = SipHashes::<2, 4>::new(&self.secret, lists.clone().map(<[_]>::len).sum());
+        lists.for_each(|tokens| tokens.iter().for_each(|token| terms.push(token)));
+        terms.finish()
     }
 
     /// One number for each write. Taking the old value out in a step of its own would leave a sum
@@ -153,17 +142,13 @@ impl Sums {
     fn changes(&self, writes: &[Write]) -> Vec<(Bucket, u64)> {
         let writes = writes.iter().filter(|write| !matches!(write.key, Key::Code(_)));
         let places = self.salt.places(writes.clone().map(|write| &write.key));
-        let (mut entries, mut ends) = (Vec::with_capacity(128 * places.len()), Vec::new());
+        let mut tokens = Tokens::with_capacity(2 * places.len());
         for Write { key, old, new } in writes.clone() {
             for value in [old, new].into_iter().filter(|value| !value.is_absent()) {
-                Witness::put_entry(&mut entries, key, value);
-                ends.push(entries.len());
+                tokens.push(&self.salt, key, value);
             }
         }
-        let mut terms = SipHashes::<2, 4>::new(&self.secret, ends.len());
-        let mut start = 0;
-        ends.into_iter().for_each(|end| terms.push(&entries[mem::replace(&mut start, end)..end]));
-        let mut terms = terms.finish().into_iter();
+        let mut terms = self.terms([&*tokens.finish()]).into_iter();
         let mut term = |value: &Value| match value {
             Value::Absent => 0,
             _ => terms.next().expect("each value was hashed"),
@@ -173,11 +158,6 @@ impl Sums {
             (Bucket::of(place, self.bits), new.wrapping_sub(old))
         };
         writes.zip(places).map(change).collect()
-    }
-
-    #[inline]
-    fn hash(&self, entry: &[u8]) -> u64 {
-        SipHasher24::new_with_key(&self.secret).hash(entry)
     }
 
     #[inline]

@@ -1,17 +1,17 @@
 //! Adds a store's state to sums: a running node's own, or those of all a new cluster's nodes.
 
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::thread;
 
 use alloy_primitives::B256;
 use forewarn_disk::Disk;
 use forewarn_store::{Options, Snapshot, Store};
-use forewarn_types::{Bucket, SipHashes, Witness};
+use forewarn_types::Bucket;
 
 use super::pace::{Pace, STRIDE};
 use super::{Sums, saved, upkeep};
+use crate::witnesses::Tokens;
 
 /// The sums that one pass over a new cluster's state builds, unless one node's are larger.
 const PASS_BYTES_MAX: usize = 2 << 30;
@@ -19,25 +19,22 @@ const PASS_BYTES_MAX: usize = 2 << 30;
 /// The entries that one thread has seen and not yet added.
 #[derive(Default)]
 struct Tally {
-    entries: Vec<u8>,
-    /// Each entry's bucket, and where it is in `entries`.
-    spans: Vec<(Bucket, Range<usize>)>,
+    tokens: Tokens,
+    buckets: Vec<Bucket>,
     pace: Pace,
 }
 
 impl Tally {
     fn hand_in(&mut self, all: &[&Sums]) {
+        let tokens = &*self.tokens.finish();
         for sums in all {
-            let mut terms = SipHashes::<2, 4>::new(&sums.secret, self.spans.len());
-            self.spans.iter().for_each(|(_, span)| terms.push(&self.entries[span.clone()]));
-            let mut terms = terms.finish().into_iter();
+            let mut terms = sums.terms([tokens]).into_iter();
             // The entries of one bucket come together, so they are added together.
-            for spans in self.spans.chunk_by(|one, other| one.0 == other.0) {
-                sums.add(spans[0].0, terms.by_ref().take(spans.len()).fold(0, u64::wrapping_add));
+            for same in self.buckets.chunk_by(|one, other| one == other) {
+                sums.add(same[0], terms.by_ref().take(same.len()).fold(0, u64::wrapping_add));
             }
         }
-        self.entries.clear();
-        self.spans.clear();
+        self.buckets.clear();
     }
 }
 
@@ -50,10 +47,9 @@ pub(super) fn scan(
 ) -> io::Result<()> {
     let tallies = snapshot.scan(threads, |tally: &mut Tally, key, value| {
         let Some(bucket) = all[0].bucket(key) else { return };
-        let start = tally.entries.len();
-        Witness::put_entry(&mut tally.entries, key, value);
-        tally.spans.push((bucket, start..tally.entries.len()));
-        if tally.spans.len() == STRIDE {
+        tally.tokens.push(all[0].salt(), key, value);
+        tally.buckets.push(bucket);
+        if tally.buckets.len() == STRIDE {
             tally.hand_in(all);
             rest(&mut tally.pace);
         }

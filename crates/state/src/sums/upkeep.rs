@@ -17,12 +17,12 @@ use super::saved::{self, Saved};
 use super::scan::scan;
 use crate::Result;
 
-/// About eight entries. Smaller buckets would cost memory, and save little of a witness.
-const BUCKET_BYTES_WANTED: u64 = 512;
-/// Past this a follower reads several pages for each witness, and many are too large to send.
-const BUCKET_BYTES_MAX: u64 = 3 << 10;
-/// Leaves a small state room to grow to 200 MB.
-const BITS_WANTED_MIN: u8 = 16;
+/// Four to eight entries. Smaller buckets would cost memory, and save little of a witness.
+const BUCKET_BYTES_WANTED: u64 = 256;
+/// Past this a witness has over a hundred tokens, and costs the leader several times a read.
+const BUCKET_BYTES_MAX: u64 = 6 << 10;
+/// Leaves a small state room to grow to 1.6 GB, and few of its witnesses are overtaken by writes.
+const BITS_WANTED_MIN: u8 = 18;
 const SCAN_THREADS: usize = 4;
 /// Saved sums that are further than this from the store take longer to move than to build.
 const GAP_BLOCKS_MAX: u64 = 200_000;

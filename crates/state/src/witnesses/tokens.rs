@@ -1,0 +1,67 @@
+//! An entry's token is its family's mark, then the first 20 bytes of
+//! `Keccak-256(salt | key | value)`. Every node of a cluster gives an entry the same one.
+
+use alloy_primitives::B256;
+use forewarn_store::Salt;
+use forewarn_types::wire::Wire;
+use forewarn_types::{Family, Key, Token, Value};
+
+/// Entries that wait to be hashed together.
+#[derive(Default)]
+pub(crate) struct Tokens {
+    bytes: Vec<u8>,
+    /// Each one's mark, and where it ends in `bytes`.
+    ends: Vec<(u8, usize)>,
+    hashes: Vec<B256>,
+    tokens: Vec<Token>,
+}
+
+impl Tokens {
+    pub fn with_capacity(count: usize) -> Self {
+        let (bytes, ends) = (Vec::with_capacity(104 * count), Vec::with_capacity(count));
+        Self { bytes, ends, ..Self::default() }
+    }
+
+    /// The key must not be code's, nor the value absent.
+    #[inline]
+    pub fn push(&mut self, salt: &Salt, key: &Key, value: &Value) {
+        let (family, _) = Family::of(key).expect("code has no token");
+        self.push_with(salt, family.mark(), key, |bytes| value.encode(bytes));
+    }
+
+    /// `value` appends the value's encoding.
+    #[inline]
+    pub fn push_with(
+        &mut self,
+        salt: &Salt,
+        mark: u8,
+        key: &Key,
+        value: impl FnOnce(&mut Vec<u8>),
+    ) {
+        self.bytes.extend_from_slice(&salt.0);
+        key.encode(&mut self.bytes);
+        value(&mut self.bytes);
+        self.ends.push((mark, self.bytes.len()));
+    }
+
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// The tokens of all that was pushed since the last call, in order.
+    pub fn finish(&mut self) -> &mut [Token] {
+        let Self { bytes, ends, hashes, tokens } = self;
+        hashes.resize(ends.len(), B256::ZERO);
+        let mut start = 0;
+        let inputs = ends.iter().map(|&(_, end)| &bytes[std::mem::replace(&mut start, end)..end]);
+        forewarn_keccak::hash_each(inputs.zip(hashes.iter_mut()));
+        tokens.clear();
+        tokens.extend(ends.drain(..).zip(hashes).map(|((mark, _), hash)| {
+            let mut token = [mark; size_of::<Token>()];
+            token[1..].copy_from_slice(&hash[..size_of::<Token>() - 1]);
+            token
+        }));
+        bytes.clear();
+        tokens
+    }
+}
