@@ -32,6 +32,10 @@ pub enum Request {
     RemoveMember(NodeId),
     /// To the leader. Granted once a majority without this node have shown that they can commit.
     Spare(NodeId),
+    /// The operator's word that the cluster has no members but these.
+    Resume {
+        members: Vec<NodeId>,
+    },
     /// Reads the node's whole state. Answered by a [`Scan`].
     Scan,
     /// Answered by whether the next block has set the state root to the scan's. If not, the node

@@ -15,7 +15,7 @@ use std::path::PathBuf;
 
 use clap::Parser;
 
-use crate::operate::{backup, halt, init, members, restart, status};
+use crate::operate::{backup, halt, init, members, restart, resume, status};
 use crate::process::{print, say};
 
 #[global_allocator]
@@ -41,6 +41,8 @@ enum Command {
     MoveLeader(status::MoveLeaderArgs),
     /// Resume commits after the audit has halted them, accepting the state as a majority holds it.
     ClearHalt(operate::ClusterDir),
+    /// Let a cluster of four go on after it has stopped, by confirming that it has no other members.
+    Resume(resume::Args),
     /// Restart nodes one at a time, with the program and configuration now on their disks.
     Restart(restart::Args),
     /// Make a folder for a new node, wait for it to start, and make it a member.
@@ -87,6 +89,7 @@ fn main() {
         Command::Status(args) => status::status(&args),
         Command::ClearHalt(dir) => halt::clear(&dir),
         Command::MoveLeader(args) => status::move_leader(&args),
+        Command::Resume(args) => resume::run(&args),
         Command::Restart(args) => restart::run(&args),
         Command::AddNode(args) => members::add(&args),
         Command::ReplaceNode(args) => members::replace(&args),

@@ -24,7 +24,8 @@ pub struct Args {
     #[arg(long, value_name = "NODE_DIR")]
     dir: PathBuf,
     /// After the whole cluster has stopped, start with a bare majority instead of waiting for the
-    /// rest. Receipted blocks that only the absent nodes hold are lost
+    /// rest, and give up log entries of which no running node has a sound copy. Receipted blocks
+    /// that no running node can read are lost
     #[arg(long)]
     force_start: bool,
     /// The public socket, from the run before a restart

@@ -14,9 +14,7 @@ pub struct Config {
     pub stall_ms: u64,
     /// A leader that applies nothing for this long hands over, if a follower is doing better.
     pub apply_stall_ms: u64,
-    /// How long a muster waits for every member before it does without a few.
-    pub muster_patience_ms: u64,
-    /// The same wait under [`Boot::force`](crate::Boot::force).
+    /// How long a muster waits for every member under [`Boot::force`](crate::Boot::force).
     pub forced_patience_ms: u64,
     /// A node being added is given up after this much silence.
     pub joiner_silence_ms: u64,
@@ -41,6 +39,13 @@ pub enum Bug {
     RecoveringAckCounts,
     AdmitBeforeBarrierCommits,
     MusterOfMajority,
+    MusterWithoutLateNodes,
+    MusterWithoutRemovedNode,
+    MusterOfFounders,
+    JoinerCommitsItsAddition,
+    GrowWithMembersBehind,
+    /// In the driver: it starts the core on a log that is cut at its damage.
+    VoteWithCutLog,
     ConfirmWithoutRoll,
 }
 
@@ -53,7 +58,6 @@ impl Default for Config {
             quorum_ms: 600,
             stall_ms: 1_500,
             apply_stall_ms: 3_000,
-            muster_patience_ms: 60_000,
             forced_patience_ms: 3_000,
             joiner_silence_ms: 10_000,
             window_bytes: 16 << 20,

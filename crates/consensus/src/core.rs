@@ -1,5 +1,5 @@
 //! One node's consensus state, and its inputs and outputs. What it does with them is in
-//! `follower`, `election`, `leader`, `roll` and `membership`.
+//! `follower`, `election`, `muster`, `leader`, `roll` and `membership`.
 
 use std::collections::VecDeque;
 
@@ -28,8 +28,8 @@ pub struct Core {
     pub(crate) log: LogShape,
     pub(crate) writes: Writes,
     pub(crate) commit: u64,
-    /// The boot's commit mark. It only guards against overwriting: until a leader confirms them,
-    /// those entries may belong to a history that the cluster has lost.
+    /// Committed by the boot's mark, or by a peer's answer. Nothing is announced for that: until a
+    /// leader confirms them, those entries may belong to a history that the cluster has lost.
     pub(crate) marked: u64,
     pub(crate) standing: Standing,
     pub(crate) seat: Seat,
@@ -224,12 +224,17 @@ impl Core {
             committed: self.announced_commit,
             members: self.log.voters().clone(),
             followers: self.follower_statuses(),
-            absent: self.campaign.absent.clone(),
+            waiting: self.campaign.waiting.clone(),
         }
     }
 
     pub(crate) fn is_trusted(&self) -> bool {
         self.standing != Standing::Recovering
+    }
+
+    /// The last index that is known to have been committed.
+    pub(crate) fn known_commit(&self) -> u64 {
+        self.commit.max(self.marked)
     }
 
     pub(crate) fn is_healthy(&self) -> bool {

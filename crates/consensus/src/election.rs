@@ -2,21 +2,17 @@
 //! in a new term, if the answers allow one of two kinds of election.
 //!
 //! - An ordinary election needs a majority of trusted nodes, as in Raft.
-//! - A *muster* needs every member, trusted or not. A committed entry is on a majority and at most
-//!   a minority of disks are old, so the best log of all holds it. Each vote must come from the
-//!   same run of the node as its answer did. All those runs were then alive at one instant, which
-//!   is what "at most four at once" speaks of: otherwise the five holders of an entry could each be
-//!   old just when asked.
+//! - A *muster* needs every member, trusted or not. Its rules are in `muster`.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use forewarn_types::{LogId, NodeId};
+use forewarn_types::{LogId, Members, NodeId};
 
+use crate::Wait;
 use crate::core::{Core, Seat};
 use crate::message::{Answer, Body};
 
-/// A muster without some members, or a forced one, may have missed terms that were used. It skips
+/// A forced muster may have missed terms that were used. It skips
 /// at least this many, so that a node returning from the lost history cannot mistake new entries
 /// for its own, nor win an election with them.
 const TERM_LEAP: u64 = 1 << 24;
@@ -30,7 +26,9 @@ pub(crate) struct Campaign {
     elections: u32,
     /// Since when the answers have allowed a muster that is worth waiting to avoid.
     patient_since_ms: Option<u64>,
-    pub absent: Vec<NodeId>,
+    pub waiting: Option<Wait>,
+    /// All the members that there are, by the operator's word.
+    pub word: Option<Vec<NodeId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -47,12 +45,6 @@ pub(crate) struct Canvass {
     /// The nonce of every other node that must vote. `None` in an ordinary election.
     muster: Option<BTreeMap<NodeId, u64>>,
     expires_ms: u64,
-}
-
-/// The muster that a poll's answers allow.
-struct Muster {
-    patience_ms: u64,
-    leaps: bool,
 }
 
 impl Core {
@@ -98,11 +90,11 @@ impl Core {
         if let Seat::Polling(poll) = &self.seat
             && self.now_ms >= poll.expires_ms
         {
-            let silent = |id: &NodeId| !poll.answers.contains_key(id);
-            self.campaign.absent = self.log.voters().ids().filter(silent).collect();
-            if self.possible_muster(poll).is_none() {
+            let muster = self.possible_muster(&poll.answers);
+            if !matches!(muster, Ok(Some(_))) {
                 self.campaign.patient_since_ms = None;
             }
+            self.campaign.waiting = muster.err();
             self.seat = Seat::Follower;
         }
         if !matches!(self.seat, Seat::Polling(_)) {
@@ -113,7 +105,9 @@ impl Core {
             });
         }
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
-        self.others().into_iter().for_each(|id| self.send(id, Body::Poll));
+        let mut asked = self.summoned();
+        asked.remove(&self.id);
+        asked.into_iter().for_each(|id| self.send(id, Body::Poll));
     }
 
     pub(crate) fn on_poll(&mut self, from: NodeId) {
@@ -124,9 +118,12 @@ impl Core {
     }
 
     pub(crate) fn on_answer(&mut self, from: NodeId, term: u64, answer: Answer) {
-        let own = self.answer();
+        if self.log.contains(answer.committed) {
+            self.marked = self.marked.max(answer.committed.index);
+        }
+        let (own, asked) = (self.answer(), self.summoned());
         let Seat::Polling(poll) = &mut self.seat else { return };
-        if self.log.voters().contains(from) {
+        if asked.contains(&from) {
             poll.answers.extend([(from, answer), (self.id, own)]);
             poll.highest_term = poll.highest_term.max(term);
             self.weigh_answers();
@@ -140,44 +137,19 @@ impl Core {
             let counts = answer.trusted || planted!(self.config, RecoveringNodeVotes);
             counts && !answer.led && answer.last <= self.log.last()
         };
-        let supporters = poll.answers.values().filter(supports).count();
-        if self.is_trusted() && supporters >= self.log.voters().majority() {
+        let is_won = |voters: &Members| {
+            let answers = voters.ids().filter_map(|id| poll.answers.get(&id));
+            answers.filter(supports).count() >= voters.majority()
+        };
+        // A leader that could not commit would only keep the muster from being held.
+        if self.is_trusted() && self.quorums().all(is_won) {
             return self.canvass(term, None);
         }
-        let Some(muster) = self.possible_muster(poll) else { return };
+        let Ok(Some(muster)) = self.possible_muster(&poll.answers) else { return };
         let since_ms = *self.campaign.patient_since_ms.get_or_insert(self.now_ms);
         if self.now_ms >= since_ms + muster.patience_ms {
-            let others = poll.answers.iter().filter(|(id, _)| **id != self.id);
-            let nonces = others.map(|(id, answer)| (*id, answer.nonce)).collect();
-            let leap = if muster.leaps { TERM_LEAP + self.draw(TERM_LEAP) } else { 0 };
-            self.canvass(term + leap, Some(nonces));
-        }
-    }
-
-    fn possible_muster(&self, poll: &Poll) -> Option<Muster> {
-        let count = |test: fn(&Answer) -> bool| poll.answers.values().filter(|a| test(a)).count();
-        // Only one node tries, because a single rival would split a vote that must be unanimous.
-        let (best, _) = poll.answers.iter().max_by_key(|(id, a)| (a.last, Reverse(**id)))?;
-        if *best != self.id || count(|answer| answer.led) > 0 {
-            return None;
-        }
-        let (members, majority) = (self.log.voters().0.len(), self.log.voters().majority());
-        let (present, empty) = (poll.answers.len(), count(|answer| answer.empty));
-        let forced = count(|answer| answer.force) > 0;
-        let first_start = self.log.last_index == 1;
-        let all = present == members && (forced || first_start || empty <= members - majority);
-        if all || planted!(self.config, MusterOfMajority) && present >= majority {
-            // Trusted nodes that can elect one of their own should: its caches are warm.
-            let needless = count(|answer| answer.trusted) >= majority;
-            let patience_ms = if needless { 2 * self.config.quorum_ms } else { 0 };
-            Some(Muster { patience_ms, leaps: forced })
-        } else if forced && present >= majority {
-            Some(Muster { patience_ms: self.config.forced_patience_ms, leaps: true })
-        } else if members - present + empty <= (members - majority) / 2 {
-            // Half of the tolerance goes to the absent, and half is kept for old disks.
-            Some(Muster { patience_ms: self.config.muster_patience_ms, leaps: true })
-        } else {
-            None
+            let leap = if muster.forced { TERM_LEAP + self.draw(TERM_LEAP) } else { 0 };
+            self.canvass(term + leap, Some(muster.nonces));
         }
     }
 
@@ -197,12 +169,11 @@ impl Core {
     fn ask_for_votes(&mut self) {
         let Seat::Canvassing(Canvass { votes, muster, .. }) = self.seat.clone() else { return };
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
-        for id in self.others().into_iter().filter(|id| !votes.contains(id)) {
-            let nonce = muster.as_ref().and_then(|nonces| nonces.get(&id).copied());
-            if muster.is_none() || nonce.is_some() {
-                let last = self.log.last();
-                self.send(id, Body::Canvass { candidate: self.nonce, last, muster: nonce });
-            }
+        let asked =
+            muster.as_ref().map_or_else(|| self.others(), |it| it.keys().copied().collect());
+        for id in asked.into_iter().filter(|id| !votes.contains(id)) {
+            let (last, muster) = (self.log.last(), muster.as_ref().map(|nonces| nonces[&id]));
+            self.send(id, Body::Canvass { candidate: self.nonce, last, muster });
         }
     }
 
@@ -285,8 +256,10 @@ impl Core {
         Answer {
             nonce: self.nonce,
             last: self.log.last(),
+            committed: self.log.id_at(self.known_commit()),
             trusted: self.is_trusted(),
-            empty: self.term == 0 || self.copied && !self.is_trusted() || self.log.last_index == 0,
+            emptied: self.copied && !self.is_trusted() || self.log.last_index == 0,
+            unused: self.term == 0,
             led: hears_leader || matches!(self.seat, Seat::Leading(_)),
             force: self.force && !self.is_trusted(),
         }

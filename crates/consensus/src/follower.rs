@@ -44,7 +44,7 @@ impl Core {
         entries.drain(..held);
         match entries.first().map(|entry| entry.id.index) {
             None => self.following.ack_due_to = Some(leader),
-            Some(index) if index <= self.commit.max(self.marked) => {
+            Some(index) if index <= self.known_commit() => {
                 return self.halt(Alarm { index, leader, term: self.term });
             }
             Some(index) => {

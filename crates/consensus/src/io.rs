@@ -106,6 +106,8 @@ pub enum ChangeError {
     TooMany,
     #[error("too few of the remaining members are up to form a majority")]
     NoMajority,
+    #[error("node {0} must catch up, or be removed, before the cluster can grow")]
+    Behind(NodeId),
     #[error("no such follower is healthy and caught up")]
     NoSuccessor,
     #[error("node {0} does not answer")]
@@ -134,8 +136,30 @@ pub struct Status {
     pub members: Members,
     /// Empty except on a leader.
     pub followers: Vec<FollowerStatus>,
-    /// The members that did not answer this node's last poll, while it has no leader.
-    pub absent: Vec<NodeId>,
+    /// What this node's last poll lacked, while it has no leader.
+    pub waiting: Option<Wait>,
+}
+
+/// Why a cluster that has no leader does not choose one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Wait {
+    #[error("the members {0:?} do not answer, and may hold the only copy of a receipted block")]
+    Members(Vec<NodeId>),
+    #[error(
+        "the members {0:?} have lost their disks, and may have held the only copy of a receipted \
+         block; see --force-start in `forewarn node --help`"
+    )]
+    EmptyDisks(Vec<NodeId>),
+    #[error(
+        "so few members could all be old disks of a cluster that has since grown; if they are \
+         not, run `forewarn resume`"
+    )]
+    Word,
+    #[error(
+        "entry {index} is committed on node {node}, but the newest log has another; empty that \
+         node if its history was given up"
+    )]
+    OtherHistory { node: NodeId, index: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

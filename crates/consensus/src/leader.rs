@@ -25,6 +25,8 @@ pub(crate) struct Leadership {
     pub change: Option<Change>,
     pub transfer: Option<Transfer>,
     pub roll: Roll,
+    /// An operator forced its muster, so there may be no more than a bare majority.
+    pub forced: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -118,12 +120,15 @@ impl Core {
             (id, progress)
         };
         let followers = self.others().into_iter().map(start).collect();
+        let forced =
+            !mustered.is_empty() && !self.others().iter().all(|id| mustered.contains_key(id));
         self.seat = Seat::Leading(Leadership {
             first_index,
             followers,
             change: None,
             transfer: None,
             roll: Roll::default(),
+            forced,
         });
         self.campaign = Campaign::default();
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
@@ -150,7 +155,7 @@ impl Core {
         // Followers that wait for a barrier do not count. If they are needed, it can never
         // commit, and only a muster will do.
         let usable = |progress: &Progress| !matches!(progress.trust, Trust::Waiting { .. });
-        if !self.hears_majority(self.log.voters(), usable) {
+        if !self.quorums().all(|voters| self.hears_majority(voters, usable)) {
             self.resign(None);
             // Its log is the best, so a muster would be waiting for it.
             return self.lose_leader(self.id, 0);
@@ -225,19 +230,21 @@ impl Core {
             let admitted_at = self.log.id_at(leadership.first_index);
             self.standing = Standing::Trusted { admitted_at };
         }
-        let voters = self.log.voters();
-        let mut durable = [0; Members::VOTERS_MAX];
-        for (slot, id) in durable.iter_mut().zip(voters.ids()) {
-            *slot = match leadership.followers.get(&id) {
-                None => own,
-                Some(it) if it.trust == Trust::Trusted => it.durable,
-                Some(it) if planted!(self.config, RecoveringAckCounts) => it.durable,
-                Some(_) => 0,
-            };
-        }
-        let durable = &mut durable[..voters.0.len()];
-        durable.sort_unstable_by(|a, b| b.cmp(a));
-        let mut commit = durable[voters.majority() - 1];
+        let on_majority = |voters: &Members| {
+            let mut durable = [0; Members::VOTERS_MAX];
+            for (slot, id) in durable.iter_mut().zip(voters.ids()) {
+                *slot = match leadership.followers.get(&id) {
+                    None => own,
+                    Some(it) if it.trust == Trust::Trusted => it.durable,
+                    Some(it) if planted!(self.config, RecoveringAckCounts) => it.durable,
+                    Some(_) => 0,
+                };
+            }
+            let durable = &mut durable[..voters.0.len()];
+            durable.sort_unstable_by(|a, b| b.cmp(a));
+            durable[voters.majority() - 1]
+        };
+        let mut commit = self.quorums().map(on_majority).min().unwrap_or(0);
         if !planted!(self.config, CommitBeforeLeaderFlush) {
             commit = commit.min(own);
         }

@@ -11,7 +11,7 @@
 //! [`Core::deadline_ms`] at the latest.
 //!
 //! - **Boot.** Everything in [`Boot`] is durable: sync the log after opening it, since a killed
-//!   process leaves unsynced writes in the page cache.
+//!   process leaves unsynced writes in the page cache. The log meets the disk's [`Claim`].
 //! - **Writes** reach the disk in the order given, off the core's thread. A truncation is durable
 //!   before any later entry is written. [`Core::flushed`] says that a write *and all before it*
 //!   are durable. After a failure, either retry until it works, or stop the node: none is skipped.
@@ -32,6 +32,7 @@
 //!   boot has committed without it.
 //! - When too few trusted nodes are left to elect, the node with the best log holds a *muster*:
 //!   an election that needs every member. Its winner admits all who took part.
+//! - An addition commits only on a majority of the former members too.
 
 /// Whether a test has planted this bug. Always false in a default build.
 macro_rules! planted {
@@ -51,7 +52,9 @@ mod follower;
 mod io;
 mod leader;
 mod membership;
+mod mend;
 mod message;
+mod muster;
 mod progress;
 mod roll;
 mod shape;
@@ -61,6 +64,9 @@ pub use self::core::Core;
 #[cfg(feature = "planted-bugs")]
 pub use config::Bug;
 pub use config::Config;
-pub use io::{Alarm, Boot, ChangeError, Event, FollowerStatus, LogWrite, Output, Role, Status};
+pub use io::{
+    Alarm, Boot, ChangeError, Event, FollowerStatus, LogWrite, Output, Role, Status, Wait,
+};
+pub use mend::{Claim, Piece, Route, Run};
 pub use message::Message;
 pub use shape::LogShape;

@@ -3,6 +3,12 @@
 //! A change starts only after the term's first entry has committed. A new node is admitted and
 //! catches up before the entry that makes it count. A removed node is never sent the entry that
 //! removes it: holding it, the node could refuse every candidate, yet not stand itself.
+//!
+//! Old disks, and nodes that missed a change, could together muster the members from before it. So
+//! for every earlier list of members this holds: either all of them that are still members have
+//! stored the change that ended it, or too many for all to be old. Two rules keep it so: an addition
+//! commits on a majority of the former members too, and the cluster does not come to tolerate
+//! another old disk while too many members are behind.
 
 use forewarn_types::{Member, Members, NodeId, Payload};
 
@@ -36,6 +42,9 @@ impl Core {
         }
         if self.log.voters().0.len() >= Members::VOTERS_MAX {
             return Err(ChangeError::TooMany);
+        }
+        if let Some(id) = self.too_far_behind_to_grow() {
+            return Err(ChangeError::Behind(id));
         }
         if let Seat::Leading(leadership) = &mut self.seat {
             leadership.followers.insert(member.id, Progress::new(self.log.last_index + 1, now_ms));
@@ -94,6 +103,34 @@ impl Core {
             self.announce_peers();
         }
         self.outputs.push_back(Output::Event(Event::MembersChanged(result)));
+    }
+
+    /// A commit needs a majority of each: the members, and the former members while an addition is
+    /// not known to have committed.
+    pub(crate) fn quorums(&self) -> impl Iterator<Item = &Members> {
+        let voters = self.log.voters();
+        let waived = matches!(&self.seat, Seat::Leading(leadership) if leadership.forced)
+            || planted!(self.config, JoinerCommitsItsAddition);
+        let former = self.log.members_before_unsettled(self.known_commit());
+        [voters].into_iter().chain(former.filter(|it| it.0.len() < voters.0.len() && !waived))
+    }
+
+    /// A member that has missed an earlier change, and could complete a muster of as many old disks
+    /// as one more member would let the cluster tolerate.
+    fn too_far_behind_to_grow(&self) -> Option<NodeId> {
+        let Seat::Leading(leadership) = &self.seat else { return None };
+        let size = self.log.voters().0.len();
+        if size % 2 == 1 || planted!(self.config, GrowWithMembersBehind) {
+            return None;
+        }
+        self.log.rosters().windows(2).find_map(|pair| {
+            // Without an entry of this term, a log that lacks the change could still be better.
+            let (members, ended_at) = (&pair[0].1, pair[1].0.max(leadership.first_index));
+            let is_behind =
+                |id: &NodeId| leadership.followers.get(id).is_some_and(|it| it.durable < ended_at);
+            let informed = members.0.len() - members.ids().filter(is_behind).count();
+            members.ids().find(is_behind).filter(|_| informed <= size / 2)
+        })
     }
 
     fn change_to(&mut self, members: Members) {

@@ -94,9 +94,13 @@ pub(crate) struct Ack {
 pub(crate) struct Answer {
     pub nonce: u64,
     pub last: LogId,
+    /// The last entry that it knows to be committed.
+    pub committed: LogId,
     pub trusted: bool,
+    /// It has lost its log, and holds at most a peer's copy.
+    pub emptied: bool,
     /// Its disk shows no sign of ever having taken part.
-    pub empty: bool,
+    pub unused: bool,
     /// It leads, or hears a leader.
     pub led: bool,
     pub force: bool,
@@ -151,11 +155,21 @@ impl Wire for Message {
                 out.extend(*successor);
             }
             Body::Poll => out.push(6),
-            Body::Answer(Answer { nonce, last, trusted, empty, led, force }) => {
+            Body::Answer(Answer {
+                nonce,
+                last,
+                committed,
+                trusted,
+                emptied,
+                unused,
+                led,
+                force,
+            }) => {
                 out.push(7);
                 out.extend(nonce.to_le_bytes());
                 last.encode(out);
-                out.extend([*trusted, *empty, *led, *force].map(u8::from));
+                committed.encode(out);
+                out.extend([*trusted, *emptied, *unused, *led, *force].map(u8::from));
             }
             Body::Canvass { candidate, last, muster } => {
                 out.push(8);
@@ -209,8 +223,10 @@ impl Wire for Message {
             7 => Body::Answer(Answer {
                 nonce: nonce(reader)?,
                 last: log_id(reader)?,
+                committed: log_id(reader)?,
                 trusted: reader.flag()?,
-                empty: reader.flag()?,
+                emptied: reader.flag()?,
+                unused: reader.flag()?,
                 led: reader.flag()?,
                 force: reader.flag()?,
             }),

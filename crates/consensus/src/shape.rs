@@ -42,6 +42,26 @@ impl LogShape {
         self.members.last().map_or(&NO_MEMBERS, |(_, members)| members)
     }
 
+    /// The lists of members since the cluster was made, each with the index of its entry.
+    pub(crate) fn rosters(&self) -> &[(u64, Members)] {
+        // A leader opens its term with a blank, so only `init` and `restore` open one with members.
+        let founds = |(at, _): &(u64, Members)| {
+            self.term_starts.binary_search_by_key(at, |start| start.index).is_ok()
+        };
+        &self.members[self.members.iter().rposition(founds).unwrap_or(0)..]
+    }
+
+    /// Whether no leader has added to the log since the cluster was made.
+    pub(crate) fn is_new(&self) -> bool {
+        self.rosters().first().is_some_and(|(at, _)| *at == self.last_index)
+    }
+
+    /// The members before the last change, if that comes after `committed`.
+    pub(crate) fn members_before_unsettled(&self, committed: u64) -> Option<&Members> {
+        self.members.last().filter(|(at, _)| *at > committed)?;
+        self.rosters().iter().nth_back(1).map(|(_, members)| members)
+    }
+
     /// Index 0 names the empty prefix that all logs share.
     pub fn id_at(&self, index: u64) -> LogId {
         assert!(index <= self.last_index, "entry {index} is past the log's end");

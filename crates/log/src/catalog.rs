@@ -10,7 +10,7 @@ use forewarn_types::Position;
 use parking_lot::{Mutex, RwLock};
 
 use crate::segment::{self, Segment, Walk, damaged};
-use crate::{Error, Result};
+use crate::{Error, Result, mark};
 
 /// Sealed segments kept open with their tables, which take 12 bytes an entry.
 const HANDLES_MAX: usize = 32;
@@ -92,7 +92,7 @@ impl Catalog {
 
     /// Reads the newest sound footer, and walks the segments after it: normally just the open one.
     pub fn find(dir: &Path, disk: &Disk) -> Result<Found> {
-        let mut segments = segment::list(dir)?;
+        let (mark, mut segments) = (mark::read(dir), segment::list(dir)?);
         let (mut at, mut shape) = (0, LogShape::default());
         for next in (1..segments.len()).rev() {
             let span = (segments[next - 1], segments[next]);
@@ -121,7 +121,11 @@ impl Catalog {
                     continue;
                 }
                 Some(_) => Some("the segment ends early"),
-                None => walk.stopped_at_damage()?.then_some("the record is unsound"),
+                None => {
+                    // What looks like a torn write was not one if it had committed.
+                    let committed = walk.has_more() && mark > Some(shape.last());
+                    (committed || walk.stopped_at_damage()?).then_some("the record is unsound")
+                }
             };
             let damage = cause.map(|cause| damaged(walk.segment.file.path(), end.index + 1, cause));
             let beyond = segments.split_off(at + 1);

@@ -4,6 +4,7 @@
 //! log/0000000000000001-0000000000000001.log   a segment, named for its first entry and block
 //! log/term                                    the highest term seen; absent until there is one
 //! log/committed                               a recent committed entry; see `mark.rs`
+//! log/remains/                                damaged segments, until they are rebuilt; see `remains.rs`
 //! ```
 //!
 //! Entries are appended to the last segment. A full one is *sealed* with a footer that locates its
@@ -19,6 +20,7 @@ mod format;
 pub mod fuzzing;
 mod mark;
 mod reader;
+mod remains;
 mod segment;
 mod upkeep;
 mod writer;
@@ -31,6 +33,7 @@ use catalog::{Catalog, Found, Shared};
 use forewarn_disk::Disk;
 use forewarn_types::{Entry, LogId, Members, Payload, Position};
 pub use reader::LogReader;
+pub use remains::Remains;
 pub use writer::LogWriter;
 
 const TERM_FILE: &str = "term";
@@ -69,26 +72,25 @@ impl Log {
     }
 
     pub fn open(dir: &Path, disk: Disk) -> Result<(LogWriter, LogReader)> {
-        let found = Catalog::find(dir, &disk)?;
-        match found.damage {
-            Some(damage) => Err(damage),
-            None => Self::start(dir, disk, found, read_term(dir)?),
-        }
+        let (found, term) = Self::find_whole(dir, &disk)?;
+        Self::start(dir, disk, found, term)
     }
 
-    /// Like [`Self::open`], but damage near the end is cut off, with all that follows it, and a
-    /// damaged term is forgotten. That leaves an old disk, which consensus must then distrust.
+    /// Like [`Self::open`], but a segment near the end that is damaged becomes [`Remains`], with all
+    /// that follow it, and a damaged term is forgotten. The log must meet their claim before it is
+    /// used for anything else.
     pub fn salvage(dir: &Path, disk: Disk) -> Result<(LogWriter, LogReader)> {
         let found = loop {
             match Catalog::find(dir, &disk) {
-                // Only a file that is missing stops the search. As an empty one it can be cut.
+                // Only a file that is missing stops the search. As an empty one it can be set aside.
                 Err(Error::Damaged { path, .. }) => drop(File::create_new(path)?),
+                Ok(ref found @ Found { damage: Some(ref damage), .. }) => {
+                    tracing::error!("{damage}; it will be rebuilt from the sound copies");
+                    remains::set_aside(dir, &disk, found)?;
+                }
                 found => break found?,
             }
         };
-        if let Some(damage) = &found.damage {
-            tracing::error!("{damage}; the log is cut there, and the rest will come from peers");
-        }
         let term = match read_term(dir) {
             Err(damage @ Error::Damaged { .. }) => {
                 tracing::error!("{damage}; it will come from peers");
@@ -102,9 +104,22 @@ impl Log {
 
     /// Opens a stopped node's log, and changes nothing: a torn last write is left out, not cut.
     pub fn read_only(dir: &Path, disk: Disk) -> Result<LogReader> {
-        let Found { catalog, damage, .. } = Catalog::find(dir, &disk)?;
-        read_term(dir)?;
-        damage.map_or_else(|| Ok(LogReader::new(Shared::new(dir, disk, catalog))), Err)
+        let (found, _) = Self::find_whole(dir, &disk)?;
+        Ok(LogReader::new(Shared::new(dir, disk, found.catalog)))
+    }
+
+    fn find_whole(dir: &Path, disk: &Disk) -> Result<(Found, u64)> {
+        let mark = mark::read(dir);
+        let mut found = Catalog::find(dir, disk)?;
+        let last = found.catalog.shape.last();
+        if dir.join(remains::REMAINS_DIR).exists() || mark > Some(last) {
+            let cause = "entries are missing, which the node fetches when it runs";
+            found.damage.get_or_insert(segment::damaged(dir, last.index + 1, cause));
+        }
+        match found.damage.take() {
+            Some(damage) => Err(damage),
+            None => Ok((found, read_term(dir)?)),
+        }
     }
 
     fn create_with(dir: &Path, entry: Option<&Entry>) -> Result<()> {
@@ -125,7 +140,7 @@ impl Log {
     fn start(dir: &Path, disk: Disk, found: Found, term: u64) -> Result<(LogWriter, LogReader)> {
         let term = term.max(found.catalog.shape.last().term);
         let shared = Shared::new(dir, disk, found.catalog);
-        Ok((LogWriter::new(shared.clone(), term, found.beyond)?, LogReader::new(shared)))
+        Ok((LogWriter::new(shared.clone(), term)?, LogReader::new(shared)))
     }
 }
 

@@ -5,31 +5,45 @@
 //! ```
 //!
 //! The store says what is committed only as far as its last flush, which may be hours back. With
-//! the mark, a node that returns to a cluster which lost its later blocks raises the alarm instead
-//! of overwriting them. It is never synced: a stale, torn or missing mark only claims less.
+//! the mark, a node knows when its log has lost its end, and one that returns to a cluster which
+//! lost its later blocks raises the alarm instead of overwriting them. A stale, torn or missing
+//! mark only claims less.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use forewarn_types::LogId;
 
 use crate::{LogReader, Result};
 
-const MARK_FILE: &str = "committed";
+pub const MARK_FILE: &str = "committed";
 const MAGIC: [u8; 8] = *b"FWCOMMT\x01";
 
 impl LogReader {
     pub fn commit_mark(&self) -> Option<LogId> {
-        decode(&fs::read(self.shared.dir.join(MARK_FILE)).ok()?)
+        read(&self.shared.dir)
     }
 
-    /// `index` must be committed, and durable here.
+    /// `index` must be committed, and durable here. The mark never moves back.
     pub fn set_commit_mark(&self, index: u64) -> Result<()> {
         let id = self.shared.catalog.read().shape.id_at(index);
-        let path = self.shared.dir.join(MARK_FILE);
-        let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
-        Ok(file.write_all_at(&encode(id), 0)?)
+        if self.commit_mark() < Some(id) {
+            let path = self.shared.dir.join(MARK_FILE);
+            let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
+            file.write_all_at(&encode(id), 0)?;
+        }
+        Ok(())
     }
+
+    /// Makes the mark survive a power cut.
+    pub fn sync_commit_mark(&self) -> Result<()> {
+        Ok(fs::File::open(self.shared.dir.join(MARK_FILE))?.sync_data()?)
+    }
+}
+
+pub fn read(dir: &Path) -> Option<LogId> {
+    decode(&fs::read(dir.join(MARK_FILE)).ok()?)
 }
 
 fn encode(id: LogId) -> Vec<u8> {
@@ -41,7 +55,7 @@ fn encode(id: LogId) -> Vec<u8> {
 fn decode(bytes: &[u8]) -> Option<LogId> {
     let number = |at: usize| Some(u64::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
     let id = LogId { term: number(8)?, index: number(16)? };
-    (encode(id) == bytes).then_some(id)
+    bytes.starts_with(&encode(id)).then_some(id)
 }
 
 #[cfg(test)]

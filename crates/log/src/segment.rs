@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use forewarn_consensus::LogShape;
 use forewarn_disk::{Disk, Priority, ReadFile};
-use forewarn_types::{Entry, Payload, Position};
+use forewarn_types::{Entry, LogId, Payload, Position};
 
 use crate::format::{self, HEADER_BYTES, Header, SEGMENT_MAGIC, TRAILER_BYTES, Table};
 use crate::{Error, Result};
@@ -20,6 +20,14 @@ pub struct Segment {
     pub after: Position,
     pub file: ReadFile,
     pub table: Table,
+}
+
+/// Where an entry is in a file.
+#[derive(Clone, Copy)]
+pub struct Record {
+    pub id: LogId,
+    pub offset: u64,
+    pub bytes: usize,
 }
 
 /// Named for its first entry and the first block that it could hold.
@@ -128,15 +136,50 @@ impl<'a> Walk<'a> {
         Ok(self.bytes(0, SEGMENT_MAGIC.len())?.is_some_and(|magic| magic == SEGMENT_MAGIC[..]))
     }
 
-    /// Fails if another version wrote the file. That is not damage, and must not be cut as such.
+    /// Fails if another version wrote the file. One whose records are sound by this version's rules
+    /// has only a damaged magic.
     pub fn check_version(&mut self) -> Result<()> {
         let (known, name) = SEGMENT_MAGIC.split_last().expect("not empty");
         match self.bytes(0, SEGMENT_MAGIC.len())?.as_ref().and_then(|magic| magic.split_last()) {
-            Some((&version, found)) if found == name && version != *known => {
+            Some((&version, found))
+                if found == name
+                    && version != *known
+                    && self.has_more()
+                    && self.sound_records()?.is_empty() =>
+            {
                 Err(Error::Version { path: self.segment.file.path().into(), version })
             }
             _ => Ok(()),
         }
+    }
+
+    pub fn has_more(&self) -> bool {
+        self.size > self.segment.table.end()
+    }
+
+    /// Every sound record from here on, whatever lies between them.
+    pub fn sound_records(&mut self) -> Result<Vec<Record>> {
+        let (mut records, mut offset) = (Vec::<Record>::new(), self.segment.table.end());
+        // Clients choose a block's bytes, and could shape some like a record. So a body is searched
+        // only if its header is lost, and what is found there yields to the records after it.
+        let mut is_boundary = true;
+        while offset < self.size {
+            let header = self.bytes(offset, HEADER_BYTES)?;
+            let length = header.and_then(|bytes| Header::parse(&bytes, offset));
+            let length = length.map(|header| HEADER_BYTES + header.body_bytes);
+            match (length, self.record(offset)?) {
+                (Some(bytes), Some((Entry { id, .. }, _))) => {
+                    let precedes =
+                        |it: &mut Record| it.id.index < id.index && it.id.term <= id.term;
+                    while records.pop_if(|last| !precedes(last)).is_some() {}
+                    records.push(Record { id, offset, bytes });
+                    offset += bytes as u64;
+                }
+                (Some(bytes), None) if is_boundary => offset += bytes as u64,
+                _ => (offset, is_boundary) = (offset + 1, false),
+            }
+        }
+        Ok(records)
     }
 
     /// Steps over the next entry, unless the bytes there are anything else.

@@ -36,8 +36,8 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    pub(crate) fn new(shared: Arc<Shared>, term: u64, dropped: Vec<Position>) -> Result<Self> {
-        let (file, buffer) = (None, Vec::new());
+    pub(crate) fn new(shared: Arc<Shared>, term: u64) -> Result<Self> {
+        let (file, dropped, buffer) = (None, Vec::new(), Vec::new());
         let mut writer = Self { shared, file, dropped, term, segment_bytes: u64::MAX, buffer };
         // A killed process leaves unsynced writes in the page cache, where they look durable.
         writer.file = Some(writer.take_file()?);

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use forewarn_disk::{Disk, DiskModel};
-use forewarn_log::{Error, Log, LogReader, LogWriter};
+use forewarn_log::{Error, Log, LogReader, LogWriter, Remains};
 use forewarn_types::{Entry, LogId, Member, Members, Payload, Position};
 use proptest::prelude::*;
 use tempfile::TempDir;
@@ -90,6 +90,24 @@ impl Subject {
         let fetch = |first: u64| Ok(self.expected[first as usize - 1..].to_vec());
         self.reader.repair(self.reader.damage().expect("damage was noted"), fetch).unwrap();
         assert_eq!(self.reader.damage(), None);
+    }
+
+    /// Starts as a node does, and returns how many entries had to come from a peer.
+    fn salvage(&mut self) -> u64 {
+        (self.writer, self.reader) = Log::salvage(self.dir.path(), self.disk.clone()).unwrap();
+        let (mut remains, mut fetched) = (Remains::open(&self.reader).unwrap(), 0);
+        while !remains.claim().is_met(&self.reader.shape()) {
+            let next = &self.expected[self.reader.end().index as usize..][..1];
+            let own = remains.entries(next[0].id, 500).unwrap();
+            fetched += u64::from(own.is_empty());
+            self.writer.append(if own.is_empty() { next } else { &own }).unwrap();
+        }
+        remains.discard().unwrap();
+        if self.reader.verify().is_err() {
+            let fetch = |first: u64| Ok(self.expected[first as usize - 1..].to_vec());
+            fetched += self.reader.repair(self.reader.damage().unwrap(), fetch).unwrap();
+        }
+        fetched
     }
 
     fn check(&self) {
@@ -194,7 +212,7 @@ proptest! {
 }
 
 #[test]
-fn damage_before_the_last_write_fails_an_open_and_is_cut_by_a_salvage() {
+fn damage_before_the_last_write_fails_an_open_and_a_salvage_keeps_every_sound_record() {
     let mut subject = Subject::new();
     subject.append(1, &[300]);
     subject.append(1, &[300]);
@@ -202,8 +220,73 @@ fn damage_before_the_last_write_fails_an_open_and_is_cut_by_a_salvage() {
     let (dir, disk) = (subject.dir.path(), &subject.disk);
     assert!(matches!(Log::open(dir, disk.clone()), Err(Error::Damaged { index: 2, .. })));
     assert!(matches!(Log::read_only(dir, disk.clone()), Err(Error::Damaged { index: 2, .. })));
-    (subject.writer, subject.reader) = Log::salvage(dir, disk.clone()).unwrap();
-    subject.expected.truncate(1);
+    // The second start finds the same.
+    for _ in 0..2 {
+        let mut remains = Remains::open(&Log::salvage(dir, disk.clone()).unwrap().1).unwrap();
+        assert_eq!(remains.claim().last, subject.expected[2].id);
+        let found = subject.expected.iter().map(|it| remains.entries(it.id, 1).unwrap().len());
+        assert_eq!(found.collect::<Vec<_>>(), [1, 0, 1]);
+        assert!(matches!(Log::open(dir, disk.clone()), Err(Error::Damaged { .. })));
+        let discard = std::panic::AssertUnwindSafe(|| remains.discard());
+        assert!(std::panic::catch_unwind(discard).is_err());
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_any_byte_of_any_file_costs_at_most_one_entry_from_a_peer() {
+    let mut subject = Subject::new();
+    subject.writer.set_segment_bytes(150);
+    (0..7).for_each(|round| subject.append(1 + round / 3, &[0, 12]));
+    subject.writer.set_term(3).unwrap();
+    subject.reader.set_commit_mark(subject.expected.len() as u64).unwrap();
+    assert!(subject.segments().len() > 2);
+    let paths = fs::read_dir(subject.dir.path()).unwrap().map(|name| name.unwrap().path());
+    let files: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    for (path, at) in files.iter().flat_map(|it| (0..it.0.len()).map(|at| (&it.1, at))) {
+        files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        flip(path, at);
+        assert!(subject.salvage() <= 1, "byte {at} of {path:?}");
+        subject.check();
+        fs::remove_dir_all(subject.dir.path()).and(fs::create_dir(subject.dir.path())).unwrap();
+    }
+}
+
+#[test]
+fn the_commit_mark_shows_that_a_log_has_lost_its_end() {
+    let mut subject = Subject::filled();
+    subject.reader.set_commit_mark(subject.expected.len() as u64).unwrap();
+    subject.reader.set_commit_mark(2).unwrap();
+    fs::remove_file(subject.segments().pop().unwrap()).unwrap();
+    assert!(matches!(
+        Log::open(subject.dir.path(), subject.disk.clone()),
+        Err(Error::Damaged { .. })
+    ));
+    assert!(subject.salvage() > 0);
+    subject.check();
+}
+
+#[test]
+fn a_record_inside_a_block_is_not_taken_for_an_entry() {
+    // The last record of another log, in a later term, inside a block at the very same offset.
+    let mut other = Subject::new();
+    other.append(1, &[200]);
+    let offset = fs::read(&other.segments()[0]).unwrap().len();
+    other.append(9, &[50]);
+    let forged = fs::read(&other.segments()[0]).unwrap().split_off(offset);
+    let mut subject = Subject::new();
+    let header = fs::read(&subject.segments()[0]).unwrap().len();
+    let bytes = [vec![0; 200], forged].concat().into();
+    let entry =
+        Entry { id: LogId { term: 1, index: 2 }, payload: Payload::Block { number: 1, bytes } };
+    subject.expected.push(entry);
+    subject.writer.append(&subject.expected[1..]).unwrap();
+    subject.append(1, &[50]);
+    assert_eq!(
+        fs::read(&subject.segments()[0]).unwrap()[offset..][..16],
+        fs::read(&other.segments()[0]).unwrap()[offset..][..16]
+    );
+    flip(&subject.segments()[0], header);
+    assert_eq!(subject.salvage(), 1);
     subject.check();
 }
 
@@ -309,7 +392,7 @@ fn archived_segments_are_still_served() {
 #[test]
 fn another_versions_log_is_left_alone() {
     let subject = Subject::new();
-    flip(&subject.segments()[0], 7);
+    fs::write(&subject.segments()[0], b"FWLOG\0\0\x05records of another shape").unwrap();
     let salvaged = Log::salvage(subject.dir.path(), subject.disk.clone());
     assert!(matches!(salvaged, Err(Error::Version { version: 5, .. })));
 }

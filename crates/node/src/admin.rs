@@ -62,6 +62,18 @@ impl Node {
                 return spared.map(|()| Value::Null);
             }
             Request::Backup => return replica().map(|_| Value::Null),
+            Request::Resume { members } => {
+                let replication = &replica()?.replication;
+                let known = replication.status().members;
+                replication.vouch(members.clone());
+                return match members.iter().find(|id| !known.contains(**id)) {
+                    None => Ok(Value::Null),
+                    Some(id) => Err(Declined::ForNow(format!(
+                        "its log does not list node {id}, so it may be an old disk. Start node \
+                         {id}, or leave it out of --members if it never became a member"
+                    ))),
+                };
+            }
             Request::Scan => {
                 let scan = replica()?.scan(workers(&self.config));
                 return scan.map(|scan| json!(scan)).map_err(for_good);

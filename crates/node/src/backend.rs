@@ -35,7 +35,10 @@ impl Backend for Node {
 
     fn status(&self) -> Status {
         let id = self.config.id;
-        let Some(replica) = self.replica.get() else { return Status { id, ..Status::default() } };
+        let Some(replica) = self.replica.get() else {
+            let alarm = self.site.waiting();
+            return Status { id, is_halted: alarm.is_some(), alarm, ..Status::default() };
+        };
         let (consensus, position) = (replica.replication.status(), replica.ledger.position());
         let role = match consensus.role {
             _ if self.serving().is_none() => Role::Recovering,
@@ -55,6 +58,7 @@ impl Backend for Node {
         let warnings = replica.timekeeper.alarm().into_iter().chain(self.site.warnings());
         let (alarm, warning) =
             (replica.alarm(), warnings.reduce(|all, next| format!("{all}; {next}")));
+        let waiting = consensus.waiting.map(|wait| format!("no leader: {wait}"));
         Status {
             role,
             head: position.block,
@@ -63,7 +67,7 @@ impl Backend for Node {
             leader: consensus.leader,
             lag: consensus.committed.saturating_sub(position.index),
             is_halted: alarm.is_some(),
-            alarm: alarm.or(warning),
+            alarm: alarm.or(waiting).or(warning),
             nodes,
         }
     }

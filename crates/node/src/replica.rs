@@ -39,7 +39,7 @@ impl Replica {
             history_blocks: config.history_blocks,
             ..Default::default()
         };
-        let Opened { writer, reader, ledger, copied } = site.open(&options)?;
+        let Opened { writer, reader, ledger, copied } = site.open(&options, node.force)?;
         let damaged = node.damaged.clone();
         site.keep_up(&ledger, &reader, move || {
             damaged.send_replace(true);

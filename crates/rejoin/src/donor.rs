@@ -4,9 +4,10 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use forewarn_consensus::Piece;
 use forewarn_peers::{Connection, Peers};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, NodeId};
+use forewarn_types::{Entry, LogId, NodeId};
 use metrics::{Counter, counter};
 use rand::seq::SliceRandom;
 
@@ -37,10 +38,20 @@ pub struct Donor {
 /// The peers that answer, best first. Equals come in random order, so a donor that
 /// fails is unlikely to be chosen twice.
 pub fn find(site: &Site, applied: u64) -> Vec<Donor> {
+    search(site, applied, Standing::Recovering)
+}
+
+/// The same, with the peers that can give nothing but entries of their logs.
+pub fn find_logs(site: &Site) -> Vec<Donor> {
+    search(site, u64::MAX, Standing::Opening)
+}
+
+fn search(site: &Site, applied: u64, worst: Standing) -> Vec<Donor> {
     let (sender, answers) = mpsc::channel();
     for id in site.peers.known() {
         let (peers, sender, rate) = (site.peers.clone(), sender.clone(), site.upkeep.copy_rate);
         std::thread::spawn(move || match Donor::call(&peers, id, applied, rate.as_u64()) {
+            Ok(donor) if donor.description.standing > worst => {}
             Ok(donor) => drop(sender.send(donor)),
             Err(error) if is_refusal(&error) => tracing::error!(peer = id, "refused: {error}"),
             Err(error) => tracing::debug!(peer = id, "no donor: {error:#}"),
@@ -129,6 +140,14 @@ impl Donor {
 
     pub fn entries(&mut self, first: u64, committed: bool) -> Result<Vec<Entry>> {
         self.ask(&Request::Entries { first, committed })
+    }
+
+    pub fn pieces(&mut self) -> Result<Vec<Piece>> {
+        self.ask(&Request::Pieces)
+    }
+
+    pub fn run(&mut self, first: LogId) -> Result<Vec<Entry>> {
+        self.ask(&Request::Run { first })
     }
 
     fn ask<T: Wire>(&mut self, request: &Request) -> Result<T> {

@@ -25,6 +25,7 @@ mod backup;
 mod donor;
 mod folder;
 mod log;
+mod mend;
 mod open;
 mod pace;
 mod pool;
@@ -59,12 +60,18 @@ pub struct Site {
     upkeep: Upkeep,
     /// Why each job of upkeep failed, if it did the last time.
     failing: Mutex<BTreeMap<&'static str, String>>,
+    waiting: Mutex<Option<String>>,
 }
 
 impl Site {
     pub fn new(data: &Path, disk: Disk, peers: Peers, genesis: B256, upkeep: Upkeep) -> Self {
-        let (folders, failing) = (Folders::new(data), Mutex::default());
-        Self { data: data.into(), folders, disk, peers, genesis, upkeep, failing }
+        let (folders, failing, waiting) = (Folders::new(data), Mutex::default(), Mutex::default());
+        Self { data: data.into(), folders, disk, peers, genesis, upkeep, failing, waiting }
+    }
+
+    /// What keeps [`Self::open`] from going on, if anything does.
+    pub fn waiting(&self) -> Option<String> {
+        self.waiting.lock().clone()
     }
 
     /// Records that the node has caught up, so its log is its own again.

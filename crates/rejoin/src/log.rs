@@ -81,7 +81,7 @@ fn copy_described(
 pub fn repair(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
     site.stand_in_if_lost(&reader.segment_path(index))?;
     let mut failure = None;
-    for mut donor in donor::find(site, u64::MAX) {
+    for mut donor in donor::find_logs(site) {
         let fetch = |first| {
             donor.entries(first, false).map_err(|error| io::Error::other(format!("{error:#}")))
         };

@@ -6,22 +6,26 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_audit::{Progress, check_store, damaged_alarm_file};
 use forewarn_block::Genesis;
 use forewarn_ledger::{self as ledger, Ledger, decode_block, read_genesis};
-use forewarn_log::{Log, LogReader, LogWriter};
+use forewarn_log::{Log, LogReader, LogWriter, Remains};
 use forewarn_store::{Checkpoint, Store};
 use forewarn_types::Niceness;
 use forewarn_types::wire::Wire;
+use parking_lot::RwLock;
 
 use crate::donor::{self, Donor};
 use crate::folder;
+use crate::mend::Mender;
 use crate::pool::Pool;
 use crate::protocol::{Offer, Part, Standing};
+use crate::serve::serve_log;
 use crate::upkeep::ARCHIVING;
 use crate::{Report, Site, log};
 
@@ -55,12 +59,22 @@ struct OwnStore {
 
 impl Site {
     /// Blocks until the data is whole, however long its peers take to appear. It fails only on
-    /// what no peer can put right. The process may end at any point meanwhile.
-    pub fn open(&self, options: &ledger::Options) -> Result<Opened> {
+    /// what no peer can put right. The process may end at any point meanwhile. With `force`, log
+    /// entries of which no running node has a sound copy are given up.
+    pub fn open(&self, options: &ledger::Options, force: bool) -> Result<Opened> {
         folder::remove_all(&self.offers())?;
         let survey = self.survey()?;
-        let (mut writer, reader) = self.open_log()?;
+        let (mut writer, reader, remains) = self.open_log()?;
         writer.set_segment_bytes(self.upkeep.segment.as_u64());
+        let remains = Arc::new(RwLock::new(remains));
+        let served = (reader.clone(), remains.clone());
+        self.peers.serve(move |_, call| serve_log(&served.0, &served.1, call));
+        let mender =
+            Mender { site: self, reader: &reader, remains, forced_at: force.then(Instant::now) };
+        while let Err(error) = mender.mend(&mut writer, survey.applied()) {
+            self.wait_out(&error);
+        }
+        self.waiting.lock().take();
         if let Some(applied) = survey.applied_if_whole(&reader)
             && let Some(donor) = donor::find(self, applied).into_iter().next()
             && self.is_far_behind(&donor)
@@ -68,15 +82,20 @@ impl Site {
         {
             tracing::warn!("the leader will have to send the log: {error:#}");
         }
-        let mut last_failure = String::new();
         loop {
             let survey = self.survey()?;
             let attempt = if survey.applied_if_whole(&reader).is_none() {
-                let applied = survey.store.as_ref().map_or(0, |store| store.applied);
+                let applied = survey.applied();
                 let donor = donor::find(self, applied).into_iter().next();
-                donor
+                let fetched = donor
                     .context("no peer answers")
-                    .and_then(|it| self.fetch(it, &survey, &mut writer, &reader))
+                    .and_then(|it| self.fetch(it, &survey, &mut writer, &reader));
+                match fetched {
+                    Err(_) if reader.end().index < applied => {
+                        mender.reach_store(&mut writer, applied)
+                    }
+                    fetched => fetched,
+                }
             } else {
                 match Ledger::open(&self.data, self.disk.clone(), reader.clone(), options.clone()) {
                     Ok(ledger) if let Some(alarm) = damaged_alarm_file(&self.data) => {
@@ -88,22 +107,27 @@ impl Site {
                         let copied = self.copied_mark().exists();
                         return Ok(Opened { writer, reader, ledger, copied });
                     }
-                    Err(ledger::Error::Log(forewarn_log::Error::Damaged { index, .. })) => {
-                        log::repair(self, &reader, index)
+                    Err(ledger::Error::Log(error @ forewarn_log::Error::Damaged { index, .. })) => {
+                        log::repair(self, &reader, index).context(error)
                     }
                     Err(ledger::Error::Store(error)) if self.discard_damaged(&error) => Ok(()),
                     Err(error) => return Err(error).context("cannot open the ledger"),
                 }
             };
-            if let Err(error) = attempt {
-                let failure = format!("{error:#}");
-                if failure != last_failure {
-                    tracing::warn!("the data folder is not whole yet: {failure}");
-                    last_failure = failure;
-                }
-                std::thread::sleep(RETRY_DELAY);
+            match attempt {
+                Ok(()) => drop(self.waiting.lock().take()),
+                Err(error) => self.wait_out(&error),
             }
         }
+    }
+
+    /// Says what is lacking, unless that is no news, and pauses before the next attempt.
+    fn wait_out(&self, error: &anyhow::Error) {
+        let failure = format!("the data folder is not whole yet: {error:#}");
+        if self.waiting.lock().replace(failure.clone()).as_ref() != Some(&failure) {
+            tracing::warn!("{failure}");
+        }
+        std::thread::sleep(RETRY_DELAY);
     }
 
     fn survey(&self) -> Result<Survey> {
@@ -132,18 +156,21 @@ impl Site {
         Ok(genesis)
     }
 
-    fn open_log(&self) -> Result<(LogWriter, LogReader)> {
+    fn open_log(&self) -> Result<(LogWriter, LogReader, Remains)> {
         let dir = &self.folders.log;
         let opened = match Log::salvage(dir, self.disk.clone()) {
             Err(forewarn_log::Error::Missing(_)) => {
-                tracing::warn!("there is no log: this node will copy its data from a peer");
-                fs::create_dir_all(&self.data)?;
-                self.disk.replace(self.copied_mark(), b"")?;
-                Log::create_empty(dir).and_then(|()| Log::open(dir, self.disk.clone()))
+                Log::create_empty(dir).and_then(|()| Log::salvage(dir, self.disk.clone()))
             }
             opened => opened,
         };
-        opened.context("cannot open the log")
+        let (writer, reader) = opened.context("cannot open the log")?;
+        let remains = Remains::open(&reader).context("cannot read the log's remains")?;
+        if reader.end().index == 0 && remains.claim().last.index == 0 {
+            tracing::warn!("there is no log: this node will copy its data from a peer");
+            self.disk.replace(self.copied_mark(), b"")?;
+        }
+        Ok((writer, reader, remains))
     }
 
     fn is_far_behind(&self, donor: &Donor) -> bool {
@@ -159,7 +186,7 @@ impl Site {
         reader: &LogReader,
     ) -> Result<()> {
         tracing::info!(donor = donor.id, block = donor.description.position.block, "copying");
-        let applied = survey.store.as_ref().map_or(0, |store| store.applied);
+        let applied = survey.applied();
         // Applying a byte of log takes longer than copying and checking a byte of store.
         let kept = survey.store.as_ref().filter(|store| {
             !self.is_far_behind(&donor) || donor.description.unapplied_bytes < store.bytes
@@ -277,6 +304,10 @@ impl Site {
 }
 
 impl Survey {
+    fn applied(&self) -> u64 {
+        self.store.as_ref().map_or(0, |store| store.applied)
+    }
+
     /// The index that the store has applied, if the ledger has all that it needs to open.
     fn applied_if_whole(&self, log: &LogReader) -> Option<u64> {
         let store = self.store.as_ref().filter(|store| store.lacking.is_empty())?;

@@ -7,8 +7,8 @@
 //! ```
 
 use bytes::Bytes;
-use forewarn_types::Position;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
+use forewarn_types::{LogId, Position};
 
 /// Of a file or of entries, in one reply. Writing and syncing it holds a disk for milliseconds.
 pub const CHUNK_BYTES: usize = 1 << 20;
@@ -24,6 +24,10 @@ pub enum Request {
     /// Answered by a list of entries, which is empty at the end. With `committed`, the end is the
     /// last that the donor has applied.
     Entries { first: u64, committed: bool },
+    /// Answered by a list of pieces: what the donor can read of its log, and of its remains.
+    Pieces,
+    /// Answered by a list of entries of one term, from one of those pieces.
+    Run { first: LogId },
 }
 
 /// In the order of preference for a donor.
@@ -33,6 +37,8 @@ pub enum Standing {
     Leader,
     /// What it has applied is committed, but may be old.
     Recovering,
+    /// Its data is not whole yet. It gives only log entries, and calls none committed.
+    Opening,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -86,6 +92,11 @@ impl Wire for Request {
                 put_varint(out, *first);
                 out.push((*committed).into());
             }
+            Self::Pieces => out.push(4),
+            Self::Run { first } => {
+                out.push(5);
+                first.encode(out);
+            }
         }
     }
 
@@ -95,6 +106,8 @@ impl Wire for Request {
             1 => Self::Offer,
             2 => Self::Read { name: file_name(reader)?, offset: reader.varint()? },
             3 => Self::Entries { first: reader.varint()?, committed: reader.flag()? },
+            4 => Self::Pieces,
+            5 => Self::Run { first: reader.read()? },
             _ => return Err(DecodeError("unknown kind of request")),
         })
     }
@@ -109,7 +122,8 @@ impl Wire for Description {
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let standings = [Standing::Follower, Standing::Leader, Standing::Recovering];
+        let standings =
+            [Standing::Follower, Standing::Leader, Standing::Recovering, Standing::Opening];
         let standing = standings.get(usize::from(reader.byte()?));
         Ok(Self {
             standing: *standing.ok_or(DecodeError("unknown standing"))?,

@@ -6,14 +6,15 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use forewarn_disk::{Disk, Priority};
 use forewarn_ledger::Ledger;
-use forewarn_log::LogReader;
+use forewarn_log::{LogReader, Remains};
 use forewarn_peers::Connection;
 use forewarn_store::Checkpoint;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, NodeId};
+use forewarn_types::{Entry, LogId, NodeId, Position};
+use parking_lot::RwLock;
 
 use crate::Site;
 use crate::donor::CALL_TIMEOUT;
@@ -51,21 +52,16 @@ impl Drop for Offered {
 
 impl Server {
     pub fn serve(&self, from: NodeId, call: &mut Connection) -> io::Result<()> {
-        call.set_timeout(CALL_TIMEOUT)?;
         let mut offered = None;
-        loop {
-            let request = match call.receive() {
-                Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(()),
-                bytes => Request::from_bytes(&bytes?).map_err(io::Error::other)?,
-            };
-            let reply = match request {
-                Request::Describe { applied } => reply(self.describe(applied)),
-                Request::Offer => reply(self.offer(from, &mut offered)),
-                Request::Read { name, offset } => reply(self.read(offered.as_ref(), &name, offset)),
-                Request::Entries { first, committed } => reply(self.entries(first, committed)),
-            };
-            call.send(&[reply])?;
-        }
+        let remains = || Ok(Remains::open(&self.log)?);
+        converse(call, |request| match request {
+            Request::Describe { applied } => reply(self.describe(applied)),
+            Request::Offer => reply(self.offer(from, &mut offered)),
+            Request::Read { name, offset } => reply(self.read(offered.as_ref(), &name, offset)),
+            Request::Entries { first, committed } => reply(self.entries(first, committed)),
+            Request::Pieces => reply(remains().map(|it| it.pieces())),
+            Request::Run { first } => reply(remains().and_then(|it| run(&it, first))),
+        })
     }
 
     fn describe(&self, applied: u64) -> Result<Description> {
@@ -114,6 +110,48 @@ impl Server {
         let mut entries = self.log.entries(first, CHUNK_BYTES)?;
         entries.retain(|entry| entry.id.index <= last);
         Ok(entries)
+    }
+}
+
+/// Serves a call for a node that has nothing open but its log.
+pub fn serve_log(
+    log: &LogReader,
+    remains: &RwLock<Remains>,
+    call: &mut Connection,
+) -> io::Result<()> {
+    let description = Description {
+        standing: Standing::Opening,
+        position: Position::default(),
+        unapplied_bytes: 0,
+    };
+    converse(call, |request| match request {
+        Request::Describe { .. } => reply(Ok(description)),
+        Request::Entries { first, committed: false } => {
+            reply(log.entries(first, CHUNK_BYTES).map_err(Into::into))
+        }
+        Request::Pieces => reply(Ok(remains.read().pieces())),
+        Request::Run { first } => reply(run(&remains.read(), first)),
+        Request::Offer | Request::Read { .. } | Request::Entries { .. } => {
+            reply(Err::<Chunk, _>(anyhow!("its own data is not whole yet")))
+        }
+    })
+}
+
+fn run(remains: &Remains, first: LogId) -> Result<Vec<Entry>> {
+    Ok(remains.entries(first, CHUNK_BYTES)?)
+}
+
+fn converse(
+    call: &mut Connection,
+    mut answer: impl FnMut(Request) -> bytes::Bytes,
+) -> io::Result<()> {
+    call.set_timeout(CALL_TIMEOUT)?;
+    loop {
+        let request = match call.receive() {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(()),
+            bytes => Request::from_bytes(&bytes?).map_err(io::Error::other)?,
+        };
+        call.send(&[answer(request)])?;
     }
 }
 

@@ -185,15 +185,15 @@ impl Driver {
         /// its own pause for its peers' silence.
         const GRACE: Duration = Duration::from_millis(5);
         let mut state = self.state.lock();
-        let mut reported_absent = Vec::new();
+        let mut reported = None;
         while !state.stopped {
             state.ordered.relay.tick(self.now_us());
             self.step(&mut state, |state, now_ms| state.core.tick(now_ms));
-            let absent = state.core.status().absent;
-            if absent != reported_absent && !absent.is_empty() {
-                tracing::warn!("there is no leader, and the members {absent:?} do not answer");
+            let waiting = state.core.status().waiting;
+            if let Some(wait) = waiting.as_ref().filter(|_| waiting != reported) {
+                tracing::warn!("there is no leader: {wait}");
             }
-            reported_absent = absent;
+            reported = waiting;
             state.alarm_ms = state.deadline_ms().max(self.now_ms() + 1);
             let alarm = self.started + Duration::from_millis(state.alarm_ms);
             self.wake.timer.wait_until(&mut state, alarm);
@@ -207,8 +207,10 @@ impl Driver {
     /// thread on a receipt's path.
     pub fn run_loader(&self) {
         const MARK_INTERVAL: Duration = Duration::from_millis(100);
+        /// Seldom enough that the log's own syncs hardly ever queue behind one.
+        const MARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
         let mut state = self.state.lock();
-        let mut marked = state.core.status().committed;
+        let (mut marked, mut synced, mut synced_at) = (0, 0, Instant::now());
         while !state.stopped {
             let Some(Load { to, first, bytes_max }) = state.loads.pop_front() else {
                 let committed = state.core.status().committed;
@@ -217,6 +219,12 @@ impl Driver {
                         .is_ok()
                 {
                     marked = committed;
+                }
+                if marked > synced && synced_at.elapsed() >= MARK_SYNC_INTERVAL {
+                    synced_at = Instant::now();
+                    if MutexGuard::unlocked(&mut state, || self.log.sync_commit_mark()).is_ok() {
+                        synced = marked;
+                    }
                 }
                 if state.loads.is_empty() && !state.stopped {
                     self.wake.loader.wait_for(&mut state, MARK_INTERVAL);

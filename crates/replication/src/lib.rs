@@ -27,7 +27,7 @@ use driver::Driver;
 pub use events::{Event, Events};
 #[cfg(feature = "planted-bugs")]
 pub use forewarn_consensus::Bug;
-pub use forewarn_consensus::{Alarm, ChangeError, Config, FollowerStatus, Role, Status};
+pub use forewarn_consensus::{Alarm, ChangeError, Config, FollowerStatus, Role, Status, Wait};
 use forewarn_consensus::{Boot, Core};
 use forewarn_disk::Priority;
 use forewarn_log::{LogReader, LogWriter};
@@ -175,6 +175,11 @@ impl Replication {
                 return Err(ChangeError::Interrupted);
             }
         }
+    }
+
+    /// Passes on the operator's word that the cluster has no members but these.
+    pub fn vouch(&self, members: Vec<NodeId>) {
+        self.driver.state.lock().core.vouch(members);
     }
 
     /// Adds a running node once it has caught up, and waits for that to commit.

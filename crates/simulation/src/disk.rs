@@ -8,17 +8,21 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 
 /// A disk's contents. A clone is a backup, and the default is an empty disk.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Image {
     pub term: u64,
     pub log: Vec<Entry>,
     /// How far the state store had got when it last flushed.
     pub applied: u64,
     pub commit_mark: Option<LogId>,
+    /// The sound entries of each damaged log that was set aside.
+    pub remains: Vec<Vec<Entry>>,
+    /// It was found empty, and its node has not caught up since.
+    pub copied: bool,
 }
 
 impl Image {
-    /// What is left of a log with a damaged record after `index`.
+    /// Loses the log's end, and any sign of it but the commit mark.
     pub fn cut_after(&mut self, index: u64) {
         self.log.truncate(index as usize);
         self.applied = self.applied.min(index);

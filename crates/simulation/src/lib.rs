@@ -2,7 +2,7 @@
 //!
 //! | The product's own code | Simulated |
 //! |---|---|
-//! | The consensus core and its codec | Clocks, disks, the network, and the threads of the driver |
+//! | The consensus core, its codec, and the choice of how to mend a log | Clocks, disks, the network, and the threads of the driver |
 //! | Gateways, warming, the leader, and their codec | Clients, and the threads of their drivers |
 //! | The EVM, sealing, the block codec, the cache, and the sums that check witnesses | The state store: a map in memory |
 //!
@@ -19,6 +19,7 @@
 mod applier;
 mod checkers;
 mod disk;
+mod mending;
 mod model;
 mod network;
 mod node;

@@ -4,28 +4,28 @@
 //! durable at once; the simulation covers those that are not. A step is one of two things.
 //!
 //! - A node restarts on its own disk, or on any earlier or empty one. At most a minority of disks
-//!   is old at once.
-//! - Some group of nodes can talk. One of them times out or proposes, or held messages are let go.
-//!   Messages then travel for some number of hops. Those that leave the group are lost, and those
-//!   still under way at the end are held for a later step.
+//!   is old at once. Or it restarts with one entry damaged, which any number may.
+//! - Some group of nodes can talk. One of them times out, mends its log, proposes or adds a node, or
+//!   held messages are let go. Messages then travel for some number of hops. Those that leave the
+//!   group are lost, and those still under way at the end are held for a later step. A node that is
+//!   late to start is one that is in no group.
 //!
-//! Every sequence of steps up to a length is tried. To go further than the quick default:
+//! Every sequence of steps up to a length is tried, in each [`Scene`]. To go further:
 //!
 //! ```text
 //! MODEL_NODES=3 MODEL_STEPS=4 cargo test --release -p forewarn-simulation recovery_holds -- --nocapture
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use forewarn_consensus::{
-    Boot, Bug, Config, Core, Event, LogShape, LogWrite, Message, Output, Role,
-};
+use forewarn_consensus::{Boot, Bug, Config, Core, Event, Message, Output, Role};
 
 use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::checkers::Promise;
+use crate::disk::Image;
 use crate::world::World;
 
 const SAFE: &str = "no promise is broken";
@@ -35,9 +35,25 @@ const OLD_DISK_RECOVERS: &str = "a node recovers from an old disk";
 /// From a poll to a commit notice is seven hops. The last choice runs until all is quiet.
 const HOPS: [u8; 8] = [1, 2, 3, 4, 5, 6, 7, u8::MAX];
 
+const ALL: u16 = u16::MAX;
+
 type Packet = (NodeId, NodeId, Message);
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Scene {
+    /// The first start; a running cluster; and one whose last entry is on a bare majority, running
+    /// or just after a power cut.
+    Fixed,
+    /// The last node is not a member yet.
+    Growing,
+    /// Five nodes just after a power cut. They grew from two; or the last entry is on a bare
+    /// majority; or a deposed leader holds a removal that never committed. Messages always travel
+    /// until all is quiet.
+    Blackout,
+}
+
 struct Cluster {
+    scene: Scene,
     nodes: NodeId,
     steps_max: u8,
     config: Config,
@@ -47,8 +63,7 @@ struct Cluster {
 struct Node {
     core: Core,
     nonce: u64,
-    term: u64,
-    log: Vec<Entry>,
+    disk: Image,
     announced: usize,
     committed_at_boot: usize,
     old: bool,
@@ -59,6 +74,9 @@ struct State {
     nodes: Vec<Arc<Node>>,
     held: Vec<Packet>,
     committed: Vec<LogId>,
+    /// As committed.
+    members: Members,
+    damaged: BTreeSet<LogId>,
     /// The nonce of each term's leader.
     leaders: BTreeMap<u64, u64>,
     steps: u8,
@@ -73,6 +91,10 @@ enum Step {
         id: NodeId,
         keep: Option<usize>,
     },
+    Damage {
+        id: NodeId,
+        index: u64,
+    },
     Talk {
         cause: Cause,
         group: u16,
@@ -84,11 +106,12 @@ enum Step {
 enum Cause {
     Timeout(NodeId),
     Proposal(NodeId),
+    Addition(NodeId),
     Release,
 }
 
 impl Cluster {
-    fn new(nodes: NodeId, steps_max: u8, bug: Option<Bug>) -> Self {
+    fn new(scene: Scene, nodes: NodeId, steps_max: u8, bug: Option<Bug>) -> Self {
         let timers = Config {
             heartbeat_ms: 0,
             election_ms: 0,
@@ -96,40 +119,72 @@ impl Cluster {
             quorum_ms: 0,
             ..Config::default()
         };
-        Self { nodes, steps_max, config: Config { bug, ..timers } }
+        Self { scene, nodes, steps_max, config: Config { bug, ..timers } }
     }
 
-    fn boot(&self, id: NodeId, nonce: u64, term: u64, log: Vec<Entry>, state: &State) -> Node {
-        let mut shape = LogShape::default();
-        log.iter().for_each(|entry| shape.push(entry));
+    fn boot(&self, id: NodeId, nonce: u64, disk: Image, state: &State) -> Node {
         let boot = Boot {
             id,
             nonce,
-            term,
-            log: shape,
+            term: disk.term,
+            log: disk.shape(),
             applied: 0,
             commit_mark: None,
             force: false,
             copied: false,
         };
         let core = Core::new(self.config.clone(), boot, 0);
-        let committed_at_boot = state.committed.len();
-        Node { core, nonce, term, log, announced: 0, committed_at_boot, old: false }
+        Node {
+            core,
+            nonce,
+            disk,
+            announced: 0,
+            committed_at_boot: state.committed.len(),
+            old: false,
+        }
+    }
+
+    /// The first `founders` nodes are the members, and the rest are empty.
+    fn found(&self, founders: NodeId) -> State {
+        let members = Members((0..founders).map(World::member).collect());
+        let first =
+            Entry { id: LogId { term: 0, index: 1 }, payload: Payload::Members(members.clone()) };
+        let mut state = State { members, ..State::default() };
+        let boot = |id| {
+            let log = Vec::from_iter((id < founders).then(|| first.clone()));
+            Arc::new(self.boot(id, u64::from(id) << 8, Image { log, ..Image::default() }, &state))
+        };
+        state.nodes = (0..self.nodes).map(boot).collect();
+        state
+    }
+
+    fn after(&self, state: &State, causes: &[(Cause, u16)]) -> State {
+        let mut state = state.clone();
+        causes.iter().for_each(|&(cause, group)| state.talk(self, cause, group, u8::MAX));
+        state
+    }
+
+    fn after_power_cut(&self, mut state: State) -> State {
+        (0..self.nodes).for_each(|id| state.restart(self, id, |_| {}));
+        state
     }
 
     /// Lets everyone talk, and times each node out in turn, until all have announced a new entry.
+    /// They may instead wait for a damaged entry that has no copy.
     fn heal(&self, mut state: State) -> Option<State> {
         let before = state.committed.len();
         for id in (0..self.nodes).cycle().take(6 * usize::from(self.nodes)) {
-            state.talk(Cause::Timeout(id), u16::MAX, u8::MAX);
-            state.talk(Cause::Proposal(id), u16::MAX, u8::MAX);
+            state.talk(self, Cause::Timeout(id), ALL, u8::MAX);
+            state.talk(self, Cause::Proposal(id), ALL, u8::MAX);
             let settled =
                 |node: &Arc<Node>| node.announced > before && node.role() != Role::Recovering;
-            if state.nodes.iter().all(settled) {
+            if state.members.ids().map(|id| &state.nodes[usize::from(id)]).all(settled) {
                 return state.broken.is_none().then_some(state);
             }
         }
-        None
+        let disks: Vec<_> = state.nodes.iter().map(|node| &node.disk).collect();
+        let must_wait = disks.iter().any(|disk| disk.waits_in_vain(&disks, &state.damaged));
+        (state.broken.is_none() && must_wait).then_some(state)
     }
 }
 
@@ -140,7 +195,7 @@ impl Node {
 }
 
 impl State {
-    fn talk(&mut self, cause: Cause, group: u16, hops: u8) {
+    fn talk(&mut self, cluster: &Cluster, cause: Cause, group: u16, hops: u8) {
         let inside = |id: NodeId| group >> id & 1 == 1;
         let mut wave = Vec::new();
         match cause {
@@ -148,13 +203,32 @@ impl State {
             Cause::Proposal(id) => self.feed(id, &mut wave, |core| {
                 core.propose(0, core.status().term, 0, Default::default());
             }),
+            Cause::Addition(id) => {
+                let joiner = World::member(self.members.0.len() as NodeId);
+                self.feed(id, &mut wave, |core| {
+                    if core.add_member(0, joiner).is_ok() {
+                        core.tick(0);
+                    }
+                });
+            }
+            Cause::Timeout(id) if !self.nodes[usize::from(id)].disk.is_whole() => {
+                let nodes = self.nodes.clone();
+                let peers = (0..).zip(&nodes).filter(|(peer, _)| inside(*peer));
+                let peers: Vec<_> = peers.map(|(_, node)| &node.disk).collect();
+                self.restart(cluster, id, |disk| drop(disk.mend(&peers, usize::MAX)));
+            }
             Cause::Timeout(id) => {
                 // Loyalty to a leader rests on a clock, so the model does without it.
                 for peer in (0..self.nodes.len() as NodeId).filter(|&peer| inside(peer)) {
                     let leader = self.nodes[usize::from(peer)].core.status().leader;
                     self.feed(peer, &mut wave, |core| core.link_reset(0, leader.unwrap_or(peer)));
                 }
-                self.feed(id, &mut wave, |core| core.tick(0));
+                // The operator is prompt, and knows the members.
+                let members = self.members.ids().collect();
+                self.feed(id, &mut wave, |core| {
+                    core.vouch(members);
+                    core.tick(0);
+                });
             }
         }
         wave.retain(|(_, to, _)| inside(*to));
@@ -174,6 +248,9 @@ impl State {
 
     /// Gives a core one input, and does all that it asks.
     fn feed(&mut self, id: NodeId, sent: &mut Vec<Packet>, input: impl FnOnce(&mut Core)) {
+        if !self.nodes[usize::from(id)].disk.is_whole() {
+            return;
+        }
         let node = Arc::make_mut(&mut self.nodes[usize::from(id)]);
         let mut require = |holds: bool, promise| {
             self.broken = self.broken.or((!holds).then_some(promise));
@@ -183,23 +260,25 @@ impl State {
             match output {
                 Output::Send { to, message } => sent.push((id, to, message)),
                 Output::Read { to, first, .. } => {
-                    node.core.loaded(to, node.log[first as usize - 1..].to_vec());
+                    node.core.loaded(to, node.disk.log[first as usize - 1..].to_vec());
                 }
                 Output::Write { ticket, write } => {
-                    match write {
-                        LogWrite::Term(term) => node.term = term,
-                        LogWrite::TruncateAfter(index) => node.log.truncate(index as usize),
-                        LogWrite::Append(entries) => node.log.extend(entries),
-                    }
+                    node.disk.apply(&write);
                     if !node.core.status().followers.is_empty() {
-                        let leader = self.leaders.entry(node.term).or_insert(node.nonce);
+                        let leader = self.leaders.entry(node.disk.term).or_insert(node.nonce);
                         require(*leader == node.nonce, Promise::OneLeader);
                     }
                     node.core.flushed(0, ticket);
                 }
                 Output::Event(Event::Committed(index)) => {
                     node.announced = index as usize;
-                    let ids = node.log[..node.announced].iter().map(|entry| entry.id);
+                    let entries = &node.disk.log[..node.announced];
+                    for entry in entries.iter().skip(self.committed.len()) {
+                        if let Payload::Members(members) = &entry.payload {
+                            self.members = members.clone();
+                        }
+                    }
+                    let ids = entries.iter().map(|entry| entry.id);
                     self.committed.extend(ids.clone().skip(self.committed.len()));
                     require(ids.zip(&self.committed).all(|(a, b)| a == *b), Promise::NeverLost);
                 }
@@ -213,14 +292,11 @@ impl State {
         }
     }
 
-    fn restart(&mut self, cluster: &Cluster, id: NodeId, keep: Option<usize>) {
-        let Node { nonce, mut term, mut log, old, .. } = Node::clone(&self.nodes[usize::from(id)]);
-        if let Some(keep) = keep {
-            log.truncate(keep);
-            term = log.last().map_or(0, |entry| entry.id.term);
-        }
-        let node = cluster.boot(id, nonce + 1, term, log, self);
-        self.nodes[usize::from(id)] = Arc::new(Node { old: old || keep.is_some(), ..node });
+    fn restart(&mut self, cluster: &Cluster, id: NodeId, change: impl FnOnce(&mut Image)) {
+        let Node { nonce, mut disk, old, .. } = Node::clone(&self.nodes[usize::from(id)]);
+        change(&mut disk);
+        self.nodes[usize::from(id)] =
+            Arc::new(Node { old, ..cluster.boot(id, nonce + 1, disk, self) });
     }
 }
 
@@ -228,22 +304,28 @@ impl Model for Cluster {
     type State = State;
     type Action = Step;
 
-    /// The first start; a running cluster; and one whose last entry is on a bare majority, running
-    /// or just after a power cut.
     fn init_states(&self) -> Vec<State> {
-        let members = Payload::Members(Members((0..self.nodes).map(World::member).collect()));
-        let first = Entry { id: LogId { term: 0, index: 1 }, payload: members };
-        let mut new = State::default();
-        let boot = |id| Arc::new(self.boot(id, u64::from(id) << 8, 0, vec![first.clone()], &new));
-        new.nodes = (0..self.nodes).map(boot).collect();
-
-        let mut running = new.clone();
-        running.talk(Cause::Timeout(0), u16::MAX, u8::MAX);
-        let mut uneven = running.clone();
-        uneven.talk(Cause::Proposal(0), (1 << (self.nodes / 2 + 1)) - 1, u8::MAX);
-        let mut cold = uneven.clone();
-        (0..self.nodes).for_each(|id| cold.restart(self, id, None));
-        vec![new, running, uneven, cold]
+        let new = self.found(self.nodes - NodeId::from(self.scene == Scene::Growing));
+        let running = self.after(&new, &[(Cause::Timeout(0), ALL)]);
+        let uneven = self.after(&running, &[(Cause::Proposal(0), (1 << (self.nodes / 2 + 1)) - 1)]);
+        let cold = self.after_power_cut(uneven.clone());
+        match self.scene {
+            Scene::Fixed => vec![new, running, uneven, cold],
+            Scene::Growing => vec![running],
+            Scene::Blackout => {
+                let mut grown = self.after(&self.found(2), &[(Cause::Timeout(0), ALL)]);
+                for _ in 2..self.nodes {
+                    grown = self.after(&grown, &[(Cause::Addition(0), ALL)]);
+                    grown = self.heal(grown).expect("the newcomer catches up");
+                }
+                assert_eq!(grown.members.0.len(), usize::from(self.nodes));
+                let mut doubted = running;
+                doubted.feed(0, &mut Vec::new(), |core| core.remove_member(0, 4).expect("five"));
+                doubted = self.after(&doubted, &[(Cause::Timeout(2), 0b11100)]);
+                assert_eq!(doubted.nodes[2].role(), Role::Leader);
+                vec![self.after_power_cut(grown), cold, self.after_power_cut(doubted)]
+            }
+        }
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -253,18 +335,35 @@ impl Model for Cluster {
         let old = state.nodes.iter().filter(|node| node.old).count();
         let mut causes = Vec::from_iter((!state.held.is_empty()).then_some(Cause::Release));
         for (id, node) in (0..).zip(&state.nodes) {
+            let entries = node.disk.log.len();
             steps.push(Step::Restart { id, keep: None });
-            if node.old || old < usize::from(self.nodes - 1) / 2 {
-                steps.extend((0..=node.log.len()).map(|n| Step::Restart { id, keep: Some(n) }));
+            if node.old || old < (state.members.0.len() - 1) / 2 {
+                // If every founder had the folder that `init` made, it would be a first start.
+                let kept =
+                    (0..=entries).filter(|&n| (self.scene, id, n) != (Scene::Blackout, 0, 1));
+                steps.extend(kept.map(|n| Step::Restart { id, keep: Some(n) }));
+            }
+            if self.scene != Scene::Blackout {
+                steps.extend((1..entries as u64).map(|index| Step::Damage { id, index }));
             }
             causes.push(Cause::Timeout(id));
-            causes.extend((node.role() == Role::Leader).then_some(Cause::Proposal(id)));
+            if node.role() == Role::Leader {
+                causes.push(Cause::Proposal(id));
+                causes.extend(
+                    (state.members.0.len() < state.nodes.len()).then_some(Cause::Addition(id)),
+                );
+            }
         }
+        let hops = if self.scene == Scene::Blackout { &[u8::MAX] } else { &HOPS[..] };
         for (cause, group) in
             causes.iter().flat_map(|&it| (1..1 << self.nodes).map(move |g| (it, g)))
         {
-            if !matches!(cause, Cause::Timeout(id) | Cause::Proposal(id) if group >> id & 1 == 0) {
-                steps.extend(HOPS.map(|hops| Step::Talk { cause, group, hops }));
+            let (Cause::Timeout(id) | Cause::Proposal(id) | Cause::Addition(id)) = cause else {
+                steps.extend(hops.iter().map(|&hops| Step::Talk { cause, group, hops }));
+                continue;
+            };
+            if group >> id & 1 == 1 {
+                steps.extend(hops.iter().map(|&hops| Step::Talk { cause, group, hops }));
             }
         }
     }
@@ -272,8 +371,20 @@ impl Model for Cluster {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut state = State { steps: state.steps + 1, ..state.clone() };
         match step {
-            Step::Restart { id, keep } => state.restart(self, id, keep),
-            Step::Talk { cause, group, hops } => state.talk(cause, group, hops),
+            Step::Restart { id, keep: None } => state.restart(self, id, |_| {}),
+            Step::Restart { id, keep: Some(keep) } => {
+                Arc::make_mut(&mut state.nodes[usize::from(id)]).old = true;
+                state.restart(self, id, |disk| {
+                    let log = disk.log[..keep].to_vec();
+                    let term = log.last().map_or(0, |entry| entry.id.term);
+                    *disk = Image { term, log, ..Image::default() };
+                });
+            }
+            Step::Damage { id, index } => {
+                state.damaged.insert(state.nodes[usize::from(id)].disk.log[index as usize - 1].id);
+                state.restart(self, id, |disk| disk.damage(index, self.config.bug));
+            }
+            Step::Talk { cause, group, hops } => state.talk(self, cause, group, hops),
         }
         Some(state)
     }
@@ -300,16 +411,43 @@ fn check(cluster: Cluster) -> impl Checker<Cluster> {
 fn recovery_holds_in_every_short_history() {
     let setting = |name| std::env::var(name).ok().map(|it| it.parse().expect("a small number"));
     let (nodes, steps) = (setting("MODEL_NODES").unwrap_or(3), setting("MODEL_STEPS").unwrap_or(3));
-    let checker = check(Cluster::new(nodes, steps, None));
-    println!("{nodes} nodes, {steps} steps: {} distinct states", checker.unique_state_count());
-    checker.assert_properties();
+    let scenes = [
+        (Scene::Fixed, nodes, steps),
+        (Scene::Growing, nodes, steps),
+        (Scene::Blackout, 5, steps - 1),
+    ];
+    for (scene, nodes, steps) in scenes {
+        let checker = check(Cluster::new(scene, nodes, steps, None));
+        let states = checker.unique_state_count();
+        println!("{scene:?}, {nodes} nodes, {steps} steps: {states} distinct states");
+        checker.assert_properties();
+    }
 }
 
 fn assert_caught(bug: Bug) {
-    let find = |steps| check(Cluster::new(3, steps, Some(bug))).discovery(SAFE);
+    assert_caught_in(Scene::Fixed, 3, bug);
+}
+
+fn assert_caught_in(scene: Scene, nodes: NodeId, bug: Bug) {
+    let find = |steps| check(Cluster::new(scene, nodes, steps, Some(bug))).discovery(SAFE);
     let path = (1..=4).find_map(find).expect("the bug went unnoticed");
     let broken = path.last_state().broken;
     println!("{bug:?} breaks {broken:?}: {:?}", path.into_actions());
+}
+
+#[test]
+fn a_cold_start_by_old_founders_is_caught() {
+    assert_caught_in(Scene::Blackout, 5, Bug::MusterOfFounders);
+}
+
+#[test]
+fn a_cold_start_without_a_late_node_is_caught() {
+    assert_caught_in(Scene::Blackout, 5, Bug::MusterWithoutLateNodes);
+}
+
+#[test]
+fn a_vote_with_a_log_cut_at_its_damage_is_caught() {
+    assert_caught(Bug::VoteWithCutLog);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use forewarn_consensus::{Alarm, Core, Event, LogWrite, Message, Output};
+use forewarn_consensus::{Alarm, Core, Event, LogWrite, Message, Output, Wait};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, NodeId, Payload};
 use rand::RngExt;
@@ -40,6 +40,8 @@ pub struct Process {
 
 pub enum Input {
     Timer,
+    /// For a node that is mending its log, and has no process yet.
+    Mend,
     /// Encoded, so that the codec is under test too.
     Message {
         from: NodeId,
@@ -70,13 +72,23 @@ pub enum Input {
 impl World {
     pub fn handle(&mut self, id: NodeId, input: Input) -> Checked {
         let now_ms = self.now_ms;
+        if matches!(input, Input::Mend) {
+            self.mend(id);
+        }
         let Node { disk, process: Some(process), .. } = &mut self.nodes[usize::from(id)] else {
             return Ok(());
         };
         let core = &mut process.core;
         match input {
             Input::Timer if now_ms < process.timer_ms => return Ok(()),
-            Input::Timer => process.timer_ms = u64::MAX,
+            Input::Timer => {
+                process.timer_ms = u64::MAX;
+                // The operator is prompt, and knows the members.
+                if core.status().waiting == Some(Wait::Word) {
+                    core.vouch(self.history.members.ids().collect());
+                }
+            }
+            Input::Mend => {}
             Input::Message { from, bytes } => {
                 core.receive(now_ms, from, Message::from_bytes(&bytes).expect("a core encoded it"));
             }
@@ -235,6 +247,7 @@ impl World {
                 require(has >= needs, Promise::CaughtUpFirst, || {
                     format!("node {id} recovered at entry {has}, but {needs} predates its boot")
                 })?;
+                node.disk.durable.copied = false;
                 self.recovered.insert(id);
             }
             Event::MembersChanged(_) => {}

@@ -5,15 +5,19 @@
 //! - **Bounded:** at most a minority of nodes is at fault at once, and a restarted node is at fault
 //!   until it reports itself recovered. Dead nodes stay dead at the end, and the rest must go on.
 //! - **Unbounded:** anything goes, up to the loss of all power, except that at most a minority of
-//!   disks is old or empty at once. Every node is started at the end.
+//!   disks is old or empty at once. Any number may be damaged. Every node is started at the end,
+//!   and the cluster may stay stopped only for an entry that is on no disk.
+//!
+//! In a third of them the cluster starts smaller, and grows to nine before or during the storm.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use forewarn_types::{NodeId, Payload};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use crate::checkers::{Checked, Violation};
+use crate::checkers::{Checked, Promise, Violation};
 use crate::disk::Image;
 use crate::network::Weather;
 use crate::world::{Crash, Setup, World};
@@ -28,6 +32,9 @@ const SETTLE_MS_MAX: u64 = 5_000;
 pub struct Report {
     pub faults: u64,
     pub old_disks: u64,
+    pub mended_logs: u64,
+    /// It ended in a wait for a damaged entry that has no sound copy.
+    pub stayed_stopped: bool,
     pub terms_led: u64,
     pub member_changes: u64,
     pub committed: u64,
@@ -54,10 +61,13 @@ enum Act {
     Split,
     Defect,
     PowerCut,
+    Damage,
+    Rot,
+    Relapse,
 }
 
 /// Each seed scales these weights, often to nothing, so that rare mixtures get whole runs.
-const ACTS: [(Act, u32); 16] = [
+const ACTS: [(Act, u32); 19] = [
     (Act::Start, 8),
     (Act::StartAll, 3),
     (Act::Heal, 3),
@@ -74,13 +84,17 @@ const ACTS: [(Act, u32); 16] = [
     (Act::Split, 3),
     (Act::Defect, 2),
     (Act::PowerCut, 1),
+    (Act::Damage, 3),
+    (Act::Rot, 1),
+    (Act::Relapse, 1),
 ];
 
 struct Storm {
     world: World,
     bounded: bool,
     minority: usize,
-    old_max: usize,
+    /// The cluster grows to this, and then moves between it and one more.
+    size: usize,
     /// Nodes whose disk went back, until they have recovered.
     old: BTreeSet<NodeId>,
     cut_off: BTreeSet<NodeId>,
@@ -105,18 +119,17 @@ impl Storm {
             (seed ^ salt).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_right(32) % options
         };
         setup.members = [9, 9, 5, 5, 4][pick(5, 1 << 40) as usize];
-        setup.spares = 2;
+        let mut size = setup.members;
+        if pick(3, 4 << 40) == 0 {
+            (setup.members, size) = ([4, 4, 5, 7][pick(4, 7 << 40) as usize], 9);
+        }
+        setup.spares = size + 2 - setup.members;
         setup.block_gap_ms_max = [10, 40, 400][pick(3, 2 << 40) as usize];
         if pick(2, 3 << 40) == 0 {
             (setup.consensus.window_bytes, setup.consensus.message_bytes) = (8_000, 1_000);
             (setup.consensus.lag_entries_max, setup.consensus.apply_stall_ms) = (8, 500);
         }
         let minority = usize::from(setup.members - 1) / 2;
-        let mut old_max = minority;
-        if pick(3, 4 << 40) == 0 {
-            setup.consensus.muster_patience_ms = 300;
-            old_max -= minority / 2;
-        }
         // Turns shorter than a round trip make rival candidates common.
         setup.consensus.turn_ms = [1, setup.consensus.turn_ms][pick(2, 6 << 40) as usize];
         // Safety must not rest on a deposed leader's clock.
@@ -135,7 +148,7 @@ impl Storm {
         Self {
             bounded: choose(&[0, 1]) == 1,
             minority,
-            old_max,
+            size: size.into(),
             old: BTreeSet::new(),
             cut_off: BTreeSet::new(),
             out_until_ms: BTreeMap::new(),
@@ -148,15 +161,31 @@ impl Storm {
 
     fn rage(&mut self) -> Checked {
         self.world.ids().for_each(|id| self.world.start(id));
-        if self.bounded {
-            // Until the first start is over, every node is at fault.
+        let grows = usize::from(self.world.setup.members) < self.size;
+        let grows_first = grows && self.world.rng.random_bool(0.5);
+        // Until the first start is over, every node is at fault.
+        if self.bounded || grows_first {
             let weather = std::mem::replace(&mut self.world.weather, Weather::CALM);
             self.world.settle(SETTLE_MS_MAX)?;
+            for id in (self.world.setup.members..self.size as NodeId).filter(|_| grows_first) {
+                self.act(Act::Backup)?;
+                self.invited.insert(id);
+                let leader = self.world.leader().expect("it has settled");
+                self.world
+                    .command(leader, |core, now_ms| core.add_member(now_ms, World::member(id)))?;
+                self.world.run_until(SETTLE_MS_MAX, |world| world.history.members.contains(id))?;
+                self.world.settle(SETTLE_MS_MAX)?;
+            }
             self.world.weather = weather;
+        }
+        // Now, because later on other disks are old, and leave these no room.
+        if grows_first && self.world.rng.random_bool(0.5) {
+            self.act(Act::Relapse)?;
         }
         let rng = &mut self.world.rng;
         let acts = ACTS.map(|(act, weight)| match act {
             Act::Start | Act::Heal => (act, weight * rng.random_range(1..4)),
+            Act::ChangeMembers if grows => (act, 4 * weight),
             _ => (act, weight * rng.random_range(0..3)),
         });
         let gap_ms_max = 30 << rng.random_range(0..5);
@@ -179,13 +208,23 @@ impl Storm {
         if !self.bounded {
             self.world.ids().for_each(|id| self.world.start(id));
         }
-        self.report.settle_ms = self.world.settle(OUTAGE_MS_MAX + SETTLE_MS_MAX)?;
-        self.world.ids().for_each(|id| self.world.start(id));
-        self.world.settle(OUTAGE_MS_MAX + SETTLE_MS_MAX)?;
+        match self.world.settle(OUTAGE_MS_MAX + SETTLE_MS_MAX) {
+            Err(Violation { promise: Promise::Live, .. })
+                if !self.bounded && self.world.lacks_a_last_copy() =>
+            {
+                self.report.stayed_stopped = true;
+            }
+            settled => {
+                self.report.settle_ms = settled?;
+                self.world.ids().for_each(|id| self.world.start(id));
+                self.world.settle(OUTAGE_MS_MAX + SETTLE_MS_MAX)?;
+            }
+        }
         let World { history, books, .. } = &self.world;
         let changes =
             history.entries().skip(1).filter(|it| matches!(it.payload, Payload::Members(_)));
         Ok(Report {
+            mended_logs: self.world.mended,
             terms_led: history.terms_led() as u64,
             member_changes: changes.count() as u64,
             committed: history.last_index(),
@@ -222,7 +261,12 @@ impl Storm {
             }
             Act::ChangeMembers => self.change_members(leader.unwrap_or(id), any)?,
             Act::ResetLink => self.world.reset_link(any, id),
-            Act::Split | Act::Defect | Act::PowerCut if self.bounded => {}
+            Act::Split | Act::Defect | Act::PowerCut | Act::Rot | Act::Relapse if self.bounded => {}
+            Act::Rot => {
+                self.world.ids().for_each(|id| self.fail(Act::Damage, id, how, 0, false));
+                self.world.ids().filter(|_| coin).for_each(|id| self.world.start(id));
+            }
+            Act::Relapse => self.relapse(outage_ms)?,
             Act::Defect => self.defect(outage_ms)?,
             Act::Split => {
                 let side: Vec<_> = self.world.ids().filter(|_| self.world.rng.random()).collect();
@@ -256,11 +300,15 @@ impl Storm {
                     self.world.network.cuts.extend(deaf.then_some((peer, id)));
                 }
             }
-            Act::OldDisk if self.old.contains(&id) || self.old.len() < self.old_max => {
-                self.report.old_disks += 1;
-                self.old.insert(id);
+            Act::OldDisk => {
                 let image = self.old_image(id);
-                self.world.restore(id, image);
+                self.roll_back(id, image);
+            }
+            Act::Damage => {
+                // Half the time near the end, where the copies are fewest.
+                let last = self.world.nodes[usize::from(id)].disk.durable.log.len() as u64;
+                let back = self.world.rng.random_range(0..=if coin { 8 } else { last });
+                self.world.damage(id, last.saturating_sub(back));
             }
             _ => self.world.crash(id, how),
         }
@@ -270,8 +318,40 @@ impl Storm {
                 *until_ms = (self.world.now_ms + outage_ms).max(*until_ms);
             }
             Act::Restart | Act::OldDisk => self.world.start(id),
+            Act::Damage if outage_ms % 2 == 1 => self.world.start(id),
             _ => {}
         }
+    }
+
+    /// Only cuts the power, if a minority of the disks is old already.
+    fn roll_back(&mut self, id: NodeId, mut image: Image) {
+        let old_max = (self.world.history.members.0.len().min(self.size) - 1) / 2;
+        if !self.old.contains(&id) && self.old.len() >= old_max {
+            return self.world.crash(id, Crash::PowerLoss);
+        }
+        // If every founder had the folder that `init` made, nothing could tell it from a first start.
+        if id == 0 && image.log.len() == 1 && self.world.setup.members == 4 {
+            image = Image::default();
+        }
+        self.report.old_disks += 1;
+        self.old.insert(id);
+        self.world.restore(id, image);
+    }
+
+    /// The members of some earlier time are cut off from the rest, and restarted. As many as may
+    /// get their disks of that time, those with the best logs first.
+    fn relapse(&mut self, for_ms: u64) -> Checked {
+        // Half the time the first after the start, when the members were fewest.
+        let (rng, times) = (&mut self.world.rng, self.backups[0].len());
+        let time = if rng.random() { 1.min(times - 1) } else { rng.random_range(0..times) };
+        let mut members: Vec<_> = self.backups[0][time].shape().voters().ids().collect();
+        members.sort_by_key(|&id| Reverse(self.world.backup(id).shape().last()));
+        self.split(&members, false);
+        for id in members {
+            self.roll_back(id, self.backups[usize::from(id)][time].clone());
+            self.world.start(id);
+        }
+        self.world.run_for(for_ms / 2)
     }
 
     fn old_image(&mut self, id: NodeId) -> Image {
@@ -315,10 +395,10 @@ impl Storm {
         self.world.run_for(after_ms / 8)
     }
 
-    /// The size moves between the first and one more, which tolerates no fewer faults.
+    /// No change makes the cluster tolerate fewer faults than the storm allows itself.
     fn change_members(&mut self, leader: NodeId, id: NodeId) -> Checked {
         let Some(status) = self.world.status(leader) else { return Ok(()) };
-        if status.members.0.len() > usize::from(self.world.setup.members) {
+        if status.members.0.len() > self.size {
             self.world.command(leader, |core, now_ms| core.remove_member(now_ms, id))?;
         } else if !self.bounded || self.at_fault().len() < self.minority {
             let spare =

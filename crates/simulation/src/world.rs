@@ -61,6 +61,11 @@ pub struct World {
     pub books: Books,
     /// Running nodes that have reported `CaughtUp`.
     pub recovered: BTreeSet<NodeId>,
+    /// Nodes that have been started, but whose logs are not whole yet.
+    pub mending: BTreeSet<NodeId>,
+    pub mended: u64,
+    /// Every entry of which some copy was damaged.
+    pub damaged: BTreeSet<LogId>,
     pub overridden: bool,
     pub messages: u64,
     /// Keyed by time, then by the order of scheduling.
@@ -91,6 +96,9 @@ impl World {
             history: History::new(first, members),
             books: Books::default(),
             recovered: BTreeSet::new(),
+            mending: BTreeSet::new(),
+            mended: 0,
+            damaged: BTreeSet::new(),
             overridden: false,
             messages: 0,
             agenda: BTreeMap::new(),
@@ -157,8 +165,14 @@ impl World {
 
     fn boot(&mut self, id: NodeId, force: bool) {
         let node = &mut self.nodes[usize::from(id)];
-        if node.process.is_some() {
+        if node.process.is_some() || self.mending.contains(&id) {
             return;
+        }
+        node.disk.durable.copied |=
+            node.disk.durable.log.is_empty() && node.disk.durable.remains.is_empty();
+        if !node.disk.durable.is_whole() {
+            self.mending.insert(id);
+            return self.schedule(self.now_ms, id, Input::Mend);
         }
         let (image, nonce) = (&node.disk.durable, self.rng.random());
         let applied = image.applied;
@@ -170,7 +184,7 @@ impl World {
             applied,
             commit_mark: image.commit_mark,
             force,
-            copied: false,
+            copied: image.copied,
         };
         node.process = Some(Process {
             core: Core::new(self.setup.consensus.clone(), boot, self.now_ms),
@@ -196,6 +210,7 @@ impl World {
     }
 
     pub fn crash(&mut self, id: NodeId, how: Crash) {
+        self.mending.remove(&id);
         let node = &mut self.nodes[usize::from(id)];
         if node.process.take().is_none() {
             return;
@@ -328,15 +343,19 @@ impl World {
         let newest = newest.flatten().map(|entry| entry.id);
         let settled = |world: &Self, id: NodeId| {
             let node = &world.nodes[usize::from(id)];
-            node.process.as_ref().is_none_or(|process| {
-                let announced = node.disk.written.log[..process.announced as usize].last();
-                world.is_recovered(id) && announced.map(|entry| entry.id) > newest
-            })
+            !world.mending.contains(&id)
+                && node.process.as_ref().is_none_or(|process| {
+                    let announced = node.disk.written.log[..process.announced as usize].last();
+                    world.is_recovered(id) && announced.map(|entry| entry.id) > newest
+                })
         };
         let all_settled = |world: &Self| world.history.members.ids().all(|id| settled(world, id));
         let took_ms = self.run_until(limit_ms, all_settled)?;
         require(took_ms.is_some(), Promise::Live, || {
-            let describe = |id| format!("\n  node {id}: {:?}", self.status(id));
+            let describe = |id| match self.mending.contains(&id) {
+                true => format!("\n  node {id}: mending, at {}", self.backup(id).log.len()),
+                false => format!("\n  node {id}: {:?}", self.status(id)),
+            };
             format!("not settled in {limit_ms} ms{}", self.ids().map(describe).collect::<String>())
         })?;
         Ok(took_ms.unwrap_or(limit_ms))
@@ -348,7 +367,9 @@ impl World {
 
     /// Only a message outlasts the run of the node that it was meant for.
     pub fn schedule(&mut self, at_ms: u64, id: NodeId, input: Input) {
-        if self.is_up(id) || matches!(input, Input::Message { .. } | Input::Payments { .. }) {
+        if self.is_up(id)
+            || matches!(input, Input::Message { .. } | Input::Payments { .. } | Input::Mend)
+        {
             self.scheduled += 1;
             self.agenda.insert((at_ms, self.scheduled), (id, input));
         }

@@ -17,6 +17,7 @@ use serde_json::{Value, json};
 
 use self::children::Children;
 use crate::client::Client;
+use crate::operate::resume;
 use crate::process::{StopSignals, print, say};
 use crate::progress::ProgressLine;
 use crate::setup::{
@@ -98,6 +99,7 @@ pub fn run(args: &Args) -> Result<()> {
     }
 
     let mut children = Children::start(&cluster, &roster)?;
+    give_word(cluster.cluster_dir().into());
     if !wait_until_ready(&roster, &mut children, &signals)? {
         lock.held.note_stopping();
         return Ok(());
@@ -122,6 +124,30 @@ pub fn run(args: &Args) -> Result<()> {
     let _ = fs::remove_file(&listing);
     say("stopping the nodes");
     Ok(())
+}
+
+/// A cluster of four that has stopped waits for its operator, and this process stands in for one.
+fn give_word(dir: PathBuf) {
+    const INTERVAL: Duration = Duration::from_millis(200);
+    std::thread::spawn(move || {
+        loop {
+            std::thread::sleep(INTERVAL);
+            // Nodes may be added and removed meanwhile.
+            let Ok(roster) = OperatorFolder::new(&dir).load_roster() else { continue };
+            let has_no_leader = |host: &Host| {
+                let client = Client::new(&host.rpc, Duration::from_secs(1));
+                client
+                    .call::<Value>("forewarn_status", json!([]))
+                    .is_ok_and(|it| it["leader"].is_null())
+            };
+            if roster.nodes.len() == Members::VOTERS_MIN
+                && roster.nodes.iter().all(has_no_leader)
+                && let Err(error) = resume::vouch_for_roster(&dir)
+            {
+                return say(format_args!("cannot resume the cluster: {error:#}"));
+            }
+        }
+    });
 }
 
 fn hosts(ids: impl Iterator<Item = NodeId>, base_port: u16) -> Result<Vec<Host>> {

@@ -6,6 +6,7 @@ pub mod halt;
 pub mod init;
 pub mod members;
 pub mod restart;
+pub mod resume;
 pub mod status;
 
 use std::path::PathBuf;

@@ -44,7 +44,7 @@ pub fn status(args: &StatusArgs) -> Result<()> {
     ensure!(
         leader.is_some(),
         "no node leads. An election takes under a second, but a cluster that has stopped waits for \
-         its nodes to return; see --force-start in `forewarn node --help`"
+         what its nodes' alarms name; see also --force-start in `forewarn node --help`"
     );
     Ok(())
 }

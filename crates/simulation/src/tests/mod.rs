@@ -1,2 +1,3 @@
+mod recovery;
 mod stories;
 mod storms;

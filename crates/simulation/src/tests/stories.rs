@@ -1,7 +1,7 @@
 //! Particular faults on nine nodes, and how the cluster must behave. Times are simulated, so they
 //! test the protocol's timers and not the machine. `--nocapture` prints them.
 
-use forewarn_consensus::{ChangeError, Role};
+use forewarn_consensus::{ChangeError, Role, Wait};
 
 use forewarn_types::NodeId;
 
@@ -199,16 +199,15 @@ fn an_idle_cluster_sends_only_heartbeats() -> Checked {
 }
 
 #[test]
-fn seven_nodes_start_after_a_minute_and_six_do_not() -> Checked {
+fn a_stopped_cluster_waits_for_its_last_member_however_late() -> Checked {
     let (mut world, _) = running(Setup::nine(4))?;
     world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
-    (0..6).for_each(|id| world.start(id));
-    world.run_for(120_000)?;
-    world.start(6);
-    world.run_for(59_000)?;
+    (0..8).for_each(|id| world.start(id));
+    world.run_for(180_000)?;
     assert_eq!(world.leader(), None);
-    assert_eq!(world.status(0).expect("it runs").absent, [7, 8]);
-    world.settle(2_000).map(drop)
+    assert_eq!(world.status(0).expect("it runs").waiting, Some(Wait::Members(vec![8])));
+    world.start(8);
+    world.settle(1_000).map(drop)
 }
 
 #[test]

@@ -36,17 +36,20 @@ fn storms_break_no_promise() {
     });
     let sum = |field: fn(&Report) -> u64| reports.iter().map(field).sum::<u64>();
     println!(
-        "{} seeds passed: {} faults ({} old or empty disks), {} terms led, {} changes of members, \
-         {} entries, {} transactions, {} refusals; the slowest settled in {} ms",
+        "{} seeds passed: {} faults ({} old or empty disks, {} mended logs), {} terms led, \
+         {} changes of members, {} entries, {} transactions, {} refusals; the slowest settled in \
+         {} ms, and {} stayed stopped for an entry with no sound copy",
         reports.len(),
         sum(|report| report.faults),
         sum(|report| report.old_disks),
+        sum(|report| report.mended_logs),
         sum(|report| report.terms_led),
         sum(|report| report.member_changes),
         sum(|report| report.committed),
         sum(|report| report.transactions),
         sum(|report| report.refusals),
         reports.iter().map(|report| report.settle_ms).max().unwrap_or(0),
+        sum(|report| report.stayed_stopped.into()),
     );
     assert_eq!(reports.len() as u64, end - first, "some seeds failed");
 }
@@ -113,6 +116,21 @@ fn an_early_admission_is_caught() {
 #[test]
 fn a_cold_start_by_a_bare_majority_is_caught() {
     assert_caught(in_core(Bug::MusterOfMajority), Promise::NeverLost);
+}
+
+#[test]
+fn a_cold_start_without_late_nodes_is_caught() {
+    assert_caught(in_core(Bug::MusterWithoutLateNodes), Promise::NeverLost);
+}
+
+#[test]
+fn a_cold_start_by_old_founders_is_caught() {
+    assert_caught(in_core(Bug::MusterOfFounders), Promise::NeverLost);
+}
+
+#[test]
+fn a_vote_with_a_log_cut_at_its_damage_is_caught() {
+    assert_caught(in_core(Bug::VoteWithCutLog), Promise::NeverLost);
 }
 
 #[test]

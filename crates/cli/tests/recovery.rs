@@ -1,0 +1,248 @@
+//! Real clusters that stop, and start again on old or damaged disks. No receipt may be lost.
+
+mod harness;
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use alloy_primitives::Address;
+use forewarn_disk::Disk;
+use forewarn_log::Log;
+use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
+use serde_json::{Value, json};
+
+/// Its nodes run as they do in production, with no devnet to stand in for the operator.
+struct Cluster {
+    nodes: Devnet,
+    wallet: Wallet,
+    receipts: Vec<Value>,
+}
+
+impl Cluster {
+    fn start(size: u8) -> Self {
+        let mut nodes = Devnet::start(size, &[]);
+        nodes.stop();
+        let mut cluster = Self { nodes, wallet: Wallet::new(0), receipts: Vec::new() };
+        cluster.run(0..size);
+        if size == 4 {
+            cluster.await_alarm(0, "forewarn resume");
+            succeeds(&mut cluster.nodes.command(&["resume"]));
+        }
+        cluster.check();
+        cluster
+    }
+
+    fn run(&mut self, ids: impl IntoIterator<Item = u8>) {
+        ids.into_iter().for_each(|id| self.nodes.start_node(id));
+    }
+
+    fn kill(&mut self, ids: impl IntoIterator<Item = u8>) {
+        ids.into_iter().for_each(|id| self.nodes.end_node(id, Signal::KILL));
+    }
+
+    /// Waits until each running node has marked the last of them as committed.
+    fn pay(&mut self, count: usize) {
+        let client = self.nodes.client(self.nodes.leader());
+        for _ in 0..count {
+            self.receipts.push(client.send(&self.wallet.pay(Address::repeat_byte(0x77), 1)));
+        }
+        let log = |id| Log::read_only(&self.data(id).join("log"), Disk::cached().unwrap()).ok();
+        let end = eventually("the leader's log is read", || log(self.nodes.leader())).end().index;
+        for id in self.nodes.ids() {
+            eventually("the mark moves", || log(id)?.commit_mark().filter(|it| it.index >= end));
+        }
+    }
+
+    /// Starts node `id`, and gives the command that makes it a member.
+    fn invite(&mut self, id: u8) -> Command {
+        let host = format!("127.0.0.1:{}", self.nodes.ports.base() + u16::from(id));
+        succeeds(&mut self.nodes.command(&["add-node", "--host", &host, "--create-only"]));
+        self.nodes.start_node(id);
+        self.nodes.command(&["add-node", "--host", &host])
+    }
+
+    fn data(&self, id: u8) -> PathBuf {
+        self.nodes.node_dir(id).join("data")
+    }
+
+    fn saved(&self, id: u8) -> PathBuf {
+        self.nodes.scratch().join(format!("saved{id}"))
+    }
+
+    fn save(&mut self, id: u8) {
+        self.kill([id]);
+        succeeds(Command::new("cp").arg("-a").args([self.data(id), self.saved(id)]));
+        self.run([id]);
+        self.nodes.wait_until_serving(id);
+    }
+
+    fn roll_back(&self, id: u8) {
+        fs::remove_dir_all(self.data(id)).unwrap();
+        fs::rename(self.saved(id), self.data(id)).unwrap();
+    }
+
+    /// Flips a bit in a stopped node's copy of the block that gave the `nth` receipt.
+    fn damage(&self, ids: impl IntoIterator<Item = u8>, nth: impl Fn(u8) -> usize) {
+        for id in ids {
+            let dir = self.data(id).join("log");
+            let number = self.receipts[nth(id)]["blockNumber"].as_str().unwrap();
+            let log = Log::read_only(&dir, Disk::cached().unwrap()).unwrap();
+            let block = log.block(u64::from_str_radix(&number[2..], 16).unwrap()).unwrap();
+            let path = dir.join("0000000000000001-0000000000000001.log");
+            let mut bytes = fs::read(&path).unwrap();
+            let at = bytes.windows(block.len()).position(|it| it == block).unwrap();
+            bytes[at + 5] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+
+    fn await_alarm(&self, id: u8, words: &str) {
+        eventually(&format!("node {id}'s alarm says '{words}'"), || {
+            let status = self.nodes.client(id).try_call("forewarn_status", json!([])).ok()?;
+            status["alarm"].as_str()?.contains(words).then_some(())
+        });
+    }
+
+    fn assert_stopped(&self) {
+        for id in self.nodes.ids() {
+            assert_eq!(eventually("it answers", || self.nodes.client(id).role()), "recovering");
+        }
+    }
+
+    /// Every running node serves, and has every receipt.
+    fn check(&self) {
+        for id in self.nodes.ids() {
+            self.nodes.wait_until_serving(id);
+            for receipt in &self.receipts {
+                let hash = json!([receipt["transactionHash"]]);
+                let found = eventually("the receipt is there", || {
+                    let found =
+                        self.nodes.client(id).try_call("eth_getTransactionReceipt", hash.clone());
+                    found.ok().filter(|it| !it.is_null())
+                });
+                assert_eq!(found["blockHash"], receipt["blockHash"]);
+            }
+        }
+    }
+}
+
+#[test]
+fn four_old_founders_of_a_cluster_of_nine_do_not_start_by_themselves() {
+    let mut cluster = Cluster::start(4);
+    (0..4).for_each(|id| cluster.save(id));
+    (4..9).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
+    cluster.pay(10);
+    cluster.kill(0..9);
+    (0..4).for_each(|id| cluster.roll_back(id));
+    cluster.run(0..4);
+    (0..4).for_each(|id| cluster.await_alarm(id, "forewarn resume"));
+    assert!(fails(&mut cluster.nodes.command(&["resume"])).contains("does not list node 4"));
+    cluster.assert_stopped();
+    cluster.run(4..9);
+    cluster.check();
+}
+
+#[test]
+fn a_cluster_does_not_outgrow_members_that_could_muster_with_old_disks() {
+    let mut cluster = Cluster::start(7);
+    cluster.kill(4..7);
+    succeeds(&mut cluster.invite(7));
+    let mut ninth = cluster.invite(8);
+    assert!(fails(&mut ninth).contains("node 4 must catch up, or be removed"));
+    cluster.run([4]);
+    cluster.nodes.wait_until_serving(4);
+    succeeds(&mut ninth);
+}
+
+#[test]
+fn a_late_node_is_waited_for_past_a_minute() {
+    let mut cluster = Cluster::start(5);
+    (0..2).for_each(|id| cluster.save(id));
+    cluster.kill(3..5);
+    cluster.pay(10);
+    cluster.kill(0..3);
+    (0..2).for_each(|id| cluster.roll_back(id));
+    cluster.run([0, 1, 3, 4]);
+    cluster.await_alarm(3, "the members [2] do not answer");
+    std::thread::sleep(Duration::from_secs(65));
+    cluster.assert_stopped();
+    cluster.run([2]);
+    cluster.check();
+}
+
+#[test]
+fn logs_that_are_all_damaged_in_different_places_mend_each_other() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill(3..5);
+    cluster.pay(10);
+    cluster.kill(0..3);
+    cluster.damage(0..3, |id| [1, 5, 9][usize::from(id)]);
+    cluster.run(0..5);
+    cluster.check();
+
+    cluster.pay(1);
+    cluster.kill(0..5);
+    cluster.damage(0..5, |id| 2 * usize::from(id));
+    cluster.run(0..5);
+    cluster.check();
+    cluster.nodes.stop();
+    (0..5).for_each(|id| drop(succeeds(&mut cluster.nodes.node_command(id, &["verify"]))));
+}
+
+#[test]
+fn the_only_sound_copy_is_waited_for_through_restarts() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(10);
+    cluster.kill(0..5);
+    cluster.damage(0..4, |_| 3);
+    cluster.damage([4], |_| 6);
+    for _ in 0..2 {
+        cluster.run(0..4);
+        (0..4).for_each(|id| cluster.await_alarm(id, "no member that answers has a sound copy"));
+        cluster.assert_stopped();
+        cluster.kill(0..4);
+    }
+    cluster.run(0..5);
+    cluster.check();
+}
+
+#[test]
+fn an_entry_with_no_sound_copy_stops_the_cluster_until_it_is_forced() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill(3..5);
+    cluster.pay(10);
+    cluster.kill(0..3);
+    cluster.damage(0..3, |_| 6);
+    cluster.run(0..5);
+    (0..3).for_each(|id| cluster.await_alarm(id, "no member that answers has a sound copy"));
+    cluster.await_alarm(4, "the members [0, 1, 2] do not answer");
+    cluster.assert_stopped();
+    assert!(fails(&mut cluster.nodes.command(&["status"])).contains("no node leads"));
+
+    cluster.kill(0..3);
+    (0..3).for_each(|id| cluster.nodes.start_node_with(id, &["--force-start"]));
+    cluster.receipts.truncate(6);
+    cluster.check();
+    assert!(cluster.data(0).join("log/given-up-1/remains").is_dir());
+}
+
+#[test]
+fn a_store_that_is_ahead_of_every_other_gets_its_log_back_in_a_cold_start() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(10);
+    cluster.kill(0..5);
+    let (disk, data) = (Disk::cached().unwrap(), cluster.data(0));
+    let log = Log::read_only(&data.join("log"), disk.clone()).unwrap();
+    let ledger =
+        forewarn_ledger::Ledger::open(&data, disk, log.clone(), Default::default()).unwrap();
+    for index in ledger.position().index + 1..=log.commit_mark().unwrap().index {
+        ledger.apply(&log.entries(index, 1).unwrap()[0], None).unwrap();
+    }
+    ledger.store().flush().unwrap();
+    drop(ledger);
+    fs::remove_dir_all(data.join("log")).unwrap();
+    cluster.run(0..5);
+    cluster.check();
+}

@@ -1,0 +1,240 @@
+//! Deciding how to make a damaged log whole again, from the pieces that any nodes can still read.
+//!
+//! A vote says "my log is no better than yours". A log that was cut at its damage would say so
+//! falsely. So a node whose disk shows an entry past its log's end starts no [`Core`](crate::Core)
+//! until the log is [as good again](Claim::is_met). Until then it is absent, and a muster waits.
+//!
+//! A term's entries all come from one leader's log. So two pieces that share a term agree on all
+//! before it, and that is how pieces from different disks are known to fit.
+
+use std::collections::BTreeMap;
+
+use forewarn_types::LogId;
+use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
+
+use crate::LogShape;
+
+/// Consecutive entries of one term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Run {
+    pub term: u64,
+    pub first: u64,
+    pub last: u64,
+}
+
+/// What can be read of one log, ascending. There may be gaps.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Piece(pub Vec<Run>);
+
+/// What a disk shows that its log once held.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Claim {
+    /// The best entry found past any damage.
+    pub last: LogId,
+    /// The commit mark.
+    pub committed: LogId,
+}
+
+/// How to get from a damaged log to a better one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Route {
+    /// The log's entries up to here stay.
+    pub kept: u64,
+    /// These follow. Some piece holds each entry.
+    pub runs: Vec<Run>,
+}
+
+/// The log that ends with some entry, as far as is known: the last index of each of its terms.
+struct Lineage(BTreeMap<u64, u64>);
+
+impl Run {
+    pub fn holds(&self, id: LogId) -> bool {
+        id.term == self.term && (self.first..=self.last).contains(&id.index)
+    }
+}
+
+impl Piece {
+    pub fn of(log: &LogShape) -> Self {
+        let ends = log.term_starts.iter().skip(1).map(|next| next.index - 1);
+        let run = |(start, last): (&LogId, u64)| Run { term: start.term, first: start.index, last };
+        Self(log.term_starts.iter().zip(ends.chain([log.last_index])).map(run).collect())
+    }
+
+    pub fn push(&mut self, LogId { term, index }: LogId) {
+        match self.0.last_mut() {
+            Some(run) if run.term == term && run.last + 1 == index => run.last = index,
+            _ => self.0.push(Run { term, first: index, last: index }),
+        }
+    }
+
+    pub fn holds(&self, id: LogId) -> bool {
+        self.0.iter().any(|run| run.holds(id))
+    }
+
+    pub fn last(&self) -> LogId {
+        self.0.last().map_or_else(LogId::default, |run| LogId { term: run.term, index: run.last })
+    }
+}
+
+impl FromIterator<LogId> for Piece {
+    fn from_iter<I: IntoIterator<Item = LogId>>(ids: I) -> Self {
+        let mut piece = Self::default();
+        ids.into_iter().for_each(|id| piece.push(id));
+        piece
+    }
+}
+
+impl Claim {
+    pub fn best(&self) -> LogId {
+        self.last.max(self.committed)
+    }
+
+    /// A log whose last entry is at least as good holds whatever this node helped to commit.
+    pub fn is_met(&self, log: &LogShape) -> bool {
+        log.last() >= self.best()
+    }
+
+    /// The way back to the log as it was. If a part of that is on no piece, the way to the nearest
+    /// better log, which replaces only entries that never committed. Failing both, as much of the
+    /// first as can be had. `pieces` includes this node's own, its `log` among them. Its store has
+    /// applied the entries up to `applied`, so those are committed too.
+    pub fn route(&self, log: &LogShape, applied: u64, pieces: &[Piece]) -> Route {
+        let firsts = pieces.iter().flat_map(|piece| &piece.0);
+        let mut better: Vec<_> = firsts
+            .map(|run| LogId { term: run.term, index: run.first })
+            .filter(|id| id.term > self.best().term)
+            .collect();
+        better.sort_unstable();
+        better.dedup();
+        let own = Lineage::of(self.best(), pieces);
+        let committed = [
+            self.committed,
+            log.id_at(applied.min(log.last_index)),
+            own.first_reaching(applied).unwrap_or_default(),
+        ];
+        let arrives = |end: LogId| {
+            let lineage = Lineage::of(end, pieces);
+            let route = lineage.route(log, pieces);
+            let reached = route.runs.last().is_some_and(|run| run.holds(end));
+            (reached && committed.iter().all(|id| lineage.holds(*id))).then_some(route)
+        };
+        [self.best()].into_iter().chain(better).find_map(arrives).unwrap_or_else(|| {
+            let Route { kept, runs } = own.route(log, pieces);
+            Route { kept: log.last_index, runs: if kept == log.last_index { runs } else { vec![] } }
+        })
+    }
+}
+
+impl Lineage {
+    fn of(end: LogId, pieces: &[Piece]) -> Self {
+        let mut lasts = BTreeMap::from([(end.term, end.index)]);
+        let mut next = Some(end.term);
+        while let Some(term) = next {
+            let related = pieces.iter().filter(|piece| piece.0.iter().any(|run| run.term == term));
+            for run in related.flat_map(|piece| &piece.0).filter(|run| run.term < term) {
+                let last = lasts.entry(run.term).or_default();
+                *last = run.last.max(*last);
+            }
+            next = lasts.range(..term).next_back().map(|(term, _)| *term);
+        }
+        Self(lasts)
+    }
+
+    /// Any log that holds this also has this log's entry at `index`.
+    fn first_reaching(&self, index: u64) -> Option<LogId> {
+        self.0.iter().find(|(_, last)| **last >= index).map(|(&term, _)| LogId { term, index })
+    }
+
+    fn holds(&self, id: LogId) -> bool {
+        id.index == 0 || self.0.get(&id.term).is_some_and(|last| id.index <= *last)
+    }
+
+    /// As far as the pieces go without a gap.
+    fn route(&self, log: &LogShape, pieces: &[Piece]) -> Route {
+        let within = |run: &Run| {
+            let last = run.last.min(*self.0.get(&run.term)?);
+            (run.first <= last).then_some(Run { last, ..*run })
+        };
+        let kept = Piece::of(log).0.iter().rev().find_map(within).map_or(0, |run| run.last);
+        let mut usable: Vec<_> =
+            pieces.iter().flat_map(|piece| &piece.0).filter_map(within).collect();
+        usable.sort_unstable_by_key(|run| run.first);
+        let (mut runs, mut reached) = (Vec::new(), kept);
+        for run in usable {
+            if run.first <= reached + 1 && run.last > reached {
+                runs.push(Run { first: reached + 1, ..run });
+                reached = run.last;
+            }
+        }
+        Route { kept, runs }
+    }
+}
+
+impl Wire for Run {
+    fn encode(&self, out: &mut Vec<u8>) {
+        [self.term, self.first, self.last].into_iter().for_each(|it| put_varint(out, it));
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self { term: reader.varint()?, first: reader.varint()?, last: reader.varint()? })
+    }
+}
+
+impl Wire for Piece {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.encode(out);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        reader.read().map(Self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use forewarn_types::{Entry, Payload};
+
+    use super::*;
+
+    /// A digit is an entry of that term, and a dot one that is damaged.
+    fn ids(terms: &str) -> impl Iterator<Item = LogId> {
+        let id =
+            |(index, term): (u64, char)| Some(LogId { term: term.to_digit(10)?.into(), index });
+        (1..).zip(terms.chars()).filter_map(id)
+    }
+
+    /// The terms of `own` after mending it from `peers`.
+    fn mended(own: &str, committed: LogId, peers: &[&str]) -> String {
+        let sound = own.split('.').next().unwrap();
+        let mut log = LogShape::default();
+        ids(sound).for_each(|id| log.push(&Entry { id, payload: Payload::Blank }));
+        let pieces: Vec<Piece> = [own].iter().chain(peers).map(|it| ids(it).collect()).collect();
+        let Route { kept, runs } =
+            Claim { last: pieces[0].last(), committed }.route(&log, 0, &pieces);
+        let terms = |run: &Run| run.term.to_string().repeat((run.first..=run.last).count());
+        sound[..kept as usize].to_owned() + &runs.iter().map(terms).collect::<String>()
+    }
+
+    #[test]
+    fn logs_damaged_in_different_places_make_a_whole_one() {
+        assert_eq!(mended("1..122.3", LogId::default(), &["11.1.223", "1.1..2"]), "11112223");
+    }
+
+    #[test]
+    fn an_entry_of_another_branch_does_not_fill_a_gap() {
+        assert_eq!(mended("11.33", LogId::default(), &["111", "112"]), "11");
+        assert_eq!(mended("11.33", LogId::default(), &["111", "1123"]), "11233");
+    }
+
+    #[test]
+    fn a_gap_with_no_copy_gives_way_only_to_a_better_log() {
+        assert_eq!(mended("122.2", LogId::default(), &["122"]), "122");
+        assert_eq!(mended("122.2", LogId::default(), &["1233"]), "123");
+    }
+
+    #[test]
+    fn a_committed_entry_never_gives_way() {
+        assert_eq!(mended("122.2", LogId { term: 2, index: 4 }, &["1233"]), "122");
+        assert_eq!(mended("12", LogId { term: 2, index: 4 }, &["12222"]), "1222");
+    }
+}

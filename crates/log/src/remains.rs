@@ -1,0 +1,170 @@
+//! Segments that were found damaged at a start. They stay until the log is as good again, because
+//! their sound records may be the last copies, and because they show how far the log reached.
+//!
+//! ```text
+//! log/remains/TERM-INDEX-N/*.log   the segments that followed that entry; N tells repeats apart
+//! log/given-up-N/                  remains, and their commit mark, that an operator gave up
+//! ```
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use forewarn_consensus::{Claim, Piece};
+use forewarn_disk::{Priority, ReadFile};
+use forewarn_types::{Entry, LogId, Position};
+
+use crate::catalog::Found;
+use crate::format::{self, SEGMENT_MAGIC};
+use crate::segment::{self, Record, Walk};
+use crate::{Disk, Error, LogReader, Result, mark};
+
+pub const REMAINS_DIR: &str = "remains";
+
+/// A log, with whatever can still be read of its damaged segments.
+#[derive(Clone)]
+pub struct Remains {
+    log: LogReader,
+    ends: Vec<End>,
+}
+
+/// The segments that one start set aside.
+#[derive(Clone)]
+struct End {
+    /// The entry before them.
+    after: LogId,
+    segments: Vec<(ReadFile, Vec<Record>)>,
+}
+
+/// Moves the log's last segment, and those past it, out of the log.
+pub fn set_aside(dir: &Path, disk: &Disk, Found { catalog, beyond, .. }: &Found) -> Result<()> {
+    let first = catalog.open.after;
+    let LogId { term, index } = catalog.shape.id_at(first.index);
+    let kept = unused(&dir.join(REMAINS_DIR), &format!("{term}-{index}"));
+    fs::create_dir_all(&kept)?;
+    for &after in [&first].into_iter().chain(beyond) {
+        fs::hard_link(segment::path(dir, after), segment::path(&kept, after))?;
+    }
+    for folder in [&kept, &dir.join(REMAINS_DIR), dir] {
+        disk.sync_dir(folder)?;
+    }
+    for &after in beyond.iter().rev() {
+        fs::remove_file(segment::path(dir, after))?;
+        disk.sync_dir(dir)?;
+    }
+    Ok(disk.replace(segment::path(dir, first), SEGMENT_MAGIC)?)
+}
+
+impl Remains {
+    pub fn open(log: &LogReader) -> Result<Self> {
+        let folders = match fs::read_dir(log.shared.dir.join(REMAINS_DIR)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            folders => folders?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?,
+        };
+        let ends = folders.iter().filter_map(|folder| End::open(log, folder).transpose());
+        Ok(Self { log: log.clone(), ends: ends.collect::<Result<_>>()? })
+    }
+
+    pub fn claim(&self) -> Claim {
+        Claim {
+            last: self.ends.iter().flat_map(End::ids).max().unwrap_or_default(),
+            committed: self.log.commit_mark().unwrap_or_default(),
+        }
+    }
+
+    /// The log as it is, and as it was before each cut.
+    pub fn pieces(&self) -> Vec<Piece> {
+        let shape = self.log.shape();
+        let before_cut = |end: &End| {
+            let mut start = shape.clone();
+            start.truncate_after(if shape.contains(end.after) { end.after.index } else { 0 });
+            let mut piece = Piece::of(&start);
+            end.ids().for_each(|id| piece.push(id));
+            piece
+        };
+        [Piece::of(&shape)].into_iter().chain(self.ends.iter().map(before_cut)).collect()
+    }
+
+    /// The entry `first` and some that follow it in its term, up to about `bytes_max`. None if there
+    /// is no sound copy here.
+    pub fn entries(&self, first: LogId, bytes_max: usize) -> Result<Vec<Entry>> {
+        let continues = |index: u64, id: LogId| id == LogId { term: first.term, index };
+        let mut entries = Vec::new();
+        for (file, records) in self.ends.iter().flat_map(|end| &end.segments) {
+            let rest = &records[records.partition_point(|record| record.id < first)..];
+            let run = (first.index..).zip(rest).take_while(|(index, record)| {
+                continues(*index, record.id) && record.offset - rest[0].offset <= bytes_max as u64
+            });
+            for (_, &Record { offset, bytes, .. }) in run {
+                let read =
+                    self.log.shared.disk.read_blocking(file, offset, bytes, Priority::Needed);
+                let Some(entry) = format::parse_record(&read?.into(), offset) else { break };
+                entries.push(entry);
+            }
+            if !entries.is_empty() {
+                return Ok(entries);
+            }
+        }
+        let found = (first.index..).zip(self.log.entries(first.index, bytes_max)?);
+        Ok(found.take_while(|(index, it)| continues(*index, it.id)).map(|(_, it)| it).collect())
+    }
+
+    /// Deletes them. The log must meet their claim.
+    pub fn discard(&mut self) -> Result<()> {
+        assert!(self.claim().is_met(&self.log.shape()), "the remains may hold the last copies");
+        self.ends.clear();
+        unless_absent(fs::remove_dir_all(self.log.shared.dir.join(REMAINS_DIR)))
+    }
+
+    /// Drops their claim, and returns the folder that they are kept in from now on.
+    pub fn give_up(&mut self) -> Result<PathBuf> {
+        let dir = &self.log.shared.dir;
+        let kept = unused(dir, "given-up");
+        fs::create_dir(&kept)?;
+        for name in [REMAINS_DIR, mark::MARK_FILE] {
+            unless_absent(fs::rename(dir.join(name), kept.join(name)))?;
+        }
+        self.log.shared.disk.sync_dir(dir)?;
+        self.ends.clear();
+        Ok(kept)
+    }
+}
+
+impl End {
+    /// `None` for a folder of anything else, or one that a crash left empty.
+    fn open(log: &LogReader, folder: &Path) -> Result<Option<Self>> {
+        let name = folder.file_name().and_then(|name| name.to_str()).unwrap_or_default();
+        let mut numbers = name.split('-').map(|number| number.parse().ok());
+        let (Some(Some(term)), Some(Some(index))) = (numbers.next(), numbers.next()) else {
+            return Ok(None);
+        };
+        let files = match segment::list(folder) {
+            Err(Error::Missing(_)) => return Ok(None),
+            files => files?,
+        };
+        let scan = |after: Position| {
+            let mut walk = Walk::new(&log.shared.disk, folder, after, Priority::Needed)?;
+            Ok((walk.segment.file.clone(), walk.sound_records()?))
+        };
+        let files = files.into_iter().filter(|after| after.index >= index);
+        Ok(Some(Self {
+            after: LogId { term, index },
+            segments: files.map(scan).collect::<Result<_>>()?,
+        }))
+    }
+
+    fn ids(&self) -> impl Iterator<Item = LogId> {
+        self.segments.iter().flat_map(|(_, records)| records).map(|record| record.id)
+    }
+}
+
+fn unused(dir: &Path, stem: &str) -> PathBuf {
+    (1u64..).map(|n| dir.join(format!("{stem}-{n}"))).find(|path| !path.exists()).expect("endless")
+}
+
+fn unless_absent(result: io::Result<()>) -> Result<()> {
+    match result {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,125 @@
+//! Making a log that was damaged near its end whole again, before the node takes any part in
+//! consensus. [`Claim::route`] decides what to fetch.
+//!
+//! Every log may be damaged, each in another place. So a node serves its log, and what remains of
+//! it, from the moment that it is open.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use forewarn_consensus::{Claim, Piece, Route};
+use forewarn_log::{LogReader, LogWriter, Remains};
+use forewarn_types::{Entry, LogId};
+use metrics::counter;
+use parking_lot::RwLock;
+
+use crate::donor::{self, Donor};
+use crate::protocol::CHUNK_BYTES;
+use crate::{Report, Site};
+
+/// How long a forced start looks for copies, so that nodes started together find each other.
+const FORCED_PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Mender<'a> {
+    pub site: &'a Site,
+    pub reader: &'a LogReader,
+    pub remains: Arc<RwLock<Remains>>,
+    /// When the operator forced this start, if so.
+    pub forced_at: Option<Instant>,
+}
+
+impl Mender<'_> {
+    /// Succeeds once the log is as good as the disk shows that it was.
+    pub fn mend(&self, writer: &mut LogWriter, applied: u64) -> Result<()> {
+        let claim = self.remains.read().claim();
+        let is_met = || claim.is_met(&self.reader.shape());
+        if !is_met() {
+            // This node's own records first, so that its peers need send only the rest.
+            self.follow(claim, writer, applied, &mut [])?;
+            let followed = match is_met() {
+                true => Ok(()),
+                false => self.follow(claim, writer, applied, &mut self.sources()),
+            };
+            if is_met() {
+                counter!("forewarn_log_repairs_total").increment(1);
+                tracing::warn!(entry = self.reader.end().index, "repaired the log");
+            } else if self.forced_at.is_some_and(|at| at.elapsed() >= FORCED_PATIENCE) {
+                let kept = self.remains.write().give_up()?;
+                let (end, kept) = (self.reader.end().index, kept.display());
+                tracing::error!("gave up the entries after {end}; what remains is in {kept}");
+            } else {
+                followed?;
+                bail!(
+                    "the log reached entry {}, and no member that answers has a sound copy of \
+                     entry {}; start the others, or see --force-start in `forewarn node --help`",
+                    claim.best().index,
+                    self.reader.end().index + 1
+                );
+            }
+        }
+        Ok(self.remains.write().discard()?)
+    }
+
+    /// For a store that has applied more than the log holds, while the cluster is stopped. No peer
+    /// can say that those entries are committed, but the best log of all holds them.
+    pub fn reach_store(&self, writer: &mut LogWriter, applied: u64) -> Result<()> {
+        let (mut sources, own) = (self.sources(), self.site.peers.id());
+        let answers = |id| id == own || sources.iter().any(|(donor, _)| donor.id == id);
+        let absent: Vec<_> = self.site.peers.members().ids().filter(|&id| !answers(id)).collect();
+        if absent.is_empty() {
+            let last = sources.iter().flat_map(|(_, pieces)| pieces).map(Piece::last).max();
+            let claim = Claim { last: last.unwrap_or_default(), ..self.remains.read().claim() };
+            self.follow(claim, writer, applied, &mut sources)?;
+        }
+        match self.reader.end().index {
+            end if end >= applied => Ok(()),
+            _ if absent.is_empty() => bail!("entry {applied} is committed, but in no member's log"),
+            _ => bail!("the log lacks entry {applied}, and the members {absent:?} do not answer"),
+        }
+    }
+
+    fn sources(&self) -> Vec<(Donor, Vec<Piece>)> {
+        // The configuration does not name those that joined later.
+        if let Some((_, members)) = self.reader.shape().members.pop() {
+            self.site.peers.set_members(members);
+        }
+        let ask = |mut donor: Donor| donor.pieces().ok().map(|pieces| (donor, pieces));
+        donor::find_logs(self.site).into_iter().filter_map(ask).collect()
+    }
+
+    fn follow(
+        &self,
+        claim: Claim,
+        writer: &mut LogWriter,
+        applied: u64,
+        sources: &mut [(Donor, Vec<Piece>)],
+    ) -> Result<()> {
+        let remains = self.remains.read();
+        let mut pieces = remains.pieces();
+        pieces.extend(sources.iter().flat_map(|(_, pieces)| pieces).cloned());
+        let Route { kept, runs } = claim.route(&self.reader.shape(), applied, &pieces);
+        if kept < self.reader.end().index {
+            writer.truncate_after(kept)?;
+        }
+        let mut report = Report::new("mending the log", "entries", claim.best().index);
+        for run in runs {
+            while let index = self.reader.end().index + 1
+                && index <= run.last
+            {
+                let first = LogId { term: run.term, index };
+                let holders = sources.iter_mut().filter(|it| it.1.iter().any(|it| it.holds(first)));
+                let mut entries: Vec<Entry> = [remains.entries(first, CHUNK_BYTES).ok()]
+                    .into_iter()
+                    .chain(holders.map(|(donor, _)| donor.run(first).ok()))
+                    .flatten()
+                    .find(|entries| entries.first().is_some_and(|entry| entry.id == first))
+                    .with_context(|| format!("no member can read its copy of entry {index}"))?;
+                entries.retain(|entry| run.holds(entry.id));
+                writer.append(&entries)?;
+                report.show(index);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,157 @@
+//! Histories too particular for a storm to draw often. Each loses nothing, and is shown to lose a
+//! committed entry once the rule that it is about is taken away.
+
+use forewarn_consensus::{Bug, ChangeError, Wait};
+use forewarn_types::NodeId;
+
+use crate::checkers::{Checked, Promise, Violation};
+use crate::world::{Crash, Setup, World};
+
+fn needs_its_rule(bug: Bug, members: NodeId, story: impl Fn(&mut World) -> Checked) {
+    let tell = |bug| {
+        let mut setup = Setup { members, spares: 9 - members, ..Setup::nine(0) };
+        setup.consensus.bug = bug;
+        let mut world = World::new(setup);
+        world.ids().for_each(|id| world.start(id));
+        world.settle(1_000)?;
+        assert_eq!(world.leader(), Some(0));
+        story(&mut world)?;
+        world.heal();
+        world.ids().for_each(|id| world.start(id));
+        world.settle(5_000)
+    };
+    tell(None).unwrap();
+    // A leader that lacks the lost history may also take one of its terms.
+    let broken = tell(Some(bug)).unwrap_err();
+    assert!(matches!(broken.promise, Promise::NeverLost | Promise::OneLeader), "{broken}");
+}
+
+fn add(world: &mut World, id: NodeId) -> Result<Result<(), ChangeError>, Violation> {
+    let accepted = world.command(0, |core, now| core.add_member(now, World::member(id)))?;
+    Ok(accepted.expect("the leader runs"))
+}
+
+/// Runs `story`, cuts the power, and starts the nodes below `started`. `old` have the disks that
+/// they had before the story.
+fn relapse(
+    world: &mut World,
+    old: &[NodeId],
+    started: NodeId,
+    story: impl Fn(&mut World) -> Checked,
+) -> Checked {
+    let backups: Vec<_> = old.iter().map(|&id| world.backup(id)).collect();
+    story(world)?;
+    world.run_for(500)?;
+    world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
+    old.iter().zip(backups).for_each(|(&id, image)| world.restore(id, image));
+    world.heal();
+    (0..started).for_each(|id| world.start(id));
+    world.run_for(5_000)
+}
+
+#[test]
+fn four_old_founders_wait_for_the_five_that_joined() {
+    needs_its_rule(Bug::MusterOfFounders, 4, |world| {
+        relapse(world, &[0, 1, 2, 3], 4, |world| {
+            (4..9).try_for_each(|id| {
+                assert_eq!(add(world, id)?, Ok(()));
+                world.run_for(200)
+            })
+        })?;
+        assert_eq!(world.status(1).expect("it runs").waiting, Some(Wait::Word));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_cluster_does_not_outgrow_members_that_are_behind() {
+    needs_its_rule(Bug::GrowWithMembersBehind, 7, |world| {
+        let fourth = world.backup(3);
+        relapse(world, &[0, 1, 2], 0, |world| {
+            (4..7).for_each(|id| world.isolate(id));
+            assert_eq!(add(world, 7)?, Ok(()));
+            world.run_for(200)?;
+            assert!(matches!(add(world, 8)?, Ok(()) | Err(ChangeError::Behind(4))));
+            Ok(())
+        })?;
+        if world.history.members.0.len() == 9 {
+            world.restore(3, fourth);
+        }
+        (0..7).for_each(|id| world.start(id));
+        world.run_for(5_000)
+    });
+}
+
+#[test]
+fn a_new_node_does_not_help_to_commit_its_own_addition() {
+    needs_its_rule(Bug::JoinerCommitsItsAddition, 8, |world| {
+        let fourth = world.backup(3);
+        relapse(world, &[0, 1, 2], 0, |world| {
+            // Node 4 helps to admit the newcomer, and is cut off just before the change.
+            (5..8).for_each(|id| world.isolate(id));
+            assert_eq!(add(world, 8)?, Ok(()));
+            let is_admitted = |world: &World| world.is_recovered(8);
+            world.cut(8, 0);
+            world.run_for(50)?;
+            world.network.cuts.remove(&(8, 0));
+            world.run_until(1_000, is_admitted)?.expect("it is admitted");
+            world.isolate(4);
+            Ok(())
+        })?;
+        if world.history.members.0.len() == 9 {
+            world.restore(3, fourth);
+        }
+        (0..8).for_each(|id| world.start(id));
+        world.run_for(5_000)
+    });
+}
+
+#[test]
+fn a_node_whose_removal_is_in_doubt_is_waited_for() {
+    needs_its_rule(Bug::MusterWithoutRemovedNode, 9, |world| {
+        relapse(world, &[4, 5, 6, 7], 8, |world| {
+            (0..4).for_each(|id| world.isolate(id));
+            assert_eq!(world.command(0, |core, now| core.remove_member(now, 8))?, Some(Ok(())));
+            world.run_for(2_000)
+        })?;
+        assert_eq!(world.status(0).expect("it runs").waiting, Some(Wait::Members(vec![8])));
+        Ok(())
+    });
+}
+
+#[test]
+fn three_old_disks_wait_for_two_late_nodes() {
+    needs_its_rule(Bug::MusterWithoutLateNodes, 9, |world| {
+        relapse(world, &[0, 1, 2], 7, |world| {
+            (3..7).for_each(|id| world.isolate(id));
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn nine_logs_that_are_damaged_in_different_places_mend_each_other() {
+    needs_its_rule(Bug::VoteWithCutLog, 9, |world| {
+        world.run_for(1_000)?;
+        world.ids().for_each(|id| world.damage(id, 1 + 3 * u64::from(id)));
+        Ok(())
+    });
+}
+
+#[test]
+fn one_damaged_log_is_waited_for_when_its_four_fellow_holders_are_old() {
+    needs_its_rule(Bug::VoteWithCutLog, 9, |world| {
+        let index = world.committed() + 10;
+        relapse(world, &[0, 1, 2, 3], 0, |world| {
+            (5..9).for_each(|id| world.isolate(id));
+            Ok(())
+        })?;
+        let whole = world.backup(4);
+        world.damage(4, index);
+        world.ids().for_each(|id| world.start(id));
+        world.run_for(5_000)?;
+        assert!(world.lacks_a_last_copy() && world.leader().is_none());
+        world.restore(4, whole);
+        Ok(())
+    });
+}
