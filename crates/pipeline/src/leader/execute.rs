@@ -222,7 +222,7 @@ impl Leader {
             // Its reads are from before its start, and some are uncommitted, so all are checked.
             view.is_fresh = false;
             let changed = |(key, seen): &(Key, Value)| Some((*key, view.changed(key, seen).ok()??));
-            slow.pending.extend(rehearsal.reads().iter().filter_map(changed));
+            slow.known.extend(rehearsal.reads().iter().filter_map(changed));
             if !view.trace.is_real() {
                 return Attempt::Stalled(Vec::new());
             }
@@ -269,7 +269,7 @@ impl Leader {
             _ if is_slow || view.trace.is_out_of_time || view.trace.is_real() => {
                 if is_slow {
                     let slow = job.slow.get_or_insert_default();
-                    slow.pending.insert(Key::Account(sender), account);
+                    slow.known.insert(Key::Account(sender), account);
                 }
                 Attempt::OutOfTime
             }

@@ -291,6 +291,11 @@ impl Leader {
         } else if self.intake.slow.len() >= SLOW_QUEUED_MAX {
             return self.shed(job, Cause::Slow);
         }
+        // They spare the rehearsal its reads, one after another, and are checked with the rest.
+        if let Some(Pack::Values(values)) = job.pack.take() {
+            let known = &mut job.slow.get_or_insert_default().known;
+            values.into_iter().for_each(|(key, value)| _ = known.entry(key).or_insert(value));
+        }
         self.drop_pack(&mut job);
         self.admission.set_aside(&mut job.label.admitted);
         self.intake.slow.push_back(job);

@@ -68,8 +68,8 @@ pub struct Job {
 #[derive(Default)]
 pub(super) struct Slow {
     pub rehearsals: u8,
-    /// Values that are not committed yet, for the next rehearsal.
-    pub pending: HashMap<Key, Value>,
+    /// The newest values that the leader has seen, for the next rehearsal.
+    pub known: HashMap<Key, Value>,
     pub rehearsal: Option<Rehearsal>,
 }
 

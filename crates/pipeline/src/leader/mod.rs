@@ -389,6 +389,7 @@ impl Leader {
         if job.is_announced {
             self.holds.announced_bytes -= job.label.bytes;
         }
+        self.refund_hint(job);
         self.finish_label(&mut job.label, is_served);
     }
 
@@ -402,7 +403,14 @@ impl Leader {
 
     fn drop_pack(&mut self, job: &mut Job) {
         job.pack = None;
+        self.refund_hint(job);
         self.release_pack(&mut job.label);
+    }
+
+    fn refund_hint(&mut self, job: &mut Job) {
+        if job.hinted > 0 {
+            self.origins.get(job.label.node).refund(take(&mut job.hinted));
+        }
     }
 
     fn release_pack(&mut self, label: &mut Label) {

@@ -64,7 +64,7 @@ impl Origin {
             received: 0,
             sent: 0,
             replies: Vec::new(),
-            keys: Allowance { left: 16_384.0, max: 65_536.0, per_second: 1000.0 },
+            keys: Allowance { left: 32_768.0, max: 131_072.0, per_second: 1000.0 },
             witnesses: Allowance { left: 256.0, max: 256.0, per_second: 16.0 },
             proofs_from: Duration::ZERO,
             counters: [
@@ -108,6 +108,11 @@ impl Origin {
         self.keys.add(used as f32 * 1.125);
         self.counters[0][0].increment(used.into());
         self.counters[0][1].increment((hinted - used).into());
+    }
+
+    /// A hint's keys will never be judged, through no fault of its follower.
+    pub fn refund(&mut self, hinted: u32) {
+        self.keys.add(hinted as f32);
     }
 
     pub fn spoiled(&mut self, now: Duration) {

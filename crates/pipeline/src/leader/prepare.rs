@@ -136,7 +136,7 @@ fn check_senders(
     checked.senders
 }
 
-/// Runs a slow job to its end, on committed values from `load` and the uncommitted ones that it
+/// Runs a slow job to its end, on committed values from `load` and the newer ones that it
 /// brings. It may take seconds.
 pub fn rehearse(
     job: &mut Job,
@@ -145,7 +145,7 @@ pub fn rehearse(
     mut load: impl FnMut(&Key) -> Option<Value>,
 ) {
     let slow = job.slow.get_or_insert_default();
-    let mut read = |key: &Key| slow.pending.get(key).cloned().or_else(|| load(key));
+    let mut read = |key: &Key| slow.known.get(key).cloned().or_else(|| load(key));
     slow.rehearsal = rehearser.rehearse(&mut read, timestamp, &job.transaction, job.sender);
     slow.rehearsals += 1;
 }

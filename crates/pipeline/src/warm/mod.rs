@@ -39,7 +39,7 @@ impl Tier {
 
     /// For one run under revm, where a payment takes 10 to 100 µs, and 600 cold reads 2 ms.
     pub(crate) fn budget(self) -> Budget {
-        Budget::new(Duration::from_micros([400, 10_000, 0][self as usize]))
+        Budget::new(Duration::from_micros([400, 20_000, 0][self as usize]))
     }
 
     /// Runs that may end at a cold key: one for each level of its reads.
