@@ -93,6 +93,8 @@ pub(super) fn judge(scenario: Scenario, report: &Report, judge: &mut Judge) {
             let Span { main: over, rate, costs, .. } = phase("overload").expect("it was offered");
             judge.at_least("best rate", report.highest_rate.unwrap_or(0.0), 1.0);
             judge.at_least("receipts a second", over.receipts_per_second, 0.9 * rate / 2.0);
+            // Otherwise the search stopped short of what the cluster can carry, and this was no overload.
+            judge.at_least("payments refused", over.refused as f64, 1.0);
             judge.at_most("p99 of refusals, ms", over.refused_p99_ms, P99_LIMIT_MS);
             judge.at_most("payments with no verdict", (over.lost + over.unsent) as f64, 0.0);
             let wasted = costs.as_ref().map_or(f64::NAN, |costs| costs.wasted_read_share);
