@@ -44,6 +44,10 @@ pub struct GenesisArgs {
     /// Leave out Ethereum's system contracts that cannot work here, instead of refusing them
     #[arg(long, conflicts_with = "genesis_from")]
     pub without_system_contracts: bool,
+    /// 32 hex digits, kept secret from clients, for hosts that each import the state for themselves.
+    /// Witnesses work only between stores with the same salt [default: random]
+    #[arg(long, value_name = "HEX", conflicts_with = "genesis_from")]
+    pub salt: Option<alloy_primitives::B128>,
     /// Start a new chain from the genesis that this cluster or node folder has imported, by hard links
     #[arg(long, value_name = "DIR", conflicts_with_all = ["genesis", "state"])]
     pub genesis_from: Option<PathBuf>,
@@ -262,6 +266,7 @@ fn import(args: &GenesisArgs, dir: &Path, signals: &StopSignals) -> Result<Genes
     let mut file =
         args.genesis.as_deref().map_or_else(|| Ok(GenesisFile::built_in()), GenesisFile::read)?;
     file.drops_system_contracts = args.without_system_contracts;
+    file.salt = args.salt.map(Into::into);
     if !file.names_fork {
         say("the genesis names no fork, so the chain follows Cancun");
     }

@@ -35,6 +35,8 @@ pub struct GenesisFile {
     pub names_fork: bool,
     /// Leave out the system contracts that cannot work here, instead of refusing them.
     pub drops_system_contracts: bool,
+    /// The secret that places keys in the store, if it is not to be drawn afresh.
+    pub salt: Option<[u8; 16]>,
     pub(crate) alloc: Vec<(Address, AccountFields)>,
     /// Nobody asked for the built-in accounts, so a state that names one replaces it.
     pub(crate) built_in: bool,
@@ -120,6 +122,7 @@ impl GenesisFile {
             header,
             names_fork: fork.is_some(),
             drops_system_contracts: false,
+            salt: None,
             alloc: alloc.collect::<Result<_, _>>()?,
             built_in: false,
         })

@@ -50,7 +50,7 @@ pub struct Progress {
     pub entries_written: AtomicU64,
 }
 
-/// Makes the store of block 0 in `dir`, which must not exist, under a fresh salt. On an error,
+/// Makes the store of block 0 in `dir`, which must not exist. On an error,
 /// `dir` is removed.
 pub fn import(
     dir: &Path,
@@ -78,7 +78,7 @@ fn fill(
     state: Option<StateSource>,
     progress: &Progress,
 ) -> Result<Lattice, Error> {
-    let importer = Importer::new(dir, Salt::random(), MEMORY_BYTES)?;
+    let importer = Importer::new(dir, file.salt.map_or_else(Salt::random, Salt), MEMORY_BYTES)?;
     let defaults = if file.built_in { file.alloc.as_slice() } else { &[] };
     let replaced: Vec<_> = defaults.iter().map(|_| AtomicBool::new(false)).collect();
     if let Some(state) = state {

@@ -16,11 +16,15 @@ use foldhash::{HashMap, HashSet};
 use forewarn_disk::Priority;
 use forewarn_evm::{Checks, Machine, Programs, Run, Runner, Stage};
 use forewarn_state::{Backing, Loaded, Reader, Source, State, Use, Want};
-use forewarn_types::{BlockEnv, ChainSpec, Key, Proof, Transaction, Value, Witness};
+use forewarn_types::{BlockEnv, ChainSpec, Key, Proof, Transaction, Value, Witness, prefetch};
 use slab::Slab;
 
 use self::scout::Pass;
 use crate::protocol::{HINT_KEYS_MAX, Hint};
+
+/// Transactions that take a step together: enough to fill the hashes' lanes, and few enough to stay in
+/// the processor's own cache from one part of the step to the next.
+const TOGETHER: usize = 32;
 
 /// How much of a thread a transaction may take at a time, and so which threads run it. One that
 /// runs out moves to the next tier.
@@ -197,7 +201,7 @@ pub struct Warmer<T, B: Backing> {
     reader: Reader<B>,
     runner: Runner,
     machine: Machine,
-    drafts: Slab<Draft<T>>,
+    drafts: Slab<Box<Draft<T>>>,
     /// The drafts that wait for no read.
     due: Vec<usize>,
 }
@@ -221,7 +225,7 @@ impl<T, B: Backing> Warmer<T, B> {
     }
 
     pub fn start(&mut self, order: Order<T>) {
-        self.due.push(self.drafts.insert(Draft {
+        self.due.push(self.drafts.insert(Box::new(Draft {
             order,
             phase: Phase::New,
             values: HashMap::default(),
@@ -232,7 +236,7 @@ impl<T, B: Backing> Warmer<T, B> {
             keys: Vec::new(),
             tally: Tally::default(),
             witnesses: Vec::new(),
-        }));
+        })));
     }
 
     /// Takes every transaction as far as it can go without waiting for the disk.
@@ -246,13 +250,17 @@ impl<T, B: Backing> Warmer<T, B> {
         while !self.due.is_empty() {
             let mut due = take(&mut self.due);
             due.sort_unstable();
-            due.iter().for_each(|slot| self.begin(*slot, &env));
-            self.advance_programs(&due);
-            due.retain(|slot| {
-                let warmth = self.step(*slot, &env, surroundings);
-                warmth.map(|warmth| done(self.drafts.remove(*slot).finish(warmth))).is_none()
-            });
-            self.read_levels(&due, surroundings);
+            for together in due.chunks(TOGETHER) {
+                together.iter().for_each(|slot| prefetch(&*self.drafts[*slot]));
+                together.iter().for_each(|slot| self.begin(*slot, &env));
+                self.advance_programs(together);
+                let mut unfinished = together.to_vec();
+                unfinished.retain(|slot| {
+                    let warmth = self.step(*slot, &env, surroundings);
+                    warmth.map(|warmth| done(self.drafts.remove(*slot).finish(warmth))).is_none()
+                });
+                self.read_levels(&unfinished, surroundings);
+            }
         }
     }
 
@@ -363,7 +371,7 @@ impl<T, B: Backing> Warmer<T, B> {
     }
 }
 
-fn supply<T>(drafts: &mut Slab<Draft<T>>, due: &mut Vec<usize>, loaded: Loaded) {
+fn supply<T>(drafts: &mut Slab<Box<Draft<T>>>, due: &mut Vec<usize>, loaded: Loaded) {
     let (slot, index) = ((loaded.token >> 32) as usize, loaded.token as u32 as usize);
     let draft = &mut drafts[slot];
     draft.tally.witnessed += u32::from(loaded.source == Source::Witness);
