@@ -33,4 +33,5 @@ It now remembers the address in every authenticated hello.
 The same cause was suspected in a cluster that never came back from a power cut during `replace-node`. To confirm it, a
 five-node cluster went through thirty replacements. About half had a power cut (every process killed) at a random moment,
 and most cuts one emptied node. 0.1.0 stuck for good with two seeds of three, at the 13th and 15th replacement, each time
-with the emptied node at block 0 and "no peer answers". With the fix, the same three seeds passed all 40 cuts.
+with the emptied node at block 0 and "no peer answers". With the fix, the same three seeds passed all 40 cuts,
+and three more, on six and nine nodes, another 47.

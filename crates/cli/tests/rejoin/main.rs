@@ -295,10 +295,18 @@ fn damage_found_at_the_start_is_repaired() {
 fn damage_to_a_running_leader_is_found_and_repaired() {
     let mut cluster = Cluster::start(|_, _| {});
     let id = cluster.devnet.leader();
-    flip(&segments(&cluster.data(id))[0], 200);
+    let segment = segments(&cluster.data(id)).remove(0);
+    let sound = fs::read(&segment).unwrap();
+    flip(&segment, 200);
     flip(&parts(&cluster.data(id).join("genesis"))[0], 100);
     cluster.await_log(id, "it will be replaced from a peer");
-    cluster.await_log(id, "repaired the log");
+    // The restart for the store may come between the log's repair and the line that reports it.
+    eventually("the log is mended", || {
+        (fs::read(&segment).unwrap()[200] != sound[200] ^ 0x10).then_some(())
+    });
+    eventually("the node is back", || {
+        cluster.log(id).rsplit("will be replaced").next()?.find("caught up")
+    });
     cluster.check(id);
 }
 
