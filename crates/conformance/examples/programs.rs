@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use alloy_primitives::B256;
 use alloy_primitives::map::HashMap;
-use clap::ValueEnum;
+use clap::Parser;
 use forewarn_bench::workload::Kind;
 use forewarn_conformance::rig::{Rig, State};
 use forewarn_conformance::traffic::{SPEC, Traffic};
@@ -21,7 +21,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const WALLETS: u32 = 20_000;
 const BATCH: usize = 256;
-const BATCHES: u64 = 600;
 
 /// The state, and what the batch has written to it so far.
 struct Block<'a> {
@@ -43,16 +42,20 @@ impl StateView for Block<'_> {
     }
 }
 
+#[derive(Parser)]
+struct Args {
+    #[arg(default_values = ["transfer", "pay", "heavy", "hot", "checkout", "bulk", "banks", "auction"])]
+    workloads: Vec<Kind>,
+    #[arg(long, default_value_t = 600)]
+    batches: u64,
+}
+
 fn main() {
-    let mut names: Vec<_> = std::env::args().skip(1).collect();
-    if names.is_empty() {
-        let all = ["transfer", "pay", "heavy", "hot", "checkout", "bulk", "banks", "auction"];
-        names.extend(all.map(String::from));
-    }
+    let args = Args::parse();
     println!("workload    covered     revm   worker conclude  freeing    whole");
-    for name in names {
-        let (covered, [revm, worker, conclude, freeing]) =
-            measure(Kind::from_str(&name, false).expect("no such workload"));
+    for kind in args.workloads {
+        let name = format!("{kind:?}").to_lowercase();
+        let (covered, [revm, worker, conclude, freeing]) = measure(kind, args.batches);
         let whole = worker + conclude + freeing;
         println!(
             "{name:10} {covered:7.2}% {revm:8.2} {worker:8.2} {conclude:8.2} {freeing:8.2} {whole:8.2}"
@@ -61,12 +64,12 @@ fn main() {
 }
 
 /// Times only the transactions that a program covers.
-fn measure(kind: Kind) -> (f64, [f64; 4]) {
+fn measure(kind: Kind, batches: u64) -> (f64, [f64; 4]) {
     let (mut traffic, mut state) = Traffic::new(kind, WALLETS, 1);
     let (mut rig, mut env) = (Rig::new(&SPEC), BlockEnv { number: 1, timestamp: 1_800_000_000 });
     let (mut samples, mut covered_in_all) = ([const { Vec::new() }; 4], 0);
     let mut written = HashMap::default();
-    for round in 0..BATCHES {
+    for round in 0..batches {
         let batch: Vec<_> = traffic.by_ref().take(BATCH).collect();
         let (mut spent, mut covered) = ([0.0; 4], 0);
         let began = Instant::now();
@@ -118,5 +121,5 @@ fn measure(kind: Kind) -> (f64, [f64; 4]) {
         samples.sort_by(f64::total_cmp);
         samples[samples.len() / 2]
     };
-    (100.0 * f64::from(covered_in_all) / (BATCHES as f64 * BATCH as f64), samples.map(median))
+    (100.0 * f64::from(covered_in_all) / (batches as f64 * BATCH as f64), samples.map(median))
 }

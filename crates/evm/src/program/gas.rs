@@ -5,7 +5,7 @@ use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{B256, U256};
 
 use super::limits::DEPTH_MAX;
-use super::word::to_address;
+use super::word::{Halves, halves, to_address};
 
 /// What any access to an account or a slot costs, by EIP-2929.
 pub const WARM: u32 = 100;
@@ -58,10 +58,11 @@ impl<W: Copy> Event<W> {
 
 /// What an `SSTORE` costs beyond [`WARM`], and what it refunds (EIP-2200 and EIP-3529), in the two
 /// low limbs of a word.
-#[inline]
-pub fn store_price(original: &U256, current: &U256, new: &U256) -> U256 {
-    let first = if original.is_zero() { STORE_NEW } else { STORE_OVER };
-    let cleared = |word: &U256| i64::from(!original.is_zero() && word.is_zero());
+#[inline(always)]
+pub fn store_price(original: &U256, current: &U256, new: &U256) -> Halves {
+    let [original, current, new] = [halves(original), halves(current), halves(new)];
+    let first = if original == (0, 0) { STORE_NEW } else { STORE_OVER };
+    let cleared = |word| i64::from(original != (0, 0) && word == (0, 0));
     let (cost, refund) = if new == current {
         (0, 0)
     } else if original == current {
@@ -70,7 +71,7 @@ pub fn store_price(original: &U256, current: &U256, new: &U256) -> U256 {
         let restored = if original == new { first } else { 0 };
         (0, CLEARING_REFUND * (cleared(new) - cleared(current)) + restored)
     };
-    U256::from_limbs([cost as u64, refund as u64, 0, 0])
+    (0, u128::from(refund as u64) << 64 | u128::from(cost as u64))
 }
 
 pub fn is_listed(list: &[AccessListItem], address: &U256, slot: Option<&U256>) -> bool {

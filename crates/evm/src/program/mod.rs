@@ -41,7 +41,7 @@ mod limits {
     pub const MEMORY_BYTES_MAX: usize = 32 << 10;
     pub const DEPTH_MAX: usize = 24;
     /// A path's reads. Each new key is compared with all the others.
-    pub const READS_MAX: usize = 160;
+    pub const READS_MAX: usize = 128;
     /// A path's operations, and so a run's registers, of 32 bytes each.
     pub const OPERATIONS_MAX: usize = 4096;
     /// The operands of all of a path's operations, which bound the time of a run.

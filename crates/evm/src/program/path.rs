@@ -24,6 +24,8 @@ pub const CODE_DECIDED: usize = 2;
 pub enum Operation {
     Input(Input),
     Apply(u8, [Operand; 2]),
+    /// A word and a constant mask, as for [`masked`](super::word::masked).
+    Masked(i16, [Operand; 2]),
     Modular(u8, [Operand; 3]),
     /// The original, current and new word of an `SSTORE`.
     StorePrice([Operand; 3]),

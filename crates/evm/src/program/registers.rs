@@ -6,6 +6,7 @@
 use alloy_primitives::U256;
 
 use super::path::{CONSTANT, Cell, Operand, Path};
+use super::word::{Halves, halves, whole};
 
 #[derive(Clone, Debug)]
 pub struct Registers {
@@ -87,19 +88,26 @@ impl Registers {
         }
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn set(&mut self, path: &Path, operation: u16, word: U256) {
+        self.set_halves(path, operation, halves(&word));
+    }
+
+    #[inline(always)]
+    pub fn set_halves(&mut self, path: &Path, operation: u16, word: Halves) {
         let at = usize::from(operation);
         let was_known = std::mem::replace(&mut self.cells[at].known, true);
-        if was_known && self.words[at] == word {
+        if was_known && halves(&self.words[at]) == word {
             return;
         }
-        self.words[at] = word;
+        self.words[at] = whole(word);
         self.unknown -= usize::from(!was_known);
         for &user in users(path, at) {
             let cell = &mut self.cells[usize::from(user)];
             cell.missing -= u16::from(!was_known);
-            self.pending[usize::from(user / 64)] |= u64::from(cell.missing == 0) << (user % 64);
+            if cell.missing == 0 {
+                self.schedule(user);
+            }
         }
     }
 

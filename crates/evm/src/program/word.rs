@@ -4,26 +4,64 @@ use alloy_primitives::{Address, U256};
 use revm::bytecode::opcode::*;
 use revm::interpreter::instructions::i256::{i256_cmp, i256_div, i256_mod};
 
-/// The result of `opcode` with `a` on top of the stack. `GT`, `SGT` and `ISZERO` are rewritten
-/// before they get here, and the rare `ADDMOD` and `MULMOD` are [`apply_modular`]'s.
+/// A word as two integers, the high one first. Arithmetic on these stays in general registers, and
+/// so never waits for a word that was stored in pieces to be loaded whole.
+pub type Halves = (u128, u128);
+
 #[inline(always)]
-pub fn apply(opcode: u8, a: &U256, b: &U256) -> U256 {
+pub fn halves(word: &U256) -> Halves {
+    let [a, b, c, d] = word.as_limbs().map(u128::from);
+    (d << 64 | c, b << 64 | a)
+}
+
+#[inline(always)]
+pub fn whole((high, low): Halves) -> U256 {
+    U256::from_limbs([low as u64, (low >> 64) as u64, high as u64, (high >> 64) as u64])
+}
+
+/// The result of `opcode` with `a` on top of the stack. `GT`, `SGT`, `NOT` and `ISZERO` are
+/// rewritten before they get here, and `ADDMOD` and `MULMOD` are [`apply_modular`]'s.
+#[inline(always)]
+pub fn apply(opcode: u8, a: &U256, b: &U256) -> Halves {
+    let (x, y) = (halves(a), halves(b));
     match opcode {
-        ADD => a.wrapping_add(*b),
-        SUB => a.wrapping_sub(*b),
+        ADD => {
+            let (low, carry) = x.1.overflowing_add(y.1);
+            (x.0.wrapping_add(y.0).wrapping_add(carry.into()), low)
+        }
+        SUB => {
+            let (low, borrow) = x.1.overflowing_sub(y.1);
+            (x.0.wrapping_sub(y.0).wrapping_sub(borrow.into()), low)
+        }
+        OR => (x.0 | y.0, x.1 | y.1),
+        _ => halves(&apply_rare(opcode, a, b)),
+    }
+}
+
+/// `word` shifted down by `shift` bits, or up if that is negative, and then masked.
+#[inline(always)]
+pub fn masked(word: &U256, shift: i16, mask: &U256) -> Halves {
+    let ((high, low), mask, bits) = (halves(word), halves(mask), shift.unsigned_abs() % 128);
+    let (high, low) = match shift {
+        0 => (high, low),
+        1..128 => (high >> bits, low >> bits | high << (128 - bits)),
+        128..256 => (0, high >> bits),
+        -127..0 => (high << bits | low >> (128 - bits), low << bits),
+        -255..=-128 => (low << bits, 0),
+        _ => (0, 0),
+    };
+    (high & mask.0, low & mask.1)
+}
+
+#[inline(never)]
+fn apply_rare(opcode: u8, a: &U256, b: &U256) -> U256 {
+    match opcode {
         AND => *a & *b,
-        OR => *a | *b,
         XOR => *a ^ *b,
         LT => U256::from(a < b),
         EQ => U256::from(a == b),
         SHL => shift(a).map_or(U256::ZERO, |bits| *b << bits),
         SHR => shift(a).map_or(U256::ZERO, |bits| *b >> bits),
-        _ => apply_rare(opcode, a, b),
-    }
-}
-
-fn apply_rare(opcode: u8, a: &U256, b: &U256) -> U256 {
-    match opcode {
         MUL => a.wrapping_mul(*b),
         DIV | MOD if b.is_zero() => U256::ZERO,
         DIV => match (u128::try_from(a), u128::try_from(b)) {

@@ -9,7 +9,7 @@ use super::Run;
 use crate::program::digest::{Batch, Digest};
 use crate::program::gas::{Event, Meter, store_price};
 use crate::program::path::{Operand, Operation, Path, Test};
-use crate::program::word::{apply, apply_modular, to_address};
+use crate::program::word::{apply, apply_modular, halves, masked, to_address};
 
 /// Digests that a run keeps from the paths that it has left. Each new digest searches them.
 const REMEMBERED_MAX: usize = 64;
@@ -45,7 +45,7 @@ impl Run {
             let word = |operand| self.registers.word(path, operand);
             let result = match path.operations[usize::from(at)] {
                 Operation::Read(read) => {
-                    self.unbind(path, read.into());
+                    self.rekey(path, read.into());
                     continue;
                 }
                 _ if !self.registers.has_operands(at) => {
@@ -53,7 +53,7 @@ impl Run {
                     continue;
                 }
                 Operation::Guard { test, operands: [a, b], expected, .. } => {
-                    let (a, b) = (word(a), word(b));
+                    let (a, b) = (halves(word(a)), halves(word(b)));
                     let holds = if test == Test::Less { a < b } else { a == b };
                     self.registers.decide(at, holds != expected);
                     continue;
@@ -63,10 +63,11 @@ impl Run {
                     self.registers.decide(at, false);
                     continue;
                 }
-                Operation::Input(input) => self.call.input(input, transaction, &self.env),
+                Operation::Input(input) => halves(&self.call.input(input, transaction, &self.env)),
                 Operation::Apply(opcode, [a, b]) => apply(opcode, word(a), word(b)),
+                Operation::Masked(shift, [a, mask]) => masked(word(a), shift, word(mask)),
                 Operation::Modular(opcode, [a, b, modulus]) => {
-                    apply_modular(opcode, word(a), word(b), word(modulus))
+                    halves(&apply_modular(opcode, word(a), word(b), word(modulus)))
                 }
                 Operation::StorePrice([original, current, new]) => {
                     store_price(word(original), word(current), word(new))
@@ -75,8 +76,8 @@ impl Run {
                     bench.input.clear();
                     self.registers.copy_bytes(path, words, bytes, &mut bench.input);
                     match (self.recall(digest, &bench.input), bench.batched_as) {
-                        (Some(output), _) => output,
-                        (None, None) => digest.of(&bench.input),
+                        (Some(output), _) => halves(&output),
+                        (None, None) => halves(&digest.of(&bench.input)),
                         (None, Some(run)) => {
                             bench.batch.push(digest, &bench.input, run, at);
                             self.registers.forget(path, at);
@@ -88,13 +89,13 @@ impl Run {
                 // If gas has run out by here, the meter at the end says so too.
                 Operation::GasLeft { events, fixed } => self
                     .meter(path, transaction, &path.events[..events.into()], fixed)
-                    .map_or(U256::ZERO, |meter| U256::from(meter.left)),
+                    .map_or((0, 0), |meter| (0, meter.left.into())),
                 Operation::GasAtEnd { fixed } => {
-                    Meter::pack(self.meter(path, transaction, &path.events, fixed))
+                    halves(&Meter::pack(self.meter(path, transaction, &path.events, fixed)))
                 }
                 Operation::Field => unreachable!("a field has no operands to schedule it"),
             };
-            self.registers.set(path, at, result);
+            self.registers.set_halves(path, at, result);
         }
         put_off
     }

@@ -1,12 +1,13 @@
 //! Binds a path's reads to a run's keys, and feeds their values into the registers.
 
+use std::cmp::Ordering;
 use std::sync::atomic::Ordering::Relaxed;
 
-use alloy_primitives::U256;
+use alloy_primitives::{Address, U256};
 use forewarn_types::{Account, Key, Value};
 
 use super::Run;
-use crate::program::limits::RUN_KEYS_MAX;
+use crate::program::limits::{READS_MAX, RUN_KEYS_MAX};
 use crate::program::path::Path;
 use crate::program::word::to_address;
 
@@ -61,6 +62,48 @@ impl Binding {
     }
 }
 
+/// A set of small numbers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Set(u128);
+
+const _: () = assert!(READS_MAX <= Set::SIZE);
+
+impl Set {
+    const SIZE: usize = 128;
+
+    #[inline]
+    fn has(self, number: usize) -> bool {
+        self.0 >> number & 1 == 1
+    }
+
+    #[inline]
+    fn put(&mut self, number: usize, present: bool) {
+        self.0 = if present { self.0 | 1 << number } else { self.0 & !(1 << number) };
+    }
+}
+
+impl IntoIterator for Set {
+    type Item = usize;
+    type IntoIter = Members;
+
+    fn into_iter(self) -> Members {
+        Members(self.0)
+    }
+}
+
+pub struct Members(u128);
+
+impl Iterator for Members {
+    type Item = usize;
+
+    #[inline]
+    fn next(&mut self) -> Option<usize> {
+        let lowest = (self.0 != 0).then(|| self.0.trailing_zeros() as usize)?;
+        self.0 &= self.0 - 1;
+        Some(lowest)
+    }
+}
+
 /// Where values come from.
 pub trait Source {
     /// Whether its values are those at the transaction's turn.
@@ -98,10 +141,28 @@ fn print(key: &Key) -> u32 {
     }
 }
 
+/// [`Key`]'s own order, without a call to compare bytes.
+#[inline]
+fn compare(a: &Key, b: &Key) -> Ordering {
+    let number = |bytes: &[u8]| u128::from_be_bytes(*bytes.first_chunk().expect("keys are longer"));
+    let owner = |address: &Address| (number(&address[..]), number(&address[4..]));
+    match (a, b) {
+        (Key::Slot(a, x), Key::Slot(b, y)) => (owner(a), number(&x[..]), number(&x[16..])).cmp(&(
+            owner(b),
+            number(&y[..]),
+            number(&y[16..]),
+        )),
+        _ => a.cmp(b),
+    }
+}
+
 impl Run {
     #[inline]
     pub(super) fn find(&self, key: &Key) -> Option<usize> {
         let print = print(key);
+        if !self.prints.has(print as usize % Set::SIZE) {
+            return None;
+        }
         (self.marks.iter().zip(&self.reads))
             .position(|(mark, (known, _))| mark.print == print && known == key)
     }
@@ -110,10 +171,9 @@ impl Run {
     pub(super) fn bind<S: Source>(&mut self, path: &Path, position: u16, _: &S) -> bool {
         let wary = !S::EXACT && self.wary && !self.registers.is_known(path.reads[0].operation);
         let mut bound = false;
-        for (at, read) in path.reads.iter().enumerate() {
-            if self.bindings[at].index().is_some()
-                || !self.registers.has_operands(read.operation)
-                || read.position >= position
+        for at in self.keyed {
+            let read = &path.reads[at];
+            if read.position >= position
                 || (wary && at > usize::from(path.sender.max(path.coinbase)))
                 || (!S::EXACT && read.restless.load(Relaxed) >= RESTLESS)
             {
@@ -127,9 +187,10 @@ impl Run {
             let Some(index) = self.find(&key).or_else(|| self.want(key)) else { break };
             self.marks[index].picks_keys |= read.picks_keys;
             self.bindings[at] = Binding { index: index as u16, fed: Fed::None };
-            bound = true;
+            self.keyed.put(at, false);
+            self.hungry.put(at, true);
+            (self.rebound, bound) = (true, true);
         }
-        self.rebound |= bound;
         bound
     }
 
@@ -138,8 +199,10 @@ impl Run {
             self.abandoned = true;
             return None;
         }
+        let print = print(&key);
+        self.prints.put(print as usize % Set::SIZE, true);
         self.marks.push(Mark {
-            print: print(&key),
+            print,
             asked_at: 0,
             answer: Answer::Unavailable,
             supplied: false,
@@ -150,14 +213,16 @@ impl Run {
         Some(self.reads.len() - 1)
     }
 
-    /// The read's key has changed, or is no longer known.
+    /// The read's key has become known, has changed, or is no longer known.
     #[inline]
-    pub(super) fn unbind(&mut self, path: &Path, at: usize) {
+    pub(super) fn rekey(&mut self, path: &Path, at: usize) {
         if self.bindings[at].index().is_some() {
             self.starve(path, at);
             self.bindings[at] = Binding::NONE;
+            self.hungry.put(at, false);
             self.rebound = true;
         }
+        self.keyed.put(at, self.registers.has_operands(path.reads[at].operation));
     }
 
     /// The read's value is no longer known.
@@ -167,14 +232,13 @@ impl Run {
             self.registers.forget(path, operation);
         }
         self.bindings[at].fed = Fed::None;
+        self.hungry.put(at, true);
     }
 
     /// Feeds the bound reads that lack a value and can get one.
     pub(super) fn feed(&mut self, path: &Path, source: &mut impl Source) {
-        for at in 0..self.bindings.len() {
-            if self.bindings[at].fed == Fed::None {
-                self.feed_one(path, at, source);
-            }
+        for at in self.hungry {
+            self.feed_one(path, at, source);
         }
     }
 
@@ -190,6 +254,7 @@ impl Run {
         };
         let read = &path.reads[at];
         self.bindings[at].fed = fed;
+        self.hungry.put(at, false);
         if read.slot.is_some() {
             return self.registers.set(path, read.operation, value.word());
         }
@@ -236,7 +301,7 @@ impl Run {
                 let (read, _) = path.writes[usize::from(*write)];
                 &self.reads[usize::from(self.bindings[usize::from(read)].index)].0
             };
-            self.order.sort_unstable_by_key(key);
+            self.order.sort_unstable_by(|a, b| compare(key(a), key(b)));
         }
     }
 

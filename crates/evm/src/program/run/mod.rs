@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 pub use self::conclude::Conclusion;
 pub use self::evaluate::Bench;
 use self::evaluate::Remembered;
-use self::keys::{Binding, Mark, Source, Supplied};
+use self::keys::{Binding, Mark, Set, Source, Supplied};
 use super::call::Call;
 use super::gas::Meter;
 use super::library::Shelf;
@@ -45,11 +45,16 @@ pub struct Run {
     /// Each key once, from all the paths that it has tried, and a mark for each.
     reads: Vec<(Key, Value)>,
     marks: Vec<Mark>,
+    /// The low bits of their prints, which spare most new keys a search.
+    prints: Set,
     /// How many keys workers have wanted. The rest came up at its turn, and hold no value.
     wanted: usize,
     supplied: usize,
     /// For each of the path's reads.
     bindings: SmallVec<[Binding; 24]>,
+    /// The reads whose keys are known but not bound, and those that are bound but not fed.
+    keyed: Set,
+    hungry: Set,
     /// Whether bindings have changed since `clash` and `order` were worked out.
     rebound: bool,
     /// A read whose key is not equal to just those that the path expects, and the first read that
@@ -95,9 +100,12 @@ impl Run {
             registers: Registers::new(path),
             reads: Vec::with_capacity(path.reads.len()),
             marks: Vec::with_capacity(path.reads.len()),
+            prints: Set::default(),
             wanted: 0,
             supplied: 0,
             bindings: SmallVec::from_elem(Binding::NONE, path.reads.len()),
+            keyed: Set::default(),
+            hungry: Set::default(),
             rebound: false,
             clash: None,
             order: SmallVec::new(),
@@ -257,6 +265,7 @@ impl Run {
         self.path = next.serial;
         self.registers = Registers::new(next);
         self.bindings = SmallVec::from_elem(Binding::NONE, next.reads.len());
+        (self.keyed, self.hungry) = Default::default();
         self.clash = None;
         self.order.clear();
         self.logs.clear();

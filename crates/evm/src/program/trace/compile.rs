@@ -57,7 +57,7 @@ impl Tracer<'_> {
     fn operands(&self, id: Id) -> Vec<Id> {
         match self.graph.node(id) {
             Node::Constant(_) | Node::Input(_) | Node::CodeHash(_) | Node::Nonce(_) => Vec::new(),
-            Node::Apply(_, operands) => operands.to_vec(),
+            Node::Apply(_, operands) | Node::Masked(_, operands) => operands.to_vec(),
             Node::Modular(_, operands) | Node::StorePrice(operands) => operands.to_vec(),
             Node::Digest(_, input) => input.words.clone(),
             &Node::Read(index) => {
@@ -123,6 +123,7 @@ impl Tracer<'_> {
                 }
                 Node::Input(input) => Operation::Input(input),
                 Node::Apply(opcode, operands) => Operation::Apply(opcode, operands.map(name)),
+                Node::Masked(shift, operands) => Operation::Masked(shift, operands.map(name)),
                 Node::Modular(opcode, operands) => Operation::Modular(opcode, operands.map(name)),
                 Node::StorePrice(operands) => Operation::StorePrice(operands.map(name)),
                 Node::Digest(digest, ref input) => {

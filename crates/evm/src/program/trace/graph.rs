@@ -1,7 +1,7 @@
 //! The words of a trace, as a graph of pure functions, and the guards that the trace relies on.
 //!
-//! Every rewrite here holds for all inputs that pass the guards so far. None may look at a node's
-//! value in this one trace, except to choose a guard's outcome.
+//! What is known of a node holds for all inputs that pass the guards so far. Nothing may depend on a
+//! node's value in this one trace, except a guard's outcome.
 
 use alloy_primitives::U256;
 use alloy_primitives::map::{HashMap, HashSet};
@@ -11,7 +11,7 @@ use crate::program::call::Input;
 use crate::program::digest::Digest;
 use crate::program::gas::store_price;
 use crate::program::path::Test;
-use crate::program::word::{apply, apply_modular, ones};
+use crate::program::word::{apply_modular, ones, whole};
 
 pub type Id = u32;
 pub const ZERO: Id = 0;
@@ -21,6 +21,8 @@ pub enum Node {
     Constant(U256),
     Input(Input),
     Apply(u8, [Id; 2]),
+    /// A word and a constant mask, as for [`masked`](crate::program::word::masked).
+    Masked(i16, [Id; 2]),
     Modular(u8, [Id; 3]),
     StorePrice([Id; 3]),
     Digest(Digest, Blob),
@@ -51,8 +53,8 @@ pub enum Decision {
 /// What is certain of a word: it has no bit outside `may`, and every bit in `must`.
 #[derive(Clone, Copy)]
 pub struct Bits {
-    may: U256,
-    must: U256,
+    pub may: U256,
+    pub must: U256,
 }
 
 impl Bits {
@@ -110,7 +112,7 @@ impl Graph {
         if let Node::Constant(value) = self.node(self.resolve(id)) { Some(*value) } else { None }
     }
 
-    fn bits(&self, id: Id) -> Bits {
+    pub fn bits(&self, id: Id) -> Bits {
         self.entries[id as usize].bits
     }
 
@@ -132,76 +134,6 @@ impl Graph {
         self.constant(U256::from(value))
     }
 
-    /// `opcode` with `a` on top of the stack.
-    pub fn apply(&mut self, opcode: u8, a: Id, b: Id) -> Id {
-        let (mut a, mut b) = (self.resolve(a), self.resolve(b));
-        let fixed = |id| self.as_constant(id).is_some();
-        match opcode {
-            GT => return self.apply(LT, b, a),
-            SGT => return self.apply(SLT, b, a),
-            // One order for each pair, with any constant second.
-            ADD | MUL | AND | OR | XOR | EQ if (fixed(a), a) > (fixed(b), b) => (a, b) = (b, a),
-            _ => {}
-        }
-        let value = apply(opcode, &self.value(a), &self.value(b));
-        if fixed(a) && fixed(b) {
-            return self.constant(value);
-        }
-        if let Some(simpler) = self.simplify(opcode, a, b) {
-            return simpler;
-        }
-        let bits = self.bits_of(opcode, a, b);
-        if bits.may == bits.must {
-            return self.constant(bits.must);
-        }
-        self.add(Node::Apply(opcode, [a, b]), value, bits)
-    }
-
-    fn simplify(&mut self, opcode: u8, a: Id, b: Id) -> Option<Id> {
-        let (x, y) = (self.bits(a), self.bits(b));
-        let power_of_two = self.as_constant(b).filter(|value| value.is_power_of_two());
-        Some(match (opcode, self.node(a)) {
-            (ADD | SUB | OR | XOR, _) if b == ZERO => a,
-            (SHL | SHR, _) if a == ZERO => b,
-            (SUB | XOR | LT | SLT, _) if a == b => ZERO,
-            (EQ, _) if a == b => self.number(1),
-            (AND, _) if (x.may & !y.must).is_zero() => a,
-            // A field that is taken out of a word into which it has just been packed.
-            (AND, &Node::Apply(OR, [left, right])) => {
-                let masked = |id| (self.bits(id).may & y.may).is_zero();
-                let kept = if masked(left) { right } else { masked(right).then_some(left)? };
-                self.apply(AND, kept, b)
-            }
-            (SLT, _) if !x.may.bit(255) && !y.may.bit(255) => self.apply(LT, a, b),
-            (MUL | DIV, _) => {
-                let bits = self.number(power_of_two?.trailing_zeros());
-                self.apply(if opcode == MUL { SHL } else { SHR }, bits, a)
-            }
-            _ => return None,
-        })
-    }
-
-    fn bits_of(&self, opcode: u8, a: Id, b: Id) -> Bits {
-        let (x, y) = (self.bits(a), self.bits(b));
-        let exactly = |holds: bool| Bits { may: U256::from(holds), must: U256::from(holds) };
-        match opcode {
-            AND => Bits { may: x.may & y.may, must: x.must & y.must },
-            OR => Bits { may: x.may | y.may, must: x.must | y.must },
-            SHL | SHR if x.may == x.must => {
-                Bits { may: apply(opcode, &x.may, &y.may), must: apply(opcode, &x.may, &y.must) }
-            }
-            LT if x.may < y.must => exactly(true),
-            LT if x.must >= y.may => exactly(false),
-            EQ if !(x.must & !y.may).is_zero() || !(y.must & !x.may).is_zero() => exactly(false),
-            LT | SLT | EQ => Bits::within(U256::ONE),
-            ADD => Bits::within(ones(x.may.bit_len().max(y.may.bit_len()) + 1)),
-            MUL => Bits::within(ones(x.may.bit_len() + y.may.bit_len())),
-            DIV | MOD => Bits::within(ones(x.may.bit_len())),
-            BYTE => Bits::within(ones(8)),
-            _ => Bits::ANY,
-        }
-    }
-
     pub fn modular(&mut self, opcode: u8, operands: [Id; 3]) -> Id {
         let [a, b, modulus] = operands.map(|id| self.value(id));
         let value = apply_modular(opcode, &a, &b, &modulus);
@@ -210,7 +142,7 @@ impl Graph {
 
     pub fn store_price(&mut self, operands: [Id; 3]) -> Id {
         let [original, current, new] = operands.map(|id| self.value(id));
-        let value = store_price(&original, &current, &new);
+        let value = whole(store_price(&original, &current, &new));
         self.function(Node::StorePrice(operands), &operands, value, Bits::ANY)
     }
 
@@ -226,6 +158,11 @@ impl Graph {
             return self.constant(value);
         }
         self.add(node, value, bits)
+    }
+
+    /// Whether a guard has shown that `a` is at least `b`.
+    pub fn is_at_least(&self, a: Id, b: Id) -> bool {
+        self.decided.contains(&Decision::Guard(Test::Less, [a, b], false))
     }
 
     /// Whether `id` is not zero, with a guard that it stays so.
@@ -265,7 +202,11 @@ impl Graph {
         if self.decided.insert(decision) {
             self.decisions.push(decision);
         }
-        if outcome && test != Test::Less {
+        if test == Test::Less {
+            let (lesser, greater) = if outcome { (a, b) } else { (b, a) };
+            let bound = ones(self.bits(greater).may.bit_len());
+            self.entries[lesser as usize].bits.may &= bound;
+        } else if outcome {
             let known = self.bits(dropped);
             let bits = &mut self.entries[kept as usize].bits;
             *bits = Bits { may: bits.may & known.may, must: bits.must | known.must };

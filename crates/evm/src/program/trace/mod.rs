@@ -10,6 +10,7 @@ mod frames;
 mod graph;
 mod instructions;
 mod places;
+mod rewrite;
 
 use alloy_consensus::Transaction as _;
 use alloy_eips::eip2930::AccessListItem;
