@@ -20,7 +20,15 @@ pub const CONSTANT: Operand = 1 << 15;
 /// the trail by then.
 pub const CODE_DECIDED: usize = 2;
 
+#[derive(Debug)]
+pub struct Step {
+    pub operation: Operation,
+    /// The start and end, in [`Path::users`], of the operations that have this one as an operand.
+    pub users: [u16; 2],
+}
+
 #[derive(Clone, Copy, Debug)]
+#[repr(u8)]
 pub enum Operation {
     Input(Input),
     Apply(u8, [Operand; 2]),
@@ -109,13 +117,11 @@ pub struct Path {
     pub serial: u64,
     pub shape: Shape,
     /// Each comes after its operands. Those with a register come first, then logs, then guards.
-    pub operations: Vec<Operation>,
+    pub steps: Vec<Step>,
     pub registers: usize,
     pub guards: Range<usize>,
     pub constants: Vec<U256>,
-    /// The operations that use operation `n` are `users[first_user[n]..first_user[n + 1]]`.
     pub users: Vec<u16>,
-    pub first_user: Vec<u16>,
     /// How a run begins: its cells, and a bit for each operation that needs no other.
     pub cells: Vec<Cell>,
     pub pending: Vec<u64>,
@@ -123,11 +129,14 @@ pub struct Path {
     pub clocks: Vec<u16>,
     pub words: Vec<Operand>,
     pub reads: Vec<Read>,
+    /// Whether any read must have an earlier one's key.
+    pub shares_keys: bool,
     /// The first reads of these two accounts.
     pub sender: u8,
     pub coinbase: u8,
     /// A read, and its word or balance at the end of the call. The sender and the coinbase are
     /// always here, as they are before the unused gas and the tip are paid.
+    /// They are in the order of their keys in the trace.
     pub writes: Vec<(u8, Operand)>,
     pub logs: Vec<Log>,
     pub events: Vec<Event<Operand>>,
@@ -151,7 +160,7 @@ impl Path {
 
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
-            + self.operations.len() * (size_of::<Operation>() + size_of::<Cell>() + 2)
+            + self.steps.len() * (size_of::<Step>() + size_of::<Cell>())
             + size_of_val(&*self.constants)
             + size_of_val(&*self.users)
             + size_of_val(&*self.words)

@@ -50,6 +50,7 @@ impl Runner {
 
     /// A run that has yet to be advanced, or `None` if there is no program for this kind of call.
     /// `env` may be a guess.
+    #[inline(never)]
     pub fn start(
         &mut self,
         transaction: &Transaction,
@@ -70,6 +71,7 @@ impl Runner {
 
     /// Takes each run that is reading as far as its supplied values allow, with the digests of the
     /// whole batch side by side.
+    #[inline(never)]
     pub fn advance(&mut self, runs: &mut [(&mut Run, &Transaction)]) {
         self.library.refresh(&mut self.shelf);
         for runs in runs.chunks_mut(TOGETHER) {
@@ -111,6 +113,7 @@ impl Runner {
 
     /// At the transaction's turn, on a run at any stage. It may be called again for the same run.
     /// A transaction that is invalid, by its nonce or otherwise, is never exact.
+    #[inline(never)]
     pub fn conclude(
         &mut self,
         run: &mut Run,

@@ -3,7 +3,7 @@
 use alloy_primitives::U256;
 use forewarn_types::{Account, BlockEnv, Key, Outcome, Transaction, Value, Write};
 
-use super::keys::{Answer, Source};
+use super::keys::{Answer, Fed, Source};
 use super::{Bench, Pause, Run};
 use crate::machine::Executed;
 use crate::program::gas::Meter;
@@ -40,7 +40,7 @@ struct Turn<'a, V> {
 impl<V: StateView> Source for Turn<'_, V> {
     const EXACT: bool = true;
 
-    #[inline]
+    #[inline(always)]
     fn answer(&mut self, run: &mut Run, index: usize) -> Answer {
         if run.marks[index].asked_at != run.turn {
             let answer = match run.ask(self.view, index) {
@@ -108,10 +108,17 @@ impl Run {
     fn recheck(&mut self, path: &Path, env: &BlockEnv, source: &mut Turn<impl StateView>) {
         if self.env != *env {
             self.env = *env;
-            path.clocks.iter().for_each(|&operation| self.registers.schedule(operation));
+            path.clocks.iter().for_each(|&operation| self.registers.edit(path).schedule(operation));
         }
         for at in 0..self.bindings.len() {
-            self.feed_one(path, at, source);
+            let binding = self.bindings[at];
+            let Some(index) = binding.index() else { continue };
+            if !matches!(
+                (source.answer(self, index), binding.fed),
+                (Answer::AsSupplied, Fed::Supplied)
+            ) {
+                self.feed_one(path, at, source);
+            }
         }
     }
 
@@ -120,7 +127,7 @@ impl Run {
         if self.registers.all_known() {
             return None;
         }
-        let guard = path.operations[self.registers.first_unknown_guard(path)?];
+        let guard = path.steps[self.registers.first_unknown_guard(path)?].operation;
         let Operation::Guard { position, .. } = guard else { unreachable!("it is a guard") };
         if matches!(*pause, Pause::Astray(at) if at < position) {
             return None;
@@ -151,12 +158,12 @@ impl Run {
         transaction: &Transaction,
         others: &[Value],
     ) -> Option<Executed> {
+        self.order_writes(path);
         let call = &self.call;
         let meter = Meter::unpack(self.registers.word(path, path.gas_at_end))?;
         let spent = call.gas_limit - meter.left;
         let gas_used = (spent - meter.refund.min(spent / 5)).max(call.gas_floor);
 
-        assert_eq!(self.order.len(), path.writes.len(), "all keys are known");
         let mut writes = Vec::with_capacity(path.writes.len());
         for &write in &self.order {
             let (read, word) = path.writes[usize::from(write)];
@@ -195,12 +202,13 @@ impl Run {
 
         // They are built again if the run is concluded again.
         let logs = std::mem::take(&mut self.logs);
-        (path.registers..path.guards.start).for_each(|log| self.registers.schedule(log as u16));
+        (path.registers..path.guards.start)
+            .for_each(|log| self.registers.edit(path).schedule(log as u16));
         Some(Executed { outcome: Outcome { success: path.success, gas_used, logs }, writes })
     }
 
     /// The value of the key at `index`, unless it is the one that was supplied.
-    #[inline]
+    #[inline(always)]
     fn ask(&self, view: &mut impl StateView, index: usize) -> Result<Option<Value>, Unavailable> {
         let (key, seen) = &self.reads[index];
         if self.marks[index].supplied { view.changed(key, seen) } else { view.get(key).map(Some) }

@@ -7,9 +7,9 @@ use smallvec::SmallVec;
 
 use super::Run;
 use crate::program::digest::{Batch, Digest};
-use crate::program::gas::{Event, Meter, store_price};
-use crate::program::path::{Operand, Operation, Path, Test};
-use crate::program::word::{apply, apply_modular, halves, masked, to_address};
+use crate::program::gas::{Event, Meter};
+use crate::program::path::{Operand, Operation, Path};
+use crate::program::word::{apply_modular, halves, to_address};
 
 /// Digests that a run keeps from the paths that it has left. Each new digest searches them.
 const REMEMBERED_MAX: usize = 64;
@@ -41,36 +41,21 @@ impl Run {
         bench: &mut Bench,
     ) -> bool {
         let (mut from, mut put_off) = (0, false);
-        while let Some(at) = self.registers.next(&mut from) {
+        while let Some(at) = self.registers.compute(path, &mut from) {
             let word = |operand| self.registers.word(path, operand);
-            let result = match path.operations[usize::from(at)] {
+            let result = match path.steps[usize::from(at)].operation {
                 Operation::Read(read) => {
                     self.rekey(path, read.into());
                     continue;
                 }
-                _ if !self.registers.has_operands(at) => {
-                    self.registers.forget(path, at);
-                    continue;
-                }
-                Operation::Guard { test, operands: [a, b], expected, .. } => {
-                    let (a, b) = (halves(word(a)), halves(word(b)));
-                    let holds = if test == Test::Less { a < b } else { a == b };
-                    self.registers.decide(at, holds != expected);
-                    continue;
-                }
                 Operation::Log(index) => {
                     self.build_log(path, index.into());
-                    self.registers.decide(at, false);
+                    self.registers.edit(path).decide(at, false);
                     continue;
                 }
                 Operation::Input(input) => halves(&self.call.input(input, transaction, &self.env)),
-                Operation::Apply(opcode, [a, b]) => apply(opcode, word(a), word(b)),
-                Operation::Masked(shift, [a, mask]) => masked(word(a), shift, word(mask)),
                 Operation::Modular(opcode, [a, b, modulus]) => {
                     halves(&apply_modular(opcode, word(a), word(b), word(modulus)))
-                }
-                Operation::StorePrice([original, current, new]) => {
-                    store_price(word(original), word(current), word(new))
                 }
                 Operation::Digest { digest, words, bytes } => {
                     bench.input.clear();
@@ -80,7 +65,7 @@ impl Run {
                         (None, None) => halves(&digest.of(&bench.input)),
                         (None, Some(run)) => {
                             bench.batch.push(digest, &bench.input, run, at);
-                            self.registers.forget(path, at);
+                            self.registers.edit(path).forget(at);
                             put_off = true;
                             continue;
                         }
@@ -93,9 +78,9 @@ impl Run {
                 Operation::GasAtEnd { fixed } => {
                     halves(&Meter::pack(self.meter(path, transaction, &path.events, fixed)))
                 }
-                Operation::Field => unreachable!("a field has no operands to schedule it"),
+                _ => unreachable!("the registers do the rest, and nothing schedules a field"),
             };
-            self.registers.set_halves(path, at, result);
+            self.registers.edit(path).set(at, result);
         }
         put_off
     }
@@ -133,8 +118,8 @@ impl Run {
     /// Nothing may be pending, or a register might not be the digest of its operands.
     pub(super) fn remember_digests(&mut self, path: &Path) {
         let mut input = Vec::new();
-        for (at, operation) in path.operations[..path.registers].iter().enumerate() {
-            if let Operation::Digest { digest, words, bytes } = *operation
+        for (at, step) in path.steps[..path.registers].iter().enumerate() {
+            if let Operation::Digest { digest, words, bytes } = step.operation
                 && self.registers.is_known(at as u16)
                 && self.remembered.len() < REMEMBERED_MAX
             {

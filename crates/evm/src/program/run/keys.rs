@@ -1,15 +1,14 @@
 //! Binds a path's reads to a run's keys, and feeds their values into the registers.
 
-use std::cmp::Ordering;
 use std::sync::atomic::Ordering::Relaxed;
 
-use alloy_primitives::{Address, U256};
+use alloy_primitives::U256;
 use forewarn_types::{Account, Key, Value};
 
 use super::Run;
 use crate::program::limits::{READS_MAX, RUN_KEYS_MAX};
 use crate::program::path::Path;
-use crate::program::word::to_address;
+use crate::program::word::{halves, to_address};
 
 /// A read's [`restless`](crate::program::path::Read::restless) count stays within the first, and
 /// from the second on workers do not want it.
@@ -141,18 +140,18 @@ fn print(key: &Key) -> u32 {
     }
 }
 
-/// [`Key`]'s own order, without a call to compare bytes.
-#[inline]
-fn compare(a: &Key, b: &Key) -> Ordering {
+/// `a < b`, without a call to compare bytes.
+#[inline(always)]
+fn precedes(a: &Key, b: &Key) -> bool {
     let number = |bytes: &[u8]| u128::from_be_bytes(*bytes.first_chunk().expect("keys are longer"));
-    let owner = |address: &Address| (number(&address[..]), number(&address[4..]));
     match (a, b) {
-        (Key::Slot(a, x), Key::Slot(b, y)) => (owner(a), number(&x[..]), number(&x[16..])).cmp(&(
-            owner(b),
-            number(&y[..]),
-            number(&y[16..]),
-        )),
-        _ => a.cmp(b),
+        (Key::Slot(a, x), Key::Slot(b, y)) if a == b => {
+            (number(&x[..]), number(&x[16..])) < (number(&y[..]), number(&y[16..]))
+        }
+        (Key::Slot(a, _), Key::Slot(b, _)) | (Key::Account(a), Key::Account(b)) => {
+            (number(&a[..]), number(&a[4..])) < (number(&b[..]), number(&b[4..]))
+        }
+        _ => a < b,
     }
 }
 
@@ -184,12 +183,15 @@ impl Run {
                 Some(slot) => Key::Slot(address, (*self.registers.word(path, slot)).into()),
                 None => Key::Account(address),
             };
-            let Some(index) = self.find(&key).or_else(|| self.want(key)) else { break };
+            let known = self.find(&key);
+            let Some(index) = known.or_else(|| self.want(key)) else { break };
             self.marks[index].picks_keys |= read.picks_keys;
             self.bindings[at] = Binding { index: index as u16, fed: Fed::None };
             self.keyed.put(at, false);
             self.hungry.put(at, true);
-            (self.rebound, bound) = (true, true);
+            // A key that is new to the run is no other read's.
+            self.may_clash |= known.is_some() || path.shares_keys;
+            (self.ordered, bound) = (false, true);
         }
         bound
     }
@@ -220,7 +222,7 @@ impl Run {
             self.starve(path, at);
             self.bindings[at] = Binding::NONE;
             self.hungry.put(at, false);
-            self.rebound = true;
+            self.may_clash |= self.clash.is_some();
         }
         self.keyed.put(at, self.registers.has_operands(path.reads[at].operation));
     }
@@ -229,7 +231,7 @@ impl Run {
     fn starve(&mut self, path: &Path, at: usize) {
         let read = &path.reads[at];
         for operation in [Some(read.operation), read.code_hash, read.nonce].into_iter().flatten() {
-            self.registers.forget(path, operation);
+            self.registers.edit(path).forget(operation);
         }
         self.bindings[at].fed = Fed::None;
         self.hungry.put(at, true);
@@ -248,7 +250,6 @@ impl Run {
         let Some(index) = self.bindings[at].index() else { return };
         let (value, fed) = match source.answer(self, index) {
             Answer::Unavailable => return self.starve(path, at),
-            Answer::AsSupplied if self.bindings[at].fed == Fed::Supplied => return,
             Answer::AsSupplied => (&self.reads[index].1, Fed::Supplied),
             Answer::Other(other) => (&source.others()[usize::from(other)], Fed::Other),
         };
@@ -256,7 +257,7 @@ impl Run {
         self.bindings[at].fed = fed;
         self.hungry.put(at, false);
         if read.slot.is_some() {
-            return self.registers.set(path, read.operation, value.word());
+            return self.registers.edit(path).set(read.operation, halves(&value.word()));
         }
         let mut account = value.account();
         // Only a genesis can store such an account, and merely touching it would remove it.
@@ -267,41 +268,47 @@ impl Run {
             account.balance = self.call.upfront;
             self.bindings[at].fed = Fed::Other;
         }
-        self.registers.set(path, read.operation, account.balance);
+        self.registers.edit(path).set(read.operation, halves(&account.balance));
         if let Some(operation) = read.code_hash {
-            self.registers.set(path, operation, account.code_hash.into());
+            self.registers.edit(path).set(operation, halves(&account.code_hash.into()));
         }
         if let Some(operation) = read.nonce {
-            self.registers.set(path, operation, U256::from(account.nonce));
+            self.registers.edit(path).set(operation, halves(&U256::from(account.nonce)));
         }
     }
 
-    /// Checks that the bound reads share keys exactly as they did in the trace, and orders the
-    /// writes once all are bound.
+    /// Checks that the bound reads share keys exactly as they did in the trace.
     pub(super) fn compare_keys(&mut self, path: &Path) {
-        self.marks.iter_mut().for_each(|mark| mark.first = u8::MAX);
-        self.clash = None;
-        self.order.clear();
-        let mut all_bound = true;
-        for (at, (read, binding)) in path.reads.iter().zip(&self.bindings).enumerate() {
-            let Some(index) = binding.index() else {
-                all_bound = false;
-                continue;
-            };
-            let first = &mut self.marks[index].first;
-            *first = (*first).min(at as u8);
-            if *first != read.first && self.bindings[usize::from(read.first)].index().is_some() {
-                self.clash = Some((at as u8, *first));
-                return;
-            }
+        let marks = &mut self.marks[..];
+        marks.iter_mut().for_each(|mark| mark.first = u8::MAX);
+        let bindings = &self.bindings[..];
+        self.clash =
+            (0..).zip(path.reads.iter().zip(bindings)).find_map(|(at, (read, binding))| {
+                let first = &mut marks[binding.index()?].first;
+                *first = (*first).min(at);
+                (*first != read.first && bindings[usize::from(read.first)].index().is_some())
+                    .then_some((at, *first))
+            });
+    }
+
+    /// Sorts the writes whose keys are known. They are nearly in order already.
+    pub(super) fn order_writes(&mut self, path: &Path) {
+        if std::mem::replace(&mut self.ordered, true) {
+            return;
         }
-        if all_bound {
-            self.order.extend(0..path.writes.len() as u8);
-            let key = |write: &u8| {
-                let (read, _) = path.writes[usize::from(*write)];
-                &self.reads[usize::from(self.bindings[usize::from(read)].index)].0
-            };
-            self.order.sort_unstable_by(|a, b| compare(key(a), key(b)));
+        let (order, bindings) = (&mut self.order[..], &self.bindings[..]);
+        let key = |write: u8| {
+            let (read, _) = path.writes[usize::from(write)];
+            Some(&self.reads[bindings[usize::from(read)].index()?].0)
+        };
+        for sorted in 1..order.len() {
+            let Some(next) = key(order[sorted]) else { continue };
+            for at in (0..sorted).rev() {
+                if key(order[at]).is_some_and(|earlier| precedes(earlier, next)) {
+                    break;
+                }
+                order.swap(at, at + 1);
+            }
         }
     }
 

@@ -22,6 +22,7 @@ use super::library::Shelf;
 use super::limits::SWITCHES_MAX;
 use super::path::{Operation, Path, Test, extend_trail};
 use super::registers::Registers;
+use super::word::halves;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -55,13 +56,14 @@ pub struct Run {
     /// The reads whose keys are known but not bound, and those that are bound but not fed.
     keyed: Set,
     hungry: Set,
-    /// Whether bindings have changed since `clash` and `order` were worked out.
-    rebound: bool,
+    /// Whether `clash` must be worked out again.
+    may_clash: bool,
     /// A read whose key is not equal to just those that the path expects, and the first read that
     /// has that key.
     clash: Option<(u8, u8)>,
-    /// The path's writes by key, or nothing until all keys are known.
-    order: SmallVec<[u8; 16]>,
+    /// The path's writes, and whether they have been sorted since a read was last bound.
+    order: SmallVec<[u8; 24]>,
+    ordered: bool,
     logs: Vec<Log>,
     /// Digests from the paths that it has left.
     remembered: Vec<Remembered>,
@@ -106,9 +108,10 @@ impl Run {
             bindings: SmallVec::from_elem(Binding::NONE, path.reads.len()),
             keyed: Set::default(),
             hungry: Set::default(),
-            rebound: false,
+            may_clash: false,
             clash: None,
-            order: SmallVec::new(),
+            order: (0..path.writes.len() as u8).collect(),
+            ordered: false,
             logs: Vec::new(),
             remembered: Vec::new(),
             turn: 0,
@@ -191,11 +194,14 @@ impl Run {
             Pause::OnPath if !self.runs_out_of_gas(path) => Stage::Ready,
             _ => Stage::Left,
         };
+        if self.stage == Stage::Ready {
+            self.order_writes(path);
+        }
         false
     }
 
     pub(super) fn accept_digest(&mut self, path: &Path, operation: u16, word: U256) {
-        self.registers.set(path, operation, word);
+        self.registers.edit(path).set(operation, halves(&word));
     }
 
     fn runs_out_of_gas(&self, path: &Path) -> bool {
@@ -216,7 +222,7 @@ impl Run {
             if self.evaluate(path, transaction, bench) {
                 return Pause::Digests;
             }
-            if std::mem::take(&mut self.rebound) {
+            if std::mem::take(&mut self.may_clash) {
                 self.compare_keys(path);
             }
             let departure = self.departure(path);
@@ -241,7 +247,7 @@ impl Run {
     /// The first decision that is known to go another way than the path.
     fn departure(&self, path: &Path) -> Option<Departure> {
         let guard = self.registers.first_failed_guard(path).map(|at| {
-            let Operation::Guard { test, operands, expected, position } = path.operations[at]
+            let Operation::Guard { test, operands, expected, position } = path.steps[at].operation
             else {
                 unreachable!("only guards fail")
             };
@@ -267,7 +273,7 @@ impl Run {
         self.bindings = SmallVec::from_elem(Binding::NONE, next.reads.len());
         (self.keyed, self.hungry) = Default::default();
         self.clash = None;
-        self.order.clear();
+        self.order = (0..next.writes.len() as u8).collect();
         self.logs.clear();
         self.switches += 1;
     }

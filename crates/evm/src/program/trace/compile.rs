@@ -10,7 +10,7 @@ use super::{DIVERGED, Traced, Tracer};
 use crate::program::call::{Input, Shape};
 use crate::program::limits::{OPERANDS_MAX, OPERATIONS_MAX, PATH_BYTES_MAX};
 use crate::program::path::{
-    CONSTANT, Cell, Log, Operand, Operation, Path, Read, Test, extend_trail,
+    CONSTANT, Cell, Log, Operand, Operation, Path, Read, Step, Test, extend_trail,
 };
 
 const TOO_LARGE: &str = "the path is too large";
@@ -192,7 +192,8 @@ impl Tracer<'_> {
 
     pub(super) fn compile(&self, shape: Shape) -> Traced<Path> {
         let success = self.success.ok_or(DIVERGED)?;
-        let written = self.written();
+        let mut written = self.written();
+        written.sort_by_key(|&(index, _)| self.places[index].key);
         let metered = self.event_operands(self.events.len());
         let mut roots = metered.clone();
         // Even a read whose value is not used decides, by its key, what is warm.
@@ -237,21 +238,24 @@ impl Tracer<'_> {
                 clocks.push(at as u16);
             }
         }
-        let mut first_user = vec![0];
-        for (at, users) in users_of.iter().enumerate() {
-            first_user.push(first_user[at] + users.len() as u16);
-        }
+        let mut end = 0;
+        let steps = (listing.operations.iter().zip(&users_of)).map(|(&operation, users)| {
+            let start = end;
+            end = start + users.len() as u16;
+            Step { operation, users: [start, end] }
+        });
         let cell = |uses: &Vec<u16>| Cell { missing: uses.len() as u16, ..Cell::default() };
         let path = Path {
             serial: SERIALS.fetch_add(1, Relaxed),
             shape,
+            steps: steps.collect(),
             registers,
             guards: registers + logs.len()..count,
             users: users_of.concat(),
-            first_user,
             cells: listing.uses.iter().map(cell).collect(),
             pending,
             clocks,
+            shares_keys: (0..).zip(&reads).any(|(at, read)| read.first != at),
             reads,
             sender: self.sender as u8,
             coinbase: self.coinbase as u8,
@@ -264,7 +268,6 @@ impl Tracer<'_> {
             codes: self.codes.clone(),
             hits: AtomicU32::new(0),
             agreed: AtomicU32::new(0),
-            operations: listing.operations,
             constants: listing.constants,
             words: listing.words,
         };

@@ -22,7 +22,7 @@ pub struct Place {
     pub slot: Option<Id>,
     /// The first place with the same key in this trace. Only that one's words and warmth are used.
     pub first: usize,
-    key: Key,
+    pub key: Key,
     value: Value,
     /// The slot's word or the account's balance, before the transaction and now.
     pub original: Id,
