@@ -7,14 +7,15 @@
 
 use std::time::Instant;
 
+use alloy_consensus::Transaction as _;
 use alloy_primitives::B256;
 use alloy_primitives::map::HashMap;
 use clap::Parser;
 use forewarn_bench::workload::Kind;
 use forewarn_conformance::rig::{Rig, State};
 use forewarn_conformance::traffic::{SPEC, Traffic};
-use forewarn_evm::{Checks, Conclusion, StateView, Unavailable};
-use forewarn_types::{BlockEnv, Key, Value};
+use forewarn_evm::{Checks, Conclusion, Executed, Run, StateView, Unavailable};
+use forewarn_types::{BlockEnv, Key, Value, prefetch};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -48,14 +49,17 @@ struct Args {
     workloads: Vec<Kind>,
     #[arg(long, default_value_t = 600)]
     batches: u64,
+    /// Mebibytes to walk before each level and each block, which empties the processor's caches.
+    #[arg(long, default_value_t = 0)]
+    evict: usize,
 }
 
 fn main() {
     let args = Args::parse();
     println!("workload    covered     revm   worker conclude  freeing    whole");
-    for kind in args.workloads {
+    for &kind in &args.workloads {
         let name = format!("{kind:?}").to_lowercase();
-        let (covered, [revm, worker, conclude, freeing]) = measure(kind, args.batches);
+        let (covered, [revm, worker, conclude, freeing]) = measure(kind, &args);
         let whole = worker + conclude + freeing;
         println!(
             "{name:10} {covered:7.2}% {revm:8.2} {worker:8.2} {conclude:8.2} {freeing:8.2} {whole:8.2}"
@@ -64,10 +68,11 @@ fn main() {
 }
 
 /// Times only the transactions that a program covers.
-fn measure(kind: Kind, batches: u64) -> (f64, [f64; 4]) {
+fn measure(kind: Kind, &Args { batches, evict, .. }: &Args) -> (f64, [f64; 4]) {
     let (mut traffic, mut state) = Traffic::new(kind, WALLETS, 1);
     let (mut rig, mut env) = (Rig::new(&SPEC), BlockEnv { number: 1, timestamp: 1_800_000_000 });
     let (mut samples, mut covered_in_all) = ([const { Vec::new() }; 4], 0);
+    rig.evictor = vec![0; evict << 20];
     let mut written = HashMap::default();
     for round in 0..batches {
         let batch: Vec<_> = traffic.by_ref().take(BATCH).collect();
@@ -79,10 +84,19 @@ fn measure(kind: Kind, batches: u64) -> (f64, [f64; 4]) {
 
         // The programs first and revm after, each over the whole batch, so that both stay hot.
         let (mut block, mut results) = (Block { state: &state, written }, Vec::new());
-        for (run, sent) in runs.iter_mut().zip(&batch) {
+        rig.evict();
+        for (at, sent) in batch.iter().enumerate() {
             let (transaction, began) = (&sent.transaction, Instant::now());
+            // As the leader does.
+            runs.get(at + 1).into_iter().flatten().for_each(Run::prefetch);
+            runs.get(at + 2).into_iter().for_each(prefetch);
+            batch
+                .get(at + 1)
+                .into_iter()
+                .for_each(|it| prefetch(&it.transaction.envelope.input()[..]));
+            batch.get(at + 2).into_iter().for_each(prefetch);
             let conclusion =
-                run.as_mut().map(|it| rig.runner.conclude(it, &mut block, &env, transaction));
+                runs[at].as_mut().map(|it| rig.runner.conclude(it, &mut block, &env, transaction));
             let seconds = began.elapsed().as_secs_f64();
             let (exact, executed) = if let Some(Conclusion::Exact(executed)) = conclusion {
                 (spent[2], covered) = (spent[2] + seconds, covered + 1);
@@ -94,7 +108,11 @@ fn measure(kind: Kind, batches: u64) -> (f64, [f64; 4]) {
                 (false, truth.unwrap())
             };
             block.written.extend(executed.writes.iter().map(|it| (it.key, it.new.clone())));
-            results.push((exact, executed));
+            // A copy, so that the next result reuses this memory, as it does on the leader.
+            results.push((
+                exact,
+                Executed { writes: executed.writes.clone(), outcome: executed.outcome },
+            ));
         }
         block.written.clear();
         for ((exact, executed), sent) in results.iter().zip(&batch) {

@@ -100,13 +100,28 @@ pub struct Rig {
     pub exact: u64,
     /// The part of warming that went on finding values in the state.
     pub looking_up: Duration,
+    /// Memory that [`Self::evict`] walks.
+    pub evictor: Vec<u8>,
 }
 
 impl Rig {
     pub fn new(spec: &ChainSpec) -> Self {
         let programs = Programs::new(spec);
         let (runner, machine) = (Runner::new(&programs), Machine::new(spec));
-        Self { programs, runner, machine, executed: 0, exact: 0, looking_up: Duration::ZERO }
+        Self {
+            programs,
+            runner,
+            machine,
+            executed: 0,
+            exact: 0,
+            looking_up: Duration::ZERO,
+            evictor: Vec::new(),
+        }
+    }
+
+    /// Pushes the runs out of the processor's caches, as waiting for a disk does.
+    pub fn evict(&mut self) {
+        self.evictor.iter_mut().step_by(64).for_each(|byte| *byte = byte.wrapping_add(1));
     }
 
     /// A worker's part, for a batch.
@@ -126,6 +141,7 @@ impl Rig {
                     values.push(state.value(&run.reads()[index].0));
                 }
             }
+            self.evict();
             self.looking_up += began.elapsed();
             let mut values = values.drain(..);
             for (run, _) in &mut reading {

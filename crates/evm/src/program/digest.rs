@@ -6,6 +6,7 @@ use alloy_primitives::{B256, Signature, U256, keccak256};
 use forewarn_signatures::{Signed, recover_all};
 use revm::precompile::{hash, secp256k1, secp256r1};
 
+use super::path::Digesting;
 use super::word::from_address;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -42,24 +43,24 @@ pub struct Batch {
     jobs: Vec<Job>,
 }
 
-pub struct Job {
+struct Job {
     digest: Digest,
     input: Range<usize>,
-    pub run: usize,
-    pub operation: u16,
-    pub output: B256,
+    place: (usize, usize),
+    output: B256,
 }
 
 impl Batch {
-    pub fn push(&mut self, digest: Digest, input: &[u8], run: usize, operation: u16) {
+    /// `place` comes back with the result, and says where it belongs.
+    pub fn push(&mut self, step: &Digesting, words: &[U256], place: (usize, usize)) {
         let start = self.bytes.len();
-        self.bytes.extend_from_slice(input);
+        step.input.append_to(&mut self.bytes, words);
         let input = start..self.bytes.len();
-        self.jobs.push(Job { digest, input, run, operation, output: B256::ZERO });
+        self.jobs.push(Job { digest: step.digest, input, place, output: B256::ZERO });
     }
 
     /// Computes them all, and leaves the batch empty.
-    pub fn finish(&mut self, mut done: impl FnMut(&Job)) {
+    pub fn finish(&mut self, mut done: impl FnMut((usize, usize), U256)) {
         let Self { bytes, jobs } = self;
         let hashes = jobs.iter_mut().filter(|job| job.digest == Digest::Keccak);
         forewarn_keccak::hash_each(hashes.map(|job| (&bytes[job.input.clone()], &mut job.output)));
@@ -79,7 +80,7 @@ impl Batch {
                 *output = signer.map_or(U256::ZERO, from_address).into();
             }
         }
-        jobs.iter().for_each(&mut done);
+        jobs.iter().for_each(|job| done(job.place, job.output.into()));
         jobs.clear();
         bytes.clear();
     }

@@ -4,8 +4,8 @@
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{B256, U256};
 
-use super::limits::DEPTH_MAX;
-use super::word::{Halves, halves, to_address};
+use super::path::Register;
+use super::word::{halves, to_address};
 
 /// What any access to an account or a slot costs, by EIP-2929.
 pub const WARM: u32 = 100;
@@ -19,7 +19,7 @@ const STORE_NEW: i64 = 19_900;
 const STORE_OVER: i64 = 2_800;
 const CLEARING_REFUND: i64 = 4_800;
 
-/// `W` names a word: a node of the trace, or an operand of the path.
+/// `W` names a word: a node of the trace, or a register of the path.
 #[derive(Clone, Copy, Debug)]
 pub struct Event<W> {
     /// The fixed gas that was spent since the event before.
@@ -31,8 +31,8 @@ pub struct Event<W> {
 pub enum Charge<W> {
     /// A first access, which is free if the access list names the account or the slot.
     Cold { address: W, slot: Option<W>, gas: u16 },
-    /// An `SSTORE`, priced by [`store_price`]. Its refund is lost if its frame reverts.
-    Store { price: W, refunded: bool },
+    /// An `SSTORE`'s original, current and new word. Its refund is lost if its frame reverts.
+    Store { words: [W; 3], refunded: bool },
     /// A payment to an account, which costs more if `empty` is not zero.
     Payee { empty: W },
     /// A frame begins. `None` asks for all the gas that there is.
@@ -47,7 +47,7 @@ impl<W: Copy> Event<W> {
             Charge::Cold { address, slot, gas } => {
                 Charge::Cold { address: name(address), slot: slot.map(name), gas }
             }
-            Charge::Store { price, refunded } => Charge::Store { price: name(price), refunded },
+            Charge::Store { words, refunded } => Charge::Store { words: words.map(name), refunded },
             Charge::Payee { empty } => Charge::Payee { empty: name(empty) },
             Charge::Call { asked, stipend } => Charge::Call { asked: asked.map(name), stipend },
             Charge::Return => Charge::Return,
@@ -56,22 +56,20 @@ impl<W: Copy> Event<W> {
     }
 }
 
-/// What an `SSTORE` costs beyond [`WARM`], and what it refunds (EIP-2200 and EIP-3529), in the two
-/// low limbs of a word.
+/// What an `SSTORE` costs beyond [`WARM`], and what it refunds (EIP-2200 and EIP-3529).
 #[inline(always)]
-pub fn store_price(original: &U256, current: &U256, new: &U256) -> Halves {
+pub fn store_price(original: &U256, current: &U256, new: &U256) -> (i64, i64) {
     let [original, current, new] = [halves(original), halves(current), halves(new)];
     let first = if original == (0, 0) { STORE_NEW } else { STORE_OVER };
     let cleared = |word| i64::from(original != (0, 0) && word == (0, 0));
-    let (cost, refund) = if new == current {
+    if new == current {
         (0, 0)
     } else if original == current {
         (first, CLEARING_REFUND * cleared(new))
     } else {
         let restored = if original == new { first } else { 0 };
         (0, CLEARING_REFUND * (cleared(new) - cleared(current)) + restored)
-    };
-    (0, u128::from(refund as u64) << 64 | u128::from(cost as u64))
+    }
 }
 
 pub fn is_listed(list: &[AccessListItem], address: &U256, slot: Option<&U256>) -> bool {
@@ -81,69 +79,67 @@ pub fn is_listed(list: &[AccessListItem], address: &U256, slot: Option<&U256>) -
         .any(|item| slot.is_none_or(|slot| item.storage_keys.contains(&B256::from(*slot))))
 }
 
-/// The gas of the running frame at some point of a path.
-#[derive(Clone, Copy, Debug)]
+/// Follows a path's events.
+#[derive(Clone, Debug, Default)]
 pub struct Meter {
-    pub left: u64,
+    /// The events that it has passed.
+    passed: usize,
+    /// The running frame's gas, which is negative from when any frame has run out.
+    left: i64,
+    /// What each calling frame has kept.
+    kept: Vec<i64>,
     /// Has a meaning only at the end of the path.
-    pub refund: u64,
+    pub refund: i64,
 }
 
+/// Nothing is given back to a frame that has run out, so any negative number would do.
+const RUN_OUT: i64 = -1;
+
 impl Meter {
-    /// After `events` and `fixed` more gas. `None` if any frame runs out on the way.
-    #[inline]
-    pub fn after<'a, W: Copy>(
-        gas_at_start: u64,
-        events: &[Event<W>],
+    pub fn reset(&mut self, gas: u64) {
+        self.kept.clear();
+        (self.passed, self.left, self.refund) = (0, gas as i64, 0);
+    }
+
+    /// The gas that is left after `events` and `fixed` more, or `None` if any frame has run out.
+    /// `events` must begin with those of the last call.
+    pub fn left_after(
+        &mut self,
+        events: &[Event<Register>],
         fixed: u32,
         list: &[AccessListItem],
-        word: impl Fn(W) -> &'a U256,
-    ) -> Option<Self> {
-        let (mut left, mut refund) = (gas_at_start, 0u64);
-        let (mut callers, mut depth) = ([0; DEPTH_MAX], 0);
-        for event in events {
-            left = left.checked_sub(event.fixed.into())?;
+        words: &[U256],
+    ) -> Option<u64> {
+        let word = |register| &words[usize::from(register)];
+        let mut left = self.left;
+        for event in &events[self.passed..] {
+            left -= i64::from(event.fixed);
             match event.charge {
                 Charge::Cold { address, slot, gas } => {
-                    if list.is_empty() || !is_listed(list, word(address), slot.map(&word)) {
-                        left = left.checked_sub(gas.into())?;
+                    if list.is_empty() || !is_listed(list, word(address), slot.map(word)) {
+                        left -= i64::from(gas);
                     }
                 }
-                Charge::Store { price, refunded } => {
-                    let [cost, back, ..] = *word(price).as_limbs();
-                    if left <= STIPEND.into() {
-                        return None;
-                    }
-                    left = left.checked_sub(cost)?;
-                    refund = refund.wrapping_add(if refunded { back } else { 0 });
+                Charge::Store { words: [original, current, new], refunded } => {
+                    let (cost, refund) = store_price(word(original), word(current), word(new));
+                    left = if left > STIPEND.into() { left - cost } else { RUN_OUT };
+                    self.refund += if refunded { refund } else { 0 };
                 }
                 Charge::Payee { empty } => {
-                    if !word(empty).is_zero() {
-                        left = left.checked_sub(NEW_ACCOUNT.into())?;
-                    }
+                    left -= if word(empty).is_zero() { 0 } else { NEW_ACCOUNT.into() };
                 }
+                // Gas only falls between these two, so it is enough to look at it here.
+                Charge::Call { .. } | Charge::Return if left < 0 => left = RUN_OUT,
                 Charge::Call { asked, stipend } => {
-                    let asked = asked.map_or(u64::MAX, |asked| word(asked).saturating_to());
+                    let asked = asked.map_or(i64::MAX, |asked| word(asked).saturating_to());
                     let given = asked.min(left - left / 64);
-                    callers[depth] = left - given;
-                    depth += 1;
+                    self.kept.push(left - given);
                     left = given + if stipend { STIPEND.into() } else { 0 };
                 }
-                Charge::Return => {
-                    depth -= 1;
-                    left += callers[depth];
-                }
+                Charge::Return => left += self.kept.pop().expect("a return follows its call"),
             }
         }
-        Some(Self { left: left.checked_sub(fixed.into())?, refund })
-    }
-
-    pub fn pack(meter: Option<Self>) -> U256 {
-        meter.map_or(U256::ZERO, |meter| U256::from_limbs([meter.left, meter.refund, 1, 0]))
-    }
-
-    pub fn unpack(word: &U256) -> Option<Self> {
-        let [left, refund, enough, _] = *word.as_limbs();
-        (enough == 1).then_some(Self { left, refund })
+        (self.passed, self.left) = (events.len(), left);
+        u64::try_from(left - i64::from(fixed)).ok()
     }
 }

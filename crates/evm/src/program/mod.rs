@@ -8,8 +8,8 @@
 //! depends on it.
 //!
 //! A worker takes a [`Run`] as far as committed values allow, a level of keys at a time
-//! ([`Runner::advance`]). The executor then redoes only what depends on values that have changed
-//! ([`Runner::conclude`]). Whatever no path covers is left to revm.
+//! ([`Runner::advance`]). The executor runs the path once more on the true values, and repeats
+//! only the digests whose inputs have changed ([`Runner::conclude`]). Whatever no path covers is left to revm.
 //!
 //! `docs/programs.md` says what is covered, and `journal/programs.md` argues that it is exact.
 
@@ -19,9 +19,9 @@ mod digest;
 mod gas;
 mod library;
 mod path;
-mod registers;
 mod run;
 mod runner;
+mod set;
 mod trace;
 mod word;
 
@@ -42,7 +42,7 @@ mod limits {
     pub const DEPTH_MAX: usize = 24;
     /// A path's reads. Each new key is compared with all the others.
     pub const READS_MAX: usize = 128;
-    /// A path's operations, and so a run's registers, of 32 bytes each.
+    /// A path's registers, guards and logs together.
     pub const OPERATIONS_MAX: usize = 4096;
     /// The operands of all of a path's operations, which bound the time of a run.
     pub const OPERANDS_MAX: usize = 32 << 10;
@@ -63,5 +63,5 @@ mod limits {
     /// Programs that may disagree with revm before the library gives up on all of them.
     pub const RETIRED_MAX: usize = 64;
 
-    const _: () = assert!(READS_MAX < u8::MAX as usize && OPERANDS_MAX < u16::MAX as usize);
+    const _: () = assert!(READS_MAX <= super::set::Set::SIZE);
 }

@@ -1,4 +1,7 @@
 //! One way through a kind of call, in the form in which it runs.
+//!
+//! A path is a list of sections. Each computes some words and checks the guards on them, and ends
+//! with what is best done for many runs together: some digests, or a level of reads.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -11,60 +14,33 @@ use revm::bytecode::Bytecode;
 use super::call::{Input, Shape};
 use super::digest::Digest;
 use super::gas::Event;
+use super::set::Set;
+use super::word::halves;
 
-/// The register of the operation with this number or, from [`CONSTANT`] on, a constant.
-pub type Operand = u16;
-pub const CONSTANT: Operand = 1 << 15;
+/// The number of a word. Constants come first, then what reads and digests give, and then one for
+/// each operation, in order. Each is written once, before it is used.
+pub type Register = u16;
 
 /// Every path begins by reading the callee's account and fixing its code. This is the length of
 /// the trail by then.
 pub const CODE_DECIDED: usize = 2;
 
-#[derive(Debug)]
-pub struct Step {
-    pub operation: Operation,
-    /// The start and end, in [`Path::users`], of the operations that have this one as an operand.
-    pub users: [u16; 2],
-}
-
+/// Each is cheap, and has a result for any operands, so it is done even if they mean nothing.
 #[derive(Clone, Copy, Debug)]
 #[repr(u8)]
 pub enum Operation {
     Input(Input),
-    Apply(u8, [Operand; 2]),
-    /// A word and a constant mask, as for [`masked`](super::word::masked).
-    Masked(i16, [Operand; 2]),
-    Modular(u8, [Operand; 3]),
-    /// The original, current and new word of an `SSTORE`.
-    StorePrice([Operand; 3]),
-    /// Of the first `bytes` of the words that start at `words` in [`Path::words`].
-    Digest {
-        digest: Digest,
-        words: u16,
-        bytes: u16,
-    },
-    /// Its operands make the key of [`Path::reads`] at this index. Its register holds the slot's
-    /// word or the account's balance, once that is supplied.
-    Read(u8),
-    /// Another part of an account, supplied with its read.
-    Field,
-    /// What `GAS` gives after so many events and `fixed` more gas.
+    Add([Register; 2]),
+    Subtract([Register; 2]),
+    Or([Register; 2]),
+    /// A word and a mask, as for [`masked`](super::word::masked).
+    Masked(i16, [Register; 2]),
+    Apply(u8, [Register; 2]),
+    Modular(u8, [Register; 3]),
+    /// What `GAS` gives after so many events and `fixed` more gas. These come in order of `events`.
     GasLeft {
         events: u16,
         fixed: u32,
-    },
-    /// The packed meter after all the events and `fixed` more gas.
-    GasAtEnd {
-        fixed: u32,
-    },
-    /// Builds [`Path::logs`] at this index.
-    Log(u16),
-    /// Holds if the test gives `expected`. It is the decision at `position` of the trail.
-    Guard {
-        test: Test,
-        operands: [Operand; 2],
-        expected: bool,
-        position: u16,
     },
 }
 
@@ -76,14 +52,55 @@ pub enum Test {
     Fixed,
 }
 
+/// Holds if the test gives `expected`.
+#[derive(Debug)]
+pub struct Guard {
+    pub test: Test,
+    pub operands: [Register; 2],
+    pub expected: bool,
+    /// Among the decisions of the trail.
+    pub position: u16,
+    /// Here and below, the reads from which the operands are made.
+    pub needs: Set,
+}
+
+/// The first `bytes` of some words.
+#[derive(Debug)]
+pub struct Text {
+    pub words: Box<[Register]>,
+    pub bytes: u16,
+}
+
+impl Text {
+    #[inline]
+    pub fn append_to(&self, out: &mut Vec<u8>, words: &[U256]) {
+        let end = out.len() + usize::from(self.bytes);
+        for &register in &self.words {
+            let (high, low) = halves(&words[usize::from(register)]);
+            out.extend_from_slice([high.to_be_bytes(), low.to_be_bytes()].as_flattened());
+        }
+        out.truncate(end);
+    }
+}
+
+#[derive(Debug)]
+pub struct Digesting {
+    pub digest: Digest,
+    pub input: Text,
+    pub output: Register,
+    pub needs: Set,
+}
+
 #[derive(Debug)]
 pub struct Read {
-    pub address: Operand,
+    pub address: Register,
     /// `None` for the account itself.
-    pub slot: Option<Operand>,
-    pub operation: u16,
-    pub code_hash: Option<u16>,
-    pub nonce: Option<u16>,
+    pub slot: Option<Register>,
+    pub needs: Set,
+    /// Receives the slot's word or the account's balance.
+    pub word: Register,
+    pub code_hash: Option<Register>,
+    pub nonce: Option<Register>,
     /// The first read that must have the same key, and itself if none may. This is a guard too.
     pub first: u8,
     pub position: u16,
@@ -92,23 +109,29 @@ pub struct Read {
     pub restless: AtomicU8,
 }
 
+/// A read's word or balance at the end of the call.
 #[derive(Debug)]
-pub struct Log {
-    pub address: Operand,
-    pub topics: Vec<Operand>,
-    /// As for [`Operation::Digest`].
-    pub words: u16,
-    pub bytes: u16,
+pub struct Written {
+    pub read: u8,
+    pub word: Register,
+    pub needs: Set,
 }
 
-/// Where a run stands with one operation.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Cell {
-    /// How many of its operands are unknown.
-    pub missing: u16,
-    pub known: bool,
-    /// For a guard that is known.
-    pub failed: bool,
+#[derive(Debug)]
+pub struct Log {
+    pub address: Register,
+    pub topics: Vec<Register>,
+    pub data: Text,
+}
+
+/// Its parts of the path's lists.
+#[derive(Debug)]
+pub struct Section {
+    pub operations: Range<usize>,
+    pub guards: Range<usize>,
+    pub digests: Range<usize>,
+    /// In [`Path::read_order`].
+    pub reads: Range<usize>,
 }
 
 #[derive(Debug)]
@@ -116,31 +139,28 @@ pub struct Path {
     /// No other path in this process has had it.
     pub serial: u64,
     pub shape: Shape,
-    /// Each comes after its operands. Those with a register come first, then logs, then guards.
-    pub steps: Vec<Step>,
-    pub registers: usize,
-    pub guards: Range<usize>,
+    pub sections: Vec<Section>,
     pub constants: Vec<U256>,
-    pub users: Vec<u16>,
-    /// How a run begins: its cells, and a bit for each operation that needs no other.
-    pub cells: Vec<Cell>,
-    pub pending: Vec<u64>,
-    /// The operations that give the block's time and number.
-    pub clocks: Vec<u16>,
-    pub words: Vec<Operand>,
+    pub operations: Vec<Operation>,
+    /// The register of the first operation.
+    pub first_result: usize,
+    pub guards: Vec<Guard>,
+    pub digests: Vec<Digesting>,
+    /// In the order of the trace.
     pub reads: Vec<Read>,
+    pub read_order: Vec<u8>,
     /// Whether any read must have an earlier one's key.
     pub shares_keys: bool,
     /// The first reads of these two accounts.
     pub sender: u8,
     pub coinbase: u8,
-    /// A read, and its word or balance at the end of the call. The sender and the coinbase are
-    /// always here, as they are before the unused gas and the tip are paid.
-    /// They are in the order of their keys in the trace.
-    pub writes: Vec<(u8, Operand)>,
+    /// In the order of their keys in the trace. The sender and the coinbase are always here, as
+    /// they are before the unused gas and the tip are paid.
+    pub writes: Vec<Written>,
     pub logs: Vec<Log>,
-    pub events: Vec<Event<Operand>>,
-    pub gas_at_end: u16,
+    pub events: Vec<Event<Register>>,
+    /// The fixed gas after the last event.
+    pub last_gas: u32,
     pub success: bool,
     /// A hash of the outcomes of the first `n` decisions, for each `n`. Two paths of one shape that
     /// agree so far face the same next decision, which makes them a tree.
@@ -159,15 +179,20 @@ impl Path {
     }
 
     pub fn bytes(&self) -> usize {
+        let texts =
+            self.digests.iter().map(|it| &it.input).chain(self.logs.iter().map(|it| &it.data));
         size_of::<Self>()
-            + self.steps.len() * (size_of::<Step>() + size_of::<Cell>())
+            + size_of_val(&*self.sections)
             + size_of_val(&*self.constants)
-            + size_of_val(&*self.users)
-            + size_of_val(&*self.words)
+            + size_of_val(&*self.operations)
+            + size_of_val(&*self.guards)
+            + size_of_val(&*self.digests)
             + size_of_val(&*self.reads)
+            + size_of_val(&*self.writes)
+            + size_of_val(&*self.logs)
             + size_of_val(&*self.events)
             + size_of_val(&*self.trail)
-            + self.logs.len() * (size_of::<Log>() + 8)
+            + texts.map(|text| 16 + size_of_val(&*text.words)).sum::<usize>()
             + self.codes.iter().map(|(_, code)| code.len() * 9 / 8).sum::<usize>()
     }
 }
@@ -176,6 +201,11 @@ impl Path {
 pub fn secret_hash(value: impl std::hash::Hash) -> u64 {
     static KEY: LazyLock<foldhash::quality::RandomState> = LazyLock::new(Default::default);
     KEY.hash_one(value)
+}
+
+/// The trail of every path whose callee has this code. The first read has no earlier one to equal.
+pub fn code_trail(code_hash: B256) -> u64 {
+    extend_trail(extend_trail(0, &U256::ZERO), &code_hash.into())
 }
 
 pub fn extend_trail(trail: u64, outcome: &U256) -> u64 {

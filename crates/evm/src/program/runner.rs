@@ -7,15 +7,16 @@ use alloy_primitives::{Address, B256};
 use forewarn_types::{BlockEnv, Key, Transaction, Value};
 
 use super::call::{Call, Shape};
+use super::digest::Batch;
 use super::library::{Library, Programs, Shelf};
 use super::path::{CODE_DECIDED, Path, secret_hash};
-use super::run::{Bench, Conclusion, Run, Stage};
+use super::run::{Bench, Conclusion, Run, Stage, advance_together};
 use super::trace::{DIVERGED, Recording, trace};
 use crate::machine::{Checks, Executed, Failure, Machine};
 use crate::view::{StateView, Unavailable};
 
 /// Runs that advance together: enough to fill the lanes, and few enough to stay in the cache.
-const TOGETHER: usize = 32;
+const TOGETHER: usize = 16;
 /// One use in so many is counted.
 const COUNTED: u64 = 32;
 /// The executor compares a path's first results with revm's, and then one in so many.
@@ -28,7 +29,8 @@ const CALLEES: usize = 1024;
 pub struct Runner {
     library: Arc<Library>,
     shelf: Arc<Shelf>,
-    bench: Bench,
+    benches: [Bench; TOGETHER],
+    batch: Batch,
     machine: Machine,
     /// A hash of a shape and a callee, and the code trail that its last run had.
     callees: Box<[(u64, u64)]>,
@@ -41,7 +43,8 @@ impl Runner {
         Self {
             library: programs.0.clone(),
             shelf: Arc::default(),
-            bench: Bench::default(),
+            benches: Default::default(),
+            batch: Batch::default(),
             machine: Machine::new(&programs.0.spec),
             callees: vec![(0, 0); CALLEES].into(),
             draws: secret_hash(std::thread::current().id()) | 1,
@@ -74,26 +77,12 @@ impl Runner {
     #[inline(never)]
     pub fn advance(&mut self, runs: &mut [(&mut Run, &Transaction)]) {
         self.library.refresh(&mut self.shelf);
-        for runs in runs.chunks_mut(TOGETHER) {
-            let mut moving: [bool; TOGETHER] = std::array::from_fn(|at| {
-                runs.get(at).is_some_and(|(run, _)| run.stage() == Stage::Reading)
-            });
-            while moving.contains(&true) {
-                for (at, (run, transaction)) in runs.iter_mut().enumerate() {
-                    if moving[at] {
-                        self.bench.batched_as = Some(at);
-                        moving[at] = run.advance(&self.shelf, transaction, &mut self.bench);
-                        if run.stage() == Stage::Ready {
-                            self.note_ready(run);
-                        }
-                    }
-                }
-                self.bench.batch.finish(|job| {
-                    let run = &mut *runs[job.run].0;
-                    let path = self.shelf.path(run.path()).expect("it has just run on this shelf");
-                    run.accept_digest(path, job.operation, job.output.into());
-                });
-            }
+        let mut reading: Vec<_> =
+            runs.iter_mut().filter(|(run, _)| run.stage() == Stage::Reading).collect();
+        for runs in reading.chunks_mut(TOGETHER) {
+            advance_together(runs, &self.shelf, &mut self.benches, &mut self.batch);
+            let ready = runs.iter().filter(|(run, _)| run.stage() == Stage::Ready);
+            ready.for_each(|(run, _)| self.note_ready(run));
         }
     }
 
@@ -125,7 +114,7 @@ impl Runner {
         let draw = self.draw();
         let counted = draw.is_multiple_of(COUNTED);
         let conclusion =
-            run.conclude(&self.shelf, view, env, transaction, &mut self.bench, counted);
+            run.conclude(&self.shelf, view, env, transaction, &mut self.benches[0], counted);
         let Conclusion::Exact(executed) = &conclusion else { return conclusion };
         let path = self.shelf.path(run.path()).expect("it has just run on this shelf");
         if counted {
@@ -173,7 +162,9 @@ impl Runner {
         let view = &mut Recording::new(view, &call, transaction.nonce());
         // A batch of one new kind of call comes here whole, and only its first needs a trace.
         if let Some(mut run) = self.start(transaction, sender, env)
-            && run.conclude(&self.shelf, view, env, transaction, &mut self.bench, false).is_exact()
+            && run
+                .conclude(&self.shelf, view, env, transaction, &mut self.benches[0], false)
+                .is_exact()
         {
             return;
         }
@@ -190,8 +181,9 @@ impl Runner {
         let path = path.ok().map(Arc::new).filter(|path| {
             let alone = Shelf::new(0, std::slice::from_ref(path));
             let mut run = Run::new(path, call, *env, false);
-            let conclusion = run.conclude(&alone, view, env, transaction, &mut self.bench, false);
-            if run.is_abandoned() {
+            let conclusion =
+                run.conclude(&alone, view, env, transaction, &mut self.benches[0], false);
+            if self.benches[0].is_abandoned() {
                 return false;
             }
             let truth = self.machine.execute(view, env, transaction, sender, Checks::All);

@@ -102,7 +102,7 @@ impl Job {
     pub(super) fn prefetch(&self) {
         prefetch(&*self.transaction);
         if let Some(Pack::Run(run)) = &self.pack {
-            prefetch(run.reads());
+            run.prefetch();
         }
     }
 }

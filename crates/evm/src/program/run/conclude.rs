@@ -1,15 +1,24 @@
-//! Brings a run up to date at its transaction's turn, and turns it into a result.
+//! The executor's pass, on the true values, and its result.
 
-use alloy_primitives::U256;
+use std::mem::take;
+use std::sync::atomic::Ordering::Relaxed;
+
+use alloy_primitives::{Log, U256};
 use forewarn_types::{Account, BlockEnv, Key, Outcome, Transaction, Value, Write};
 
-use super::keys::{Answer, Fed, Source};
-use super::{Bench, Pause, Run};
+use super::Run;
+use super::keys::Keys;
+use super::pass::{Bench, Pass, Source};
 use crate::machine::Executed;
-use crate::program::gas::Meter;
 use crate::program::library::Shelf;
-use crate::program::path::{Operation, Path};
+use crate::program::path::{Digesting, Path, Read, Written};
+use crate::program::word::to_address;
 use crate::view::{StateView, Unavailable};
+
+/// A read's [`restless`](Read::restless) count stays within the first, and from the second on
+/// workers do not want it.
+const RESTLESS_MAX: u8 = 8;
+pub const RESTLESS: u8 = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Conclusion {
@@ -30,34 +39,84 @@ impl Conclusion {
     }
 }
 
-/// The state at the transaction's turn. It is asked about each key once, and what it says is
-/// believed for this turn only.
+/// What the view has said at this turn, for each of the run's keys. It is asked about each once.
+#[derive(Default)]
+pub struct Answers {
+    answers: Vec<Answer>,
+    others: Vec<Value>,
+}
+
+#[derive(Clone, Copy)]
+enum Answer {
+    NotAsked,
+    Unavailable,
+    AsSupplied,
+    /// An index into [`Answers::others`].
+    Other(u16),
+}
+
+impl Answers {
+    #[inline]
+    fn value<'a>(&'a self, keys: &'a Keys, index: usize) -> Option<&'a Value> {
+        match self.answers[index] {
+            Answer::NotAsked | Answer::Unavailable => None,
+            Answer::AsSupplied => Some(&keys.entries[index].1),
+            Answer::Other(other) => Some(&self.others[usize::from(other)]),
+        }
+    }
+}
+
+/// The key's value, unless that is the one that was supplied.
+#[inline(always)]
+fn ask(view: &mut impl StateView, keys: &Keys, index: usize) -> Result<Option<Value>, Unavailable> {
+    let (key, seen) = &keys.entries[index];
+    if keys.marks[index].supplied { view.changed(key, seen) } else { view.get(key).map(Some) }
+}
+
 struct Turn<'a, V> {
     view: &'a mut V,
-    others: Vec<Value>,
+    said: Answers,
+    /// Whether to tell the path which keys have changed since the worker.
+    reports: bool,
 }
 
 impl<V: StateView> Source for Turn<'_, V> {
     const EXACT: bool = true;
 
+    #[inline]
+    fn meet(&mut self, _: usize, read: &Read, print: u16, foreseen: &mut u16) -> bool {
+        if self.reports && *foreseen != 0 {
+            let count = read.restless.load(Relaxed);
+            let moved = take(foreseen) != print;
+            let next = if moved { RESTLESS_MAX.min(count + 1) } else { count.saturating_sub(1) };
+            if next != count {
+                read.restless.store(next, Relaxed);
+            }
+        }
+        true
+    }
+
     #[inline(always)]
-    fn answer(&mut self, run: &mut Run, index: usize) -> Answer {
-        if run.marks[index].asked_at != run.turn {
-            let answer = match run.ask(self.view, index) {
+    fn value<'a>(&'a mut self, keys: &'a Keys, index: usize) -> Option<&'a Value> {
+        let Answers { answers, others } = &mut self.said;
+        if index >= answers.len() {
+            answers.resize(keys.entries.len(), Answer::NotAsked);
+        }
+        if matches!(answers[index], Answer::NotAsked) {
+            answers[index] = match ask(self.view, keys, index) {
                 Err(Unavailable) => Answer::Unavailable,
                 Ok(None) => Answer::AsSupplied,
                 Ok(Some(value)) => {
-                    self.others.push(value);
-                    Answer::Other(self.others.len() as u16 - 1)
+                    others.push(value);
+                    Answer::Other(others.len() as u16 - 1)
                 }
             };
-            (run.marks[index].asked_at, run.marks[index].answer) = (run.turn, answer);
         }
-        run.marks[index].answer
+        self.said.value(keys, index)
     }
 
-    fn others(&self) -> &[Value] {
-        &self.others
+    fn put_off(&mut self, _: usize, _: &Digesting, _: &[U256]) -> bool {
+        false
     }
 }
 
@@ -72,146 +131,27 @@ impl Run {
         bench: &mut Bench,
         sampled: bool,
     ) -> Conclusion {
-        let Some(mut path) = shelf.path(self.path) else { return Conclusion::Left };
-        let before = (sampled && self.turn == 0).then(|| self.key_words(path));
-        let source = &mut Turn { view, others: std::mem::take(&mut bench.others) };
-        bench.batched_as = None;
-        self.turn += 1;
-        self.switches = 0;
-        self.recheck(path, env, source);
-        if let Some(before) = before {
-            self.evaluate(path, transaction, bench);
-            self.report_restless(path, &before);
+        let Some(path) = shelf.path(self.path) else { return Conclusion::Left };
+        let mut turn = Turn { view, said: take(&mut bench.turn), reports: sampled };
+        turn.said.answers.clear();
+        turn.said.others.clear();
+        let mut pass = Pass::new(self, path, bench, transaction, shelf, *env);
+        pass.go(&mut turn);
+        if let Some(likelier) = pass.likelier_path(shelf) {
+            pass.switch(likelier);
+            pass.go(&mut turn);
         }
-        let mut pause = self.drive(shelf, &mut path, transaction, bench, source);
-        if let Some(likelier) = self.likelier_path(shelf, path, &pause) {
-            self.switch(&mut path, likelier);
-            pause = self.drive(shelf, &mut path, transaction, bench, source);
-        }
-        let conclusion = match pause {
-            _ if self.abandoned => Conclusion::Left,
-            Pause::OnPath if self.registers.all_known() => self
-                .finish(path, transaction, &source.others)
-                .map_or(Conclusion::Left, Conclusion::Exact),
-            Pause::OnPath => Conclusion::Blocked(self.expected_writes(path)),
-            Pause::Astray(position) if self.lacks_value_before(path, position) => {
-                Conclusion::Blocked(Vec::new())
+        let conclusion = match pass.departure {
+            _ if pass.bench.is_abandoned() => Conclusion::Left,
+            None if pass.unknown.is_empty() => {
+                pass.finish(&turn.said).map_or(Conclusion::Left, Conclusion::Exact)
             }
-            Pause::Astray(_) | Pause::Digests => Conclusion::Left,
+            None => Conclusion::Blocked(pass.expected_writes()),
+            Some(it) if pass.lacks_value_before(it.position) => Conclusion::Blocked(Vec::new()),
+            Some(_) => Conclusion::Left,
         };
-        source.others.clear();
-        bench.others = std::mem::take(&mut source.others);
+        bench.turn = turn.said;
         conclusion
-    }
-
-    /// Replaces all that the worker, or an earlier turn, took from the state and the block.
-    fn recheck(&mut self, path: &Path, env: &BlockEnv, source: &mut Turn<impl StateView>) {
-        if self.env != *env {
-            self.env = *env;
-            path.clocks.iter().for_each(|&operation| self.registers.edit(path).schedule(operation));
-        }
-        for at in 0..self.bindings.len() {
-            let binding = self.bindings[at];
-            let Some(index) = binding.index() else { continue };
-            if !matches!(
-                (source.answer(self, index), binding.fed),
-                (Answer::AsSupplied, Fed::Supplied)
-            ) {
-                self.feed_one(path, at, source);
-            }
-        }
-    }
-
-    /// Values that are no longer known may have led the run onto a rare path.
-    fn likelier_path<'s>(&self, shelf: &'s Shelf, path: &Path, pause: &Pause) -> Option<&'s Path> {
-        if self.registers.all_known() {
-            return None;
-        }
-        let guard = path.steps[self.registers.first_unknown_guard(path)?].operation;
-        let Operation::Guard { position, .. } = guard else { unreachable!("it is a guard") };
-        if matches!(*pause, Pause::Astray(at) if at < position) {
-            return None;
-        }
-        let at = usize::from(position);
-        shelf.likeliest(path.shape, at, path.trail[at]).filter(|next| next.serial != path.serial)
-    }
-
-    fn lacks_value_before(&self, path: &Path, position: u16) -> bool {
-        (path.reads.iter())
-            .any(|read| read.position < position && !self.registers.is_known(read.operation))
-    }
-
-    fn expected_writes(&self, path: &Path) -> Vec<(Key, Value)> {
-        let expected = |&(read, word): &(u8, u16)| {
-            let index = self.bindings[usize::from(read)].index()?;
-            let read = &path.reads[usize::from(read)];
-            (read.picks_keys && read.slot.is_some() && self.registers.is_known(word))
-                .then(|| (self.reads[index].0, Value::slot(*self.registers.word(path, word))))
-        };
-        path.writes.iter().filter_map(expected).collect()
-    }
-
-    /// Every guard holds. What remains is the transaction's validity, and its fees.
-    fn finish(
-        &mut self,
-        path: &Path,
-        transaction: &Transaction,
-        others: &[Value],
-    ) -> Option<Executed> {
-        self.order_writes(path);
-        let call = &self.call;
-        let meter = Meter::unpack(self.registers.word(path, path.gas_at_end))?;
-        let spent = call.gas_limit - meter.left;
-        let gas_used = (spent - meter.refund.min(spent / 5)).max(call.gas_floor);
-
-        let mut writes = Vec::with_capacity(path.writes.len());
-        for &write in &self.order {
-            let (read, word) = path.writes[usize::from(write)];
-            let index = self.bindings[usize::from(read)].index()?;
-            let (key, supplied) = &self.reads[index];
-            let old = match self.marks[index].answer {
-                Answer::Other(other) => &others[usize::from(other)],
-                Answer::AsSupplied => supplied,
-                Answer::Unavailable => unreachable!("all reads are known"),
-            };
-            let word = *self.registers.word(path, word);
-            if matches!(key, Key::Slot(..)) {
-                if word != old.word() {
-                    let old = Value::slot(old.word());
-                    writes.push(Write { key: *key, old, new: Value::slot(word) });
-                }
-                continue;
-            }
-            let before = old.account();
-            let mut after = Account { balance: word, ..before };
-            if read == path.sender {
-                if before.nonce != transaction.nonce() || before.balance < call.upfront {
-                    return None;
-                }
-                let unused = call.gas_price * u128::from(call.gas_limit - gas_used);
-                credit(&mut after, unused);
-                after.nonce += 1;
-            }
-            if read == path.coinbase {
-                credit(&mut after, call.tip * u128::from(gas_used));
-            }
-            if after != before {
-                writes.push(Write { key: *key, old: stored(before), new: stored(after) });
-            }
-        }
-
-        // They are built again if the run is concluded again.
-        let logs = std::mem::take(&mut self.logs);
-        (path.registers..path.guards.start)
-            .for_each(|log| self.registers.edit(path).schedule(log as u16));
-        Some(Executed { outcome: Outcome { success: path.success, gas_used, logs }, writes })
-    }
-
-    /// The value of the key at `index`, unless it is the one that was supplied.
-    #[inline(always)]
-    fn ask(&self, view: &mut impl StateView, index: usize) -> Result<Option<Value>, Unavailable> {
-        let (key, seen) = &self.reads[index];
-        if self.marks[index].supplied { view.changed(key, seen) } else { view.get(key).map(Some) }
     }
 
     /// Reads one of its keys anew. `None` for any other key.
@@ -220,8 +160,95 @@ impl Run {
         view: &mut impl StateView,
         key: &Key,
     ) -> Option<Result<Value, Unavailable>> {
-        let index = self.find(key)?;
-        Some(self.ask(view, index).map(|new| new.unwrap_or_else(|| self.reads[index].1.clone())))
+        let index = self.keys.find(key)?;
+        let supplied = || self.keys.entries[index].1.clone();
+        Some(ask(view, &self.keys, index).map(|new| new.unwrap_or_else(supplied)))
+    }
+}
+
+impl Pass<'_> {
+    /// Values that are no longer known may have led the run onto a rare path.
+    fn likelier_path<'s>(&self, shelf: &'s Shelf) -> Option<&'s Path> {
+        if self.unknown.is_empty() {
+            return None;
+        }
+        let undecided = self.path.guards.iter().filter(|guard| guard.needs.meets(self.unknown));
+        let position = undecided.map(|guard| guard.position).min()?;
+        if self.departure.is_some_and(|departure| departure.position < position) {
+            return None;
+        }
+        let (path, at) = (self.path, usize::from(position));
+        shelf.likeliest(path.shape, at, path.trail[at]).filter(|next| next.serial != path.serial)
+    }
+
+    fn lacks_value_before(&self, position: u16) -> bool {
+        let mut reads = self.path.reads.iter().enumerate();
+        reads.any(|(at, read)| read.position < position && self.unknown.has(at))
+    }
+
+    fn expected_writes(&self) -> Vec<(Key, Value)> {
+        let expected = |&Written { read, word, needs }: &Written| {
+            let (key, _) = self.run.keys.entries[self.bound(read)?];
+            let picks_keys = self.path.reads[usize::from(read)].picks_keys;
+            (picks_keys && matches!(key, Key::Slot(..)) && !needs.meets(self.unknown))
+                .then(|| (key, Value::slot(self.bench.words[usize::from(word)])))
+        };
+        self.path.writes.iter().filter_map(expected).collect()
+    }
+
+    /// Every guard holds. What remains is the gas, the transaction's validity, and its fees.
+    #[inline(never)]
+    fn finish(&mut self, said: &Answers) -> Option<Executed> {
+        let (left, refund) = self.gas_at_end()?;
+        self.order_writes();
+        let (path, Run { call, keys, order, .. }) = (self.path, &*self.run);
+        let spent = call.gas_limit - left;
+        let gas_used = (spent - refund.min(spent / 5)).max(call.gas_floor);
+
+        let mut writes = Vec::with_capacity(path.writes.len());
+        for &write in order {
+            let Written { read, word, .. } = path.writes[usize::from(write)];
+            let (index, word) = (self.bound(read)?, self.bench.words[usize::from(word)]);
+            let (key, old) = (keys.entries[index].0, said.value(keys, index)?);
+            if matches!(key, Key::Slot(..)) {
+                if word != old.word() {
+                    writes.push(Write {
+                        key,
+                        old: Value::slot(old.word()),
+                        new: Value::slot(word),
+                    });
+                }
+                continue;
+            }
+            let before = old.account();
+            let mut after = Account { balance: word, ..before };
+            if read == path.sender {
+                if before.nonce != self.transaction.nonce() || before.balance < call.upfront {
+                    return None;
+                }
+                credit(&mut after, call.gas_price * u128::from(call.gas_limit - gas_used));
+                after.nonce += 1;
+            }
+            if read == path.coinbase {
+                credit(&mut after, call.tip * u128::from(gas_used));
+            }
+            if after != before {
+                writes.push(Write { key, old: stored(before), new: stored(after) });
+            }
+        }
+        let outcome = Outcome { success: path.success, gas_used, logs: self.logs() };
+        Some(Executed { outcome, writes })
+    }
+
+    fn logs(&self) -> Vec<Log> {
+        let words = &self.bench.words[..];
+        let logs = self.path.logs.iter().map(|log| {
+            let topics = log.topics.iter().map(|&at| words[usize::from(at)].into()).collect();
+            let mut data = Vec::with_capacity(32 * log.data.words.len());
+            log.data.append_to(&mut data, words);
+            Log::new_unchecked(to_address(&words[usize::from(log.address)]), topics, data.into())
+        });
+        logs.collect()
     }
 }
 

@@ -1,66 +1,57 @@
-//! Turns a finished trace into a path, without the nodes that nothing needs.
+//! Turns a finished trace into a path: drops the nodes that nothing needs, and puts each of the
+//! rest in the first section that has its operands.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
 use alloy_primitives::U256;
+use revm::bytecode::opcode::{ADD, OR, SUB};
 
 use super::graph::{Blob, Decision, Id, Node};
 use super::{DIVERGED, Traced, Tracer};
-use crate::program::call::{Input, Shape};
+use crate::program::call::Shape;
 use crate::program::limits::{OPERANDS_MAX, OPERATIONS_MAX, PATH_BYTES_MAX};
 use crate::program::path::{
-    CONSTANT, Cell, Log, Operand, Operation, Path, Read, Step, Test, extend_trail,
+    Digesting, Guard, Log, Operation, Path, Read, Register, Section, Test, Text, Written,
+    extend_trail,
 };
+use crate::program::set::Set;
 
 const TOO_LARGE: &str = "the path is too large";
 
 static SERIALS: AtomicU64 = AtomicU64::new(0);
 
-/// A path's operations as they are numbered.
-#[derive(Default)]
-struct Listing {
-    /// For each node that is needed.
-    names: Vec<Option<Operand>>,
-    operations: Vec<Operation>,
-    /// For each operation, the others that it uses.
-    uses: Vec<Vec<u16>>,
-    constants: Vec<U256>,
-    words: Vec<Operand>,
+/// Names a section: so many levels of reads have been made, and then so many rounds of digests.
+type Moment = (u16, u16);
+
+/// What is worked out for each node that is needed.
+#[derive(Clone, Copy, Default)]
+struct Plan {
+    /// When its operands are there, and the reads that they need.
+    start: Moment,
+    operand_needs: Set,
+    /// The same for its result.
+    ready: Moment,
+    needs: Set,
+    register: Register,
 }
 
-impl Listing {
-    fn name(&self, id: Id) -> Operand {
-        self.names[id as usize].expect("operands are needed, and come first")
-    }
-
-    fn push(&mut self, operation: Operation, operands: &[Id]) -> u16 {
-        let mut uses: Vec<_> = operands.iter().map(|&id| self.name(id)).collect();
-        uses.retain(|&operand| operand < CONSTANT);
-        uses.sort_unstable();
-        uses.dedup();
-        self.uses.push(uses);
-        self.operations.push(operation);
-        self.operations.len() as u16 - 1
-    }
-
-    fn push_words(&mut self, blob: &Blob) -> (u16, u16) {
-        let start = self.words.len() as u16;
-        for &id in &blob.words {
-            self.words.push(self.name(id));
-        }
-        (start, blob.bytes as u16)
-    }
+struct Compiler<'a, 'b> {
+    tracer: &'a Tracer<'b>,
+    /// The nodes that are needed, in the order of their registers.
+    needed: Vec<Id>,
+    plans: Vec<Plan>,
 }
 
 impl Tracer<'_> {
     fn operands(&self, id: Id) -> Vec<Id> {
         match self.graph.node(id) {
-            Node::Constant(_) | Node::Input(_) | Node::CodeHash(_) | Node::Nonce(_) => Vec::new(),
+            Node::Constant(_) | Node::Input(_) => Vec::new(),
             Node::Apply(_, operands) | Node::Masked(_, operands) => operands.to_vec(),
-            Node::Modular(_, operands) | Node::StorePrice(operands) => operands.to_vec(),
+            Node::Modular(_, operands) => operands.to_vec(),
             Node::Digest(_, input) => input.words.clone(),
-            &Node::Read(index) => {
+            &(Node::Read(index) | Node::CodeHash(index) | Node::Nonce(index)) => {
                 let place = &self.places[index];
                 [place.address].into_iter().chain(place.slot).collect()
             }
@@ -74,203 +65,254 @@ impl Tracer<'_> {
         operands
     }
 
-    fn log_operands(&self, index: usize) -> Vec<Id> {
-        let log = &self.logs[index];
-        [&[log.address], &log.topics[..], &log.data.words].concat()
-    }
-
-    /// Marks the nodes that `roots` are made from.
-    fn sources(&self, mut roots: Vec<Id>) -> Traced<Vec<bool>> {
-        let (mut marked, mut operands) = (vec![false; self.graph.len()], 0);
-        while let Some(id) = roots.pop() {
-            operands += 1;
-            if operands > OPERANDS_MAX {
-                return Err(TOO_LARGE);
-            }
-            if !std::mem::replace(&mut marked[id as usize], true) {
-                roots.extend(self.operands(id));
-                // A gas reading's events are walked whether or not they have operands.
-                if let Node::GasLeft { events, .. } = self.graph.node(id) {
-                    operands += events;
-                }
-            }
-        }
-        Ok(marked)
-    }
-
-    /// The places whose words may have changed, with the sender and the coinbase.
+    /// The places whose words may have changed, with the sender and the coinbase, by key.
     fn written(&self) -> Vec<(usize, Id)> {
         let resolve = |id| self.graph.resolve(id);
-        (self.places.iter().enumerate())
+        let mut written: Vec<_> = (self.places.iter().enumerate())
             .filter(|&(index, place)| {
                 resolve(place.current) != resolve(place.original)
                     || [self.sender, self.coinbase].contains(&index)
             })
             .map(|(index, place)| (index, resolve(place.current)))
-            .collect()
+            .collect();
+        written.sort_by_key(|&(index, _)| self.places[index].key);
+        written
     }
 
-    /// Lists the operations that have registers.
-    fn list_nodes(&self, needed: &[bool]) -> Listing {
-        let mut listing = Listing { names: vec![None; needed.len()], ..Listing::default() };
-        for id in (0..needed.len() as Id).filter(|&id| needed[id as usize]) {
-            let name = |id| listing.name(id);
-            let operation = match *self.graph.node(id) {
-                Node::Constant(value) => {
-                    listing.names[id as usize] = Some(CONSTANT + listing.constants.len() as u16);
-                    listing.constants.push(value);
-                    continue;
-                }
-                Node::Input(input) => Operation::Input(input),
-                Node::Apply(opcode, operands) => Operation::Apply(opcode, operands.map(name)),
-                Node::Masked(shift, operands) => Operation::Masked(shift, operands.map(name)),
-                Node::Modular(opcode, operands) => Operation::Modular(opcode, operands.map(name)),
-                Node::StorePrice(operands) => Operation::StorePrice(operands.map(name)),
-                Node::Digest(digest, ref input) => {
-                    let (words, bytes) = listing.push_words(input);
-                    Operation::Digest { digest, words, bytes }
-                }
-                Node::Read(index) => Operation::Read(index as u8),
-                Node::CodeHash(_) | Node::Nonce(_) => Operation::Field,
-                Node::GasLeft { events, fixed } => {
-                    Operation::GasLeft { events: events as u16, fixed }
-                }
-            };
-            listing.names[id as usize] = Some(listing.push(operation, &self.operands(id)));
+    /// In the order in which they were made, so each comes after its operands.
+    fn needed(&self) -> Traced<Vec<Id>> {
+        let mut roots = self.event_operands(self.events.len());
+        // Even a read whose value is not used decides, by its key, what is warm.
+        roots.extend(self.places.iter().map(|place| place.original));
+        roots.extend(self.written().iter().map(|&(_, word)| word));
+        for log in &self.logs {
+            roots.extend([log.address].iter().chain(&log.topics).chain(&log.data.words));
         }
-        listing
+        for decision in &self.graph.decisions {
+            if let Decision::Guard(_, operands, _) = decision {
+                roots.extend(operands);
+            }
+        }
+        let (mut needed, mut work) = (BTreeSet::new(), self.events.len());
+        while let Some(id) = roots.pop() {
+            if needed.insert(id) {
+                roots.extend(self.operands(id));
+                // A gas reading's events are walked whether or not they have operands.
+                work += if let Node::GasLeft { events, .. } = self.graph.node(id) {
+                    *events
+                } else {
+                    0
+                };
+            }
+            work += 1;
+            if work > OPERANDS_MAX {
+                return Err(TOO_LARGE);
+            }
+        }
+        let size = needed.len() + self.logs.len() + self.graph.decisions.len();
+        if size > OPERATIONS_MAX { Err(TOO_LARGE) } else { Ok(needed.into_iter().collect()) }
     }
 
-    fn list_reads(&self, listing: &Listing) -> Traced<Vec<Read>> {
-        let keys = self.places.iter().flat_map(|place| self.operands(place.original));
-        let picking = self.sources(keys.collect())?;
-        let read = |place: &super::Place| Read {
-            address: listing.name(place.address),
-            slot: place.slot.map(|slot| listing.name(slot)),
-            operation: listing.name(place.original),
+    pub(super) fn compile(&self, shape: Shape) -> Traced<Path> {
+        let success = self.success.ok_or(DIVERGED)?;
+        let plans = vec![Plan::default(); self.graph.len()];
+        let mut compiler = Compiler { tracer: self, needed: self.needed()?, plans };
+        compiler.plan();
+        let path = compiler.path(shape, success);
+        if path.bytes() > PATH_BYTES_MAX { Err(TOO_LARGE) } else { Ok(path) }
+    }
+}
+
+impl Compiler<'_, '_> {
+    fn plan_of(&self, id: Id) -> &Plan {
+        &self.plans[id as usize]
+    }
+
+    fn register(&self, id: Id) -> Register {
+        self.plan_of(id).register
+    }
+
+    fn text(&self, blob: &Blob) -> Text {
+        let words = blob.words.iter().map(|&id| self.register(id)).collect();
+        Text { words, bytes: blob.bytes as u16 }
+    }
+
+    /// When all of these are there, and what they need.
+    fn after(&self, ids: &[Id]) -> (Moment, Set) {
+        let plans = ids.iter().map(|&id| self.plan_of(id));
+        plans.fold(Default::default(), |(at, needs), plan| (plan.ready.max(at), needs | plan.needs))
+    }
+
+    fn plan(&mut self) {
+        let graph = &self.tracer.graph;
+        for &id in &self.needed {
+            let (start @ (level, round), operand_needs) = self.after(&self.tracer.operands(id));
+            let mut needs = operand_needs;
+            let ready = match *graph.node(id) {
+                Node::Read(index) | Node::CodeHash(index) | Node::Nonce(index) => {
+                    needs.put(index);
+                    (level + 1, 0)
+                }
+                Node::Digest(..) => (level, round + 1),
+                _ => start,
+            };
+            self.plans[id as usize] = Plan { start, operand_needs, ready, needs, register: 0 };
+        }
+        // The sort is stable, so within a section operands still come first.
+        self.needed.sort_by_key(|&id| {
+            let kind = match graph.node(id) {
+                Node::Constant(_) => 0,
+                Node::Read(_) | Node::CodeHash(_) | Node::Nonce(_) | Node::Digest(..) => 1,
+                _ => 2,
+            };
+            (kind, self.plans[id as usize].start)
+        });
+        for (register, &id) in (0..).zip(&self.needed) {
+            self.plans[id as usize].register = register;
+        }
+    }
+
+    fn operation(&self, id: Id) -> Option<Operation> {
+        let register = |id| self.register(id);
+        Some(match *self.tracer.graph.node(id) {
+            Node::Input(input) => Operation::Input(input),
+            Node::Apply(ADD, operands) => Operation::Add(operands.map(register)),
+            Node::Apply(SUB, operands) => Operation::Subtract(operands.map(register)),
+            Node::Apply(OR, operands) => Operation::Or(operands.map(register)),
+            Node::Apply(opcode, operands) => Operation::Apply(opcode, operands.map(register)),
+            Node::Masked(shift, operands) => Operation::Masked(shift, operands.map(register)),
+            Node::Modular(opcode, operands) => Operation::Modular(opcode, operands.map(register)),
+            Node::GasLeft { events, fixed } => Operation::GasLeft { events: events as u16, fixed },
+            _ => return None,
+        })
+    }
+
+    fn reads(&self) -> Vec<Read> {
+        let places = &self.tracer.places;
+        let keys = places.iter().map(|place| self.plan_of(place.original).operand_needs);
+        let picking = keys.fold(Set::default(), |all, needs| all | needs);
+        let reads = places.iter().enumerate().map(|(index, place)| Read {
+            address: self.register(place.address),
+            slot: place.slot.map(|slot| self.register(slot)),
+            needs: self.plan_of(place.original).operand_needs,
+            word: self.register(place.original),
             code_hash: None,
             nonce: None,
             first: place.first as u8,
             position: 0,
-            picks_keys: picking[place.original as usize],
+            picks_keys: picking.has(index),
             restless: AtomicU8::new(0),
-        };
-        let mut reads: Vec<_> = self.places.iter().map(read).collect();
-        for (id, &name) in listing.names.iter().enumerate() {
-            match *self.graph.node(id as Id) {
-                Node::CodeHash(index) => reads[index].code_hash = name,
-                Node::Nonce(index) => reads[index].nonce = name,
+        });
+        let mut reads: Vec<_> = reads.collect();
+        for &id in &self.needed {
+            match *self.tracer.graph.node(id) {
+                Node::CodeHash(index) => reads[index].code_hash = Some(self.register(id)),
+                Node::Nonce(index) => reads[index].nonce = Some(self.register(id)),
                 _ => {}
             }
         }
-        Ok(reads)
+        reads
     }
 
-    /// Lists the guards, gives the reads their positions, and returns the trail.
-    fn list_decisions(&self, listing: &mut Listing, reads: &mut [Read]) -> Vec<u64> {
-        let mut trail = vec![0];
-        for (position, decision) in (0..).zip(&self.graph.decisions) {
+    /// Gives the reads their positions. Returns the guards, in order, and the trail.
+    fn decisions(&self, reads: &mut [Read]) -> (Vec<(Moment, Guard)>, Vec<u64>) {
+        let (graph, mut guards, mut trail) = (&self.tracer.graph, Vec::new(), vec![0]);
+        for (position, decision) in (0..).zip(&graph.decisions) {
             let outcome = match *decision {
                 Decision::Place(index) => {
                     reads[index].position = position;
                     U256::from(reads[index].first)
                 }
                 Decision::Guard(test, ids, expected) => {
-                    let operands = ids.map(|id| listing.name(id));
-                    listing.push(Operation::Guard { test, operands, expected, position }, &ids);
-                    if test == Test::Fixed {
-                        self.graph.value(ids[0])
-                    } else {
-                        U256::from(expected)
-                    }
+                    let ((at, needs), operands) =
+                        (self.after(&ids), ids.map(|id| self.register(id)));
+                    guards.push((at, Guard { test, operands, expected, position, needs }));
+                    if test == Test::Fixed { graph.value(ids[0]) } else { U256::from(expected) }
                 }
             };
             trail.push(extend_trail(trail[usize::from(position)], &outcome));
         }
-        trail
+        guards.sort_by_key(|(at, _)| *at);
+        (guards, trail)
     }
 
-    pub(super) fn compile(&self, shape: Shape) -> Traced<Path> {
-        let success = self.success.ok_or(DIVERGED)?;
-        let mut written = self.written();
-        written.sort_by_key(|&(index, _)| self.places[index].key);
-        let metered = self.event_operands(self.events.len());
-        let mut roots = metered.clone();
-        // Even a read whose value is not used decides, by its key, what is warm.
-        roots.extend(self.places.iter().map(|place| place.original));
-        roots.extend(written.iter().map(|&(_, word)| word));
-        roots.extend((0..self.logs.len()).flat_map(|index| self.log_operands(index)));
-        for decision in &self.graph.decisions {
-            if let Decision::Guard(_, operands, _) = decision {
-                roots.extend(operands);
+    fn path(&self, shape: Shape, success: bool) -> Path {
+        let Tracer { graph, places, .. } = self.tracer;
+        let (mut constants, mut operations, mut digests) = (Vec::new(), Vec::new(), Vec::new());
+        for &id in &self.needed {
+            let &Plan { start, needs, register: output, .. } = self.plan_of(id);
+            match *graph.node(id) {
+                Node::Constant(value) => constants.push(value),
+                Node::Digest(digest, ref input) => {
+                    digests.push((
+                        start,
+                        Digesting { digest, input: self.text(input), output, needs },
+                    ));
+                }
+                _ => operations.extend(self.operation(id).map(|operation| (start, operation))),
             }
         }
-        let needed = self.sources(roots)?;
-        let nodes = needed.iter().filter(|&&needed| needed).count();
-        if nodes + self.logs.len() + self.graph.decisions.len() >= OPERATIONS_MAX
-            || self.events.len() > OPERATIONS_MAX
-        {
-            return Err(TOO_LARGE);
-        }
+        let mut reads = self.reads();
+        let (guards, trail) = self.decisions(&mut reads);
 
-        let mut listing = self.list_nodes(&needed);
-        let gas_at_end = listing.push(Operation::GasAtEnd { fixed: self.fixed }, &metered);
-        let registers = listing.operations.len();
-        let mut logs = Vec::new();
-        for (index, log) in self.logs.iter().enumerate() {
-            listing.push(Operation::Log(index as u16), &self.log_operands(index));
-            let (words, bytes) = listing.push_words(&log.data);
-            let topics = log.topics.iter().map(|&topic| listing.name(topic)).collect();
-            logs.push(Log { address: listing.name(log.address), topics, words, bytes });
-        }
-        let mut reads = self.list_reads(&listing)?;
-        let trail = self.list_decisions(&mut listing, &mut reads);
-
-        let count = listing.operations.len();
-        let mut users_of = vec![Vec::new(); count];
-        let (mut pending, mut clocks) = (vec![0; count.div_ceil(64)], Vec::new());
-        for (at, (operation, uses)) in listing.operations.iter().zip(&listing.uses).enumerate() {
-            uses.iter().for_each(|&used| users_of[usize::from(used)].push(at as u16));
-            if uses.is_empty() && !matches!(operation, Operation::Field) {
-                pending[at / 64] |= 1 << (at % 64);
-            }
-            if let Operation::Input(Input::Timestamp | Input::Number) = operation {
-                clocks.push(at as u16);
-            }
-        }
-        let mut end = 0;
-        let steps = (listing.operations.iter().zip(&users_of)).map(|(&operation, users)| {
-            let start = end;
-            end = start + users.len() as u16;
-            Step { operation, users: [start, end] }
+        // A level's reads wait for its last section, so that they are all wanted together.
+        let moments: BTreeSet<_> = self.needed.iter().map(|&id| self.plan_of(id).ready).collect();
+        let last_of =
+            |(level, _): Moment| *moments.range(..(level + 1, 0)).last().expect("it has one");
+        let starts = places.iter().map(|place| last_of(self.plan_of(place.original).start));
+        let mut read_order: Vec<_> = starts.zip(0..).collect();
+        read_order.sort_unstable();
+        let sections = moments.iter().map(|&at| Section {
+            operations: span(&operations, at),
+            guards: span(&guards, at),
+            digests: span(&digests, at),
+            reads: span(&read_order, at),
         });
-        let cell = |uses: &Vec<u16>| Cell { missing: uses.len() as u16, ..Cell::default() };
-        let path = Path {
+
+        let written = |&(read, word): &(usize, Id)| Written {
+            read: read as u8,
+            word: self.register(word),
+            needs: self.plan_of(word).needs,
+        };
+        let logs = self.tracer.logs.iter().map(|log| Log {
+            address: self.register(log.address),
+            topics: log.topics.iter().map(|&topic| self.register(topic)).collect(),
+            data: self.text(&log.data),
+        });
+        Path {
             serial: SERIALS.fetch_add(1, Relaxed),
             shape,
-            steps: steps.collect(),
-            registers,
-            guards: registers + logs.len()..count,
-            users: users_of.concat(),
-            cells: listing.uses.iter().map(cell).collect(),
-            pending,
-            clocks,
+            sections: sections.collect(),
+            constants,
+            first_result: self.needed.len() - operations.len(),
+            operations: timeless(operations),
+            guards: timeless(guards),
+            digests: timeless(digests),
             shares_keys: (0..).zip(&reads).any(|(at, read)| read.first != at),
             reads,
-            sender: self.sender as u8,
-            coinbase: self.coinbase as u8,
-            writes: written.iter().map(|&(read, word)| (read as u8, listing.name(word))).collect(),
-            logs,
-            events: self.events.iter().map(|event| event.map(|id| listing.name(id))).collect(),
-            gas_at_end,
+            read_order: timeless(read_order),
+            sender: self.tracer.sender as u8,
+            coinbase: self.tracer.coinbase as u8,
+            writes: self.tracer.written().iter().map(written).collect(),
+            logs: logs.collect(),
+            events: self.tracer.events.iter().map(|it| it.map(|id| self.register(id))).collect(),
+            last_gas: self.tracer.fixed,
             success,
             trail,
-            codes: self.codes.clone(),
+            codes: self.tracer.codes.clone(),
             hits: AtomicU32::new(0),
             agreed: AtomicU32::new(0),
-            constants: listing.constants,
-            words: listing.words,
-        };
-        if path.bytes() > PATH_BYTES_MAX { Err(TOO_LARGE) } else { Ok(path) }
+        }
     }
+}
+
+/// The part of a sorted list that belongs to a moment.
+fn span<T>(list: &[(Moment, T)], moment: Moment) -> std::ops::Range<usize> {
+    list.partition_point(|(at, _)| *at < moment)..list.partition_point(|(at, _)| *at <= moment)
+}
+
+fn timeless<T>(list: Vec<(Moment, T)>) -> Vec<T> {
+    let mut items: Vec<_> = list.into_iter().map(|(_, item)| item).collect();
+    items.shrink_to_fit();
+    items
 }

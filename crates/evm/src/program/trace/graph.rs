@@ -9,9 +9,8 @@ use revm::bytecode::opcode::*;
 
 use crate::program::call::Input;
 use crate::program::digest::Digest;
-use crate::program::gas::store_price;
 use crate::program::path::Test;
-use crate::program::word::{apply_modular, ones, whole};
+use crate::program::word::{apply_modular, ones};
 
 pub type Id = u32;
 pub const ZERO: Id = 0;
@@ -24,7 +23,6 @@ pub enum Node {
     /// A word and a constant mask, as for [`masked`](crate::program::word::masked).
     Masked(i16, [Id; 2]),
     Modular(u8, [Id; 3]),
-    StorePrice([Id; 3]),
     Digest(Digest, Blob),
     /// Of the place with this index, before the transaction: its word or balance, or another field.
     Read(usize),
@@ -138,12 +136,6 @@ impl Graph {
         let [a, b, modulus] = operands.map(|id| self.value(id));
         let value = apply_modular(opcode, &a, &b, &modulus);
         self.function(Node::Modular(opcode, operands), &operands, value, Bits::ANY)
-    }
-
-    pub fn store_price(&mut self, operands: [Id; 3]) -> Id {
-        let [original, current, new] = operands.map(|id| self.value(id));
-        let value = whole(store_price(&original, &current, &new));
-        self.function(Node::StorePrice(operands), &operands, value, Bits::ANY)
     }
 
     pub fn digest(&mut self, digest: Digest, input: &Blob) -> Id {

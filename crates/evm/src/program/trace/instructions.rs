@@ -253,10 +253,11 @@ impl Tracer<'_> {
                 let index = self.place(view, address, Some(slot))?;
                 let place = &mut self.places[index];
                 let current = std::mem::replace(&mut place.current, new);
-                let price = self.graph.store_price([place.original, current, new]);
+                let words = [place.original, current, new];
+                let [original, current, new] = words.map(|id| self.graph.value(id));
+                let (cost, _) = gas::store_price(&original, &current, &new);
                 // First, because it checks the gas that is left before anything is charged.
-                let cost = self.graph.value(price).as_limbs()[0] as u32;
-                self.charge(Charge::Store { price, refunded: true }, cost);
+                self.charge(Charge::Store { words, refunded: true }, cost as u32);
                 self.warm_up(index, gas::COLD_STORE);
                 self.afterwards = Afterwards::ExpectWarmPrice;
             }
