@@ -25,8 +25,9 @@ const REDIAL_DELAY_MAX: Duration = Duration::from_millis(250);
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 /// rustls walks the whole batch for each record that it fills.
 const BATCH_MESSAGES_MAX: usize = 256;
-/// A larger message would keep its sender for longer than a wake-up does.
-const AT_ONCE_BYTES_MAX: usize = 32 << 10;
+/// The sender may hold a lock. Where packets are costly, seven writes of 26 KiB under one made it the
+/// limit of the whole cluster (journal/relaying.md).
+const AT_ONCE_BYTES_MAX: usize = 8 << 10;
 const _: () = assert!(AT_ONCE_BYTES_MAX < WRITE_BUFFER_BYTES / 2);
 /// A message this soon after the last is part of a burst, which the link's thread writes in batches.
 const BURST_GAP: Duration = Duration::from_micros(100);

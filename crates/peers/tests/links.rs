@@ -106,12 +106,16 @@ fn a_sender_never_waits_for_a_reader_and_loses_nothing_to_a_full_socket() {
     });
     let b = Node { peers, inbox };
     a.await_link(1);
-    let message = |nth: usize| Bytes::from(vec![nth as u8; 30_000 + nth]);
-    for nth in 0..400 {
+    let message = |nth: usize| Bytes::from(vec![nth as u8; 6_000 + nth]);
+    // A link that is not read for two seconds is dead, so a busy machine must do without the pauses.
+    let hurry_at = Instant::now() + Duration::from_millis(700);
+    for nth in 0..2000 {
         assert!(a.peers.send(1, CHANNEL, message(nth)));
-        std::thread::sleep(Duration::from_micros(150));
+        if Instant::now() < hurry_at {
+            std::thread::sleep(Duration::from_micros(150));
+        }
     }
-    (0..400).for_each(|nth| assert!(b.message() == message(nth)));
+    (0..2000).for_each(|nth| assert!(b.message() == message(nth)));
 }
 
 #[test]
