@@ -17,6 +17,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [arguments](arguments.md) | Our own readers for arguments, which follow geth and refuse what they do not know |
 | [sender-recovery](sender-recovery.md) | Four or eight signatures at once, with libsecp256k1 as the authority |
 | [batch-signatures](batch-signatures.md) | The leader checks the keys that followers found with one sum, and a forgery passes once in 2^64 |
+| [relaying](relaying.md) | Followers take turns to forward a block, so the leader sends one copy |
 | [follower-cost](follower-cost.md) | Workers finish their own reads, and look keys up in groups |
 | [stand-ins](stand-ins.md) | A follower reads only the values that pick a key |
 | [recipes](recipes.md) | A follower finds most calls' keys by learnt formulas, without the EVM |

@@ -56,6 +56,9 @@ For AVX2 the same machine ran with AVX-512 switched off in the source. The thres
 A check has a fixed cost of about 45 µs with IFMA, so it is used from nine proofs, and from five with AVX2. With neither, the library recovers each key.
 Four fifths of a check is point arithmetic, and a tenth is scalars.
 
+Keccak's lanes used to wait for a group's longest input, and now each takes the next input as it ends. For 64 inputs of 110-420 bytes a hash went from 181 to 147 ns, and for
+110-1,000 bytes from 335 to 237. Singly they take 799 and 1,419.
+
 ## Options
 
 | Option | Figure | Verdict |
@@ -64,6 +67,7 @@ Four fifths of a check is point arithmetic, and a tenth is scalars.
 | Coefficients of 127 bits | A prototype took 4.0-4.9 µs at 64 and 2.9-3.5 at 256. Six additions in place of five | 64 bits are enough for a secret draw that can be tried only online |
 | Straus's method, a signature in each lane | Reasoned: 13 additions of vectors against 10 at the narrowest window, and 20 µs less for the batch | It would win only below about 30, and by little |
 | Affine additions that share an inversion | Reasoned: 6 multiplications in place of 11, but 270 for each round's inversion | It pays only in batches of many hundreds |
+| Inlining the addition into the loop over points | No change beyond the noise | Dropped |
 | Halving a spoiled batch to find the wrong proofs | Not built | A hostile follower would make it cost more than recovery |
 
 ## A wrong guess
