@@ -56,7 +56,7 @@ Nine nodes on that machine, with `io2`.
 - The leader's sending threads went from 12.0 µs a payment to 0.4, but part of that moved to the threads that now write for themselves. The whole leader went from 126 to 121 µs, and from
   138 to 130; a follower from 36 to 38, and from 29 to 29. These are two pairs of runs at 38bafab, on a host too busy to judge their latency. Loopback makes bytes cheap.
 - With four followers stopped by `SIGSTOP` at 15,000 transfers a second, the longest gap between commits at a live follower was 28, 34 and 19 ms in three trials, against 7-11 before each.
-  No receipt took over 45 ms in those seconds. On a busier host the gaps were 45-53, 33 and 45 ms, against 42-58 with no fault.
+  No receipt took over 45 ms in those seconds. In nine trials on a far busier host the gaps were 24-76 ms, against 20-89 just before each.
 - The fault run's blocks are mostly too small to be relayed, so it also ran on builds that relay from 64 bytes. Every promise held in five runs of 22-25 faults.
 
 ## What failed
@@ -72,7 +72,7 @@ and 300 KB blocks, the jam returns now and then once the strain is forgotten.
 
 ## The links
 
-I expected bytes to be the cost. On loopback in a virtual machine it is wake-ups: over half of the leader's samples were in switching threads and waking them, and under 2% in TLS and copies. A block is 24 messages
+I expected bytes to be the cost. On loopback in a virtual machine it is wake-ups: over half of the leader's samples were in switching threads and waking them, and no function of TLS or copying had 1%. A block is 24 messages
 at 45-80 µs each. So a sender now writes a small message itself when the link is quiet, and copies were left alone.
 
 Writing up to 72 KiB that way saved a tenth more on loopback. With small packets it took the latency from 5 ms to over 400, since the writes are made under the consensus lock; so did pieces of 26 KiB. The limit is 8 KiB.
