@@ -17,7 +17,7 @@ use alloy_primitives::{Address, B256};
 use foldhash::HashMap;
 use forewarn_block::Block;
 use forewarn_types::{NodeId, Proof, Refusal, Transaction};
-use metrics::counter;
+use metrics::{Counter, counter};
 use smallvec::{SmallVec, smallvec};
 
 use crate::planted::{self, Bug};
@@ -128,6 +128,7 @@ pub struct Gateway<C> {
     /// The leader is owed a message, even an empty one.
     must_write: bool,
     lifetime_check_due: Duration,
+    hinting_micros: Counter,
 }
 
 impl<C: Client> Gateway<C> {
@@ -149,6 +150,7 @@ impl<C: Client> Gateway<C> {
             batch_due: Duration::ZERO,
             must_write: false,
             lifetime_check_due: Duration::ZERO,
+            hinting_micros: counter!("forewarn_stage_microseconds_total", "stage" => "hinting"),
         }
     }
 
@@ -202,9 +204,10 @@ impl<C: Client> Gateway<C> {
     }
 
     /// Forwards a transaction from [`Effects::to_hint`], unless its turn has passed.
-    pub fn hinted(&mut self, ticket: u64, hint: Hint) {
+    pub fn hinted(&mut self, ticket: u64, hint: Hint, now: Duration) {
         if let Some(kept) = self.kept.get_mut(&ticket).filter(|it| it.stage == Stage::Hinting) {
             kept.stage = Stage::Forwarded;
+            self.hinting_micros.increment(now.saturating_sub(kept.since).as_micros() as u64);
             if !kept.latecomers.is_empty() {
                 kept.clients.retain(|client| !client.has_gone());
                 kept.clients.extend(kept.latecomers.drain(..));

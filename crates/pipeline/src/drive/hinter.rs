@@ -83,8 +83,8 @@ impl Hinter {
             self.hints.push((ticket, Hint::default()));
         }
         if !self.hints.is_empty() {
-            let mut gateway = shared.gateway.lock();
-            self.hints.drain(..).for_each(|(ticket, hint)| gateway.hinted(ticket, hint));
+            let (mut gateway, time) = (shared.gateway.lock(), shared.now());
+            self.hints.drain(..).for_each(|(ticket, hint)| gateway.hinted(ticket, hint, time));
         }
         shared.flush() | (self.warmer.in_hand() > 0 || !self.late.is_empty())
     }

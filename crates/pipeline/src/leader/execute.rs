@@ -13,7 +13,7 @@ use super::admission::Cause;
 use super::job::Job;
 use super::lanes::Retrial;
 use super::view::{OnMiss, Trace, View};
-use super::{Host, Leader};
+use super::{Host, Leader, Stage};
 use crate::planted::{self, Bug};
 use crate::warm::{Budget, Pack, Tier, Warmth};
 
@@ -174,6 +174,9 @@ impl Leader {
 
     /// Runs a job for the open block, and changes no state.
     fn attempt(&mut self, job: &mut Job, is_alone: bool, host: &mut impl Host) -> Attempt {
+        if let Some(Pack::Run(run)) = &job.pack {
+            run.reads().iter().for_each(|(key, _)| self.pending.prefetch(key));
+        }
         let env = self.pending.env(self.unix_ms);
         let (transaction, sender) = (&*job.transaction, job.sender);
         let blocks = is_alone || self.options.warming == Warming::Off;
@@ -300,6 +303,7 @@ impl Leader {
         }
         let (raw, hash, outcome) = (raw.clone(), *hash, executed.outcome);
         self.pending.push(Included { raw, hash, sender: job.sender, outcome }, executed.writes);
+        self.end_stage(&mut job.label, Stage::Ready);
         self.conclude(&mut job);
         self.spent.push(job);
     }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::mem::take;
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use slab::Slab;
 
 use super::admission::{Admitted, Cause};
 use super::job::{Job, Label, Parcel};
-use super::{Host, Leader, Prepared, Task};
+use super::{Host, Leader, Prepared, Stage, Task};
 use crate::protocol::{Forward, Hint, Offer, Reply, Upward, Weight};
 use crate::warm::{Pack, Tier, Warmth};
 
@@ -148,7 +148,8 @@ impl Leader {
         if !is_large {
             self.intake.ordinary_at = Some(self.now);
         }
-        let label = Label { bytes, hint_bytes, ..Label::new(node, epoch, admitted) };
+        let label =
+            Label { bytes, hint_bytes, since: self.now, ..Label::new(node, epoch, admitted) };
         let queue = &mut self.intake.queues[usize::from(is_large)];
         let slot = queue.parcels.insert(Parcel { label, raw, hint });
         queue.serial += 1;
@@ -229,6 +230,7 @@ impl Leader {
             let mut parcel = queue.parcels.remove(slot);
             let (label, pin) = (&mut parcel.label, self.pending.pin());
             (label.seen_at, label.pin) = (pin, Some(pin));
+            self.stages[Stage::Queued as usize] += self.now - replace(&mut label.since, self.now);
             queue.window += u64::from(label.window.insert(label.admitted.offer.weight).0);
             batch.push(Task::New(parcel));
         }
@@ -246,6 +248,7 @@ impl Leader {
                 return self.finish_label(&mut label, false);
             }
         };
+        self.end_stage(&mut job.label, Stage::Preparing);
         self.intake.hint_bytes -= take(&mut job.label.hint_bytes);
         self.intake.pack_bytes += job.label.pack_bytes;
         if tally.hinted + tally.witnessed + tally.doubted > 0 {

@@ -1,6 +1,7 @@
 //! A transaction inside the leader: a [`Parcel`] as it came, and a [`Job`] once it is checked.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_primitives::Address;
 use bytes::Bytes;
@@ -27,14 +28,16 @@ pub struct Label {
     pub(super) window: Option<Weight>,
     /// Its pack is as new as this block, or newer.
     pub(super) seen_at: u64,
+    /// When its present stage began.
+    pub(super) since: Duration,
     /// The executor remembers every write after this block for its sake, within a limit.
     pub(super) pin: Option<u64>,
 }
 
 impl Label {
     pub(super) fn new(node: NodeId, epoch: u64, admitted: Admitted) -> Self {
-        let (bytes, hint_bytes, pack_bytes, window, seen_at, pin) = Default::default();
-        Self { node, epoch, admitted, bytes, hint_bytes, pack_bytes, window, seen_at, pin }
+        let (bytes, hint_bytes, pack_bytes, window, seen_at, since, pin) = Default::default();
+        Self { node, epoch, admitted, bytes, hint_bytes, pack_bytes, window, seen_at, since, pin }
     }
 }
 

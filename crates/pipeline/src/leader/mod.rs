@@ -136,11 +136,23 @@ struct Verdict {
 /// A block that is cut and not applied.
 struct Unapplied {
     cut_at: Duration,
+    transactions: u32,
     bytes: usize,
     verdicts: Vec<Verdict>,
 }
 
+/// Where a transaction spends its time on the leader.
+#[derive(Clone, Copy)]
+enum Stage {
+    Queued,
+    Preparing,
+    /// Until it is in the open block: this includes holds and lanes.
+    Ready,
+    Committing,
+}
+
 struct Gauges {
+    stages: [Counter; 4],
     overloads: [Counter; Cause::NAMES.len()],
     queue_delay: Gauge,
     commit_delay: Gauge,
@@ -173,6 +185,8 @@ pub struct Leader {
     replied_at: Duration,
     sampled_at: Duration,
     beacon_due: Duration,
+    /// The time spent in each [`Stage`] since the last sample.
+    stages: [Duration; 4],
     gauges: Gauges,
 }
 
@@ -203,7 +217,10 @@ impl Leader {
             replied_at: now,
             sampled_at: now,
             beacon_due: now,
+            stages: Default::default(),
             gauges: Gauges {
+                stages: ["queued", "preparing", "ready", "committing"]
+                    .map(|stage| counter!("forewarn_stage_microseconds_total", "stage" => stage)),
                 overloads: Cause::NAMES
                     .map(|it| counter!("forewarn_overloads_total", "cause" => it)),
                 queue_delay: gauge!("forewarn_queue_delay_seconds"),
@@ -251,6 +268,8 @@ impl Leader {
             let block =
                 self.unapplied.pop_front().expect("this term cut every block since its start");
             self.gauges.commit_delay.set(self.now - block.cut_at);
+            self.stages[Stage::Committing as usize] +=
+                (self.now - block.cut_at) * block.transactions;
             self.release(block.verdicts);
         }
         self.pending.applied(number);
@@ -303,10 +322,11 @@ impl Leader {
             let verdicts = take(&mut self.verdicts);
             self.release(verdicts);
         }
+        let transactions = self.pending.open_len() as u32;
         let (cut, bytes) = self.pending.cut(self.unix_ms);
         self.cut_at = self.now;
         let verdicts = take(&mut self.verdicts);
-        self.unapplied.push_back(Unapplied { cut_at: self.now, bytes, verdicts });
+        self.unapplied.push_back(Unapplied { cut_at: self.now, transactions, bytes, verdicts });
         let next = Vec::with_capacity(self.spent.len() * 5 / 4);
         host.seal(cut, std::mem::replace(&mut self.spent, next));
     }
@@ -324,6 +344,9 @@ impl Leader {
             self.sampled_at = self.now;
             self.admission.meters.iter_mut().for_each(|meter| meter.sample(elapsed));
             self.origins.refill(elapsed);
+            for (counter, spent) in self.gauges.stages.iter().zip(take(&mut self.stages)) {
+                counter.increment(spent.as_micros() as u64);
+            }
             self.gauges.queue_delay.set(self.admission.meters[0].delay());
         }
         if self.now < self.replied_at + REPLY_INTERVAL && self.now < self.beacon_due {
@@ -363,6 +386,10 @@ impl Leader {
         });
         self.gauges.witness_demand.set(f64::from(request.share) / 255.0);
         request
+    }
+
+    fn end_stage(&mut self, label: &mut Label, stage: Stage) {
+        self.stages[stage as usize] += self.now - std::mem::replace(&mut label.since, self.now);
     }
 
     /// Sends a reply that rests on no state.

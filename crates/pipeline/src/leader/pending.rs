@@ -16,6 +16,7 @@ use super::written::Ring;
 
 /// A block ends once it has passed this size, by a rough count.
 const BLOCK_BYTES_MAX: usize = 1 << 20;
+const SHRINK_EVERY_BLOCKS: u64 = 512;
 
 /// A block's contents, in their final order.
 pub struct Cut {
@@ -42,6 +43,7 @@ pub(super) struct Pending {
     remembered: VecDeque<Remembered>,
     fresh_from: u64,
     applied: u64,
+    peak_entries: usize,
     // The open block.
     number: u64,
     timestamp_ms: u64,
@@ -62,6 +64,7 @@ impl Pending {
             remembered: [Remembered::default()].into(),
             fresh_from: head,
             applied: head,
+            peak_entries: 0,
             number: head + 1,
             timestamp_ms: head_timestamp_ms,
             transactions: Vec::new(),
@@ -75,6 +78,11 @@ impl Pending {
     #[inline]
     pub fn get(&self, key: &Key) -> Option<&Value> {
         self.ring.get(key)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, key: &Key) {
+        self.ring.prefetch(key);
     }
 
     /// Every write of a later block is here.
@@ -168,6 +176,10 @@ impl Pending {
     /// The cache now holds the state after block `number`.
     pub fn applied(&mut self, number: u64) {
         self.applied = number;
+        self.peak_entries = self.peak_entries.max(self.ring.len());
+        if number.is_multiple_of(SHRINK_EVERY_BLOCKS) {
+            self.ring.shrink(take(&mut self.peak_entries));
+        }
         while self.fresh_from < number
             && (self.remembered[0].pins == 0 || self.ring.len() > self.keys_max)
         {

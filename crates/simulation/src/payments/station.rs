@@ -117,7 +117,7 @@ impl Station {
     ) -> Vec<(NodeId, Upward)> {
         for (ticket, checked) in take(&mut self.effects.to_hint) {
             if rng.random_ratio(1, 4) {
-                self.gateway.hinted(ticket, Hint::default());
+                self.gateway.hinted(ticket, Hint::default(), pipeline_time(now_ms));
                 continue;
             }
             self.warmer.start(Order {
@@ -142,7 +142,7 @@ impl Station {
                     5 => proof.iter_mut().for_each(|proof| proof.0[95] ^= 1),
                     _ => {}
                 }
-                self.gateway.hinted(warmed.tag.0, warmed.hint(proof));
+                self.gateway.hinted(warmed.tag.0, warmed.hint(proof), pipeline_time(now_ms));
             });
         }
         std::iter::from_fn(|| self.gateway.take_upward(pipeline_time(now_ms))).collect()
