@@ -110,7 +110,7 @@ fn lead(node: &Node, replica: &Replica, term: u64) -> anyhow::Result<()> {
         term,
         warming: node.config.warming,
         workers: workers(&node.config),
-        wishes: router.gateway().wishes(),
+        capacity: router.gateway().leaders_capacity(),
         programs: router.gateway().programs().clone(),
     };
     let clock = replica.timekeeper.clock.clone();

@@ -11,7 +11,7 @@ use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
 use bytes::Bytes;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
-use forewarn_types::{Key, Proof, Refusal, Transaction, WitnessRequest, Witnesses};
+use forewarn_types::{Key, Proof, Refusal, Transaction, Witnesses};
 
 /// Keys in one hint: all that a transaction's gas can pay for.
 pub const HINT_KEYS_MAX: usize = 8192;
@@ -70,7 +70,7 @@ pub struct Hint {
     pub unfunded: bool,
     /// What it reads, unless a program gives that.
     pub keys: Vec<Key>,
-    /// Of the values that the follower read from its disk, if the leader asked for them.
+    /// Of the values that the follower read from its disk, if the leader can check them.
     pub witnesses: Witnesses,
 }
 
@@ -112,7 +112,9 @@ pub enum Reply {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Wishes {
     pub hints: bool,
-    pub witnesses: WitnessRequest,
+    /// The size of its buckets, if it can check witnesses. It then wants one for every disk read:
+    /// a witness costs it a third of what the read would.
+    pub witness_bits: Option<u8>,
     /// Whether to offer ordinary transactions, and large ones, before forwarding them.
     pub offers_first: [bool; 2],
     /// The weight that it can complete in a second, for whichever node leads next.
@@ -203,7 +205,7 @@ impl Wire for Forward {
 impl Wire for Wishes {
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend([self.hints, self.offers_first[0], self.offers_first[1]].map(u8::from));
-        self.witnesses.encode(out);
+        out.push(self.witness_bits.unwrap_or(u8::MAX));
         out.extend_from_slice(&self.capacity.to_le_bytes());
     }
 
@@ -211,7 +213,11 @@ impl Wire for Wishes {
         Ok(Self {
             hints: reader.flag()?,
             offers_first: [reader.flag()?, reader.flag()?],
-            witnesses: reader.read()?,
+            witness_bits: match reader.byte()? {
+                bits @ ..=32 => Some(bits),
+                u8::MAX => None,
+                _ => return Err(DecodeError("a bucket has over 32 bits")),
+            },
             capacity: u32::from_le_bytes(reader.array()?),
         })
     }

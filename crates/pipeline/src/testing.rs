@@ -8,12 +8,12 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use forewarn_disk::Priority;
 use forewarn_evm::{MemoryState, Programs, Rehearser, StateView};
-use forewarn_state::{Backing, Reader, State, Urgency, Use, Want};
+use forewarn_state::{Backing, Reader, State, Use, Want};
 use forewarn_types::{BlockEnv, ChainSpec, Key, NodeId, Value, Warming, Witnesses};
 use slab::Slab;
 
 use crate::leader::{Cut, Host, Job, Leader, Options, Preparer, Task, rehearse};
-use crate::protocol::{Downward, Wishes};
+use crate::protocol::Downward;
 use crate::warm::{Surroundings, Tier};
 
 /// What each look at the CPU clock, and so each 25,000 gas, is taken to cost.
@@ -61,7 +61,7 @@ impl<B: Backing> Rig<B> {
         let options = Options {
             term: 1,
             warming,
-            wishes: Wishes::default(),
+            capacity: 0,
             rehearsals_max: 2,
             remembered_keys_max: 100_000,
             head: env.number - 1,
@@ -169,11 +169,9 @@ impl<B: Backing> Host for Desk<B> {
         Surroundings::block_hash(self, number)
     }
 
-    fn disk(&mut self) -> (f32, Option<u8>) {
-        (0.0, None)
+    fn witness_bits(&mut self) -> Option<u8> {
+        None
     }
-
-    fn hurry_sums(&mut self, _: Urgency) {}
 
     fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
         self.tasks[tier as usize].extend(tasks);

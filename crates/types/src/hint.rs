@@ -1,30 +1,6 @@
-//! What a leader asks of its followers' hints, and how a test cluster spoils them.
+//! How a leader uses its followers' hints, and how a test cluster spoils them.
 
 use serde::{Deserialize, Serialize};
-
-use crate::wire::{DecodeError, Reader, Wire};
-
-/// The witnesses that a leader wants.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct WitnessRequest {
-    /// The size of its buckets, as in [`crate::Bucket`]. Zero if it cannot check witnesses.
-    pub bits: u8,
-    /// Roughly the share of its cold reads that they should spare it, in 255ths.
-    pub share: u8,
-}
-
-impl Wire for WitnessRequest {
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.extend([self.bits, self.share]);
-    }
-
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        match reader.array()? {
-            [bits @ 0..=32, share] => Ok(Self { bits, share }),
-            _ => Err(DecodeError("a bucket has over 32 bits")),
-        }
-    }
-}
 
 /// How the leader gets cold state into its cache.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]

@@ -21,7 +21,7 @@ pub use clock::{AgreedClock, Moment};
 pub use cpu_time::{process_cpu_time, thread_cpu_time};
 pub use entry::{Entry, LogId, Member, Members, NodeId, Payload, Position};
 pub use forewarn_signatures::Proof;
-pub use hint::{HintFault, Warming, WitnessRequest};
+pub use hint::{HintFault, Warming};
 pub use huge_pages::{on_huge_pages, zeroed_words};
 pub use niceness::Niceness;
 pub use prefetch::prefetch;

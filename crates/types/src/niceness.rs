@@ -3,12 +3,14 @@
 /// Who runs first when cores are short.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Niceness {
+    /// The one thread that every payment passes. Five steps below the others, it still waited for a
+    /// core a third of its time on a busy leader.
+    Executor = -20,
     /// Links and the log, so that a saturated node still sends heartbeats and acknowledges blocks.
-    /// The executor and the disk's thread, each of which holds up all the preparers while it waits.
-    Urgent = -10,
-    /// Preparers, sealers and the applier: work on payments that the leader has already taken.
-    Pipeline = -5,
-    /// The API, and the gateway's hinters.
+    Urgent = -15,
+    /// Sealers and the applier: the later a stage, the sooner it runs, so that work drains.
+    Pipeline = -10,
+    /// The API, a gateway's hinters and a leader's preparers.
     Ordinary = 0,
     /// The audit, the standby and checking a copy: a third of a busy thread's share. Any lower, and the
     /// locks that they take for an instant would be held for long while they wait for a core.

@@ -19,16 +19,21 @@ pub enum Key {
 }
 
 impl Hash for Key {
-    /// Leaves out the tag and the lengths, which would double the work of every cache look-up.
+    /// Leaves out the tag and the lengths, and writes whole words, which hashers inline.
     #[inline]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
+        fn words<H: Hasher>(hasher: &mut H, bytes: &[u8]) {
+            let (wide, rest) = bytes.as_chunks();
+            wide.iter().for_each(|word| hasher.write_u128(u128::from_ne_bytes(*word)));
+            rest.as_chunks().0.iter().for_each(|word| hasher.write_u32(u32::from_ne_bytes(*word)));
+        }
         match self {
-            Self::Account(address) => hasher.write(address.as_slice()),
+            Self::Account(address) => words(hasher, &address.0.0),
             Self::Slot(address, slot) => {
-                hasher.write(address.as_slice());
-                hasher.write(slot.as_slice());
+                words(hasher, &slot.0);
+                words(hasher, &address.0.0);
             }
-            Self::Code(hash) => hasher.write(hash.as_slice()),
+            Self::Code(hash) => words(hasher, &hash.0),
         }
     }
 }

@@ -23,7 +23,7 @@ use super::heads::HeadQuestion;
 use super::hinter::{Hinter, Work};
 use super::pool::{Pool, Shape};
 use crate::gateway::{Client, Effects, Gateway, Verdict, Wait};
-use crate::protocol::{Downward, Message, Weight, Wishes};
+use crate::protocol::{Downward, Message, Weight};
 use crate::warm::Tier;
 
 /// Submissions that wait to be checked. A hinter that is behind makes no hints, so this fills only
@@ -154,8 +154,8 @@ impl GatewayDriver {
     }
 
     /// The last that any leader stated.
-    pub fn wishes(&self) -> Wishes {
-        self.shared.gateway.lock().wishes()
+    pub fn leaders_capacity(&self) -> u32 {
+        self.shared.gateway.lock().wishes().capacity
     }
 
     /// Queues a signed transaction at once. The future needs a Tokio runtime.

@@ -162,16 +162,13 @@ impl Hinter {
             }
             _ => {}
         }
-        let request = wishes.witnesses;
-        let is_drawn = request.share > 0 && rand::random_range(0..255) < request.share;
-        let testifies = request.bits > 0 && (is_drawn || tag.fault == Some(HintFault::Forged));
         self.warmer.start(Order {
             transaction: tag.checked.transaction.clone(),
             sender: tag.checked.sender,
             tag,
             hint: Hint::default(),
             heeds_funds: true,
-            testify: testifies.then_some(request.bits),
+            testify: wishes.witness_bits,
         });
     }
 }

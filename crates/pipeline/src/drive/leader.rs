@@ -22,7 +22,7 @@ use super::Chain;
 use super::pool::{Pool, Shape};
 use super::sealer::{self, Sealed, Sealers};
 use crate::leader::{Cut, Host, Job, Leader, Options, Prepared, Preparer, Task, rehearse};
-use crate::protocol::{Downward, Message, Upward, Wishes};
+use crate::protocol::{Downward, Message, Upward};
 use crate::warm::{Surroundings, Tier};
 
 /// Under load the executor naps between bursts, so that nobody pays to wake it.
@@ -32,6 +32,7 @@ const IDLE_WAIT: Duration = Duration::from_millis(10);
 const ARRIVALS_BYTES_MAX: usize = 64 << 20;
 /// Half a second of a burst, in 60 MB.
 const REMEMBERED_KEYS_MAX: usize = 400_000;
+const DISK_SATURATED: f32 = 0.9;
 /// Inputs between turns.
 const INPUTS_MAX: usize = 64;
 
@@ -59,7 +60,7 @@ pub struct LeaderOptions {
     /// The most threads that check and warm transactions.
     pub workers: usize,
     /// The last leader's.
-    pub wishes: Wishes,
+    pub capacity: u32,
     pub programs: Programs,
 }
 
@@ -102,7 +103,7 @@ impl LeaderDriver {
         disk: Disk,
         cluster: Arc<dyn Cluster>,
     ) -> io::Result<Self> {
-        let LeaderOptions { term, warming, workers, wishes, programs } = options;
+        let LeaderOptions { term, warming, workers, capacity, programs } = options;
         let (inputs, receiver) = crossbeam_channel::unbounded();
         let (head, head_timestamp_ms) = (tip.header.number, tip.timestamp_ms);
         let (sealed, arrivals_bytes, is_stopped) = Default::default();
@@ -117,11 +118,11 @@ impl LeaderDriver {
         let sealers = sealer::start(&shared.sealed, tip, &shared.cluster)?;
         let driver = Self(shared.clone());
         thread::Builder::new().name("executor".into()).spawn(move || {
-            Niceness::Urgent.set();
+            Niceness::Executor.set();
             let options = Options {
                 term,
                 warming,
-                wishes,
+                capacity,
                 rehearsals_max,
                 remembered_keys_max: REMEMBERED_KEYS_MAX,
                 head,
@@ -198,7 +199,7 @@ fn start_preparers(
         Tier::Ordinary => Shape {
             name: "preparer",
             threads,
-            niceness: Niceness::Pipeline,
+            niceness: Niceness::Ordinary,
             batch_max: 256,
             wake_at: 32,
         },
@@ -349,12 +350,15 @@ impl Host for Machinery {
         sealed.flatten().or_else(|| self.shared.ledger.block_hash(number))
     }
 
-    fn disk(&mut self) -> (f32, Option<u8>) {
-        (self.disk.load(), self.shared.ledger.state().bucket_bits())
-    }
-
-    fn hurry_sums(&mut self, urgency: Urgency) {
-        self.shared.ledger.state().hurry_sums(urgency);
+    fn witness_bits(&mut self) -> Option<u8> {
+        let state = self.shared.ledger.state();
+        // Building the sums slows a leader, so that is hurried only while its disk is the limit.
+        state.hurry_sums(if self.disk.load() > DISK_SATURATED {
+            Urgency::Now
+        } else {
+            Urgency::Soon
+        });
+        state.bucket_bits()
     }
 
     fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {

@@ -108,7 +108,6 @@ impl Admission {
 
     pub fn admit(&mut self, offer: Offer, now: Duration) -> Result<Admitted, Cause> {
         let (class, weight) = (usize::from(offer.weight.is_large()), u64::from(offer.weight.0));
-        self.meters[class].offer(weight);
         let sender = self.senders.get(&offer.sender);
         let count = sender.map_or(1, |sender| sender.count + 1);
         if self.count >= COUNT_MAX || count > 2 * SENDER_COUNT_MAX {

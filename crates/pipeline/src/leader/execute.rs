@@ -1,7 +1,7 @@
 //! A job's turn. Only an attempt that saw nothing but real values has a result.
 
 use std::collections::VecDeque;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use forewarn_block::Included;
@@ -10,6 +10,7 @@ use forewarn_types::{Key, Refusal, Transaction, Value, Warming, prefetch};
 use metrics::{Counter, counter};
 
 use super::admission::Cause;
+use super::intake::SLOW_QUEUED_MAX;
 use super::job::Job;
 use super::lanes::Retrial;
 use super::view::{OnMiss, Trace, View};
@@ -26,17 +27,20 @@ const BOUNCES_MAX: u8 = 4;
 /// A contract that really is serial sheds its own newcomers, instead of everyone's.
 const SERIAL_DELAY_MAX: Duration = Duration::from_millis(250);
 const LANE_JOBS_MAX: usize = 16_384;
-/// Rehearsals that may fall before a slow job is refused.
+/// Rehearsals of one slow job.
 const REHEARSALS_MAX: u8 = 3;
-/// A slow job that cannot be rehearsed runs on the executor, if no ordinary transaction has come for
-/// this long, until one does. Its block's time is that of its start, which limits it.
+/// A slow job whose rehearsals have all fallen runs on the executor, while nothing else is there. It
+/// waits this long for a lull that is long enough. Its block's time is that of its start, which
+/// limits the run too.
+const LULL_WAIT_MAX: Duration = Duration::from_secs(4);
+/// A precompile cannot make way for a payment. So a long one is begun only after this much quiet.
 const QUIET_FOR: Duration = Duration::from_secs(1);
-const ALONE_TIME_MAX: Duration = Duration::from_secs(4);
 
 /// Warm jobs, and what the executor keeps between attempts.
 pub(super) struct Ready {
     ordinary: VecDeque<Box<Job>>,
     costly: VecDeque<Box<Job>>,
+    awaiting_lull: VecDeque<Box<Job>>,
     /// The ordinary jobs that go before the next costly one, and before the next retrial.
     owed: [usize; 2],
     retrial: Option<Retrial>,
@@ -52,6 +56,7 @@ impl Default for Ready {
         Self {
             ordinary: VecDeque::new(),
             costly: VecDeque::new(),
+            awaiting_lull: VecDeque::new(),
             owed: [0; 2],
             retrial: None,
             trace: Trace::default(),
@@ -115,13 +120,13 @@ impl Leader {
                 let costly = (!self.ready.is_owed(0)).then(|| self.ready.costly.pop_front());
                 costly.flatten().or_else(|| self.ready.pop_ordinary())
             });
-            let Some(job) = job else { return step > 0 };
+            let Some(job) = job else { return step > 0 || self.use_lull(host) };
             if !job.is_costly() {
-                self.take_turn(job, host);
+                self.take_turn(job, false, host);
                 continue;
             }
             let start = host.now();
-            self.take_turn(job, host);
+            self.take_turn(job, false, host);
             self.now = host.now();
             self.ready.owed[0] = (self.now - start).div_duration_f32(ORDINARY_STEP) as usize;
             break;
@@ -135,7 +140,7 @@ impl Leader {
         self.lanes.loaded(key);
     }
 
-    fn take_turn(&mut self, mut job: Box<Job>, host: &mut impl Host) {
+    fn take_turn(&mut self, mut job: Box<Job>, is_alone: bool, host: &mut impl Host) {
         self.intake.leave_window(&mut job.label);
         if !self.origins.is_live(job.label.node, job.label.epoch) {
             return self.finish(&mut job, false);
@@ -143,14 +148,7 @@ impl Leader {
         if !self.pending.has_room(&job.transaction) {
             self.cut(host);
         }
-        let mut attempt = self.attempt(&mut job, false, host);
-        if matches!(attempt, Attempt::OutOfTime) && job.slow.is_some() && self.is_quiet() {
-            if self.pending.open_len() > 0 {
-                self.cut(host);
-            }
-            attempt = self.attempt(&mut job, true, host);
-        }
-        match attempt {
+        match self.attempt(&mut job, is_alone, host) {
             Attempt::Done(executed, means) => {
                 self.ready.executions[means].increment(1);
                 self.include(job, executed);
@@ -168,8 +166,29 @@ impl Leader {
         }
     }
 
-    fn is_quiet(&self) -> bool {
-        self.intake.ordinary_at.is_none_or(|at| self.now >= at + QUIET_FOR)
+    /// Runs a job that waits for a lull, if nothing else is under way. Returns whether it did.
+    fn use_lull(&mut self, host: &mut impl Host) -> bool {
+        if self.ready.awaiting_lull.is_empty()
+            || self.is_busy()
+            || !self.unapplied.is_empty()
+            || self.confirming.is_some()
+            || host.has_arrivals()
+        {
+            return false;
+        }
+        let job = self.ready.awaiting_lull.pop_front().expect("it is not empty");
+        self.take_turn(job, true, host);
+        self.now = host.now();
+        true
+    }
+
+    /// Refuses the jobs that have waited too long for a lull.
+    pub(super) fn give_up_lulls(&mut self) {
+        let now = self.now;
+        let is_late = |job: &mut Box<Job>| now > job.label.since + LULL_WAIT_MAX;
+        while let Some(job) = self.ready.awaiting_lull.pop_front_if(is_late) {
+            self.shed(job, Cause::Slow);
+        }
     }
 
     /// Runs a job for the open block, and changes no state.
@@ -180,6 +199,7 @@ impl Leader {
         let env = self.pending.env(self.unix_ms);
         let (transaction, sender) = (&*job.transaction, job.sender);
         let blocks = is_alone || self.options.warming == Warming::Off;
+        let is_quiet = self.intake.ordinary_at.is_none_or(|at| self.now >= at + QUIET_FOR);
         let trace = &mut self.ready.trace;
         trace.misses.clear();
         (trace.lane, trace.reads, trace.is_out_of_time) = (None, 0, false);
@@ -192,8 +212,8 @@ impl Leader {
             pack: None,
             host,
             on_miss: if blocks { OnMiss::Block } else { OnMiss::Stop },
-            budget: if is_alone { Budget::new(ALONE_TIME_MAX) } else { job.tier.budget() },
-            yields: is_alone,
+            budget: if is_alone { Budget::new(LULL_WAIT_MAX) } else { job.tier.budget() },
+            yields: is_alone.then_some(if is_quiet { LULL_WAIT_MAX } else { Tier::Large.time() }),
             trace,
         };
         // The nonce comes before every other check: a transaction that was already applied must be
@@ -338,9 +358,17 @@ impl Leader {
 
     fn run_out(&mut self, mut job: Box<Job>) {
         self.settle_hint(&mut job);
-        match &job.slow {
-            Some(slow) if slow.rehearsals >= REHEARSALS_MAX => self.shed(job, Cause::Slow),
-            _ => self.move_up(job),
+        let Some(slow) = job.slow.as_mut().filter(|it| it.rehearsals >= REHEARSALS_MAX) else {
+            return self.move_up(job);
+        };
+        // It is back from a lull that ended, and keeps its turn.
+        if replace(&mut slow.awaits_lull, true) {
+            self.ready.awaiting_lull.push_front(job);
+        } else if self.ready.awaiting_lull.len() >= SLOW_QUEUED_MAX {
+            self.shed(job, Cause::Slow);
+        } else {
+            self.end_stage(&mut job.label, Stage::Ready);
+            self.ready.awaiting_lull.push_back(job);
         }
     }
 

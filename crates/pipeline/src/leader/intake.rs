@@ -34,8 +34,8 @@ const BATCH_MAX: usize = 256;
 /// leader's capacity, and at least this weight.
 const WINDOW_SECONDS: f32 = 0.04;
 const WINDOW_MIN: u64 = 8192;
-/// Slow jobs that may wait for a thread.
-const SLOW_QUEUED_MAX: usize = 32;
+/// Slow jobs that may wait for a thread, and for a lull.
+pub(super) const SLOW_QUEUED_MAX: usize = 32;
 
 /// Parcels of one class, each served at its [`Admitted::turn`].
 #[derive(Default)]

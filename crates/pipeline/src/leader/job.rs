@@ -71,6 +71,7 @@ pub struct Job {
 #[derive(Default)]
 pub(super) struct Slow {
     pub rehearsals: u8,
+    pub awaits_lull: bool,
     /// The newest values that the leader has seen, for the next rehearsal.
     pub known: HashMap<Key, Value>,
     pub rehearsal: Option<Rehearsal>,

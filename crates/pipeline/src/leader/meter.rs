@@ -22,18 +22,15 @@ pub(super) struct Meter {
     backlog: u64,
     // Since the last sample.
     backlog_min: u64,
-    offered: u64,
     completed: u64,
-    /// Completed and offered in a second, lately.
+    /// Completed in a second, lately.
     rate: f32,
-    offered_rate: f32,
     /// What could be completed in a second. Only a standing queue shows that it has fallen.
     capacity: f32,
     /// The capacity when the queue was last short, which a stall does not touch.
     calm_capacity: f32,
     /// In seconds of that.
     credit: f32,
-    is_standing: bool,
     since_refusal: f32,
 }
 
@@ -44,14 +41,11 @@ impl Meter {
         Self {
             backlog: 0,
             backlog_min: 0,
-            offered: 0,
             completed: 0,
             rate: 0.0,
-            offered_rate: 0.0,
             capacity,
             calm_capacity: capacity,
             credit: CREDIT_NEW,
-            is_standing: false,
             since_refusal: WARY_FOR,
         }
     }
@@ -64,10 +58,6 @@ impl Meter {
     /// busiest senders are refused first, and one alone can take only half.
     pub fn has_room(&self, share: u64) -> bool {
         self.backlog == 0 || self.backlog + share <= self.limit()
-    }
-
-    pub fn offer(&mut self, weight: u64) {
-        self.offered += weight;
     }
 
     pub fn refuse_if(&mut self, is_refused: bool) {
@@ -94,9 +84,8 @@ impl Meter {
         let seconds = elapsed.as_secs_f32();
         let smooth = |average: &mut f32, sample: f32| *average += SMOOTHING * (sample - *average);
         smooth(&mut self.rate, self.completed as f32 / seconds);
-        smooth(&mut self.offered_rate, self.offered as f32 / seconds);
-        self.is_standing = self.backlog_min as f32 > self.rate * DELAY / 2.0;
-        if self.is_standing {
+        let is_standing = self.backlog_min as f32 > self.rate * DELAY / 2.0;
+        if is_standing {
             smooth(&mut self.capacity, self.rate.max(CAPACITY_MIN));
         } else {
             let recovered = (self.capacity + self.calm_capacity * seconds).min(CAPACITY_ASSUMED);
@@ -111,21 +100,12 @@ impl Meter {
             self.calm_capacity += (self.capacity - self.calm_capacity) * seconds.min(1.0) / 2.0;
         }
         self.since_refusal += seconds;
-        (self.backlog_min, self.offered, self.completed) = (self.backlog, 0, 0);
+        (self.backlog_min, self.completed) = (self.backlog, 0);
     }
 
     /// Whether refusals are near enough that gateways should ask before they work.
     pub fn is_wary(&self) -> bool {
         self.since_refusal < WARY_FOR || 4 * self.backlog > 3 * self.limit()
-    }
-
-    pub fn is_standing(&self) -> bool {
-        self.is_standing
-    }
-
-    /// The share of what is offered that gets completed.
-    pub fn served(&self) -> f32 {
-        (self.rate / self.offered_rate.max(1.0)).min(1.0)
     }
 
     pub fn capacity(&self) -> f32 {

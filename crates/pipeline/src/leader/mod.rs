@@ -12,7 +12,6 @@
 //! dropping it leaves no trace.
 
 mod admission;
-mod demand;
 mod execute;
 mod holds;
 mod intake;
@@ -31,12 +30,10 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_evm::{Machine, Programs, Runner};
-use forewarn_state::Urgency;
-use forewarn_types::{ChainSpec, Key, NodeId, Refusal, Value, Warming, WitnessRequest};
+use forewarn_types::{ChainSpec, Key, NodeId, Refusal, Value, Warming};
 use metrics::{Counter, Gauge, counter, gauge};
 
 use self::admission::{Admission, Cause};
-use self::demand::{Demand, is_saturated};
 use self::execute::Ready;
 use self::holds::Holds;
 use self::intake::Intake;
@@ -90,9 +87,8 @@ pub trait Host {
     fn fetch(&mut self, keys: &[Key], seen_at: u64);
     /// The hash of an earlier block, which may have been cut but not yet committed.
     fn block_hash(&mut self, number: u64) -> Option<B256>;
-    /// The disk's load, and the bits of the buckets that witnesses can be checked for, if any can.
-    fn disk(&mut self) -> (f32, Option<u8>);
-    fn hurry_sums(&mut self, urgency: Urgency);
+    /// The size of the buckets that witnesses can be checked for, if any can.
+    fn witness_bits(&mut self) -> Option<u8>;
 
     /// Gives tasks to a [`Preparer`] of that tier, and its results to [`Leader::prepared`].
     fn prepare(&mut self, tier: Tier, tasks: Vec<Task>);
@@ -112,8 +108,8 @@ pub trait Host {
 pub struct Options {
     pub term: u64,
     pub warming: Warming,
-    /// The last leader's, since the load is the same.
-    pub wishes: Wishes,
+    /// The last leader's [`Wishes::capacity`], since the load is the same.
+    pub capacity: u32,
     /// The slow transactions that may run at once.
     pub rehearsals_max: usize,
     /// Written keys that are kept for packs. Beyond this, the oldest packs go stale.
@@ -156,7 +152,6 @@ struct Gauges {
     overloads: [Counter; Cause::NAMES.len()],
     queue_delay: Gauge,
     commit_delay: Gauge,
-    witness_demand: Gauge,
 }
 
 pub struct Leader {
@@ -180,7 +175,6 @@ pub struct Leader {
     confirming: Option<Vec<Verdict>>,
     unapplied: VecDeque<Unapplied>,
     wishes: Wishes,
-    demand: Demand,
     cut_at: Duration,
     replied_at: Duration,
     sampled_at: Duration,
@@ -199,7 +193,7 @@ impl Leader {
             now,
             unix_ms: 0,
             origins: Origins::default(),
-            admission: Admission::new(options.wishes.capacity),
+            admission: Admission::new(options.capacity),
             intake: Intake::default(),
             ready: Ready::default(),
             holds: Holds::default(),
@@ -212,7 +206,6 @@ impl Leader {
             confirming: None,
             unapplied: VecDeque::new(),
             wishes: Wishes { hints, ..Wishes::default() },
-            demand: Demand::new(options.wishes.witnesses.share),
             cut_at: now,
             replied_at: now,
             sampled_at: now,
@@ -225,7 +218,6 @@ impl Leader {
                     .map(|it| counter!("forewarn_overloads_total", "cause" => it)),
                 queue_delay: gauge!("forewarn_queue_delay_seconds"),
                 commit_delay: gauge!("forewarn_commit_delay_seconds"),
-                witness_demand: gauge!("forewarn_witness_demand"),
             },
         }
     }
@@ -252,6 +244,7 @@ impl Leader {
     pub fn turn(&mut self, host: &mut impl Host) -> bool {
         self.now = host.now();
         self.review_holds();
+        self.give_up_lulls();
         let worked = self.keep_time(host) && !self.is_paused() && self.execute(host);
         self.dispatch(host);
         let interval = BLOCK_INTERVAL + BLOCK_INTERVAL_STEP * self.pending.open_len() as u32;
@@ -358,7 +351,7 @@ impl Leader {
         if is_beacon {
             self.beacon_due = self.now + BEACON_INTERVAL;
             self.wishes.capacity = self.admission.meters[0].calm_capacity() as u32;
-            self.wishes.witnesses = self.steer_witnesses(host);
+            self.wishes.witness_bits = host.witness_bits().filter(|_| self.wishes.hints);
         }
         let mut receivers = self.origins.take_owed();
         if is_beacon || self.wishes != before {
@@ -370,22 +363,6 @@ impl Leader {
             self.replied_at = self.now;
             host.send(node, self.origins.write(node, self.options.term, self.wishes));
         }
-    }
-
-    fn steer_witnesses(&mut self, host: &mut impl Host) -> WitnessRequest {
-        let ((load, bits), meter) = (host.disk(), &self.admission.meters[0]);
-        // Building the sums slows a leader, so that waits while jobs queue for anything but the disk.
-        host.hurry_sums(match (is_saturated(load), meter.is_standing()) {
-            (true, _) => Urgency::Now,
-            (false, false) => Urgency::Soon,
-            (false, true) => Urgency::Someday,
-        });
-        // Steering while witnesses cannot be checked would only wind the demand up.
-        let request = bits.filter(|_| self.wishes.hints).map_or_else(Default::default, |bits| {
-            WitnessRequest { bits, share: self.demand.steer(load, meter.served()) }
-        });
-        self.gauges.witness_demand.set(f64::from(request.share) / 255.0);
-        request
     }
 
     fn end_stage(&mut self, label: &mut Label, stage: Stage) {

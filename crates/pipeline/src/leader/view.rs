@@ -48,8 +48,8 @@ pub(super) struct View<'a, H> {
     pub host: &'a mut H,
     pub on_miss: OnMiss,
     pub budget: Budget,
-    /// It ends as soon as another transaction arrives.
-    pub yields: bool,
+    /// It ends as soon as another transaction arrives, and begins no step that is longer than this.
+    pub yields: Option<Duration>,
     pub trace: &'a mut Trace,
 }
 
@@ -112,9 +112,9 @@ impl<H: Host> StateView for View<'_, H> {
 
     fn time_left(&mut self) -> Option<Duration> {
         let left = match self.yields {
-            true if self.host.has_arrivals() => Duration::ZERO,
-            true => self.budget.left(self.host.now()),
-            false => self.budget.left(self.host.cpu_time()),
+            Some(_) if self.host.has_arrivals() => Duration::ZERO,
+            Some(step_max) => self.budget.left(self.host.now()).min(step_max),
+            None => self.budget.left(self.host.cpu_time()),
         };
         self.trace.is_out_of_time |= left.is_zero();
         Some(left)

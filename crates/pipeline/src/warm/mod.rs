@@ -42,8 +42,12 @@ impl Tier {
     }
 
     /// For one run under revm, where a payment takes 10 to 100 µs, and 600 cold reads 2 ms.
+    pub(crate) fn time(self) -> Duration {
+        Duration::from_micros([400, 20_000, 0][self as usize])
+    }
+
     pub(crate) fn budget(self) -> Budget {
-        Budget::new(Duration::from_micros([400, 20_000, 0][self as usize]))
+        Budget::new(self.time())
     }
 
     /// Runs that may end at a cold key: one for each level of its reads.

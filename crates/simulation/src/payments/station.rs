@@ -90,10 +90,6 @@ impl Station {
         Self { gateway: Gateway::new(boot), warmer, state, programs, effects: Effects::default() }
     }
 
-    pub fn wishes(&self) -> forewarn_pipeline::protocol::Wishes {
-        self.gateway.wishes()
-    }
-
     /// Clients know the committed nonce, but resubmit, run ahead, and race themselves. In a lull
     /// they only resubmit, so that a leader deposed then has no block to hold its refusals back.
     pub fn submit(&mut self, now_ms: u64, books: &mut Books, rng: &mut SmallRng) {

@@ -13,7 +13,7 @@ use forewarn_ledger::testing::SPEC;
 use forewarn_pipeline::leader::{Cut, Host, Job, Leader, Options, Preparer, Task, rehearse};
 use forewarn_pipeline::protocol::{Downward, Upward};
 use forewarn_pipeline::warm::Tier;
-use forewarn_state::{Simulated, State, Urgency, Use};
+use forewarn_state::{Simulated, State, Use};
 use forewarn_types::{Key, NodeId, Value, Warming};
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -66,7 +66,7 @@ impl Term {
         let options = Options {
             term,
             warming,
-            wishes: station.wishes(),
+            capacity: 0,
             rehearsals_max: 2,
             remembered_keys_max: 4,
             head: head.number(),
@@ -201,11 +201,9 @@ impl Host for Machinery<'_> {
         self.desk.sealed.get(&number).copied().or_else(|| self.replica.hash(number).ok())
     }
 
-    fn disk(&mut self) -> (f32, Option<u8>) {
-        (self.rng.random(), Some(BUCKET_BITS))
+    fn witness_bits(&mut self) -> Option<u8> {
+        Some(BUCKET_BITS)
     }
-
-    fn hurry_sums(&mut self, _: Urgency) {}
 
     fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
         self.desk.tasks[tier as usize].extend(tasks);
