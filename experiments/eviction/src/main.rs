@@ -4,14 +4,12 @@
 mod pay;
 mod rivals;
 
-use std::sync::Arc;
 use std::time::Instant;
 
 use alloy_primitives::{Address, U256};
 use forewarn_disk::Priority;
-use forewarn_state::{Backing, Fetch, Result, State, Use, Waiter};
-use forewarn_store::Posting;
-use forewarn_types::{Key, Position, Value, Write};
+use forewarn_state::{Simulated, State, Use};
+use forewarn_types::Key;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -19,44 +17,22 @@ use crate::rivals::{Lru, Policy, S3Fifo};
 
 const CACHE_BYTES: usize = 32 << 20;
 /// What the real cache holds in those bytes.
-const CAPACITY: usize = CACHE_BYTES * 15 / 16 / 82;
+const CAPACITY: usize = CACHE_BYTES * 15 / 16 / 68;
 const PAYMENTS: usize = 1_500_000;
 
-struct Instantly;
-
-impl Backing for Instantly {
-    fn get(&self, _: &Key, _: Priority, done: impl FnOnce(Result<Value>)) -> Option<Value> {
-        done(Ok(Value::slot(U256::ONE)));
-        None
-    }
-
-    fn apply(&self, _: Position, _: &[Write], _: &[Posting]) -> Result<()> {
-        Ok(())
-    }
-
-    fn memory_bytes(&self) -> usize {
-        0
-    }
-}
-
-impl Waiter for Instantly {
-    fn loaded(&self, _: &Key, _: Result<Value>) {}
-}
-
-struct Ours(State<Instantly>, Arc<dyn Waiter>);
+struct Ours(State<Simulated>);
 
 impl Ours {
     fn new(bytes: usize) -> Self {
-        Self(State::over(Instantly, bytes), Arc::new(Instantly))
+        Self(State::over(Simulated::default(), bytes))
     }
 }
 
 impl Policy for Ours {
     fn touch(&mut self, key: u64, real: bool) -> bool {
-        let hit = matches!(self.0.fetch(&slot(key), Priority::Guess, &self.1), Fetch::Resident(_));
-        if real {
-            self.0.resident(&slot(key), Use::Real);
-        }
+        let hit = self.0.resident(&slot(key), Use::Speculative).is_some();
+        let priority = if real { Priority::Needed } else { Priority::Query };
+        self.0.load_blocking(slot(key), priority).expect("it is in memory");
         hit
     }
 }
@@ -142,7 +118,7 @@ fn weigh() {
     let mut cache = Ours::new(BYTES);
     (0..8_000_000).for_each(|key| _ = cache.touch(key, true));
     time("fetch, evict, fill and use", 4_000_000, |key| _ = cache.touch(!key, true));
-    let (counted, real) = (cache.0.usage().bytes >> 20, (resident_bytes() - before) >> 20);
+    let (counted, real) = (cache.0.entry_bytes() >> 20, (resident_bytes() - before) >> 20);
     println!("budget {} MiB, counted {counted} MiB, resident {real} MiB", BYTES >> 20);
     for keys in [1_000, 100_000, 4_000_000] {
         // Each key depends on the last value, so that look-ups cannot overlap.

@@ -41,11 +41,11 @@ pub fn compare() {
         ("eviction, hints", 23_300_000, 100_000, 49, [800_000, 4_000_000]),
         ("Quillmark / 10", 58_200_000, 150_000, 82, [600_000, 4_000_000]),
     ];
-    println!("114 bytes an entry; 82; 82 with an oracle");
+    println!("as it is; with an oracle");
     for (name, bytes, wallets, each, lengths) in sizes {
         for payments in lengths {
             let cells = std::thread::scope(|scope| {
-                let variants = [(bytes * 82 / 114, false), (bytes, false), (bytes, true)];
+                let variants = [(bytes, false), (bytes, true)];
                 let start = |(bytes, oracle)| {
                     scope.spawn(move || run(bytes, wallets, each, payments, oracle))
                 };
