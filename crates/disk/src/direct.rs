@@ -112,6 +112,7 @@ fn serve(mut lane: Lane<Done>) {
         let stopping = inbox.stopping;
         drop(inbox);
         lane.submit(reads.drain(..));
+        lane.collect(|_| ());
         lane.reap(|done, bytes| done(bytes));
         if stopping && lane.taken() == 0 {
             return;
@@ -136,6 +137,9 @@ pub(crate) struct Lane<T> {
     /// Places whose reads the kernel would not start.
     refused: Vec<(usize, io::Error)>,
     events: Vec<Event>,
+    /// How many of them are collected, and when.
+    ended: usize,
+    looked_ns: u64,
     /// This lane's part of [`Shared::taken`] and [`Shared::urgent`].
     reported: (usize, usize),
     /// Whether an ended read rings the bell.
@@ -154,6 +158,8 @@ impl<T> Lane<T> {
             starting: Vec::new(),
             refused: Vec::new(),
             events: vec![Event::default(); places],
+            ended: 0,
+            looked_ns: 0,
             reported: (0, 0),
             rings,
             shared,
@@ -165,11 +171,18 @@ impl<T> Lane<T> {
         self.start_waiting();
     }
 
-    pub fn reap(&mut self, mut done: impl FnMut(T, io::Result<&[u8]>)) {
+    pub fn collect(&mut self, mut soon: impl FnMut(&T)) {
         // Before the look, so that what it leaves was surely unfinished at this time.
-        let now_ns = self.shared.now_ns();
-        let ended = self.context.collect(&mut self.events);
-        let reads = ended.len();
+        self.looked_ns = self.shared.now_ns();
+        for event in self.context.collect(&mut self.events[self.ended..]) {
+            self.places[event.tag as usize].request.iter().for_each(|request| soon(&request.tag));
+            self.ended += 1;
+        }
+    }
+
+    pub fn reap(&mut self, mut done: impl FnMut(T, io::Result<&[u8]>)) {
+        let (now_ns, reads) = (self.looked_ns, std::mem::take(&mut self.ended));
+        let ended = &self.events[..reads];
         let ended = ended.iter().map(|event| (event.tag as usize, event.bytes_read()));
         for (at, got) in ended.chain(self.refused.drain(..).map(|(at, error)| (at, Err(error)))) {
             let place = &mut self.places[at];
@@ -178,8 +191,9 @@ impl<T> Lane<T> {
             self.free.push(at);
         }
         let unfinished = self.places.iter_mut().filter(|place| place.request.is_some());
-        let held_ns =
-            unfinished.map(|it| now_ns - std::mem::replace(&mut it.counted_ns, now_ns)).sum();
+        let held_ns = unfinished
+            .map(|it| now_ns.saturating_sub(std::mem::replace(&mut it.counted_ns, now_ns)))
+            .sum();
         self.start_waiting();
         if let Some(load) = self.shared.meter.lock().add(now_ns, reads, held_ns) {
             self.shared.load_gauge.set(load);

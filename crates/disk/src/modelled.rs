@@ -169,7 +169,7 @@ impl Lane {
         }
     }
 
-    pub fn reap(&mut self, detour: &mut Detour, mut done: impl FnMut(u32, io::Result<&[u8]>)) {
+    pub fn collect(&mut self, mut soon: impl FnMut(u32)) {
         // The next look is soon enough, and cheaper than a sleep on the lock.
         let Some(mut inner) = self.shared.inner.try_lock() else { return };
         let now_ns = self.shared.now_ns();
@@ -177,6 +177,10 @@ impl Lane {
             self.ended.push(at);
         }
         drop(inner);
+        self.ended.iter().for_each(|at| soon(self.requests[*at].tag));
+    }
+
+    pub fn reap(&mut self, detour: &mut Detour, mut done: impl FnMut(u32, io::Result<&[u8]>)) {
         for request in self.ended.drain(..).map(|at| self.requests.remove(at)) {
             if let Some(bytes) = self.buffer.get_mut(..request.length)
                 && request.file.read_cached(request.offset, bytes)

@@ -114,7 +114,17 @@ impl Ring {
         }
     }
 
-    /// Gives `done` the tag and the bytes of each read that has ended. It never waits.
+    /// Finds the reads that have ended, without waiting, and tells `soon` their tags. The caller
+    /// can then start loading what it knows of them, before it calls [`Self::reap`].
+    pub fn collect(&mut self, mut soon: impl FnMut(u32)) {
+        match self.lane.as_mut().filter(|_| self.unfinished > 0) {
+            Some(Lane::Modelled(lane)) => lane.collect(soon),
+            Some(Lane::Direct(lane)) => lane.collect(|tag| soon(*tag)),
+            Some(Lane::Borrowed) | None => {}
+        }
+    }
+
+    /// Gives `done` the tag and the bytes of each read that was collected. It never waits.
     pub fn reap(&mut self, mut done: impl FnMut(u32, io::Result<&[u8]>)) {
         if self.unfinished == 0 {
             return;

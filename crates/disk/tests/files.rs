@@ -96,6 +96,7 @@ fn a_modelled_disk_is_never_faster_than_its_model() {
 
 fn drain(ring: &mut Ring, mut done: impl FnMut(u32, std::io::Result<&[u8]>)) {
     while ring.unfinished() > 0 {
+        ring.collect(drop);
         ring.reap(&mut done);
         std::thread::yield_now();
     }
@@ -141,6 +142,7 @@ fn rings_share_the_models_ceiling_and_its_priorities() {
     }
     drain(&mut rings[1], |_, got| assert!(got.is_ok()));
     let mut guesses = 0;
+    rings[0].collect(drop);
     rings[0].reap(|_, _| guesses += 1);
     assert!(guesses < 400_000 && disk.load() > 0.9, "the needed reads passed five seconds' worth");
     assert!(started.elapsed() >= Duration::from_secs(8000 + guesses) / 80_000);

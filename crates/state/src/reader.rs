@@ -2,8 +2,9 @@
 
 use forewarn_disk::Priority;
 use forewarn_store::{Ask, Found, Salt, Store};
-use forewarn_types::{Key, Value, Witness, Witnesses};
+use forewarn_types::{Key, Value, Witness, Witnesses, prefetch};
 use slab::Slab;
+use smallvec::SmallVec;
 
 use crate::cache::{Fetched, GROUP, Lease, Name};
 use crate::witnesses::{Drafts, Hearing, Tokens, Verdict};
@@ -56,7 +57,9 @@ pub struct Reader<B: Backing = Store> {
     state: State<B>,
     salt: Salt,
     pending: Slab<Pending>,
-    drafts: Drafts<Loaded>,
+    /// What one poll has brought. Drafts know them by their place here.
+    arrived: Vec<Arrival>,
+    drafts: Drafts,
     // The rest is only room to work in.
     names: Vec<Name>,
     misses: Vec<Miss>,
@@ -79,15 +82,33 @@ struct Pending {
     usage: Use,
     lease: Lease,
     doubted: bool,
-    /// The key, its place and the leader's bucket bits.
-    testify: Option<(Key, u64, u8)>,
+    testifies: bool,
+    /// Its transaction has witnesses, but none of its family.
+    unmatched: bool,
+}
+
+struct Arrival {
+    tag: usize,
+    value: Result<Value>,
+    witness: Option<Witness>,
 }
 
 impl<B: Backing> State<B> {
     pub fn reader(&self) -> Reader<B> {
-        let (pending, drafts, names, misses, asks, tokens) = Default::default();
+        let (pending, arrived, drafts, names, misses, asks, tokens) = Default::default();
         let (lookups, salt) = (self.store().lookups(), self.store().salt());
-        Reader { lookups, state: self.clone(), salt, pending, drafts, names, misses, asks, tokens }
+        Reader {
+            lookups,
+            state: self.clone(),
+            salt,
+            pending,
+            arrived,
+            drafts,
+            names,
+            misses,
+            asks,
+            tokens,
+        }
     }
 }
 
@@ -110,7 +131,7 @@ impl<B: Backing> Reader<B> {
         let (cache, mut fetched) = (&self.state.0.cache, Fetched::default());
         cache.namer.names(wants.iter().map(|want| &want.key), &mut self.names);
         for (first, names) in (0..).step_by(GROUP).zip(self.names.chunks(GROUP)) {
-            cache.prefetch(names, true);
+            cache.prefetch(names, false);
             for (at, (want, name)) in (first..).zip(wants[first..].iter().zip(names)) {
                 match cache.get(*name, want.usage, tally, Some(&mut fetched)) {
                     Ok(value) => done(Loaded::new(want.token, Ok(value), Source::Memory)),
@@ -129,6 +150,9 @@ impl<B: Backing> Reader<B> {
         tally: &mut Usage,
         done: &mut impl FnMut(Loaded),
     ) {
+        if self.misses.iter().all(|miss| wants[miss.at].witnesses.is_empty()) {
+            return;
+        }
         let state = &self.state;
         let body = |miss: &Miss, place| wants[miss.at].witnesses.find(place);
         let Some(sums) = state.complete_sums() else {
@@ -148,10 +172,22 @@ impl<B: Backing> Reader<B> {
             Verdict::Unusable => tally.witnesses_unusable += 1,
         };
         for (misses, places) in self.misses.chunks_mut(GROUP).zip(places.chunks(GROUP)) {
+            // Witnesses lie in a message that another core received.
+            misses.iter().for_each(|miss| wants[miss.at].witnesses.prefetch());
+            let bodies = misses.iter().zip(places).map(|(miss, place)| body(miss, *place));
+            let bodies: SmallVec<[_; GROUP]> = bodies.collect();
+            self.names.clear();
+            for (miss, body) in
+                misses.iter().zip(&bodies).filter_map(|(miss, it)| Some((miss, (*it)?)))
+            {
+                prefetch(body);
+                self.names.push(miss.lease.name);
+            }
+            state.0.cache.prefetch(&self.names, true);
             let mut hearing = Hearing::new(sums, &mut self.tokens);
             for (number, (miss, &place)) in misses.iter_mut().zip(places).enumerate() {
                 let hear = |body| hearing.hear(number, &wants[miss.at].key, place, body);
-                if let Some(verdict) = body(miss, place).and_then(hear) {
+                if let Some(verdict) = bodies[number].and_then(hear) {
                     settle(miss, verdict);
                 }
             }
@@ -170,9 +206,11 @@ impl<B: Backing> Reader<B> {
         let left = misses.drain(..).zip(places).filter(|(miss, _)| !miss.answered);
         asks.clear();
         asks.extend(left.map(|(Miss { at, lease, doubted, .. }, &place)| {
-            let Want { key, token, priority, usage, testify: bucket_bits, .. } = wants[at];
-            let testify = bucket_bits.map(|bits| (key, place, bits));
-            let tag = pending.insert(Pending { token, usage, lease, doubted, testify }) as u32;
+            let Want { key, token, priority, usage, witnesses, testify: bucket_bits } = wants[at];
+            let unmatched = !witnesses.is_empty() && witnesses.find(place).is_none();
+            let testifies = bucket_bits.is_some();
+            let tag = pending.insert(Pending { token, usage, lease, doubted, testifies, unmatched })
+                as u32;
             Ask { key, place, priority, bucket_bits, tag }
         }));
         state.store().start(lookups, asks, |tag, value| {
@@ -185,32 +223,34 @@ impl<B: Backing> Reader<B> {
 
     /// Never blocks. Call it every 100-300 µs while wants are in flight.
     pub fn poll(&mut self, mut done: impl FnMut(Loaded)) {
-        let Self { lookups, state, salt, pending, drafts, .. } = self;
+        let Self { lookups, state, salt, pending, arrived, drafts, names, .. } = self;
         if pending.is_empty() {
             return;
         }
-        let mut tally = Usage::default();
         B::poll(lookups, |Found { tag, value, bucket }| {
-            let Pending { token, usage, lease, doubted, testify } = pending.remove(tag as usize);
-            if let Ok(value) = &value {
-                state.fill(lease, value, usage, Source::Disk, &mut tally);
+            if let Some((ask, entries)) = bucket {
+                drafts.push(arrived.len(), salt, ask, entries);
             }
-            let loaded = Loaded { doubted, ..Loaded::new(token, value, Source::Disk) };
-            let drafted = match (&testify, bucket) {
-                (Some((key, place, bits)), Some(all)) => {
-                    drafts.push(salt, (key, *place, *bits), all, loaded)
+            prefetch(&pending[tag as usize]);
+            arrived.push(Arrival { tag: tag as usize, value, witness: None });
+        });
+        drafts.finish(|at, witness| arrived[at].witness = Some(witness));
+        names.clear();
+        names.extend(arrived.iter().map(|it| pending[it.tag].lease.name));
+        let (mut tally, mut arrived) = (Usage::default(), arrived.drain(..));
+        for names in names.chunks(GROUP) {
+            state.0.cache.prefetch(names, true);
+            for Arrival { tag, value, witness } in arrived.by_ref().take(names.len()) {
+                let Pending { token, usage, lease, doubted, testifies, unmatched } =
+                    pending.remove(tag);
+                if let Ok(value) = &value {
+                    state.fill(lease, value, usage, Source::Disk, &mut tally);
                 }
-                _ => Err(loaded),
-            };
-            if let Err(loaded) = drafted {
-                tally.witnesses_withheld += u64::from(testify.is_some());
-                done(loaded);
+                tally.witnesses_missing += u64::from(unmatched);
+                tally.witnesses_withheld += u64::from(testifies && witness.is_none());
+                done(Loaded { token, value, source: Source::Disk, witness, doubted });
             }
-        });
-        drafts.finish(|loaded, witness| {
-            tally.witnesses_withheld += u64::from(witness.is_none());
-            done(Loaded { witness, ..loaded });
-        });
+        }
         state.0.totals.add(tally);
     }
 

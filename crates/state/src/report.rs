@@ -19,11 +19,13 @@ pub struct Usage {
     pub witness_fills: u64,
     /// Witnesses that could not be checked, or that could not show their key to be absent.
     pub witnesses_unusable: u64,
+    /// Disk reads for a transaction whose witnesses were all of other keys.
+    pub witnesses_missing: u64,
     /// Disk reads that were to make a witness, and made none.
     pub witnesses_withheld: u64,
 }
 
-pub(crate) struct Totals([(AtomicU64, Counter); 7]);
+pub(crate) struct Totals([(AtomicU64, Counter); 8]);
 
 impl Totals {
     pub fn new() -> Self {
@@ -34,6 +36,7 @@ impl Totals {
             counter!("forewarn_cache_fills_total", "source" => "disk"),
             counter!("forewarn_cache_fills_total", "source" => "witness"),
             counter!("forewarn_witnesses_unusable_total"),
+            counter!("forewarn_witnesses_missing_total"),
             counter!("forewarn_witnesses_withheld_total"),
         ];
         Self(counters.map(|counter| (0.into(), counter)))
@@ -60,7 +63,7 @@ impl Totals {
 impl Usage {
     /// In the order of [`Totals`].
     #[inline]
-    fn counts(&mut self) -> [&mut u64; 7] {
+    fn counts(&mut self) -> [&mut u64; 8] {
         [
             &mut self.hits,
             &mut self.misses,
@@ -68,6 +71,7 @@ impl Usage {
             &mut self.disk_fills,
             &mut self.witness_fills,
             &mut self.witnesses_unusable,
+            &mut self.witnesses_missing,
             &mut self.witnesses_withheld,
         ]
     }

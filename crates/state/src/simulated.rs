@@ -21,7 +21,7 @@ pub struct Simulated {
 }
 
 struct Read {
-    tag: u32,
+    ask: Ask,
     value: Result<Value>,
     bucket: Option<Vec<(Key, Value)>>,
 }
@@ -96,18 +96,18 @@ impl Backing for Simulated {
     }
 
     fn start(&self, ended: &mut Ended, asks: &[Ask], _: impl FnMut(u32, Value)) {
-        for &Ask { key, place, bucket_bits, tag, .. } in asks {
+        for &ask @ Ask { key, place, bucket_bits, .. } in asks {
             let bits = bucket_bits.filter(|bits| *bits <= 32);
             let bucket = bits.map(|bits| self.bucket(Bucket::of(place, bits)));
-            let read = Read { tag, value: Ok(self.value(&key)), bucket };
+            let read = Read { ask, value: Ok(self.value(&key)), bucket };
             self.reads.lock().push((read, ended.clone()));
         }
     }
 
     fn poll(ended: &mut Ended, mut found: impl FnMut(Found)) {
         let reads = std::mem::take(&mut *ended.0.lock());
-        for Read { tag, value, bucket } in reads {
-            found(Found { tag, value, bucket: bucket.as_deref() });
+        for Read { ask, value, bucket } in reads {
+            found(Found { tag: ask.tag, value, bucket: bucket.as_deref().map(|it| (&ask, it)) });
         }
     }
 

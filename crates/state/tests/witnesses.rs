@@ -419,6 +419,21 @@ fn a_restart_serves_from_the_disk_until_the_saved_sums_have_caught_up() {
 }
 
 #[test]
+fn saved_sums_catch_up_once_a_block_that_could_not_be_read_is_back() {
+    let chain = Chain::new();
+    let node = Node::new(&chain, 12).ready().saved();
+    (0..10).for_each(|_| chain.lock().churn());
+    node.catch_up();
+    node.state.store().flush().unwrap();
+    let lost = chain.lock().blocks.split_off(5);
+    let node = node.restart(|_| ());
+    wait_until(|| !node.sums_file().exists());
+    assert_eq!(node.state.bucket_bits(), None);
+    chain.lock().blocks.extend(lost);
+    node.ready().saved().assert_every_bucket_is_summed();
+}
+
+#[test]
 fn condemned_sums_pass_nothing_and_are_built_again_at_a_restart() {
     let chain = Chain::new();
     let node = Node::new(&chain, 12).ready().saved();

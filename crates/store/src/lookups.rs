@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use alloy_primitives::map::HashMap;
 use forewarn_disk::{Priority, Ring};
-use forewarn_types::{Bucket, Key, Value};
+use forewarn_types::{Bucket, Key, Value, prefetch};
 use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::entries::{Entries, Placed};
 use crate::page::length;
-use crate::read::{Gathered, Search, Spot, holders, prefetch};
+use crate::read::{Gathered, Search, Spot, holders, prefetch_searches};
 use crate::shared::{Shared, Version};
 use crate::table::{Prefixes, prefix, prefix_range};
 use crate::{Result, Store};
@@ -39,8 +39,8 @@ pub struct Found<'a> {
     pub tag: u32,
     /// As of the call that asked for it.
     pub value: Result<Value>,
-    /// The bucket's accounts and slots. A block that was being applied may be seen in part.
-    pub bucket: Option<&'a [(Key, Value)]>,
+    /// The ask, and its bucket's accounts and slots. A block that was being applied may be seen in part.
+    pub bucket: Option<(&'a Ask, &'a [(Key, Value)])>,
 }
 
 /// One count for a batch, so that threads do not share the version's for each key.
@@ -51,13 +51,22 @@ struct Job {
     version: Arc<Held>,
     priority: Priority,
     search: Search,
-    /// With the reads that it still waits for, and the first of them to fail.
-    bucket: Option<(Gathered, usize, Result<()>)>,
+    /// Among the gatherings.
+    gathering: Option<u32>,
+}
+
+/// A job that brings a whole bucket.
+struct Gathering {
+    ask: Ask,
+    entries: Gathered,
+    reads_left: usize,
+    /// Of the first read to fail.
+    result: Result<()>,
 }
 
 /// A job's use of a page.
 struct Visit {
-    job: usize,
+    job: u32,
     spot: Spot,
     prefixes: Prefixes,
 }
@@ -109,7 +118,10 @@ pub struct Lookups {
     shared: Arc<Shared>,
     ring: Ring,
     jobs: Slab<Job>,
+    gatherings: Slab<Gathering>,
     pages: Pages,
+    /// Pages that are about to be handed over.
+    ended: Vec<u32>,
     /// Searches that a filter misled, on their way to the next run.
     onward: Vec<Visit>,
     spare: Vec<Gathered>,
@@ -119,8 +131,18 @@ pub struct Lookups {
 impl Store {
     pub fn lookups(&self) -> Lookups {
         let shared = self.shared().clone();
-        let (jobs, pages, onward, spare, live) = Default::default();
-        Lookups { ring: shared.disk.ring(), shared, jobs, pages, onward, spare, live }
+        let (jobs, gatherings, pages, ended, onward, spare, live) = Default::default();
+        Lookups {
+            ring: shared.disk.ring(),
+            shared,
+            jobs,
+            gatherings,
+            pages,
+            ended,
+            onward,
+            spare,
+            live,
+        }
     }
 }
 
@@ -146,7 +168,7 @@ impl Lookups {
         for asks in asks.chunks(GROUP) {
             let keys = asks.iter().map(|ask| Placed::with_prefix(prefix(ask.place), &ask.key));
             let keys: SmallVec<[_; GROUP]> = keys.collect();
-            prefetch(&self.shared, version, &keys);
+            prefetch_searches(&self.shared, version, &keys);
             for (ask, key) in asks.iter().zip(keys) {
                 let (search, spot) = match Search::start(&self.shared, version, key) {
                     Ok(value) => {
@@ -156,16 +178,16 @@ impl Lookups {
                     Err(begun) => begun,
                 };
                 let (tag, priority) = (ask.tag, ask.priority);
-                let job = Job { tag, version: held.clone(), priority, search, bucket: None };
+                let job = Job { tag, version: held.clone(), priority, search, gathering: None };
                 let at = self.jobs.insert(job);
                 if let Some(bits) = ask.bucket_bits.filter(|bits| *bits <= 32 && !key.is_code()) {
                     let max =
                         reads_max.get_or_insert_with(|| bucket_reads_max(self.shared.disk.load()));
-                    if self.start_bucket(at, Bucket::of(ask.place, bits), *max) {
+                    if self.start_bucket(at, ask, Bucket::of(ask.place, bits), *max) {
                         continue;
                     }
                 }
-                let visit = Visit { job: at, spot, prefixes: key.prefix..=key.prefix };
+                let visit = Visit { job: at as u32, spot, prefixes: key.prefix..=key.prefix };
                 self.pages.read(&mut self.ring, &self.jobs[at], visit);
             }
         }
@@ -173,7 +195,7 @@ impl Lookups {
     }
 
     /// False if it is too dear.
-    fn start_bucket(&mut self, at: usize, bucket: Bucket, reads_max: usize) -> bool {
+    fn start_bucket(&mut self, at: usize, ask: &Ask, bucket: Bucket, reads_max: usize) -> bool {
         let job = &mut self.jobs[at];
         let (version, prefixes) =
             (&*job.version.0, prefix_range(bucket.number.into(), bucket.bits.into()));
@@ -185,56 +207,65 @@ impl Lookups {
         {
             return false;
         }
-        let mut gathered = self.spare.pop().unwrap_or_default();
-        gathered.add_buffers(version, prefixes);
-        job.bucket = Some((gathered, reads.len(), Ok(())));
+        let mut entries = self.spare.pop().unwrap_or_default();
+        entries.add_buffers(version, prefixes);
+        let gathering = Gathering { ask: *ask, entries, reads_left: reads.len(), result: Ok(()) };
+        job.gathering = Some(self.gatherings.insert(gathering) as u32);
         for (spot, prefixes) in reads {
-            self.pages.read(&mut self.ring, job, Visit { job: at, spot, prefixes });
+            self.pages.read(&mut self.ring, job, Visit { job: at as u32, spot, prefixes });
         }
         true
     }
 
     /// Answers the asks whose reads have ended.
     pub fn poll(&mut self, mut found: impl FnMut(Found)) {
-        let Self { shared, ring, jobs, pages, onward, spare, live } = self;
+        let Self { shared, ring, jobs, gatherings, pages, ended, onward, spare, live } = self;
+        // The pages that were read meanwhile have pushed all this out of the processor's cache.
+        ring.collect(|page| {
+            prefetch(&pages.all[page as usize]);
+            ended.push(page);
+        });
+        for page in ended.drain(..).map(|page| &pages.all[page as usize]) {
+            page.visits.iter().for_each(|visit| prefetch(&jobs[visit.job as usize]));
+        }
         ring.reap(|page, bytes| {
             let Page { name: (_, span), visits, .. } = pages.end(page as usize);
             let bytes: Result<&[u8]> = bytes.map_err(Into::into);
-            for mut visit in visits {
-                let job = &mut jobs[visit.job];
-                let (version, bytes) = (&*job.version.0, bytes.clone());
-                let (value, bucket) = if let Some((gathered, left, result)) = &mut job.bucket {
-                    let Visit { spot, prefixes, .. } = &visit;
-                    let added = bytes.and_then(|it| {
-                        gathered.add_pages(version, *spot, span.start, it, prefixes)
-                    });
-                    (*left, *result) = (*left - 1, result.clone().and(added));
-                    if *left > 0 {
+            for Visit { job: at, spot, prefixes } in visits {
+                let job = &mut jobs[at as usize];
+                let (tag, version, bytes) = (job.tag, &*job.version.0, bytes.clone());
+                let noticed = |error| shared.noticed(error);
+                if let Some(number) = job.gathering.map(|it| it as usize) {
+                    let Gathering { entries, reads_left, result, .. } = &mut gatherings[number];
+                    let add = |it| entries.add_pages(version, spot, span.start, it, &prefixes);
+                    (*reads_left, *result) =
+                        (*reads_left - 1, result.clone().and(bytes.and_then(add)));
+                    if *reads_left > 0 {
                         continue;
                     }
-                    gathered.drain_live(live);
-                    spare.push(std::mem::take(gathered));
-                    let key = job.search.key();
-                    let entry = live.iter().find(|(other, _)| *other == key);
+                    let Gathering { ask, mut entries, result, .. } = gatherings.remove(number);
+                    entries.drain_live(live);
+                    spare.push(entries);
+                    let bucket = result.is_ok().then_some((&ask, &live[..]));
+                    let entry = live.iter().find(|(key, _)| *key == ask.key);
                     let value = entry.map(|(_, value)| value.clone()).unwrap_or_default();
-                    (result.clone().map(|()| value), result.is_ok().then_some(&live[..]))
+                    found(Found { tag, value: result.map(|()| value).map_err(noticed), bucket });
                 } else {
-                    let part = visit.spot.part(version);
-                    let value = bytes.and_then(|bytes| job.search.look(part, span.start, bytes));
+                    let value =
+                        bytes.and_then(|it| job.search.look(spot.part(version), span.start, it));
                     if let Ok(None) = value
                         && let Some(spot) = job.search.next(version)
                     {
-                        visit.spot = spot;
-                        onward.push(visit);
+                        onward.push(Visit { job: at, spot, prefixes });
                         continue;
                     }
-                    (value.map(Option::unwrap_or_default), None)
-                };
-                let tag = jobs.remove(visit.job).tag;
-                found(Found { tag, value: value.map_err(|error| shared.noticed(error)), bucket });
+                    let value = value.map(Option::unwrap_or_default).map_err(noticed);
+                    found(Found { tag, value, bucket: None });
+                }
+                jobs.remove(at as usize);
             }
         });
-        onward.drain(..).for_each(|visit| pages.read(ring, &jobs[visit.job], visit));
+        onward.drain(..).for_each(|visit| pages.read(ring, &jobs[visit.job as usize], visit));
         ring.submit();
     }
 }

@@ -61,10 +61,6 @@ impl Search {
         search.next(version).map_or(Ok(Value::Absent), |spot| Err((search, spot)))
     }
 
-    pub fn key(&self) -> Key {
-        self.key.key()
-    }
-
     /// The next part that may hold the key.
     #[inline]
     pub fn next(&mut self, version: &Version) -> Option<Spot> {
@@ -169,7 +165,7 @@ pub(crate) fn holders<'a>(
 
 /// Brings what a [`Search`] will look at into the processor's cache, for a few dozen keys.
 /// Buffers, filters and indexes are all far larger than it, and this way their misses overlap.
-pub(crate) fn prefetch(shared: &Shared, version: &Version, keys: &[Placed]) {
+pub(crate) fn prefetch_searches(shared: &Shared, version: &Version, keys: &[Placed]) {
     let runs = &version.tables[Entries::NUMBER];
     for key in keys {
         shared.directory.prefetch(key.prefix);

@@ -70,6 +70,12 @@ impl Witnesses {
         self.0.as_ref().map_or(0, |parts| parts.headings.len() + parts.bodies.len())
     }
 
+    /// Starts loading what [`Self::find`] reads first.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.0.iter().flat_map(|parts| parts.headings.first()).for_each(crate::prefetch);
+    }
+
     /// The body of the first that claims to be of the family at `place`.
     #[inline]
     pub fn find(&self, place: u64) -> Option<&[u8]> {

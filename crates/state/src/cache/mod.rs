@@ -29,7 +29,7 @@ pub(crate) const GROUP: usize = 64;
 /// The right to fill one key, unless a key of its set is written first.
 #[derive(Clone, Copy)]
 pub(crate) struct Lease {
-    name: Name,
+    pub name: Name,
     version: Version,
 }
 

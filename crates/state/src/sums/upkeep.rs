@@ -147,7 +147,8 @@ impl Upkeep {
         ready.set(1);
         tracing::info!(scanned, bits = sums.bits, took = ?started.elapsed(), "ready for witnesses");
         let period = WRITES_PER_SUM_SAVED << sums.bits;
-        let mut due = if scanned { 0 } else { period.saturating_sub(unsaved_writes) };
+        let mut due =
+            if scanned || !self.file.exists() { 0 } else { period.saturating_sub(unsaved_writes) };
         drop(sums);
         while let Some(sums) = weak.upgrade() {
             let sound = || match sums.is_condemned() {
@@ -180,11 +181,25 @@ impl Upkeep {
     }
 
     /// Returns the number of writes that it took.
-    fn close_gap(&self, sums: &Sums, saved: &Saved) -> io::Result<u64> {
+    fn close_gap(&self, sums: &Arc<Sums>, saved: &Saved) -> io::Result<u64> {
         saved.gap(self.opened_at).try_fold(0, |count, block| {
-            let (_, writes) = (self.history)(block)?;
+            let writes = self.await_writes(sums, block)?;
             saved.close_gap(sums, self.opened_at, block, &writes);
             Ok(count + writes.len() as u64)
         })
+    }
+
+    /// A damaged piece of the log is soon mended from other nodes, so it tries until the state closes.
+    fn await_writes(&self, sums: &Arc<Sums>, block: u64) -> io::Result<Vec<Write>> {
+        let mut read = (self.history)(block);
+        if let Err(error) = &read {
+            tracing::warn!(%error, block, "witnessed hints are off until it can be read, or a restart");
+            let _ = std::fs::remove_file(&self.file);
+        }
+        while read.is_err() && Arc::strong_count(sums) > 1 {
+            thread::sleep(LOOK_EVERY);
+            read = (self.history)(block);
+        }
+        Ok(read?.1)
     }
 }

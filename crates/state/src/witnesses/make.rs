@@ -2,74 +2,65 @@
 
 use std::ops::Range;
 
-use forewarn_store::Salt;
+use forewarn_store::{Ask, Salt};
+use forewarn_types::wire::Wire;
 use forewarn_types::{Family, Key, Value, Witness};
 use smallvec::SmallVec;
 
 use super::Tokens;
 
-struct Draft<T> {
+struct Draft {
+    number: usize,
     place: u64,
     bits: u8,
     opened: Range<usize>,
     closed: Range<usize>,
-    owner: T,
 }
 
 /// Witnesses that wait for their tokens.
-pub(crate) struct Drafts<T> {
-    drafts: Vec<Draft<T>>,
+#[derive(Default)]
+pub(crate) struct Drafts {
+    drafts: Vec<Draft>,
     opened: Vec<(u8, Value)>,
     tokens: Tokens,
 }
 
-impl<T> Default for Drafts<T> {
-    fn default() -> Self {
-        Self { drafts: Vec::new(), opened: Vec::new(), tokens: Tokens::default() }
-    }
-}
-
-impl<T> Drafts<T> {
-    /// Begins a witness for `key`, which is at `place`, from all the `entries` of its bucket.
-    /// Gives `owner` back if no witness could show the key's value.
-    pub fn push(
-        &mut self,
-        salt: &Salt,
-        (key, place, bits): (&Key, u64, u8),
-        entries: &[(Key, Value)],
-        owner: T,
-    ) -> Result<(), T> {
-        let Some((own, _)) = Family::of(key) else { return Err(owner) };
+impl Drafts {
+    /// Begins a witness for the key of `ask` from all the `entries` of its bucket, unless the key is
+    /// absent and no witness could show that. The caller knows it by `number`.
+    pub fn push(&mut self, number: usize, salt: &Salt, ask: &Ask, entries: &[(Key, Value)]) {
+        let (Some((own, _)), Some(bits)) = (Family::of(&ask.key), ask.bucket_bits) else { return };
         let members =
             || entries.iter().filter_map(|(key, value)| Some((Family::of(key)?, key, value)));
-        if entries.iter().all(|(other, _)| other != key)
+        if entries.iter().all(|(key, _)| *key != ask.key)
             && members().any(|((family, _), ..)| family != own && family.mark() == own.mark())
         {
-            return Err(owner);
+            return;
         }
         let (opened, closed) = (self.opened.len(), self.tokens.len());
         for ((family, member), key, value) in members() {
             if family == own {
                 self.opened.push((member, value.clone()));
             } else {
-                self.tokens.push(salt, key, value);
+                self.tokens.push_with(salt, family.mark(), key, |bytes| value.encode(bytes));
             }
         }
         let (opened, closed) = (opened..self.opened.len(), closed..self.tokens.len());
-        self.drafts.push(Draft { place, bits, opened, closed, owner });
-        Ok(())
+        self.drafts.push(Draft { number, place: ask.place, bits, opened, closed });
     }
 
-    /// Gives each owner its witness, unless that would be too large.
-    pub fn finish(&mut self, mut made: impl FnMut(T, Option<Witness>)) {
+    /// Hands over each witness that is not too large.
+    pub fn finish(&mut self, mut made: impl FnMut(usize, Witness)) {
         if self.drafts.is_empty() {
             return;
         }
         let tokens = self.tokens.finish();
-        for Draft { place, bits, opened, closed, owner } in self.drafts.drain(..) {
+        for Draft { number, place, bits, opened, closed } in self.drafts.drain(..) {
             let opened = self.opened[opened].iter().map(|(member, value)| (*member, value));
             let mut opened: SmallVec<[_; 8]> = opened.collect();
-            made(owner, Witness::new(place, bits, &mut opened, &mut tokens[closed]));
+            if let Some(witness) = Witness::new(place, bits, &mut opened, &mut tokens[closed]) {
+                made(number, witness);
+            }
         }
         self.opened.clear();
     }

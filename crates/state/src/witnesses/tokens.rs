@@ -55,12 +55,11 @@ impl Tokens {
         let mut start = 0;
         let inputs = ends.iter().map(|&(_, end)| &bytes[std::mem::replace(&mut start, end)..end]);
         forewarn_keccak::hash_each(inputs.zip(hashes.iter_mut()));
-        tokens.clear();
-        tokens.extend(ends.drain(..).zip(hashes).map(|((mark, _), hash)| {
-            let mut token = [mark; size_of::<Token>()];
+        tokens.resize(ends.len(), Token::default());
+        for ((token, (mark, _)), hash) in tokens.iter_mut().zip(ends.drain(..)).zip(hashes) {
+            token[0] = mark;
             token[1..].copy_from_slice(&hash[..size_of::<Token>() - 1]);
-            token
-        }));
+        }
         bytes.clear();
         tokens
     }

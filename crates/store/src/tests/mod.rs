@@ -213,8 +213,8 @@ impl Model {
             thread::yield_now();
             lookups.poll(|Found { tag, value, bucket }| {
                 assert!(values.insert(tag, value.unwrap()).is_none());
-                let Some(entries) = bucket else { return };
-                let Ask { place, bucket_bits, .. } = asks[tag as usize];
+                let Some((&Ask { place, bucket_bits, .. }, entries)) = bucket else { return };
+                assert_eq!(place, asks[tag as usize].place);
                 let top = |place: u64| place >> 32 >> (32 - bucket_bits.unwrap());
                 let all = self.entries.iter().filter(|(key, _)| !matches!(key, Key::Code(_)));
                 let expected = all.filter(|(key, _)| top(SALT.place(key)) == top(place));
