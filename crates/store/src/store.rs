@@ -157,10 +157,7 @@ impl Store {
         {
             self.freeze(applier, postings.len())?;
         }
-        // A read of the past takes the newest value, and then trusts it if no posting is newer
-        // than the block that it wants. So no value may be seen before its posting.
-        applier.active.postings.insert(postings);
-        applier.active.entries.insert(&applier.batch);
+        applier.active.insert(&applier.batch, postings);
         applier.applies += 1;
         *self.0.position.lock() = position;
         Ok(())

@@ -1,6 +1,8 @@
 //! The hot set's hit rate under floods of useless prefetches, for the real cache and its rivals.
-//! Then the real cache's memory and look-up time at full size. With `pay`, it runs `pay.rs` instead.
+//! Then the real cache's memory and look-up time at full size. With `pay` or `checkout`,
+//! it plays that workload's keys instead.
 
+mod checkout;
 mod pay;
 mod rivals;
 
@@ -133,6 +135,8 @@ fn weigh() {
 fn main() {
     if std::env::args().any(|it| it == "pay") {
         return pay::compare();
+    } else if std::env::args().any(|it| it == "checkout") {
+        return checkout::play();
     }
     weigh();
     compare();

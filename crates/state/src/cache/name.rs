@@ -40,8 +40,8 @@ impl Name {
 
     /// Where it would be among a set's ghosts, and what would be there, which is never zero.
     #[inline]
-    pub fn ghost(self) -> (usize, u16) {
-        ((self.0[1] >> 32) as usize, ((self.0[1] >> 16) as u16).max(1))
+    pub fn ghost(self) -> (usize, u8) {
+        ((self.0[1] >> 32) as usize, ((self.0[1] >> 16) as u8).max(1))
     }
 }
 

@@ -16,12 +16,14 @@
 //! So speculative fills only ever replace one another, or hasten a verdict.
 
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
-use std::sync::atomic::{self, AtomicU8, AtomicU16, AtomicU32, fence};
+use std::sync::atomic::{self, AtomicU8, AtomicU32, fence};
 
 use super::name::Name;
 use crate::sync::AtomicU64;
 
 pub(super) const WAYS: usize = 16;
+/// One key in 255 is mistaken for a ghost.
+const GHOSTS: usize = 32;
 
 /// The version is odd while the set is locked. Its high half counts writes to the set's keys.
 const WRITE: u64 = 1 << 32;
@@ -41,7 +43,7 @@ pub(super) struct Set {
     heats: AtomicU32,
     staging: AtomicU8,
     /// Keys that were used and then dropped. A newer one overwrites an older.
-    ghosts: [AtomicU16; WAYS],
+    ghosts: [AtomicU8; GHOSTS],
 }
 
 #[cfg(not(test))]
@@ -190,7 +192,7 @@ impl Locked<'_> {
     #[inline]
     fn has_returned(&self, name: Name) -> bool {
         let (at, print) = name.ghost();
-        let ghost = &self.set.ghosts[at % WAYS];
+        let ghost = &self.set.ghosts[at % GHOSTS];
         let returned = ghost.load(Relaxed) == print;
         ghost.store(if returned { 0 } else { print }, Relaxed);
         returned

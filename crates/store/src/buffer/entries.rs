@@ -5,7 +5,6 @@
 use std::cell::UnsafeCell;
 use std::mem::MaybeUninit;
 use std::ops::Range;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::{iter, ptr, slice};
 
@@ -13,14 +12,14 @@ use forewarn_types::wire::Wire;
 use forewarn_types::{Write, on_huge_pages, prefetch};
 use parking_lot::Mutex;
 
-use super::{END, GROUP, Heads};
+use super::{END, GROUP, Heads, Link};
 use crate::Salt;
 use crate::entries::Placed;
 use crate::table::{Prefixes, prefix};
 
 /// Followed in the arena by its value.
 struct Node {
-    next: AtomicU32,
+    next: Link,
     value_bytes: u32,
     key: Placed,
 }
@@ -133,7 +132,7 @@ impl EntryBuffer {
                 }
             };
             let value = &values[value.clone()];
-            let node = Node { next: next.into(), value_bytes: value.len() as u32, key: *key };
+            let node = Node { next: Link::new(next), value_bytes: value.len() as u32, key: *key };
             let room = &self.arena[filled.words..][..words(value.len())];
             // SAFETY: `room` is aligned and large enough, and nothing links to it yet.
             unsafe {
@@ -194,7 +193,7 @@ impl EntryBuffer {
     }
 
     #[inline]
-    fn chain<'a>(&'a self, head: &'a AtomicU32) -> impl Iterator<Item = (&'a Placed, &'a [u8])> {
+    fn chain<'a>(&'a self, head: &'a Link) -> impl Iterator<Item = (&'a Placed, &'a [u8])> {
         let mut link = head;
         iter::from_fn(move || {
             let (node, value) = self.follow(link)?;
@@ -204,7 +203,7 @@ impl EntryBuffer {
     }
 
     #[inline]
-    fn prefetch_first(&self, head: &AtomicU32) {
+    fn prefetch_first(&self, head: &Link) {
         let start = head.load(Relaxed).saturating_sub(1) as usize;
         for word in [start, start + LINE_WORDS, start + NODE_WORDS + 2] {
             self.arena.get(word).inspect(|word| prefetch(*word));
@@ -212,13 +211,13 @@ impl EntryBuffer {
     }
 
     #[inline]
-    fn prefetch_second(&self, head: &AtomicU32) {
+    fn prefetch_second(&self, head: &Link) {
         self.follow(head).inspect(|(first, _)| self.prefetch_first(&first.next));
     }
 
     /// `link` must be one of this buffer's.
     #[inline]
-    fn follow(&self, link: &AtomicU32) -> Option<(&Node, &[u8])> {
+    fn follow(&self, link: &Link) -> Option<(&Node, &[u8])> {
         let link = link.load(Acquire);
         // SAFETY: a link is stored only after its node and value were written there.
         (link != END).then(|| unsafe {

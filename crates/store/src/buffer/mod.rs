@@ -6,13 +6,19 @@
 
 mod entries;
 mod postings;
+#[cfg(test)]
+mod races;
 
-use std::sync::atomic::AtomicU32;
+#[cfg(not(test))]
+use std::sync::atomic::AtomicU32 as Link;
 
 pub use entries::{Batch, EntryBuffer};
 use forewarn_types::on_huge_pages;
 pub use postings::PostingBuffer;
 
+#[cfg(test)]
+use self::races::Link;
+use crate::Posting;
 use crate::options::Budget;
 
 pub struct Buffer {
@@ -35,6 +41,14 @@ impl Buffer {
         self.entries.has_room(batch) && self.postings.has_room(postings)
     }
 
+    /// For one thread at a time.
+    pub fn insert(&self, batch: &Batch, postings: &[Posting]) {
+        // A read of the past takes the newest value, and then trusts it if no posting is newer
+        // than the block that it wants. So no value may be seen before its posting.
+        self.postings.insert(postings);
+        self.entries.insert(batch);
+    }
+
     pub fn clear(&mut self) {
         self.entries.clear();
         self.postings.clear();
@@ -46,7 +60,7 @@ impl Buffer {
 }
 
 /// The first link of each chain. A hash's top bits choose the chain, so chains are in hash order.
-struct Heads(Box<[AtomicU32]>);
+struct Heads(Box<[Link]>);
 
 /// The link that ends a chain.
 const END: u32 = 0;
@@ -56,11 +70,11 @@ const GROUP: usize = 64;
 
 impl Heads {
     fn new(count: usize) -> Self {
-        Self(on_huge_pages(count.max(1), || AtomicU32::new(END)))
+        Self(on_huge_pages(count.max(1), || Link::new(END)))
     }
 
     fn clear(&mut self) {
-        self.0.fill_with(|| AtomicU32::new(END));
+        self.0.fill_with(|| Link::new(END));
     }
 
     #[inline]
@@ -69,7 +83,7 @@ impl Heads {
     }
 
     #[inline]
-    fn of(&self, prefix: u32) -> &AtomicU32 {
+    fn of(&self, prefix: u32) -> &Link {
         &self.0[self.number(prefix)]
     }
 }

@@ -2,11 +2,11 @@
 
 use std::iter;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use forewarn_types::prefetch;
 
-use super::Heads;
+use super::{Heads, Link};
 use crate::Posting;
 use crate::table::prefix;
 
@@ -17,7 +17,7 @@ pub struct PostingBuffer {
     heads: Heads,
     postings: Box<[[AtomicU64; 2]]>,
     /// What follows each posting in its chain. A link is one more than its posting's index.
-    links: Box<[AtomicU32]>,
+    links: Box<[Link]>,
     filled: AtomicUsize,
 }
 
@@ -27,7 +27,7 @@ impl PostingBuffer {
         // the cost is spread over the buffer's life instead of pausing one `apply`.
         let (postings, links) = unsafe {
             let postings = Box::<[[AtomicU64; 2]]>::new_zeroed_slice(capacity).assume_init();
-            (postings, Box::<[AtomicU32]>::new_zeroed_slice(capacity).assume_init())
+            (postings, Box::<[Link]>::new_zeroed_slice(capacity).assume_init())
         };
         Self { heads: Heads::new(capacity / 4), postings, links, filled: AtomicUsize::new(0) }
     }
@@ -68,7 +68,7 @@ impl PostingBuffer {
 
     /// The tag's blocks, in no order and perhaps repeated.
     pub fn blocks(&self, tag: u64) -> impl Iterator<Item = u64> {
-        let follow = |link: &AtomicU32| (link.load(Acquire) as usize).checked_sub(1);
+        let follow = |link: &Link| (link.load(Acquire) as usize).checked_sub(1);
         let first = follow(self.heads.of(prefix(tag)));
         let chain = iter::successors(first, move |&at| follow(&self.links[at]));
         chain.map(|at| self.posting(at)).filter(move |it| it.tag == tag).map(|it| it.block)
