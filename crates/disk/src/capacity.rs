@@ -3,8 +3,6 @@
 //! The reads in flight say little: they stay few until the device is nearly full. But while it
 //! holds a deep queue, those that end do so as fast as they can.
 
-use std::time::Duration;
-
 use crate::load::Load;
 
 /// Latency × IOPS of the fastest cloud volume, and ten times that of a local NVMe drive.
@@ -13,8 +11,6 @@ const DEPTH: u64 = 128;
 const DEPTH_FULL: u64 = 96;
 /// Long enough that every busy thread has looked at its reads.
 const STRETCH_NS: u64 = 2_000_000;
-/// Stands in for a measurement, in a backlog.
-const READ_NS_GUESS: f32 = 8_000.0;
 
 /// The time with reads waiting that makes one measurement.
 const SAMPLE_NS: u64 = 20_000_000;
@@ -59,12 +55,6 @@ impl Meter {
 
     pub fn load(&mut self, now_ns: u64) -> f32 {
         self.load.share(now_ns)
-    }
-
-    /// The device's time for one read.
-    pub fn read_time(&self) -> Duration {
-        let learnt = self.capacity.read_ns;
-        Duration::from_nanos(if learnt > 0.0 { learnt } else { READ_NS_GUESS } as u64)
     }
 }
 

@@ -36,9 +36,8 @@ struct Shared {
     bell: Bell,
     inbox: Mutex<Inbox>,
     meter: Mutex<Meter>,
-    /// Over all lanes: the places taken, and the urgent reads that wait for one.
+    /// Over all lanes: the places taken.
     taken: AtomicUsize,
-    urgent: AtomicUsize,
     in_flight_gauge: Gauge,
     load_gauge: Gauge,
 }
@@ -58,7 +57,6 @@ impl Direct {
             inbox: Mutex::default(),
             meter: Mutex::default(),
             taken: 0.into(),
-            urgent: 0.into(),
             in_flight_gauge: gauge!("forewarn_disk_reads_in_flight"),
             load_gauge: gauge!("forewarn_disk_load"),
         });
@@ -78,10 +76,6 @@ impl Direct {
             drop(inbox);
             self.0.bell.ring();
         }
-    }
-
-    pub fn backlog(&self) -> Duration {
-        self.0.meter.lock().read_time() * self.0.urgent.load(Relaxed) as u32
     }
 
     pub fn load(&self) -> f32 {
@@ -140,8 +134,8 @@ pub(crate) struct Lane<T> {
     /// How many of them are collected, and when.
     ended: usize,
     looked_ns: u64,
-    /// This lane's part of [`Shared::taken`] and [`Shared::urgent`].
-    reported: (usize, usize),
+    /// This lane's part of [`Shared::taken`].
+    reported: usize,
     /// Whether an ended read rings the bell.
     rings: bool,
     shared: Arc<Shared>,
@@ -160,7 +154,7 @@ impl<T> Lane<T> {
             events: vec![Event::default(); places],
             ended: 0,
             looked_ns: 0,
-            reported: (0, 0),
+            reported: 0,
             rings,
             shared,
         })
@@ -206,7 +200,7 @@ impl<T> Lane<T> {
     }
 
     fn start_waiting(&mut self) {
-        let others = self.shared.taken.load(Relaxed).saturating_sub(self.reported.0);
+        let others = self.shared.taken.load(Relaxed).saturating_sub(self.reported);
         let allowed = PLACES.saturating_sub(others).clamp(PLACES_OWN, self.places.len());
         while self.taken() < allowed
             && let Some((_, request)) = self.waiting.pop()
@@ -218,7 +212,7 @@ impl<T> Lane<T> {
             self.starting.push(aio::request(at as u64, file, offset, room, bell));
             place.request = Some(request);
         }
-        self.report((self.taken(), self.waiting.urgent()));
+        self.report(self.taken());
         let mut rest = &self.starting[..];
         while let Some(first) = rest.first() {
             // SAFETY: a place's buffer is not touched until `reap` frees the place.
@@ -236,17 +230,16 @@ impl<T> Lane<T> {
         self.starting.clear();
     }
 
-    fn report(&mut self, now: (usize, usize)) {
+    fn report(&mut self, now: usize) {
         let before = std::mem::replace(&mut self.reported, now);
         if now != before {
-            self.shared.taken.fetch_add(now.0.wrapping_sub(before.0), Relaxed);
-            self.shared.urgent.fetch_add(now.1.wrapping_sub(before.1), Relaxed);
+            self.shared.taken.fetch_add(now.wrapping_sub(before), Relaxed);
         }
     }
 }
 
 impl<T> Drop for Lane<T> {
     fn drop(&mut self) {
-        self.report((0, 0));
+        self.report(0);
     }
 }

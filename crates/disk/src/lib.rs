@@ -200,14 +200,6 @@ impl Disk {
         self.pay(Priority::Log, 0, || File::open(path)?.sync_all()).map_err(file::naming(path))
     }
 
-    /// How long a [`Priority::Needed`] read would now queue before the device starts it.
-    pub fn backlog(&self) -> Duration {
-        match &self.0.device {
-            Device::Modelled(device) => device.backlog(),
-            Device::Direct(device) => device.backlog(),
-        }
-    }
-
     /// The share of the device's capacity used over the last 100 ms or so, from 0 to 1.
     pub fn load(&self) -> f32 {
         match &self.0.device {

@@ -128,10 +128,6 @@ impl Modelled {
         result
     }
 
-    pub fn backlog(&self) -> Duration {
-        self.0.inner.lock().schedule.backlog(self.0.now_ns())
-    }
-
     pub fn load(&self) -> f32 {
         self.0.inner.lock().schedule.load(self.0.now_ns())
     }

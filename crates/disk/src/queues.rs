@@ -40,11 +40,6 @@ impl<T> Queues<T> {
         Self { queues: Default::default(), turn: 0 }
     }
 
-    /// The items that a new [`Priority::Needed`] one would wait for.
-    pub fn urgent(&self) -> usize {
-        self.queues[Priority::Log as usize].len() + self.queues[Priority::Needed as usize].len()
-    }
-
     pub fn push(&mut self, priority: Priority, item: T) {
         self.queues[priority as usize].push_back(item);
     }

@@ -127,12 +127,6 @@ impl<T> Schedule<T> {
         self.lanes.iter().map(|lane| lane.started.len()).sum()
     }
 
-    pub fn backlog(&mut self, now_ns: u64) -> Duration {
-        self.advance(now_ns);
-        let queued_ns = self.waiting.urgent() as u64 * self.operation_ns;
-        Duration::from_nanos(self.next_start_ns.saturating_sub(now_ns) + queued_ns)
-    }
-
     pub fn load(&mut self, now_ns: u64) -> f32 {
         self.advance(now_ns);
         self.operation_load.share(now_ns).max(self.byte_load.share(now_ns))
@@ -273,7 +267,6 @@ mod tests {
         let mut schedule = io2();
         schedule.submit(0, 0, Priority::Background, 1 << 30, 0, false);
         (0..25_600).for_each(|_| schedule.submit(0, 0, Priority::Needed, 4096, 0, false));
-        assert_near(schedule.backlog(0).as_nanos() as u64, SECOND_NS / 10, 1);
         schedule.submit(1_000_000, 0, Priority::Log, 0, 0, true);
         let (end_ns, _) = drain(&mut schedule).into_iter().find(|(_, is_log)| *is_log).unwrap();
         assert!(end_ns < 4_000_000);

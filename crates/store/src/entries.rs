@@ -143,6 +143,32 @@ fn skip_addresses(payload: &[u8]) -> Result<Reader<'_>, DecodeError> {
     Ok(reader)
 }
 
+/// Steps over entries before `wanted` for as long as their numbers are short, but never to the
+/// page's end. A look-up passes half a page, and needs nothing of those entries but their lengths.
+#[inline(always)]
+fn skip_common(reader: &mut Reader, prefix: &mut u32, wanted: u32) {
+    let mut rest = reader.take(reader.remaining()).expect("that much is left");
+    while let Some(head) = rest.first_chunk::<40>() {
+        let (first, second) = (u32::from(head[0]), u32::from(head[1]));
+        let is_long = first >> 7;
+        let next = prefix.wrapping_add(first & 0x7f | (second << 7) * is_long);
+        let (shape, address) = (head[1 + is_long as usize], head[2 + is_long as usize]);
+        // Nearly every slot is a hash. As a branch, that keeps the shape's load off the loop's path.
+        let mut value_at = 3 + is_long as usize + 32;
+        if shape != 32 {
+            std::hint::cold_path();
+            value_at -= 32 - word_bytes(shape);
+        }
+        let length = head[value_at];
+        let are_short = second * is_long < 0x80 && address | length < 0x80;
+        match rest.get(value_at + 1 + usize::from(length)..) {
+            Some(later @ [_, ..]) if are_short && next < wanted => (rest, *prefix) = (later, next),
+            _ => break,
+        }
+    }
+    *reader = Reader::new(rest);
+}
+
 /// Checks the pages in `bytes`, read at `offset`, and visits their entries within `prefixes`.
 pub fn visit_pages(
     file: &PageFile,
@@ -154,6 +180,9 @@ pub fn visit_pages(
     let mut visit_page = |payload| {
         let (mut reader, mut prefix) = (skip_addresses(payload)?, 0);
         while reader.remaining() > 0 {
+            if prefix < *prefixes.start() {
+                skip_common(&mut reader, &mut prefix, *prefixes.start());
+            }
             let entry = RawEntry::decode(payload, &mut reader, &mut prefix)?;
             if prefix > *prefixes.end() {
                 break;
@@ -376,6 +405,21 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn skipping_ends_where_decoding_would_have_been(
+            bytes in prop::collection::vec(prop_oneof![6 => 0..36u8, 1 => any::<u8>()], 1..600),
+            wanted in 0..30_000u32,
+        ) {
+            let (mut skipped, mut prefix) = (Reader::new(&bytes), 0);
+            skip_common(&mut skipped, &mut prefix, wanted);
+            let (mut decoded, mut expected) = (Reader::new(&bytes), 0);
+            while decoded.remaining() > skipped.remaining() {
+                RawEntry::decode(&bytes, &mut decoded, &mut expected).unwrap();
+                prop_assert!(expected < wanted);
+            }
+            prop_assert_eq!((decoded.remaining().max(1), expected), (skipped.remaining(), prefix));
+        }
+
         #[test]
         fn fences_are_found_however_uneven_they_are(
             fences in prop::collection::vec((any::<u32>(), 0..4u32), 0..600),

@@ -1,6 +1,6 @@
 //! Looks up many keys at once for one thread, which also finishes their reads.
 //!
-//! A page never changes, so every look-up that needs it shares one read: the same key twice, the
+//! A page never changes, so a batch's look-ups that need it share one read: the same key twice, the
 //! fields of one struct, or a key and its bucket.
 
 use std::ops::Range;
@@ -75,7 +75,7 @@ struct Visit {
 type PageName = (u64, Range<u64>);
 
 struct Page {
-    name: PageName,
+    offset: u64,
     priority: Priority,
     visits: SmallVec<[Visit; 2]>,
 }
@@ -84,6 +84,7 @@ struct Page {
 #[derive(Default)]
 struct Pages {
     all: Slab<Page>,
+    /// Only those that have not been submitted, so that it stays small and in the processor's cache.
     by_name: HashMap<PageName, usize>,
 }
 
@@ -92,24 +93,24 @@ impl Pages {
         let (part, priority) = (visit.spot.part(&job.version.0), job.priority);
         let span = part.span::<Entries>(&visit.prefixes);
         let (name, fresh) = ((part.summary.id, span.clone()), self.all.vacant_key());
-        let at = self.by_name.entry(name.clone()).or_insert(fresh);
+        let at = self.by_name.entry(name).or_insert(fresh);
         match self.all.get_mut(*at) {
             // An urgent look-up must not wait in a slower queue.
             Some(page) if page.priority <= priority => page.visits.push(visit),
             _ => {
-                *at =
-                    self.all.insert(Page { name, priority, visits: [visit].into_iter().collect() });
+                *at = self.all.insert(Page {
+                    offset: span.start,
+                    priority,
+                    visits: [visit].into_iter().collect(),
+                });
                 ring.push(&part.file().file, span.start, length(&span), priority, *at as u32);
             }
         }
     }
 
-    fn end(&mut self, at: usize) -> Page {
-        let page = self.all.remove(at);
-        if let Some(other) = self.by_name.remove(&page.name).filter(|other| *other != at) {
-            self.by_name.insert(page.name.clone(), other);
-        }
-        page
+    fn submit(&mut self, ring: &mut Ring) {
+        self.by_name.clear();
+        ring.submit();
     }
 }
 
@@ -191,7 +192,7 @@ impl Lookups {
                 self.pages.read(&mut self.ring, &self.jobs[at], visit);
             }
         }
-        self.ring.submit();
+        self.pages.submit(&mut self.ring);
     }
 
     /// False if it is too dear.
@@ -229,7 +230,7 @@ impl Lookups {
             page.visits.iter().for_each(|visit| prefetch(&jobs[visit.job as usize]));
         }
         ring.reap(|page, bytes| {
-            let Page { name: (_, span), visits, .. } = pages.end(page as usize);
+            let Page { offset, visits, .. } = pages.all.remove(page as usize);
             let bytes: Result<&[u8]> = bytes.map_err(Into::into);
             for Visit { job: at, spot, prefixes } in visits {
                 let job = &mut jobs[at as usize];
@@ -237,7 +238,7 @@ impl Lookups {
                 let noticed = |error| shared.noticed(error);
                 if let Some(number) = job.gathering.map(|it| it as usize) {
                     let Gathering { entries, reads_left, result, .. } = &mut gatherings[number];
-                    let add = |it| entries.add_pages(version, spot, span.start, it, &prefixes);
+                    let add = |it| entries.add_pages(version, spot, offset, it, &prefixes);
                     (*reads_left, *result) =
                         (*reads_left - 1, result.clone().and(bytes.and_then(add)));
                     if *reads_left > 0 {
@@ -252,7 +253,7 @@ impl Lookups {
                     found(Found { tag, value: result.map(|()| value).map_err(noticed), bucket });
                 } else {
                     let value =
-                        bytes.and_then(|it| job.search.look(spot.part(version), span.start, it));
+                        bytes.and_then(|it| job.search.look(spot.part(version), offset, it));
                     if let Ok(None) = value
                         && let Some(spot) = job.search.next(version)
                     {
@@ -266,6 +267,6 @@ impl Lookups {
             }
         });
         onward.drain(..).for_each(|visit| pages.read(ring, &jobs[visit.job as usize], visit));
-        ring.submit();
+        pages.submit(ring);
     }
 }
