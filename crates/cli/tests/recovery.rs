@@ -5,7 +5,7 @@ mod harness;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use alloy_primitives::Address;
 use forewarn_disk::Disk;
@@ -141,6 +141,32 @@ fn four_old_founders_of_a_cluster_of_nine_do_not_start_by_themselves() {
     assert!(fails(&mut cluster.nodes.command(&["resume"])).contains("does not list node 4"));
     cluster.assert_stopped();
     cluster.run(4..9);
+    cluster.check();
+}
+
+#[test]
+fn four_folders_that_are_deployed_long_after_they_were_made_wait_for_the_operator() {
+    let mut nodes = Devnet::unstarted();
+    let port = nodes.ports.base().to_string();
+    succeeds(&mut nodes.command(&[
+        "devnet",
+        "--nodes",
+        "4",
+        "--cache",
+        "64MiB",
+        "--create-only",
+        "--base-port",
+        &port,
+    ]));
+    for id in 0..4 {
+        let made = SystemTime::now() - Duration::from_secs(2 * 3600);
+        Log::note_made(&nodes.node_dir(id).join("data/log"), made).unwrap();
+        nodes.start_node(id);
+    }
+    let cluster = Cluster { nodes, wallet: Wallet::new(0), receipts: Vec::new() };
+    cluster.await_alarm(0, "forewarn resume");
+    cluster.assert_stopped();
+    succeeds(&mut cluster.nodes.command(&["resume"]));
     cluster.check();
 }
 

@@ -19,6 +19,7 @@ pub struct Core {
     pub(crate) nonce: u64,
     pub(crate) force: bool,
     pub(crate) copied: bool,
+    pub(crate) just_made: bool,
     /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
     pub(crate) clock_agreed: bool,
     pub(crate) now_ms: u64,
@@ -66,7 +67,7 @@ pub(crate) enum Seat {
 impl Core {
     /// `now_ms` is any monotonic clock, the same one in every call.
     pub fn new(config: Config, boot: Boot, now_ms: u64) -> Self {
-        let Boot { id, nonce, term, log, applied, commit_mark, force, copied } = boot;
+        let Boot { id, nonce, term, log, applied, commit_mark, force, copied, just_made } = boot;
         let term = term.max(log.last().term);
         let commit = applied.min(log.last_index);
         let marked = commit_mark.filter(|id| log.contains(*id)).map_or(0, |id| id.index);
@@ -77,6 +78,7 @@ impl Core {
             nonce,
             force,
             copied,
+            just_made,
             clock_agreed: true,
             now_ms,
             term,

@@ -167,8 +167,14 @@ impl Core {
 
     /// Repeated, since one lost message would otherwise end a muster.
     fn ask_for_votes(&mut self) {
-        let Seat::Canvassing(Canvass { votes, muster, .. }) = self.seat.clone() else { return };
+        let Seat::Canvassing(Canvass { votes, muster, expires_ms }) = self.seat.clone() else {
+            return;
+        };
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
+        // Rounded up to a heartbeat, rivals' turns would end together, and split every vote.
+        if expires_ms > self.now_ms {
+            self.deadline_ms = self.deadline_ms.min(expires_ms);
+        }
         let asked =
             muster.as_ref().map_or_else(|| self.others(), |it| it.keys().copied().collect());
         for id in asked.into_iter().filter(|id| !votes.contains(id)) {

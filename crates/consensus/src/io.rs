@@ -24,6 +24,8 @@ pub struct Boot {
     /// The log was copied from a peer after the disk was emptied. It holds nothing that this node
     /// once promised, so a muster counts the disk as empty until the node is trusted again.
     pub copied: bool,
+    /// The cluster was made so lately that a log with nothing but its members is not an old disk.
+    pub just_made: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

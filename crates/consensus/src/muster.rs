@@ -75,9 +75,10 @@ impl Core {
             if empty.len() > minority && self.log.last_index > 1 {
                 return Err(Wait::EmptyDisks(empty));
             }
-            // Whoever made the folders has vouched for their first start. And so many trusted nodes
+            // Whoever just made the folders has vouched for their first start. And so many trusted nodes
             // cannot all have missed a change of members.
-            let evident = self.log.is_new() && those(|answer| answer.emptied).is_empty()
+            let is_new = self.just_made && self.log.is_new();
+            let evident = is_new && those(|answer| answer.emptied).is_empty()
                 || trusted > minority
                 || voters.0.len() >= UNVOUCHED_MEMBERS_MIN
                 || planted!(self.config, MusterOfFounders);

@@ -20,7 +20,7 @@ use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{Entry, LogId, Payload};
 
 pub const SEGMENT_MAGIC: &[u8; 8] = b"FWLOG\0\0\x01";
-const TERM_MAGIC: &[u8; 8] = b"FWTERM\0\x01";
+pub const TERM_MAGIC: &[u8; 8] = b"FWTERM\0\x01";
 pub const HEADER_BYTES: usize = 16;
 pub const TRAILER_BYTES: usize = 8;
 
@@ -183,15 +183,16 @@ pub fn decode_footer(footer: &[u8]) -> Result<(Table, LogShape), DecodeError> {
     Ok((table, LogShape { term_starts, members, last_index }))
 }
 
-pub fn encode_term(term: u64) -> Vec<u8> {
-    let mut out = [*TERM_MAGIC, term.to_le_bytes()].concat();
+/// A file of one number, such as the term.
+pub fn encode_number(magic: &[u8; 8], number: u64) -> Vec<u8> {
+    let mut out = [*magic, number.to_le_bytes()].concat();
     out.extend(crc32fast::hash(&out).to_le_bytes());
     out
 }
 
-pub fn decode_term(bytes: &[u8]) -> Option<u64> {
-    let term = u64::from_le_bytes(*bytes.get(TERM_MAGIC.len()..)?.first_chunk()?);
-    (encode_term(term) == bytes).then_some(term)
+pub fn decode_number(magic: &[u8; 8], bytes: &[u8]) -> Option<u64> {
+    let number = u64::from_le_bytes(*bytes.get(magic.len()..)?.first_chunk()?);
+    (encode_number(magic, number) == bytes).then_some(number)
 }
 
 #[cfg(test)]
@@ -245,7 +246,7 @@ mod tests {
 
         #[test]
         fn no_bytes_panic_a_decoder_even_with_the_right_checksum(mut bytes: Vec<u8>) {
-            prop_assert_eq!(decode_term(&bytes), None);
+            prop_assert_eq!(decode_number(TERM_MAGIC, &bytes), None);
             prop_assert_eq!(parse_record(&bytes.clone().into(), 8), None);
             let trailer = [bytes.len() as u32, crc32fast::hash(&bytes)];
             bytes.extend(trailer.into_iter().flat_map(u32::to_le_bytes));

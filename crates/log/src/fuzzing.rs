@@ -15,7 +15,7 @@ use crate::{Log, segment};
 pub fn decode(bytes: &[u8], dir: &Path, disk: &Disk) {
     let trailer = [bytes.len() as u32, crc32fast::hash(bytes)].map(u32::to_le_bytes);
     let _ = format::decode_footer(&[bytes, trailer.as_flattened()].concat());
-    let _ = format::decode_term(bytes);
+    let _ = format::decode_number(format::TERM_MAGIC, bytes);
 
     // Each record is a length, a place and a body. What is left over goes in as it is.
     let (mut file, mut rest) = (SEGMENT_MAGIC.to_vec(), bytes);

@@ -4,6 +4,7 @@
 //! log/0000000000000001-0000000000000001.log   a segment, named for its first entry and block
 //! log/term                                    the highest term seen; absent until there is one
 //! log/committed                               a recent committed entry; see `mark.rs`
+//! log/made                                    when the cluster was made; see `made.rs`
 //! log/remains/                                damaged segments, until they are rebuilt; see `remains.rs`
 //! ```
 //!
@@ -18,6 +19,7 @@ mod catalog;
 mod format;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+mod made;
 mod mark;
 mod reader;
 mod remains;
@@ -28,15 +30,17 @@ mod writer;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use catalog::{Catalog, Found, Shared};
 use forewarn_disk::Disk;
 use forewarn_types::{Entry, LogId, Members, Payload, Position};
+use made::MADE_FILE;
 pub use reader::LogReader;
 pub use remains::Remains;
 pub use writer::LogWriter;
 
-const TERM_FILE: &str = "term";
+const TERM_FILE: (&str, &[u8; 8]) = ("term", format::TERM_MAGIC);
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -63,7 +67,8 @@ impl Log {
     pub fn create(dir: &Path, members: &Members) -> Result<()> {
         let id = LogId { term: 0, index: 1 };
         let entry = Entry { id, payload: Payload::Members(members.clone()) };
-        Self::create_with(dir, Some(&entry))
+        Self::create_with(dir, Some(&entry))?;
+        Ok(Self::note_made(dir, SystemTime::now())?)
     }
 
     /// Starts a log with no entries, to be filled from a peer's.
@@ -91,15 +96,13 @@ impl Log {
                 found => break found?,
             }
         };
-        let term = match read_term(dir) {
-            Err(damage @ Error::Damaged { .. }) => {
-                tracing::error!("{damage}; it will come from peers");
-                fs::remove_file(dir.join(TERM_FILE))?;
-                0
+        for file in [TERM_FILE, MADE_FILE] {
+            if let Err(damage @ Error::Damaged { .. }) = read_number(dir, file) {
+                tracing::error!("{damage}; the node does without it");
+                fs::remove_file(dir.join(file.0))?;
             }
-            term => term?,
-        };
-        Self::start(dir, disk, found, term)
+        }
+        Self::start(dir, disk, found, read_number(dir, TERM_FILE)?)
     }
 
     /// Opens a stopped node's log, and changes nothing: a torn last write is left out, not cut.
@@ -118,7 +121,9 @@ impl Log {
         }
         match found.damage.take() {
             Some(damage) => Err(damage),
-            None => Ok((found, read_term(dir)?)),
+            None => read_number(dir, MADE_FILE)
+                .and(read_number(dir, TERM_FILE))
+                .map(|term| (found, term)),
         }
     }
 
@@ -144,11 +149,12 @@ impl Log {
     }
 }
 
-fn read_term(dir: &Path) -> Result<u64> {
-    let path = dir.join(TERM_FILE);
+/// 0 if the file is absent.
+fn read_number(dir: &Path, (name, magic): (&str, &[u8; 8])) -> Result<u64> {
+    let path = dir.join(name);
     match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
-        bytes => format::decode_term(&bytes?)
-            .ok_or_else(|| segment::damaged(&path, 0, "the term is unsound")),
+        bytes => format::decode_number(magic, &bytes?)
+            .ok_or_else(|| segment::damaged(&path, 0, "the file is unsound")),
     }
 }

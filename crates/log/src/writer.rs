@@ -55,7 +55,10 @@ impl LogWriter {
     }
 
     pub fn set_term(&mut self, term: u64) -> Result<()> {
-        self.shared.disk.replace(self.shared.dir.join(TERM_FILE), &format::encode_term(term))?;
+        let (name, magic) = TERM_FILE;
+        self.shared
+            .disk
+            .replace(self.shared.dir.join(name), &format::encode_number(magic, term))?;
         self.term = term;
         Ok(())
     }

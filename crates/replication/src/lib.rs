@@ -37,6 +37,9 @@ use parking_lot::Mutex;
 #[cfg(feature = "fuzzing")]
 pub use relay::Frame;
 
+/// Time enough to deploy most clusters, and too little to grow one and then forget that. A cluster of
+/// four that first starts later needs the operator's word.
+const FIRST_START_WITHIN: Duration = Duration::from_secs(3600);
 /// How long a leader that has handed over waits to hear its successor.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -76,6 +79,7 @@ impl Replication {
             commit_mark: reader.commit_mark(),
             force: options.force,
             copied: options.copied,
+            just_made: reader.cluster_age() < FIRST_START_WITHIN,
         };
         let core = Core::new(options.config, boot, 0);
         let driver = Arc::new(Driver::new(core, peers, reader.with_priority(Priority::Needed)));

@@ -132,6 +132,7 @@ impl Cluster {
             commit_mark: None,
             force: false,
             copied: false,
+            just_made: state.committed.is_empty(),
         };
         let core = Core::new(self.config.clone(), boot, 0);
         Node {
@@ -338,10 +339,7 @@ impl Model for Cluster {
             let entries = node.disk.log.len();
             steps.push(Step::Restart { id, keep: None });
             if node.old || old < (state.members.0.len() - 1) / 2 {
-                // If every founder had the folder that `init` made, it would be a first start.
-                let kept =
-                    (0..=entries).filter(|&n| (self.scene, id, n) != (Scene::Blackout, 0, 1));
-                steps.extend(kept.map(|n| Step::Restart { id, keep: Some(n) }));
+                steps.extend((0..=entries).map(|n| Step::Restart { id, keep: Some(n) }));
             }
             if self.scene != Scene::Blackout {
                 steps.extend((1..entries as u64).map(|index| Step::Damage { id, index }));

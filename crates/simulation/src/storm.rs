@@ -324,14 +324,10 @@ impl Storm {
     }
 
     /// Only cuts the power, if a minority of the disks is old already.
-    fn roll_back(&mut self, id: NodeId, mut image: Image) {
+    fn roll_back(&mut self, id: NodeId, image: Image) {
         let old_max = (self.world.history.members.0.len().min(self.size) - 1) / 2;
         if !self.old.contains(&id) && self.old.len() >= old_max {
             return self.world.crash(id, Crash::PowerLoss);
-        }
-        // If every founder had the folder that `init` made, nothing could tell it from a first start.
-        if id == 0 && image.log.len() == 1 && self.world.setup.members == 4 {
-            image = Image::default();
         }
         self.report.old_disks += 1;
         self.old.insert(id);

@@ -185,6 +185,7 @@ impl World {
             commit_mark: image.commit_mark,
             force,
             copied: image.copied,
+            just_made: self.history.terms_led() == 0,
         };
         node.process = Some(Process {
             core: Core::new(self.setup.consensus.clone(), boot, self.now_ms),
