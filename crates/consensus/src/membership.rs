@@ -4,6 +4,9 @@
 //! catches up before the entry that makes it count. A removed node is never sent the entry that
 //! removes it: holding it, the node could refuse every candidate, yet not stand itself.
 //!
+//! A muster waits for a removed node unless it knows that the removal committed. So a removal ends
+//! only once a second entry, which repeats the members, has committed too.
+//!
 //! Old disks, and nodes that missed a change, could together muster the members from before it. So
 //! for every earlier list of members this holds: either all of them that are still members have
 //! stored the change that ended it, or too many for all to be old. Two rules keep it so: an addition
@@ -78,7 +81,14 @@ impl Core {
 
     pub(crate) fn advance_change(&mut self) {
         let Seat::Leading(leadership) = &self.seat else { return };
+        let is_committed = self.commit >= self.log.rosters().last().map_or(0, |(at, _)| *at);
         match &leadership.change {
+            // Only after the removal has committed, so whoever holds the repeat knows that it did.
+            None | Some(Change::Committing { .. })
+                if is_committed && self.log.ends_in_removal() && self.in_office().is_ok() =>
+            {
+                self.change_to(self.log.voters().clone());
+            }
             Some(Change::Committing { index }) if *index <= self.commit => self.end_change(Ok(())),
             Some(Change::Joining(member)) => {
                 let progress = &leadership.followers[&member.id];

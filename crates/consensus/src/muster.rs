@@ -63,10 +63,14 @@ impl Core {
         let absent: Vec<_> =
             summoned.iter().copied().filter(|id| !answers.contains_key(id)).collect();
         let minority = (summoned.len() - 1) / 2;
-        let excused = forced
-            || planted!(self.config, MusterOfMajority)
-            || planted!(self.config, MusterWithoutLateNodes) && absent.len() <= minority / 2;
-        if !(absent.is_empty() || excused && has_majority) {
+        let absent_max = if forced || planted!(self.config, MusterOfMajority) {
+            summoned.len()
+        } else if planted!(self.config, MusterWithoutLateNodes) {
+            minority / 2
+        } else {
+            0
+        };
+        if absent.len() > absent_max || !has_majority {
             return Err(Wait::Members(absent));
         }
         let trusted = those(|answer| answer.trusted).len();

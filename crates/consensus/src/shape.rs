@@ -56,6 +56,10 @@ impl LogShape {
         self.rosters().first().is_some_and(|(at, _)| *at == self.last_index)
     }
 
+    pub(crate) fn ends_in_removal(&self) -> bool {
+        matches!(self.rosters(), [.., (_, former), (_, last)] if last.0.len() < former.0.len())
+    }
+
     /// The members before the last change, if that comes after `committed`.
     pub(crate) fn members_before_unsettled(&self, committed: u64) -> Option<&Members> {
         self.members.last().filter(|(at, _)| *at > committed)?;

@@ -250,7 +250,7 @@ impl World {
                 node.disk.durable.copied = false;
                 self.recovered.insert(id);
             }
-            Event::MembersChanged(_) => {}
+            Event::MembersChanged(result) => self.changes_reported += u64::from(result.is_ok()),
             Event::Halted(alarm) => {
                 node.alarm = Some(alarm);
                 node.process = None;

@@ -13,7 +13,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use forewarn_types::{NodeId, Payload};
+use forewarn_types::NodeId;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -221,12 +221,10 @@ impl Storm {
             }
         }
         let World { history, books, .. } = &self.world;
-        let changes =
-            history.entries().skip(1).filter(|it| matches!(it.payload, Payload::Members(_)));
         Ok(Report {
             mended_logs: self.world.mended,
             terms_led: history.terms_led() as u64,
-            member_changes: changes.count() as u64,
+            member_changes: self.world.changes_reported,
             committed: history.last_index(),
             transactions: books.transactions() as u64,
             refusals: books.refusals,

@@ -64,6 +64,7 @@ pub struct World {
     /// Nodes that have been started, but whose logs are not whole yet.
     pub mending: BTreeSet<NodeId>,
     pub mended: u64,
+    pub changes_reported: u64,
     /// Every entry of which some copy was damaged.
     pub damaged: BTreeSet<LogId>,
     pub overridden: bool,
@@ -98,6 +99,7 @@ impl World {
             recovered: BTreeSet::new(),
             mending: BTreeSet::new(),
             mended: 0,
+            changes_reported: 0,
             damaged: BTreeSet::new(),
             overridden: false,
             messages: 0,

@@ -5,6 +5,7 @@ use forewarn_consensus::{Bug, ChangeError, Wait};
 use forewarn_types::NodeId;
 
 use crate::checkers::{Checked, Promise, Violation};
+use crate::disk::Image;
 use crate::world::{Crash, Setup, World};
 
 fn needs_its_rule(bug: Bug, members: NodeId, story: impl Fn(&mut World) -> Checked) {
@@ -117,6 +118,23 @@ fn a_node_whose_removal_is_in_doubt_is_waited_for() {
         assert_eq!(world.status(0).expect("it runs").waiting, Some(Wait::Members(vec![8])));
         Ok(())
     });
+}
+
+#[test]
+fn a_removed_node_is_not_waited_for_once_its_removal_is_reported() -> Checked {
+    let mut world = World::new(Setup::nine(0));
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    let old: Vec<_> = (0..3).map(|id| world.backup(id)).collect();
+    assert_eq!(world.command(0, |core, now| core.remove_member(now, 8))?, Some(Ok(())));
+    world.run_until(1_000, |world| world.changes_reported > 0)?.expect("it is reported");
+    for id in world.ids() {
+        world.crash(id, Crash::PowerLoss);
+        let unmarked = Image { commit_mark: None, applied: 0, ..world.backup(id) };
+        world.restore(id, old.get(usize::from(id)).cloned().unwrap_or(unmarked));
+    }
+    (0..8).for_each(|id| world.start(id));
+    world.settle(1_000).map(drop)
 }
 
 #[test]
