@@ -10,7 +10,7 @@ use forewarn_pipeline::planted;
 use crate::checkers::Promise;
 use crate::payments::WiringBug;
 use crate::storm::{Report, run};
-use crate::world::Setup;
+use crate::world::{Setup, World};
 
 #[test]
 fn storms_break_no_promise() {
@@ -163,9 +163,23 @@ fn a_pack_older_than_the_executors_memory_is_caught() {
     assert_caught(in_pipeline(planted::Bug::TrustOldPacks), Promise::Replayable);
 }
 
+/// Storms seldom depose a leader that has no block in flight, so this does it in a lull.
 #[test]
 fn a_refusal_from_a_deposed_leader_is_caught() {
-    assert_caught(in_wiring(WiringBug::RefuseUnconfirmed), Promise::TrueRefusals);
+    let depose = |seed, wiring_bug| {
+        let mut setup = Setup { wiring_bug, ..Setup::nine(seed) };
+        setup.consensus.quorum_ms = 3_000;
+        let mut world = World::new(setup);
+        world.ids().for_each(|id| world.start(id));
+        world.run_for(3_500)?;
+        world.isolate(world.leader().expect("it has settled"));
+        world.run_for(2_500)
+    };
+    let broken = |seed| Some((seed, depose(seed, Some(WiringBug::RefuseUnconfirmed)).err()?));
+    let (seed, violation) = (0..200).find_map(broken).expect("no seed caught the bug");
+    println!("caught by seed {seed}: {violation}");
+    assert_eq!(violation.promise, Promise::TrueRefusals);
+    depose(seed, None).unwrap();
 }
 
 #[test]
