@@ -108,11 +108,11 @@ number of hops. Every state is checked for one leader a term, no lost commit and
 
 | Scene | Steps in `cargo test` | Distinct states | With `MODEL_STEPS=4` |
 |---|---|---|---|
-| Three nodes, from four starts | 3 | M1 | M4 |
-| Two nodes and a newcomer | 3 | M2 | M5 |
-| Five after a power cut: grown from two, uneven, or with a removal in doubt | 2 | M3 | M6 |
+| Three nodes, from four starts | 3 | 278,664 | 7,429,259 |
+| Two nodes and a newcomer | 3 | 25,775 | 626,473 |
+| Five after a power cut: grown from two, uneven, or with a removal in doubt | 2 | 28,355 | 1,547,521 |
 
-All pass, the last column in about four minutes on eight shared cores.
+All pass, the last column in four to seven minutes on eight shared cores.
 
 | Planted bug | Model check | Storms | A story on nine nodes |
 |---|---|---|---|
@@ -125,4 +125,6 @@ All pass, the last column in about four minutes on eight shared cores.
 It is a bounded check, not a proof. Steps are coarse, only one batch of messages is held at a time, and writes are durable
 at once. Nine nodes and lost writes are covered only by the seeded simulation ([consensus.md](consensus.md)).
 
-BIG
+Seeds 400,000 to 409,999 pass: 882,851 faults, 123,411 old or empty disks, 131,447 mended logs and 22,469 changes of members. In 276
+the cluster rightly stays stopped, for a damaged entry with no copy that is known to fit. An earlier batch had one failure, of
+liveness: two candidates' retries were rounded to the same heartbeat, and split thirty votes in a row.
