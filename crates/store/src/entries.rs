@@ -151,7 +151,7 @@ fn skip_common(reader: &mut Reader, prefix: &mut u32, wanted: u32) {
     while let Some(head) = rest.first_chunk::<40>() {
         let (first, second) = (u32::from(head[0]), u32::from(head[1]));
         let is_long = first >> 7;
-        let next = prefix.wrapping_add(first & 0x7f | (second << 7) * is_long);
+        let next = prefix.wrapping_add(first & 0x7f | ((second << 7) * is_long));
         let (shape, address) = (head[1 + is_long as usize], head[2 + is_long as usize]);
         // Nearly every slot is a hash. As a branch, that keeps the shape's load off the loop's path.
         let mut value_at = 3 + is_long as usize + 32;
