@@ -11,19 +11,19 @@ use alloy_primitives::B256;
 use forewarn_types::wire::{DecodeError, Reader, Wire};
 use forewarn_types::{Key, Value, Write};
 
-use crate::stretch::stretch;
+use crate::stretch::{Group, Sign, Sum};
 
 const LANES: usize = 1024;
 const ELEMENT_DOMAIN: &[u8; 32] = b"forewarn lattice element, v1    ";
 const DIGEST_DOMAIN: &[u8; 32] = b"forewarn lattice digest, v1     ";
 
 #[derive(Clone, PartialEq, Eq)]
-pub struct Lattice([u16; LANES]);
+pub struct Lattice(Sum);
 
 impl Default for Lattice {
     /// The lattice of the empty state.
     fn default() -> Self {
-        Self([0; LANES])
+        Self(Sum::ZERO)
     }
 }
 
@@ -32,66 +32,51 @@ impl Lattice {
     pub const BYTES: usize = 2 * LANES;
 
     pub fn add(&mut self, key: &Key, value: &Value) {
-        self.combine(key, value, u16::wrapping_add);
+        self.combine([(Sign::Plus, key, value)].into_iter());
     }
 
     pub fn remove(&mut self, key: &Key, value: &Value) {
-        self.combine(key, value, u16::wrapping_sub);
+        self.combine([(Sign::Minus, key, value)].into_iter());
     }
 
     pub fn apply(&mut self, writes: &[Write]) {
-        for write in writes {
-            self.remove(&write.key, &write.old);
-            self.add(&write.key, &write.new);
-        }
+        self.combine(
+            writes.iter().flat_map(|Write { key, old, new }| {
+                [(Sign::Minus, key, old), (Sign::Plus, key, new)]
+            }),
+        );
     }
 
     /// Adds everything that was added to `other`, and removes what was removed from it.
     pub fn merge(&mut self, other: &Self) {
-        for (lane, other) in self.0.iter_mut().zip(&other.0) {
-            *lane = lane.wrapping_add(*other);
-        }
+        self.0.merge(Sign::Plus, &other.0);
     }
 
     pub fn digest(&self) -> B256 {
-        B256::new(blake3::keyed_hash(DIGEST_DOMAIN, &self.lane_bytes()).into())
+        B256::new(blake3::keyed_hash(DIGEST_DOMAIN, &self.0.to_bytes()).into())
     }
 
-    #[inline]
-    fn combine(&mut self, key: &Key, value: &Value, operation: impl Fn(u16, u16) -> u16) {
-        thread_local!(static ELEMENT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
-        if value.is_absent() {
-            return;
-        }
-        let mut stretched = [0; Self::BYTES];
-        ELEMENT.with_borrow_mut(|element| {
-            element.clear();
-            key.encode(element);
-            value.encode(element);
-            stretch(ELEMENT_DOMAIN, element, &mut stretched);
+    fn combine<'a>(&mut self, elements: impl Iterator<Item = (Sign, &'a Key, &'a Value)>) {
+        thread_local!(static GROUP: RefCell<Group> = const { RefCell::new(Group::new()) });
+        GROUP.with_borrow_mut(|group| {
+            elements.filter(|(.., value)| !value.is_absent()).for_each(|(sign, key, value)| {
+                group.push(ELEMENT_DOMAIN, &mut self.0, sign, |element| {
+                    key.encode(element);
+                    value.encode(element);
+                });
+            });
+            group.finish(ELEMENT_DOMAIN, &mut self.0);
         });
-        for (lane, bytes) in self.0.iter_mut().zip(stretched.as_chunks().0) {
-            *lane = operation(*lane, u16::from_le_bytes(*bytes));
-        }
-    }
-
-    fn lane_bytes(&self) -> [u8; Self::BYTES] {
-        let mut bytes = [0; Self::BYTES];
-        for (bytes, lane) in bytes.as_chunks_mut().0.iter_mut().zip(&self.0) {
-            *bytes = lane.to_le_bytes();
-        }
-        bytes
     }
 }
 
 impl Wire for Lattice {
     fn encode(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice(&self.lane_bytes());
+        out.extend_from_slice(&self.0.to_bytes());
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let lanes = reader.take(Self::BYTES)?.as_chunks().0;
-        Ok(Self(std::array::from_fn(|lane| u16::from_le_bytes(lanes[lane]))))
+        Ok(Self(Sum::from_bytes(&reader.array()?)))
     }
 }
 
