@@ -75,7 +75,7 @@ impl Block {
         lattice: Option<Box<Lattice>>,
         encoded_bytes: usize,
     ) -> Self {
-        let Contents { timestamp_ms, transactions, writes, plain_bytes, .. } = contents;
+        let Contents { timestamp_ms, transactions, writes, held_bytes, .. } = contents;
         let mut total = Preceding::default();
         let preceding = transactions.iter().map(|Included { outcome, .. }| {
             let before = total;
@@ -89,7 +89,7 @@ impl Block {
             _ => 0,
         });
         let memory_bytes = size_of::<Self>()
-            + plain_bytes
+            + held_bytes
             + lattice.as_ref().map_or(0, |_| Lattice::BYTES)
             + transactions.capacity() * (size_of::<Included>() + size_of::<Preceding>())
             + total.logs * (size_of::<Log>() + 4 * size_of::<B256>())

@@ -35,44 +35,43 @@ pub(crate) struct Contents {
     pub roots: Roots,
     pub transactions: Vec<Included>,
     pub writes: Vec<Write>,
-    /// The size of the encoding, which the transactions keep alive.
-    pub plain_bytes: usize,
+    /// What the raw transactions and the logs' data keep alive.
+    pub held_bytes: usize,
 }
 
 impl Contents {
-    /// Also points the transactions into the encoding, so that a block kept in memory does not
-    /// keep alive the network buffers that they arrived in.
-    pub fn encode(&mut self) -> Bytes {
-        let raw_bytes: usize = self.transactions.iter().map(|included| included.raw.len()).sum();
-        let mut out = Vec::with_capacity(
-            512 + raw_bytes + 160 * self.transactions.len() + 48 * self.writes.len(),
-        );
+    pub fn encode(&self, out: &mut Vec<u8>) {
         let mut addresses = AddressEncoder::with_capacity(2 * self.transactions.len());
-        put_varint(&mut out, self.env.number);
-        put_varint(&mut out, self.env.timestamp);
-        put_varint(&mut out, self.timestamp_ms);
+        put_varint(out, self.env.number);
+        put_varint(out, self.env.timestamp);
+        put_varint(out, self.timestamp_ms);
         out.extend_from_slice(self.roots.transactions.as_slice());
         out.extend_from_slice(self.roots.receipts.as_slice());
         out.extend_from_slice(self.roots.bloom.as_slice());
-        put_varint(&mut out, self.transactions.len() as u64);
-        let mut raw_ends = Vec::with_capacity(self.transactions.len());
+        put_varint(out, self.transactions.len() as u64);
         for Included { raw, sender, outcome, .. } in &self.transactions {
-            put_bytes(&mut out, raw);
-            raw_ends.push(out.len());
-            addresses.put(&mut out, *sender);
+            put_bytes(out, raw);
+            addresses.put(out, *sender);
             out.push(outcome.success.into());
-            put_varint(&mut out, outcome.gas_used);
-            put_varint(&mut out, outcome.logs.len() as u64);
-            outcome.logs.iter().for_each(|log| put_log(&mut out, &mut addresses, log));
+            put_varint(out, outcome.gas_used);
+            put_varint(out, outcome.logs.len() as u64);
+            outcome.logs.iter().for_each(|log| put_log(out, &mut addresses, log));
         }
-        writes::encode(&mut out, &mut addresses, &self.writes);
+        writes::encode(out, &mut addresses, &self.writes);
+    }
 
-        self.plain_bytes = out.capacity();
-        let out = Bytes::from(out);
-        for (included, end) in self.transactions.iter_mut().zip(raw_ends) {
-            included.raw = out.slice(end - included.raw.len()..end);
+    /// Copies the raw transactions together, so that a block kept in memory does not keep alive the
+    /// network buffers that they arrived in.
+    pub fn gather(&mut self) {
+        let raws = self.transactions.iter().map(|included| &included.raw);
+        let mut gathered = Vec::with_capacity(raws.clone().map(Bytes::len).sum());
+        raws.for_each(|raw| gathered.extend_from_slice(raw));
+        let logs = self.transactions.iter().flat_map(|included| &included.outcome.logs);
+        self.held_bytes = gathered.len() + logs.map(|log| log.data.data.len()).sum::<usize>();
+        let mut gathered = Bytes::from(gathered);
+        for included in &mut self.transactions {
+            included.raw = gathered.split_to(included.raw.len());
         }
-        out
     }
 
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
@@ -97,7 +96,7 @@ impl Contents {
         forewarn_keccak::hash_each(transactions.iter_mut().map(|it| (&it.raw[..], &mut it.hash)));
         let writes = writes::decode(&mut reader, &mut addresses)?;
         reader.finish()?;
-        Ok(Self { env, timestamp_ms, roots, transactions, writes, plain_bytes: bytes.len() })
+        Ok(Self { env, timestamp_ms, roots, transactions, writes, held_bytes: bytes.len() })
     }
 }
 

@@ -20,6 +20,7 @@ use alloy_primitives::B256;
 use bytes::Bytes;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
 use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::compress_bound;
 
 use crate::Lattice;
 
@@ -34,10 +35,23 @@ const CONTENTS_BYTES_MAX: usize = 32 << 20;
 /// Most of a block is signatures and hashes, so higher levels gain under 2%.
 const COMPRESSION_LEVEL: i32 = -1;
 
-// A context costs more to set up than a small block does to compress.
+/// A larger buffer is freed after use.
+const BUFFER_BYTES_KEPT: usize = 2 << 20;
+
+/// A context costs more to set up than a small block does to compress, and buffers that are used
+/// again are still in the processor's cache.
+struct Packer {
+    zstd: Compressor<'static>,
+    plain: Vec<u8>,
+    packed: Vec<u8>,
+}
+
 thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        Compressor::new(COMPRESSION_LEVEL).expect("zstd has this level").into();
+    static PACKER: RefCell<Packer> = RefCell::new(Packer {
+        zstd: Compressor::new(COMPRESSION_LEVEL).expect("zstd has this level"),
+        plain: Vec::new(),
+        packed: Vec::new(),
+    });
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
@@ -55,17 +69,25 @@ pub(crate) struct Packed {
 }
 
 impl Packed {
-    pub fn new(contents: &[u8], is_idle: bool) -> Self {
+    /// `encode` writes the contents.
+    pub fn new(encode: impl FnOnce(&mut Vec<u8>), is_idle: bool) -> Self {
         const PREAMBLE_BYTES_MAX: usize = 24;
-        assert!(contents.len() <= CONTENTS_BYTES_MAX, "no node could decode this block");
-        let packed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(contents));
-        let packed = packed.expect("zstd compresses anything");
-        let mut bytes = Vec::with_capacity(PREAMBLE_BYTES_MAX + packed.len() + TRAILER_BYTES);
-        bytes.extend_from_slice(&MAGIC);
-        bytes.push(if is_idle { VERSION_IDLE } else { VERSION });
-        put_varint(&mut bytes, contents.len() as u64);
-        put_bytes(&mut bytes, &packed);
-        Self { digest: digest(&bytes), is_idle, bytes }
+        PACKER.with_borrow_mut(|Packer { zstd, plain, packed }| {
+            encode(plain);
+            assert!(plain.len() <= CONTENTS_BYTES_MAX, "no node could decode this block");
+            packed.reserve(compress_bound(plain.len()));
+            zstd.compress_to_buffer(plain, packed).expect("zstd compresses anything");
+            let mut bytes = Vec::with_capacity(PREAMBLE_BYTES_MAX + packed.len() + TRAILER_BYTES);
+            bytes.extend_from_slice(&MAGIC);
+            bytes.push(if is_idle { VERSION_IDLE } else { VERSION });
+            put_varint(&mut bytes, plain.len() as u64);
+            put_bytes(&mut bytes, packed);
+            for buffer in [plain, packed] {
+                buffer.clear();
+                buffer.shrink_to(BUFFER_BYTES_KEPT);
+            }
+            Self { digest: digest(&bytes), is_idle, bytes }
+        })
     }
 
     pub fn finished_bytes(&self, lattice: Option<&Lattice>) -> usize {

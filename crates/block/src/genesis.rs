@@ -57,7 +57,7 @@ impl Genesis {
             roots: Roots::compute(&[]),
             transactions: Vec::new(),
             writes: Vec::new(),
-            plain_bytes: 0,
+            held_bytes: 0,
         };
         let lattice = Some(Box::new(self.lattice.clone()));
         Block::assemble(header, contents, false, lattice, self.to_bytes().len())

@@ -9,6 +9,7 @@ mod frame;
 mod genesis;
 mod header;
 mod lattice;
+mod order;
 mod roots;
 mod seal;
 mod stretch;

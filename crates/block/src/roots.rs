@@ -1,8 +1,9 @@
 //! Ethereum's commitments to a block's transactions and receipts.
 
-use alloy_primitives::{B256, Bloom, Log};
-use alloy_rlp::{Encodable, Header};
+use alloy_primitives::{Address, B256, Bloom, Log};
+use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE, Encodable, length_of_length};
 use forewarn_keccak::hash_all;
+use forewarn_types::Outcome;
 
 use crate::trie::ordered_root;
 use crate::{Block, Included};
@@ -16,11 +17,11 @@ pub struct Roots {
 
 impl Roots {
     pub fn compute(transactions: &[Included]) -> Self {
-        let logs = transactions.iter().flat_map(|included| &included.outcome.logs);
-        let mut hashes = hash_all(logs.flat_map(bloom_inputs)).into_iter();
+        let (hashes, places) = hash_bloom_inputs(transactions);
+        let mut hashes = places.into_iter().map(|place| hashes[place as usize]);
         let (mut bloom, mut gas_used) = (Bloom::ZERO, 0);
         let receipts = ordered_root(transactions, |included, out| {
-            let count = included.outcome.logs.iter().flat_map(bloom_inputs).count();
+            let count = included.outcome.logs.iter().map(|log| 1 + log.topics().len()).sum();
             let own = bloom_of_hashes(hashes.by_ref().take(count));
             bloom.accrue_bloom(&own);
             gas_used += included.outcome.gas_used;
@@ -41,14 +42,73 @@ impl Roots {
     }
 }
 
+/// Hashes, and for each of the logs' bloom inputs the place of its hash. Most inputs repeat a
+/// recent one, such as the contract or the event, and are not hashed again.
+fn hash_bloom_inputs(transactions: &[Included]) -> (Vec<B256>, Vec<u32>) {
+    let mut inputs: Vec<&[u8]> = Vec::with_capacity(4 * transactions.len());
+    let mut places = Vec::with_capacity(8 * transactions.len());
+    let mut recent = [u32::MAX; 256];
+    let logs = transactions.iter().flat_map(|included| &included.outcome.logs);
+    logs.flat_map(bloom_inputs).for_each(|input| {
+        let [before, last] = *input.last_chunk().expect("it is an address or a topic");
+        let place = &mut recent[usize::from(last ^ before.rotate_left(3))];
+        if inputs.get(*place as usize) != Some(&input) {
+            *place = inputs.len() as u32;
+            inputs.push(input);
+        }
+        places.push(*place);
+    });
+    (hash_all(inputs.into_iter()), places)
+}
+
+/// The library's encoder makes a dynamic call for each byte of a header, so it is spelt out here.
 fn put_receipt(out: &mut Vec<u8>, included: &Included, gas_used: u64, bloom: &Bloom) {
     // A legacy transaction starts with an RLP list, any other with its type.
-    out.extend(included.raw.first().filter(|&&kind| kind < alloy_rlp::EMPTY_LIST_CODE));
-    let outcome = &included.outcome;
-    let fields: [&dyn Encodable; 4] = [&outcome.success, &gas_used, bloom, &outcome.logs];
-    let payload_length = fields.iter().map(|field| field.length()).sum();
-    Header { list: true, payload_length }.encode(out);
-    fields.iter().for_each(|field| field.encode(out));
+    out.extend(included.raw.first().filter(|&&kind| kind < EMPTY_LIST_CODE));
+    let Outcome { success, logs, .. } = &included.outcome;
+    let topics_bytes = |log: &Log| log.topics().len() * (1 + B256::len_bytes());
+    let log_bytes = |log: &Log| {
+        1 + Address::len_bytes() + with_header(topics_bytes(log)) + log.data.data.length()
+    };
+    let logs_bytes = logs.iter().map(|log| with_header(log_bytes(log))).sum();
+    let bytes = 1 + gas_used.length() + with_header(Bloom::len_bytes()) + with_header(logs_bytes);
+    put_header(out, EMPTY_LIST_CODE, bytes);
+    out.push(if *success { 1 } else { EMPTY_STRING_CODE });
+    put_string(out, &gas_used.to_be_bytes()[gas_used.leading_zeros() as usize / 8..]);
+    put_string(out, bloom.as_slice());
+    put_header(out, EMPTY_LIST_CODE, logs_bytes);
+    for log in logs {
+        put_header(out, EMPTY_LIST_CODE, log_bytes(log));
+        put_string(out, log.address.as_slice());
+        put_header(out, EMPTY_LIST_CODE, topics_bytes(log));
+        log.topics().iter().for_each(|topic| put_string(out, topic.as_slice()));
+        put_string(out, &log.data.data);
+    }
+}
+
+fn with_header(bytes: usize) -> usize {
+    length_of_length(bytes) + bytes
+}
+
+#[inline(always)]
+fn put_string(out: &mut Vec<u8>, bytes: &[u8]) {
+    if !matches!(bytes, [0..EMPTY_STRING_CODE]) {
+        put_header(out, EMPTY_STRING_CODE, bytes.len());
+    }
+    out.extend_from_slice(bytes);
+}
+
+/// `empty` is the header of an empty string or list.
+#[inline(always)]
+fn put_header(out: &mut Vec<u8>, empty: u8, bytes: usize) {
+    const SHORT_MAX: u8 = 55;
+    match length_of_length(bytes) - 1 {
+        0 => out.push(empty + bytes as u8),
+        digits => {
+            out.push(empty + SHORT_MAX + digits as u8);
+            (0..digits).rev().for_each(|digit| out.push((bytes >> (8 * digit)) as u8));
+        }
+    }
 }
 
 pub fn bloom_of(logs: &[Log]) -> Bloom {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use alloy_consensus::Header;
 use alloy_primitives::B256;
 use bytes::Bytes;
-use forewarn_types::{BlockEnv, ChainSpec, Write};
+use forewarn_types::{BlockEnv, ChainSpec, Write, prefetch};
 
 use crate::contents::Contents;
 use crate::frame::{Link, Packed};
+use crate::order::sort_changes;
 use crate::{Block, Included, Lattice, Roots, header};
 
 /// Followers keep no lattice, so a new leader rebuilds it from the last block that carried one. A
@@ -42,20 +43,38 @@ impl Body {
         mut writes: Vec<Write>,
         is_idle: bool,
     ) -> Self {
-        writes.retain(|write| write.old != write.new);
-        writes.sort_unstable_by_key(|write| write.key);
-        assert!(writes.is_sorted_by(|left, right| left.key < right.key), "a key is written twice");
+        sort_changes(&mut writes);
         let mut change = Box::<Lattice>::default();
         change.apply(&writes);
+        prefetch_parts(&transactions);
         let roots = Roots::compute(&transactions);
         let mut contents =
-            Contents { env, timestamp_ms, roots, transactions, writes, plain_bytes: 0 };
-        let packed = Packed::new(&contents.encode(), is_idle);
+            Contents { env, timestamp_ms, roots, transactions, writes, held_bytes: 0 };
+        contents.gather();
+        let packed = Packed::new(|out| contents.encode(out), is_idle);
         Self { contents, packed, change }
     }
 
     pub fn number(&self) -> u64 {
         self.contents.env.number
+    }
+}
+
+/// Other cores made each transaction, in a dozen allocations. Fetched a level at a time, their
+/// misses overlap.
+fn prefetch_parts(transactions: &[Included]) {
+    /// Past this, the processor notices a run of reads by itself.
+    const START_BYTES: usize = 512;
+    let start = |bytes: &[u8]| prefetch(&bytes[..bytes.len().min(START_BYTES)]);
+    for transactions in transactions.chunks(32) {
+        for Included { raw, outcome, .. } in transactions {
+            start(raw);
+            outcome.logs.iter().take(8).for_each(prefetch);
+        }
+        for log in transactions.iter().flat_map(|included| &included.outcome.logs) {
+            prefetch(log.topics());
+            start(&log.data.data);
+        }
     }
 }
 

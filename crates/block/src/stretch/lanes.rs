@@ -34,21 +34,19 @@ fn words<const N: usize>(bytes: &[u8]) -> [u32; N] {
     std::array::from_fn(|word| u32::from_le_bytes(bytes.as_chunks().0[word]))
 }
 
-/// The seven rounds, on each of `$states` in step, since one alone waits for its own results.
-/// `$message` gives a word's vector.
+/// The seven rounds. `$message` gives a word's vector.
 macro_rules! rounds {
-    ($states:ident, $message:expr) => {
-        rounds!($states, $message; 0 1 2 3 4 5 6)
+    ($state:ident, $message:expr) => {
+        rounds!($state, $message; 0 1 2 3 4 5 6)
     };
-    ($states:ident, $message:expr; $($round:literal)*) => {$(
-        rounds!(@mix $states, $message, $round; 0 4 8 12, 0; 1 5 9 13, 2; 2 6 10 14, 4; 3 7 11 15, 6);
-        rounds!(@mix $states, $message, $round; 0 5 10 15, 8; 1 6 11 12, 10; 2 7 8 13, 12; 3 4 9 14, 14);
+    ($state:ident, $message:expr; $($round:literal)*) => {$(
+        let word = |at: usize| $message(SCHEDULE[$round][at]);
+        rounds!(@mix $state, word; 0 4 8 12, 0; 1 5 9 13, 2; 2 6 10 14, 4; 3 7 11 15, 6);
+        rounds!(@mix $state, word; 0 5 10 15, 8; 1 6 11 12, 10; 2 7 8 13, 12; 3 4 9 14, 14);
     )*};
-    (@mix $states:ident, $message:expr, $round:literal; $($a:literal $b:literal $c:literal $d:literal, $word:literal);*) => {
-        for state in &mut $states {
-            $(rounds!(@half state, $message(SCHEDULE[$round][$word]), $a $b $c $d, 16 12);)*
-            $(rounds!(@half state, $message(SCHEDULE[$round][$word + 1]), $a $b $c $d, 8 7);)*
-        }
+    (@mix $state:ident, $word:ident; $($a:literal $b:literal $c:literal $d:literal, $at:literal);*) => {
+        $(rounds!(@half $state, $word($at), $a $b $c $d, 16 12);)*
+        $(rounds!(@half $state, $word($at + 1), $a $b $c $d, 8 7);)*
     };
     (@half $state:ident, $word:expr, $a:literal $b:literal $c:literal $d:literal, $long:literal $short:literal) => {
         $state[$a] = add(add($state[$a], $word), $state[$b]);
@@ -58,7 +56,8 @@ macro_rules! rounds {
     };
 }
 
-/// For a module that names its `Vector` and the operations on it.
+/// For a module that names its `Vector`, the operations on it, and `output_rounds`, which takes
+/// `$together` states.
 macro_rules! stretch {
     ($features:literal, $together:literal) => {
         const LANES: usize = size_of::<Vector>() / 4;
@@ -98,10 +97,10 @@ macro_rules! stretch {
             for (lane, first) in firsts.iter().enumerate() {
                 (0..).zip(words::<WORDS>(first)).for_each(|(at, word)| message[at][lane] = word);
             }
-            let mut states = [start(key, all(0), BLOCK_BYTES, KEYED_HASH | CHUNK_START)];
-            rounds!(states, |word: usize| vector(message[word]));
+            let mut state = start(key, all(0), BLOCK_BYTES, KEYED_HASH | CHUNK_START);
+            rounds!(state, |word: usize| vector(message[word]));
             for word in 0..8 {
-                let lanes = lanes(xor(states[0][word], states[0][word + 8]));
+                let lanes = lanes(xor(state[word], state[word + 8]));
                 chains.iter_mut().zip(lanes).for_each(|(chain, lane)| chain[word] = lane);
             }
         }
@@ -123,7 +122,7 @@ macro_rules! stretch {
                 for (run, state) in (first..).zip(&mut states) {
                     state[12] = add(state[12], all((run * LANES) as i32));
                 }
-                rounds!(states, |word: usize| all(i32::from_le_bytes(last.as_chunks().0[word])));
+                output_rounds(&mut states, last);
                 for (run, state) in (first..).zip(&states) {
                     for word in 0..WORDS {
                         let other =
@@ -181,6 +180,32 @@ mod avx512 {
         };
     }
     stretch!("avx512f,avx512bw", 2);
+
+    /// One state alone waits for its own results, and two fill every register. The compiler spills
+    /// them, and takes half as long again.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512bw")]
+    fn output_rounds([low, high]: &mut [[Vector; WORDS]; 2], message: &[u8; BLOCK_BYTES]) {
+        // SAFETY: it reads the message's 16 words, and changes only the registers that it names.
+        unsafe {
+            std::arch::asm!(
+                include_str!("rounds.s"),
+                message = in(reg) message.as_ptr(),
+                inout("zmm0") low[0], inout("zmm1") low[1], inout("zmm2") low[2],
+                inout("zmm3") low[3], inout("zmm4") low[4], inout("zmm5") low[5],
+                inout("zmm6") low[6], inout("zmm7") low[7], inout("zmm8") low[8],
+                inout("zmm9") low[9], inout("zmm10") low[10], inout("zmm11") low[11],
+                inout("zmm12") low[12], inout("zmm13") low[13], inout("zmm14") low[14],
+                inout("zmm15") low[15], inout("zmm16") high[0], inout("zmm17") high[1],
+                inout("zmm18") high[2], inout("zmm19") high[3], inout("zmm20") high[4],
+                inout("zmm21") high[5], inout("zmm22") high[6], inout("zmm23") high[7],
+                inout("zmm24") high[8], inout("zmm25") high[9], inout("zmm26") high[10],
+                inout("zmm27") high[11], inout("zmm28") high[12], inout("zmm29") high[13],
+                inout("zmm30") high[14], inout("zmm31") high[15],
+                options(pure, readonly, nostack, preserves_flags),
+            );
+        }
+    }
 }
 
 mod avx2 {
@@ -202,4 +227,10 @@ mod avx2 {
         }};
     }
     stretch!("avx2", 1);
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn output_rounds([state]: &mut [[Vector; WORDS]; 1], message: &[u8; BLOCK_BYTES]) {
+        rounds!(state, |word: usize| all(i32::from_le_bytes(message.as_chunks().0[word])));
+    }
 }
