@@ -1,22 +1,25 @@
 //! Turns cuts into blocks, off the executor's thread.
 //!
-//! The sealers take cuts in turn. Each works out its block's roots and commitment alone, then waits
-//! for the chain's tip, which goes round the ring and so keeps the proposals in order.
+//! A cut goes to the first sealer that is free, so under an easy load one does all the work, and its
+//! buffers stay in its core's cache. Each works out its block's roots and commitment alone, and then
+//! waits for its turn at the chain's tip, which keeps the proposals in order.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
 use alloy_primitives::B256;
 use crossbeam_channel::{Sender, bounded};
 use forewarn_block::{Block, Body, Tip};
-use forewarn_types::Niceness;
+use forewarn_types::{Niceness, prefetch};
 use parking_lot::{Condvar, Mutex};
 
 use super::leader::Cluster;
 use crate::leader::{Cut, Job};
 
-/// Sealing a payment can cost three times what executing it does.
+/// Sealing a payment can cost several times what executing it does.
 const SEALERS: usize = 4;
 /// Cuts that wait for each sealer before the executor does.
 const CUTS_QUEUED_MAX: usize = 2;
@@ -24,17 +27,43 @@ const CUTS_QUEUED_MAX: usize = 2;
 /// The jobs of a cut, which are freed here so that it need not cost the executor's time.
 type Spent = Vec<Box<Job>>;
 
-/// The executor's end of the ring. Dropping it ends the sealers.
-pub(super) struct Sealers {
-    cuts: Vec<Sender<(Cut, Spent)>>,
-    turn: usize,
+struct Sealer {
+    cuts: Sender<(Cut, Spent)>,
+    /// The cuts that it has been given, and has not finished with.
+    load: Arc<AtomicUsize>,
 }
+
+/// Dropping it ends the sealers.
+pub(super) struct Sealers(Vec<Sealer>);
 
 impl Sealers {
     pub fn seal(&mut self, cut: Cut, spent: Spent) {
-        // It fails only when the term is over.
-        let _ = self.cuts[self.turn].send((cut, spent));
-        self.turn = (self.turn + 1) % SEALERS;
+        let sealer = self.0.iter().min_by_key(|it| it.load.load(Relaxed)).expect("there are some");
+        sealer.load.fetch_add(1, Relaxed);
+        // It fails only if the sealer has panicked.
+        let _ = sealer.cuts.send((cut, spent));
+    }
+}
+
+struct Chain {
+    tip: Mutex<Tip>,
+    moved: Condvar,
+    sealed: Arc<Sealed>,
+    cluster: Arc<dyn Cluster>,
+}
+
+impl Chain {
+    /// Each sealer gets its cuts in order, so the one with the next block never waits here.
+    fn extend(&self, body: Body) {
+        let (mut tip, number) = (self.tip.lock(), body.number());
+        self.moved.wait_while(&mut tip, |tip| tip.header.number + 1 < number);
+        let (block, bytes) = tip.seal(body);
+        #[cfg(feature = "planted-bugs")]
+        forewarn_ledger::planted::note_sealed(&block);
+        self.sealed.insert(block);
+        self.cluster.propose(number, bytes);
+        drop(tip);
+        self.moved.notify_all();
     }
 }
 
@@ -43,33 +72,34 @@ pub(super) fn start(
     tip: Tip,
     cluster: &Arc<dyn Cluster>,
 ) -> std::io::Result<Sealers> {
-    let (mut passes, tips): (Vec<_>, Vec<_>) = (0..SEALERS).map(|_| bounded::<Box<Tip>>(1)).unzip();
-    passes[0].send(Box::new(tip)).expect("the first sealer's channel is open and empty");
-    passes.rotate_left(1);
-    let mut senders = Vec::new();
-    for (rank, (pass, tips)) in passes.into_iter().zip(tips).enumerate() {
+    let (sealed, cluster) = (sealed.clone(), cluster.clone());
+    let chain = Arc::new(Chain { tip: Mutex::new(tip), moved: Condvar::new(), sealed, cluster });
+    let sealers = (0..SEALERS).map(|rank| {
         let (sender, cuts) = bounded::<(Cut, Spent)>(CUTS_QUEUED_MAX);
-        senders.push(sender);
-        let (sealed, cluster) = (sealed.clone(), cluster.clone());
+        let (chain, load) = (chain.clone(), Arc::<AtomicUsize>::default());
+        let sealer = Sealer { cuts: sender, load: load.clone() };
         thread::Builder::new().name(format!("sealer-{rank}")).spawn(move || {
             Niceness::Pipeline.set();
             for (cut, spent) in cuts {
-                let body = Body::new(cut.env, cut.timestamp_ms, cut.transactions, cut.writes);
-                let Ok(mut tip) = tips.recv() else { return };
-                let (block, bytes) = tip.seal(body);
-                let number = block.number();
-                #[cfg(feature = "planted-bugs")]
-                forewarn_ledger::planted::note_sealed(&block);
-                sealed.insert(block);
-                cluster.propose(number, bytes);
-                if pass.send(tip).is_err() {
-                    return;
-                }
-                drop(spent);
+                chain.extend(Body::new(cut.env, cut.timestamp_ms, cut.transactions, cut.writes));
+                free(spent);
+                load.fetch_sub(1, Relaxed);
             }
         })?;
+        Ok(sealer)
+    });
+    sealers.collect::<Result<_, _>>().map(Sealers)
+}
+
+/// Freeing another thread's memory takes an atomic step, which waits for every miss before it. So
+/// the next jobs are fetched meanwhile, a level at a time.
+fn free(spent: Spent) {
+    let mut jobs = spent.into_iter();
+    while let Some(job) = jobs.next() {
+        jobs.as_slice().get(2).inspect(|job| prefetch::<Job>(job));
+        jobs.as_slice().first().inspect(|job| job.prefetch());
+        drop(job);
     }
-    Ok(Sealers { cuts: senders, turn: 0 })
 }
 
 #[derive(Default)]

@@ -103,7 +103,7 @@ impl Job {
     }
 
     /// Another core wrote it, so each line of it is a slow miss.
-    pub(super) fn prefetch(&self) {
+    pub(crate) fn prefetch(&self) {
         prefetch(&*self.transaction);
         if let Some(Pack::Run(run)) = &self.pack {
             run.prefetch();
