@@ -71,8 +71,9 @@ fn check_transaction(
     }
     let Executed { outcome, writes } =
         machine.execute(state, &block.env(), &transaction, sender, Checks::All).map_err(invalid)?;
-    if outcome != included.outcome {
-        return Err(name_outcomes(&included.outcome, &outcome));
+    let claimed = included.to_unsealed().outcome;
+    if outcome != claimed {
+        return Err(name_outcomes(&claimed, &outcome));
     }
     state.apply(writes);
     Ok(())

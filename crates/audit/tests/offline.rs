@@ -254,7 +254,8 @@ fn replay_names_each_mistake_of_a_leader_whose_hashes_are_right() {
 fn replay_refuses_a_transaction_that_was_applied_twice() {
     let mut chain = TestChain::default();
     let first = chain.commit([Wallet::new(0).register(1, 1)]);
-    chain.commit_results(first.transactions.clone(), Vec::new());
+    chain
+        .commit_results(first.transactions.iter().map(|it| it.to_unsealed()).collect(), Vec::new());
     let error = replay(chain.stop().node_dir(), 1, &Progress::default()).unwrap_err().to_string();
     assert!(error.starts_with("block 2 differs") && error.contains("nonce too low"), "{error}");
 }

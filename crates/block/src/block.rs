@@ -1,24 +1,13 @@
 //! A sealed block in memory.
 
 use alloy_consensus::Header;
-use alloy_primitives::{Address, B256, Log};
-use bytes::Bytes;
+use alloy_primitives::B256;
 use forewarn_types::wire::DecodeError;
-use forewarn_types::{BlockEnv, ChainSpec, Key, Outcome, Value, Write};
+use forewarn_types::{BlockEnv, ChainSpec, Key, Value, Write};
 
 use crate::contents::Contents;
 use crate::frame::Frame;
-use crate::{Lattice, header};
-
-/// A transaction that has its place in a block.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Included {
-    /// The EIP-2718 encoding.
-    pub raw: Bytes,
-    pub hash: B256,
-    pub sender: Address,
-    pub outcome: Outcome,
-}
+use crate::{Included, Lattice, header};
 
 /// What the transactions before one in its block add up to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,7 +40,7 @@ impl Block {
     /// the hash is the chain's is for its child to say.
     pub fn decode(spec: &ChainSpec, bytes: &[u8]) -> Result<Self, DecodeError> {
         let frame = Frame::parse(bytes)?;
-        let contents = Contents::decode(frame.unpack()?)?;
+        let contents = Contents::decode(&frame.unpack()?)?;
         let header = header::build(spec, &contents, frame.digest(), &frame.link);
         let block = Self::assemble(header, contents, frame.is_idle, frame.lattice, bytes.len());
         if !block.hash.starts_with(&frame.hash_prefix) {
@@ -84,15 +73,17 @@ impl Block {
             before
         });
         let preceding: Vec<_> = preceding.collect();
-        let code_bytes = writes.iter().map(|write| match &write.new {
-            Value::Code(code) => code.len(),
-            _ => 0,
-        });
+        // Code sorts last.
+        let codes = writes.iter().rev().take_while(|write| matches!(write.key, Key::Code(_)));
+        let code_bytes =
+            codes.flat_map(|write| [&write.old, &write.new]).map(|value| match value {
+                Value::Code(code) => code.len(),
+                _ => 0,
+            });
         let memory_bytes = size_of::<Self>()
             + held_bytes
             + lattice.as_ref().map_or(0, |_| Lattice::BYTES)
             + transactions.capacity() * (size_of::<Included>() + size_of::<Preceding>())
-            + total.logs * (size_of::<Log>() + 4 * size_of::<B256>())
             + writes.capacity() * size_of::<Write>()
             + code_bytes.sum::<usize>();
         Self {
@@ -135,6 +126,13 @@ impl Block {
     pub fn correction(&self) -> Option<&Lattice> {
         let is_empty = self.transactions.is_empty() && self.writes.is_empty();
         self.lattice.as_deref().filter(|_| is_empty && !self.is_idle && self.number() > 0)
+    }
+
+    /// Frees it without reading each write, which by now is far from the processor.
+    pub fn discard(mut self) {
+        // Code sorts last, and no other value owns anything.
+        while self.writes.pop_if(|write| matches!(write.key, Key::Code(_))).is_some() {}
+        self.writes.drain(..).for_each(std::mem::forget);
     }
 
     /// About how much memory it keeps alive.

@@ -16,14 +16,14 @@
 //! Transaction hashes, receipts' blooms and running totals are derived, not stored.
 
 use alloy_primitives::map::{AddressMap, Entry};
-use alloy_primitives::{Address, B256, Log, U256};
-use bytes::Bytes;
+use alloy_primitives::{Address, B256, U256};
 use forewarn_types::wire::{DecodeError, Reader, put_bytes, put_varint, put_word};
-use forewarn_types::{BlockEnv, Outcome, Write};
+use forewarn_types::{BlockEnv, Write};
 
-use crate::{Included, Roots, writes};
+use crate::included::Gatherer;
+use crate::{Included, LogRef, Roots, writes};
 
-const TOPICS_MAX: u8 = 4;
+const TOPICS_MAX: usize = 4;
 /// One more than a word's greatest length, which is a word's first byte.
 const ADDRESS_TOPIC: u8 = 33;
 /// An item is far larger in memory than encoded, so a count is trusted with no more up front.
@@ -35,7 +35,7 @@ pub(crate) struct Contents {
     pub roots: Roots,
     pub transactions: Vec<Included>,
     pub writes: Vec<Write>,
-    /// What the raw transactions and the logs' data keep alive.
+    /// What the raw transactions and the logs keep alive.
     pub held_bytes: usize,
 }
 
@@ -60,22 +60,8 @@ impl Contents {
         writes::encode(out, &mut addresses, &self.writes);
     }
 
-    /// Copies the raw transactions together, so that a block kept in memory does not keep alive the
-    /// network buffers that they arrived in.
-    pub fn gather(&mut self) {
-        let raws = self.transactions.iter().map(|included| &included.raw);
-        let mut gathered = Vec::with_capacity(raws.clone().map(Bytes::len).sum());
-        raws.for_each(|raw| gathered.extend_from_slice(raw));
-        let logs = self.transactions.iter().flat_map(|included| &included.outcome.logs);
-        self.held_bytes = gathered.len() + logs.map(|log| log.data.data.len()).sum::<usize>();
-        let mut gathered = Bytes::from(gathered);
-        for included in &mut self.transactions {
-            included.raw = gathered.split_to(included.raw.len());
-        }
-    }
-
-    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
-        let mut reader = Reader::shared(&bytes);
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(bytes);
         let env = BlockEnv { number: reader.varint()?, timestamp: reader.varint()? };
         let timestamp_ms = reader.varint()?;
         let roots = Roots {
@@ -84,41 +70,42 @@ impl Contents {
             bloom: reader.array()?.into(),
         };
         let count = reader.count()?;
-        let mut transactions = Vec::with_capacity(count.min(RESERVED_MAX));
-        let mut addresses = AddressDecoder(Vec::with_capacity(2 * transactions.capacity()));
+        let reserved = count.min(RESERVED_MAX);
+        let mut gatherer = Gatherer::with_capacity(reserved);
+        let mut addresses = AddressDecoder(Vec::with_capacity(2 * reserved));
         let mut gas_used = 0u64;
         for _ in 0..count {
-            let included = read_transaction(&mut reader, &mut addresses)?;
-            gas_used = (gas_used.checked_add(included.outcome.gas_used))
+            gas_used = gas_used
+                .checked_add(read_transaction(&mut reader, &mut addresses, &mut gatherer)?)
                 .ok_or(DecodeError("a block's gas exceeds 64 bits"))?;
-            transactions.push(included);
         }
+        let (mut transactions, held_bytes) = gatherer.finish();
         forewarn_keccak::hash_each(transactions.iter_mut().map(|it| (&it.raw[..], &mut it.hash)));
         let writes = writes::decode(&mut reader, &mut addresses)?;
         reader.finish()?;
-        Ok(Self { env, timestamp_ms, roots, transactions, writes, held_bytes: bytes.len() })
+        Ok(Self { env, timestamp_ms, roots, transactions, writes, held_bytes })
     }
 }
 
-/// Leaves the hash to the caller.
+/// Leaves the hash to the caller, and returns the gas used.
 fn read_transaction(
     reader: &mut Reader,
     addresses: &mut AddressDecoder,
-) -> Result<Included, DecodeError> {
-    let raw = reader.shared_bytes()?;
+    gatherer: &mut Gatherer,
+) -> Result<u64, DecodeError> {
+    let raw = reader.bytes()?;
     let (sender, success, gas_used) = (addresses.read(reader)?, reader.flag()?, reader.varint()?);
-    let count = reader.count()?;
-    let mut logs = Vec::with_capacity(count.min(RESERVED_MAX));
-    for _ in 0..count {
-        logs.push(read_log(reader, addresses)?);
+    for _ in 0..reader.count()? {
+        read_log(reader, addresses, gatherer)?;
     }
-    Ok(Included { hash: B256::ZERO, raw, sender, outcome: Outcome { success, gas_used, logs } })
+    gatherer.push(raw, B256::ZERO, sender, success, gas_used);
+    Ok(gas_used)
 }
 
-fn put_log(out: &mut Vec<u8>, addresses: &mut AddressEncoder, log: &Log) {
-    addresses.put(out, log.address);
-    out.push(log.topics().len() as u8);
-    for topic in log.topics() {
+fn put_log(out: &mut Vec<u8>, addresses: &mut AddressEncoder, log: LogRef) {
+    addresses.put(out, *log.address);
+    out.push(log.topics.len() as u8);
+    for topic in log.topics {
         let word = U256::from_be_bytes(topic.0);
         // A shorter word is more likely a number, and costs less as one.
         if (17..=20).contains(&word.byte_len()) {
@@ -128,23 +115,26 @@ fn put_log(out: &mut Vec<u8>, addresses: &mut AddressEncoder, log: &Log) {
             put_word(out, &word);
         }
     }
-    put_bytes(out, &log.data.data);
+    put_bytes(out, log.data);
 }
 
-fn read_log(reader: &mut Reader, addresses: &mut AddressDecoder) -> Result<Log, DecodeError> {
-    let (address, count) = (addresses.read(reader)?, reader.byte()?);
-    if count > TOPICS_MAX {
-        return Err(DecodeError("a log has over four topics"));
-    }
-    let mut topics = Vec::with_capacity(count.into());
-    for _ in 0..count {
-        topics.push(match reader.byte()? {
+fn read_log(
+    reader: &mut Reader,
+    addresses: &mut AddressDecoder,
+    gatherer: &mut Gatherer,
+) -> Result<(), DecodeError> {
+    let (address, mut topics) = (addresses.read(reader)?, [B256::ZERO; TOPICS_MAX]);
+    let topics = (topics.get_mut(..reader.byte()?.into()))
+        .ok_or(DecodeError("a log has over four topics"))?;
+    for topic in &mut *topics {
+        *topic = match reader.byte()? {
             ADDRESS_TOPIC => addresses.read(reader)?.into_word(),
             length @ ..ADDRESS_TOPIC => B256::left_padding_from(reader.take(length.into())?),
             _ => return Err(DecodeError("unknown kind of topic")),
-        });
+        };
     }
-    Ok(Log::new_unchecked(address, topics, reader.shared_bytes()?.into()))
+    gatherer.push_log(LogRef { address: &address, topics, data: reader.bytes()? });
+    Ok(())
 }
 
 pub(crate) struct AddressEncoder(AddressMap<u64>);

@@ -23,6 +23,7 @@ use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::compress_bound;
 
 use crate::Lattice;
+use crate::scratch::Scratch;
 
 const MAGIC: [u8; 2] = *b"FB";
 const VERSION: u8 = 1;
@@ -35,23 +36,10 @@ const CONTENTS_BYTES_MAX: usize = 32 << 20;
 /// Most of a block is signatures and hashes, so higher levels gain under 2%.
 const COMPRESSION_LEVEL: i32 = -1;
 
-/// A larger buffer is freed after use.
-const BUFFER_BYTES_KEPT: usize = 2 << 20;
-
-/// A context costs more to set up than a small block does to compress, and buffers that are used
-/// again are still in the processor's cache.
-struct Packer {
-    zstd: Compressor<'static>,
-    plain: Vec<u8>,
-    packed: Vec<u8>,
-}
-
+// A context costs more to set up than a small block does to compress.
 thread_local! {
-    static PACKER: RefCell<Packer> = RefCell::new(Packer {
-        zstd: Compressor::new(COMPRESSION_LEVEL).expect("zstd has this level"),
-        plain: Vec::new(),
-        packed: Vec::new(),
-    });
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        Compressor::new(COMPRESSION_LEVEL).expect("zstd has this level").into();
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
@@ -72,22 +60,18 @@ impl Packed {
     /// `encode` writes the contents.
     pub fn new(encode: impl FnOnce(&mut Vec<u8>), is_idle: bool) -> Self {
         const PREAMBLE_BYTES_MAX: usize = 24;
-        PACKER.with_borrow_mut(|Packer { zstd, plain, packed }| {
-            encode(plain);
-            assert!(plain.len() <= CONTENTS_BYTES_MAX, "no node could decode this block");
-            packed.reserve(compress_bound(plain.len()));
-            zstd.compress_to_buffer(plain, packed).expect("zstd compresses anything");
-            let mut bytes = Vec::with_capacity(PREAMBLE_BYTES_MAX + packed.len() + TRAILER_BYTES);
-            bytes.extend_from_slice(&MAGIC);
-            bytes.push(if is_idle { VERSION_IDLE } else { VERSION });
-            put_varint(&mut bytes, plain.len() as u64);
-            put_bytes(&mut bytes, packed);
-            for buffer in [plain, packed] {
-                buffer.clear();
-                buffer.shrink_to(BUFFER_BYTES_KEPT);
-            }
-            Self { digest: digest(&bytes), is_idle, bytes }
-        })
+        let (mut plain, mut packed) = (Scratch::empty(), Scratch::empty());
+        encode(&mut plain);
+        assert!(plain.len() <= CONTENTS_BYTES_MAX, "no node could decode this block");
+        packed.reserve(compress_bound(plain.len()));
+        let compress = |zstd: &mut Compressor| zstd.compress_to_buffer(&plain, &mut *packed);
+        COMPRESSOR.with_borrow_mut(compress).expect("zstd compresses anything");
+        let mut bytes = Vec::with_capacity(PREAMBLE_BYTES_MAX + packed.len() + TRAILER_BYTES);
+        bytes.extend_from_slice(&MAGIC);
+        bytes.push(if is_idle { VERSION_IDLE } else { VERSION });
+        put_varint(&mut bytes, plain.len() as u64);
+        put_bytes(&mut bytes, &packed);
+        Self { digest: digest(&bytes), is_idle, bytes }
     }
 
     pub fn finished_bytes(&self, lattice: Option<&Lattice>) -> usize {
@@ -151,9 +135,12 @@ impl<'a> Frame<'a> {
         digest(self.digested)
     }
 
-    pub fn unpack(&self) -> Result<Bytes, DecodeError> {
-        match DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(self.packed, self.plain_bytes)) {
-            Ok(contents) if contents.len() == self.plain_bytes => Ok(contents.into()),
+    pub fn unpack(&self) -> Result<Scratch, DecodeError> {
+        let mut plain = Scratch::empty();
+        plain.reserve(self.plain_bytes);
+        let unpack = |zstd: &mut Decompressor| zstd.decompress_to_buffer(self.packed, &mut *plain);
+        match DECOMPRESSOR.with_borrow_mut(unpack) {
+            Ok(length) if length == self.plain_bytes => Ok(plain),
             _ => Err(DecodeError("a block's contents do not decompress")),
         }
     }

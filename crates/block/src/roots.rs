@@ -1,12 +1,12 @@
 //! Ethereum's commitments to a block's transactions and receipts.
 
-use alloy_primitives::{Address, B256, Bloom, Log};
+use alloy_primitives::{Address, B256, Bloom};
 use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE, Encodable, length_of_length};
 use forewarn_keccak::hash_all;
 use forewarn_types::Outcome;
 
 use crate::trie::ordered_root;
-use crate::{Block, Included};
+use crate::{Block, Included, LogRef, Logs};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Roots {
@@ -21,7 +21,7 @@ impl Roots {
         let mut hashes = places.into_iter().map(|place| hashes[place as usize]);
         let (mut bloom, mut gas_used) = (Bloom::ZERO, 0);
         let receipts = ordered_root(transactions, |included, out| {
-            let count = included.outcome.logs.iter().map(|log| 1 + log.topics().len()).sum();
+            let count = included.outcome.logs.iter().map(|log| 1 + log.topics.len()).sum();
             let own = bloom_of_hashes(hashes.by_ref().take(count));
             bloom.accrue_bloom(&own);
             gas_used += included.outcome.gas_used;
@@ -48,7 +48,7 @@ fn hash_bloom_inputs(transactions: &[Included]) -> (Vec<B256>, Vec<u32>) {
     let mut inputs: Vec<&[u8]> = Vec::with_capacity(4 * transactions.len());
     let mut places = Vec::with_capacity(8 * transactions.len());
     let mut recent = [u32::MAX; 256];
-    let logs = transactions.iter().flat_map(|included| &included.outcome.logs);
+    let logs = transactions.iter().flat_map(|included| included.outcome.logs.iter());
     logs.flat_map(bloom_inputs).for_each(|input| {
         let [before, last] = *input.last_chunk().expect("it is an address or a topic");
         let place = &mut recent[usize::from(last ^ before.rotate_left(3))];
@@ -66,10 +66,9 @@ fn put_receipt(out: &mut Vec<u8>, included: &Included, gas_used: u64, bloom: &Bl
     // A legacy transaction starts with an RLP list, any other with its type.
     out.extend(included.raw.first().filter(|&&kind| kind < EMPTY_LIST_CODE));
     let Outcome { success, logs, .. } = &included.outcome;
-    let topics_bytes = |log: &Log| log.topics().len() * (1 + B256::len_bytes());
-    let log_bytes = |log: &Log| {
-        1 + Address::len_bytes() + with_header(topics_bytes(log)) + log.data.data.length()
-    };
+    let topics_bytes = |log: LogRef| log.topics.len() * (1 + B256::len_bytes());
+    let log_bytes =
+        |log: LogRef| 1 + Address::len_bytes() + with_header(topics_bytes(log)) + log.data.length();
     let logs_bytes = logs.iter().map(|log| with_header(log_bytes(log))).sum();
     let bytes = 1 + gas_used.length() + with_header(Bloom::len_bytes()) + with_header(logs_bytes);
     put_header(out, EMPTY_LIST_CODE, bytes);
@@ -77,12 +76,12 @@ fn put_receipt(out: &mut Vec<u8>, included: &Included, gas_used: u64, bloom: &Bl
     put_string(out, &gas_used.to_be_bytes()[gas_used.leading_zeros() as usize / 8..]);
     put_string(out, bloom.as_slice());
     put_header(out, EMPTY_LIST_CODE, logs_bytes);
-    for log in logs {
+    for log in logs.iter() {
         put_header(out, EMPTY_LIST_CODE, log_bytes(log));
         put_string(out, log.address.as_slice());
         put_header(out, EMPTY_LIST_CODE, topics_bytes(log));
-        log.topics().iter().for_each(|topic| put_string(out, topic.as_slice()));
-        put_string(out, &log.data.data);
+        log.topics.iter().for_each(|topic| put_string(out, topic.as_slice()));
+        put_string(out, log.data);
     }
 }
 
@@ -111,12 +110,12 @@ fn put_header(out: &mut Vec<u8>, empty: u8, bytes: usize) {
     }
 }
 
-pub fn bloom_of(logs: &[Log]) -> Bloom {
+pub fn bloom_of(logs: &Logs) -> Bloom {
     bloom_of_hashes(hash_all(logs.iter().flat_map(bloom_inputs)).into_iter())
 }
 
-fn bloom_inputs(log: &Log) -> impl Iterator<Item = &[u8]> + Clone {
-    [log.address.as_slice()].into_iter().chain(log.topics().iter().map(B256::as_slice))
+fn bloom_inputs(log: LogRef<'_>) -> impl Iterator<Item = &[u8]> + Clone {
+    [log.address.as_slice()].into_iter().chain(log.topics.iter().map(B256::as_slice))
 }
 
 fn bloom_of_hashes(hashes: impl Iterator<Item = B256>) -> Bloom {

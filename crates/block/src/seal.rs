@@ -5,12 +5,13 @@ use std::sync::Arc;
 use alloy_consensus::Header;
 use alloy_primitives::B256;
 use bytes::Bytes;
-use forewarn_types::{BlockEnv, ChainSpec, Write, prefetch};
+use forewarn_types::{BlockEnv, ChainSpec, Write};
 
 use crate::contents::Contents;
 use crate::frame::{Link, Packed};
+use crate::included::Gatherer;
 use crate::order::sort_changes;
-use crate::{Block, Included, Lattice, Roots, header};
+use crate::{Block, Lattice, Roots, Unsealed, header};
 
 /// Followers keep no lattice, so a new leader rebuilds it from the last block that carried one. A
 /// block carries it once this many writes, or blocks, have passed: about 8 ms of hashing.
@@ -29,7 +30,7 @@ impl Body {
     pub fn new(
         env: BlockEnv,
         timestamp_ms: u64,
-        transactions: Vec<Included>,
+        transactions: Vec<Unsealed>,
         writes: Vec<Write>,
     ) -> Self {
         let is_idle = transactions.is_empty() && writes.is_empty();
@@ -39,42 +40,22 @@ impl Body {
     fn build(
         env: BlockEnv,
         timestamp_ms: u64,
-        transactions: Vec<Included>,
+        transactions: Vec<Unsealed>,
         mut writes: Vec<Write>,
         is_idle: bool,
     ) -> Self {
         sort_changes(&mut writes);
         let mut change = Box::<Lattice>::default();
         change.apply(&writes);
-        prefetch_parts(&transactions);
+        let (transactions, held_bytes) = Gatherer::of(&transactions).finish();
         let roots = Roots::compute(&transactions);
-        let mut contents =
-            Contents { env, timestamp_ms, roots, transactions, writes, held_bytes: 0 };
-        contents.gather();
+        let contents = Contents { env, timestamp_ms, roots, transactions, writes, held_bytes };
         let packed = Packed::new(|out| contents.encode(out), is_idle);
         Self { contents, packed, change }
     }
 
     pub fn number(&self) -> u64 {
         self.contents.env.number
-    }
-}
-
-/// Other cores made each transaction, in a dozen allocations. Fetched a level at a time, their
-/// misses overlap.
-fn prefetch_parts(transactions: &[Included]) {
-    /// Past this, the processor notices a run of reads by itself.
-    const START_BYTES: usize = 512;
-    let start = |bytes: &[u8]| prefetch(&bytes[..bytes.len().min(START_BYTES)]);
-    for transactions in transactions.chunks(32) {
-        for Included { raw, outcome, .. } in transactions {
-            start(raw);
-            outcome.logs.iter().take(8).for_each(prefetch);
-        }
-        for log in transactions.iter().flat_map(|included| &included.outcome.logs) {
-            prefetch(log.topics());
-            start(&log.data.data);
-        }
     }
 }
 

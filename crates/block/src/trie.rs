@@ -7,10 +7,9 @@ use alloy_primitives::B256;
 use alloy_rlp::Encodable;
 use alloy_trie::nodes::LeafNodeRef;
 use alloy_trie::{HashBuilder, Nibbles};
-use forewarn_keccak::Inputs;
+use forewarn_keccak::hash_all;
 
-/// A receipt with one log.
-const LEAF_BYTES_USUAL: usize = 512;
+use crate::scratch::Scratch;
 
 /// `encode` is called for each item in turn, and writes its value.
 pub(crate) fn ordered_root<T>(items: &[T], mut encode: impl FnMut(&T, &mut Vec<u8>)) -> B256 {
@@ -25,16 +24,19 @@ pub(crate) fn ordered_root<T>(items: &[T], mut encode: impl FnMut(&T, &mut Vec<u
         depths[*after] = depth;
     }
 
-    let mut leaves = Inputs::with_capacity(items.len(), LEAF_BYTES_USUAL);
+    let (mut value, mut leaves) = (Vec::new(), Scratch::empty());
     // A leaf that is shorter than a hash may stand in its parent as it is.
-    let (mut value, mut short) = (Vec::new(), vec![None; items.len()]);
+    let (mut short, mut spans) = (vec![None; items.len()], Vec::with_capacity(items.len()));
     for (index, item) in items.iter().enumerate() {
         value.clear();
         encode(item, &mut value);
         short[index] = (value.len() < B256::len_bytes()).then(|| value.clone());
-        leaves.push(|out| LeafNodeRef::new(&key(index).slice(depths[index]..), &value).encode(out));
+        let start = leaves.len();
+        LeafNodeRef::new(&key(index).slice(depths[index]..), &value).encode(&mut *leaves);
+        spans.push(start..leaves.len());
     }
-    let (hashes, mut builder) = (leaves.hashes(), HashBuilder::default());
+    let hashes = hash_all(spans.iter().map(|span| &leaves[span.clone()]));
+    let mut builder = HashBuilder::default();
     for (key, index) in sorted {
         match &short[index] {
             Some(value) => builder.add_leaf(key, value),

@@ -5,7 +5,7 @@ use alloy_consensus::{Receipt, ReceiptEnvelope, TxReceipt, TxType};
 use alloy_primitives::{Address, B256, Bloom, KECCAK256_EMPTY, Log, U256, hex, keccak256};
 use alloy_trie::root::ordered_trie_root_encoded;
 use bytes::Bytes;
-use forewarn_block::{Block, Body, Genesis, GenesisHeader, Included, Lattice};
+use forewarn_block::{Block, Body, Genesis, GenesisHeader, Included, Lattice, Unsealed};
 use forewarn_types::wire::{Reader, Wire, put_bytes, put_varint};
 use forewarn_types::{Account, BlockEnv, ChainSpec, Fork, Key, Outcome, Value, Write};
 use proptest::collection::vec;
@@ -27,7 +27,7 @@ fn genesis() -> Genesis {
     Genesis { spec: SPEC, header, lattice }
 }
 
-fn body(number: u64, transactions: Vec<Included>, writes: Vec<Write>) -> Body {
+fn body(number: u64, transactions: Vec<Unsealed>, writes: Vec<Write>) -> Body {
     Body::new(BlockEnv { number, timestamp: 10 }, 10_500, transactions, writes)
 }
 
@@ -56,7 +56,7 @@ fn word() -> impl Strategy<Value = U256> {
     (any::<[u8; 32]>(), 0..=256usize).prop_map(|(bytes, shift)| U256::from_be_bytes(bytes) >> shift)
 }
 
-fn included() -> impl Strategy<Value = Included> {
+fn included() -> impl Strategy<Value = Unsealed> {
     let topic = prop_oneof![word().prop_map(B256::from), address().prop_map(|it| it.into_word())];
     let log = (address(), vec(topic, 0..=4), vec(any::<u8>(), 0..70))
         .prop_map(|(address, topics, data)| Log::new_unchecked(address, topics, data.into()));
@@ -65,7 +65,7 @@ fn included() -> impl Strategy<Value = Included> {
         .prop_map(|(kind, rest, sender, success, gas_used, logs)| {
             let raw = Bytes::from([vec![kind], rest].concat());
             let outcome = Outcome { success, gas_used, logs };
-            Included { hash: keccak256(&raw), raw, sender, outcome }
+            Unsealed { hash: keccak256(&raw), raw, sender, outcome }
         })
 }
 
@@ -115,8 +115,8 @@ proptest! {
         let block = Block::decode(&SPEC, &bytes).unwrap();
         prop_assert_eq!((&block.header, block.hash), (&sealed.header, sealed.hash));
         prop_assert_eq!((block.encoded_bytes, sealed.encoded_bytes), (bytes.len(), bytes.len()));
-        prop_assert_eq!(&block.transactions, &transactions);
-        prop_assert_eq!(&sealed.transactions, &transactions);
+        prop_assert_eq!(&Vec::from_iter(block.transactions.iter().map(Included::to_unsealed)), &transactions);
+        prop_assert_eq!(&sealed.transactions, &block.transactions);
         prop_assert_eq!(&block.writes, &sealed.writes);
         for write in &writes {
             prop_assert_eq!(block.write(&write.key), (write.old != write.new).then_some(write));
@@ -127,7 +127,7 @@ proptest! {
     fn roots_and_bloom_are_ethereums(transactions in vec(included(), 0..140)) {
         let (block, _) = genesis().tip().seal(body(1, transactions.clone(), Vec::new()));
         let receipts: Vec<_> = (transactions.iter().enumerate())
-            .map(|(index, Included { raw, outcome, .. })| {
+            .map(|(index, Unsealed { raw, outcome, .. })| {
                 let receipt = Receipt {
                     status: outcome.success.into(),
                     cumulative_gas_used: block.preceding(index).gas_used + outcome.gas_used,
@@ -205,7 +205,7 @@ fn sample_body(number: u64) -> Body {
         slot(4, 1001, 1000),
         Write { key: Key::Code(keccak256([0])), old: Value::Absent, new: Value::code([0].into()) },
     ];
-    body(number, vec![Included { hash: keccak256(&raw), raw, sender, outcome }], writes)
+    body(number, vec![Unsealed { hash: keccak256(&raw), raw, sender, outcome }], writes)
 }
 
 #[test]

@@ -6,10 +6,11 @@
 //! The last hash must not depend on the build.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use alloy_primitives::map::HashMap;
 use bytes::Bytes;
-use forewarn_block::{Block, Body, Included, Tip};
+use forewarn_block::{Block, Body, Included, Tip, Unsealed};
 use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, postings, read_genesis};
 use forewarn_log::Log;
@@ -67,11 +68,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let posted: usize = sealed.iter().map(|block| postings(&Salt([1; 16]), block).len()).sum();
     lap("index");
     let memory: usize = sealed.iter().map(|block| block.memory_bytes()).sum();
-    drop(sealed);
+    sealed.into_iter().filter_map(Arc::into_inner).for_each(Block::discard);
     lap("free");
-    let mut kept = vec![None; KEPT_TRANSACTIONS.div_ceil(each)];
+    let mut kept = vec![None::<Block>; KEPT_TRANSACTIONS.div_ceil(each)];
     for (place, bytes) in (0..kept.len()).cycle().zip(&encoded) {
-        kept[place] = Some(Block::decode(spec, bytes)?);
+        kept[place].replace(Block::decode(spec, bytes)?).into_iter().for_each(Block::discard);
     }
     lap("decode and free");
 
@@ -85,8 +86,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 }
 
 /// With allocations of its own, as the executor makes it.
-fn unshared(included: &Included) -> Included {
-    let mut copy = Included { raw: Bytes::copy_from_slice(&included.raw), ..included.clone() };
-    copy.outcome.logs.iter_mut().for_each(|log| log.data.data = log.data.data.to_vec().into());
-    copy
+fn unshared(included: &Included) -> Unsealed {
+    Unsealed { raw: Bytes::copy_from_slice(&included.raw), ..included.to_unsealed() }
 }

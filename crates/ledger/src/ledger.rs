@@ -149,7 +149,7 @@ impl Ledger {
         shared.state.apply(Position { index, block: block.number() }, &block.writes, &postings)?;
         let evicted = shared.recent.write().publish(index);
         shared.heads.send_replace(block.number());
-        drop(evicted);
+        evicted.into_iter().for_each(Kept::discard);
 
         if let Some(window) = shared.history_blocks {
             self.store().forget_keys_before(block.number().saturating_sub(window));

@@ -30,10 +30,10 @@ pub fn postings(salt: &Salt, block: &Block) -> Vec<Posting> {
     let (mut addresses, mut topics) =
         (Vec::new(), Vec::with_capacity(3 * block.transactions.len()));
     let mut previous = None;
-    for log in block.transactions.iter().flat_map(|included| &included.outcome.logs) {
+    for log in block.transactions.iter().flat_map(|included| included.outcome.logs.iter()) {
         // Most logs repeat the contract and the event of the one before.
-        let (signature, rest) = log.topics().split_at(log.topics().len().min(1));
-        if previous.replace((&log.address, signature)) != Some((&log.address, signature)) {
+        let (signature, rest) = log.topics.split_at(log.topics.len().min(1));
+        if previous.replace((log.address, signature)) != Some((log.address, signature)) {
             addresses.push(&log.address.0);
             topics.extend(signature);
         }

@@ -52,6 +52,10 @@ impl Kept {
         Self { links: Vec::with_capacity(block.transactions.len()), block, written }
     }
 
+    pub fn discard(self) {
+        Arc::into_inner(self.block).into_iter().for_each(Block::discard);
+    }
+
     fn memory_bytes(&self) -> usize {
         self.block.memory_bytes()
             + size_of_val(&*self.written)

@@ -8,7 +8,7 @@ use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::{Address, B256, Signature, TxKind, U256, address, hex, keccak256};
 use bytes::Bytes;
-use forewarn_block::{Block, Body, Genesis, GenesisHeader, Included, Lattice, Tip};
+use forewarn_block::{Block, Body, Genesis, GenesisHeader, Lattice, Tip, Unsealed};
 use forewarn_disk::{Disk, DiskModel};
 use forewarn_evm::{Checks, Executed, Machine};
 use forewarn_log::{Log, LogWriter};
@@ -185,7 +185,7 @@ impl TestChain {
     }
 
     /// What the next block would hold.
-    pub fn execute(&self, raw: impl IntoIterator<Item = Bytes>) -> (Vec<Included>, Vec<Write>) {
+    pub fn execute(&self, raw: impl IntoIterator<Item = Bytes>) -> (Vec<Unsealed>, Vec<Write>) {
         let mut machine = Machine::new(self.ledger.spec());
         let mut overlay = Overlay::new(self.ledger.at(self.tip.header.number).unwrap());
         let env = self.next_env();
@@ -195,7 +195,7 @@ impl TestChain {
             let Executed { outcome, writes } =
                 machine.execute(&mut overlay, &env, &decoded, sender, Checks::All).unwrap();
             overlay.apply(writes);
-            Included { raw, hash: decoded.hash, sender, outcome }
+            Unsealed { raw, hash: decoded.hash, sender, outcome }
         });
         (transactions.collect(), overlay.into_writes())
     }
@@ -203,7 +203,7 @@ impl TestChain {
     /// Commits a block with these results, right or not.
     pub fn commit_results(
         &mut self,
-        transactions: Vec<Included>,
+        transactions: Vec<Unsealed>,
         writes: Vec<Write>,
     ) -> Arc<Block> {
         let entry = self.seal(transactions, writes);
@@ -212,7 +212,7 @@ impl TestChain {
     }
 
     /// Seals the next block, and returns its entry without committing it.
-    pub fn seal(&mut self, transactions: Vec<Included>, writes: Vec<Write>) -> Entry {
+    pub fn seal(&mut self, transactions: Vec<Unsealed>, writes: Vec<Write>) -> Entry {
         let env = self.next_env();
         let (_, bytes) = self.tip.seal(Body::new(env, 1000 * env.timestamp, transactions, writes));
         let applied = self.ledger.position();

@@ -5,10 +5,9 @@
 use alloy_consensus::transaction::Recovered;
 use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::eip2718::Decodable2718;
-use alloy_primitives::Log;
 use alloy_rlp::{Encodable, length_of_length};
 use forewarn_block::bloom_of;
-use forewarn_block::{Block, Included};
+use forewarn_block::{Block, Included, LogRef};
 use forewarn_types::Transaction;
 
 use crate::json::Json;
@@ -25,7 +24,7 @@ pub(crate) fn decode(included: &Included) -> Transaction {
 
 /// A little more than the length of a receipt's JSON.
 pub(crate) fn receipt_bytes(included: &Included) -> usize {
-    let log_bytes = |log: &Log| 700 + 2 * log.data.data.len();
+    let log_bytes = |log: LogRef| 700 + 2 * log.data.len();
     1_100 + included.outcome.logs.iter().map(log_bytes).sum::<usize>()
 }
 
@@ -63,10 +62,10 @@ impl Json {
     }
 
     /// A log of transaction `index`, which is number `log_index` in its block.
-    pub fn log(&mut self, block: &Block, index: usize, log_index: usize, log: &Log) -> &mut Self {
+    pub fn log(&mut self, block: &Block, index: usize, log_index: usize, log: LogRef) -> &mut Self {
         self.raw(r#"{"address":"#).data(log.address);
-        self.raw(r#","topics":"#).array(log.topics(), |json, topic| json.data(topic));
-        self.raw(r#","data":"#).data(&log.data.data);
+        self.raw(r#","topics":"#).array(log.topics, |json, topic| json.data(topic));
+        self.raw(r#","data":"#).data(log.data);
         self.place(block, index);
         self.raw(r#","blockTimestamp":"#).quantity(block.header.timestamp);
         self.raw(r#","logIndex":"#).quantity(log_index as u64).raw(r#","removed":false}"#)

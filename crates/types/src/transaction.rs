@@ -36,10 +36,10 @@ pub struct Senders {
 
 /// What running a transaction produced, besides its writes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Outcome {
+pub struct Outcome<L = Vec<Log>> {
     pub success: bool,
     pub gas_used: u64,
-    pub logs: Vec<Log>,
+    pub logs: L,
 }
 
 impl Transaction {

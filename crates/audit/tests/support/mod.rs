@@ -1,12 +1,12 @@
 //! A leader's mistakes, planted in the blocks that it seals.
 
 use alloy_primitives::{Address, U256};
-use forewarn_block::Included;
+use forewarn_block::Unsealed;
 use forewarn_ledger::testing::{Wallet, register_slot};
 use forewarn_types::{Value, Write};
 
 /// Spoils the results of a block whose one transaction changes the register's slot 1.
-pub type Mistake = fn(&mut Included, &mut Vec<Write>);
+pub type Mistake = fn(&mut Unsealed, &mut Vec<Write>);
 
 fn slot(writes: &mut [Write]) -> &mut Write {
     writes.iter_mut().find(|write| write.key == register_slot(1)).unwrap()

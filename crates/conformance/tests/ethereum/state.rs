@@ -107,7 +107,7 @@ fn check(store: &Store, genesis: &Genesis, env: &Env, case: &Case) -> Result<(),
         let undone: Vec<_> = block.writes.iter().cloned().map(undo).collect();
         store.apply(next(store), &undone, &[]).unwrap();
         require(lattice(&post).digest() == block.header.state_root, "the lattice differs")?;
-        logs = block.transactions[0].outcome.logs.clone();
+        logs = block.transactions[0].to_unsealed().outcome.logs;
     }
     match (outcome, &case.expect_exception) {
         (Ok(_), Some(expected)) => return Err(format!("applied, but {expected} was expected")),

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::mem::{replace, take};
 
 use alloy_consensus::Transaction as _;
-use forewarn_block::Included;
+use forewarn_block::Unsealed;
 use forewarn_types::{BlockEnv, Key, Transaction, Value, Write};
 
 use super::Options;
@@ -22,7 +22,7 @@ const SHRINK_EVERY_BLOCKS: u64 = 512;
 pub struct Cut {
     pub env: BlockEnv,
     pub timestamp_ms: u64,
-    pub transactions: Vec<Included>,
+    pub transactions: Vec<Unsealed>,
     pub writes: Vec<Write>,
 }
 
@@ -47,7 +47,7 @@ pub(super) struct Pending {
     // The open block.
     number: u64,
     timestamp_ms: u64,
-    transactions: Vec<Included>,
+    transactions: Vec<Unsealed>,
     writes: Vec<Write>,
     entries: usize,
     gas_used: u64,
@@ -116,7 +116,7 @@ impl Pending {
         BlockEnv { number: self.number, timestamp: self.timestamp_ms / 1000 }
     }
 
-    pub fn push(&mut self, included: Included, writes: Vec<Write>) {
+    pub fn push(&mut self, included: Unsealed, writes: Vec<Write>) {
         let logs = included.outcome.logs.iter().map(|log| 128 + log.data.data.len());
         self.bytes += included.raw.len() + logs.sum::<usize>();
         self.gas_used += included.outcome.gas_used;

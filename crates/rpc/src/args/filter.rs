@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 
 use alloy_eips::BlockNumberOrTag;
-use alloy_primitives::{Address, B256, Log};
+use alloy_primitives::{Address, B256};
+use forewarn_block::LogRef;
 
 use super::{Arg, Fields, Read, Unread};
 use crate::limits::FILTER_TERMS_MAX;
@@ -47,13 +48,13 @@ impl Filter {
     }
 
     /// As in geth, a position that allows any topic still needs one.
-    pub fn matches(&self, log: &Log) -> bool {
+    pub fn matches(&self, log: LogRef) -> bool {
         fn allows<T: Ord>(any: &[T], it: &T) -> bool {
             any.is_empty() || any.binary_search(it).is_ok()
         }
-        allows(&self.addresses, &log.address)
-            && self.topics.len() <= log.topics().len()
-            && self.topics.iter().zip(log.topics()).all(|(any, topic)| allows(any, topic))
+        allows(&self.addresses, log.address)
+            && self.topics.len() <= log.topics.len()
+            && self.topics.iter().zip(log.topics).all(|(any, topic)| allows(any, topic))
     }
 }
 

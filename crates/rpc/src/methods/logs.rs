@@ -7,8 +7,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Instant;
 
-use alloy_primitives::{Log, U64};
-use forewarn_block::Block;
+use alloy_primitives::U64;
+use forewarn_block::{Block, LogRef};
 use forewarn_ledger::Ledger;
 use serde_json::json;
 
@@ -91,7 +91,7 @@ fn search(
         let block = read_block(ledger, number)?;
         for (index, log_index, log) in matching(&block, filter) {
             // The buffer grows by doubling, and is copied as it does.
-            room.fit(2 * (page.logs.len() + 2 * log.data.data.len()))?;
+            room.fit(2 * (page.logs.len() + 2 * log.data.len()))?;
             page.logs.element().log(&block, index, log_index, log);
             count += 1;
         }
@@ -122,11 +122,11 @@ fn search(
 pub(super) fn matching<'a>(
     block: &'a Block,
     filter: &'a Filter,
-) -> impl Iterator<Item = (usize, usize, &'a Log)> {
+) -> impl Iterator<Item = (usize, usize, LogRef<'a>)> {
     let transactions = block.transactions.iter().enumerate();
     let logs =
         transactions.flat_map(|(index, tx)| tx.outcome.logs.iter().map(move |log| (index, log)));
     logs.enumerate()
-        .filter(|(_, (_, log))| filter.matches(log))
+        .filter(|(_, (_, log))| filter.matches(*log))
         .map(|(log_index, (index, log))| (index, log_index, log))
 }

@@ -10,8 +10,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::{B256, Log, U128};
-use forewarn_block::Block;
+use alloy_primitives::{B256, U128};
+use forewarn_block::{Block, LogRef};
 use forewarn_ledger::Ledger;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
@@ -266,5 +266,5 @@ enum Item<'a> {
     Header,
     Hash(B256),
     Transaction(usize),
-    Log((usize, usize, &'a Log)),
+    Log((usize, usize, LogRef<'a>)),
 }

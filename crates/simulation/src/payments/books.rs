@@ -111,7 +111,7 @@ impl Books {
             let (state, env) = (&mut self.replay, block.env());
             let executed =
                 self.machine.execute(state, &env, &transaction, included.sender, Checks::All);
-            let executed = executed.ok().filter(|it| it.outcome == included.outcome);
+            let executed = executed.ok().filter(|it| it.outcome == included.to_unsealed().outcome);
             require(executed.is_some(), Promise::Replayable, || differs("an outcome"))?;
             let writes = executed.map(|it| it.writes).unwrap_or_default();
             self.replay.state.apply(&writes);
