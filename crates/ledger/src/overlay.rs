@@ -6,6 +6,10 @@ use alloy_primitives::map::HashMap;
 use forewarn_evm::{StateView, Unavailable};
 use forewarn_types::{Key, Value, Write};
 
+/// A read of the past searches every block since, and most transactions read the same few keys. So
+/// a read is kept as a write that changes nothing, while there are fewer writes than this.
+const READS_KEPT_MAX: usize = 32_768;
+
 /// The writes of a block's transactions so far, over the state before the block.
 pub struct Overlay<V> {
     base: V,
@@ -39,7 +43,14 @@ impl<V: StateView> StateView for Overlay<V> {
     fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
         match self.writes.get(key) {
             Some(write) => Ok(write.new.clone()),
-            None => self.base.get(key),
+            None => {
+                let value = self.base.get(key)?;
+                if self.writes.len() < READS_KEPT_MAX {
+                    self.writes
+                        .insert(*key, Write { key: *key, old: value.clone(), new: value.clone() });
+                }
+                Ok(value)
+            }
         }
     }
 

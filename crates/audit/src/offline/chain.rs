@@ -12,8 +12,11 @@ use rayon::prelude::*;
 use crate::Result;
 use crate::execute::{check_header, check_state_root, difference};
 
-/// A batch ends once its blocks' contents pass this. Decoded, they take about four times as much.
-const BATCH_BYTES: usize = 48 << 20;
+/// A batch ends once its decoded blocks take this much memory.
+const BATCH_BYTES: usize = 128 << 20;
+/// Blocks are decoded side by side, in waves that end once their contents pass this. Decoded, they
+/// usually take two or three times as much, and at worst forty.
+const WAVE_BYTES: usize = 8 << 20;
 /// What a block takes besides its contents: its header, and its change to the lattice.
 const BLOCK_BYTES: usize = 4096;
 
@@ -30,6 +33,7 @@ pub(super) struct Batch {
     pub blocks: Vec<Arc<Block>>,
     /// After each entry.
     pub state_roots: Vec<(Position, B256)>,
+    memory_bytes: usize,
 }
 
 impl Chain {
@@ -57,7 +61,15 @@ impl Chain {
 
     /// Takes and checks as many of the next entries as fit in a batch.
     pub fn extend(&mut self, unchecked: &mut Vec<Entry>) -> Result<Batch> {
-        let mut room = BATCH_BYTES;
+        let mut batch = Batch::default();
+        while !unchecked.is_empty() && batch.memory_bytes < BATCH_BYTES {
+            self.take_wave(unchecked, &mut batch)?;
+        }
+        Ok(batch)
+    }
+
+    fn take_wave(&mut self, unchecked: &mut Vec<Entry>, batch: &mut Batch) -> Result<()> {
+        let mut room = WAVE_BYTES;
         let last = unchecked.iter().position(|entry| {
             if let Payload::Block { bytes, .. } = &entry.payload {
                 // A malformed block is reported when it is decoded.
@@ -68,16 +80,16 @@ impl Chain {
         let entries: Vec<_> =
             unchecked.drain(..last.map_or(unchecked.len(), |last| last + 1)).collect();
         let examined: Vec<_> = entries.par_iter().map(|entry| self.examine(entry)).collect();
-        let mut batch = Batch::default();
         for (entry, examined) in entries.iter().zip(examined) {
             if let Some((block, change)) = examined? {
                 self.link(&block, &change)?;
+                batch.memory_bytes += block.memory_bytes();
                 batch.blocks.push(block);
             }
             self.position = Position { index: entry.id.index, block: self.last.number() };
             batch.state_roots.push((self.position, self.state_root()));
         }
-        Ok(batch)
+        Ok(())
     }
 
     /// The entry's block, if it is one, and what that does to the lattice.
