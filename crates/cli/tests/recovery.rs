@@ -183,6 +183,17 @@ fn a_cluster_does_not_outgrow_members_that_could_muster_with_old_disks() {
 }
 
 #[test]
+fn a_removed_node_is_not_waited_for_though_no_mark_shows_its_removal() {
+    let mut cluster = Cluster::start(6);
+    cluster.pay(1);
+    succeeds(&mut cluster.nodes.command(&["remove-node", "5"]));
+    cluster.kill(0..6);
+    (0..5).for_each(|id| fs::remove_file(cluster.data(id).join("log/committed")).unwrap());
+    cluster.run(0..5);
+    cluster.check();
+}
+
+#[test]
 fn a_late_node_is_waited_for_past_a_minute() {
     let mut cluster = Cluster::start(5);
     (0..2).for_each(|id| cluster.save(id));
