@@ -45,7 +45,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [genesis](genesis.md) | What a genesis says is honoured or refused |
 | [commit-quorum](commit-quorum.md) | Commit on the leader and four followers |
 | [old-and-empty-disks](old-and-empty-disks.md) | No node trusts its disk after a start, nor the members that it names, and a damaged log is mended before it votes |
-| [slow-leader](slow-leader.md) | A leader that does much worse than it has proven possible hands over |
+| [slow-leader](slow-leader.md) | A leader whose machine measures much worse than the others' hands over, whatever the traffic |
 | [block-log](block-log.md) | Plain appends, a footer in each segment, and no thread for the core |
 | [rejoin](rejoin.md) | Copy up to four followers' files, then start as an old disk |
 | [guards](guards.md) | Prove that a node can be spared, and try a program before becoming it |

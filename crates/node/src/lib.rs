@@ -17,6 +17,7 @@ mod signals;
 mod standby;
 mod strength;
 pub mod successor;
+mod vitals;
 
 use std::mem::ManuallyDrop;
 use std::net::{TcpListener, ToSocketAddrs};

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::clock::Timekeeper;
 use crate::router::Router;
+use crate::vitals::Vitals;
 use crate::{Node, audit, workers};
 
 pub(crate) struct Replica {
@@ -61,7 +62,10 @@ impl Replica {
         );
         let (replication, events) =
             Replication::start(writer, &reader, peers.clone(), ledger.position(), options);
-        let timekeeper = Timekeeper::start(peers.clone(), replication.clone(), ledger.clone())?;
+        let store = forewarn_ledger::Folders::new(&node.folder.data()).store;
+        let vitals = Vitals::start(config.id, replication.clone(), store)?;
+        let timekeeper =
+            Timekeeper::start(peers.clone(), replication.clone(), ledger.clone(), vitals)?;
         let consensus = replication.clone();
         let donor = site.serve(ledger.clone(), &reader, move || {
             let status = consensus.status();

@@ -138,17 +138,23 @@ impl Replication {
         self.driver.stalled_at_ms.load(Relaxed) <= self.driver.now_ms()
     }
 
+    /// How long the log's unfinished write has taken so far, if there is one. It takes no lock.
+    pub fn writing_for(&self) -> Duration {
+        let began_ms = self.driver.stalled_at_ms.load(Relaxed).saturating_sub(writer::HUNG_MS);
+        Duration::from_millis(self.driver.now_ms().saturating_sub(began_ms))
+    }
+
     /// A node whose wall clock no majority agrees with hands over, and is the last choice to lead.
     pub fn set_clock_agreed(&self, agreed: bool) {
         self.driver.state.lock().core.set_clock_agreed(agreed);
     }
 
-    /// Starts handing over to the best follower, if this node still leads in `term`, without
-    /// blocking. Returns that follower.
-    pub fn start_handover(&self, term: u64) -> Option<NodeId> {
+    /// Starts handing over to `to`, without blocking. False unless this node still leads in `term`,
+    /// and `to` is keeping up.
+    pub fn start_handover(&self, term: u64, to: NodeId) -> bool {
         self.driver.step(&mut self.driver.state.lock(), |state, now_ms| {
             let leads = !state.stopped && state.core.status().term == term;
-            leads.then(|| state.core.transfer_leadership(now_ms, None).ok()).flatten()
+            leads && state.core.transfer_leadership(now_ms, Some(to)).is_ok()
         })
     }
 

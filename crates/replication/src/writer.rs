@@ -19,7 +19,7 @@ const GROUP_BYTES_MAX: usize = 4 << 20;
 /// when its disk stalls.
 const QUEUE_BYTES_MAX: usize = 64 << 20;
 /// Far longer than a leader waits before it resigns, because a stalled node turns clients away.
-const HUNG_MS: u64 = 10_000;
+pub const HUNG_MS: u64 = 10_000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]

@@ -382,13 +382,14 @@ fn leadership_moves_on_request_and_before_a_planned_stop() {
         (moved == Ok(chosen)).then_some(())
     });
     cluster.commit(5, 100);
-    let slumped = eventually("a handover that does not wait", || {
+    let ceded = eventually("a handover that does not wait", || {
         let (leader, term) = cluster.leader();
         let replication = &cluster.node(leader).replication;
-        assert_eq!(replication.start_handover(term - 1), None);
-        replication.start_handover(term).map(|_| term)
+        let to = cluster.followers()[0];
+        assert!(!replication.start_handover(term - 1, to));
+        replication.start_handover(term, to).then_some(term)
     });
-    eventually("the next term", || (cluster.leader().1 > slumped).then_some(()));
+    eventually("the next term", || (cluster.leader().1 > ceded).then_some(()));
     cluster.commit(5, 100);
     let (leader, term) = cluster.leader();
     cluster.node(leader).replication.stop();

@@ -4,7 +4,7 @@
 //! hands over if it leads, and stands last in elections. It still votes, and serves clients.
 //!
 //! ```text
-//! 0 question   varint the asker's steady clock
+//! 0 question   varint the asker's steady clock, and the report of its vitals once it has one
 //! 1 answer     varint that again, varint the Unix time; both in milliseconds
 //! ```
 
@@ -24,6 +24,7 @@ use metrics::gauge;
 use parking_lot::Mutex;
 
 use self::survey::{Survey, TOLERANCE_MS, Verdict};
+use crate::vitals::{Report, Vitals};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Two clocks that each agree with a majority can be twice the tolerance apart.
@@ -34,6 +35,7 @@ pub(crate) struct Timekeeper {
     peers: Peers,
     replication: Replication,
     ledger: Ledger,
+    vitals: Arc<Vitals>,
     state: Mutex<State>,
     /// Apart from the state, so that asking for it never waits for consensus.
     alarm: Mutex<Option<String>>,
@@ -48,12 +50,17 @@ struct State {
 
 impl Timekeeper {
     /// It runs for the life of the process.
-    pub fn start(peers: Peers, replication: Replication, ledger: Ledger) -> io::Result<Arc<Self>> {
+    pub fn start(
+        peers: Peers,
+        replication: Replication,
+        ledger: Ledger,
+        vitals: Arc<Vitals>,
+    ) -> io::Result<Arc<Self>> {
         let (survey, members) = (Survey::new(peers.id()), replication.status().members);
         let state = Mutex::new(State { survey, members, is_agreed: false });
         replication.set_clock_agreed(false);
         let (clock, alarm) = Default::default();
-        let keeper = Arc::new(Self { clock, peers, replication, ledger, state, alarm });
+        let keeper = Arc::new(Self { clock, peers, replication, ledger, vitals, state, alarm });
         let (receiver, asker) = (keeper.clone(), keeper.clone());
         keeper.peers.on(Channel::Clock, move |from, incoming| receiver.receive(from, incoming));
         thread::Builder::new().name("clock".into()).spawn(move || asker.run())?;
@@ -76,7 +83,8 @@ impl Timekeeper {
     }
 
     fn ask(&self, peer: NodeId) {
-        self.send(peer, Message::Question { asked_ms: Moment::now().steady_ms });
+        let report = self.vitals.report();
+        self.send(peer, Message::Question { asked_ms: Moment::now().steady_ms, report });
     }
 
     fn send(&self, to: NodeId, message: Message) {
@@ -90,10 +98,12 @@ impl Timekeeper {
         };
         let now = Moment::now();
         match Message::from_bytes(&bytes) {
-            Ok(Message::Question { asked_ms }) => {
+            Ok(Message::Question { asked_ms, report }) => {
                 self.send(from, Message::Answer { asked_ms, wall_ms: now.wall_ms });
+                report.into_iter().for_each(|report| self.vitals.hear(from, report));
             }
             Ok(Message::Answer { asked_ms, wall_ms }) => {
+                self.vitals.answered(from, asked_ms);
                 self.update(|state| state.survey.hear(from, asked_ms, wall_ms, now));
             }
             Err(error) => tracing::warn!(from, %error, "dropped a clock message"),
@@ -150,16 +160,17 @@ impl Timekeeper {
 }
 
 enum Message {
-    Question { asked_ms: u64 },
+    Question { asked_ms: u64, report: Option<Report> },
     Answer { asked_ms: u64, wall_ms: u64 },
 }
 
 impl Wire for Message {
     fn encode(&self, out: &mut Vec<u8>) {
         match *self {
-            Self::Question { asked_ms } => {
+            Self::Question { asked_ms, report } => {
                 out.push(0);
                 put_varint(out, asked_ms);
+                report.iter().for_each(|report| report.encode(out));
             }
             Self::Answer { asked_ms, wall_ms } => {
                 out.push(1);
@@ -171,7 +182,12 @@ impl Wire for Message {
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         match reader.byte()? {
-            0 => Ok(Self::Question { asked_ms: reader.varint()? }),
+            0 => {
+                let asked_ms = reader.varint()?;
+                let report =
+                    (reader.remaining() > 0).then(|| Report::decode(reader)).transpose()?;
+                Ok(Self::Question { asked_ms, report })
+            }
             1 => Ok(Self::Answer { asked_ms: reader.varint()?, wall_ms: reader.varint()? }),
             _ => Err(DecodeError("unknown kind of clock message")),
         }
