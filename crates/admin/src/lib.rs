@@ -4,6 +4,8 @@
 //! authenticated both ends by then. After the reply to [`Request::Backup`], the connection goes on
 //! in the protocol of `forewarn-rejoin`.
 
+#![forbid(unsafe_code)]
+
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use std::{fmt, io};

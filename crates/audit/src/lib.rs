@@ -6,6 +6,8 @@
 //! a share of blocks on a running cluster. Replay and the auditor judge a block by the same code,
 //! in `execute`.
 
+#![forbid(unsafe_code)]
+
 mod error;
 mod execute;
 mod offline;

@@ -1,5 +1,7 @@
 //! A node's folder, the one file that configures the node, and the operator's folder.
 
+#![forbid(unsafe_code)]
+
 mod check;
 mod folder;
 mod limits;

@@ -34,6 +34,8 @@
 //!   an election that needs every member. Its winner admits all who took part.
 //! - An addition commits only on a majority of the former members too.
 
+#![forbid(unsafe_code)]
+
 /// Whether a test has planted this bug. Always false in a default build.
 macro_rules! planted {
     ($config:expr, $bug:ident) => {{

@@ -3,6 +3,8 @@
 //! A misread genesis cannot be mended once the chain has started. So what is taken means what it
 //! does to the client that it was written for, and the rest is refused with its line.
 
+#![forbid(unsafe_code)]
+
 mod account;
 mod dump;
 mod file;

@@ -8,6 +8,8 @@
 //! postings are in the store; older state is in the old values of later blocks' write sets. After
 //! a crash it resumes from the store's last flush, and replication delivers the rest again.
 
+#![forbid(unsafe_code)]
+
 mod doubt;
 mod error;
 mod folder;

@@ -15,6 +15,8 @@
 //! An entry survives a crash once [`LogWriter::append`] has returned. A torn last write is cut on
 //! opening. Any other fault is [`Error::Damaged`], and is never served.
 
+#![forbid(unsafe_code)]
+
 mod catalog;
 mod format;
 #[cfg(any(test, feature = "fuzzing"))]

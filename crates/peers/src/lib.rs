@@ -10,6 +10,8 @@
 //! Any node with a certificate of the cluster and the same genesis is let in, member or not: a node
 //! that lags has not yet heard of the members added since, and its leader may be one of them.
 
+#![forbid(unsafe_code)]
+
 mod connection;
 mod credentials;
 mod handshake;

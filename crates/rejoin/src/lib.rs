@@ -20,6 +20,8 @@
 //! data/copied          see `Opened::copied`
 //! ```
 
+#![forbid(unsafe_code)]
+
 mod archive;
 mod backup;
 mod donor;

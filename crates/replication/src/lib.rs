@@ -10,6 +10,8 @@
 //! The rules are all in `forewarn-consensus`. This crate carries them out, and gets the leader's
 //! blocks to the followers through a [`relay`].
 
+#![forbid(unsafe_code)]
+
 mod driver;
 mod events;
 mod ordered;

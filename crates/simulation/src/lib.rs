@@ -14,6 +14,8 @@
 //! SEEDS=0..10000 cargo test --release -p forewarn-simulation storms_break -- --nocapture
 //! SEEDS=4711..4712 TRACE=1 cargo test -p forewarn-simulation storms_break -- --nocapture
 //! ```
+
+#![forbid(unsafe_code)]
 #![cfg(test)]
 
 mod applier;
