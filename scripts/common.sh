@@ -70,6 +70,19 @@ need_python() {
     PATH="$environment/bin:$PATH"
 }
 
+# Puts promtool on the path. Debian's package is only unpacked, since installing it starts a server.
+need_promtool() {
+    local folder=$target/prometheus
+    PATH="$PATH:$folder/usr/bin"
+    command -v promtool >/dev/null && return
+    say "Unpacking promtool"
+    as_root apt-get update -qq
+    local package=prometheus
+    [[ -z $(apt-cache search --names-only '^promtool$') ]] || package=promtool
+    mkdir -p "$folder"
+    (cd "$folder" && apt-get download -qq "$package" && dpkg --extract ./*.deb . && rm ./*.deb)
+}
+
 build_release() {
     need_rust
     say "Building (several minutes the first time)"

@@ -25,7 +25,9 @@ fn start_nodes(devnet: &mut Devnet, count: u8) {
 }
 
 fn status(devnet: &Devnet) -> Value {
-    serde_json::from_str(&succeeds(&mut devnet.command(&["status", "--json"]))).unwrap()
+    // It fails while a member is down, and still prints.
+    let output = devnet.command(&["status", "--json"]).output().unwrap();
+    serde_json::from_slice(&output.stdout).unwrap()
 }
 
 fn members(devnet: &Devnet) -> Vec<u64> {

@@ -8,6 +8,7 @@ mod audit;
 mod backend;
 mod clock;
 mod correction;
+mod gauges;
 #[cfg(feature = "planted-bugs")]
 mod planted;
 mod replica;
@@ -161,6 +162,7 @@ async fn serve(
     let listener = listen(address, inherited)
         .with_context(|| format!("cannot listen for clients on {address}"))?;
     admin::start(&node)?;
+    gauges::start(node.clone())?;
     let stop_asked = signals.arrival()?;
     // Caught, a limit on file sizes fails a write as a full disk does. Otherwise it kills the node.
     drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);

@@ -11,7 +11,7 @@ use forewarn_rejoin::{Opened, Server, Standing};
 use forewarn_replication::{Events, Replication, Role};
 use parking_lot::Mutex;
 
-use crate::clock::Timekeeper;
+use crate::clock::{REMOVED, Timekeeper};
 use crate::router::Router;
 use crate::vitals::Vitals;
 use crate::{Node, audit, workers};
@@ -98,6 +98,7 @@ impl Replica {
         let stalled = || "the disk is full, failing or hung".into();
         let is_stalled = self.replication.is_stalled() || self.stuck.load(Ordering::Relaxed);
         let audit = self.auditor.alarm().map(|alarm| alarm.to_string());
-        audit.or_else(|| is_stalled.then(stalled))
+        let removed = self.timekeeper.is_removed().then(|| REMOVED.into());
+        removed.or(audit).or_else(|| is_stalled.then(stalled))
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! A restart in place loses its handlers and whatever they have noted, but keeps the signal mask and
 //! the pending signals. So a signal that comes at any point of a restart stops the node in good order.
+//!
+//! SIGHUP is ignored. Log rotation and closed terminals send it, and a node has nothing to reload.
 
 use std::io;
 use std::mem::MaybeUninit;
@@ -19,6 +21,7 @@ impl StopSignals {
         let mut set = MaybeUninit::uninit();
         // SAFETY: `sigemptyset` initialises the set, which outlives the calls that read it.
         let descriptor = unsafe {
+            libc::signal(libc::SIGHUP, libc::SIG_IGN);
             libc::sigemptyset(set.as_mut_ptr());
             libc::sigaddset(set.as_mut_ptr(), libc::SIGINT);
             libc::sigaddset(set.as_mut_ptr(), libc::SIGTERM);

@@ -27,7 +27,7 @@ pub struct MoveLeaderArgs {
     to: Option<NodeId>,
 }
 
-/// Fails if no node leads.
+/// Fails if no node leads, or a member is down.
 pub fn status(args: &StatusArgs) -> Result<()> {
     let survey = Cluster::open(&args.cluster)?.survey();
     let (leader, problems) = (survey.leader().map(|(host, _)| host.id), survey.problems());
@@ -46,6 +46,8 @@ pub fn status(args: &StatusArgs) -> Result<()> {
         "no node leads. An election takes under a second, but a cluster that has stopped waits for \
          what its nodes' alarms name; see also --force-start in `forewarn node --help`"
     );
+    let down = survey.down();
+    ensure!(down.is_empty(), "the members {down:?} are down, or cut off from the leader");
     Ok(())
 }
 
@@ -65,6 +67,15 @@ pub fn move_leader(args: &MoveLeaderArgs) -> Result<()> {
 }
 
 impl Survey {
+    /// The members that do not answer, or that have caught up once and now hear no leader.
+    fn down(&self) -> Vec<NodeId> {
+        let is_member = |id| self.leader().is_some_and(|(_, leader)| leader.members.contains(id));
+        let down = self.0.iter().filter(|(_, report)| {
+            report.as_ref().map_or(true, |it| it.leaderless && it.role == Role::Follower)
+        });
+        down.map(|(host, _)| host.id).filter(|id| is_member(*id)).collect()
+    }
+
     /// Everything that keeps the cluster from being at full strength.
     pub(super) fn problems(&self) -> Vec<String> {
         let members = self.leader().map(|(_, leader)| &leader.members);

@@ -373,11 +373,17 @@ impl Client {
         Some(self.try_call("forewarn_status", json!([])).ok()?["role"].as_str()?.into())
     }
 
-    /// The value of a metric that has no labels.
-    pub fn metric(&self, name: &str) -> f64 {
+    pub fn metrics(&self) -> String {
         let mut response = self.agent.get(format!("{}/metrics", self.url)).call().unwrap();
-        let text = response.body_mut().read_to_string().unwrap();
-        text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+        response.body_mut().read_to_string().unwrap()
+    }
+
+    /// The value of a metric, named with its labels.
+    pub fn metric(&self, name: &str) -> f64 {
+        self.metrics()
+            .lines()
+            .find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
+            .unwrap()
     }
 
     /// Sends a signed transaction again whenever the node says to, and returns its receipt.

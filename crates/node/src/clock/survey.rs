@@ -58,21 +58,32 @@ impl Survey {
         self.readings.remove(&peer);
     }
 
-    pub fn judge(&self, members: &Members, now: Moment) -> Verdict {
+    /// How far this node's clock is ahead of the median of those that are heard, its own included.
+    pub fn ahead_ms(&self, members: &Members, now: Moment) -> i64 {
+        let mut origins: Vec<_> = self.heard(members, now).iter().map(|it| it.origin_ms).collect();
+        origins.sort_unstable();
+        origins.get(origins.len() / 2).map_or(0, |median| now.origin_ms().saturating_sub(*median))
+    }
+
+    fn heard(&self, members: &Members, now: Moment) -> Vec<Reading> {
         let own = Reading { origin_ms: now.origin_ms(), expires_ms: u64::MAX };
         let reading = |id| if id == self.id { Some(own) } else { self.readings.get(&id).copied() };
-        let mut readings: Vec<_> = members.ids().filter_map(reading).collect();
-        readings.retain(|reading| now.steady_ms < reading.expires_ms);
+        members.ids().filter_map(reading).filter(|it| now.steady_ms < it.expires_ms).collect()
+    }
+
+    pub fn judge(&self, members: &Members, now: Moment) -> Verdict {
+        let mut readings = self.heard(members, now);
         if readings.len() < members.majority() {
             return Verdict::Unheard;
         }
-        readings.sort_unstable_by_key(|reading| reading.origin_ms);
-        let ahead_ms = own.origin_ms.saturating_sub(readings[readings.len() / 2].origin_ms);
-        readings.retain(|reading| reading.origin_ms.abs_diff(own.origin_ms) <= TOLERANCE_MS);
+        readings.retain(|reading| reading.origin_ms.abs_diff(now.origin_ms()) <= TOLERANCE_MS);
         readings.sort_unstable_by_key(|reading| reading.expires_ms);
         match readings.iter().nth_back(members.majority() - 1) {
             Some(reading) => Verdict::Agreed { expires_ms: reading.expires_ms },
-            None => Verdict::Disputed { agreeing: readings.len(), ahead_ms },
+            None => Verdict::Disputed {
+                agreeing: readings.len(),
+                ahead_ms: self.ahead_ms(members, now),
+            },
         }
     }
 }

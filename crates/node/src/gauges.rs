@@ -1,0 +1,60 @@
+//! The metrics that say where this node stands: its role, its reach and its room.
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
+
+use forewarn_peers::Channel;
+use forewarn_rpc::{Backend, Role};
+use metrics::gauge;
+
+use crate::Node;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+
+/// On a thread of its own, for the life of the process, so that a hung disk cannot hold up a scrape.
+pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
+    gauge!("forewarn_build_info", "version" => env!("CARGO_PKG_VERSION")).set(1);
+    gauge!("forewarn_start_time_seconds").set(node.started_ms as f64 / 1000.0);
+    // So that the first scrape already has them all.
+    node.set_gauges();
+    thread::Builder::new().name("gauges".into()).spawn(move || {
+        loop {
+            thread::sleep(INTERVAL);
+            node.set_gauges();
+        }
+    })?;
+    Ok(())
+}
+
+impl Node {
+    fn set_gauges(&self) {
+        let status = self.status();
+        for (role, name) in [
+            (Role::Leader, "leader"),
+            (Role::Follower, "follower"),
+            (Role::Recovering, "recovering"),
+        ] {
+            gauge!("forewarn_role", "role" => name).set(u8::from(status.role == role));
+        }
+        gauge!("forewarn_term").set(status.term as f64);
+        gauge!("forewarn_lag_entries").set(status.lag as f64);
+        gauge!("forewarn_has_leader").set(u8::from(status.leader.is_some()));
+        gauge!("forewarn_alarm").set(u8::from(status.alarm.is_some()));
+        gauge!("forewarn_halted").set(u8::from(status.is_halted));
+
+        let by_log = self.replica.get().map(|replica| replica.replication.status().members);
+        let members = by_log.unwrap_or_else(|| self.peers.members());
+        let reaches = |id: &_| *id == status.id || self.peers.is_connected(*id, Channel::Control);
+        gauge!("forewarn_members").set(members.0.len() as f64);
+        gauge!("forewarn_members_reachable").set(members.ids().filter(reaches).count() as f64);
+
+        // `data/` may be a volume of its own, and is missing before a rejoin.
+        let volume = rustix::fs::statvfs(self.folder.data());
+        if let Ok(volume) = volume.or_else(|_| rustix::fs::statvfs(self.folder.dir())) {
+            let bytes = |blocks: u64| blocks as f64 * volume.f_frsize as f64;
+            gauge!("forewarn_disk_free_bytes").set(bytes(volume.f_bavail));
+            gauge!("forewarn_disk_size_bytes").set(bytes(volume.f_blocks));
+        }
+    }
+}
