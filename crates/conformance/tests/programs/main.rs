@@ -1,5 +1,6 @@
 //! Programs against revm. The public state tests are tried in `tests/ethereum`.
 
+mod contracts;
 mod workloads;
 
 use forewarn_conformance::random::{Dice, try_contracts};

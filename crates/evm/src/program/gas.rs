@@ -5,7 +5,7 @@ use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{B256, U256};
 
 use super::path::Register;
-use super::word::{halves, to_address};
+use super::word::{is_equal, to_address};
 
 /// What any access to an account or a slot costs, by EIP-2929.
 pub const WARM: u32 = 100;
@@ -59,16 +59,17 @@ impl<W: Copy> Event<W> {
 /// What an `SSTORE` costs beyond [`WARM`], and what it refunds (EIP-2200 and EIP-3529).
 #[inline(always)]
 pub fn store_price(original: &U256, current: &U256, new: &U256) -> (i64, i64) {
-    let [original, current, new] = [halves(original), halves(current), halves(new)];
-    let first = if original == (0, 0) { STORE_NEW } else { STORE_OVER };
-    let cleared = |word| i64::from(original != (0, 0) && word == (0, 0));
-    if new == current {
-        (0, 0)
-    } else if original == current {
-        (first, CLEARING_REFUND * cleared(new))
+    if is_equal(new, current) {
+        return (0, 0);
+    }
+    let is_zero = |word| is_equal(word, &U256::ZERO);
+    let (first, clearing) =
+        if is_zero(original) { (STORE_NEW, 0) } else { (STORE_OVER, CLEARING_REFUND) };
+    let cleared = |word| if is_zero(word) { clearing } else { 0 };
+    if is_equal(original, current) {
+        (first, cleared(new))
     } else {
-        let restored = if original == new { first } else { 0 };
-        (0, CLEARING_REFUND * (cleared(new) - cleared(current)) + restored)
+        (0, cleared(new) - cleared(current) + if is_equal(original, new) { first } else { 0 })
     }
 }
 

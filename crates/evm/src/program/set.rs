@@ -13,12 +13,9 @@ impl Set {
         self.0 >> number & 1 == 1
     }
 
-    /// Returns whether it was there already.
     #[inline]
-    pub fn put(&mut self, number: usize) -> bool {
-        let had = self.has(number);
+    pub fn put(&mut self, number: usize) {
         self.0 |= 1 << number;
-        had
     }
 
     #[inline]

@@ -19,6 +19,18 @@ pub fn whole((high, low): Halves) -> U256 {
     U256::from_limbs([low as u64, (low >> 64) as u64, high as u64, (high >> 64) as u64])
 }
 
+#[inline(always)]
+pub fn is_equal(a: &U256, b: &U256) -> bool {
+    let (a, b) = (halves(a), halves(b));
+    (a.0 ^ b.0) | (a.1 ^ b.1) == 0
+}
+
+#[inline(always)]
+pub fn is_less(a: &U256, b: &U256) -> bool {
+    let (a, b) = (halves(a), halves(b));
+    a.0.borrowing_sub(b.0, a.1 < b.1).1
+}
+
 /// The result of `opcode` with `a` on top of the stack. `GT`, `SGT`, `NOT` and `ISZERO` are
 /// rewritten before they get here, and `ADDMOD` and `MULMOD` are [`apply_modular`]'s.
 #[inline(always)]

@@ -7,9 +7,9 @@ use alloy_primitives::U256;
 use forewarn_types::{Transaction, Value, prefetch};
 
 use super::conclude::RESTLESS;
-use super::keys::Keys;
+use super::keys::{Keys, Name};
 use super::pass::{Bench, Pass, Source};
-use super::{Run, Stage};
+use super::{Foreseen, Run, Stage};
 use crate::program::digest::Batch;
 use crate::program::library::Shelf;
 use crate::program::path::{CODE_DECIDED, Digesting, Path, Read, code_trail};
@@ -29,8 +29,8 @@ impl Source for Supplied<'_> {
     const EXACT: bool = false;
 
     #[inline]
-    fn meet(&mut self, at: usize, read: &Read, print: u16, foreseen: &mut u16) -> bool {
-        *foreseen = print;
+    fn meet(&mut self, at: usize, read: &Read, name: Name, foreseen: &mut Foreseen) -> bool {
+        foreseen[at] = name.print();
         at <= self.last_read && read.restless.load(Relaxed) < RESTLESS
     }
 

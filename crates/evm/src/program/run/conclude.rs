@@ -6,9 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use alloy_primitives::{Log, U256};
 use forewarn_types::{Account, BlockEnv, Key, Outcome, Transaction, Value, Write};
 
-use super::Run;
-use super::keys::Keys;
+use super::keys::{Keys, Name};
 use super::pass::{Bench, Pass, Source};
+use super::{Foreseen, Run};
 use crate::machine::Executed;
 use crate::program::library::Shelf;
 use crate::program::path::{Digesting, Path, Read, Written};
@@ -84,10 +84,10 @@ impl<V: StateView> Source for Turn<'_, V> {
     const EXACT: bool = true;
 
     #[inline]
-    fn meet(&mut self, _: usize, read: &Read, print: u16, foreseen: &mut u16) -> bool {
-        if self.reports && *foreseen != 0 {
+    fn meet(&mut self, at: usize, read: &Read, name: Name, foreseen: &mut Foreseen) -> bool {
+        if self.reports && foreseen[at] != 0 {
             let count = read.restless.load(Relaxed);
-            let moved = take(foreseen) != print;
+            let moved = take(&mut foreseen[at]) != name.print();
             let next = if moved { RESTLESS_MAX.min(count + 1) } else { count.saturating_sub(1) };
             if next != count {
                 read.restless.store(next, Relaxed);

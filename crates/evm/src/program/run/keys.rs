@@ -1,9 +1,11 @@
 //! A run's keys, each once, from all the paths that it has tried, with what was supplied for them.
 
+use alloy_primitives::{Address, U256};
 use forewarn_types::{Key, Value, prefetch};
 use smallvec::SmallVec;
 
 use crate::program::limits::RUN_KEYS_MAX;
+use crate::program::word::{halves, to_address};
 
 #[derive(Clone, Debug)]
 pub struct Keys {
@@ -22,22 +24,51 @@ pub struct Mark {
     pub picks_keys: bool,
 }
 
-/// Equal keys have equal prints, and none is zero.
-#[inline]
-pub fn print(key: &Key) -> u16 {
-    let tail = |bytes: &[u8]| u16::from_le_bytes(*bytes.last_chunk().expect("keys are longer"));
-    let print = match key {
-        Key::Account(address) => tail(&address[..]),
-        Key::Slot(address, slot) => tail(&address[..]) ^ !tail(&slot[..]),
-        Key::Code(hash) => tail(&hash[..]),
-    };
-    print.max(1)
+/// A key as a pass has it, in registers.
+#[derive(Clone, Copy)]
+pub struct Name<'a> {
+    pub address: &'a U256,
+    pub slot: Option<&'a U256>,
+}
+
+impl Name<'_> {
+    pub fn key(self) -> Key {
+        let address = to_address(self.address);
+        self.slot.map_or(Key::Account(address), |slot| Key::Slot(address, (*slot).into()))
+    }
+
+    /// `self.key() == *key`, without building it.
+    #[inline(always)]
+    pub fn is(self, key: &Key) -> bool {
+        let is_owner = |address: &Address| {
+            let (high, low) = halves(self.address);
+            number(&address[4..]) == low && (number(&address[..]) >> 96) as u32 == high as u32
+        };
+        match (key, self.slot) {
+            (Key::Slot(address, known), Some(slot)) => {
+                (number(&known[..]), number(&known[16..])) == halves(slot) && is_owner(address)
+            }
+            (Key::Account(address), None) => is_owner(address),
+            _ => false,
+        }
+    }
+
+    /// Equal keys have equal prints, and none is zero.
+    #[inline(always)]
+    pub fn print(self) -> u16 {
+        let slot = self.slot.map_or(0, |slot| !slot.as_limbs()[0]);
+        ((self.address.as_limbs()[0] ^ slot) as u16).max(1)
+    }
+}
+
+#[inline(always)]
+fn number(bytes: &[u8]) -> u128 {
+    u128::from_be_bytes(*bytes.first_chunk().expect("keys are longer"))
 }
 
 /// `a < b`, without a call to compare bytes.
 #[inline(always)]
 pub fn precedes(a: &Key, b: &Key) -> bool {
-    let number = |bytes: &[u8]| u128::from_be_bytes(*bytes.first_chunk().expect("keys are longer"));
     match (a, b) {
         (Key::Slot(a, x), Key::Slot(b, y)) if a == b => {
             (number(&x[..]), number(&x[16..])) < (number(&y[..]), number(&y[16..]))
@@ -58,20 +89,19 @@ impl Keys {
         prefetch(&self.entries[..]);
     }
 
-    #[inline]
     pub fn find(&self, key: &Key) -> Option<usize> {
-        let print = print(key);
-        (self.marks.iter().zip(&self.entries))
-            .position(|(mark, (known, _))| mark.print == print && known == key)
+        self.entries.iter().position(|(known, _)| known == key)
     }
 
     /// `None` if there is no room.
-    #[inline]
-    pub fn find_or_add(&mut self, key: &Key) -> Option<usize> {
-        self.find(key).or_else(|| {
+    #[inline(never)]
+    pub fn find_or_add(&mut self, name: Name) -> Option<usize> {
+        let (print, marks) = (name.print(), &self.marks[..]);
+        let is_it = |&index: &usize| marks[index].print == print && name.is(&self.entries[index].0);
+        (0..marks.len()).find(is_it).or_else(|| {
             (self.entries.len() < RUN_KEYS_MAX).then(|| {
-                self.marks.push(Mark { print: print(key), supplied: false, picks_keys: false });
-                self.entries.push((*key, Value::Absent));
+                self.marks.push(Mark { print, supplied: false, picks_keys: false });
+                self.entries.push((name.key(), Value::Absent));
                 self.entries.len() - 1
             })
         })

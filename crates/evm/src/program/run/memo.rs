@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::program::digest::Digest;
 use crate::program::path::{Digesting, Path};
-use crate::program::word::halves;
+use crate::program::word::is_equal;
 
 /// Past this, a digest is computed whenever it is needed.
 const WORDS_MAX: usize = 1024;
@@ -20,25 +20,17 @@ pub struct Memo {
 
 #[derive(Clone, Copy, Debug)]
 struct Entry {
-    kind: Kind,
+    digest: Digest,
+    bytes: u16,
+    /// Equal inputs have equal prints.
+    print: u8,
     start: u16,
 }
 
-/// Equal inputs have equal kinds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Kind {
-    digest: Digest,
-    print: u8,
-    bytes: u16,
-}
-
-impl Kind {
-    #[inline]
-    fn of(step: &Digesting, words: &[U256]) -> Self {
-        let low = |&register: &u16| words[usize::from(register)].as_limbs()[0] as u8;
-        let print = step.input.words.iter().map(low).fold(0, |print, low| print ^ low);
-        Self { digest: step.digest, print, bytes: step.input.bytes }
-    }
+#[inline]
+fn print(step: &Digesting, words: &[U256]) -> u8 {
+    let low = |&register: &u16| words[usize::from(register)].as_limbs()[0] as u8;
+    step.input.words.iter().map(low).fold(0, |print, low| print.rotate_left(3) ^ low)
 }
 
 impl Memo {
@@ -52,20 +44,23 @@ impl Memo {
     }
 
     /// `next` is where to look first. Digests tend to come in the order in which they were added.
-    #[inline]
-    pub fn recall(&self, step: &Digesting, words: &[U256], next: &mut usize) -> Option<U256> {
-        let (kind, entries) = (Kind::of(step, words), &self.entries[..]);
-        let is_it = |entry: &Entry| {
-            entry.kind == kind
-                && (step.input.words.iter().zip(&self.words[usize::from(entry.start) + 1..])).all(
-                    |(&register, known)| halves(&words[usize::from(register)]) == halves(known),
-                )
-        };
-        if !entries.get(*next).is_some_and(is_it) {
+    #[inline(always)]
+    pub fn recall(&self, step: &Digesting, words: &[U256], next: &mut usize) -> Option<&U256> {
+        let entries = &self.entries[..];
+        if !entries.get(*next).is_some_and(|entry| self.is_of(entry, step, words)) {
+            let print = print(step, words);
+            let is_it = |entry: &Entry| entry.print == print && self.is_of(entry, step, words);
             *next = entries.iter().position(is_it)?;
         }
         *next += 1;
-        Some(self.words[usize::from(entries[*next - 1].start)])
+        Some(&self.words[usize::from(entries[*next - 1].start)])
+    }
+
+    #[inline(always)]
+    fn is_of(&self, entry: &Entry, step: &Digesting, words: &[U256]) -> bool {
+        let mut pairs = step.input.words.iter().zip(&self.words[usize::from(entry.start) + 1..]);
+        (entry.digest, entry.bytes) == (step.digest, step.input.bytes)
+            && pairs.all(|(&register, known)| is_equal(&words[usize::from(register)], known))
     }
 
     /// The step's output must be in its register.
@@ -73,7 +68,8 @@ impl Memo {
     pub fn add(&mut self, step: &Digesting, words: &[U256]) {
         let start = self.words.len();
         if start + step.input.words.len() < WORDS_MAX {
-            self.entries.push(Entry { kind: Kind::of(step, words), start: start as u16 });
+            let (digest, bytes, print) = (step.digest, step.input.bytes, print(step, words));
+            self.entries.push(Entry { digest, bytes, print, start: start as u16 });
             self.words.push(words[usize::from(step.output)]);
             self.words.extend(step.input.words.iter().map(|&at| words[usize::from(at)]));
         }

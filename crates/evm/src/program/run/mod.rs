@@ -32,6 +32,9 @@ pub enum Stage {
     Left,
 }
 
+/// For each of the path's reads, the print of the key that the worker computed, or zero.
+type Foreseen = SmallVec<[u16; 32]>;
+
 /// One transaction's run. It belongs to that transaction, and to the library that started it.
 #[derive(Clone, Debug)]
 pub struct Run {
@@ -43,8 +46,7 @@ pub struct Run {
     env: BlockEnv,
     keys: Keys,
     memo: Memo,
-    /// For each of the path's reads, the print of the key that the worker computed, or zero.
-    foreseen: SmallVec<[u16; 32]>,
+    foreseen: Foreseen,
     /// The path's writes, in the order that their keys last had.
     order: SmallVec<[u8; 24]>,
     /// Its path is a guess among several codes, so it wants no slot until it knows the callee's.

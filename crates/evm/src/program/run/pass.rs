@@ -7,17 +7,17 @@
 use alloy_consensus::Transaction as _;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::U256;
-use forewarn_types::{Account, BlockEnv, Key, Transaction, Value};
+use forewarn_types::{Account, BlockEnv, Transaction, Value};
 use revm::bytecode::opcode::{ADD, OR, SUB};
 
-use super::Run;
-use super::keys::{Keys, precedes, print};
+use super::keys::{Keys, Name, precedes};
+use super::{Foreseen, Run};
 use crate::program::gas::Meter;
 use crate::program::library::Shelf;
 use crate::program::limits::SWITCHES_MAX;
 use crate::program::path::{Digesting, Operation, Path, Read, Section, Test, extend_trail};
 use crate::program::set::Set;
-use crate::program::word::{apply, apply_modular, halves, masked, to_address, whole};
+use crate::program::word::{apply, apply_modular, halves, is_equal, is_less, masked, whole};
 
 const UNBOUND: u16 = u16::MAX;
 
@@ -49,8 +49,8 @@ pub trait Source {
     /// Whether its values are those at the transaction's turn.
     const EXACT: bool;
 
-    /// Is shown the print of each key that is computed, and the worker's. Returns whether to read.
-    fn meet(&mut self, at: usize, read: &Read, print: u16, foreseen: &mut u16) -> bool;
+    /// Is shown each key that is computed, and [`Run::foreseen`]. Returns whether to read it.
+    fn meet(&mut self, at: usize, read: &Read, name: Name, foreseen: &mut Foreseen) -> bool;
 
     /// The value of the run's key at `index`.
     fn value<'a>(&'a mut self, keys: &'a Keys, index: usize) -> Option<&'a Value>;
@@ -78,8 +78,7 @@ pub struct Pass<'a> {
     pub unknown: Set,
     /// The first so far. Nothing is read for what the path does after it.
     pub departure: Option<Departure>,
-    /// The low bits of the bound indexes, and whether two reads may have the same.
-    taken: Set,
+    /// Whether reads may share keys in another way than the path expects.
     may_clash: bool,
     /// Where the next key and the next digest are likely to be.
     next_key: usize,
@@ -97,7 +96,6 @@ impl<'a> Pass<'a> {
         env: BlockEnv,
     ) -> Self {
         run.keys.forget_turn();
-        let (unknown, taken) = Default::default();
         let mut pass = Self {
             run,
             path,
@@ -106,9 +104,8 @@ impl<'a> Pass<'a> {
             shelf,
             env,
             section: 0,
-            unknown,
+            unknown: Set::default(),
             departure: None,
-            taken,
             may_clash: false,
             next_key: 0,
             next_digest: 0,
@@ -130,7 +127,7 @@ impl<'a> Pass<'a> {
         bench.meter.reset(self.run.call.gas_at_start);
         bench.abandoned = false;
         (self.section, self.next_key, self.next_digest) = (0, 0, 0);
-        (self.unknown, self.taken, self.departure) = Default::default();
+        (self.unknown, self.departure) = Default::default();
         self.may_clash = path.shares_keys;
     }
 
@@ -228,10 +225,10 @@ impl<'a> Pass<'a> {
         let (path, words) = (self.path, &self.bench.words[..]);
         // They are in the order of their positions.
         for guard in &path.guards[section.guards.clone()] {
-            let [a, b] = [0, 1].map(|side| halves(&words[usize::from(guard.operands[side])]));
-            let holds = if guard.test == Test::Less { a < b } else { a == b };
+            let [a, b] = [0, 1].map(|side| &words[usize::from(guard.operands[side])]);
+            let holds = if guard.test == Test::Less { is_less(a, b) } else { is_equal(a, b) };
             if holds != guard.expected && !guard.needs.meets(self.unknown) {
-                let outcome = if guard.test == Test::Fixed { whole(a) } else { U256::from(holds) };
+                let outcome = if guard.test == Test::Fixed { *a } else { U256::from(holds) };
                 return self.depart(guard.position, outcome);
             }
         }
@@ -249,7 +246,7 @@ impl<'a> Pass<'a> {
                 continue;
             }
             if let Some(output) = memo.recall(step, words, &mut self.next_digest) {
-                words[usize::from(step.output)] = output;
+                words[usize::from(step.output)] = *output;
             } else if source.put_off(index, step, words) {
                 put_off = true;
             } else {
@@ -287,21 +284,19 @@ impl<'a> Pass<'a> {
     fn read_one<S: Source>(&mut self, at: usize, read: &Read, source: &mut S) -> Option<()> {
         let (run, bench) = (&mut *self.run, &mut *self.bench);
         let words = &mut bench.words[..];
-        let address = to_address(&words[usize::from(read.address)]);
-        let key = match read.slot {
-            Some(slot) => Key::Slot(address, words[usize::from(slot)].into()),
-            None => Key::Account(address),
-        };
-        source.meet(at, read, print(&key), &mut run.foreseen[at]).then_some(())?;
+        let word = |register| &words[usize::from(register)];
+        let name = Name { address: word(read.address), slot: read.slot.map(word) };
+        source.meet(at, read, name, &mut run.foreseen).then_some(())?;
 
-        let index = match run.keys.entries.get(self.next_key) {
-            Some((known, _)) if *known == key => Some(self.next_key),
-            _ => run.keys.find_or_add(&key),
-        };
-        bench.abandoned |= index.is_none();
-        let index = index?;
+        let mut index = self.next_key;
+        if !run.keys.entries.get(index).is_some_and(|(key, _)| name.is(key)) {
+            let found = run.keys.find_or_add(name);
+            bench.abandoned |= found.is_none();
+            index = found?;
+            // While the indexes rise, no two are the same.
+            self.may_clash |= index < self.next_key;
+        }
         (self.next_key, bench.bound[at]) = (index + 1, index as u16);
-        self.may_clash |= self.taken.put(index % Set::SIZE);
         if read.picks_keys && !run.keys.marks[index].picks_keys {
             run.keys.marks[index].picks_keys = true;
         }

@@ -1,0 +1,92 @@
+#!/usr/bin/env python3
+"""Plants one bug at a time in a copy of the last commit, and says which tests of programs catch it.
+
+Usage: plant.py SCRATCH_FOLDER [WORD...], where words pick bugs by name. Set FOREWARN_CONFORMANCE to
+try the state tests too. It fails if a bug survives, or if the code that it replaces has gone.
+"""
+
+import os
+import pathlib
+import subprocess
+import sys
+
+# A name, a file in crates/evm/src/program, the right code and the wrong. Most are right on the
+# traced transaction itself, so the check of a new path against revm does not see them.
+BUGS = [
+    ("keys may alias", "run/pass.rs", "self.may_clash |= index < self.next_key;", ""),
+    ("shared keys may part", "run/pass.rs", "self.may_clash = path.shares_keys;", "self.may_clash = false;"),
+    ("a key's owner is ignored", "run/keys.rs", "== halves(slot) && is_owner(address)", "== halves(slot)"),
+    ("a digest is recalled by its first word", "run/memo.rs", "&& pairs.all(", "&& pairs.by_ref().take(1).all("),
+    ("a digest's length is ignored", "run/memo.rs", "(entry.digest, entry.bytes) == (step.digest, step.input.bytes)", "entry.digest == step.digest"),
+    ("constants are not reloaded", "run/pass.rs", "!= Some(path.serial) {", "!= Some(path.serial) && self.switches == 0 {"),
+    ("the worker's time is kept", "run/conclude.rs", "let mut pass = Pass::new(self, path, bench, transaction, shelf, *env);", "let env = &{ self.env }; let mut pass = Pass::new(self, path, bench, transaction, shelf, *env);"),
+    ("an unknown value counts as known", "run/conclude.rs", "None if pass.unknown.is_empty() =>", "None if !pass.unknown.has(0) && !pass.unknown.has(1) && !pass.unknown.has(2) =>"),
+    ("the sender need not afford it", "run/conclude.rs", "|| before.balance < call.upfront", ""),
+    ("an unchanged slot is written", "run/conclude.rs", "if word != old.word() {", "if word != old.word() || word == U256::from(3) {"),
+    ("an empty account is kept", "run/pass.rs", "|| (matches!(value, Value::Account(_)) && account == Account::default())", ""),
+    ("no sentry for a store", "gas.rs", "if left > STIPEND.into() {", "if left >= 0 {"),
+    ("the sentry is off by one", "gas.rs", "if left > STIPEND.into() {", "if left >= STIPEND.into() {"),
+    ("a call gets all the gas", "gas.rs", "asked.min(left - left / 64)", "asked.min(if stipend { left } else { left - left / 64 })"),
+    ("a callee may overdraw", "gas.rs", "Charge::Call { .. } | Charge::Return if left < 0", "Charge::Call { .. } if left < 0"),
+    ("the access list's owner is ignored", "gas.rs", "list.is_empty() || !is_listed(list, word(address), slot.map(word))", "list.is_empty() || !is_listed(list, word(address), None)"),
+    ("a reverted refund is kept", "trace/places.rs", "*refunded = false;", "*refunded = true;"),
+    ("warmth survives a revert", "trace/places.rs", "unwrap_or((place.original, false))", "unwrap_or((place.original, place.warm))"),
+    ("a payee's emptiness is not watched", "trace/frames.rs", "self.charge(Charge::Payee { empty }, cost);", "let empty = self.graph.constant(self.graph.value(empty)); self.charge(Charge::Payee { empty }, cost);"),
+    ("a payer's balance is not guarded", "trace/frames.rs", "self.graph.guard(Test::Less, self.places[payer].current, value)", "self.graph.value(self.places[payer].current) < self.graph.value(value)"),
+    ("asked gas is taken for all", "trace/frames.rs", "Some(asked) != parent.gas_seen", "parent.gas_seen.is_none() && asked != u32::MAX"),
+    ("a precompile is not guarded", "trace/places.rs", "self.graph.branch(low) &&", "!self.graph.value(low).is_zero() &&"),
+    ("the sender's code is not guarded", "trace/frames.rs", "self.code(view, self.sender)?;", ""),
+    ("a balance may overflow", "trace/places.rs", "self.graph.guard(Test::Less, self.places[to].current, amount)", "self.graph.value(self.places[to].current) < self.graph.value(amount)"),
+    ("transient keys may alias", "trace/places.rs", "graph.guard(Test::Equal, known.slot, slot)", "graph.value(known.slot) == graph.value(slot)"),
+    ("an offset is not fixed", "trace/instructions.rs", "{ self.graph.fix(offset).saturating_to() }", "{ self.graph.value(offset).saturating_to() }"),
+    ("a copy's source is not fixed", "trace/instructions.rs", "self.graph.fix(source)", "self.graph.value(source)"),
+    ("an exponent is not fixed", "trace/instructions.rs", "self.graph.fix(b).bit_len()", "self.graph.value(b).bit_len()"),
+    ("a jump is not fixed", "trace/instructions.rs", "let [target] = self.pop()?;\n                self.graph.fix(target);", "self.pop::<1>()?;"),
+    ("a sum never carries", "trace/rewrite.rs", ".max(y.may.bit_len()) + 1)", ".max(y.may.bit_len()))"),
+    ("a difference never wraps", "trace/rewrite.rs", "SUB if self.is_at_least(a, b)", "SUB if self.value(a) >= self.value(b)"),
+    ("a comparison is decided too soon", "trace/rewrite.rs", "LT if x.may < y.must", "LT if x.may <= y.must"),
+    ("an inner mask is lost", "trace/rewrite.rs", "mask &= shifted(self.bits(word).may, shift);", "mask &= shifted(U256::MAX, shift); if let Node::Masked(_, [inner, _]) = *self.node(word) && shift == 0 && self.value(inner) == self.value(word) { word = inner; }"),
+    ("signs are ignored", "trace/rewrite.rs", "!self.bits(id).may.bit(255)", "!self.value(id).bit(255)"),
+    ("a bound is too tight", "trace/graph.rs", "ones(self.bits(greater).may.bit_len())", "ones(self.value(greater).bit_len())"),
+]
+
+SUITES = [
+    ("random", ["--test", "programs", "random"]),
+    ("contracts", ["--test", "programs", "contracts::"]),
+    ("state tests", ["--test", "ethereum", "programs"]),
+]
+
+
+def cargo(tree, *arguments):
+    command = ["cargo", "test", "-q", "-p", "forewarn-conformance", *arguments]
+    return subprocess.run(command, cwd=tree, capture_output=True, text=True)
+
+
+def main():
+    tree, words = pathlib.Path(sys.argv[1]).resolve(), sys.argv[2:]
+    tree.mkdir(parents=True, exist_ok=True)
+    root = pathlib.Path(__file__).resolve().parents[2]
+    archive = subprocess.run(["git", "archive", "HEAD"], cwd=root, capture_output=True, check=True)
+    subprocess.run(["tar", "-xm"], cwd=tree, input=archive.stdout, check=True)
+    suites = SUITES if "FOREWARN_CONFORMANCE" in os.environ else SUITES[:-1]
+    for name, arguments in suites:
+        assert cargo(tree, *arguments).returncode == 0, f"{name} fails without a bug"
+    survivors = 0
+    for name, file, right, wrong in BUGS:
+        if words and not any(word in name for word in words):
+            continue
+        path = tree / "crates/evm/src/program" / file
+        source = path.read_text()
+        assert source.count(right) == 1, f"{name}: {file} has changed"
+        path.write_text(source.replace(right, wrong))
+        built = cargo(tree, "--no-run", "--test", "programs", "--test", "ethereum")
+        assert built.returncode == 0, f"{name}: {built.stderr}"
+        caught = [suite for suite, arguments in suites if cargo(tree, *arguments).returncode]
+        path.write_text(source)
+        survivors += not caught
+        print(f"{name}: {', '.join(caught) or 'SURVIVED'}", flush=True)
+    sys.exit(survivors > 0)
+
+
+if __name__ == "__main__":
+    main()
