@@ -26,6 +26,10 @@ use crate::{Error, Folders, Result, postings, read_genesis};
 const BLOCKS_PRELOADED: u64 = 256;
 /// Old blocks get one part in this many of the blocks' memory.
 const OLD_BLOCKS_SHARE: usize = 8;
+/// A decoded block may take ten times the size of its contents, and dozens of threads read old ones.
+/// So only a few that are larger than this are decoded at once.
+const LARGE_BLOCK_BYTES: usize = 128 << 10;
+const LARGE_DECODES_MAX: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -64,6 +68,7 @@ pub(crate) struct Shared {
     pub doubt: Doubt,
     pub recent: RwLock<Recent>,
     old: Mutex<OldBlocks>,
+    decoding: [Mutex<()>; LARGE_DECODES_MAX],
     heads: watch::Sender<u64>,
     head_gauge: Gauge,
     transactions_applied: Counter,
@@ -92,6 +97,7 @@ impl Ledger {
             history_blocks: options.history_blocks,
             doubt,
             recent: RwLock::new(Recent::new(options.blocks_bytes - old_bytes)),
+            decoding: Default::default(),
             old: Mutex::new(OldBlocks::new(old_bytes)),
             heads: watch::Sender::new(position.block),
             head_gauge: metrics::gauge!("forewarn_head"),
@@ -249,7 +255,10 @@ impl Ledger {
         if number == 0 {
             return Ok(self.0.genesis_block.clone());
         }
-        self.decode(number, &self.0.log.block(number)?)
+        let bytes = self.0.log.block(number)?;
+        let is_large = Block::plain_bytes(&bytes).is_ok_and(|plain| plain > LARGE_BLOCK_BYTES);
+        let _turn = is_large.then(|| self.0.decoding[number as usize % LARGE_DECODES_MAX].lock());
+        self.decode(number, &bytes)
     }
 
     /// Knows at least the head and the 256 blocks before it.

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use crate::error::{Error, Result};
 use crate::limits::{
     HELD_FOR_LARGE_READS_MAX, HELD_FOR_LARGE_REQUESTS_MAX, HELD_FOR_READS_MAX,
-    HELD_FOR_RECEIPTS_MAX, HELD_FOR_REQUESTS_MAX, SMALL_BYTES_MAX,
+    HELD_FOR_RECEIPTS_MAX, HELD_FOR_REQUESTS_MAX, HELD_MAX, SMALL_BYTES_MAX,
 };
 
 #[derive(Clone, Default)]
@@ -45,6 +45,8 @@ pub(crate) enum Claim {
     Request,
     /// The receipt of a payment that has been made.
     Receipt,
+    /// What has been read from a socket and not yet parsed, if only to be refused.
+    Input,
 }
 
 /// One request's share of a [`Budget`], given back when dropped.
@@ -56,6 +58,12 @@ pub(crate) struct Hold {
 impl Hold {
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn release(&mut self) {
+        if self.bytes > 0 {
+            self.used.fetch_sub(take(&mut self.bytes), Relaxed);
+        }
     }
 
     /// Moves all of it into a new hold.
@@ -73,6 +81,7 @@ impl Hold {
             Claim::Read => HELD_FOR_READS_MAX,
             Claim::Request => HELD_FOR_REQUESTS_MAX,
             Claim::Receipt => HELD_FOR_RECEIPTS_MAX,
+            Claim::Input => HELD_MAX,
         };
         let add = |used| Some(used + bytes).filter(|&sum| sum <= ceiling);
         let fits = self.used.fetch_update(Relaxed, Relaxed, add).is_ok();
@@ -85,7 +94,7 @@ impl Hold {
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        self.used.fetch_sub(self.bytes, Relaxed);
+        self.release();
     }
 }
 

@@ -15,6 +15,8 @@ pub(crate) const HELD_FOR_LARGE_REQUESTS_MAX: usize = 320 << 20;
 pub(crate) const HELD_FOR_READS_MAX: usize = 352 << 20;
 pub(crate) const HELD_FOR_REQUESTS_MAX: usize = 448 << 20;
 pub(crate) const HELD_FOR_RECEIPTS_MAX: usize = 480 << 20;
+/// Past this, a connection that sends more than a small request is closed.
+pub(crate) const HELD_MAX: usize = 496 << 20;
 pub(crate) const SMALL_BYTES_MAX: usize = 64 << 10;
 /// How many running jobs may each hold over so many bytes. The others wait.
 pub(crate) const LANES: [(usize, usize); 2] = [(2 << 20, 4), (16 << 20, 1)];

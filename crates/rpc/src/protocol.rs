@@ -257,7 +257,9 @@ mod tests {
                 let answer = call.open().and_then(|(_, params)| params.required::<Cow<str>>(0));
                 let mut writer = ReplyWriter::default();
                 writer.answer(call.id(), answer.map(Json::of));
-                prop_assert!(serde_json::from_slice::<&RawValue>(&writer.finish(()).concat()).is_ok());
+                let mut reply = Vec::new();
+                writer.finish(()).append_to(&mut reply);
+                prop_assert!(serde_json::from_slice::<&RawValue>(&reply).is_ok());
             }
         }
     }

@@ -3,13 +3,10 @@
 //! A pool may hand over megabytes, and the thread that sends them has other connections. So a large
 //! result is never copied into its envelope, and is sent a slice at a time, with a yield between.
 
-use std::convert::Infallible;
 use std::mem::take;
-use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use hyper::body::{Body, Frame, SizeHint};
 use smallvec::SmallVec;
 
 use crate::error::{Error, Result};
@@ -110,27 +107,11 @@ impl Reply {
         Poll::Ready(Some((slice, self.parts.is_empty())))
     }
 
-    pub fn concat(&self) -> Vec<u8> {
-        self.parts.iter().rev().flatten().copied().collect()
-    }
-}
-
-impl Body for Reply {
-    type Data = Bytes;
-    type Error = Infallible;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-    ) -> Poll<Option<std::result::Result<Frame<Bytes>, Infallible>>> {
-        self.poll_slice(context).map(|next| next.map(|(slice, _)| Ok(Frame::data(slice))))
+    pub fn len(&self) -> usize {
+        self.parts.iter().map(Bytes::len).sum()
     }
 
-    fn is_end_stream(&self) -> bool {
-        self.parts.is_empty()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        SizeHint::with_exact(self.parts.iter().map(|part| part.len() as u64).sum())
+    pub fn append_to(&self, out: &mut Vec<u8>) {
+        self.parts.iter().rev().for_each(|part| out.extend_from_slice(part));
     }
 }

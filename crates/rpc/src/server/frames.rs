@@ -6,7 +6,7 @@
 use std::io::{self, Cursor};
 
 use bytes::{Buf, Bytes};
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, timeout_at};
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
@@ -19,7 +19,6 @@ use crate::error::Error;
 use crate::limits::STALL_TIMEOUT;
 use crate::seat::Seat;
 
-const READ_BUFFER_BYTES: usize = 8 << 10;
 const CONTROL_BYTES_MAX: u64 = 125;
 
 pub(super) enum Incoming {
@@ -30,7 +29,7 @@ pub(super) enum Incoming {
 }
 
 pub(super) struct Reader<'a, R> {
-    input: BufReader<R>,
+    input: R,
     api: &'a Api,
     seat: &'a Seat,
     /// A ping may interrupt it.
@@ -44,9 +43,9 @@ struct Partial<'a> {
     deadline: Instant,
 }
 
-impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
+impl<'a, R: AsyncBufRead + Unpin> Reader<'a, R> {
     pub fn new(input: R, api: &'a Api, seat: &'a Seat) -> Self {
-        Self { input: BufReader::with_capacity(READ_BUFFER_BYTES, input), api, seat, partial: None }
+        Self { input, api, seat, partial: None }
     }
 
     /// Loses its place if cancelled.

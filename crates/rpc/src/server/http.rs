@@ -1,160 +1,301 @@
-//! The HTTP routes: `POST` anywhere is JSON-RPC; `GET` serves `/`, `/health` and `/metrics`, or
-//! upgrades to a WebSocket.
+//! HTTP/1.1 messages to and from bytes (RFC 9112), with `httparse`.
+//!
+//! A proxy in front must never disagree with this about where a request ends. So a request whose
+//! length could be read two ways is refused, and its connection closed.
 
-use std::convert::Infallible;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::future::poll_fn;
+use std::io;
+use std::mem::MaybeUninit;
 
-use bytes::Bytes;
-use http_body_util::BodyExt;
-use hyper::body::Incoming;
-use hyper::header::{self, HeaderValue};
-use hyper::{Method, StatusCode};
-use metrics::gauge;
-use serde_json::json;
-use tokio::time::timeout;
+use bytes::{Buf, Bytes};
+use http::StatusCode;
+use httparse::Status::{Complete, Partial};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 
-use super::Server;
-use super::intake::{Intake, too_large};
-use crate::budget::Hold;
+use super::intake::Intake;
+use super::socket::{BUFFER_BYTES_MAX, Input, Output};
 use crate::error::Error;
-use crate::limits::{HEALTHY_LAG_MAX, STALL_TIMEOUT};
 use crate::reply::Reply;
-use crate::request::{Origin, Request};
-use crate::seat::Seat;
-use crate::{Role, Status, prometheus};
 
-pub(super) type Response = hyper::Response<Reply>;
+const HEADERS_MAX: usize = 100;
+/// A body up to this size is copied behind its head, which is cheaper than a gathering write.
+const COPIED_BYTES_MAX: usize = 8 << 10;
+pub(super) const JSON: &str = "application/json";
 
-/// A connection's read buffer, and so the longest request head.
-pub(super) const BUFFER_BYTES_MAX: usize = 16 << 10;
+/// What a request says before its body.
+pub(super) struct Head {
+    pub target: Target,
+    /// `None` if the body comes in chunks.
+    pub length: Option<usize>,
+    pub expects_continue: bool,
+    pub keep_alive: bool,
+    /// HTTP/1.0 closes unless told otherwise.
+    pub is_old: bool,
+}
 
-const JSON: &str = "application/json";
-const TEXT: &str = "text/plain; charset=utf-8";
-const PAGE: &str = include_str!("../../page/index.html");
-const PAGE_SCRIPT: &str = include_str!("../../page/status.js");
+pub(super) enum Target {
+    Post,
+    Get {
+        path: String,
+        body_wanted: bool,
+    },
+    /// With the key, or with what is wrong.
+    WebSocket(Result<String, &'static str>),
+    /// With the headers that a page would like to send.
+    Preflight(Option<String>),
+    Other,
+}
 
-impl Server {
-    pub(super) async fn respond(
-        self: &Arc<Self>,
-        request: hyper::Request<Incoming>,
-        seat: &Seat,
-    ) -> Result<Response, Infallible> {
-        let mut response = match (request.method(), request.uri().path()) {
-            (&Method::POST, _) => match self.read_body(request.into_body(), seat).await {
-                Ok((body, hold)) => typed(
-                    JSON,
-                    Request::new(&self.api, Origin::Http(seat), hold).reply(&body).await,
-                ),
-                Err((status, error)) => with_status(status, typed(JSON, Reply::refusal(error))),
-            },
-            (&Method::GET, _) if request.headers().contains_key(header::SEC_WEBSOCKET_KEY) => {
-                return Ok(self.upgrade(request));
-            }
-            (&Method::GET | &Method::HEAD, path) => self.get(path),
-            (&Method::OPTIONS, _) => preflight(&request),
-            _ => with_status(StatusCode::METHOD_NOT_ALLOWED, ok(TEXT, "use POST for JSON-RPC\n")),
-        };
-        // The port is public and takes no credentials, so any page may call it.
-        let headers = response.headers_mut();
-        headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
-        if self.stopping.load(Relaxed) {
-            headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
-        }
-        Ok(response)
+/// Why a connection cannot go on.
+pub(super) enum Broken {
+    Gone,
+    /// The client is told, and then it is closed.
+    Refused(StatusCode, Error),
+}
+
+impl Broken {
+    pub fn refused(status: StatusCode, cause: &str) -> Self {
+        Self::Refused(status, Error::invalid_request(cause))
     }
 
-    async fn read_body(
-        &self,
-        mut body: Incoming,
-        seat: &Seat,
-    ) -> Result<(Vec<u8>, Hold), (StatusCode, Error)> {
-        let limit = self.api.limits.request_bytes_max;
-        let mut intake = Intake::new(&self.api, seat);
-        let read = async {
-            // Most clients read no reply until they have sent everything, so a refused body is
-            // read to its end, within reason.
-            while intake.size() <= 4 * limit
-                && let Some(frame) = body.frame().await
+    fn malformed(cause: &str) -> Self {
+        Self::refused(StatusCode::BAD_REQUEST, cause)
+    }
+
+    fn too_long() -> Self {
+        let cause =
+            format!("a request's head may have {BUFFER_BYTES_MAX} bytes and {HEADERS_MAX} headers");
+        Self::refused(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, &cause)
+    }
+}
+
+impl From<io::Error> for Broken {
+    fn from(_: io::Error) -> Self {
+        Self::Gone
+    }
+}
+
+/// Reads until `parse` finds a whole item, and consumes as many bytes as it says.
+async fn take<T>(
+    input: &mut Input<'_>,
+    parse: impl Fn(&[u8]) -> Result<Option<(usize, T)>, Broken>,
+) -> Result<T, Broken> {
+    loop {
+        if let Some((bytes, item)) = parse(input.unread())? {
+            input.consume(bytes);
+            return Ok(item);
+        }
+        if input.unread().len() == BUFFER_BYTES_MAX {
+            return Err(Broken::too_long());
+        }
+        input.more().await?;
+    }
+}
+
+impl Head {
+    pub async fn read(input: &mut Input<'_>) -> Result<Self, Broken> {
+        take(input, |bytes| {
+            let mut headers = [const { MaybeUninit::uninit() }; HEADERS_MAX];
+            let mut request = httparse::Request::new(&mut []);
+            match request.parse_with_uninit_headers(bytes, &mut headers) {
+                Ok(Complete(bytes)) => Ok(Some((bytes, Self::of(&request)?))),
+                Ok(Partial) => Ok(None),
+                Err(httparse::Error::TooManyHeaders) => Err(Broken::too_long()),
+                Err(error) => Err(Broken::malformed(&format!("not HTTP/1: {error}"))),
+            }
+        })
+        .await
+    }
+
+    fn of(request: &httparse::Request) -> Result<Self, Broken> {
+        let values = |name: &'static str| {
+            let named = request.headers.iter().filter(|it| it.name.eq_ignore_ascii_case(name));
+            named.map(|header| header.value.trim_ascii())
+        };
+        let text = |name| values(name).next().and_then(|it| String::from_utf8(it.into()).ok());
+        let lists = |name, word: &str| {
+            let mut words = values(name).flat_map(|list| list.split(|&byte| byte == b','));
+            words.any(|it| it.trim_ascii().eq_ignore_ascii_case(word.as_bytes()))
+        };
+        let is_old = request.version == Some(0);
+        let (mut lengths, mut codings) = (values("content-length"), values("transfer-encoding"));
+        let length = match (lengths.next(), codings.next()) {
+            (None, None) => Some(0),
+            (Some(length), None) if lengths.all(|other| other == length) => Some(
+                decimal(length)
+                    .ok_or_else(|| Broken::malformed("content-length is not a number"))?,
+            ),
+            (None, Some(coding))
+                if coding.eq_ignore_ascii_case(b"chunked")
+                    && codings.next().is_none()
+                    && !is_old =>
             {
-                let Ok(chunk) = frame?.into_data() else { continue };
-                if intake.size() + chunk.len() > limit {
-                    intake.discard();
-                }
-                intake.push(&chunk).await;
+                None
             }
-            Ok::<_, hyper::Error>(())
+            _ => return Err(Broken::malformed("give one content-length, or plain chunks")),
         };
-        let bad = |status, cause: &str| Err((status, Error::invalid_request(cause)));
-        match timeout(STALL_TIMEOUT, read).await {
-            Ok(Ok(())) if intake.size() > limit => {
-                bad(StatusCode::PAYLOAD_TOO_LARGE, &too_large(limit))
-            }
-            Ok(Ok(())) => intake.finish().map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error)),
-            Ok(Err(_)) => bad(StatusCode::BAD_REQUEST, "the request's body is malformed"),
-            Err(_) => bad(StatusCode::REQUEST_TIMEOUT, "the request's body did not arrive in time"),
-        }
-    }
-
-    fn get(&self, path: &str) -> Response {
-        match path {
-            "/" => ok("text/html; charset=utf-8", PAGE),
-            "/status.js" => ok("text/javascript; charset=utf-8", PAGE_SCRIPT),
-            "/metrics" => {
-                gauge!("forewarn_rpc_held_bytes").set(self.api.budget.used() as f64);
-                ok("text/plain; version=0.0.4", prometheus::render())
-            }
-            "/health" => {
-                let status = self.api.backend.status();
-                let problem = self.problem(&status);
-                let code =
-                    problem.as_ref().map_or(StatusCode::OK, |_| StatusCode::SERVICE_UNAVAILABLE);
-                let Status { role, head, lag, .. } = status;
-                let body = json!({
-                    "healthy": problem.is_none(), "problem": problem,
-                    "role": role, "head": head, "lag": lag,
-                });
-                with_status(code, ok(JSON, format!("{body}\n")))
-            }
-            _ => with_status(StatusCode::NOT_FOUND, ok(TEXT, "try /, /health or /metrics\n")),
-        }
-    }
-
-    /// Why a load balancer should send its clients elsewhere.
-    fn problem(&self, status: &Status) -> Option<String> {
-        Some(match status {
-            Status { alarm: Some(alarm), is_halted: true, .. } => format!("alarm: {alarm}"),
-            _ if self.stopping.load(Relaxed) => "stopping".into(),
-            Status { role: Role::Recovering, .. } => "recovering".into(),
-            Status { leader: None, .. } => "no leader is known".into(),
-            Status { lag, .. } if *lag > HEALTHY_LAG_MAX => format!("{lag} entries behind"),
-            _ => return None,
+        let target = match request.method.unwrap_or_default() {
+            "POST" => Target::Post,
+            "GET" if let Some(key) = text("sec-websocket-key") => Target::WebSocket(match () {
+                _ if is_old
+                    || !lists("connection", "upgrade")
+                    || !lists("upgrade", "websocket") =>
+                {
+                    Err(
+                        "a WebSocket needs HTTP/1.1, `connection: upgrade` and `upgrade: websocket`",
+                    )
+                }
+                _ if !lists("sec-websocket-version", "13") => Err("a WebSocket needs version 13"),
+                _ => Ok(key),
+            }),
+            method @ ("GET" | "HEAD") => Target::Get {
+                path: path(request.path.unwrap_or_default()).into(),
+                body_wanted: method == "GET",
+            },
+            "OPTIONS" => Target::Preflight(text("access-control-request-headers")),
+            _ => Target::Other,
+        };
+        Ok(Self {
+            target,
+            length,
+            expects_continue: !is_old && lists("expect", "100-continue"),
+            keep_alive: !lists("connection", "close")
+                && (!is_old || lists("connection", "keep-alive")),
+            is_old,
         })
     }
-}
 
-fn preflight(request: &hyper::Request<Incoming>) -> Response {
-    let mut response = with_status(StatusCode::NO_CONTENT, Response::default());
-    let headers = response.headers_mut();
-    headers.insert(header::ACCESS_CONTROL_ALLOW_METHODS, HeaderValue::from_static("GET, POST"));
-    headers.insert(header::ACCESS_CONTROL_MAX_AGE, HeaderValue::from_static("86400"));
-    if let Some(asked) = request.headers().get(header::ACCESS_CONTROL_REQUEST_HEADERS) {
-        headers.insert(header::ACCESS_CONTROL_ALLOW_HEADERS, asked.clone());
+    /// Reads the body, of which `intake` keeps no more than `limit`. False if it was left unfinished:
+    /// most clients read no reply until they have sent everything, so too much is read on, within
+    /// reason.
+    pub async fn read_body(
+        &self,
+        input: &mut Input<'_>,
+        intake: &mut Intake<'_>,
+        limit: usize,
+    ) -> Result<bool, Broken> {
+        let malformed = || Broken::malformed("the request's body is malformed");
+        if let Some(length) = self.length {
+            return copy(input, length, intake, limit).await;
+        }
+        loop {
+            let length = take(input, |bytes| match httparse::parse_chunk_size(bytes) {
+                // The parser takes no digits for zero, and a bare line feed for part of an extension.
+                Ok(Complete((end, length)))
+                    if bytes[0].is_ascii_hexdigit() && !bytes[..end - 1].contains(&b'\n') =>
+                {
+                    Ok(Some((end, length as usize)))
+                }
+                Ok(Partial) => Ok(None),
+                _ => Err(malformed()),
+            })
+            .await?;
+            if !copy(input, length, intake, limit).await? {
+                return Ok(false);
+            }
+            // A line ends each chunk, and only the last may have trailers before it.
+            take(input, |bytes| {
+                let mut trailers = [httparse::EMPTY_HEADER; HEADERS_MAX];
+                match httparse::parse_headers(bytes, &mut trailers) {
+                    Ok(Complete((end, _))) if length == 0 || bytes[..end] == *b"\r\n" => {
+                        Ok(Some((end, ())))
+                    }
+                    Ok(Partial) if length == 0 || bytes.len() < 2 => Ok(None),
+                    _ => Err(malformed()),
+                }
+            })
+            .await?;
+            if length == 0 {
+                return Ok(true);
+            }
+        }
     }
-    response
 }
 
-fn ok(content_type: &'static str, body: impl Into<Bytes>) -> Response {
-    typed(content_type, Reply::of(body))
+async fn copy(
+    input: &mut Input<'_>,
+    mut left: usize,
+    intake: &mut Intake<'_>,
+    limit: usize,
+) -> Result<bool, Broken> {
+    while left > 0 && intake.size() <= limit.saturating_mul(4) {
+        if input.unread().is_empty() {
+            input.more().await?;
+        }
+        let bytes = left.min(input.unread().len());
+        if intake.size() + bytes > limit {
+            intake.discard();
+        }
+        intake.push(&input.unread()[..bytes]).await;
+        input.consume(bytes);
+        left -= bytes;
+    }
+    Ok(left == 0)
 }
 
-fn typed(content_type: &'static str, body: Reply) -> Response {
-    let mut response = Response::new(body);
-    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
-    response
+fn decimal(digits: &[u8]) -> Option<usize> {
+    str::from_utf8(digits).ok().filter(|it| !it.starts_with('+'))?.parse().ok()
 }
 
-pub(super) fn with_status(status: StatusCode, mut response: Response) -> Response {
-    *response.status_mut() = status;
-    response
+/// Without its query, or the host that a proxy may put before it.
+fn path(target: &str) -> &str {
+    let target = target.split_once('?').map_or(target, |(path, _)| path);
+    match target.split_once("://") {
+        Some((_, rest)) if !target.starts_with('/') => rest.find('/').map_or("/", |at| &rest[at..]),
+        _ => target,
+    }
+}
+
+pub(super) struct Response {
+    pub status: StatusCode,
+    /// `None` if the status allows no body.
+    pub content: Option<(&'static str, Reply)>,
+    /// Whole lines.
+    pub headers: String,
+    pub body_wanted: bool,
+}
+
+impl Response {
+    pub fn new(status: StatusCode, content_type: &'static str, body: Reply) -> Self {
+        Self { content: Some((content_type, body)), ..Self::empty(status) }
+    }
+
+    pub fn empty(status: StatusCode) -> Self {
+        Self { status, content: None, headers: String::new(), body_wanted: true }
+    }
+
+    pub fn refusal(status: StatusCode, error: Error) -> Self {
+        Self::new(status, JSON, Reply::refusal(error))
+    }
+
+    pub fn with(mut self, name: &str, value: &str) -> Self {
+        self.headers.extend([name, ": ", value, "\r\n"]);
+        self
+    }
+
+    pub async fn send(self, output: &mut Output<'_>) -> io::Result<()> {
+        let Self { status, content, headers, body_wanted } = self;
+        let length = content.as_ref().map_or(0, |(_, body)| body.len());
+        let copied = if length <= COPIED_BYTES_MAX { length } else { 0 };
+        let mut head = Vec::with_capacity(160 + headers.len() + copied);
+        let mut put = |parts: &[&str]| parts.iter().for_each(|it| head.extend(it.as_bytes()));
+        put(&["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default()]);
+        // The port is public and takes no credentials, so any page may call it.
+        put(&["\r\naccess-control-allow-origin: *\r\n", &headers]);
+        if let Some((content_type, _)) = content {
+            put(&["content-type: ", content_type, "\r\ncontent-length: "]);
+            put(&[itoa::Buffer::new().format(length), "\r\n"]);
+        }
+        put(&["\r\n"]);
+        let mut body = content.filter(|_| body_wanted).map(|(_, body)| body).unwrap_or_default();
+        if copied > 0 || body.len() == 0 {
+            body.append_to(&mut head);
+            return output.write_all(&head).await;
+        }
+        let mut head = Bytes::from(head);
+        while let Some((slice, _)) = poll_fn(|context| body.poll_slice(context)).await {
+            output.write_all_buf(&mut Buf::chain(&mut head, slice)).await?;
+        }
+        Ok(())
+    }
 }

@@ -1,81 +1,127 @@
-//! A client's TCP connection. It holds one of the server's slots, and fails when the client stops
-//! reading, so that a stalled client cannot keep a large reply in memory for ever.
+//! The two halves of a client's TCP connection. An idle one has no buffers, and a stalled one is
+//! failed, so that it cannot keep a large reply in memory for ever.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::os::fd::AsRawFd;
+use std::mem::MaybeUninit;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
-use metrics::Gauge;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::time::{Sleep, sleep};
 
+use crate::budget::{Claim, Hold};
 use crate::limits::STALL_TIMEOUT;
 
-/// File descriptors that the rest of a node may need: runs, segments and peers.
-const OTHER_FILES: usize = 4_096;
+/// The most that is read ahead, and so the longest request head.
+pub(super) const BUFFER_BYTES_MAX: usize = 16 << 10;
+/// A buffer up to this size is not counted. It holds a payment.
+const UNCOUNTED_BYTES: usize = 2 << 10;
 
-/// Makes room for `connections` clients. The usual defaults, 1,024 descriptors and a backlog of
-/// 128, would fail the store's next open and drop a load balancer's burst of connections.
-pub(super) fn prepare(listener: &TcpListener, connections: usize) {
-    let wanted = (connections + OTHER_FILES) as libc::rlim_t;
-    let mut files = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: the descriptor is a listening socket, and `files` outlives the calls that take it.
-    unsafe {
-        libc::listen(listener.as_raw_fd(), libc::SOMAXCONN);
-        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut files) == 0 && files.rlim_cur < wanted {
-            files.rlim_cur = wanted.min(files.rlim_max);
-            libc::setrlimit(libc::RLIMIT_NOFILE, &files);
+pub(super) struct Input<'a> {
+    stream: ReadHalf<'a>,
+    /// Freed whenever it has all been consumed.
+    buffer: Vec<u8>,
+    consumed: usize,
+    hold: Hold,
+}
+
+impl<'a> Input<'a> {
+    pub fn new(stream: ReadHalf<'a>, hold: Hold) -> Self {
+        Self { stream, buffer: Vec::new(), consumed: 0, hold }
+    }
+
+    pub fn unread(&self) -> &[u8] {
+        &self.buffer[self.consumed..]
+    }
+
+    /// Adds to what is unread, which must be less than the most. Fails at the end of the input.
+    pub async fn more(&mut self) -> io::Result<()> {
+        match poll_fn(|context| self.poll_more(context)).await? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => Ok(()),
         }
     }
-    if files.rlim_cur < wanted {
-        let limit = files.rlim_cur;
-        tracing::warn!(limit, wanted, "the open-file limit is too low for the connection limit");
+
+    fn poll_more(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
+        let mut space = [MaybeUninit::uninit(); BUFFER_BYTES_MAX];
+        let mut arrived = ReadBuf::uninit(&mut space[self.unread().len()..]);
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut arrived))?;
+        (self.buffer, self.consumed) = ([self.unread(), arrived.filled()].concat(), 0);
+        let more = self.buffer.len().saturating_sub(UNCOUNTED_BYTES + self.hold.bytes());
+        if more > 0 && !self.hold.grow(more, Claim::Input) {
+            return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
+        }
+        Poll::Ready(Ok(arrived.filled().len()))
     }
 }
 
-pub(super) struct Socket {
-    stream: TcpStream,
-    /// Runs while a write is blocked.
-    stall: Option<Pin<Box<Sleep>>>,
-    open: Gauge,
-    _slot: OwnedSemaphorePermit,
-}
+impl AsyncBufRead for Input<'_> {
+    fn poll_fill_buf(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<&[u8]>> {
+        let input = self.get_mut();
+        if input.unread().is_empty() {
+            ready!(input.poll_more(context))?;
+        }
+        Poll::Ready(Ok(input.unread()))
+    }
 
-impl Socket {
-    pub fn new(stream: TcpStream, slot: OwnedSemaphorePermit, open: Gauge) -> Self {
-        // Fails only on a connection that is already dead, which the first read will report.
-        let _ = stream.set_nodelay(true);
-        open.increment(1);
-        Self { stream, stall: None, open, _slot: slot }
+    fn consume(mut self: Pin<&mut Self>, bytes: usize) {
+        self.consumed += bytes;
+        if self.unread().is_empty() {
+            (self.buffer, self.consumed) = (Vec::new(), 0);
+            self.hold.release();
+        }
     }
 }
 
-impl Drop for Socket {
-    fn drop(&mut self) {
-        self.open.decrement(1);
-    }
-}
-
-impl AsyncRead for Socket {
+impl AsyncRead for Input<'_> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context,
-        buffer: &mut ReadBuf,
+        out: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let unread = ready!(self.as_mut().poll_fill_buf(context))?;
+        let bytes = unread.len().min(out.remaining());
+        out.put_slice(&unread[..bytes]);
+        self.consume(bytes);
+        Poll::Ready(Ok(()))
     }
 }
 
-impl AsyncWrite for Socket {
+pub(super) struct Output<'a> {
+    stream: WriteHalf<'a>,
+    /// Runs while a write is blocked.
+    stall: Option<Pin<Box<Sleep>>>,
+}
+
+impl<'a> Output<'a> {
+    pub fn new(stream: WriteHalf<'a>) -> Self {
+        Self { stream, stall: None }
+    }
+
+    fn watch(
+        &mut self,
+        context: &mut Context,
+        written: Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        if written.is_ready() {
+            self.stall = None;
+            return written;
+        }
+        let stall = self.stall.get_or_insert_with(|| Box::pin(sleep(STALL_TIMEOUT)));
+        stall.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
+    }
+}
+
+impl AsyncWrite for Output<'_> {
     fn poll_write(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+        let written = Pin::new(&mut self.stream).poll_write(context, bytes);
+        self.watch(context, written)
     }
 
     fn poll_write_vectored(
@@ -84,12 +130,7 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
-        if written.is_ready() {
-            self.stall = None;
-            return written;
-        }
-        let stall = self.stall.get_or_insert_with(|| Box::pin(sleep(STALL_TIMEOUT)));
-        stall.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
+        self.watch(context, written)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -9,18 +9,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{FuturesUnordered, unfold};
-use hyper::StatusCode;
-use hyper::header::SEC_WEBSOCKET_VERSION;
-use hyper_util::rt::TokioIo;
-use tokio::io::{self, AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{self, AsyncBufRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval_at, sleep, timeout};
-use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
 use super::Server;
 use super::frames::{self, Incoming, Reader};
-use super::http::{Response, with_status};
+use super::socket::{Input, Output};
 use crate::budget::Hold;
 use crate::json::Json;
 use crate::limits::{SOCKET_BYTES_MAX, SOCKET_REQUESTS_MAX, STALL_TIMEOUT};
@@ -41,34 +37,21 @@ enum Outgoing {
 }
 
 impl Server {
-    pub(super) fn upgrade(
-        self: &Arc<Self>,
-        request: hyper::Request<hyper::body::Incoming>,
-    ) -> Response {
-        let response = match create_response_with_body(&request, Default::default) {
-            Ok(response) => response,
-            Err(error) => {
-                let mut response = Response::new(Reply::of(format!("{error}\n")));
-                response.headers_mut().insert(SEC_WEBSOCKET_VERSION, 13.into());
-                return with_status(StatusCode::BAD_REQUEST, response);
-            }
-        };
-        let server = self.clone();
-        self.spawn(|seat| async move {
-            let Ok(socket) = hyper::upgrade::on(request).await else { return };
-            let (mut input, mut output) = io::split(TokioIo::new(socket));
-            if let Ok((code, reason)) = server.exchange(&mut input, &mut output, &seat).await {
-                let _ = server.close(input, output, code, &reason).await;
-            }
-        });
-        response
+    pub(super) async fn websocket(
+        &self,
+        input: &mut Input<'_>,
+        output: &mut Output<'_>,
+        seat: &Seat,
+    ) -> io::Result<()> {
+        let (code, reason) = self.exchange(&mut *input, &mut *output, seat).await?;
+        self.close(input, output, code, &reason).await
     }
 
     /// Reads on until the client has closed too. Dropping a socket with input unread resets it,
     /// which discards the replies that the kernel has not sent yet.
     async fn close(
         &self,
-        mut input: impl AsyncRead + Unpin,
+        mut input: impl AsyncBufRead + Unpin,
         mut output: impl AsyncWrite + Unpin,
         code: CloseCode,
         reason: &str,
@@ -82,7 +65,7 @@ impl Server {
             sleep(STOP_LINGER).await;
         };
         tokio::select! {
-            _ = timeout(STALL_TIMEOUT, io::copy(&mut input, &mut nowhere)) => {}
+            _ = timeout(STALL_TIMEOUT, io::copy_buf(&mut input, &mut nowhere)) => {}
             () = stopping => {}
         }
         Ok(())
@@ -91,7 +74,7 @@ impl Server {
     /// Runs until the socket fails, or returns why it should be closed.
     async fn exchange(
         &self,
-        input: impl AsyncRead + Unpin,
+        input: impl AsyncBufRead + Unpin,
         mut output: impl AsyncWrite + Unpin,
         seat: &Seat,
     ) -> io::Result<(CloseCode, String)> {

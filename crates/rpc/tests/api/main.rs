@@ -8,6 +8,7 @@ mod duplicates;
 mod execute;
 mod filters;
 mod freshness;
+mod http;
 mod logs;
 mod memory;
 mod server;

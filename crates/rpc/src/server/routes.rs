@@ -1,0 +1,98 @@
+//! The HTTP routes: `POST` anywhere is JSON-RPC; `GET` serves `/`, `/health` and `/metrics`.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use http::StatusCode;
+use metrics::gauge;
+use serde_json::json;
+
+use super::Server;
+use super::http::{JSON, Response, Target};
+use crate::budget::Hold;
+use crate::limits::HEALTHY_LAG_MAX;
+use crate::reply::Reply;
+use crate::request::{Origin, Request};
+use crate::seat::Seat;
+use crate::{Role, Status, prometheus};
+
+const TEXT: &str = "text/plain; charset=utf-8";
+const PAGE: &str = include_str!("../../page/index.html");
+const PAGE_SCRIPT: &str = include_str!("../../page/status.js");
+
+impl Server {
+    pub(super) async fn respond(
+        &self,
+        target: Target,
+        body: Vec<u8>,
+        hold: Hold,
+        seat: &Seat,
+    ) -> Response {
+        match target {
+            Target::Post => {
+                let reply = Request::new(&self.api, Origin::Http(seat), hold).reply(&body).await;
+                Response::new(StatusCode::OK, JSON, reply)
+            }
+            Target::Get { path, body_wanted } => Response { body_wanted, ..self.get(&path) },
+            Target::WebSocket(handshake) => {
+                let cause = ok(TEXT, format!("{}\n", handshake.err().unwrap_or_default()));
+                with_status(StatusCode::BAD_REQUEST, cause).with("sec-websocket-version", "13")
+            }
+            Target::Preflight(asked) => {
+                let allowed = Response::empty(StatusCode::NO_CONTENT)
+                    .with("access-control-allow-methods", "GET, POST")
+                    .with("access-control-max-age", "86400");
+                asked
+                    .iter()
+                    .fold(allowed, |it, asked| it.with("access-control-allow-headers", asked))
+            }
+            Target::Other => {
+                with_status(StatusCode::METHOD_NOT_ALLOWED, ok(TEXT, "use POST for JSON-RPC\n"))
+            }
+        }
+    }
+
+    fn get(&self, path: &str) -> Response {
+        match path {
+            "/" => ok("text/html; charset=utf-8", PAGE),
+            "/status.js" => ok("text/javascript; charset=utf-8", PAGE_SCRIPT),
+            "/metrics" => {
+                gauge!("forewarn_rpc_held_bytes").set(self.api.budget.used() as f64);
+                ok("text/plain; version=0.0.4", prometheus::render())
+            }
+            "/health" => {
+                let status = self.api.backend.status();
+                let problem = self.problem(&status);
+                let code =
+                    problem.as_ref().map_or(StatusCode::OK, |_| StatusCode::SERVICE_UNAVAILABLE);
+                let Status { role, head, lag, .. } = status;
+                let body = json!({
+                    "healthy": problem.is_none(), "problem": problem,
+                    "role": role, "head": head, "lag": lag,
+                });
+                with_status(code, ok(JSON, format!("{body}\n")))
+            }
+            _ => with_status(StatusCode::NOT_FOUND, ok(TEXT, "try /, /health or /metrics\n")),
+        }
+    }
+
+    /// Why a load balancer should send its clients elsewhere.
+    fn problem(&self, status: &Status) -> Option<String> {
+        Some(match status {
+            Status { alarm: Some(alarm), is_halted: true, .. } => format!("alarm: {alarm}"),
+            _ if self.stopping.load(Relaxed) => "stopping".into(),
+            Status { role: Role::Recovering, .. } => "recovering".into(),
+            Status { leader: None, .. } => "no leader is known".into(),
+            Status { lag, .. } if *lag > HEALTHY_LAG_MAX => format!("{lag} entries behind"),
+            _ => return None,
+        })
+    }
+}
+
+fn ok(content_type: &'static str, body: impl Into<Bytes>) -> Response {
+    Response::new(StatusCode::OK, content_type, Reply::of(body))
+}
+
+fn with_status(status: StatusCode, response: Response) -> Response {
+    Response { status, ..response }
+}
