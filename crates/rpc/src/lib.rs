@@ -39,6 +39,7 @@ mod request;
 mod room;
 mod seat;
 mod server;
+mod shape;
 
 pub use backend::{Backend, NodeStatus, PeerHandler, Role, Status};
 pub use forewarn_pipeline::{SubmitError, Submitted, Wait};

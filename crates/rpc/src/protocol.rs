@@ -1,91 +1,131 @@
-//! JSON-RPC 2.0 framing: splits a body into calls without copying it.
+//! JSON-RPC 2.0 framing: splits a body into calls in one pass, without copying it.
 
 use std::borrow::Cow;
-use std::fmt;
+use std::mem::take;
 
-use serde::de::{MapAccess, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer};
+use serde::de::{DeserializeSeed, MapAccess, SeqAccess};
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
-use crate::args::{Arg, Read};
+use crate::args::Arg;
 use crate::error::{Error, Result};
+use crate::shape::{Fill, Parsed, Shape, string};
 
 /// One more than any method takes, which is enough to say "too many".
 const PARAMS_KEPT: usize = 5;
-
-type Elements<'a> = SmallVec<[&'a str; PARAMS_KEPT]>;
 
 pub(crate) enum Body<'a> {
     Single(Call<'a>),
     Batch(Vec<Call<'a>>),
 }
 
-/// One call. Its fields are checked late, so that the error can carry the call's id.
-#[derive(Default, Deserialize)]
+/// One call. Its fields are JSON, and are checked late, so that the error can carry the call's id.
+#[derive(Default)]
 pub(crate) struct Call<'a> {
-    #[serde(borrow, default, deserialize_with = "even_null")]
-    id: Option<&'a RawValue>,
-    #[serde(borrow)]
-    jsonrpc: Option<&'a RawValue>,
-    #[serde(borrow)]
-    method: Option<&'a RawValue>,
-    #[serde(borrow)]
-    params: Option<&'a RawValue>,
-}
-
-/// A null id asks for a reply and an absent one does not, which `Option` alone cannot tell.
-fn even_null<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> std::result::Result<Option<&'de RawValue>, D::Error> {
-    <&RawValue>::deserialize(deserializer).map(Some)
+    /// A null id asks for a reply, and an absent one does not.
+    id: Option<&'a str>,
+    jsonrpc: Option<&'a str>,
+    method: Option<&'a str>,
+    params: Params<'a>,
+    params_are_no_array: bool,
 }
 
 impl<'a> Body<'a> {
+    /// JSON that is not a call gives a call with no method.
     pub fn parse(bytes: &'a [u8], calls_max: usize) -> Result<Self> {
         let text = str::from_utf8(bytes).map_err(Error::parse)?.trim_ascii_start();
-        if !text.starts_with('[') {
-            return Call::parse(text).map(Self::Single);
-        }
-        let (calls, count) = elements(text, calls_max).map_err(Error::parse)?;
-        match count {
+        let mut parser = serde_json::Deserializer::from_str(text);
+        let (mut batch, mut single) =
+            (Batch { calls: Vec::new(), calls_max, count: 0 }, Call::default());
+        let is_batch = text.starts_with('[');
+        let parsed = match is_batch {
+            true => Fill(&mut batch).deserialize(&mut parser),
+            false => Fill(&mut single).deserialize(&mut parser),
+        };
+        parsed.and_then(|()| parser.end()).map_err(Error::parse)?;
+        match batch.count {
+            _ if !is_batch => Ok(Self::Single(single)),
             0 => Err(Error::invalid_request("empty batch")),
             count if count > calls_max => Err(Error::invalid_request(format_args!(
                 "batch too large: {count} calls, limit {calls_max}"
             ))),
-            _ => Ok(Self::Batch(
-                calls.iter().map(|call| Call::parse(call).unwrap_or_default()).collect(),
-            )),
+            _ => Ok(Self::Batch(batch.calls)),
         }
     }
 }
 
-impl<'a> Call<'a> {
-    /// JSON that is not a call gives a call with no method.
-    fn parse(text: &'a str) -> Result<Self> {
-        if text.starts_with('{')
-            && let Ok(call) = serde_json::from_str(text)
-        {
-            return Ok(call);
+struct Batch<'a> {
+    calls: Vec<Call<'a>>,
+    calls_max: usize,
+    count: usize,
+}
+
+impl<'a> Shape<'a> for Batch<'a> {
+    fn array<A: SeqAccess<'a>>(&mut self, mut array: A) -> Parsed<A::Error> {
+        let mut call = Call::default();
+        while array.next_element_seed(Fill(&mut call))?.is_some() {
+            self.count += 1;
+            let call = take(&mut call);
+            self.calls.extend((self.count <= self.calls_max).then_some(call));
         }
-        serde_json::from_str::<&RawValue>(text).map(|_| Self::default()).map_err(Error::parse)
+        Ok(())
+    }
+}
+
+impl<'a> Shape<'a> for Call<'a> {
+    fn object<A: MapAccess<'a>>(&mut self, mut object: A) -> Parsed<A::Error> {
+        while let Some(key) = object.next_key::<&RawValue>()? {
+            let key = string(key.get()).unwrap_or_default();
+            // As in geth, case does not matter, and the last of a repeated key counts.
+            let is = |name| key.eq_ignore_ascii_case(name);
+            if is("params") {
+                (self.params, self.params_are_no_array) = Default::default();
+                object.next_value_seed(Fill(&mut ParamsOf(self)))?;
+                continue;
+            }
+            let value = object.next_value::<&RawValue>()?.get();
+            match () {
+                _ if is("id") => self.id = Some(value),
+                _ if is("jsonrpc") => self.jsonrpc = Some(value),
+                _ if is("method") => self.method = (value != "null").then_some(value),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+struct ParamsOf<'c, 'a>(&'c mut Call<'a>);
+
+impl<'a> Shape<'a> for ParamsOf<'_, 'a> {
+    /// Keeping them all would let a body of `1,1,1…` take eight times its size.
+    fn array<A: SeqAccess<'a>>(&mut self, mut array: A) -> Parsed<A::Error> {
+        let params = &mut self.0.params.0;
+        while let Some(param) = array.next_element::<&RawValue>()? {
+            params.extend((params.len() < PARAMS_KEPT).then_some(param.get()));
+        }
+        Ok(())
     }
 
-    pub fn open(&self) -> Result<(Cow<'a, str>, Params<'a>)> {
+    fn other(&mut self) {
+        self.0.params_are_no_array = true;
+    }
+}
+
+impl<'a> Call<'a> {
+    pub fn open(&self) -> Result<(Cow<'a, str>, &Params<'a>)> {
         let invalid = |cause| Error::invalid_request(format_args!("invalid request: {cause}"));
-        let method = self
-            .method
-            .and_then(|it| string(it.get()))
-            .ok_or_else(|| invalid("no method is named"))?;
-        if self.jsonrpc.and_then(|it| string(it.get())).is_none_or(|version| version != "2.0") {
+        let method = self.method.and_then(string).ok_or_else(|| invalid("no method is named"))?;
+        if self.jsonrpc.and_then(string).is_none_or(|version| version != "2.0") {
             return Err(invalid("jsonrpc must be \"2.0\""));
         }
-        if self.id.is_some_and(|id| id.get().starts_with(['{', '[', 't', 'f'])) {
+        if self.id.is_some_and(|id| id.starts_with(['{', '[', 't', 'f'])) {
             return Err(invalid("the id must be a string, a number or null"));
         }
-        let params = elements(self.params.map_or("[]", RawValue::get), PARAMS_KEPT);
-        let (params, _) = params.map_err(|_| Error::invalid_params("non-array args"))?;
-        Ok((method, Params(params)))
+        if self.params_are_no_array {
+            return Err(Error::invalid_params("non-array args"));
+        }
+        Ok((method, &self.params))
     }
 
     /// A notification is run but not answered.
@@ -95,109 +135,27 @@ impl<'a> Call<'a> {
 
     /// The size of its arguments, unless it is a payment.
     pub fn read_bytes(&self) -> Option<usize> {
-        let pays = self.method.is_some_and(|it| it.get().starts_with("\"eth_sendRawTransaction"));
-        (!pays).then(|| self.params.map_or(0, |params| params.get().len()))
+        (!self.pays()).then(|| self.params.0.iter().map(|param| param.len()).sum())
+    }
+
+    fn pays(&self) -> bool {
+        self.method.is_some_and(|method| method.starts_with("\"eth_sendRawTransaction"))
     }
 
     /// Whether the block tag `pending` is among its arguments, at any depth.
     pub fn names_pending(&self) -> bool {
-        self.params.is_some_and(|params| params.get().contains("\"pending\""))
+        !self.pays() && self.params.0.iter().any(|param| param.contains("\"pending\""))
     }
 
     /// As JSON.
     pub fn id(&self) -> &'a str {
-        self.id.map_or("null", RawValue::get)
-    }
-}
-
-/// The first `kept` elements of an array, and how many it has. Keeping them all would let a body
-/// of `1,1,1…` take eight times its size.
-fn elements(text: &str, kept: usize) -> Read<(Elements<'_>, usize)> {
-    let (mut first, mut count) = (Elements::new(), 0);
-    each_element(text, |element| {
-        count += 1;
-        first.extend((count <= kept).then_some(element));
-        Ok(())
-    })?;
-    Ok((first, count))
-}
-
-/// Passes on each element of an array, as JSON.
-pub(crate) fn each_element<'a>(
-    text: &'a str,
-    mut visit: impl FnMut(&'a str) -> Read<()>,
-) -> Read<()> {
-    walk(text, '[', "an array", |_, element| visit(element))
-}
-
-/// Passes on each key and value of an object, as JSON.
-pub(crate) fn each_entry<'a>(
-    text: &'a str,
-    visit: impl FnMut(&'a str, &'a str) -> Read<()>,
-) -> Read<()> {
-    walk(text, '{', "an object", visit)
-}
-
-fn walk<'a>(
-    text: &'a str,
-    bracket: char,
-    wanted: &str,
-    visit: impl FnMut(&'a str, &'a str) -> Read<()>,
-) -> Read<()> {
-    /// With where it leaves its function's error.
-    struct Walk<'e, F>(F, &'e mut Read<()>);
-
-    impl<'a, F: FnMut(&'a str, &'a str) -> Read<()>> Walk<'_, F> {
-        fn visit<E: serde::de::Error>(&mut self, key: &'a str, value: &'a RawValue) -> Parsed<E> {
-            *self.1 = self.0(key, value.get());
-            self.1.as_ref().map_err(|_| E::custom("")).copied()
-        }
-    }
-
-    type Parsed<E> = std::result::Result<(), E>;
-
-    impl<'a, F: FnMut(&'a str, &'a str) -> Read<()>> Visitor<'a> for Walk<'_, F> {
-        type Value = ();
-
-        fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
-            out.write_str("an array or an object")
-        }
-
-        fn visit_seq<A: SeqAccess<'a>>(mut self, mut array: A) -> Parsed<A::Error> {
-            while let Some(element) = array.next_element()? {
-                self.visit("", element)?;
-            }
-            Ok(())
-        }
-
-        fn visit_map<A: MapAccess<'a>>(mut self, mut object: A) -> Parsed<A::Error> {
-            while let Some((key, value)) = object.next_entry::<&RawValue, _>()? {
-                self.visit(key.get(), value)?;
-            }
-            Ok(())
-        }
-    }
-
-    if !text.starts_with(bracket) {
-        return Err(format!("want {wanted}, have {text:.40}"));
-    }
-    let (mut parser, mut visited) = (serde_json::Deserializer::from_str(text), Ok(()));
-    let parsed = parser.deserialize_any(Walk(visit, &mut visited)).and_then(|()| parser.end());
-    visited.and(parsed.map_err(|error| error.to_string()))
-}
-
-/// What `json` says, if it is a string.
-pub(crate) fn string(json: &str) -> Option<Cow<'_, str>> {
-    let text = json.strip_prefix('"')?.strip_suffix('"')?;
-    if text.contains('\\') {
-        serde_json::from_str(json).ok().map(Cow::Owned)
-    } else {
-        Some(Cow::Borrowed(text))
+        self.id.unwrap_or("null")
     }
 }
 
 /// A call's arguments, by position.
-pub(crate) struct Params<'a>(Elements<'a>);
+#[derive(Default)]
+pub(crate) struct Params<'a>(SmallVec<[&'a str; PARAMS_KEPT]>);
 
 impl<'a> Params<'a> {
     /// The most that they take once read: lists grow by doubling, and an override is large even

@@ -8,7 +8,7 @@ use forewarn_block::LogRef;
 
 use super::{Arg, Fields, Read, Unread};
 use crate::limits::FILTER_TERMS_MAX;
-use crate::protocol::each_element;
+use crate::shape::each_element;
 
 const TOPICS_MAX: usize = 4;
 

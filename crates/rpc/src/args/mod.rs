@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::filter::{Blocks, Filter};
 pub(crate) use self::trace::{TraceCallOptions, TraceOptions};
-use crate::protocol::{each_element, each_entry, string};
+use crate::shape::{each_element, each_entry, string};
 
 /// The cause, for the client.
 pub(crate) type Read<T> = Result<T, String>;

@@ -31,11 +31,14 @@ pub(crate) async fn dispatch(
     method: &str,
     params: &Params<'_>,
 ) -> Result<Json> {
+    // The rest are boxed, or every payment would carry a future the size of the largest method's.
     match method {
         // Not held to a read's limits: their errors must not stand in for a payment's outcome.
         "eth_sendRawTransactionSync" => submit::send_and_wait(request, params).await,
-        "eth_sendRawTransaction" => submit::send(request, params).await,
-        "eth_getTransactionReceipt" => request.admit(blocks::receipt(request, params).await?),
+        "eth_sendRawTransaction" => Box::pin(submit::send(request, params)).await,
+        "eth_getTransactionReceipt" => {
+            request.admit(Box::pin(blocks::receipt(request, params)).await?)
+        }
         filters::CONFIRM if matches!(request.origin, Origin::Peer) => {
             filters::confirm(request, params)
         }
@@ -43,7 +46,6 @@ pub(crate) async fn dispatch(
             claims::decide(request.api, &params.required::<Plain<Vec<_>>>(0)?.0).map(Json::of)
         }
         _ => {
-            // Boxed, or every payment would carry a future the size of the largest method's.
             let read = Box::pin(read(request, method, params));
             let _room = request.reserve(size_of_val(&*read) + params.memory_bytes())?;
             let result = read.await?;

@@ -120,7 +120,7 @@ impl<'a> Request<'a> {
 
     pub async fn answer(&self, call: &Call<'_>) -> Result<Json> {
         let (method, params) = call.open()?;
-        let answer = methods::dispatch(self, &method, &params).await;
+        let answer = methods::dispatch(self, &method, params).await;
         // A revert's data is as large as the contract likes.
         if let Err(error) = &answer {
             self.count(error.bytes(), error.bytes())?;
