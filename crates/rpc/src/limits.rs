@@ -10,16 +10,17 @@ pub(crate) const REPLY_BYTES_MAX: usize = 30 << 20;
 /// What all connections together may hold in requests, calls, blocks and unsent replies. Past each
 /// figure, one more kind is refused: reads that hold over [`SMALL_BYTES_MAX`], then requests that
 /// do, then any read, then any request, and last the receipts of payments already made.
-pub(crate) const HELD_FOR_LARGE_READS_MAX: usize = 256 << 20;
-pub(crate) const HELD_FOR_LARGE_REQUESTS_MAX: usize = 320 << 20;
-pub(crate) const HELD_FOR_READS_MAX: usize = 352 << 20;
-pub(crate) const HELD_FOR_REQUESTS_MAX: usize = 448 << 20;
-pub(crate) const HELD_FOR_RECEIPTS_MAX: usize = 480 << 20;
+pub(crate) const HELD_FOR_LARGE_READS_MAX: usize = 176 << 20;
+pub(crate) const HELD_FOR_LARGE_REQUESTS_MAX: usize = 224 << 20;
+pub(crate) const HELD_FOR_READS_MAX: usize = 256 << 20;
+pub(crate) const HELD_FOR_REQUESTS_MAX: usize = 320 << 20;
+pub(crate) const HELD_FOR_RECEIPTS_MAX: usize = 352 << 20;
 /// Past this, a connection that sends more than a small request is closed.
-pub(crate) const HELD_MAX: usize = 496 << 20;
+pub(crate) const HELD_MAX: usize = 368 << 20;
 pub(crate) const SMALL_BYTES_MAX: usize = 64 << 10;
-/// How many running jobs may each hold over so many bytes. The others wait.
-pub(crate) const LANES: [(usize, usize); 2] = [(2 << 20, 4), (16 << 20, 1)];
+/// How many running jobs may each hold over so many bytes. The others wait. With a sandbox's own
+/// limit, all of them fit in [`HELD_FOR_LARGE_READS_MAX`].
+pub(crate) const LANES: [(usize, usize); 2] = [(2 << 20, 4), (12 << 20, 1)];
 /// Counted for each call, besides its text: its future, and an envelope with a short answer.
 pub(crate) const CALL_BYTES: usize = 1 << 10;
 pub(crate) const SHORT_ANSWER_BYTES: usize = CALL_BYTES / 2;

@@ -12,7 +12,7 @@ use revm::interpreter::{InstructionResult, Interpreter};
 use super::{CallError, Context, Result};
 
 /// The memory that one sandbox may use.
-const MEMORY_BYTES_MAX: usize = 192 << 20;
+const MEMORY_BYTES_MAX: usize = 144 << 20;
 /// What one sandbox's traces may come to.
 pub(super) const TRACE_BYTES_MAX: usize = 32 << 20;
 /// A trace is recorded, written as hex into a buffer that grows, and copied into its reply.

@@ -43,7 +43,7 @@ async fn unread_replies_and_reverts_refuse_only_large_reads_until_their_clients_
     let cluster = Cluster::start(1).await;
     let node = &cluster.nodes[0];
     let mut stalled = Vec::new();
-    for opcode in ["f3", "fd"].repeat(6) {
+    for opcode in ["f3", "fd"].repeat(4) {
         let batch = json!(vec![call(1, "eth_call", large_call(opcode)); 4]);
         stalled.push(post_and_stall(node, &batch.to_string()).await);
     }
@@ -61,7 +61,7 @@ async fn half_sent_messages_refuse_only_large_requests_until_their_clients_go() 
     let large = call(1, "eth_chainId", json!([])).to_string() + &" ".repeat((5 << 20) - 100);
     // Messages that overflow together are all dropped, so no fixed number is sure to leave it full.
     while node.post(&large).await.status() != 503 {
-        assert!(stalled.len() < 96, "{} messages of 4 MiB are held", stalled.len());
+        assert!(stalled.len() < 64, "{} messages of 4 MiB are held", stalled.len());
         stalled.push(send_half_and_stall(node).await);
     }
     assert_small_calls_are_served(node).await;
