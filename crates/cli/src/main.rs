@@ -80,6 +80,7 @@ fn main() {
     let command = Command::parse();
     process::raise_open_files_limit();
     process::refuse_unasked_huge_pages();
+    forewarn_rpc::install_purge(process::purge_memory);
     let result = match command {
         Command::Devnet(args) => devnet::run(&args),
         Command::Pay(args) => pay::run(&args),
