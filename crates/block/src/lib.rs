@@ -22,5 +22,5 @@ pub use block::{Block, Preceding};
 pub use genesis::{Genesis, GenesisHeader};
 pub use included::{Included, LogRef, Logs, Unsealed};
 pub use lattice::Lattice;
-pub use roots::{Roots, bloom_of};
+pub use roots::Roots;
 pub use seal::{Body, Tip, seal_correction};

@@ -110,10 +110,6 @@ fn put_header(out: &mut Vec<u8>, empty: u8, bytes: usize) {
     }
 }
 
-pub fn bloom_of(logs: &Logs) -> Bloom {
-    bloom_of_hashes(hash_all(logs.iter().flat_map(bloom_inputs)).into_iter())
-}
-
 fn bloom_inputs(log: LogRef<'_>) -> impl Iterator<Item = &[u8]> + Clone {
     [log.address.as_slice()].into_iter().chain(log.topics.iter().map(B256::as_slice))
 }

@@ -21,6 +21,7 @@
 mod api;
 mod args;
 mod backend;
+mod bloom;
 mod budget;
 mod claims;
 mod error;

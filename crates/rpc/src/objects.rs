@@ -6,10 +6,10 @@ use alloy_consensus::transaction::Recovered;
 use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_rlp::{Encodable, length_of_length};
-use forewarn_block::bloom_of;
 use forewarn_block::{Block, Included, LogRef};
 use forewarn_types::Transaction;
 
+use crate::bloom::bloom_of;
 use crate::json::Json;
 use crate::outline::Outline;
 
@@ -58,7 +58,7 @@ impl Json {
         self.raw(r#","logs":"#).array(outcome.logs.iter().zip(before.logs..), |json, (log, at)| {
             json.log(block, index, at, log)
         });
-        self.raw(r#","logsBloom":"#).data(bloom_of(&outcome.logs)).raw("}")
+        self.raw(r#","logsBloom":"#).data(bloom_of(outcome.logs.iter())).raw("}")
     }
 
     /// A log of transaction `index`, which is number `log_index` in its block.
