@@ -4,6 +4,7 @@ mod check;
 mod client;
 mod devnet;
 mod export;
+mod memory;
 mod node;
 mod operate;
 mod pay;
@@ -80,7 +81,6 @@ fn main() {
     let command = Command::parse();
     process::raise_open_files_limit();
     process::refuse_unasked_huge_pages();
-    forewarn_rpc::install_purge(process::purge_memory);
     let result = match command {
         Command::Devnet(args) => devnet::run(&args),
         Command::Pay(args) => pay::run(&args),

@@ -16,6 +16,7 @@ use forewarn_node::{Exit, Start, successor};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Uid, geteuid};
 
+use crate::memory;
 use crate::process::{print, start_logging};
 
 #[derive(clap::Args)]
@@ -44,7 +45,9 @@ pub fn run(args: &Args) -> Result<()> {
         return successor::check(&args.dir, predecessor).map(|()| print(successor::FIT));
     }
     let listener = args.listener.map(inherit).transpose()?;
-    start_logging(&NodeFolder::new(&args.dir).load_config()?.logging);
+    let config = NodeFolder::new(&args.dir).load_config()?;
+    start_logging(&config.logging);
+    memory::watch(config.cache.as_u64())?;
     refuse_root_in_a_users_folder(&args.dir, geteuid())?;
     // Now, because once an upgrade has replaced the file this names a deleted one.
     let installed = args.program.clone().map_or_else(std::env::current_exe, Ok);

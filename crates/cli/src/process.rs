@@ -35,17 +35,6 @@ pub fn refuse_unasked_huge_pages() {
     }
 }
 
-/// Has mimalloc return what is free to the system, without its usual delay.
-pub fn purge_memory() {
-    // SAFETY: this is its declaration in `mimalloc.h`, and any thread may call it at any time.
-    unsafe extern "C" {
-        safe fn mi_collect(force: bool);
-    }
-    // It does nothing on a thread that has never allocated.
-    drop(std::hint::black_box(Box::new(0u8)));
-    mi_collect(true);
-}
-
 /// Tells the user something, on standard error. Unlike `eprintln`, it survives a closed pipe,
 /// which must not take a cluster down.
 pub fn say(message: impl Display) {

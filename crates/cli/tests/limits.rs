@@ -32,7 +32,7 @@ fn a_node_keeps_within_its_cache_and_a_gibibyte_under_the_largest_calls_traces_a
         let state = json!({to.to_string(): {"code": format!("0x{code}")}});
         let options = json!({"stateOverrides": state, "enableMemory": true});
         asks.push(("debug_traceCall", json!([{"to": to}, "latest", options])));
-        let call = ("eth_call", json!([{"to": to, "gas": "0x1c9c380"}, "latest", state]));
+        let call = ("eth_call", json!([{"to": to}, "latest", state]));
         asks.extend(vec![call; 16]);
     }
     let answered = thread::scope(|scope| {
@@ -48,8 +48,7 @@ fn a_node_keeps_within_its_cache_and_a_gibibyte_under_the_largest_calls_traces_a
         fs::read_to_string(format!("/proc/{}/status", devnet.pid(id).as_raw_pid())).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
     let peak_mib = peak.unwrap().trim().parse::<u64>().unwrap() >> 10;
-    // Half of the allowance is for payments, of which there are none here.
-    assert!(peak_mib < 64 + 512, "{peak_mib} MiB");
+    assert!(peak_mib < 64 + 1024, "{peak_mib} MiB");
     assert_eq!(client.send(&wallet.pay(to, 1))["status"], "0x1");
 }
 

@@ -40,9 +40,9 @@ use crate::signals::StopSignals;
 
 /// More workers than this would only contend for their queue.
 const WORKERS_MAX: usize = 16;
-/// Idle API threads wake each other for every request, so there are few. One serves about 25,000
-/// requests a second, or 40,000 payments in batches.
-const WORKERS_PER_API_THREAD: usize = 8;
+/// Idle API threads wake each other, so there are few. One serves 30,000 to 60,000 requests a second,
+/// and a follower's share of a burst with look-ups is 30,000.
+const WORKERS_PER_API_THREAD: usize = 4;
 /// After a restart in place, clients wait this long for the node to catch up before they are told
 /// that it is recovering.
 const RESTART_GRACE: Duration = Duration::from_secs(10);

@@ -19,7 +19,6 @@ use crate::limits::{
     HELD_FOR_LARGE_READS_MAX, HELD_FOR_LARGE_REQUESTS_MAX, HELD_FOR_READS_MAX,
     HELD_FOR_RECEIPTS_MAX, HELD_FOR_REQUESTS_MAX, HELD_MAX, SMALL_BYTES_MAX,
 };
-use crate::purge;
 
 #[derive(Clone, Default)]
 pub(crate) struct Budget {
@@ -84,9 +83,6 @@ impl Hold {
             Claim::Receipt => HELD_FOR_RECEIPTS_MAX,
             Claim::Input => HELD_MAX,
         };
-        if large && matches!(claim, Claim::Read) {
-            purge::note_asked(bytes);
-        }
         let add = |used| Some(used + bytes).filter(|&sum| sum <= ceiling);
         let fits = self.used.fetch_update(Relaxed, Relaxed, add).is_ok();
         if fits {
