@@ -6,7 +6,7 @@ use forewarn_keccak::hash_all;
 use forewarn_types::Outcome;
 
 use crate::trie::ordered_root;
-use crate::{Block, Included, LogRef, Logs};
+use crate::{Block, Included, LogRef};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Roots {

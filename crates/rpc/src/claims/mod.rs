@@ -33,10 +33,8 @@ const BATCH_MAX: usize = 2_048;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a batch that has no answer looks for a new leader.
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// After a batch this long the next waits a moment, since a message costs the leader more than
-/// dozens of claims do.
-const BUSY_BATCH: usize = 8;
-const BUSY_PAUSE: Duration = Duration::from_millis(1);
+/// The least time between batches, since a message costs the leader more than dozens of claims do.
+const BATCH_PAUSE: Duration = Duration::from_millis(2);
 
 /// The leader as it answered a batch.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -152,7 +150,6 @@ pub(crate) fn decide(api: &Api, asks: &[Ask]) -> Result<(Moment, Vec<Standing>)>
 async fn carry(api: Weak<Api>, mut queue: mpsc::Receiver<Queued>) {
     let mut batch = Vec::new();
     while queue.recv_many(&mut batch, BATCH_MAX).await > 0 {
-        let busy = batch.len() >= BUSY_BATCH;
         while !batch.is_empty() {
             let Some(api) = api.upgrade() else { return };
             let asks: Vec<_> = batch.iter().map(|(ask, _)| *ask).collect();
@@ -165,9 +162,7 @@ async fn carry(api: Weak<Api>, mut queue: mpsc::Receiver<Queued>) {
                 let _ = waiter.map(|waiter| waiter.send((standing, moment)));
             }
         }
-        if busy {
-            sleep(BUSY_PAUSE).await;
-        }
+        sleep(BATCH_PAUSE).await;
     }
 }
 
