@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use revm::bytecode::opcode::{
-    DUP1, DUP16, INVALID, JUMP, JUMPI, OpCode, PUSH0, PUSH32, REVERT, SWAP1, SWAP16,
+    DUP1, DUP16, INVALID, JUMP, JUMPI, OpCode, PUSH0, PUSH32, REVERT, SSTORE, SWAP1, SWAP16,
 };
 use revm::handler::{EvmTr, FrameResult, ItemOrResult};
 use revm::interpreter::interpreter::EthInterpreter;
@@ -26,6 +26,8 @@ const CHECK_GAS: u64 = 25_000;
 const PRECOMPILE_NANOS_PER_GAS: u128 = 60;
 /// A precompile cannot be stopped halfway. One call of these is short whatever its input.
 const SHORT_PRECOMPILES: [u64; 7] = [1, 2, 3, 4, 6, 7, 0x100];
+/// What changing a slot that holds a value costs, once it has been read.
+const OVERWRITE_GAS: u64 = 2_900;
 /// How far ahead a branch is followed. Encoding a revert's message takes under 200 steps.
 const LOOK_AHEAD_STEPS: usize = 400;
 
@@ -97,13 +99,19 @@ fn run_frame<V: StateView>(
             time_left(&mut context.journaled_state.database.0)?;
             checked_at = gas;
         }
-        if interpreter.bytecode.opcode() == JUMPI
-            && context.journaled_state.database.0.has_guessed()
-        {
+        let opcode = interpreter.bytecode.opcode();
+        let is_guessing = || context.journaled_state.database.0.has_guessed();
+        if opcode == JUMPI && is_guessing() {
             avoid_revert(interpreter);
         }
         if let Err(end) = interpreter.step(table, prices, context) {
             break end;
+        }
+        // A slot that is guessed to be empty costs four times as much to write, and running out of
+        // gas would hide the keys to come.
+        if opcode == SSTORE && context.journaled_state.database.0.has_guessed() {
+            let excess = (gas - interpreter.gas.remaining()).saturating_sub(OVERWRITE_GAS);
+            interpreter.gas.erase_cost(excess);
         }
     };
     // A frame's last step may have hashed or copied megabytes.

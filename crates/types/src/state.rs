@@ -22,6 +22,7 @@ impl Hash for Key {
     /// Leaves out the tag and the lengths, and writes whole words, which hashers inline.
     #[inline]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
+        #[inline(always)]
         fn words<H: Hasher>(hasher: &mut H, bytes: &[u8]) {
             let (wide, rest) = bytes.as_chunks();
             wide.iter().for_each(|word| hasher.write_u128(u128::from_ne_bytes(*word)));

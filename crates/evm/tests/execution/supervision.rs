@@ -90,3 +90,15 @@ fn a_guess_that_trips_a_check_does_not_hide_the_keys_behind_it() {
     let knowing = execute(&mut Supervisor::new(state, 100), &transaction);
     assert!(!knowing.unwrap().outcome.success);
 }
+
+#[test]
+fn nor_does_the_price_of_writing_slots_that_are_guessed_to_be_empty() {
+    // Adds one to each slot from 100 down to 1.
+    let code = hex!("6064 5b 80 54 6001 01 81 55 6001 90 03 80 6002 57");
+    let transaction = encoded(TxEip1559 { gas_limit: 600_000, ..call(CONTRACT) });
+    let cold: Vec<_> = (1..=100).rev().map(|index| slot(CONTRACT, index)).collect();
+    let mut guessing =
+        Supervisor { cold: cold.clone(), ..Supervisor::new(state_with(&code), 1000) };
+    execute(&mut guessing, &transaction).unwrap();
+    assert_eq!(guessing.guessed, cold);
+}

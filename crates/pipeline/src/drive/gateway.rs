@@ -121,7 +121,7 @@ impl GatewayDriver {
         };
         let shapes = [
             shape("hinter", options.workers.div_ceil(2), 128, 48),
-            shape("hinter-large", options.workers.div_ceil(4), 4, 1),
+            shape("large-hinter", options.workers.div_ceil(4), 4, 1),
         ];
         let shared = Arc::new(Shared {
             id: options.id,

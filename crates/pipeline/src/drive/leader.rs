@@ -204,7 +204,7 @@ fn start_preparers(
             wake_at: 32,
         },
         _ => Shape {
-            name: "preparer-large",
+            name: "large-prep",
             threads,
             niceness: Niceness::Ordinary,
             batch_max: 32,

@@ -26,6 +26,11 @@ use crate::protocol::{HINT_KEYS_MAX, Hint};
 /// the processor's own cache from one part of the step to the next.
 const TOGETHER: usize = 32;
 
+/// Transactions that are scouted though they have a hint, which shows the cache what is in real use.
+/// One with more keys reads mostly cold ones.
+const SAMPLED_ONE_IN: u8 = 16;
+const SAMPLED_KEYS_MAX: usize = 48;
+
 /// How much of a thread a transaction may take at a time, and so which threads run it. One that
 /// runs out moves to the next tier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -352,11 +357,14 @@ impl<T, B: Backing> Warmer<T, B> {
         for &slot in slots {
             let draft = &self.drafts[slot];
             let Order { hint: Hint { witnesses, .. }, testify, .. } = &draft.order;
+            // A key that is only hinted must not earn a place in the cache by being named twice.
+            let is_hinted = matches!(draft.phase, Phase::Hinted);
+            let usage = if is_hinted { Use::Speculative } else { Use::Real };
             for index in draft.wanted() {
                 let (key, token) = (*draft.key(index), (slot as u64) << 32 | index as u64);
                 match surroundings.outdated(&key) {
                     None => {
-                        let (usage, testify) = (Use::Real, *testify);
+                        let testify = *testify;
                         wants.push(Want { key, token, priority, usage, witnesses, testify })
                     }
                     Some(value) => loaded.push(Loaded {
@@ -429,7 +437,8 @@ impl<T> Draft<T> {
         if let Phase::Program(run) = replace(&mut self.phase, Phase::Scouting) {
             self.values.extend(run.reads()[..run.supplied()].iter().cloned());
         }
-        if !self.order.hint.keys.is_empty() {
+        let (keys, draw) = (self.order.hint.keys.len(), self.order.transaction.hash[0]);
+        if keys > SAMPLED_KEYS_MAX || keys > 0 && !draw.is_multiple_of(SAMPLED_ONE_IN) {
             (self.phase, self.level) = (Phase::Hinted, take(&mut self.order.hint.keys));
             self.tally.hinted = self.level.len() as u32;
             self.values.reserve(self.level.len());
