@@ -11,6 +11,7 @@ mod program;
 mod refusal;
 mod rehearsal;
 mod sandbox;
+mod steering;
 mod supervision;
 mod view;
 mod writes;

@@ -4,18 +4,15 @@
 
 use std::time::Duration;
 
-use revm::bytecode::opcode::{
-    DUP1, DUP16, INVALID, JUMP, JUMPI, OpCode, PUSH0, PUSH32, REVERT, SSTORE, SWAP1, SWAP16,
-};
+use revm::bytecode::opcode::{JUMPI, SSTORE};
 use revm::handler::{EvmTr, FrameResult, ItemOrResult};
-use revm::interpreter::interpreter::EthInterpreter;
+use revm::interpreter::FrameInput;
 use revm::interpreter::interpreter_action::FrameInit;
-use revm::interpreter::interpreter_types::{Jumps, LegacyBytecode, LoopControl};
-use revm::interpreter::{FrameInput, Interpreter};
+use revm::interpreter::interpreter_types::{Jumps, LoopControl};
 use revm::precompile::u64_to_address;
-use revm::primitives::U256;
 
 use crate::environment::Evm;
+use crate::steering::Steering;
 use crate::view::{StateView, Unavailable};
 
 type Error = revm::context::result::EVMError<Unavailable>;
@@ -28,12 +25,10 @@ const PRECOMPILE_NANOS_PER_GAS: u128 = 60;
 const SHORT_PRECOMPILES: [u64; 7] = [1, 2, 3, 4, 6, 7, 0x100];
 /// What changing a slot that holds a value costs, once it has been read.
 const OVERWRITE_GAS: u64 = 2_900;
-/// How far ahead a branch is followed. Encoding a revert's message takes under 200 steps.
-const LOOK_AHEAD_STEPS: usize = 400;
 
 /// Runs a transaction's frames. Fails with [`Unavailable`] once the view has no time left.
 pub(crate) fn run<V: StateView>(evm: &mut Evm<V>, first: FrameInit) -> Result<FrameResult, Error> {
-    let (mut next, mut unchecked_gas) = (Some(first), 0);
+    let (mut next, mut unchecked_gas, mut steering) = (Some(first), 0, Steering::default());
     loop {
         let result = match next.take() {
             Some(init) => {
@@ -43,7 +38,7 @@ pub(crate) fn run<V: StateView>(evm: &mut Evm<V>, first: FrameInit) -> Result<Fr
                     ItemOrResult::Result(result) => result,
                 }
             }
-            None => match run_frame(evm, &mut unchecked_gas)? {
+            None => match run_frame(evm, &mut unchecked_gas, &mut steering)? {
                 ItemOrResult::Item(init) => {
                     next = Some(init);
                     continue;
@@ -86,6 +81,7 @@ fn afford_precompile<V: StateView>(evm: &mut Evm<V>, init: &FrameInit) -> Result
 fn run_frame<V: StateView>(
     evm: &mut Evm<V>,
     unchecked_gas: &mut u64,
+    steering: &mut Steering,
 ) -> Result<ItemOrResult<FrameInit, FrameResult>, Error> {
     let (frame, context) = (evm.frame_stack.get(), &mut evm.ctx);
     let (table, prices) = (evm.instruction.instruction_table(), evm.instruction.gas_table());
@@ -102,7 +98,7 @@ fn run_frame<V: StateView>(
         let opcode = interpreter.bytecode.opcode();
         let is_guessing = || context.journaled_state.database.0.has_guessed();
         if opcode == JUMPI && is_guessing() {
-            avoid_revert(interpreter);
+            checked_at += steering.avoid_revert(interpreter);
         }
         if let Err(end) = interpreter.step(table, prices, context) {
             break end;
@@ -125,60 +121,4 @@ fn run_frame<V: StateView>(
         frame.set_finished(true);
     }
     Ok(next)
-}
-
-/// Turns the coming `JUMPI` away from a branch that leads straight to a revert. A guessed value
-/// trips most checks, which would hide every key behind them.
-fn avoid_revert(interpreter: &mut Interpreter<EthInterpreter>) {
-    let [.., condition, target] = interpreter.stack.data()[..] else { return };
-    let (code, here) = (interpreter.bytecode.bytecode_slice(), interpreter.bytecode.pc());
-    let start = if condition.is_zero() { here + 1 } else { target.saturating_to() };
-    if leads_to_revert(code, start) {
-        let _ = interpreter.stack.set(1, U256::from(condition.is_zero()));
-    }
-}
-
-/// Whether the code from `at` reverts before it branches again. It follows jumps to constants,
-/// which includes the returns of the compiler's own helpers.
-fn leads_to_revert(code: &[u8], mut at: usize) -> bool {
-    // The top of the stack; whatever lies below is unknown.
-    let mut stack: Vec<Option<usize>> = Vec::new();
-    let reach = |stack: &mut Vec<_>, depth: usize| {
-        stack.splice(..0, std::iter::repeat_n(None, depth.saturating_sub(stack.len())));
-        stack.len() - depth
-    };
-    for _ in 0..LOOK_AHEAD_STEPS {
-        let Some(&opcode) = code.get(at) else { return false };
-        at += 1;
-        match opcode {
-            REVERT | INVALID => return true,
-            JUMPI => return false,
-            JUMP => match stack.pop().flatten() {
-                Some(target) => at = target,
-                None => return false,
-            },
-            PUSH0..=PUSH32 => {
-                let bytes = code.get(at..at + usize::from(opcode - PUSH0)).unwrap_or_default();
-                stack.push(U256::from_be_slice(bytes).try_into().ok());
-                at += usize::from(opcode - PUSH0);
-            }
-            DUP1..=DUP16 => {
-                let index = reach(&mut stack, usize::from(opcode - DUP1) + 1);
-                stack.push(stack[index]);
-            }
-            SWAP1..=SWAP16 => {
-                let index = reach(&mut stack, usize::from(opcode - SWAP1) + 2);
-                let top = stack.len() - 1;
-                stack.swap(index, top);
-            }
-            _ => match OpCode::new(opcode).map(|opcode| opcode.info()) {
-                Some(info) if !info.is_terminating() => {
-                    stack.truncate(stack.len().saturating_sub(info.inputs().into()));
-                    stack.extend(std::iter::repeat_n(None, info.outputs().into()));
-                }
-                _ => return false,
-            },
-        }
-    }
-    false
 }

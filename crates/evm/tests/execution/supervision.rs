@@ -80,8 +80,10 @@ fn a_precompile_that_would_outlast_the_time_is_not_begun() {
 
 #[test]
 fn a_guess_that_trips_a_check_does_not_hide_the_keys_behind_it() {
-    // Requires slot 1, reverting by way of a helper as Solidity does, and then reads slot 2.
-    let code = hex!("6001 54 6011 57 600b 600f 56 5b 5f 5f fd 5b 56 5b 6002 54 00");
+    // Requires slot 1, and then reads slot 2. As in Solidity, the way to the revert has a helper
+    // with a check of its own.
+    let code =
+        hex!("6001 54 6017 57 600b 600f 56 5b 5f 5f fd 5b 36 6015 57 fe 5b 56 5b 6002 54 00");
     let (state, transaction) = (state_with(&code), encoded(call(CONTRACT)));
     let cold = vec![slot(CONTRACT, 1), slot(CONTRACT, 2)];
     let mut guessing = Supervisor { cold: cold.clone(), ..Supervisor::new(state.clone(), 100) };

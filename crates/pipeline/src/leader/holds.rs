@@ -27,16 +27,18 @@ const ANNOUNCED_BYTES_MAX: usize = 48 << 20;
 /// Jobs of one sender that are warmed again together, once its gap has closed.
 const REWARMED_MAX: usize = 512;
 
+/// A nonce and a serial number: rivals for one nonce are all held, in the order they came.
+type Place = (u64, u64);
+
 /// One sender's held jobs.
 struct Gap {
     id: u64,
-    /// By nonce and arrival: rivals for one nonce are all held.
-    jobs: BTreeMap<(u64, u64), Box<Job>>,
+    jobs: BTreeMap<Place, Box<Job>>,
     expected: u64,
     progress_at: Duration,
-    /// Whether a job may have yet to be announced, and to lose its pack.
-    has_new: bool,
-    has_warm: bool,
+    /// The places of jobs that have yet to be announced, and to lose their packs. Some have left.
+    new: Vec<Place>,
+    warm: Vec<Place>,
 }
 
 #[derive(Default)]
@@ -55,10 +57,11 @@ impl Holds {
         let gap = self.gaps.entry(sender).or_insert_with(|| {
             self.reviews.push_back((now + STUCK_AFTER, sender, id));
             let jobs = BTreeMap::new();
-            Gap { id, jobs, expected, progress_at: now, has_new: true, has_warm: true }
+            Gap { id, jobs, expected, progress_at: now, new: Vec::new(), warm: Vec::new() }
         });
-        (gap.has_new, gap.has_warm) = (true, true);
-        gap.jobs.insert((job.transaction.nonce(), id), job);
+        let place = (job.transaction.nonce(), id);
+        gap.new.push(place);
+        gap.jobs.insert(place, job);
     }
 
     /// The sender's nonce has become `nonce`. Hands over the jobs that no longer wait.
@@ -115,6 +118,8 @@ impl Leader {
     }
 
     fn review(&mut self, sender: &Address, gap: &mut Gap) {
+        gap.new.retain(|(nonce, _)| *nonce > gap.expected);
+        gap.warm.retain(|(nonce, _)| *nonce > gap.expected);
         let stood_for = self.now - gap.progress_at;
         let is_alone = self.admission.count_of(sender) == gap.jobs.len() as u64;
         if stood_for < if is_alone { STUCK_AFTER } else { COLD_AFTER } {
@@ -133,25 +138,26 @@ impl Leader {
         if was_shed && is_cold {
             self.admission.confirm_shed(sender, gap.expected, self.now);
         }
-        if !(gap.has_new || is_cold && gap.has_warm) {
-            return;
+        let mut places = take(&mut gap.new);
+        if is_cold {
+            places.append(&mut gap.warm);
         }
-        (gap.has_new, gap.has_warm) = (was_shed && !is_cold, !is_cold);
-        for (place, mut job) in take(&mut gap.jobs) {
+        for place in places {
+            let Some(job) = gap.jobs.get_mut(&place) else { continue };
             self.admission.set_aside(&mut job.label.admitted);
-            if is_cold {
-                self.drop_pack(&mut job);
+            match is_cold {
+                true => self.drop_pack(job),
+                false => gap.warm.push(place),
             }
             let is_full = self.holds.announced_bytes + job.label.bytes > ANNOUNCED_BYTES_MAX;
             if job.is_announced || was_shed && !is_cold {
-                gap.jobs.insert(place, job);
+                continue;
             } else if job.label.admitted.offer.patient || !(was_shed || is_full) {
                 self.holds.announced_bytes += job.label.bytes;
-                job.is_announced = true;
+                (job.is_announced, job.label.admitted.offer.patient) = (true, true);
                 self.reply(&job.label, Reply::Held);
-                job.label.admitted.offer.patient = true;
-                gap.jobs.insert(place, job);
             } else {
+                let job = gap.jobs.remove(&place).expect("it was just found");
                 self.shed(job, if was_shed { Cause::EarlierNonce } else { Cause::Holds });
             }
         }

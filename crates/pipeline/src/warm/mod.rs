@@ -31,6 +31,9 @@ const TOGETHER: usize = 32;
 const SAMPLED_ONE_IN: u8 = 16;
 const SAMPLED_KEYS_MAX: usize = 48;
 
+/// No program is learnt from a transaction with more keys: it is a loop, with a path for each count.
+const TEACHING_KEYS_MAX: usize = 64;
+
 /// How much of a thread a transaction may take at a time, and so which threads run it. One that
 /// runs out moves to the next tier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -319,7 +322,9 @@ impl<T, B: Backing> Warmer<T, B> {
         let Order { transaction, sender, .. } = &draft.order;
         if !draft.level.is_empty() {
             return None;
-        } else if matches!(draft.phase, Phase::Hinted) && !self.runner.wants(transaction) {
+        }
+        let may_teach = draft.values.len() <= TEACHING_KEYS_MAX;
+        if matches!(draft.phase, Phase::Hinted) && !(may_teach && self.runner.wants(transaction)) {
             return Some(Warmth::Hinted);
         }
         (draft.phase, draft.passes) = (Phase::Scouting, draft.passes + 1);
@@ -337,8 +342,10 @@ impl<T, B: Backing> Warmer<T, B> {
             if ran == Err(forewarn_evm::Failure::Unavailable) {
                 return Some(Warmth::OutOfTime);
             }
-            pass.budget = Budget::new(Duration::MAX / 2);
-            self.runner.learn(&mut pass, env, transaction, *sender);
+            if draft.keys.len() <= TEACHING_KEYS_MAX {
+                pass.budget = Budget::new(Duration::MAX / 2);
+                self.runner.learn(&mut pass, env, transaction, *sender);
+            }
             return Some(Warmth::Whole);
         }
         draft.level = draft.keys.iter().filter(|key| pass.misses.remove(*key)).copied().collect();
