@@ -13,7 +13,7 @@ use forewarn_block::{Block, Tip};
 use forewarn_disk::{Disk, Priority};
 use forewarn_evm::{Programs, Rehearser};
 use forewarn_ledger::Ledger;
-use forewarn_state::{Loaded, Reader, Urgency, Use, Want};
+use forewarn_state::{Loaded, Urgency, Use, Want};
 use forewarn_types::{Key, Niceness, NodeId, Value, Warming, Witnesses, thread_cpu_time};
 use metrics::{Counter, counter};
 use slab::Slab;
@@ -64,11 +64,15 @@ pub struct LeaderOptions {
     pub programs: Programs,
 }
 
+/// A key that a lane waits for, and the block that was applied when it was asked for.
+type Fetch = (Key, u64);
+
 /// The channel for these has no bound. [`ARRIVALS_BYTES_MAX`] and admission limit what can be in it.
 enum Input {
     Upward(NodeId, Upward, usize),
     Prepared(Vec<Prepared>),
     Rehearsed(Box<Job>),
+    Loaded(Vec<(Fetch, Option<Value>)>),
     Applied(u64),
     Confirmed,
     Stop,
@@ -115,6 +119,7 @@ impl LeaderDriver {
         ];
         let rehearsals_max = workers.div_ceil(2).clamp(2, 4);
         let rehearsers = start_rehearsers(rehearsals_max, &shared)?;
+        let fetcher = start_fetcher(&shared)?;
         let sealers = sealer::start(&shared.sealed, tip, &shared.cluster)?;
         let driver = Self(shared.clone());
         thread::Builder::new().name("executor".into()).spawn(move || {
@@ -130,14 +135,13 @@ impl LeaderDriver {
             };
             let leader = Leader::new(options, shared.ledger.spec(), &programs, Duration::ZERO);
             let host = Machinery {
-                reader: shared.ledger.state().reader(),
+                fetcher,
                 shared,
                 disk,
                 preparers,
                 rehearsers,
                 sealers,
-                fetches: Slab::new(),
-                loaded: Vec::new(),
+                fetches: Vec::new(),
                 first_block: head + 1,
                 started: Instant::now(),
                 cpu_micros: counter!("forewarn_executor_cpu_microseconds_total"),
@@ -227,6 +231,38 @@ fn start_preparers(
     Ok(pool)
 }
 
+/// A read costs as much as an attempt, so the executor leaves the lanes' reads to another thread.
+fn start_fetcher(shared: &Arc<Shared>) -> io::Result<Pool<Fetch>> {
+    let niceness = Niceness::Pipeline;
+    let shape = Shape { name: "fetcher", threads: 1, niceness, batch_max: 4096, wake_at: 64 };
+    let (pool, shared) = (Pool::new(&shape), shared.clone());
+    pool.start(&shape, move || {
+        let (mut reader, mut under_way) = (shared.ledger.state().reader(), Slab::new());
+        let shared = shared.clone();
+        move |fetches: Vec<Fetch>| {
+            let want = |fetch: Fetch| Want {
+                key: fetch.0,
+                token: under_way.insert(fetch) as u64,
+                priority: Priority::Needed,
+                usage: Use::Real,
+                witnesses: Witnesses::NONE,
+                testify: None,
+            };
+            let (wants, mut loaded) = (Vec::from_iter(fetches.into_iter().map(want)), Vec::new());
+            let mut done = |Loaded { token, value, .. }| {
+                loaded.push((under_way.remove(token as usize), value.ok()));
+            };
+            reader.read(&wants, &mut done);
+            reader.poll(&mut done);
+            if !loaded.is_empty() {
+                shared.tell(Input::Loaded(loaded));
+            }
+            reader.in_flight() > 0
+        }
+    })?;
+    Ok(pool)
+}
+
 fn start_rehearsers(threads: usize, shared: &Arc<Shared>) -> io::Result<Pool<Box<Job>>> {
     let shape =
         Shape { name: "rehearser", threads, niceness: Niceness::Spare, batch_max: 1, wake_at: 1 };
@@ -261,6 +297,11 @@ fn run(mut leader: Leader, mut host: Machinery, inputs: &Receiver<Input>) {
                     prepared.into_iter().for_each(|it| leader.prepared(it))
                 }
                 Input::Rehearsed(job) => leader.rehearsed(job),
+                Input::Loaded(loaded) => {
+                    for ((key, seen_at), value) in loaded {
+                        leader.loaded(&key, value, seen_at);
+                    }
+                }
                 Input::Applied(number) => {
                     leader.applied(number);
                     let before = std::mem::replace(&mut cpu_time, thread_cpu_time());
@@ -270,16 +311,13 @@ fn run(mut leader: Leader, mut host: Machinery, inputs: &Receiver<Input>) {
                 Input::Stop => return,
             }
         }
-        if host.reader.in_flight() > 0 {
-            host.reader.poll(|loaded| host.loaded.push(loaded));
+        let worked = leader.turn(&mut host);
+        if !host.fetches.is_empty() {
+            host.fetcher.push(host.fetches.drain(..));
         }
-        for Loaded { token, value, .. } in host.loaded.drain(..) {
-            let (key, seen_at) = host.fetches.remove(token as usize);
-            leader.loaded(&key, value.ok(), seen_at);
-        }
-        if leader.turn(&mut host) || !inputs.is_empty() {
+        if worked || !inputs.is_empty() {
             continue;
-        } else if leader.is_busy() || !host.fetches.is_empty() {
+        } else if leader.is_busy() {
             thread::sleep(NAP);
         } else {
             waited = inputs.recv_timeout(IDLE_WAIT).ok();
@@ -294,10 +332,9 @@ struct Machinery {
     preparers: [Pool<Task>; 2],
     rehearsers: Pool<Box<Job>>,
     sealers: Sealers,
-    reader: Reader,
-    /// The lanes' reads, by token, and those of them that have ended.
-    fetches: Slab<(Key, u64)>,
-    loaded: Vec<Loaded>,
+    fetcher: Pool<Fetch>,
+    /// Those of this turn.
+    fetches: Vec<Fetch>,
     first_block: u64,
     started: Instant,
     cpu_micros: Counter,
@@ -333,16 +370,7 @@ impl Host for Machinery {
     }
 
     fn fetch(&mut self, keys: &[Key], seen_at: u64) {
-        let want = |key: &Key| Want {
-            key: *key,
-            token: self.fetches.insert((*key, seen_at)) as u64,
-            priority: Priority::Needed,
-            usage: Use::Real,
-            witnesses: Witnesses::NONE,
-            testify: None,
-        };
-        let wants: Vec<_> = keys.iter().map(want).collect();
-        self.reader.read(&wants, |loaded| self.loaded.push(loaded));
+        self.fetches.extend(keys.iter().map(|key| (*key, seen_at)));
     }
 
     fn block_hash(&mut self, number: u64) -> Option<B256> {
