@@ -56,7 +56,8 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 |---|---|
 | [storage-engine](storage-engine.md) | Immutable hash-sorted runs, not RocksDB |
 | [small-store](small-store.md) | Flushes that do not sync, and filters that thin out, for a store short of memory |
-| [coherence](coherence.md) | A lease for each key, so that no fill is stale |
+| [readers](readers.md) | Each worker looks up a batch without locks, and finishes its own reads |
+| [coherence](coherence.md) | A lease on a count of writes, so that no fill is stale |
 | [eviction](eviction.md) | S3-FIFO that a flood of hints cannot steer; entries that hold a hash of their key |
 | [memory](memory.md) | mimalloc on small pages, the cache on huge ones, and what a node takes beyond its cache |
 | [disk-model](disk-model.md) | A clockless schedule that stands in for cloud volumes |

@@ -106,3 +106,27 @@ under flood. That is the price of the sums, about 0.07 cold reads a payment. Thr
 the store's third instead (38f3822) made the entries equal, and was worse. With a quarter less memory the store no longer carried
 60,000 a second: 56,317 with honest hints and 54,496 under flood. The hit rates of those overloaded runs were 98.6 and 96.8,
 against 98.9 for `self` and 100.0 with hints missing. One run, reverted in the next commit.
+
+## Sets of sixteen
+
+For [readers](readers.md) without locks, the same policy now runs inside each set: one way of staging, a clock over the other fifteen, and 32 one-byte ghosts. An entry takes 68 bytes, where it took 82,
+and an account with code takes one entry. `experiments/eviction` at 793cb63 (16 ghosts), with 462,000 entries, gave these hit rates for the hot keys:
+
+| Hot set | Policy | No hints | Right hints | Flood of 4 | Of 32 | Of 32, repeating |
+|---|---|---|---|---|---|---|
+| Uniform, half the cache | S3-FIFO | 97.9 | 99.4 | 97.8 | 77.6 | 10.7 |
+| | **Sets** | 98.1 | 98.1 | 98.0 | 98.0 | 97.9 |
+| Zipf(1), 20 times the cache | S3-FIFO | 68.5 | 70.0 | 68.0 | 63.6 | 54.3 |
+| | **Sets** | 68.7 | 68.7 | 68.7 | 68.6 | 68.6 |
+
+Run with `checkout`, it plays that workload's keys at a tenth of the nine-machine test. Misses a payment, in the stretch that ends at each count of payments:
+
+| Cache | Bytes | 150,000 | 400,000 | 1 M | 2 M |
+|---|---|---|---|---|---|
+| Shards (eb74cb0) | 29 MB, beside sums of 0.14 | 7.98 | 7.72 | 7.41 | 7.16 |
+| Shards | 22.3 MB, beside sums of 0.28 | 8.17 | 7.86 | 7.58 | 7.38 |
+| Sets, 16 ghosts | 22.3 MB | 8.01 | 7.73 | 7.45 | 7.25 |
+| **Sets, 32 ghosts** | 22.3 MB | 7.96 | 7.65 | 7.38 | 7.27 |
+| The same | 29 MB | 7.82 | 7.53 | 7.20 | 7.04 |
+
+So the smaller entries about pay for the larger sums. Either cache goes on learning for a million payments after it is full, which at full size is minutes.

@@ -7,37 +7,52 @@ trusting them.
 ## Why it is sound
 
 **Construction.** An account or slot with a value is an *entry*: the byte string `key ‖ value`, in the encodings that
-the state commitment uses. Absent keys and code have none. A key's *bucket* is the top bits of its place in the store.
-Each node draws a 128-bit secret, and keeps for each bucket
+the state commitment uses. Absent keys and code have none. A key's *family* is the keys that share its place in the store: the slots that differ only in
+their low five bits, and with the first 32 their account. Its *bucket* is the top bits of that place. An entry's *token* is 21 bytes, the same on every node:
 
-    sum[b] = Σ SipHash-2-4(secret, entry)  mod 2^64,   over the entries of committed state in bucket b.
+    token(e) = mark(e's family) ‖ the first 160 bits of Keccak-256(salt ‖ e)
 
-A *witness* is a list of byte strings in strictly ascending order. To fill key `k`, the leader works out `k`'s bucket
-itself, sums the witness's strings, and compares. If they are equal, `k`'s value is the rest of the string that starts
-with `k`, or absent if there is none. Otherwise it reads its disk.
+The mark is one byte of a weak public hash. Each node draws a 128-bit secret, and keeps for each bucket
 
-**Claim 1: a witness that is not exactly the bucket's contents passes with probability 2^-64.** Treat SipHash as a random
-function. Let `T` be the set of strings in the sum, and `W` the witness's. Strict order makes `W` a set too. If `W ≠ T`,
-some string is in exactly one of them, so the difference of the sums has that string's hash with coefficient ±1, and is
+    sum[b] = Σ SipHash-2-4(secret, token(e))  mod 2^64,   over the entries e of committed state in bucket b.
+
+A *witness* has *opened* pairs of a member's number and a value's bytes, and *closed* tokens. To get key `k`, the leader (`crates/state/src/witnesses/check.rs`):
+
+1. works out `k`'s family, mark and bucket itself;
+2. makes each opened pair into an entry, with the key of that member of `k`'s family, and computes its token;
+3. refuses unless members strictly ascend, closed tokens strictly ascend, and no opened token is also closed;
+4. sums all the tokens, and compares;
+5. if they are equal, takes `k`'s opened value. If `k` is not opened, it is absent, provided that no closed token has `k`'s mark. In any other case it reads its disk.
+
+**Claim 1: tokens that are not exactly the bucket's pass with probability 2^-64.** Treat SipHash as a random
+function. Let `T` be the set of tokens in the sum, and `W` the witness's. Step 3 makes `W` a set too, short of a collision. If `W ≠ T`,
+some token is in exactly one of them, so the difference of the sums has its hash with coefficient ±1, and is
 uniform whatever the other terms are. The sender sees nothing of the secret but which witnesses pass, and until a
 forgery has passed, it can predict that from the state alone. So `q` tries succeed with probability at most `q · 2^-64`,
-plus SipHash's distance from a random function. Clients who choose the state gain nothing, for the same reason.
+plus SipHash's distance from a random function. Clients who choose the state gain nothing, for the same reason. Step 3 matters because 2^j copies of a token
+would give it an even coefficient, and cost j bits.
 
-The argument is about byte strings, so the leader parses nothing before the comparison. A changed value, values swapped
-between keys, a missing or added entry, a second value for one key, another bucket's entry, a non-canonical encoding and
-an old version of the bucket all just make `W ≠ T`. Order is the one thing that must be checked: 2^j copies of a string
-would give it an even coefficient, and cost j bits. Once `W = T`, keys are prefix-free, so exactly one string or none starts with `k`.
+**Claim 1a: if `W = T`, the answer is right, unless someone has found a collision in the 160 bits.**
+
+- *A value.* The token of `k ‖ v` is in `T`, so some true entry has the same digest, and so is the same string. The leader built the key's part, and keys are
+  prefix-free, so the true entry is `k`'s, and `v` is its value's own encoding. Nothing of `v` is parsed before that.
+- *Absence.* If `k` had an entry, its token would be in `W`, with `k`'s mark. No closed token has that mark, so it would be an opened one, of another member.
+  Those are different strings with one digest. Nothing is asked of the mark but that it is a function of the family.
+
+**This is one assumption more than 0.1.0 made,** whose witnesses held every entry in full. A follower knows the salt, and may be a client too, so it can search offline for two values
+of its own key with one digest, write the first and claim the second. `h` hashes find that with probability about `h² · 2^-161`, so it takes 2^80. That is what it takes to find two
+owners of one Ethereum address, on which the ledger already rests. Against an entry that the forger did not choose it takes about 2^160, over the bucket's size. With 128 bits it would be 2^64, which can be bought.
 
 **Claim 2: `T` is committed state, current enough.** `apply` handles a committed block in three steps: (1) the store;
-(2) the sums, with one atomic addition of `hash(new) - hash(old)` for each write; (3) the cache's entries, each under
-its shard's lock. So at any instant each key is in its sum with its value from before or from after the block being
-applied. The leader reads the sum and fills the entry *in one hold of that key's shard lock*, which is a lease too short
-to be voided. For a block that writes `k`:
+(2) the sums, with one atomic addition of `hash(new) - hash(old)` for each write; (3) the cache, where it counts each write in its key's set.
+So at any instant each key is in its sum with its value from before or from after the block being
+applied, and the one load of the sum sees such an instant, after the reader was called. That is the reader's contract. The value enters the cache under the
+[lease](coherence.md) that the miss took *before* the sum was loaded. For a block that writes `k`:
 
-- If the sum has the old value, step 2 had not reached `k`, so step 3 has yet to take the lock, and will overwrite the fill.
+- If the sum has the old value, step 2 had not reached `k`, so step 3 comes after the lease, and either voids it or overwrites the fill.
 - If it has the new value, step 1 is done, so a disk read would have returned the same.
 
-That is the same contract as a fill from the disk. Writes to the bucket's other keys can only make a witness fail.
+Writes to the bucket's other keys can only make a witness fail.
 
 **Uncommitted state.** Only committed blocks reach `apply`. A discarded block never touched a sum, and the executor reads
 its own uncommitted writes from its overlay before it looks at the cache. A new leader has its own secret and sums, kept
@@ -65,7 +80,8 @@ when their bucket is written on the way, so a failure is no accusation.
 
 ## Independent review
 
-A model that wrote none of this read the argument against the code at `cadb2a1`. It ran nothing for this part.
+A model that wrote none of this read the argument against the code at `cadb2a1`. It ran nothing for this part. That was before tokens, when a witness held every entry and
+the lease was a shard's lock. **Claim 1a, and Claim 2's new lease, have not been reviewed.**
 
 **Verdict: sound.** A forgery passes with probability at most 2^-64 a try if SipHash is a PRF, and no path was found by
 which a stale or uncommitted value gets in.
@@ -125,7 +141,7 @@ The sums took 128 MiB of 1 GiB, and the leader's scan of 23.6 GB took 33 s under
 Where no witness is needed (`pay` on `io2`, 2.4 GB, 25,000 a second, three alternating runs on a quiet machine), the
 nine nodes used 581-603 µs of CPU a payment, against 577-607 without sums. The smaller cache raised cold reads from 3.17 to 3.27.
 
-`experiments/witness-encodings`, on `heavy`'s 2.4 GB, one thread:
+`experiments/witness-encodings` (at eb74cb0), on `heavy`'s 2.4 GB, one thread:
 
 | Entries a bucket | Sums | Plain | Front-coded (kept) | Digests of the other entries | Check | On a cluster at 20,000/s: bytes, cold reads a payment |
 |---|---|---|---|---|---|---|
@@ -242,3 +258,29 @@ for a day. A follower now scans on its spare cores (dc5fb40): 13 s for 20.8 GB, 
 A step in load still finds the demand at zero, and 250 ms of hints without witnesses refused 6,433 payments. So admission now
 bears a longer queue for 2 s after a full disk asks for them. The price is paid in a step that witnesses cannot carry: one to 60,000 a second had
 waits of 1.1 s for those seconds.
+
+## Tokens
+
+On separate machines a witness cost the leader as much as a read, because each kilobyte costs it about 5 µs in TLS and the network. So the earlier choice, of CPU over bytes, was
+reversed. `crates/state/examples/reads.rs`, three alternating runs on a busy machine, for a payment with 6.4 cold keys in 5.4 families:
+
+| Witness | Entries a bucket | Bytes each | Bytes a payment | The leader's µs, without the network | The follower's µs | Fail after 20,000 writes |
+|---|---|---|---|---|---|---|
+| Every entry, front-coded (5ddaac8) | 20 | 909 | 4,950 | 23-25 | 134-214 | 3.1% |
+| | 10 | 511 | 2,810 | 17-20 | 95-190 | 1.7% |
+| Tokens | 20 | 459 | 2,460 | 5.7-7.4 | 80-94 | 3.1% |
+| **Tokens, with `witness_share` 0.28** | 10 | 244 | 1,330 | 5.7-6.7 | 60-73 | 1.7% |
+
+The times also include the new [readers](readers.md). On four nodes running `checkout` with a cache of a twentieth, a witness averaged 254 bytes. At 5 µs a kilobyte a witnessed key costs the leader about
+2 µs in all, against 4 for a modelled read and 7 for a real one. The larger sums cost 0.2 cold reads a payment ([eviction](eviction.md#sets-of-sixteen)), and tokens cost every node about 100 ns a write.
+
+**A backlog** fails the witnesses whose buckets are written meanwhile. The last column is the ratio of 320,000 writes to 2^24 buckets, which is most of a second of a burst. The leader's disk has room for that, so nothing
+is done about it. A witness that fails for a key which the write buffer has costs no read, and is not held against its sender.
+
+| Other options (reasoned) | Why not |
+|---|---|
+| One hash for all the other entries, or a tree in each bucket | A node could not update it from a write set, without reading the bucket. An additive hash can be updated, but a forger subtracts to get the "rest" |
+| 16-byte digests | A collision takes 2^64 |
+| Two-byte marks | A byte more for every entry, to spare the leader 4% of its absent keys |
+| Mending a stale witness from a table of recent writes | One more miss of the processor's cache for every write on every node, to spare 2% of the reads |
+| Sums that split as the state grows | Splitting needs a scan, and memory that the cache has by then. Buckets may now grow 12 to 24 times before a restart is due, where it was 3 to 6 |
