@@ -13,6 +13,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 |---|---|
 | [rpc-server](rpc-server.md) | A server of our own on hyper, not jsonrpsee; reads kept away from payments |
 | [load-balancer](load-balancer.md) | `latest` asks the leader, which proves that it leads, and a filter's id names its node |
+| [api-cost](api-cost.md) | HTTP without hyper; one budget for running calls too; freed memory goes back near the bound |
 | [duplicates](duplicates.md) | A plain send claims its hash with the leader, so that equal bytes succeed once |
 | [arguments](arguments.md) | Our own readers for arguments, which follow geth and refuse what they do not know |
 | [sender-recovery](sender-recovery.md) | Four or eight signatures at once, with libsecp256k1 as the authority |

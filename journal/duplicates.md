@@ -23,6 +23,9 @@ Only the last was built; the others were reasoned.
   for "not applied", and would sign again.
 - The sync call keeps its answer. Its receipt is what a retry wants, and viem, which uses it, does not cache nonces.
 
+At 9,000 plain sends a second on four nodes, claims took 4.1-4.9 µs a payment of the leader's API thread, on a starved machine. A
+pause of 2 ms between batches bounds the messages, but showed no gain there (4.8 and 4.9, against 4.2 and 4.1 without).
+
 **What remains.** A retry within two seconds gets an error for a payment that was made, though one that names it. Two sync calls
 with equal bytes both get the receipt. The window runs from the block's time, so a commit that stalls for over two seconds uses it up.
 `tests/clients/retries.test.mjs` loses replies under unmodified viem and ethers.

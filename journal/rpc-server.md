@@ -6,6 +6,8 @@ work kept busy (load average 20-250), so CPU per call means more here than laten
 
 ## hyper, not jsonrpsee
 
+hyper has since [gone too](api-cost.md).
+
 Server CPU for one `eth_getTransactionReceipt` of 1,682 bytes, under `wrk` with 200 connections; the range of three
 alternating runs, in µs (`experiments/jsonrpsee/measure`). Ours is a real follower on four threads, which finds the receipt
 and hashes its bloom. jsonrpsee, on two threads, is handed a finished receipt, which flatters it.

@@ -7,6 +7,7 @@ mod filters;
 mod logs;
 mod node;
 mod prefetch;
+mod sleepers;
 mod state;
 mod submit;
 mod subscribe;

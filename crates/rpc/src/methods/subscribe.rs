@@ -20,6 +20,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::filters::{self, Topic, new_id};
 use super::logs;
+use super::sleepers::Sleepers;
+use crate::Backend;
 use crate::api::Api;
 use crate::args::Filter;
 use crate::budget::{Claim, Hold, Pinned};
@@ -39,8 +41,10 @@ const BUDGET_POLL: Duration = Duration::from_millis(100);
 pub(crate) struct Feeds {
     thread: Background,
     /// The ledger's head, as announced again from that thread.
-    heads: Mutex<Option<watch::Receiver<u64>>>,
+    heads: Mutex<Option<Heads>>,
 }
+
+type Heads = (watch::Receiver<u64>, Arc<Sleepers>);
 
 impl Feeds {
     pub fn start() -> io::Result<Self> {
@@ -51,19 +55,23 @@ impl Feeds {
         self.thread.handle().spawn(task);
     }
 
-    fn heads(&self, ledger: &Ledger) -> watch::Receiver<u64> {
+    fn heads(&self, ledger: &Ledger, backend: &Arc<dyn Backend>) -> Heads {
         let mut heads = self.heads.lock();
-        heads.take_if(|heads| heads.has_changed().is_err());
+        heads.take_if(|(heads, _)| heads.has_changed().is_err());
         let heads = heads.get_or_insert_with(|| {
-            let mut source = ledger.heads();
+            let (mut source, backend) = (ledger.heads(), backend.clone());
             let (echo, heads) = watch::channel(*source.borrow_and_update());
+            let sleepers = Arc::new(Sleepers::new(*heads.borrow()));
+            let asleep = sleepers.clone();
             self.spawn(async move {
                 while source.changed().await.is_ok() {
                     let head = *source.borrow_and_update();
+                    asleep.look(backend.ledger().as_ref(), head);
                     echo.send_replace(head);
                 }
+                asleep.look(None, u64::MAX);
             });
-            heads
+            (heads, sleepers)
         });
         heads.clone()
     }
@@ -144,11 +152,13 @@ pub(super) fn subscribe(request: &Request, params: &Params) -> Result<Json> {
     let room = request.api.filters.reserve(&topic)?;
     let (id, ended) = (new_id(request.api.id), CancellationToken::new());
     active.insert(id, ended.clone().drop_guard());
+    let (heads, sleepers) = request.api.feeds.heads(ledger, &request.api.backend);
     let feed = Feed {
         id,
         topic,
         next: ledger.head_number() + 1,
-        heads: request.api.feeds.heads(ledger),
+        heads,
+        sleepers,
         outbox: subscriber.subscriptions.outbox.clone(),
         _room: room,
     };
@@ -166,6 +176,7 @@ struct Feed {
     topic: Topic,
     next: u64,
     heads: watch::Receiver<u64>,
+    sleepers: Arc<Sleepers>,
     outbox: mpsc::Sender<Notice>,
     _room: OwnedSemaphorePermit,
 }
@@ -173,6 +184,9 @@ struct Feed {
 impl Feed {
     async fn run(mut self, api: Arc<Api>) {
         let reason = loop {
+            if let Topic::Logs(filter) = &self.topic {
+                self.next = self.sleepers.skip(self.id, filter, self.next).await;
+            }
             if let Err(reason) = self.deliver_next(&api).await {
                 break reason;
             }
