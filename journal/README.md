@@ -11,6 +11,9 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 
 | A payment's path | Decision |
 |---|---|
+| [pipeline](pipeline.md) | State machines and batches; a witness for every read; what the leader's time goes on |
+| [warming](warming.md) | One warmer, a level at a time; a scout that steers clear of reverts; time limits |
+| [overload](overload.md) | The leader decides every refusal, by sender and weight |
 | [rpc-server](rpc-server.md) | A server of our own on hyper, not jsonrpsee; reads kept away from payments |
 | [load-balancer](load-balancer.md) | `latest` asks the leader, which proves that it leads, and a filter's id names its node |
 | [api-cost](api-cost.md) | HTTP without hyper; one budget for running calls too; freed memory goes back near the bound |
@@ -19,14 +22,14 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [sender-recovery](sender-recovery.md) | Four or eight signatures at once, with libsecp256k1 as the authority |
 | [batch-signatures](batch-signatures.md) | The leader checks the keys that followers found with one sum, and a forgery passes once in 2^64 |
 | [relaying](relaying.md) | Followers take turns to forward a block, so the leader sends one copy |
-| [follower-cost](follower-cost.md) | Workers finish their own reads, and look keys up in groups |
-| [stand-ins](stand-ins.md) | A follower reads only the values that pick a key |
-| [recipes](recipes.md) | A follower finds most calls' keys by learnt formulas, without the EVM |
+| [follower-cost](follower-cost.md) | Replaced. Workers finish their own reads, and look keys up in groups |
+| [stand-ins](stand-ins.md) | Replaced. A follower reads only the values that pick a key |
+| [recipes](recipes.md) | Replaced. A follower finds most calls' keys by learnt formulas, without the EVM |
 | [forwarding](forwarding.md) | Rounds, so that "refused" stays true across a failover |
-| [hint-budget](hint-budget.md) | Trust by follower and by position; when admission refuses |
+| [hint-budget](hint-budget.md) | Replaced. Trust by follower and by position; when admission refuses |
 | [witnessed-hints](witnessed-hints.md) | Using a follower's reads without trusting them, and why that is sound |
 | [execution](execution.md) | One EVM that is built once; coroutines, not retries, for cold keys |
-| [executor-cost](executor-cost.md) | Warmers pack values and rehearse for the executor, which runs at a higher priority |
+| [executor-cost](executor-cost.md) | Replaced. Warmers pack values and rehearse for the executor, which runs at a higher priority |
 | [tail-latency](tail-latency.md) | A failover's backlog is served, not shed; why a new leader was slow; the burst's spikes were the generator's |
 | [scout](scout.md) | Scouts and lanes, for cold keys that a hot value picks |
 
