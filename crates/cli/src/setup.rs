@@ -72,7 +72,7 @@ pub struct Settings {
     /// The share of blocks that followers execute again, from 0 to 1 [default: 0.03125]
     #[arg(long, value_name = "SHARE", value_parser = parse_share)]
     audit_share: Option<f64>,
-    /// Threads for requests, signatures and speculation [default: by the number of cores]
+    /// Threads for requests, signatures and warming [default: by the number of cores]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     worker_threads: Option<u16>,
 }

@@ -38,7 +38,7 @@ cache = "{cache}"
 # "none" is the real device. "io2" and "gp3" slow it down to a modelled volume, for benchmarks.
 disk = {disk}
 
-# How this node warms its cache when it leads: "hints" from followers, "self" by speculating on its
+# How this node warms its cache when it leads: "hints" from followers, "self" by running ahead on its
 # own threads, or "off", which waits for each cold read.
 warming = {warming}
 
@@ -53,7 +53,7 @@ audit_share = {audit_share:?}
 # Blocks, receipts and logs are kept regardless.
 {history_blocks}
 
-# Threads for requests, signatures and speculation. Left out, the node counts its cores.
+# Threads for requests, signatures and warming. Left out, the node counts its cores.
 {worker_threads}
 
 [listen]

@@ -30,7 +30,7 @@ pub struct NodeConfig {
     pub audit_share: f64,
     /// How many blocks back state can be read. `None` is all the way to the genesis.
     pub history_blocks: Option<u64>,
-    /// Threads for requests, signatures and speculation. `None` lets the node choose.
+    /// Threads for requests, signatures and warming. `None` lets the node choose.
     pub worker_threads: Option<usize>,
     pub listen: Listen,
     pub cluster: Cluster,
@@ -103,7 +103,7 @@ pub struct Faults {
     /// The hint fault is on for this long, off for as long, and so on. `None` is always on.
     #[serde(with = "humantime_serde")]
     pub hint_period: Option<Duration>,
-    /// The age of the state that [`HintFault::Lagging`] speculates on.
+    /// The age of the state that [`HintFault::Lagging`] hints from.
     pub hint_lag_blocks: u64,
     /// Holds each value between its disk read and its cache fill, to widen the stale-fill race.
     #[serde(with = "humantime_serde")]

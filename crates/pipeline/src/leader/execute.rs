@@ -22,6 +22,10 @@ use crate::warm::{Budget, Pack, Tier, Warmth};
 const TURN_STEPS: usize = 64;
 /// After a costly job, ordinary ones get as long, at about this much each.
 const ORDINARY_STEP: Duration = Duration::from_micros(3);
+/// A payment needs this thread four or five times, and would wait for a long job at each. So one that
+/// took longer than this is followed by a rest from costly jobs, of so many times the excess.
+const COSTLY_BRIEF: Duration = Duration::from_millis(4);
+const REST_FACTOR: u32 = 6;
 /// Times that a job may be sent from one lane to another, before it ignores their plans.
 const BOUNCES_MAX: u8 = 4;
 /// A contract that really is serial sheds its own newcomers, instead of everyone's.
@@ -43,6 +47,7 @@ pub(super) struct Ready {
     awaiting_lull: VecDeque<Box<Job>>,
     /// The ordinary jobs that go before the next costly one, and before the next retrial.
     owed: [usize; 2],
+    costly_from: Duration,
     retrial: Option<Retrial>,
     trace: Trace,
     /// Results by a program, by revm and by a rehearsal.
@@ -58,6 +63,7 @@ impl Default for Ready {
             costly: VecDeque::new(),
             awaiting_lull: VecDeque::new(),
             owed: [0; 2],
+            costly_from: Duration::ZERO,
             retrial: None,
             trace: Trace::default(),
             executions: ["program", "revm", "rehearsal"].map(by),
@@ -117,7 +123,9 @@ impl Leader {
             let retried = self.ready.retrial.as_mut().and_then(|retrial| retrial.jobs.pop_front());
             let job = retried.or_else(|| {
                 self.ready.retrial = None;
-                let costly = (!self.ready.is_owed(0)).then(|| self.ready.costly.pop_front());
+                let is_resting = self.now < self.ready.costly_from && self.has_payments();
+                let costly =
+                    (!self.ready.is_owed(0) && !is_resting).then(|| self.ready.costly.pop_front());
                 costly.flatten().or_else(|| self.ready.pop_ordinary())
             });
             let Some(job) = job else { return step > 0 || self.use_lull(host) };
@@ -128,7 +136,9 @@ impl Leader {
             let start = host.now();
             self.take_turn(job, false, host);
             self.now = host.now();
-            self.ready.owed[0] = (self.now - start).div_duration_f32(ORDINARY_STEP) as usize;
+            let took = self.now - start;
+            self.ready.owed[0] = took.div_duration_f32(ORDINARY_STEP) as usize;
+            self.ready.costly_from = self.now + REST_FACTOR * took.saturating_sub(COSTLY_BRIEF);
             break;
         }
         true
@@ -166,6 +176,10 @@ impl Leader {
         }
     }
 
+    fn has_payments(&self) -> bool {
+        self.intake.ordinary_at.is_some_and(|at| self.now < at + QUIET_FOR)
+    }
+
     /// Runs a job that waits for a lull, if nothing else is under way. Returns whether it did.
     fn use_lull(&mut self, host: &mut impl Host) -> bool {
         if self.ready.awaiting_lull.is_empty()
@@ -199,7 +213,7 @@ impl Leader {
         let env = self.pending.env(self.unix_ms);
         let (transaction, sender) = (&*job.transaction, job.sender);
         let blocks = is_alone || self.options.warming == Warming::Off;
-        let is_quiet = self.intake.ordinary_at.is_none_or(|at| self.now >= at + QUIET_FOR);
+        let is_quiet = !self.has_payments();
         let trace = &mut self.ready.trace;
         trace.misses.clear();
         (trace.lane, trace.reads, trace.is_out_of_time) = (None, 0, false);
