@@ -301,7 +301,7 @@ fn sample(
         rows.extend((0..RANDOM_ROWS.min(table.rows)).map(|_| random.random_range(0..table.rows)));
         expected.extend(rows.into_iter().map(|row| Expected {
             method: "eth_getStorageAt",
-            params: json!([table.contract, (table.slot)(row), block]),
+            params: json!([(table.contract)(row), (table.slot)(row), block]),
             value: U256::from_limbs(
                 written.get(&row).copied().unwrap_or_else(|| (table.initial)(row)),
             ),

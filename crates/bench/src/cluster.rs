@@ -63,6 +63,8 @@ pub fn import(binary: &Path, world: &World, states: &Path) -> Result<PathBuf> {
     let lock = File::create(states.join(format!("{name}.lock")))?;
     lock.lock()?;
     if !kept.exists() {
+        // Otherwise a missing package would show as a failed import.
+        world.published().try_for_each(|published| published.code().map(drop))?;
         let started = Instant::now();
         if partial.exists() {
             fs::remove_dir_all(&partial)?;

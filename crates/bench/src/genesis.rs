@@ -6,8 +6,9 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Mutex;
 
-use alloy_primitives::{U256, hex};
+use alloy_primitives::{Address, U256, hex};
 use anyhow::{Context, Result};
+use foldhash::HashMap;
 use rayon::prelude::*;
 use serde_json::json;
 
@@ -57,16 +58,22 @@ pub fn write_genesis(alloc: Option<&World>, out: impl Write) -> io::Result<()> {
 }
 
 fn write_alloc(world: &World, out: &mut impl Write) -> io::Result<()> {
-    for (contract, code) in world.contracts() {
+    let mut holdings: HashMap<_, Vec<_>> = HashMap::default();
+    for table in world.tables() {
+        for (contract, rows) in table.by_contract(0..table.rows) {
+            holdings.entry(contract).or_default().push((table, rows));
+        }
+    }
+    each_contract(world, |contract, code| {
         let mut storage = Vec::new();
-        for table in world.tables().filter(|table| table.contract == contract) {
-            put_rows(&mut storage, table, 0..table.rows, true);
+        for (table, rows) in holdings.remove(&contract).unwrap_or_default() {
+            put_rows(&mut storage, table, rows, true);
         }
         storage.pop();
         write!(out, r#""{contract:#x}":{{"balance":"0x0","code":"0x{code}","storage":{{"#)?;
         out.write_all(&storage)?;
-        writeln!(out, "}}}},")?;
-    }
+        writeln!(out, "}}}},")
+    })?;
     for wallet in 0..world.wallets.count() {
         let (comma, address) = (if wallet == 0 { "" } else { "," }, world.wallets.address(wallet));
         writeln!(out, r#"{comma}"{address:#x}":{{"balance":"{WALLET_BALANCE:#x}"}}"#)?;
@@ -74,11 +81,25 @@ fn write_alloc(world: &World, out: &mut impl Write) -> io::Result<()> {
     Ok(())
 }
 
+/// Visits each contract's address and code.
+fn each_contract(
+    world: &World,
+    mut visit: impl FnMut(Address, &str) -> io::Result<()>,
+) -> io::Result<()> {
+    world.contracts().try_for_each(|(contract, code)| visit(contract, code))?;
+    world.published().try_for_each(|published| {
+        let code = published.code()?;
+        (0..published.count).try_for_each(|number| visit((published.address)(number), &code))
+    })
+}
+
 /// Streams the state as JSON Lines, made on all cores and in no fixed order.
 pub fn write_state(world: &World, mut out: impl Write + Send) -> io::Result<()> {
-    for (contract, code) in world.contracts() {
-        writeln!(out, r#"{{"address":"{contract:#x}","code":"0x{code}"}}"#)?;
-    }
+    let mut buffered = BufWriter::new(&mut out);
+    each_contract(world, |contract, code| {
+        writeln!(buffered, r#"{{"address":"{contract:#x}","code":"0x{code}"}}"#)
+    })?;
+    buffered.into_inner()?;
     let out = Mutex::new(out);
     in_parallel(&out, world.wallets.count().into(), |text, mut wallets| {
         wallets.try_for_each(|wallet| {
@@ -88,10 +109,12 @@ pub fn write_state(world: &World, mut out: impl Write + Send) -> io::Result<()> 
     })?;
     world.tables().try_for_each(|table| {
         in_parallel(&out, table.rows, |text, rows| {
-            write!(text, r#"{{"address":"{:#x}","storage":{{"#, table.contract)?;
-            put_rows(text, table, rows, false);
-            text.pop_if(|last| *last == b',');
-            writeln!(text, "}}}}")
+            table.by_contract(rows).try_for_each(|(contract, rows)| {
+                write!(text, r#"{{"address":"{contract:#x}","storage":{{"#)?;
+                put_rows(text, table, rows, false);
+                text.pop_if(|last| *last == b',');
+                writeln!(text, "}}}}")
+            })
         })
     })
 }

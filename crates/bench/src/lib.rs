@@ -18,6 +18,7 @@ pub mod load;
 pub mod model;
 mod plan;
 mod plot;
+pub mod published;
 mod reads;
 mod rejoin;
 mod report;

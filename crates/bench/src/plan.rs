@@ -89,7 +89,8 @@ pub(crate) fn settings(
 
 fn holds(client: &mut Client, world: &World) -> Result<bool> {
     let mut holds = client.call::<U64>("eth_chainId", json!([]))? == U64::from(CHAIN_ID);
-    for (contract, _) in world.contracts() {
+    let published = world.published().map(|it| (it.address)(it.count - 1));
+    for contract in world.contracts().map(|(contract, _)| contract).chain(published) {
         holds &= client.call::<String>("eth_getCode", json!([contract, "latest"]))? != "0x";
     }
     let last_wallet = json!([world.wallets.address(world.wallets.count() - 1), "latest"]);
@@ -97,8 +98,8 @@ fn holds(client: &mut Client, world: &World) -> Result<bool> {
     // A smaller state lacks the last row of each workload's largest table.
     for part in world.parts.iter().filter(|part| part.kind.fills_slots()) {
         let table = part.tables.iter().max_by_key(|table| table.rows).expect("it has tables");
-        if table.rows > 0 && (table.initial)(table.rows - 1) != [0; 4] {
-            let last_row = json!([table.contract, (table.slot)(table.rows - 1), "latest"]);
+        if let Some(last) = table.rows.checked_sub(1).filter(|&it| (table.initial)(it) != [0; 4]) {
+            let last_row = json!([(table.contract)(last), (table.slot)(last), "latest"]);
             holds &= !client.call::<U256>("eth_getStorageAt", last_row)?.is_zero();
         }
     }

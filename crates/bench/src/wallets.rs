@@ -104,13 +104,18 @@ impl Signer {
         };
         raw.clear();
         transaction.encode_for_signing(raw);
-        let digest = U256::from_be_bytes(keccak256(&raw).0);
+        let signature = self.sign_digest(wallet, keccak256(&raw), serial);
+        raw.clear();
+        transaction.eip2718_encode(&signature, raw);
+        keccak256(raw)
+    }
+
+    pub fn sign_digest(&self, wallet: u32, digest: B256, serial: usize) -> Signature {
+        let digest = U256::from_be_bytes(digest.0);
         let Presignature { k_inverse, r, y_is_odd } = self.presignatures[serial % PRESIGNATURES];
         let secret = self.first_secret + U256::from(wallet);
         let s = r.mul_mod(secret, ORDER).add_mod(digest, ORDER).mul_mod(k_inverse, ORDER);
-        raw.clear();
-        transaction.eip2718_encode(&Signature::new(r, s, y_is_odd).normalized_s(), raw);
-        keccak256(raw)
+        Signature::new(r, s, y_is_odd).normalized_s()
     }
 }
 

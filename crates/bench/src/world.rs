@@ -6,6 +6,7 @@ use alloy_primitives::Address;
 use clap::ValueEnum;
 use serde::Serialize;
 
+use crate::published::Published;
 use crate::wallets::Wallets;
 use crate::workload::{Kind, Scale, Table, Workload};
 
@@ -70,6 +71,10 @@ impl World {
     /// Each contract's address and runtime code, in hexadecimal.
     pub fn contracts(&self) -> impl Iterator<Item = (Address, &'static str)> {
         self.parts.iter().flat_map(|part| part.workload.contracts())
+    }
+
+    pub fn published(&self) -> impl Iterator<Item = Published> {
+        self.parts.iter().flat_map(|part| part.workload.published())
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Table> {

@@ -60,6 +60,24 @@ fn the_realistic_workloads_agree_with_their_models_under_either_call() {
 }
 
 #[test]
+fn remit_agrees_with_its_model() {
+    let report = report("--workload remit --rate 1000 --replay");
+    assert_checked(&report);
+    assert!(report["checked"]["reverted"].as_u64() > Some(0), "{report}");
+}
+
+/// scripts/test-clients runs `safe` itself, since it needs npm.
+#[test]
+fn safe_says_how_to_install_its_packages() {
+    let empty = tempfile::tempdir().unwrap();
+    let output = fails(bench("--workload safe").env("FOREWARN_BENCH_PACKAGES", empty.path()));
+    assert!(
+        output.contains("@openzeppelin/contracts 4.9.6") && output.contains("npm ci"),
+        "{output}"
+    );
+}
+
+#[test]
 fn the_burdens_agree_with_their_models() {
     let steps = "--then spin:2,passkeys:1,shout:1,spin-unfunded:5,passkeys-unfunded:5";
     assert_checked(&report(&format!("--workload lottery --rate 20 {steps} --beside pay:50")));

@@ -41,13 +41,20 @@ impl Traffic {
         for (address, code) in world.contracts() {
             state.install(address, hex::decode(code).expect("it is hexadecimal").into());
         }
+        for published in world.published() {
+            let code =
+                hex::decode(published.code().expect("it is installed")).expect("hexadecimal");
+            for number in 0..published.count {
+                state.install((published.address)(number), code.clone().into());
+            }
+        }
         for wallet in 0..wallets {
             state.edit(world.wallets.address(wallet), |it| it.balance = U256::from(WALLET_BALANCE));
         }
         for table in world.tables() {
             for row in 0..table.rows {
                 let word = U256::from_limbs((table.initial)(row));
-                state.set_slot(table.contract, (table.slot)(row), word);
+                state.set_slot((table.contract)(row), (table.slot)(row), word);
             }
         }
         let (nonces, random) = (vec![0; wallets as usize], SmallRng::seed_from_u64(seed));

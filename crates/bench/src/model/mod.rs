@@ -124,7 +124,11 @@ impl Effects<'_> {
 
     pub(crate) fn log(&mut self, contract: Address, topics: &[B256], data: &[u64]) {
         let data: Vec<_> = data.iter().map(|&word| U256::from(word).to_be_bytes::<32>()).collect();
-        self.outcome.logs.add(contract, topics, data.as_flattened());
+        self.log_bytes(contract, topics, data.as_flattened());
+    }
+
+    pub(crate) fn log_bytes(&mut self, contract: Address, topics: &[B256], data: &[u8]) {
+        self.outcome.logs.add(contract, topics, data);
     }
 }
 

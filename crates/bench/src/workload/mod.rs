@@ -16,10 +16,13 @@ mod escrow;
 mod heavy;
 mod hot;
 mod pay;
+mod remit;
+mod safe;
 mod solidity;
 mod survey;
 mod transfer;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, U256};
@@ -28,6 +31,7 @@ use rand::rngs::SmallRng;
 use serde::Serialize;
 
 use crate::model::Effects;
+use crate::published::Published;
 use crate::wallets::{Call, Wallets};
 
 /// A storage word as four 64-bit fields, in the order that Solidity packs a struct's.
@@ -80,6 +84,10 @@ pub enum Kind {
     Lottery,
     /// The six before this, in equal parts. They need next to no state.
     Burdens,
+    /// Safe accounts pay an OpenZeppelin token. Their code comes from npm: see docs/benchmark.md.
+    Safe,
+    /// Relayers submit signed orders that change currency in up to two pools and pay a short list.
+    Remit,
 }
 
 /// Who sends a workload's payments, and when.
@@ -109,9 +117,11 @@ pub struct Payment {
     pub reference: u64,
 }
 
-/// Storage slots of one contract, numbered from zero. Payments may create rows past the last.
+/// Storage slots, numbered from zero. Payments may create rows past the last.
 pub struct Table {
-    pub contract: Address,
+    pub contract: Box<dyn Fn(u64) -> Address + Send + Sync>,
+    /// This many rows belong to the first contract, as many to the next, and so on.
+    pub rows_each: u64,
     pub rows: u64,
     pub slot: Box<dyn Fn(u64) -> B256 + Send + Sync>,
     pub initial: Box<dyn Fn(u64) -> Word + Send + Sync>,
@@ -124,7 +134,17 @@ impl Table {
         slot: impl Fn(u64) -> B256 + Send + Sync + 'static,
         initial: impl Fn(u64) -> Word + Send + Sync + 'static,
     ) -> Self {
-        Self { contract, rows, slot: Box::new(slot), initial: Box::new(initial) }
+        let (contract, rows_each) = (Box::new(move |_| contract), u64::MAX);
+        Self { contract, rows_each, rows, slot: Box::new(slot), initial: Box::new(initial) }
+    }
+
+    /// Splits `rows` by their contract.
+    pub fn by_contract(&self, mut rows: Range<u64>) -> impl Iterator<Item = (Address, Range<u64>)> {
+        std::iter::from_fn(move || {
+            let start = rows.clone().next()?;
+            rows.start = rows.end.min((start / self.rows_each + 1) * self.rows_each);
+            Some(((self.contract)(start), start..rows.start))
+        })
     }
 
     /// One state variable.
@@ -189,6 +209,10 @@ impl Table {
 pub trait Workload: Send + Sync {
     /// Each contract's address and runtime code, in hexadecimal.
     fn contracts(&self) -> Vec<(Address, &'static str)>;
+
+    fn published(&self) -> Vec<Published> {
+        Vec::new()
+    }
 
     fn tables(&self) -> Vec<Table>;
 
@@ -303,6 +327,8 @@ impl Kind {
             Self::Bulk => Box::new(bulk::Bulk::new(address, scale)),
             Self::Banks => Box::new(banks::Banks::new(address, scale)),
             Self::Auction => Box::new(auction::Auction::new(address, scale)),
+            Self::Safe => Box::new(safe::Safe::new(address, scale)),
+            Self::Remit => Box::new(remit::Remit::new(address, scale)),
             Self::Spin
             | Self::SpinUnfunded
             | Self::Passkeys
@@ -390,7 +416,10 @@ mod tests {
         for kind in Kind::value_variants().iter().filter(|kind| kind.parts().len() == 1) {
             for table in kind.build(scale.clone()).tables() {
                 for row in 0..table.rows {
-                    assert!(seen.insert((table.contract, (table.slot)(row))), "{kind:?}, {row}");
+                    assert!(
+                        seen.insert(((table.contract)(row), (table.slot)(row))),
+                        "{kind:?}, {row}"
+                    );
                 }
             }
         }

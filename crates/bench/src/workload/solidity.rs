@@ -1,4 +1,4 @@
-//! Solidity's storage layout and calling convention, for static types.
+//! Solidity's storage layout and calling convention.
 
 use alloy_primitives::{Address, B256, U256, b256, keccak256};
 
@@ -38,6 +38,44 @@ pub(super) fn entry(mapping: B256, key: B256) -> B256 {
     keccak256(key.concat_const::<32, 64>(mapping))
 }
 
+pub(super) fn hash_words(words: &[B256]) -> B256 {
+    keccak256(words.iter().flat_map(|word| word.0).collect::<Vec<_>>())
+}
+
+/// The digest that stands for a typed message.
+pub(super) fn eip712(domain: B256, message: B256) -> B256 {
+    keccak256([&[0x19, 1], &domain[..], &message[..]].concat())
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Argument<'a> {
+    Word(B256),
+    Words(&'a [B256]),
+    Bytes(&'a [u8]),
+}
+
+/// As `abi.encode` does it.
+pub(super) fn encode(arguments: &[Argument]) -> Vec<u8> {
+    let mut out = vec![0; 32 * arguments.len()];
+    for (at, argument) in arguments.iter().enumerate() {
+        let mut head = word(out.len() as u64);
+        match *argument {
+            Argument::Word(value) => head = value,
+            Argument::Words(words) => {
+                out.extend(word(words.len() as u64));
+                words.iter().for_each(|word| out.extend(word.0));
+            }
+            Argument::Bytes(bytes) => {
+                out.extend(word(bytes.len() as u64));
+                out.extend(bytes);
+                out.resize(out.len().next_multiple_of(32), 0);
+            }
+        }
+        out[32 * at..][..32].copy_from_slice(&head[..]);
+    }
+    out
+}
+
 /// A function or an event, by the hash of its signature.
 #[derive(Clone, Copy)]
 pub(super) struct Abi(pub B256);
@@ -45,6 +83,10 @@ pub(super) struct Abi(pub B256);
 impl Abi {
     pub fn of(signature: &str) -> Self {
         Self(keccak256(signature))
+    }
+
+    pub fn input(self, arguments: &[Argument]) -> Vec<u8> {
+        [&self.0[..4], &encode(arguments)].concat()
     }
 
     pub fn call(self, to: Address, arguments: &[B256]) -> Call {
