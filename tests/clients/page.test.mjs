@@ -5,7 +5,7 @@ import { after, test } from "node:test";
 
 import { launch } from "./support/browser.mjs";
 import { roles, until } from "./support/rpc.mjs";
-import { balancer, connect, followers, newAccount, nodes, whilePaused } from "./support/setting.mjs";
+import { balancer, connect, deployToken, followers, newAccount, nodes, whilePaused } from "./support/setting.mjs";
 
 const browser = await launch();
 after(() => browser.close());
@@ -26,7 +26,9 @@ test("shows who leads, every node, and the traffic", async () => {
   await waitFor("#summary", new RegExp(`^Node ${leader.id} leads`));
   assert.equal(await page.locator("#nodes tr", { hasText: "follower" }).count(), 4);
 
+  // A plain transfer names its own keys, and needs no hint.
   const client = connect(balancer);
+  const token = await deployToken(client, 1_000_000n);
   for (const [tile, pattern] of Object.entries({
     payments: /^[1-9]/,
     latency: /\d ms/,
@@ -35,7 +37,7 @@ test("shows who leads, every node, and the traffic", async () => {
     disk: /\d%/,
   })) {
     await until(`a figure for ${tile}`, async () => {
-      await client.sendTransaction({ to: newAccount().address, value: 1n });
+      await client.writeContract({ ...token, functionName: "transfer", args: [newAccount().address, 1n] });
       return shows(`#${tile} .value`, pattern);
     });
   }
