@@ -77,6 +77,9 @@ What went wrong on the way:
 - Only the commit mark showed that a removal had committed. A fault run killed all nodes just after `replace-node`, and they waited
   for the removed node for ever. A second entry now proves it, before the command returns.
 
+[A review](review.md#the-recovery-rules) found three more ways through these rules, and closed the growth from five to eleven. Asking for the word up
+to seven members would have closed that too, but only for clusters of up to fifteen, and five or seven could no longer start unattended.
+
 ### Damaged logs: 130 of 200
 
 Each node cut its log at the damage and voted as if whole.
@@ -119,7 +122,7 @@ All pass, the last column in four to seven minutes on eight shared cores.
 | Old founders muster | 3 steps | Yes | Yes |
 | A muster without late nodes | 3 steps | Yes | Yes |
 | A vote with a cut log | 3 steps | Yes | Yes |
-| Growth with members behind; a newcomer commits its own addition; no wait for a removal in doubt | Needs over five nodes | Not tried | Yes, each |
+| Growth with members behind, or past twice an earlier size; a newcomer commits its own addition; no wait for a removal in doubt | Needs over five nodes | Not tried | Yes, each |
 | A second vote; a recovering node's vote or copy counts; an early admission; a muster of a bare majority | Up to 4 steps | Yes | |
 
 It is a bounded check, not a proof. Steps are coarse, only one batch of messages is held at a time, and writes are durable

@@ -145,6 +145,20 @@ fn four_old_founders_of_a_cluster_of_nine_do_not_start_by_themselves() {
 }
 
 #[test]
+fn forced_old_founders_give_way_to_a_newer_node_that_runs() {
+    let mut cluster = Cluster::start(4);
+    (0..4).for_each(|id| cluster.save(id));
+    (4..7).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
+    cluster.pay(10);
+    cluster.kill(0..7);
+    (0..4).for_each(|id| cluster.roll_back(id));
+    cluster.run(1..6);
+    cluster.await_alarm(4, "the members [0, 6] do not answer");
+    cluster.nodes.start_node_with(0, &["--force-start"]);
+    cluster.check();
+}
+
+#[test]
 fn four_folders_that_are_deployed_long_after_they_were_made_wait_for_the_operator() {
     let mut nodes = Devnet::unstarted();
     let port = nodes.ports.base().to_string();

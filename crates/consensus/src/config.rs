@@ -14,7 +14,7 @@ pub struct Config {
     pub stall_ms: u64,
     /// A leader that applies nothing for this long hands over, if a follower is doing better.
     pub apply_stall_ms: u64,
-    /// How long a muster waits for every member under [`Boot::force`](crate::Boot::force).
+    /// How long a muster waits for more nodes under [`Boot::force`](crate::Boot::force).
     pub forced_patience_ms: u64,
     /// A node being added is given up after this much silence.
     pub joiner_silence_ms: u64,
@@ -44,6 +44,7 @@ pub enum Bug {
     MusterOfFounders,
     JoinerCommitsItsAddition,
     GrowWithMembersBehind,
+    OutgrowEarlierMembers,
     /// In the driver: it starts the core on a log that is cut at its damage.
     VoteWithCutLog,
     ConfirmWithoutRoll,

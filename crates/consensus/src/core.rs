@@ -136,12 +136,13 @@ impl Core {
         let Message { term, body } = message;
         // A campaign moves nobody's term unless it is granted a vote, so a node that was cut off
         // cannot unseat a leader by asking.
-        let campaigning = matches!(body, Body::Poll | Body::Answer(_) | Body::Canvass { .. });
+        let campaigning =
+            matches!(body, Body::Poll { .. } | Body::Answer(_) | Body::Canvass { .. });
         if term > self.term && !campaigning {
             self.raise_term(term);
         }
         match body {
-            Body::Poll => self.on_poll(from),
+            Body::Poll { last } => self.on_poll(from, last),
             Body::Answer(answer) => self.on_answer(from, term, answer),
             Body::Canvass { candidate, last, muster } => {
                 self.on_canvass(from, term, candidate, last, muster);

@@ -33,7 +33,9 @@ pub(crate) struct Campaign {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Poll {
-    answers: BTreeMap<NodeId, Answer>,
+    pub answers: BTreeMap<NodeId, Answer>,
+    /// A node that was not asked, but has polled meanwhile with a better log.
+    pub stranger: Option<NodeId>,
     highest_term: u64,
     /// Then the answers are too old to go by.
     expires_ms: u64,
@@ -90,7 +92,7 @@ impl Core {
         if let Seat::Polling(poll) = &self.seat
             && self.now_ms >= poll.expires_ms
         {
-            let muster = self.possible_muster(&poll.answers);
+            let muster = self.possible_muster(poll);
             if !matches!(muster, Ok(Some(_))) {
                 self.campaign.patient_since_ms = None;
             }
@@ -100,6 +102,7 @@ impl Core {
         if !matches!(self.seat, Seat::Polling(_)) {
             self.seat = Seat::Polling(Poll {
                 answers: BTreeMap::from([(self.id, self.answer())]),
+                stranger: None,
                 highest_term: self.term,
                 expires_ms: self.now_ms + self.config.quorum_ms,
             });
@@ -107,10 +110,16 @@ impl Core {
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
         let mut asked = self.summoned();
         asked.remove(&self.id);
-        asked.into_iter().for_each(|id| self.send(id, Body::Poll));
+        asked.into_iter().for_each(|id| self.send(id, Body::Poll { last: self.log.last() }));
     }
 
-    pub(crate) fn on_poll(&mut self, from: NodeId) {
+    pub(crate) fn on_poll(&mut self, from: NodeId, last: LogId) {
+        if last > self.log.last()
+            && !self.summoned().contains(&from)
+            && let Seat::Polling(poll) = &mut self.seat
+        {
+            poll.stranger = Some(from);
+        }
         // A stalled disk could not store a vote, and a muster would wait for it for ever.
         if self.is_healthy() {
             self.send(from, Body::Answer(self.answer()));
@@ -145,7 +154,7 @@ impl Core {
         if self.is_trusted() && self.quorums().all(is_won) {
             return self.canvass(term, None);
         }
-        let Ok(Some(muster)) = self.possible_muster(&poll.answers) else { return };
+        let Ok(Some(muster)) = self.possible_muster(poll) else { return };
         let since_ms = *self.campaign.patient_since_ms.get_or_insert(self.now_ms);
         if self.now_ms >= since_ms + muster.patience_ms {
             let leap = if muster.forced { TERM_LEAP + self.draw(TERM_LEAP) } else { 0 };

@@ -110,6 +110,11 @@ pub enum ChangeError {
     NoMajority,
     #[error("node {0} must catch up, or be removed, before the cluster can grow")]
     Behind(NodeId),
+    #[error(
+        "{size} of the members were once the whole cluster, and on old disks could start without \
+         the rest; remove one of them, such as node {member}, before the cluster grows further"
+    )]
+    Outgrown { size: usize, member: NodeId },
     #[error("no such follower is healthy and caught up")]
     NoSuccessor,
     #[error("node {0} does not answer")]
@@ -162,6 +167,11 @@ pub enum Wait {
          node if its history was given up"
     )]
     OtherHistory { node: NodeId, index: u64 },
+    #[error(
+        "node {0} is no member by this log, but has a newer one; start more of its cluster, or \
+         stop it if its history was given up"
+    )]
+    Stranger(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,12 +11,14 @@
 //! for every earlier list of members this holds: either all of them that are still members have
 //! stored the change that ended it, or too many for all to be old. Two rules keep it so: an addition
 //! commits on a majority of the former members too, and the cluster does not come to tolerate
-//! another old disk while too many members are behind.
+//! another old disk while too many members are behind. Nor does it come to tolerate as many as a list
+//! that could muster without the operator's word.
 
 use forewarn_types::{Member, Members, NodeId, Payload};
 
 use crate::core::{Core, Seat};
 use crate::leader::Leadership;
+use crate::muster::UNVOUCHED_MEMBERS_MIN;
 use crate::progress::{Progress, Trust};
 use crate::{ChangeError, Event, Output};
 
@@ -45,6 +47,9 @@ impl Core {
         }
         if self.log.voters().0.len() >= Members::VOTERS_MAX {
             return Err(ChangeError::TooMany);
+        }
+        if let Some((size, member)) = self.too_few_to_outgrow() {
+            return Err(ChangeError::Outgrown { size, member });
         }
         if let Some(id) = self.too_far_behind_to_grow() {
             return Err(ChangeError::Behind(id));
@@ -81,7 +86,7 @@ impl Core {
 
     pub(crate) fn advance_change(&mut self) {
         let Seat::Leading(leadership) = &self.seat else { return };
-        let is_committed = self.commit >= self.log.rosters().last().map_or(0, |(at, _)| *at);
+        let is_committed = self.commit >= self.log.changed_at();
         match &leadership.change {
             // Only after the removal has committed, so whoever holds the repeat knows that it did.
             None | Some(Change::Committing { .. })
@@ -116,13 +121,25 @@ impl Core {
     }
 
     /// A commit needs a majority of each: the members, and the former members while an addition is
-    /// not known to have committed.
+    /// not known to have committed. A forced leader does without them only for one that it inherited.
     pub(crate) fn quorums(&self) -> impl Iterator<Item = &Members> {
         let voters = self.log.voters();
-        let waived = matches!(&self.seat, Seat::Leading(leadership) if leadership.forced)
+        let waived = matches!(&self.seat, Seat::Leading(it) if it.forced && self.log.changed_at() < it.first_index)
             || planted!(self.config, JoinerCommitsItsAddition);
         let former = self.log.members_before_unsettled(self.known_commit());
         [voters].into_iter().chain(former.filter(|it| it.0.len() < voters.0.len() && !waived))
+    }
+
+    /// The size of an earlier list that needs no word to muster, whose nodes are all still members,
+    /// and would be a minority with one more. With it comes one of those nodes.
+    fn too_few_to_outgrow(&self) -> Option<(usize, NodeId)> {
+        let voters = self.log.voters();
+        let sizes = UNVOUCHED_MEMBERS_MIN..=voters.0.len() / 2;
+        let lists = self.log.rosters().iter().map(|(_, members)| members);
+        let list = lists
+            .filter(|_| !planted!(self.config, OutgrowEarlierMembers))
+            .find(|it| sizes.contains(&it.0.len()) && it.ids().all(|id| voters.contains(id)))?;
+        Some((list.0.len(), list.ids().find(|&id| id != self.id)?))
     }
 
     /// A member that has missed an earlier change, and could complete a muster of as many old disks

@@ -46,8 +46,10 @@ pub(crate) enum Body {
     Resign {
         successor: Option<NodeId>,
     },
-    /// The pre-vote. It changes nothing at the receiver.
-    Poll,
+    /// The pre-vote. It binds the receiver to nothing.
+    Poll {
+        last: LogId,
+    },
     Answer(Answer),
     /// Asks for a vote. `candidate` is the sender's nonce, and `muster` the one in the receiver's
     /// answer to the poll.
@@ -154,7 +156,10 @@ impl Wire for Message {
                 out.extend([5, successor.is_some().into()]);
                 out.extend(*successor);
             }
-            Body::Poll => out.push(6),
+            Body::Poll { last } => {
+                out.push(6);
+                last.encode(out);
+            }
             Body::Answer(Answer {
                 nonce,
                 last,
@@ -219,7 +224,7 @@ impl Wire for Message {
                 hint: log_id(reader)?,
             },
             5 => Body::Resign { successor: option(reader, |reader| reader.byte())? },
-            6 => Body::Poll,
+            6 => Body::Poll { last: log_id(reader)? },
             7 => Body::Answer(Answer {
                 nonce: nonce(reader)?,
                 last: log_id(reader)?,

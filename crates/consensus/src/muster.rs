@@ -16,10 +16,11 @@ use forewarn_types::{Members, NodeId};
 
 use crate::Wait;
 use crate::core::Core;
+use crate::election::Poll;
 use crate::message::Answer;
 
 /// A cluster of nine tolerates four old disks, which could be all the members that it once had.
-const UNVOUCHED_MEMBERS_MIN: usize = 5;
+pub(crate) const UNVOUCHED_MEMBERS_MIN: usize = 5;
 
 /// The muster that a poll's answers allow.
 pub(crate) struct Muster {
@@ -45,11 +46,8 @@ impl Core {
     }
 
     /// `None` if it is another node's turn to act.
-    pub(crate) fn possible_muster(
-        &self,
-        answers: &BTreeMap<NodeId, Answer>,
-    ) -> Result<Option<Muster>, Wait> {
-        let summoned = self.summoned();
+    pub(crate) fn possible_muster(&self, poll: &Poll) -> Result<Option<Muster>, Wait> {
+        let (Poll { answers, stranger, .. }, summoned) = (poll, self.summoned());
         let present = || answers.iter().filter(|(id, _)| summoned.contains(id));
         let those = |test: fn(&Answer) -> bool| -> Vec<NodeId> {
             present().filter(|(_, answer)| test(answer)).map(|(id, _)| *id).collect()
@@ -75,8 +73,12 @@ impl Core {
         }
         let trusted = those(|answer| answer.trusted).len();
         if !forced {
-            let empty = those(|answer| answer.emptied || answer.unused);
-            if empty.len() > minority && self.log.last_index > 1 {
+            // A first start finds every disk unused.
+            let empty = match self.log.last_index {
+                ..=1 => those(|answer| answer.emptied),
+                _ => those(|answer| answer.emptied || answer.unused),
+            };
+            if empty.len() > minority {
                 return Err(Wait::EmptyDisks(empty));
             }
             // Whoever just made the folders has vouched for their first start. And so many trusted nodes
@@ -100,7 +102,11 @@ impl Core {
         if let Some((&node, answer)) = lost.filter(|_| !forced) {
             return Err(Wait::OtherHistory { node, index: answer.committed.index });
         }
-        let patience_ms = if forced && !absent.is_empty() {
+        // Force gives up only what no running node holds, and this log's members may be out of date.
+        if let Some(node) = stranger.filter(|_| forced) {
+            return Err(Wait::Stranger(node));
+        }
+        let patience_ms = if forced {
             self.config.forced_patience_ms
         } else if trusted >= voters.majority() {
             // Trusted nodes that can elect one of their own should: its caches are warm.

@@ -51,6 +51,11 @@ impl LogShape {
         &self.members[self.members.iter().rposition(founds).unwrap_or(0)..]
     }
 
+    /// The index of the entry that names the [`Self::voters`].
+    pub(crate) fn changed_at(&self) -> u64 {
+        self.members.last().map_or(0, |(at, _)| *at)
+    }
+
     /// Whether no leader has added to the log since the cluster was made.
     pub(crate) fn is_new(&self) -> bool {
         self.rosters().first().is_some_and(|(at, _)| *at == self.last_index)

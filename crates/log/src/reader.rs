@@ -88,15 +88,22 @@ impl LogReader {
     /// Entries from `first` on: at least one, and no more once they reach `bytes_max` or a
     /// segment's end. None past the log's end. They share one allocation.
     pub fn entries(&self, first: u64, bytes_max: usize) -> Result<Vec<Entry>> {
-        let first = first.max(1);
-        self.read(
-            |after| after.index < first,
-            |segment| {
-                let record = (first - segment.after.index - 1) as usize;
-                (record < segment.table.records()).then_some(record)
-            },
-            bytes_max,
-        )
+        let (reached, record) = entry_at(first.max(1));
+        self.read(reached, record, bytes_max)
+    }
+
+    /// The length of the records after `after` and up to `last`. `None` if the log ends before that.
+    pub(crate) fn record_bytes(&self, mut after: u64, last: u64) -> Result<Option<u64>> {
+        let mut bytes = 0;
+        while after < last {
+            let (reached, record) = entry_at(after + 1);
+            let Some(Extent { bounds, .. }) = self.locate(reached, record, usize::MAX).1? else {
+                return Ok(None);
+            };
+            let count = (bounds.len() as u64 - 1).min(last - after);
+            (bytes, after) = (bytes + bounds[count as usize] - bounds[0], after + count);
+        }
+        Ok(Some(bytes))
     }
 
     /// The first index of the newest segment in which a read has met damage, for [`Self::repair`].
@@ -124,6 +131,18 @@ impl LogReader {
         record: impl Fn(&Segment) -> Option<usize>,
         bytes_max: usize,
     ) -> Result<Vec<Entry>> {
+        let (after, extent) = self.locate(reached, record, bytes_max);
+        let entries = extent.and_then(|extent| extent.map_or(Ok(Vec::new()), |at| self.load(&at)));
+        self.noting_damage(after, entries)
+    }
+
+    /// Also gives the segment's `after`.
+    fn locate(
+        &self,
+        reached: impl Fn(&Position) -> bool,
+        record: impl Fn(&Segment) -> Option<usize>,
+        bytes_max: usize,
+    ) -> (Position, Result<Option<Extent>>) {
         let locate = |segment: &Segment| {
             record(segment).map(|record| Extent {
                 file: segment.file.clone(),
@@ -132,7 +151,7 @@ impl LogReader {
             })
         };
         let catalog = self.shared.catalog.read();
-        let (after, extent) = match catalog.sealed_span(reached) {
+        match catalog.sealed_span(reached) {
             None => {
                 let found = (catalog.open.after, Ok(locate(&catalog.open)));
                 drop(catalog);
@@ -142,9 +161,7 @@ impl LogReader {
                 drop(catalog);
                 (span.0, self.shared.sealed(span, self.priority).map(|segment| locate(&segment)))
             }
-        };
-        let entries = extent.and_then(|extent| extent.map_or(Ok(Vec::new()), |at| self.load(&at)));
-        self.noting_damage(after, entries)
+        }
     }
 
     fn load(&self, Extent { file, first, bounds }: &Extent) -> Result<Vec<Entry>> {
@@ -167,4 +184,13 @@ impl LogReader {
         }
         Ok(entries)
     }
+}
+
+/// How to find the segment of the entry `index`, and its record there.
+fn entry_at(index: u64) -> (impl Fn(&Position) -> bool, impl Fn(&Segment) -> Option<usize>) {
+    let record = move |segment: &Segment| {
+        let record = (index - segment.after.index - 1) as usize;
+        (record < segment.table.records()).then_some(record)
+    };
+    (move |after: &Position| after.index < index, record)
 }

@@ -33,7 +33,8 @@ pub struct Remains {
 struct End {
     /// The entry before them.
     after: LogId,
-    segments: Vec<(ReadFile, Vec<Record>)>,
+    /// Each with the index before its first.
+    segments: Vec<(u64, ReadFile, Vec<Record>)>,
 }
 
 /// Moves the log's last segment, and those past it, out of the log.
@@ -87,15 +88,27 @@ impl Remains {
 
     /// The entry `first` and some that follow it in its term, up to about `bytes_max`. None if there
     /// is no sound copy here.
+    ///
+    /// A record in doubt is given only once the log has been rebuilt up to it. The lengths of the
+    /// entries before it then show where the true one starts.
     pub fn entries(&self, first: LogId, bytes_max: usize) -> Result<Vec<Entry>> {
         let continues = |index: u64, id: LogId| id == LogId { term: first.term, index };
         let mut entries = Vec::new();
-        for (file, records) in self.ends.iter().flat_map(|end| &end.segments) {
+        for (after, file, records) in self.ends.iter().flat_map(|end| &end.segments) {
             let rest = &records[records.partition_point(|record| record.id < first)..];
+            let Some(start) = rest.first().filter(|record| record.id == first) else { continue };
+            let mut next_offset = start.offset;
+            if start.in_doubt {
+                let Some(bytes) = self.log.record_bytes(*after, first.index - 1)? else { continue };
+                next_offset = SEGMENT_MAGIC.len() as u64 + bytes;
+            }
             let run = (first.index..).zip(rest).take_while(|(index, record)| {
-                continues(*index, record.id) && record.offset - rest[0].offset <= bytes_max as u64
+                continues(*index, record.id) && record.offset - start.offset <= bytes_max as u64
             });
             for (_, &Record { offset, bytes, .. }) in run {
+                if offset != std::mem::replace(&mut next_offset, offset + bytes as u64) {
+                    break;
+                }
                 let read =
                     self.log.shared.disk.read_blocking(file, offset, bytes, Priority::Needed);
                 let Some(entry) = format::parse_record(&read?.into(), offset) else { break };
@@ -144,7 +157,7 @@ impl End {
         };
         let scan = |after: Position| {
             let mut walk = Walk::new(&log.shared.disk, folder, after, Priority::Needed)?;
-            Ok((walk.segment.file.clone(), walk.sound_records()?))
+            Ok((after.index, walk.segment.file.clone(), walk.sound_records()?))
         };
         let files = files.into_iter().filter(|after| after.index >= index);
         Ok(Some(Self {
@@ -154,7 +167,7 @@ impl End {
     }
 
     fn ids(&self) -> impl Iterator<Item = LogId> {
-        self.segments.iter().flat_map(|(_, records)| records).map(|record| record.id)
+        self.segments.iter().flat_map(|(.., records)| records).map(|record| record.id)
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Record {
     pub id: LogId,
     pub offset: u64,
     pub bytes: usize,
+    /// It comes after a lost header, so it may be no more than bytes inside a block.
+    pub in_doubt: bool,
 }
 
 /// Named for its first entry and the first block that it could hold.
@@ -161,23 +163,27 @@ impl<'a> Walk<'a> {
     pub fn sound_records(&mut self) -> Result<Vec<Record>> {
         let (mut records, mut offset) = (Vec::<Record>::new(), self.segment.table.end());
         // Clients choose a block's bytes, and could shape some like a record. So a body is searched
-        // only if its header is lost, and what is found there yields to the records after it.
-        let mut is_boundary = true;
+        // only if its header is lost, and what is found there yields to the records around it.
+        let (mut in_doubt, mut lost_index) = (false, self.segment.end().index + 1);
         while offset < self.size {
             let header = self.bytes(offset, HEADER_BYTES)?;
             let length = header.and_then(|bytes| Header::parse(&bytes, offset));
             let length = length.map(|header| HEADER_BYTES + header.body_bytes);
             match (length, self.record(offset)?) {
                 (Some(bytes), Some((Entry { id, .. }, _))) => {
-                    let precedes =
-                        |it: &mut Record| it.id.index < id.index && it.id.term <= id.term;
-                    while records.pop_if(|last| !precedes(last)).is_some() {}
-                    records.push(Record { id, offset, bytes });
+                    let precedes = |it: &Record| it.id.index < id.index && it.id.term <= id.term;
+                    if !in_doubt || id.index > lost_index {
+                        while records.pop_if(|last| last.in_doubt && !precedes(last)).is_some() {}
+                        if records.last().is_none_or(precedes) {
+                            records.push(Record { id, offset, bytes, in_doubt });
+                        }
+                    }
                     offset += bytes as u64;
                 }
-                (Some(bytes), None) if is_boundary => offset += bytes as u64,
-                _ => (offset, is_boundary) = (offset + 1, false),
+                (Some(bytes), None) if !in_doubt => offset += bytes as u64,
+                _ => (offset, in_doubt) = (offset + 1, true),
             }
+            lost_index += u64::from(!in_doubt);
         }
         Ok(records)
     }

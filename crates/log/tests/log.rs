@@ -291,6 +291,33 @@ fn a_record_inside_a_block_is_not_taken_for_an_entry() {
 }
 
 #[test]
+fn a_record_inside_a_block_does_not_stand_in_for_that_block() {
+    let record = |offset: usize, body: &[u8]| {
+        let fields = [body.len() as u32, 0, crc32fast::hash(body)].map(u32::to_le_bytes).concat();
+        let checksum = crc32fast::hash(&[&fields[..], &(offset as u64).to_le_bytes()].concat());
+        [&fields[..], &checksum.to_le_bytes(), body].concat()
+    };
+    // A client shapes its bytes like the very entry that they will be in, at their own offset.
+    for (lost_headers, term) in [(1, 1), (2, 1), (1, 0), (2, 0)] {
+        let mut subject = Subject::new();
+        let end = |subject: &Subject| fs::read(&subject.segments()[0]).unwrap().len();
+        subject.append(1, &[0]);
+        let blank = end(&subject);
+        subject.append(1, &[0]);
+        let host = end(&subject);
+        // A body is the term, the index, 2 for a block, its number, and its bytes with their length.
+        let forged = record(host + 16 + 5, &[&[term, 4, 2, 1, 6][..], b"forged"].concat());
+        let payload = Payload::Block { number: 1, bytes: forged.into() };
+        subject.expected.push(Entry { id: LogId { term: 1, index: 4 }, payload });
+        subject.writer.append(&subject.expected[3..]).unwrap();
+        subject.append(1, &[50, 60]);
+        [host, blank][..lost_headers].iter().for_each(|at| flip(&subject.segments()[0], *at));
+        assert_eq!(subject.salvage(), lost_headers as u64);
+        subject.check();
+    }
+}
+
+#[test]
 fn a_lost_or_shortened_segment_is_rebuilt() {
     for (nth, kept_bytes) in [(0, None), (2, None), (1, Some(700))] {
         let mut subject = Subject::filled();

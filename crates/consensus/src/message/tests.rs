@@ -40,7 +40,7 @@ fn any_message() -> impl Strategy<Value = Message> {
             3 => Body::Ack(Ack { nonce, matched: number, durable: id.index, trusted: a, fit: b }),
             4 => Body::Mismatch { nonce, previous: number, hint: id },
             5 => Body::Resign { successor },
-            6 => Body::Poll,
+            6 => Body::Poll { last: id },
             7 => Body::Answer(Answer {
                 nonce,
                 last: id,

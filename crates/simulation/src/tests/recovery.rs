@@ -10,7 +10,8 @@ use crate::world::{Crash, Setup, World};
 
 fn needs_its_rule(bug: Bug, members: NodeId, story: impl Fn(&mut World) -> Checked) {
     let tell = |bug| {
-        let mut setup = Setup { members, spares: 9 - members, ..Setup::nine(0) };
+        let mut setup =
+            Setup { members, spares: if members == 5 { 7 } else { 9 - members }, ..Setup::nine(0) };
         setup.consensus.bug = bug;
         let mut world = World::new(setup);
         world.ids().for_each(|id| world.start(id));
@@ -84,27 +85,60 @@ fn a_cluster_does_not_outgrow_members_that_are_behind() {
 }
 
 #[test]
-fn a_new_node_does_not_help_to_commit_its_own_addition() {
-    needs_its_rule(Bug::JoinerCommitsItsAddition, 8, |world| {
-        let fourth = world.backup(3);
-        relapse(world, &[0, 1, 2], 0, |world| {
-            // Node 4 helps to admit the newcomer, and is cut off just before the change.
-            (5..8).for_each(|id| world.isolate(id));
-            assert_eq!(add(world, 8)?, Ok(()));
-            let is_admitted = |world: &World| world.is_recovered(8);
-            world.cut(8, 0);
-            world.run_for(50)?;
-            world.network.cuts.remove(&(8, 0));
-            world.run_until(1_000, is_admitted)?.expect("it is admitted");
-            world.isolate(4);
-            Ok(())
-        })?;
-        if world.history.members.0.len() == 9 {
-            world.restore(3, fourth);
+fn five_founders_never_become_a_minority() {
+    needs_its_rule(Bug::OutgrowEarlierMembers, 5, |world| {
+        let old: Vec<_> = (0..5).map(|id| world.backup(id)).collect();
+        for id in 5..10 {
+            assert_eq!(add(world, id)?, Ok(()));
+            world.run_for(200)?;
         }
-        (0..8).for_each(|id| world.start(id));
+        if let Err(refusal) = add(world, 10)? {
+            assert_eq!(refusal, ChangeError::Outgrown { size: 5, member: 1 });
+            assert_eq!(world.command(0, |core, now| core.remove_member(now, 1))?, Some(Ok(())));
+            world.run_for(200)?;
+            world.restore(1, Image::default());
+            world.ids().skip(10).try_for_each(|id| {
+                assert_eq!(add(world, id)?, Ok(()));
+                world.run_for(200)
+            })?;
+        }
+        world.run_for(500)?;
+        assert!(world.history.members.0.len() >= 11);
+        world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
+        for (id, image) in (0..).zip(old) {
+            if world.history.members.contains(id) {
+                world.restore(id, image);
+                world.start(id);
+            }
+        }
         world.run_for(5_000)
     });
+}
+
+#[test]
+fn a_new_node_does_not_help_to_commit_its_own_addition() {
+    needs_its_rule(Bug::JoinerCommitsItsAddition, 8, add_to_a_bare_half);
+}
+
+fn add_to_a_bare_half(world: &mut World) -> Checked {
+    let fourth = world.backup(3);
+    relapse(world, &[0, 1, 2], 0, |world| {
+        // Node 4 helps to admit the newcomer, and is cut off just before the change.
+        (5..8).for_each(|id| world.isolate(id));
+        assert_eq!(add(world, 8)?, Ok(()));
+        let is_admitted = |world: &World| world.is_recovered(8);
+        world.cut(8, 0);
+        world.run_for(50)?;
+        world.network.cuts.remove(&(8, 0));
+        world.run_until(1_000, is_admitted)?.expect("it is admitted");
+        world.isolate(4);
+        Ok(())
+    })?;
+    if world.history.members.0.len() == 9 {
+        world.restore(3, fourth);
+    }
+    (0..8).for_each(|id| world.start(id));
+    world.run_for(5_000)
 }
 
 #[test]
@@ -172,4 +206,48 @@ fn one_damaged_log_is_waited_for_when_its_four_fellow_holders_are_old() {
         world.restore(4, whole);
         Ok(())
     });
+}
+
+#[test]
+fn a_forced_start_waives_nothing_for_later_additions() {
+    needs_its_rule(Bug::JoinerCommitsItsAddition, 8, |world| {
+        world.ids().for_each(|id| world.crash(id, Crash::Kill));
+        world.start_forced(0, world.committed());
+        (1..7).for_each(|id| world.start(id));
+        world.run_until(10_000, |world| world.leader() == Some(0))?.expect("it is forced");
+        world.ids().for_each(|id| world.start(id));
+        world.settle(1_000)?;
+        add_to_a_bare_half(world)
+    });
+}
+
+#[test]
+fn first_folders_that_are_deployed_again_do_not_outvote_empty_disks() -> Checked {
+    let mut world = World::new(Setup::nine(0));
+    let first = world.backup(0);
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    world.run_for(500)?;
+    world.restore(0, first.clone());
+    (1..9).for_each(|id| world.restore(id, Image { copied: true, ..first.clone() }));
+    world.ids().for_each(|id| world.start(id));
+    world.run_for(5_000)?;
+    assert!(matches!(world.status(0).expect("it runs").waiting, Some(Wait::EmptyDisks(_))));
+    Ok(())
+}
+
+#[test]
+fn forced_old_founders_give_way_to_running_nodes_with_a_better_log() -> Checked {
+    let mut world = World::new(Setup { members: 4, spares: 5, ..Setup::nine(0) });
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    relapse(&mut world, &[0, 1, 2, 3], 0, |world| {
+        (4..9).try_for_each(|id| {
+            assert_eq!(add(world, id)?, Ok(()));
+            world.run_for(200)
+        })
+    })?;
+    (1..8).for_each(|id| world.start(id));
+    world.start_forced(0, world.committed());
+    world.settle(10_000).map(drop)
 }

@@ -220,6 +220,7 @@ fn five_empty_disks_wait_for_the_operator() -> Checked {
     assert_eq!(world.leader(), None);
     world.crash(0, Crash::Kill);
     world.start_forced(0, world.committed());
+    world.run_for(world.setup.consensus.forced_patience_ms)?;
     world.settle(1_000).map(drop)
 }
 
