@@ -8,9 +8,9 @@ trusting them.
 
 **Construction.** An account or slot with a value is an *entry*: the byte string `key ‖ value`, in the encodings that
 the state commitment uses. Absent keys and code have none. A key's *family* is the keys that share its place in the store: the slots that differ only in
-their low five bits, and with the first 32 their account. Its *bucket* is the top bits of that place. An entry's *token* is 21 bytes, the same on every node:
+their low five bits, and with the first 32 their account. Its *bucket* is the top bits of that place. An entry's *token* is 25 bytes, the same on every node:
 
-    token(e) = mark(e's family) ‖ the first 160 bits of Keccak-256(salt ‖ e)
+    token(e) = mark(e's family) ‖ the first 192 bits of Keccak-256(salt ‖ e)
 
 The mark is one byte of a weak public hash. Each node draws a 128-bit secret, and keeps for each bucket
 
@@ -32,7 +32,7 @@ forgery has passed, it can predict that from the state alone. So `q` tries succe
 plus SipHash's distance from a random function. Clients who choose the state gain nothing, for the same reason. Step 3 matters because 2^j copies of a token
 would give it an even coefficient, and cost j bits.
 
-**Claim 1a: if `W = T`, the answer is right, unless someone has found a collision in the 160 bits.**
+**Claim 1a: if `W = T`, the answer is right, unless someone has found a collision in the 192 bits.**
 
 - *A value.* The token of `k ‖ v` is in `T`, so some true entry has the same digest, and so is the same string. The leader built the key's part, and keys are
   prefix-free, so the true entry is `k`'s, and `v` is its value's own encoding. Nothing of `v` is parsed before that.
@@ -40,8 +40,8 @@ would give it an even coefficient, and cost j bits.
   Those are different strings with one digest. Nothing is asked of the mark but that it is a function of the family.
 
 **This is one assumption more than 0.1.0 made,** whose witnesses held every entry in full. A follower knows the salt, and may be a client too, so it can search offline for two values
-of its own key with one digest, write the first and claim the second. `h` hashes find that with probability about `h² · 2^-161`, so it takes 2^80. That is what it takes to find two
-owners of one Ethereum address, on which the ledger already rests. Against an entry that the forger did not choose it takes about 2^160, over the bucket's size. With 128 bits it would be 2^64, which can be bought.
+of its own key with one digest, write the first and claim the second. `h` hashes find that with probability about `h² · 2^-193`, which stays under 2^-64 up to `h` = 2^64, and is
+certain only at 2^96. The whole bound is `q · 2^-64 + h² · 2^-193`.
 
 **Claim 2: `T` is committed state, current enough.** `apply` handles a committed block in three steps: (1) the store;
 (2) the sums, with one atomic addition of `hash(new) - hash(old)` for each write; (3) the cache, where it counts each write in its key's set.
@@ -81,7 +81,7 @@ when their bucket is written on the way, so a failure is no accusation.
 ## Independent review
 
 A model that wrote none of this read the argument against the code at `cadb2a1`. It ran nothing for this part. That was before tokens, when a witness held every entry and
-the lease was a shard's lock. **Claim 1a, and Claim 2's new lease, have not been reviewed.**
+the lease was a shard's lock. [review](review.md) has a later one, of tokens and the new lease. It found that my first tokens, of 160 bits, passed 2^-64 from 2^48.5 hashes on, and they were widened.
 
 **Verdict: sound.** A forgery passes with probability at most 2^-64 a try if SipHash is a PRF, and no path was found by
 which a stale or uncommitted value gets in.
@@ -268,10 +268,11 @@ reversed. `crates/state/examples/reads.rs`, three alternating runs on a busy mac
 |---|---|---|---|---|---|---|
 | Every entry, front-coded (5ddaac8) | 20 | 909 | 4,950 | 23-25 | 134-214 | 3.1% |
 | | 10 | 511 | 2,810 | 17-20 | 95-190 | 1.7% |
-| Tokens | 20 | 459 | 2,460 | 5.7-7.4 | 80-94 | 3.1% |
-| **Tokens, with `witness_share` 0.28** | 10 | 244 | 1,330 | 5.7-6.7 | 60-73 | 1.7% |
+| Tokens of 21 bytes (130ea14) | 20 | 459 | 2,460 | 5.7-7.4 | 80-94 | 3.1% |
+| The same, with `witness_share` 0.28 | 10 | 244 | 1,330 | 5.7-6.7 | 60-73 | 1.7% |
+| **Tokens of 25 bytes**, in three later runs | 10 | 285 | 1,550 | 4.0-6.1 | 55-68 | 1.7% |
 
-The times also include the new [readers](readers.md). On four nodes running `checkout` with a cache of a twentieth, a witness averaged 254 bytes. At 5 µs a kilobyte a witnessed key costs the leader about
+The times also include the new [readers](readers.md). On four nodes running `checkout` with a cache of a twentieth, a witness of 21-byte tokens averaged 254 bytes. At 5 µs a kilobyte a witnessed key costs the leader about
 2 µs in all, against 4 for a modelled read and 7 for a real one. The larger sums cost 0.2 cold reads a payment ([eviction](eviction.md#sets-of-sixteen)), and tokens cost every node about 100 ns a write.
 
 **A backlog** fails the witnesses whose buckets are written meanwhile. The last column is the ratio of 320,000 writes to 2^24 buckets, which is most of a second of a burst. The leader's disk has room for that, so nothing
@@ -280,7 +281,7 @@ is done about it. A witness that fails for a key which the write buffer has cost
 | Other options (reasoned) | Why not |
 |---|---|
 | One hash for all the other entries, or a tree in each bucket | A node could not update it from a write set, without reading the bucket. An additive hash can be updated, but a forger subtracts to get the "rest" |
-| 16-byte digests | A collision takes 2^64 |
+| 16-byte digests | A collision takes 2^64 hashes |
 | Two-byte marks | A byte more for every entry, to spare the leader 4% of its absent keys |
 | Mending a stale witness from a table of recent writes | One more miss of the processor's cache for every write on every node, to spare 2% of the reads |
 | Sums that split as the state grows | Splitting needs a scan, and memory that the cache has by then. Buckets may now grow 12 to 24 times before a restart is due, where it was 3 to 6 |

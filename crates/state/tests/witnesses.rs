@@ -42,7 +42,7 @@ fn value(key: &Key, seed: u64) -> Value {
 /// As the format's description gives it.
 fn token((key, value): &(Key, Value)) -> Token {
     let hash = keccak256([&SALT.0[..], &key.to_bytes(), &value.to_bytes()].concat());
-    [&[Family::of(key).unwrap().0.mark()], &hash[..20]].concat().try_into().unwrap()
+    [&[Family::of(key).unwrap().0.mark()], &hash[..24]].concat().try_into().unwrap()
 }
 
 /// Opens `opened` as members of the key's family, whatever they are.

@@ -14,11 +14,12 @@ use alloy_primitives::{Address, B256, U256};
 use crate::wire::{DecodeError, Reader, Wire};
 use crate::{Key, Value};
 
-/// About 190 entries. A bucket that holds more is read from the leader's disk.
+/// About 160 entries. A bucket that holds more is read from the leader's disk.
 pub const WITNESS_BYTES_MAX: usize = 4 << 10;
 
-/// Stands for one entry: its [`Family::mark`], then 160 bits of a collision-resistant hash.
-pub type Token = [u8; 21];
+/// Stands for one entry: its [`Family::mark`], then 192 bits of a hash. A forger can look for
+/// collisions offline, and with so many, even 2^64 hashes find one with a chance under 2^-64.
+pub type Token = [u8; 25];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Bucket {

@@ -26,7 +26,7 @@ use forewarn_types::{Bucket, Write};
 
 use super::Sums;
 
-const MAGIC: [u8; 8] = *b"FWSUMS\x02\0";
+const MAGIC: [u8; 8] = *b"FWSUMS\x03\0";
 const HEADER_BYTES: usize = MAGIC.len() + 1 + 16 + 16;
 const CHUNK_BITS: u8 = 15;
 const CHUNKS_PER_READ: usize = 16;

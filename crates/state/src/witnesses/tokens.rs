@@ -1,4 +1,4 @@
-//! An entry's token is its family's mark, then the first 20 bytes of
+//! An entry's token is its family's mark, then the first 24 bytes of
 //! `Keccak-256(salt | key | value)`. Every node of a cluster gives an entry the same one.
 
 use alloy_primitives::B256;
