@@ -70,7 +70,7 @@ impl Cluster {
         Ok((agreed.clone(), holders(agreed)))
     }
 
-    /// A node seals the correction as it takes office, before its sequencer can make any block.
+    /// A node seals the correction as it takes office, before it can make any block.
     fn correct_root(&self, scan: &Scan, holders: &[&Host]) -> Result<()> {
         let request = Request::CorrectRoot(scan.clone());
         retry("correcting the state root", LEADER_PATIENCE, || {

@@ -1,11 +1,12 @@
 //! A few threads that take batches from one queue. Under load they nap and poll, so that nobody pays
-//! to wake them and batches grow. With nothing in hand they sleep.
+//! to wake them and batches grow. With nothing in hand they sleep. Work goes to the first thread that
+//! is awake, so no more stay awake than it needs.
 //!
 //! The queue has no bound of its own: whoever fills it counts what it has out.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use forewarn_types::Niceness;
@@ -13,11 +14,15 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 /// About half of a disk read.
 const NAP: Duration = Duration::from_micros(250);
+/// Items that have waited this long are for any thread: the first may be busy, or off its core.
+const OVERDUE: Duration = Duration::from_micros(1500);
 
 struct Queue<T> {
     items: VecDeque<T>,
-    /// Threads that are neither asleep nor napping, and those that are napping.
-    running: usize,
+    /// When the first of them came, or was left over.
+    since: Instant,
+    /// A bit for each thread that is not asleep, and how many of those are napping.
+    awake: u64,
     napping: usize,
     is_closed: bool,
 }
@@ -37,13 +42,19 @@ pub(super) struct Shape {
     pub niceness: Niceness,
     /// The most that a thread takes at once.
     pub batch_max: usize,
-    /// A backlog that is worth another thread, while those that are awake are all running.
+    /// A backlog that is worth another thread, beside those that are awake.
     pub wake_at: usize,
 }
 
 impl<T: Send + 'static> Pool<T> {
     pub fn new(shape: &Shape) -> Self {
-        let queue = Queue { items: VecDeque::new(), running: 0, napping: 0, is_closed: false };
+        let queue = Queue {
+            items: VecDeque::new(),
+            since: Instant::now(),
+            awake: 0,
+            napping: 0,
+            is_closed: false,
+        };
         Self(Arc::new(Shared { queue: queue.into(), wake: Condvar::new(), wake_at: shape.wake_at }))
     }
 
@@ -54,13 +65,12 @@ impl<T: Send + 'static> Pool<T> {
         worker: impl Fn() -> W + Clone + Send + 'static,
     ) -> io::Result<()> {
         let Shape { name, niceness, batch_max, .. } = *shape;
-        for rank in 0..shape.threads {
+        for rank in 0..shape.threads.min(u64::BITS as usize) {
             let (shared, worker) = (self.0.clone(), worker.clone());
             thread::Builder::new().name(format!("{name}-{rank}")).spawn(move || {
                 niceness.set();
                 let (mut worker, mut is_busy) = (worker(), false);
-                shared.queue.lock().running += 1;
-                while let Some(batch) = shared.take(batch_max, is_busy) {
+                while let Some(batch) = shared.take(rank, batch_max, is_busy) {
                     is_busy = worker(batch);
                 }
             })?;
@@ -70,31 +80,42 @@ impl<T: Send + 'static> Pool<T> {
 
     pub fn push(&self, items: impl IntoIterator<Item = T>) {
         let mut queue = self.0.queue.lock();
+        if queue.items.is_empty() {
+            queue.since = Instant::now();
+        }
         queue.items.extend(items);
         self.0.wake_if_needed(&queue);
     }
 }
 
 impl<T> Shared<T> {
+    /// Whether the items are for any thread, and not only for the first that is awake.
+    fn is_pressing(&self, queue: &Queue<T>) -> bool {
+        let count = queue.items.len();
+        count >= self.wake_at || count > 0 && (queue.awake == 0 || queue.since.elapsed() > OVERDUE)
+    }
+
     fn wake_if_needed(&self, queue: &Queue<T>) {
-        let wake_at = if queue.running == 0 { 1 } else { self.wake_at };
-        if queue.napping == 0 && queue.items.len() >= wake_at {
+        if queue.napping == 0 && self.is_pressing(queue) {
             self.wake.notify_one();
         }
     }
 
-    fn take(&self, count_max: usize, is_busy: bool) -> Option<Vec<T>> {
-        let mut queue = self.queue.lock();
-        queue.running -= 1;
-        if is_busy && queue.items.len() < self.wake_at {
+    fn take(&self, rank: usize, count_max: usize, is_busy: bool) -> Option<Vec<T>> {
+        let (mut queue, bit) = (self.queue.lock(), 1 << rank);
+        let is_mine = |queue: &Queue<T>| {
+            !queue.items.is_empty() && queue.awake & (bit - 1) == 0 || self.is_pressing(queue)
+        };
+        if !is_busy {
+            queue.awake &= !bit;
+            self.wake.wait_while(&mut queue, |queue| !is_mine(queue) && !queue.is_closed);
+            queue.awake |= bit;
+        } else if queue.items.len() < self.wake_at {
             queue.napping += 1;
             MutexGuard::unlocked(&mut queue, || thread::sleep(NAP));
             queue.napping -= 1;
-        } else {
-            self.wake.wait_while(&mut queue, |queue| queue.items.is_empty() && !queue.is_closed);
         }
-        queue.running += 1;
-        let count = queue.items.len().min(count_max);
+        let count = if is_busy && !is_mine(&queue) { 0 } else { queue.items.len().min(count_max) };
         let batch = queue.items.drain(..count).collect();
         self.wake_if_needed(&queue);
         (!queue.is_closed).then_some(batch)
