@@ -8,9 +8,9 @@ use std::ffi::{c_int, c_long};
 use std::time::Duration;
 use std::{fs, io, thread};
 
-/// Above the cache. A burst of payments alone stays below both.
-const EAGER_ABOVE_BYTES: u64 = 768 << 20;
-const LAZY_BELOW_BYTES: u64 = 640 << 20;
+/// Above the cache. A leader in a burst takes up to 850 MiB, and being eager costs it a tenth of its CPU.
+const EAGER_ABOVE_BYTES: u64 = 896 << 20;
+const LAZY_BELOW_BYTES: u64 = 800 << 20;
 /// About as fast as memory can be touched. It sets how soon to look again.
 const GROWTH_BYTES_PER_MS: u64 = 4 << 20;
 const PAUSE_MIN: Duration = Duration::from_millis(10);

@@ -113,8 +113,10 @@ impl LeaderDriver {
         let (sealed, arrivals_bytes, is_stopped) = Default::default();
         let shared = Shared { term, ledger, cluster, sealed, inputs, arrivals_bytes, is_stopped };
         let shared = Arc::new(shared);
+        // The executor, the sealers, the applier and the links need about three cores.
+        let preparers = workers.saturating_sub(3).max(workers.div_ceil(2));
         let preparers = [
-            start_preparers(Tier::Ordinary, workers, warming, &shared, &programs)?,
+            start_preparers(Tier::Ordinary, preparers, warming, &shared, &programs)?,
             start_preparers(Tier::Large, workers.div_ceil(4), warming, &shared, &programs)?,
         ];
         let rehearsals_max = workers.div_ceil(2).clamp(2, 4);
