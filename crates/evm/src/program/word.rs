@@ -10,8 +10,8 @@ pub type Halves = (u128, u128);
 
 #[inline(always)]
 pub fn halves(word: &U256) -> Halves {
-    let [a, b, c, d] = word.as_limbs().map(u128::from);
-    (d << 64 | c, b << 64 | a)
+    let [a, b, c, d] = *word.as_limbs();
+    (u128::from(d) << 64 | u128::from(c), u128::from(b) << 64 | u128::from(a))
 }
 
 #[inline(always)]

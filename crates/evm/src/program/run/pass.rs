@@ -225,7 +225,8 @@ impl<'a> Pass<'a> {
         let (path, words) = (self.path, &self.bench.words[..]);
         // They are in the order of their positions.
         for guard in &path.guards[section.guards.clone()] {
-            let [a, b] = [0, 1].map(|side| &words[usize::from(guard.operands[side])]);
+            let [a, b] = guard.operands;
+            let (a, b) = (&words[usize::from(a)], &words[usize::from(b)]);
             let holds = if guard.test == Test::Less { is_less(a, b) } else { is_equal(a, b) };
             if holds != guard.expected && !guard.needs.meets(self.unknown) {
                 let outcome = if guard.test == Test::Fixed { *a } else { U256::from(holds) };
