@@ -201,7 +201,7 @@ impl Writer<'_, '_> {
     }
 
     fn statement(&mut self, depth: usize) {
-        let last: &[u8] = match self.dice.below(24) {
+        let last: &[u8] = match self.dice.below(28) {
             0..=5 => {
                 let depth = self.dice.below(5);
                 self.expression(depth);
@@ -251,9 +251,64 @@ impl Writer<'_, '_> {
                 &[REVERT, REVERT, RETURN, STOP]
             }
             18 if self.dice.one_in(3) => return self.recover(),
+            19..=21 => return self.compare_and_compute(),
+            22 if self.dice.one_in(2) => return self.jump(),
             _ => return self.call(),
         };
         self.op_one_of(last);
+    }
+
+    /// Branches on two words, and then logs sums and fields of them, about which the tracer now
+    /// knows more.
+    fn compare_and_compute(&mut self) {
+        for _ in 0..2 {
+            self.expression(0);
+            if self.dice.one_in(2) {
+                self.field();
+            }
+        }
+        self.code.extend([DUP2, DUP2]);
+        if self.dice.one_in(4) {
+            self.code.extend([DUP2, SWAP1, self.dice.pick(&[ADD, SUB])]);
+        }
+        self.op_one_of(&[LT, LT, GT, GT, SLT, EQ, SUB]);
+        self.unless(|_| {});
+        for depth in 0..3 {
+            self.op_one_of(&[DUP1 + depth, DUP2 + depth]);
+            if self.dice.one_in(2) {
+                self.op_one_of(&[DUP2 + depth, DUP3 + depth]);
+                self.field();
+                self.op_one_of(&[ADD, SUB, SUB, MUL, DIV, MOD, OR, OR, LT, SLT, EQ]);
+            }
+            (0..self.dice.below(3)).for_each(|_| self.field());
+        }
+        self.code.extend([PUSH0, PUSH0, LOG3, POP, POP]);
+    }
+
+    /// Shifts or masks the word on the stack, or leaves it.
+    fn field(&mut self) {
+        let bits = self.dice.pick(&[0, 1, 2, 7, 8, 64, 127, 128, 129, 160, 255, 256]);
+        let ones = U256::MAX >> (256 - bits);
+        let (word, opcode) = match self.dice.below(5) {
+            0 => (U256::from(bits), SHL),
+            1 => (U256::from(bits), SHR),
+            2 => (ones, AND),
+            3 => (!ones, AND),
+            _ => return,
+        };
+        self.push(word);
+        self.code.push(opcode);
+    }
+
+    /// Jumps to one of two places, as a word decides. Only the first logs.
+    fn jump(&mut self) {
+        let opcode = self.dice.pick(&[JUMP, JUMPI]);
+        if opcode == JUMPI {
+            self.expression(0);
+        }
+        self.masked(4);
+        let [high, low] = (self.code.len() as u16 + 5).to_be_bytes();
+        self.code.extend([PUSH2, high, low, ADD, opcode, JUMPDEST, PUSH0, PUSH0, LOG0, JUMPDEST]);
     }
 
     fn repeat(&mut self) {

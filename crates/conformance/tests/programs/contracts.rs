@@ -61,7 +61,7 @@ fn slots(run: &Run) -> Vec<Key> {
     run.reads().iter().map(|(key, _)| *key).filter(|key| matches!(key, Key::Slot(..))).collect()
 }
 
-/// [`NEXT`] at count 100, with both of its paths learned, the reverting one last.
+/// [`NEXT`] at count 100, with both of its paths learned, and the one that succeeds well used.
 fn counter() -> (Rig, State) {
     let (mut rig, mut state) = (Rig::new(&SPEC), state_with(NEXT));
     (100..1_000)
@@ -71,6 +71,8 @@ fn counter() -> (Rig, State) {
         rig.learn(&state, &ENV, &call(0));
     }
     set(&mut state, 0, 100);
+    (0..2_000).for_each(|_| assert!(rig.covers(&state, &ENV, &call(0))));
+    (rig.executed, rig.exact) = (0, 0);
     (rig, state)
 }
 
@@ -310,4 +312,35 @@ fn one_function_with_endless_paths_leaves_tracing_for_others() {
         rig.covers(&state, &ENV, &send(other, 2, &[U256::ONE]))
     });
     assert!(learned.count() >= 17);
+}
+
+#[test]
+fn long_chains_of_nodes_are_traced_on_a_small_stack() {
+    // `a - (a - (a - ...))` and `!!!...a`, each compared at the end.
+    for link in [&hex!("81 03")[..], &hex!("15")] {
+        let code =
+            [&hex!("6004 35 6024 35")[..], &link.repeat(1_800), &hex!("81 10 5f 55")].concat();
+        let learn = move || {
+            let (mut rig, state) = (Rig::new(&SPEC), state_with(&code));
+            let sent = send(CONTRACT, 1, &[U256::from(5), U256::from(3)]);
+            rig.learn(&state, &ENV, &sent);
+            rig.covers(&state, &ENV, &sent)
+        };
+        assert!(
+            std::thread::Builder::new().stack_size(256 << 10).spawn(learn).unwrap().join().unwrap()
+        );
+    }
+}
+
+#[test]
+fn a_call_with_too_much_to_hash_gets_no_program() {
+    // Hashes 16,000 bytes that start with the time, and then again with the last hash.
+    let covered = [1, 12].map(|hashes| {
+        let code =
+            [&hex!("42")[..], &hex!("5f 52 613e80 5f 20").repeat(hashes), &hex!("5f 55")].concat();
+        let (mut rig, state) = (Rig::new(&SPEC), state_with(&code));
+        rig.learn(&state, &ENV, &call(0));
+        rig.covers(&state, &ENV, &call(0))
+    });
+    assert_eq!(covered, [true, false]);
 }

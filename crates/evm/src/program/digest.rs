@@ -25,6 +25,15 @@ impl Digest {
         matches!(self, Self::Recover | Self::Verify)
     }
 
+    /// Roughly, in operations.
+    pub fn work(self, bytes: usize) -> usize {
+        match self {
+            Self::Keccak | Self::Sha256 => 40 + bytes / 3,
+            Self::Recover => 3_000,
+            Self::Verify => 10_000,
+        }
+    }
+
     pub fn of(self, input: &[u8]) -> U256 {
         let precompile = match self {
             Self::Keccak => return keccak256(input).into(),

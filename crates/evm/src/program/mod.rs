@@ -44,14 +44,13 @@ mod limits {
     pub const READS_MAX: usize = 128;
     /// A path's registers, guards and logs together.
     pub const OPERATIONS_MAX: usize = 4096;
-    /// The operands of all of a path's operations, which bound the time of a run.
+    /// The operands of all of a path's nodes, which bound the time that compiling takes.
     pub const OPERANDS_MAX: usize = 32 << 10;
-    /// Signature checks in one path, which the executor may have to repeat.
-    pub const SIGNATURES_MAX: usize = 16;
     /// The keys that one run may collect, on all the paths that it tries.
     pub const RUN_KEYS_MAX: usize = 4 * READS_MAX;
-    /// How often a run may change paths in one call.
-    pub const SWITCHES_MAX: u32 = 24;
+    /// The work of one pass, over all the paths that it tries, in operations. It comes to about 0.4 ms
+    /// or a dozen signatures, and bounds the executor's time for a transaction.
+    pub const WORK_MAX: usize = 40_000;
 
     /// The library. When it is full, a new path replaces those that are least used.
     pub const PATHS_MAX: usize = 2048;

@@ -14,6 +14,7 @@ use revm::bytecode::Bytecode;
 use super::call::{Input, Shape};
 use super::digest::Digest;
 use super::gas::Event;
+use super::limits::FAMILY_PATHS_MAX;
 use super::set::Set;
 use super::word::halves;
 
@@ -158,6 +159,8 @@ pub struct Path {
     /// they are before the unused gas and the tip are paid.
     pub writes: Vec<Written>,
     pub logs: Vec<Log>,
+    /// In all the inputs of digests and the data of logs.
+    pub text_words: usize,
     pub events: Vec<Event<Register>>,
     /// The fixed gas after the last event.
     pub last_gas: u32,
@@ -178,9 +181,13 @@ impl Path {
         self.trail[CODE_DECIDED]
     }
 
+    /// Roughly what a pass takes without computing a digest, in operations, with finding the path.
+    pub fn work(&self) -> usize {
+        let (plain, keyed) = (self.operations.len() + self.guards.len(), 8 * self.reads.len());
+        FAMILY_PATHS_MAX + plain + keyed + self.events.len() + self.text_words
+    }
+
     pub fn bytes(&self) -> usize {
-        let texts =
-            self.digests.iter().map(|it| &it.input).chain(self.logs.iter().map(|it| &it.data));
         size_of::<Self>()
             + size_of_val(&*self.sections)
             + size_of_val(&*self.constants)
@@ -192,7 +199,7 @@ impl Path {
             + size_of_val(&*self.logs)
             + size_of_val(&*self.events)
             + size_of_val(&*self.trail)
-            + texts.map(|text| 16 + size_of_val(&*text.words)).sum::<usize>()
+            + self.text_words * size_of::<Register>()
             + self.codes.iter().map(|(_, code)| code.len() * 9 / 8).sum::<usize>()
     }
 }

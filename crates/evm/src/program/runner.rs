@@ -129,7 +129,7 @@ impl Runner {
         if truth == Err(Failure::Unavailable) && !view.strayed {
             return conclusion;
         }
-        if truth.as_ref() != Ok(executed) {
+        if truth.as_ref() != Ok(executed) || view.strayed {
             report(&self.library, path, transaction, Some(executed), &truth);
             return truth.map_or(Conclusion::Left, Conclusion::Exact);
         }

@@ -169,7 +169,7 @@ impl Run {
 impl Pass<'_> {
     /// Values that are no longer known may have led the run onto a rare path.
     fn likelier_path<'s>(&self, shelf: &'s Shelf) -> Option<&'s Path> {
-        if self.unknown.is_empty() {
+        if self.unknown.is_empty() || self.bench.is_abandoned() {
             return None;
         }
         let undecided = self.path.guards.iter().filter(|guard| guard.needs.meets(self.unknown));

@@ -14,7 +14,7 @@ use super::keys::{Keys, Name, precedes};
 use super::{Foreseen, Run};
 use crate::program::gas::Meter;
 use crate::program::library::Shelf;
-use crate::program::limits::SWITCHES_MAX;
+use crate::program::limits::WORK_MAX;
 use crate::program::path::{Digesting, Operation, Path, Read, Section, Test, extend_trail};
 use crate::program::set::Set;
 use crate::program::word::{apply, apply_modular, halves, is_equal, is_less, masked, whole};
@@ -33,7 +33,7 @@ pub struct Bench {
     firsts: Vec<u8>,
     meter: Meter,
     bytes: Vec<u8>,
-    /// It has met something that only revm handles.
+    /// It has met something that only revm handles, or run out of work.
     abandoned: bool,
     pub(super) turn: super::conclude::Answers,
 }
@@ -83,7 +83,9 @@ pub struct Pass<'a> {
     /// Where the next key and the next digest are likely to be.
     next_key: usize,
     next_digest: usize,
-    switches: u32,
+    has_switched: bool,
+    /// So far, on all paths.
+    work: usize,
 }
 
 impl<'a> Pass<'a> {
@@ -109,7 +111,8 @@ impl<'a> Pass<'a> {
             may_clash: false,
             next_key: 0,
             next_digest: 0,
-            switches: 0,
+            has_switched: false,
+            work: 0,
         };
         pass.rewind();
         pass
@@ -125,7 +128,8 @@ impl<'a> Pass<'a> {
         bench.bound.clear();
         bench.bound.resize(path.reads.len(), UNBOUND);
         bench.meter.reset(self.run.call.gas_at_start);
-        bench.abandoned = false;
+        self.work += path.work();
+        bench.abandoned = self.work > WORK_MAX;
         (self.section, self.next_key, self.next_digest) = (0, 0, 0);
         (self.unknown, self.departure) = Default::default();
         self.may_clash = path.shares_keys;
@@ -135,13 +139,15 @@ impl<'a> Pass<'a> {
     pub fn switch(&mut self, path: &'a Path) {
         self.path = path;
         self.run.take_path(path);
-        self.switches += 1;
+        self.has_switched = true;
         self.rewind();
     }
 
     /// Returns whether it stopped for digests that were put off, in which case it must go on later.
     pub fn go<S: Source>(&mut self, source: &mut S) -> bool {
-        while let Some(section) = self.path.sections.get(self.section) {
+        while let Some(section) = self.path.sections.get(self.section)
+            && self.work <= WORK_MAX
+        {
             self.section += 1;
             self.compute(section);
             if self.check_guards(section) && self.fork() {
@@ -159,7 +165,7 @@ impl<'a> Pass<'a> {
             }
             // The next level needs this one's values, unless another path has supplied some of them.
             let keys = &self.run.keys;
-            if !S::EXACT && self.switches == 0 && keys.supplied < keys.entries.len() {
+            if !S::EXACT && !self.has_switched && keys.supplied < keys.entries.len() {
                 break;
             }
         }
@@ -168,7 +174,7 @@ impl<'a> Pass<'a> {
 
     /// Takes the likeliest path that goes on from the departure, if there is one.
     fn fork(&mut self) -> bool {
-        let next = self.departure.filter(|_| self.switches < SWITCHES_MAX).and_then(|departure| {
+        let next = self.departure.and_then(|departure| {
             let at = usize::from(departure.position);
             let trail = extend_trail(self.path.trail[at], &departure.outcome);
             self.shelf.likeliest(self.path.shape, at + 1, trail)
@@ -239,7 +245,7 @@ impl<'a> Pass<'a> {
     /// Returns whether any was put off.
     #[inline(never)]
     fn digest(&mut self, section: &Section, source: &mut impl Source) -> bool {
-        let (Bench { words, bytes, .. }, memo) = (&mut *self.bench, &mut self.run.memo);
+        let (Bench { words, bytes, abandoned, .. }, memo) = (&mut *self.bench, &mut self.run.memo);
         let mut put_off = false;
         for index in section.digests.clone() {
             let step = &self.path.digests[index];
@@ -248,6 +254,12 @@ impl<'a> Pass<'a> {
             }
             if let Some(output) = memo.recall(step, words, &mut self.next_digest) {
                 words[usize::from(step.output)] = *output;
+                continue;
+            }
+            self.work += step.digest.work(step.input.bytes.into());
+            if self.work > WORK_MAX {
+                *abandoned = true;
+                break;
             } else if source.put_off(index, step, words) {
                 put_off = true;
             } else {

@@ -284,6 +284,8 @@ impl Compiler<'_, '_> {
             shape,
             sections: sections.collect(),
             constants,
+            text_words: digests.iter().map(|(_, it)| it.input.words.len()).sum::<usize>()
+                + self.tracer.logs.iter().map(|it| it.data.words.len()).sum::<usize>(),
             first_result: self.needed.len() - operations.len(),
             operations: timeless(operations),
             guards: timeless(guards),

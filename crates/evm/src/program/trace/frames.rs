@@ -180,9 +180,7 @@ impl Tracer<'_> {
             0x100 => Digest::Verify,
             _ => return Err("a precompile is not covered"),
         };
-        if digest.checks_signature() {
-            self.steps += super::SIGNATURE_STEPS;
-        }
+        self.steps += digest.work(data.len());
         let input = self.blob(data);
         let word = self.graph.digest(digest, &input);
         let answered = !digest.checks_signature() || self.graph.branch(word);

@@ -15,6 +15,9 @@ use crate::program::word::{apply_modular, ones};
 pub type Id = u32;
 pub const ZERO: Id = 0;
 
+/// Users choose how long chains of nodes are, so none is followed further than this.
+const CHAIN_MAX: u8 = 8;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Node {
     Constant(U256),
@@ -69,6 +72,8 @@ struct Entry {
     bits: Bits,
     /// An earlier node or a constant that a guard has shown to be equal, or itself.
     same: Id,
+    /// The longest chain of nodes that resolve to it.
+    height: u8,
 }
 
 pub struct Graph {
@@ -120,7 +125,7 @@ impl Graph {
         }
         let id = self.entries.len() as Id;
         self.ids.insert(node.clone(), id);
-        self.entries.push(Entry { node, value, bits, same: id });
+        self.entries.push(Entry { node, value, bits, same: id, height: 0 });
         id
     }
 
@@ -160,7 +165,8 @@ impl Graph {
     /// Whether `id` is not zero, with a guard that it stays so.
     pub fn branch(&mut self, id: Id) -> bool {
         let mut tested = self.resolve(id);
-        while let Node::Apply(EQ, [inner, ZERO]) = *self.node(tested) {
+        for _ in 0..CHAIN_MAX {
+            let Node::Apply(EQ, [inner, ZERO]) = *self.node(tested) else { break };
             tested = self.resolve(inner);
         }
         match *self.node(tested) {
@@ -198,11 +204,14 @@ impl Graph {
             let (lesser, greater) = if outcome { (a, b) } else { (b, a) };
             let bound = ones(self.bits(greater).may.bit_len());
             self.entries[lesser as usize].bits.may &= bound;
-        } else if outcome {
+        } else if outcome && self.entries[dropped as usize].height < CHAIN_MAX {
             let known = self.bits(dropped);
             let bits = &mut self.entries[kept as usize].bits;
             *bits = Bits { may: bits.may & known.may, must: bits.must | known.must };
             self.entries[dropped as usize].same = kept;
+            let height = self.entries[dropped as usize].height + 1;
+            let kept = &mut self.entries[kept as usize];
+            kept.height = kept.height.max(height);
         }
         outcome
     }

@@ -28,7 +28,7 @@ use self::graph::{Bits, Blob, Graph, Id, Node};
 use self::places::{Place, Transient};
 use super::call::{Call, Input, Shape};
 use super::gas::{self, Charge, Event};
-use super::limits::{SIGNATURES_MAX, TRACE_STEPS_MAX};
+use super::limits::TRACE_STEPS_MAX;
 use super::path::Path;
 use super::word::ones;
 use crate::environment::{Context, new_evm, spec_id, transaction_env};
@@ -38,8 +38,6 @@ use crate::view::{StateView, Unavailable};
 type Traced<T = ()> = Result<T, &'static str>;
 
 pub const DIVERGED: &str = "a trace disagreed with revm and was dropped";
-/// What a signature check counts as, which limits how many a path has.
-const SIGNATURE_STEPS: usize = TRACE_STEPS_MAX / SIGNATURES_MAX;
 
 /// Returns the steps that it took as well.
 pub fn trace(

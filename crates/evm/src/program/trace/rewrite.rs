@@ -59,12 +59,17 @@ impl Graph {
             MUL => self.masked(a, -power?, U256::MAX),
             SLT if is_signless(a) && is_signless(b) => self.apply(LT, a, b),
             // A difference exceeds what it was taken from just when it has wrapped around.
-            LT => match *self.node(b) {
-                Node::Apply(SUB, [from, taken]) if self.resolve(from) == a && first.is_none() => {
-                    self.apply(LT, a, taken)
-                }
-                _ => return None,
-            },
+            LT if first.is_none() => {
+                let taken_from_a = |id| match *self.node(id) {
+                    Node::Apply(SUB, [from, taken]) if self.resolve(from) == a => {
+                        Some(self.resolve(taken))
+                    }
+                    _ => None,
+                };
+                // Users choose how long a chain of these is, so it must not decide a recursion's depth.
+                let taken = taken_from_a(b).filter(|&taken| taken_from_a(taken).is_none())?;
+                self.apply(LT, a, taken)
+            }
             _ => return None,
         })
     }
