@@ -1,8 +1,8 @@
 # A leader that is slow, not dead
 
 **Problem.** Every failover rule looked for a leader that had stopped. On nine machines, an heir whose host withheld a core refused 67,000
-payments in nine seconds, and would have led for ever. On one machine at 40,000 a second we held the leader to one core, and in another run
-froze it for 140 ms in every 200. It refused about 20,000 a second for as long as we watched, beside eight idle followers.
+payments in nine seconds, and would have led for ever. On one machine at 40,000 a second, a leader that was held to one core, or frozen for
+140 ms in every 200, refused about 20,000 a second for as long as we watched, beside eight idle followers.
 
 The hard part is that overload looks the same from inside. A move under overload gains nothing and costs a cold cache.
 
@@ -13,38 +13,54 @@ The hard part is that overload looks the same from inside. A move under overload
 | Hand over when the leader's fsync is what commits wait for | Sees a slow disk only, not a starved process or a slow network. Reasoned |
 | Hand over after refusing for some seconds | Moves leadership round and round in every burst that is too large. Reasoned |
 | Followers judge the leader by their clients' latency | Needs agreement among them, and a way to tell overload too. Reasoned |
-| **The leader compares itself with a rate that it, or the last leader, carried with ease** | Chosen. [The rule](../docs/consensus.md#failover) uses the ordinary handover, so it adds nothing to consensus |
+| The leader compares its throughput with a *proven rate*, and hands over in a *slump* | Released (`sequencer/src/slump.rs` at eb74cb0), and withdrawn |
+| **Every node measures its own machine in the same way, and the leader compares** | Chosen (a0a930f). [The rule](../docs/consensus.md#a-slow-leader) uses the ordinary handover, so it adds nothing to consensus |
 
-The rate is passed on because the case that we had met was a slow *heir*, which has no past of its own.
+The proven rate did catch both faults in 2-3 s, with 15,000 to 48,000 payments refused. But a rate says as much about the traffic as about the
+machine. Fed synthetic samples, it made 157 moves an hour from a shared slowness that came and went. We bounded that, and thought it enough. Then on
+nine machines a change of workload to `auction` made a healthy leader hand over as "too slow". It also left a leader unprotected for its first 20 s.
 
-## How the rule changed
+## The disk is the hard vital
 
-All at 40,000 a second on 20.8 GB, one run for each figure. The first four rows were on a quiet host.
+Cores, speed and pauses are the same whatever a node does, short of using all its cores. A disk's latency is not: the leader reads far more than
+a follower, so a full disk beside idle ones looks like a slow one.
 
-| Rule | Held to one core: refused | Frozen by turns: refused | Handed over after |
+| Way to compare disks | Result |
+|---|---|
+| Latency alone | With every disk capped alike, the leader's read took 127 ms and the followers' at most 1 ms. It would hand over |
+| A standing benchmark on every node | An idle node is not idle, and a short burst fits within what a capped disk allows after a rest. Reasoned |
+| **While the leader's disk waits, followers read at three times its rate, and must be seen to reach twice** | Chosen. It costs nothing while all is well |
+
+Pages are counted by the kernel (`/proc/self/io`), so merges and scans count, and a modelled read does not. A leader that is merging
+asks for more than followers will try, and is not judged meanwhile.
+
+## Measured
+
+Five nodes on one 32-core VM, whose load average from other work was 40 to 150. Each had its own network namespace, loop device and
+`blkio` cgroup. The load was `checkout` on 200 MB, with a 64 MiB cache. One run for each figure.
+
+| Fault | Load | On the leader alone: handed over after | On all five, for 20 s |
 |---|---|---|---|
-| None (the parent of 3fe07df) | 232,613 in 11 s | 182,490 in 10 s | Never |
-| Four bad half seconds in a row, with a standing queue | 42,801 | 51,016 | 2 and 3 s |
-| The same, and a longer queue is borne meanwhile | 69,019 | 88,177 | 3 and 5 s |
-| Good periods count against bad ones; the queue need not stand (3fe07df) | 21,049; 24,325 | 14,756; 15,738 | 2-3 s |
-| With the review's limits (9fc589e), on a host half as fast | 47,710 | 41,152 | 2-3 s |
+| 2,000 reads and 2,000 writes a second, real disk | 4,000 a second, falling to 600 | 2.1 s; 2.0 s | No move |
+| The same, with followers that read nothing (`--warming self`) | 3,000, falling to 300 | 2.4 s; 2.3 s | No move |
+| The same under `--disk io2`, whose reads come from memory | 10,000, and 9,900 carried | Never: the cap was not felt | No move |
+| Caps of 1,000, 500 and 300 under `io2` | 10,000, and 5,800 to 9,400 carried | Never: where we sampled them, commits took under 40 ms | |
+| A cap of 100 under `io2` | 10,000, falling to 3,200 | 1.9 s | |
+| One core of 32 | 4,000 | 1.9 s | |
+| 100 ms added to what it sends | None | 2.0 s; 2.2 s | No move |
 
-The third row taught two things. One stray good period began the count again. And the longer queue never came, because the cold start 25 s
-before had used up the relief that is allowed once in 30 s. Later runs began the fault at 35 s, and each cause of relief now has its own timer.
+The vitals cost an idle node 0.35% of a core, of 3% in all, and four reads a second. Their reports ride on the clock's messages.
 
 ## What we got wrong
 
-We wrote that overload moves nothing, and that a shared slowness moves leadership once. A model that wrote none of it fed the rule synthetic
-samples, and got 157 moves an hour from a slowness that came and went. Heavier calls, an overload that lowers throughput, and a new leader's
-backlog all passed for slumps too.
-
-No rule on the leader's own figures can exclude them all, so we bounded the harm instead: a slumped leader's successor proves nothing for five minutes.
-The price is that a second slow machine within those minutes keeps the lead.
+The others first reported their median. A slowness that came to all by fits, and to the leader a little more often, then singled it out in
+the simulated test. They now report their third worst reading in ten, while the leader is judged by its third best.
 
 ## Left
 
-- In one of three timed sweeps, leadership moved in the overloaded step just past the limit, and that step carried 53,626 a second where the others carried
-  72,000-76,000. Its logs were not kept. One easy half second at the new rate would prove it, and so make overload pass for a slump.
-- A leader is not protected in its first 20 s, unless it inherited a rate, nor when more is offered than it has ever carried with ease.
+- **A full link can move leadership once.** In one run the links went through a relay that could not carry the load. The leader's round
+  trip rose to 125 ms against the others' 26, and it handed over. Its successor fell ill in the same way and stayed, as designed, even when
+  it was then really delayed. A queue and a long path cannot be told apart without a pause in the traffic.
+- A host that withholds one core of several is seen only if the probe happens to be on it.
+- Where the kernel keeps no I/O counts, disks are compared by latency alone.
 - The slow machine stays a follower, and its own clients stay slow: it gives a receipt only once its own log has the block.
-- The rule has unit tests. Its wiring is checked only by runs like these, since a test of it would be a timed one.
