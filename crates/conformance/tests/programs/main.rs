@@ -1,6 +1,7 @@
 //! Programs against revm. The public state tests are tried in `tests/ethereum`.
 
 mod contracts;
+mod hostile;
 mod workloads;
 
 use forewarn_conformance::random::{Dice, try_contracts};
