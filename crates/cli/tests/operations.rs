@@ -181,13 +181,14 @@ fn a_backup_is_brought_up_to_date_and_restored_as_a_new_cluster() {
     succeeds(old.command(&["backup"]).args(node).arg("--to").arg(&backup));
     succeeds(forewarn(["replay", "--dir"]).arg(&backup));
     let lost = wallet.pay(PAYEE, 100);
-    client.send(&lost);
+    let lost_receipt = client.send(&lost);
     old.stop();
 
     let mut new = Devnet::unstarted();
     let mut restore = new.command(&["restore", "--hosts", &hosts(&new, 5)]);
     restore.args(SMALL).arg("--from").arg(&backup);
-    assert!(fails(&mut restore).contains("the backup ends at block "));
+    let ends_at = number_after(&fails(&mut restore), "the backup ends at block ");
+    assert!((block_of(&kept)..block_of(&lost_receipt)).contains(&ends_at), "{ends_at}");
     assert!(!new.dir().exists());
     succeeds(restore.arg("--lose-later-blocks"));
     start_nodes(&mut new, 5);
@@ -266,5 +267,21 @@ fn export_gives_each_block_in_order_with_its_receipts() {
         assert_eq!(line["receipts"], json!([receipt]));
     }
     assert_eq!(succeeds(&mut export(&["--to", "0"])).lines().count(), 1);
-    assert!(fails(&mut export(&["--to", "99999"])).contains("the newest is "));
+    let head = || quantity(&client.call("eth_blockNumber", json!([])));
+    let (before, error, after) = (head(), fails(&mut export(&["--to", "99999"])), head());
+    assert!((before..=after).contains(&number_after(&error, "the newest is ")), "{error}");
+}
+
+fn quantity(value: &Value) -> u64 {
+    serde_json::from_value::<U256>(value.clone()).unwrap().to()
+}
+
+fn block_of(receipt: &Value) -> u64 {
+    quantity(&receipt["blockNumber"])
+}
+
+#[track_caller]
+fn number_after(message: &str, words: &str) -> u64 {
+    let (_, rest) = message.split_once(words).expect(message);
+    rest.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap()
 }
