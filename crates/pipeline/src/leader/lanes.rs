@@ -20,7 +20,7 @@ use super::job::Job;
 
 /// The jobs that a lane plans for: at first, at least and at most.
 const WINDOW_FIRST: usize = 64;
-const WINDOW_MIN: usize = 4;
+const WINDOW_MIN: usize = 2;
 const WINDOW_MAX: usize = 2048;
 /// A lane that plans for no more is serial: each job's keys depend on the last one's cold values.
 const WINDOW_SERIAL: usize = 16;
@@ -72,7 +72,9 @@ impl Lanes {
 
     pub fn found(&mut self, retrial: Option<&mut Retrial>) -> LaneId {
         let window = retrial.as_ref().map_or(WINDOW_FIRST, |retrial| {
-            (retrial.window * 3 / 4).max(WINDOW_MIN + 4 * retrial.finished).min(WINDOW_MAX)
+            // The first always finishes, so it proves nothing about the plan.
+            let earned = WINDOW_MIN + 4 * retrial.finished.saturating_sub(1);
+            (retrial.window * 3 / 4).max(earned).min(WINDOW_MAX)
         });
         let (jobs, keys) = (VecDeque::new(), Vec::new());
         let lane =

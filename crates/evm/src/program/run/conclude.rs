@@ -27,7 +27,8 @@ pub enum Conclusion {
     Exact(Executed),
     /// The view lacked a value. The run went on along the likeliest path without it, and asked the
     /// view for every key that it could still compute. These are the writes that it expects to keys
-    /// that pick keys.
+    /// that pick keys. One whose value it cannot tell is given as unchanged, so that whoever reads
+    /// that key still knows to wait.
     Blocked(Vec<(Key, Value)>),
     /// The transaction is revm's.
     Left,
@@ -188,10 +189,13 @@ impl Pass<'_> {
 
     fn expected_writes(&self) -> Vec<(Key, Value)> {
         let expected = |&Written { read, word, needs }: &Written| {
-            let (key, _) = self.run.keys.entries[self.bound(read)?];
+            let (key, seen) = &self.run.keys.entries[self.bound(read)?];
             let picks_keys = self.path.reads[usize::from(read)].picks_keys;
-            (picks_keys && matches!(key, Key::Slot(..)) && !needs.meets(self.unknown))
-                .then(|| (key, Value::slot(self.bench.words[usize::from(word)])))
+            let value = || match needs.meets(self.unknown) {
+                true => seen.clone(),
+                false => Value::slot(self.bench.words[usize::from(word)]),
+            };
+            (picks_keys && matches!(key, Key::Slot(..))).then(|| (*key, value()))
         };
         self.path.writes.iter().filter_map(expected).collect()
     }
