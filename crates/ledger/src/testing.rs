@@ -46,13 +46,19 @@ pub struct Wallet {
     key: SecretKey,
     pub address: Address,
     pub nonce: u64,
+    pub gas_limit: u64,
 }
 
 impl Wallet {
     pub fn new(index: u64) -> Self {
         let key = SecretKey::from_secret_bytes(keccak256(index.to_be_bytes()).0).unwrap();
         let public = PublicKey::from_secret_key(&key).serialize_uncompressed();
-        Self { key, address: Address::from_raw_public_key(&public[1..]), nonce: 0 }
+        Self {
+            key,
+            address: Address::from_raw_public_key(&public[1..]),
+            nonce: 0,
+            gas_limit: 5_000_000,
+        }
     }
 
     pub fn pay(&mut self, to: Address, wei: u64) -> Bytes {
@@ -69,7 +75,7 @@ impl Wallet {
         let transaction = TxEip1559 {
             chain_id: SPEC.chain_id,
             nonce: self.nonce,
-            gas_limit: 5_000_000,
+            gas_limit: self.gas_limit,
             max_fee_per_gas: 100,
             max_priority_fee_per_gas: 1,
             to,

@@ -23,7 +23,7 @@ use smallvec::{SmallVec, smallvec};
 use crate::planted::{self, Bug};
 use crate::protocol::{Downward, Forward, Hint, Offer, Reply, Round, Upward, Weight, Wishes};
 
-/// Several seconds of a burst, so that a failover refuses nothing.
+/// Several seconds of a burst, so that a failover refuses nothing. Large ones may fill only half.
 const KEPT_BYTES_MAX: usize = 96 << 20;
 /// A kept transaction's memory, besides its encoding and a copy of its input.
 const OVERHEAD_BYTES: usize = 768;
@@ -37,6 +37,7 @@ const MESSAGE_BYTES_MAX: usize = 256 << 10;
 const MESSAGE_OFFERS_MAX: usize = 4096;
 /// A gateway with undecided transactions writes this often, so that the leader notices a loss.
 const SILENCE_MAX: Duration = Duration::from_millis(100);
+const OUTDONE_MAX: usize = KEPT_BYTES_MAX / OVERHEAD_BYTES;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// After this long a transaction is dropped, unless its hash was given out. No client waits as long.
 const LIFETIME: Duration = Duration::from_secs(120);
@@ -111,6 +112,8 @@ struct Kept<C> {
 pub struct Gateway<C> {
     kept: HashMap<u64, Box<Kept<C>>>,
     tickets: HashMap<B256, u64>,
+    /// Held ones whose nonce was used by the block given here, perhaps by their own earlier copy.
+    outdone: HashMap<B256, u64>,
     next_ticket: u64,
     bytes: usize,
     round: Round,
@@ -137,6 +140,7 @@ impl<C: Client> Gateway<C> {
         Self {
             kept: HashMap::default(),
             tickets: HashMap::default(),
+            outdone: HashMap::default(),
             next_ticket: 0,
             bytes: 0,
             round: Round { term: 0, boot, number: 0 },
@@ -168,18 +172,27 @@ impl<C: Client> Gateway<C> {
         self.kept.is_empty()
     }
 
+    /// Whether it has taken this transaction, and has no verdict on it yet.
+    pub fn keeps(&self, hash: &B256) -> bool {
+        self.tickets.contains_key(hash)
+    }
+
     pub fn submit(&mut self, checked: Checked, client: C, now: Duration, out: &mut Effects<C>) {
         let (transaction, ticket) = (&checked.transaction, self.next_ticket);
+        let (nonce, weight) = (transaction.nonce(), Weight::of(transaction));
+        let bytes_max = KEPT_BYTES_MAX >> u32::from(weight.is_large());
         match self.tickets.entry(transaction.hash) {
             Entry::Occupied(ticket) => {
                 let kept = self.kept.get_mut(ticket.get()).expect("both maps list each one");
                 if kept.held && client.wait() == Wait::Accepted {
                     return out.verdicts.push((client, Verdict::Held));
                 }
-                kept.latecomers.retain(|client| !client.has_gone());
+                if kept.latecomers.len().is_power_of_two() {
+                    kept.latecomers.retain(|client| !client.has_gone());
+                }
                 return kept.latecomers.push(client);
             }
-            Entry::Vacant(_) if self.bytes + size(transaction) > KEPT_BYTES_MAX => {
+            Entry::Vacant(_) if self.bytes + size(transaction) > bytes_max => {
                 counter!("forewarn_overloads_total", "cause" => "gateway_full").increment(1);
                 return out.verdicts.push((client, Verdict::Refused(Refusal::Overloaded, 0)));
             }
@@ -187,7 +200,6 @@ impl<C: Client> Gateway<C> {
         };
         self.next_ticket += 1;
         self.bytes += size(transaction);
-        let (nonce, weight) = (transaction.nonce(), Weight::of(transaction));
         let offer = Offer { ticket, sender: checked.sender, nonce, weight, patient: false };
         let stage = if self.leader.is_none() {
             Stage::Unoffered
@@ -284,6 +296,11 @@ impl<C: Client> Gateway<C> {
                 self.decide(ticket, Verdict::Included(block.clone(), index), out);
             }
         }
+        if !self.outdone.is_empty() {
+            block.transactions.iter().for_each(|included| _ = self.outdone.remove(&included.hash));
+            let superseded = self.outdone.extract_if(|_, basis| *basis <= block.number());
+            superseded.for_each(|_| count_dropped("superseded"));
+        }
     }
 
     /// Offers everything afresh. Hints are made again too, since the old ones are stale, and a new
@@ -327,8 +344,14 @@ impl<C: Client> Gateway<C> {
                 self.retries.push_back((now + RETRY_AFTER, ticket));
             }
             Reply::Refused(refusal, basis) => {
-                if kept.held {
-                    count_dropped(&refusal);
+                match refusal {
+                    _ if !kept.held => {}
+                    Refusal::NonceTooHigh { .. } => count_dropped("gap"),
+                    Refusal::NonceTooLow { .. } if self.outdone.len() < OUTDONE_MAX => {
+                        self.outdone.insert(kept.checked.transaction.hash, basis);
+                    }
+                    Refusal::NonceTooLow { .. } => count_dropped("superseded"),
+                    _ => count_dropped("invalid"),
                 }
                 let is_final = refusal == Refusal::Overloaded || kept.latecomers.is_empty();
                 let verdict = Verdict::Refused(refusal, basis);
@@ -376,11 +399,6 @@ fn size(transaction: &Transaction) -> usize {
 }
 
 /// Counts a transaction that was answered with its hash, and now gets no receipt from this copy.
-fn count_dropped(refusal: &Refusal) {
-    let cause = match refusal {
-        Refusal::NonceTooHigh { .. } => "gap",
-        Refusal::NonceTooLow { .. } => "superseded",
-        _ => "invalid",
-    };
+fn count_dropped(cause: &'static str) {
     counter!("forewarn_dropped_total", "cause" => cause).increment(1);
 }

@@ -10,6 +10,10 @@ pub enum Bug {
     KeepWithdrawn,
     /// The executor believes a pack that is older than the writes it remembers.
     TrustOldPacks,
+    /// The copies of a round that is over stay in the queue, and are dropped only once they are warm.
+    QueueWithdrawn,
+    /// A hold ends on time even though its sender is making progress.
+    IgnoreProgress,
 }
 
 /// Whether this thread has the bug. Each simulation has a thread to itself, and a node names its

@@ -36,6 +36,8 @@ pub struct Round {
 pub struct Weight(pub u16);
 
 impl Weight {
+    pub const LARGE_MIN: Self = Self(ORDINARY_UNITS_MAX + 1);
+
     pub fn of(transaction: &Transaction) -> Self {
         let gas = transaction.envelope.gas_limit() / GAS_PER_UNIT;
         let units = 1 + gas + (transaction.raw.len() / BYTES_PER_UNIT) as u64;

@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
-use std::mem::take;
 use std::time::Duration;
 
 use alloy_primitives::B256;
@@ -12,12 +11,13 @@ use forewarn_state::{Backing, Reader, State, Use, Want};
 use forewarn_types::{BlockEnv, ChainSpec, Key, NodeId, Value, Warming, Witnesses};
 use slab::Slab;
 
-use crate::leader::{Cut, Host, Job, Leader, Options, Preparer, Task, rehearse};
-use crate::protocol::Downward;
+use crate::leader::{Cut, Host, Job, Leader, Options, Prepared, Preparer, Task, rehearse};
+use crate::protocol::{Downward, Upward};
 use crate::warm::{Surroundings, Tier};
 
-/// What each look at the CPU clock, and so each 25,000 gas, is taken to cost.
-const CPU_TICK: Duration = Duration::from_micros(20);
+/// By tier: the threads that share the preparers' work, and the most that they take at once.
+const THREADS: [u32; 2] = [4, 1];
+const BATCH_MAX: [usize; 2] = [256, 32];
 
 type Load = dyn Fn(&Key) -> Option<Value>;
 
@@ -26,6 +26,10 @@ pub struct Rig<B: Backing> {
     pub rehearser: Rehearser,
     pub desk: Desk<B>,
     preparers: [Preparer<B>; 2],
+    /// When each stage's work ends, and what comes of it then.
+    preparing: [(Duration, Vec<Prepared>); 2],
+    rehearsing: VecDeque<(Duration, Box<Job>)>,
+    executing_until: Duration,
 }
 
 /// The leader's [`Host`]. A test moves the clocks, and takes the outputs.
@@ -38,9 +42,18 @@ pub struct Desk<B: Backing> {
     pub cuts: VecDeque<Cut>,
     pub sent: Vec<(NodeId, Downward)>,
     pub wants_confirmation: bool,
+    /// The keys that lanes have asked for.
+    pub fetched: usize,
+    /// For [`Leader::hear`], once the executor is free.
+    pub arrivals: VecDeque<(NodeId, Upward)>,
+    /// What each look at the CPU clock, and so each 25,000 gas, is taken to cost.
+    pub cpu_tick: Duration,
+    /// If set, work keeps its stage busy for its CPU time, and a rehearsal takes this long.
+    pub rehearsal_time: Option<Duration>,
     /// What [`Host::load`] does.
     load: Box<Load>,
     next_block: u64,
+    /// Since the present stage's turn began.
     cpu_time: Cell<Duration>,
     tasks: [Vec<Task>; 2],
     rehearsals: VecDeque<Box<Job>>,
@@ -62,6 +75,7 @@ impl<B: Backing> Rig<B> {
             term: 1,
             warming,
             capacity: 0,
+            capacity_assumed: crate::leader::CAPACITY_ASSUMED,
             rehearsals_max: 2,
             remembered_keys_max: 100_000,
             head: env.number - 1,
@@ -72,6 +86,9 @@ impl<B: Backing> Rig<B> {
             leader: Leader::new(options, spec, &programs, Duration::ZERO),
             rehearser: Rehearser::new(spec),
             preparers: [Tier::Ordinary, Tier::Large].map(preparer),
+            preparing: Default::default(),
+            rehearsing: VecDeque::new(),
+            executing_until: Duration::ZERO,
             desk: Desk {
                 reader: state.reader(),
                 state,
@@ -82,6 +99,10 @@ impl<B: Backing> Rig<B> {
                 cuts: VecDeque::new(),
                 sent: Vec::new(),
                 wants_confirmation: false,
+                fetched: 0,
+                arrivals: VecDeque::new(),
+                cpu_tick: Duration::from_micros(20),
+                rehearsal_time: None,
                 load: Box::new(load),
                 next_block: env.number,
                 cpu_time: Cell::default(),
@@ -93,23 +114,54 @@ impl<B: Backing> Rig<B> {
         }
     }
 
-    /// Gives each stage one turn. Returns whether the leader executed anything.
+    /// Gives each stage that is free one turn. Returns whether the leader executed anything.
     pub fn step(&mut self) -> bool {
-        let Self { leader, rehearser, desk, preparers } = self;
-        for (tier, preparer) in preparers.iter_mut().enumerate() {
-            let prepared = preparer.turn(take(&mut desk.tasks[tier]), desk);
-            prepared.into_iter().for_each(|prepared| leader.prepared(prepared));
+        let Self { leader, rehearser, desk, preparers, preparing, rehearsing, .. } = self;
+        for (tier, (until, prepared)) in preparing.iter_mut().enumerate() {
+            if desk.now >= *until && prepared.is_empty() {
+                let count = desk.tasks[tier].len().min(BATCH_MAX[tier]);
+                let tasks = desk.tasks[tier].drain(..count).collect();
+                desk.cpu_time.take();
+                *prepared = preparers[tier].turn(tasks, desk);
+                *until = desk.now + desk.spent() / THREADS[tier];
+            }
+            if desk.now >= *until {
+                prepared.drain(..).for_each(|prepared| leader.prepared(prepared));
+            }
         }
         desk.reader.poll(|loaded| desk.loaded.push(loaded));
         for loaded in desk.loaded.drain(..) {
             let (key, seen_at) = desk.fetches.remove(loaded.token as usize);
             leader.loaded(&key, loaded.value.ok(), seen_at);
         }
-        if let Some(mut job) = desk.rehearsals.pop_front() {
+        for mut job in desk.rehearsals.drain(..) {
             rehearse(&mut job, rehearser, desk.unix_ms / 1000, &desk.load);
+            rehearsing.push_back((desk.now + desk.rehearsal_time.unwrap_or_default(), job));
+        }
+        while let Some((_, job)) = rehearsing.pop_front_if(|(until, _)| desk.now >= *until) {
             leader.rehearsed(job);
         }
-        leader.turn(desk)
+        if desk.now < self.executing_until {
+            return false;
+        }
+        desk.cpu_time.take();
+        while let Some((from, message)) = desk.arrivals.pop_front() {
+            leader.hear(from, message, desk);
+        }
+        let worked = leader.turn(desk);
+        self.executing_until = desk.now + desk.spent();
+        worked
+    }
+
+    /// Whether the executor's last turn has yet to end, so that its outputs are not out.
+    pub fn is_executing(&self) -> bool {
+        self.desk.now < self.executing_until
+    }
+}
+
+impl<B: Backing> Desk<B> {
+    fn spent(&self) -> Duration {
+        self.rehearsal_time.map_or(Duration::ZERO, |_| self.cpu_time.get())
     }
 }
 
@@ -123,13 +175,13 @@ impl<B: Backing> Surroundings for Desk<B> {
     }
 
     fn cpu_time(&self) -> Duration {
-        self.cpu_time.replace(self.cpu_time.get() + CPU_TICK)
+        self.cpu_time.replace(self.cpu_time.get() + self.cpu_tick)
     }
 }
 
 impl<B: Backing> Host for Desk<B> {
     fn now(&mut self) -> Duration {
-        self.now
+        self.now + self.spent()
     }
 
     fn cpu_time(&mut self) -> Duration {
@@ -145,7 +197,7 @@ impl<B: Backing> Host for Desk<B> {
     }
 
     fn has_arrivals(&mut self) -> bool {
-        false
+        !self.arrivals.is_empty()
     }
 
     fn resident(&mut self, key: &Key) -> Option<Value> {
@@ -157,6 +209,7 @@ impl<B: Backing> Host for Desk<B> {
     }
 
     fn fetch(&mut self, keys: &[Key], seen_at: u64) {
+        self.fetched += keys.len();
         for key in keys {
             let token = self.fetches.insert((*key, seen_at)) as u64;
             let (priority, usage, witnesses) = (Priority::Needed, Use::Real, Witnesses::NONE);

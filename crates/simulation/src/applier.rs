@@ -7,7 +7,7 @@ use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
 use rand::RngExt;
 
-use crate::checkers::Checked;
+use crate::checkers::{Checked, Promise, require};
 use crate::node::{Input, Node};
 use crate::payments::Term;
 use crate::world::World;
@@ -33,16 +33,17 @@ impl World {
             disk.durable.applied = process.applied.min(process.announced);
         }
         self.books.check_served(&process.replica)?;
-        process.station.check_verdicts(&mut self.books)
+        process.station.check_verdicts(&mut self.books, self.now_ms)
     }
 
     pub fn start_leading(&mut self, id: NodeId, term: u64) -> Checked {
         let announced = self.process(id).map_or(0, |process| process.announced);
         self.apply_through(id, announced)?;
-        let (bug, members, now_ms) = (self.setup.wiring_bug, self.ids().collect(), self.now_ms);
+        let (members, now_ms) = (self.ids().collect(), self.now_ms);
+        let conditions = (self.setup.load, self.setup.wiring_bug);
         if let Some(process) = self.process(id) {
             let node = (&*process.station, &process.replica);
-            process.leading = Some(Box::new(Term::new(term, members, now_ms, node, bug)));
+            process.leading = Some(Box::new(Term::new(term, members, now_ms, node, conditions)));
         }
         self.schedule(self.now_ms, id, Input::Turn { term });
         Ok(())
@@ -79,17 +80,33 @@ impl World {
 
     pub fn serve_clients(&mut self, id: NodeId) -> Checked {
         let Some(process) = &mut self.nodes[usize::from(id)].process else { return Ok(()) };
-        if self.recovered.contains(&id) && self.rng.random_bool(0.4) {
-            process.station.submit(self.now_ms, &mut self.books, &mut self.rng);
+        let load = self.setup.load;
+        if load.burst_max > 0 && self.recovered.contains(&id) && self.rng.random_bool(0.4) {
+            process.station.submit(self.now_ms, load, &mut self.books, &mut self.rng);
         }
-        let messages = process.station.tick(self.now_ms, &process.replica, &mut self.rng);
-        process.station.check_verdicts(&mut self.books)?;
+        let messages = process.station.tick(self.now_ms, &process.replica, load, &mut self.rng);
+        process.station.check_verdicts(&mut self.books, self.now_ms)?;
         for (to, message) in messages {
             self.post(id, to, &Message::Upward(message));
         }
         let at_ms = self.now_ms + self.rng.random_range(1..=2 * self.setup.block_gap_ms_max + 20);
         self.schedule(at_ms, id, Input::Clients);
         Ok(())
+    }
+
+    /// Whether no member's gateway, and no leader, has a transaction.
+    pub fn is_drained(&self) -> bool {
+        let nodes = self.history.members.ids().map(|id| &self.nodes[usize::from(id)]);
+        nodes.filter_map(|node| node.process.as_ref()).all(|process| {
+            process.station.is_empty() && process.leading.as_ref().is_none_or(|it| it.is_empty())
+        })
+    }
+
+    /// Stops the clients, and requires all that they have sent to be decided within `limit_ms`.
+    pub fn drain_payments(&mut self, limit_ms: u64) -> Checked {
+        self.setup.load.burst_max = 0;
+        let took_ms = self.run_until(limit_ms, Self::is_drained)?;
+        require(took_ms.is_some(), Promise::Drains, || format!("not drained in {limit_ms} ms"))
     }
 
     /// Encoded, so that the codec is under test too.
@@ -111,6 +128,6 @@ impl World {
             }
             _ => {}
         }
-        process.station.check_verdicts(&mut self.books)
+        process.station.check_verdicts(&mut self.books, self.now_ms)
     }
 }

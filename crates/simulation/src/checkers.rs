@@ -24,6 +24,11 @@ pub enum Promise {
     TrueRefusals,
     /// Nothing is applied that was refused every time it was sent.
     RefusedIsNotApplied,
+    /// What was answered with its hash gets its receipt while its follower stays up, unless it or an
+    /// earlier nonce is invalid, superseded or never sent.
+    HashImpliesReceipt,
+    /// Once the clients stop, every transaction is decided, and the leader has all its room back.
+    Drains,
     /// A leader that is confirmed has all that any node had committed when it was questioned.
     CurrentHead,
     /// The cluster commits again once a majority is well.

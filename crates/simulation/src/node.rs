@@ -220,7 +220,7 @@ impl World {
                     let is_news = entry.id.index > self.history.last_index();
                     self.history.announced(id, written.term, entry, &durable.log)?;
                     if is_news {
-                        self.books.commit(entry)?;
+                        self.books.commit(entry, self.now_ms)?;
                     }
                 }
                 process.announced = index;

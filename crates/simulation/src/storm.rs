@@ -8,11 +8,13 @@
 //!   disks is old or empty at once. Any number may be damaged. Every node is started at the end,
 //!   and the cluster may stay stopped only for an entry that is on no disk.
 //!
-//! In a third of them the cluster starts smaller, and grows to nine before or during the storm.
+//! In a third of them the cluster starts smaller, and grows to nine before or during the storm. In
+//! half of them the clients send more than the leader can take.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use alloy_primitives::B256;
 use forewarn_types::NodeId;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -20,12 +22,15 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use crate::checkers::{Checked, Promise, Violation};
 use crate::disk::Image;
 use crate::network::Weather;
+use crate::payments::Load;
 use crate::world::{Crash, Setup, World};
 
 const STORM_MS: u64 = 12_000;
 /// Pauses, stalls and stragglers end within this long.
 const OUTAGE_MS_MAX: u64 = 2_500;
 const SETTLE_MS_MAX: u64 = 5_000;
+/// An overloaded leader may prepare only twenty transactions a second, and have hundreds waiting.
+const DRAIN_MS_MAX: u64 = 120_000;
 
 /// What a run went through, to show that the checkers had something to check.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,7 +45,10 @@ pub struct Report {
     pub committed: u64,
     pub transactions: u64,
     pub refusals: u64,
+    pub overloads: u64,
+    pub holds: u64,
     pub settle_ms: u64,
+    pub head: B256,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -134,6 +142,11 @@ impl Storm {
         setup.consensus.turn_ms = [1, setup.consensus.turn_ms][pick(2, 6 << 40) as usize];
         // Safety must not rest on a deposed leader's clock.
         setup.consensus.quorum_ms *= 1 + 2 * pick(2, 5 << 40);
+        if pick(2, 8 << 40) == 0 {
+            setup.load =
+                Load { burst_max: 12, capacity_assumed: 2_000, tasks_max: 4, ..setup.load };
+        }
+        setup.load.slowness = [0.0, 0.1, 0.5][pick(3, 9 << 40) as usize];
         adjust(&mut setup);
 
         let mut world = World::new(setup);
@@ -218,6 +231,7 @@ impl Storm {
                 self.report.settle_ms = settled?;
                 self.world.ids().for_each(|id| self.world.start(id));
                 self.world.settle(OUTAGE_MS_MAX + SETTLE_MS_MAX)?;
+                self.world.drain_payments(DRAIN_MS_MAX)?;
             }
         }
         let World { history, books, .. } = &self.world;
@@ -228,6 +242,9 @@ impl Storm {
             committed: history.last_index(),
             transactions: books.transactions() as u64,
             refusals: books.refusals,
+            overloads: books.overloads,
+            holds: books.holds,
+            head: books.head_hash(),
             ..self.report
         })
     }

@@ -12,7 +12,7 @@ use crate::checkers::{Checked, History, Promise, Violation, require};
 use crate::disk::{Disk, Image};
 use crate::network::{Network, Weather};
 use crate::node::{Input, Node, Process};
-use crate::payments::{Books, Replica, Station, WiringBug};
+use crate::payments::{Books, Load, Replica, Station, WiringBug};
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -21,6 +21,7 @@ pub struct Setup {
     /// Further machines, with empty disks, that can be added as members.
     pub spares: NodeId,
     pub block_gap_ms_max: u64,
+    pub load: Load,
     pub consensus: Config,
     pub wiring_bug: Option<WiringBug>,
     /// Prints faults and events as they happen.
@@ -35,6 +36,7 @@ impl Setup {
             members: 9,
             spares: 0,
             block_gap_ms_max: 20,
+            load: Load::LIGHT,
             consensus,
             wiring_bug: None,
             trace: false,
@@ -80,6 +82,11 @@ impl World {
         PLANTED.set(match setup.wiring_bug {
             Some(WiringBug::Pipeline(bug)) => Some(bug),
             _ => None,
+        });
+        forewarn_types::PLANTED_HERE.set(match setup.wiring_bug {
+            Some(WiringBug::StaleFill) => "no-lease-check",
+            Some(WiringBug::TrustWitness) => "trusted-witness",
+            _ => "",
         });
         let members = Members((0..setup.members).map(Self::member).collect());
         let id = LogId { term: 0, index: 1 };
@@ -157,7 +164,7 @@ impl World {
         self.books = Books::after_override();
         self.history
             .entries()
-            .try_for_each(|entry| self.books.commit(entry))
+            .try_for_each(|entry| self.books.commit(entry, self.now_ms))
             .expect("it passed before");
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
             process.committed_at_boot = process.committed_at_boot.min(kept);

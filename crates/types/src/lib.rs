@@ -37,5 +37,11 @@ pub use witnesses::Witnesses;
 pub fn planted(bug: &str) -> bool {
     static CHOSEN: std::sync::LazyLock<String> =
         std::sync::LazyLock::new(|| std::env::var("FOREWARN_PLANTED_BUG").unwrap_or_default());
-    *CHOSEN == bug
+    *CHOSEN == bug || PLANTED_HERE.get() == bug
+}
+
+#[cfg(feature = "planted-bugs")]
+thread_local! {
+    /// A bug for this thread alone, which runs a simulation.
+    pub static PLANTED_HERE: std::cell::Cell<&'static str> = const { std::cell::Cell::new("") };
 }

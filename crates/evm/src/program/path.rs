@@ -207,6 +207,9 @@ impl Path {
 /// Keyed, so that nobody can make a path that is taken for another's.
 pub fn secret_hash(value: impl std::hash::Hash) -> u64 {
     static KEY: LazyLock<foldhash::quality::RandomState> = LazyLock::new(Default::default);
+    if cfg!(feature = "repeatable") {
+        return foldhash::quality::FixedState::default().hash_one(value);
+    }
     KEY.hash_one(value)
 }
 

@@ -47,7 +47,9 @@ impl Runner {
             batch: Batch::default(),
             machine: Machine::new(&programs.0.spec),
             callees: vec![(0, 0); CALLEES].into(),
-            draws: secret_hash(std::thread::current().id()) | 1,
+            draws: secret_hash(
+                (!cfg!(feature = "repeatable")).then(|| std::thread::current().id()),
+            ) | 1,
         }
     }
 

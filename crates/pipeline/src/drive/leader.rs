@@ -130,6 +130,7 @@ impl LeaderDriver {
                 term,
                 warming,
                 capacity,
+                capacity_assumed: crate::leader::CAPACITY_ASSUMED,
                 rehearsals_max,
                 remembered_keys_max: REMEMBERED_KEYS_MAX,
                 head,

@@ -3,21 +3,26 @@
 //! A transaction is admitted if its sender's share fits in the [`Meter`]. Two things keep a refusal
 //! from stranding a busy sender's other nonces:
 //!
-//! - A nonce below one that is admitted is never refused for load. The gap was counted in the share.
+//! - A nonce below one that is admitted is not refused for load, if the gap was counted in the share.
+//!   No hash is given out across a gap that was not.
 //! - Once a nonce is refused, the sender's later ones are refused too, until it is sent again.
 
 use std::collections::hash_map::Entry;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use alloy_primitives::Address;
 use foldhash::HashMap;
 
 use super::meter::Meter;
-use crate::protocol::Offer;
+use crate::protocol::{Offer, Weight};
 
 /// Undecided transactions of one sender, with the gaps between them.
-const SENDER_COUNT_MAX: u64 = 16_384;
+pub(super) const SENDER_COUNT_MAX: u64 = 16_384;
+/// A gap of up to this many nonces need not be counted: a sender's first few overtake each other.
+const DISORDER: u64 = 8;
+/// A transaction that outruns the ordinary tier weighs this many times what its gas said.
+const OUTRUN_FACTOR: u16 = 16;
 /// Undecided transactions in all.
 const COUNT_MAX: usize = 150_000;
 /// Refused senders are remembered in two generations of this many.
@@ -55,6 +60,22 @@ struct Sender {
     /// The lowest nonce that is undecided, as far as is known, and the highest.
     low: u64,
     top: u64,
+    /// The nonces, gaps included, that its share was last found to have room for.
+    span: u64,
+    /// The highest nonce whose client may have its hash.
+    hashed: u64,
+}
+
+impl Sender {
+    /// Counts a gap of so many nonces in its share, if there is room. Returns whether it is counted.
+    fn count_gap(&mut self, gap: u64, weight: u64, meter: &Meter) -> bool {
+        let is_counted = gap < self.span.max(DISORDER)
+            || gap < SENDER_COUNT_MAX && meter.has_room((gap + 1) * weight);
+        if is_counted {
+            self.span = self.span.max(gap + 1);
+        }
+        is_counted
+    }
 }
 
 /// The nonces of one sender that were refused for load.
@@ -97,9 +118,9 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub fn new(capacity: u32) -> Self {
+    pub fn new(capacity: u32, capacity_assumed: u32) -> Self {
         Self {
-            meters: [Meter::new(capacity), Meter::new(0)],
+            meters: [capacity, 0].map(|capacity| Meter::new(capacity, capacity_assumed)),
             senders: HashMap::default(),
             count: 0,
             shed: Default::default(),
@@ -108,15 +129,24 @@ impl Admission {
 
     pub fn admit(&mut self, offer: Offer, now: Duration) -> Result<Admitted, Cause> {
         let (class, weight) = (usize::from(offer.weight.is_large()), u64::from(offer.weight.0));
-        let sender = self.senders.get(&offer.sender);
+        let mut sender = self.senders.get_mut(&offer.sender);
+        if let Some(sender) = sender.as_mut().filter(|sender| offer.nonce < sender.low) {
+            sender.count_gap(sender.top - offer.nonce, weight, &self.meters[class]);
+        }
+        let sender = sender.as_deref();
         let count = sender.map_or(1, |sender| sender.count + 1);
         if self.count >= COUNT_MAX || count > 2 * SENDER_COUNT_MAX {
             return Err(Cause::Memory);
         }
-        let is_waited_for = sender.is_some_and(|sender| offer.nonce < sender.top);
+        // Twice the span leaves room for copies and rivals.
+        let is_waited_for =
+            sender.is_some_and(|it| offer.nonce < it.top && count <= 2 * it.span + DISORDER);
+        let mut judged_span = None;
         if !offer.patient && !is_waited_for {
             // The nonces in between will have to be taken, and are likely to be as heavy.
-            let span = sender.map_or(1, |it| (offer.nonce - it.low).saturating_add(1).max(count));
+            let above = sender.filter(|sender| offer.nonce >= sender.top);
+            let span = above.map_or(1, |it| (offer.nonce - it.low).saturating_add(1)).max(count);
+            judged_span = above.map(|_| span);
             let share = sender.map_or(weight, |sender| {
                 (sender.weights[class] + weight).saturating_mul(span) / count
             });
@@ -129,25 +159,64 @@ impl Admission {
         if let Some(shed) = self.shed_of(&offer.sender).filter(|shed| offer.nonce >= shed.next) {
             (shed.next, shed.is_resending) = (offer.nonce.saturating_add(1), true);
         }
-        Ok(self.enter(offer, now))
+        Ok(self.book(offer, judged_span, now))
     }
 
     /// Books a transaction without asking.
     pub fn enter(&mut self, offer: Offer, now: Duration) -> Admitted {
+        self.book(offer, None, now)
+    }
+
+    fn book(&mut self, offer: Offer, judged_span: Option<u64>, now: Duration) -> Admitted {
         let mut admitted = Admitted { offer, is_metered: true, turn: now };
         let (class, weight, nonce) = (admitted.class(), admitted.weight(), offer.nonce);
-        let new = Sender { count: 0, weights: [0; 2], low: nonce, top: nonce };
+        let new = Sender { count: 0, weights: [0; 2], low: nonce, top: nonce, span: 1, hashed: 0 };
         let sender = self.senders.entry(offer.sender).or_insert(new);
         if sender.count > 0 {
             let own_delay = sender.weights[class] as f32 / self.meters[class].calm_capacity();
             admitted.turn += Duration::from_secs_f32(BUSY_PENALTY * own_delay);
         }
         (sender.low, sender.top) = (sender.low.min(nonce), sender.top.max(nonce));
+        if let Some(span) = judged_span {
+            sender.span = span;
+        } else if offer.patient {
+            // An earlier leader may have counted any gap.
+            (sender.span, sender.hashed) = (SENDER_COUNT_MAX, sender.hashed.max(nonce));
+        }
         sender.count += 1;
         sender.weights[class] += weight;
         self.count += 1;
         self.meters[class].enter(weight);
         admitted
+    }
+
+    /// Whether a held transaction's client may have its hash: if so, the nonces from `expected` on
+    /// will not be refused for load.
+    pub fn promise(&mut self, offer: &Offer, expected: u64) -> bool {
+        let sender = self.senders.get_mut(&offer.sender).expect("it has a transaction");
+        let meter = &self.meters[usize::from(offer.weight.is_large())];
+        let gap = offer.nonce.saturating_sub(expected);
+        let is_counted = sender.count_gap(gap, offer.weight.0.into(), meter);
+        if is_counted {
+            sender.hashed = sender.hashed.max(offer.nonce);
+        }
+        is_counted
+    }
+
+    /// Whether a later nonce, whose client may have its hash, waits for this one.
+    pub fn is_relied_on(&self, offer: &Offer) -> bool {
+        self.senders.get(&offer.sender).is_some_and(|sender| offer.nonce < sender.hashed)
+    }
+
+    /// Moves a transaction that has proved costly among the large ones, where it delays no payment.
+    /// Returns whether they have room for it.
+    pub fn reweigh(&mut self, admitted: &mut Admitted, now: Duration) -> bool {
+        let weight = admitted.offer.weight.0.saturating_mul(OUTRUN_FACTOR);
+        let offer = Offer { weight: Weight(weight.max(Weight::LARGE_MIN.0)), ..admitted.offer };
+        let has_room = self.meters[1].has_room(offer.weight.0.into());
+        let mut lighter = replace(admitted, self.enter(offer, now));
+        self.finish(&mut lighter, false);
+        has_room
     }
 
     /// Takes a transaction out of the backlog. It still counts in its sender's share.
@@ -220,7 +289,7 @@ impl Admission {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.count == 0
+        self.count == 0 && self.senders.is_empty() && self.meters.iter().all(Meter::is_empty)
     }
 
     fn follows_refusal(&mut self, offer: &Offer, now: Duration) -> bool {

@@ -114,6 +114,7 @@ impl Leader {
     /// Returns whether there was anything to do.
     pub(super) fn execute(&mut self, host: &mut impl Host) -> bool {
         for step in 0..TURN_STEPS {
+            self.ready.retrial.take_if(|retrial| retrial.jobs.is_empty());
             if self.ready.retrial.is_none() && !self.ready.is_owed(1) {
                 self.ready.retrial = self.lanes.take_due();
                 let jobs = self.ready.retrial.as_ref().map_or(0, |retrial| retrial.jobs.len());
@@ -122,7 +123,6 @@ impl Leader {
             // No other job runs in the middle of a retrial, when the plan is only half made.
             let retried = self.ready.retrial.as_mut().and_then(|retrial| retrial.jobs.pop_front());
             let job = retried.or_else(|| {
-                self.ready.retrial = None;
                 let is_resting = self.now < self.ready.costly_from && self.has_payments();
                 let costly =
                     (!self.ready.is_owed(0) && !is_resting).then(|| self.ready.costly.pop_front());
@@ -163,7 +163,9 @@ impl Leader {
                 self.ready.executions[means].increment(1);
                 self.include(job, executed);
             }
-            Attempt::Refused(Refusal::NonceTooHigh { expected, .. }) if !job.is_overdue => {
+            Attempt::Refused(Refusal::NonceTooHigh { expected, .. })
+                if job.overdue_for != Some(expected) =>
+            {
                 self.holds.insert(job, expected, self.now)
             }
             Attempt::Refused(refusal) => {

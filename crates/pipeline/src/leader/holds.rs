@@ -9,9 +9,10 @@ use alloy_primitives::Address;
 use foldhash::HashMap;
 
 use super::Leader;
-use super::admission::Cause;
+use super::admission::{Cause, SENDER_COUNT_MAX};
 use super::job::Job;
-use crate::protocol::Reply;
+use crate::planted::{self, Bug};
+use crate::protocol::{Offer, Reply};
 use crate::warm::Tier;
 
 /// A sender that has stood this long, with nothing else on its way, waits for a nonce that the
@@ -39,6 +40,8 @@ struct Gap {
     /// The places of jobs that have yet to be announced, and to lose their packs. Some have left.
     new: Vec<Place>,
     warm: Vec<Place>,
+    /// The expected nonce was put off, and its gateway will offer it again.
+    is_put_off: bool,
 }
 
 #[derive(Default)]
@@ -57,7 +60,15 @@ impl Holds {
         let gap = self.gaps.entry(sender).or_insert_with(|| {
             self.reviews.push_back((now + STUCK_AFTER, sender, id));
             let jobs = BTreeMap::new();
-            Gap { id, jobs, expected, progress_at: now, new: Vec::new(), warm: Vec::new() }
+            Gap {
+                id,
+                jobs,
+                expected,
+                progress_at: now,
+                new: Vec::new(),
+                warm: Vec::new(),
+                is_put_off: false,
+            }
         });
         let place = (job.transaction.nonce(), id);
         gap.new.push(place);
@@ -73,13 +84,22 @@ impl Holds {
         mut ready: impl FnMut(Box<Job>),
     ) {
         let Some(gap) = self.gaps.get_mut(sender) else { return };
-        (gap.expected, gap.progress_at) = (nonce, now);
+        (gap.expected, gap.is_put_off) = (nonce, false);
+        if !planted::has(Bug::IgnoreProgress) {
+            gap.progress_at = now;
+        }
         while let Some(first) = gap.jobs.first_entry().filter(|first| first.key().0 <= nonce) {
             ready(first.remove());
         }
         match gap.jobs.first_key_value() {
             Some((_, next)) => next.prefetch(),
             None => drop(self.gaps.remove(sender)),
+        }
+    }
+
+    pub fn put_off(&mut self, offer: &Offer) {
+        if let Some(gap) = self.gaps.get_mut(&offer.sender) {
+            gap.is_put_off |= offer.nonce == gap.expected;
         }
     }
 
@@ -125,12 +145,12 @@ impl Leader {
         if stood_for < if is_alone { STUCK_AFTER } else { COLD_AFTER } {
             return;
         }
-        if stood_for >= if is_alone { HOLD_TIME } else { HOLD_TIME_MAX } {
-            for (_, mut job) in take(&mut gap.jobs) {
-                job.is_overdue = true;
-                self.ready.push(job);
-            }
-            return;
+        let time = if is_alone && !gap.is_put_off { HOLD_TIME } else { HOLD_TIME_MAX };
+        // A gap that is wider than a sender's share is not waited for at all.
+        let reach = if stood_for >= time { 0 } else { SENDER_COUNT_MAX };
+        for (_, mut job) in gap.jobs.split_off(&(gap.expected.saturating_add(reach), 0)) {
+            job.overdue_for = Some(gap.expected);
+            self.ready.push(job);
         }
         // A hash would promise a receipt, which rests on the client's sending that nonce again.
         let was_shed = self.admission.has_shed(sender, gap.expected);
@@ -150,9 +170,12 @@ impl Leader {
                 false => gap.warm.push(place),
             }
             let is_full = self.holds.announced_bytes + job.label.bytes > ANNOUNCED_BYTES_MAX;
+            let offer = job.label.admitted.offer;
             if job.is_announced || was_shed && !is_cold {
                 continue;
-            } else if job.label.admitted.offer.patient || !(was_shed || is_full) {
+            } else if offer.patient
+                || !(was_shed || is_full) && self.admission.promise(&offer, gap.expected)
+            {
                 self.holds.announced_bytes += job.label.bytes;
                 (job.is_announced, job.label.admitted.offer.patient) = (true, true);
                 self.reply(&job.label, Reply::Held);

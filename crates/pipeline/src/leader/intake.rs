@@ -13,11 +13,13 @@ use slab::Slab;
 use super::admission::{Admitted, Cause};
 use super::job::{Job, Label, Parcel};
 use super::{Host, Leader, Prepared, Stage, Task};
+use crate::planted::{self, Bug};
 use crate::protocol::{Forward, Hint, Offer, Reply, Upward, Weight};
 use crate::warm::{Pack, Tier, Warmth};
 
 /// Undecided transactions, their hints and their packs. A transaction is refused beyond the first
-/// and loses its hint beyond the second. Beyond the third it waits.
+/// and loses its hint beyond the second. Beyond the third it waits. Large ones may fill only half of
+/// the first and the third.
 const BYTES_MAX: usize = 160 << 20;
 const HINT_BYTES_MAX: usize = 96 << 20;
 const PACK_BYTES_MAX: usize = 128 << 20;
@@ -65,6 +67,11 @@ pub(super) struct Intake {
 }
 
 impl Intake {
+    pub fn is_empty(&self) -> bool {
+        self.bytes + self.hint_bytes + self.pack_bytes + self.rehearsing == 0
+            && self.queues.iter().all(|queue| queue.window == 0)
+    }
+
     #[inline]
     pub fn leave_window(&mut self, label: &mut Label) {
         if let Some(weight) = label.window.take() {
@@ -80,7 +87,7 @@ impl Leader {
         }
         self.now = host.now();
         let epoch = self.origins.receive(node, message.round, message.sequence);
-        if take(&mut self.origins.has_withdrawn) {
+        if take(&mut self.origins.has_withdrawn) && !planted::has(Bug::QueueWithdrawn) {
             self.drop_withdrawn();
         }
         let (Some(epoch), is_halted) = (epoch, host.is_halted()) else { return };
@@ -121,13 +128,16 @@ impl Leader {
     pub(super) fn turn_away(&mut self, node: NodeId, epoch: u64, offer: &Offer, cause: Cause) {
         self.gauges.overloads[cause as usize].increment(1);
         self.admission.shed(offer, cause, self.now);
+        if offer.patient {
+            self.holds.put_off(offer);
+        }
         self.origins.reply(node, epoch, offer.ticket, Reply::Refused(Refusal::Overloaded, 0));
     }
 
     fn enqueue(&mut self, node: NodeId, epoch: u64, mut admitted: Admitted, forward: Forward) {
         let Forward { mut raw, mut hint, .. } = forward;
         let bytes = 2 * raw.len() + OVERHEAD_BYTES;
-        if self.intake.bytes + bytes > BYTES_MAX {
+        if self.intake.bytes + bytes > BYTES_MAX >> u32::from(admitted.offer.weight.is_large()) {
             self.turn_away(node, epoch, &admitted.offer, Cause::Memory);
             return self.admission.finish(&mut admitted, false);
         }
@@ -211,7 +221,7 @@ impl Leader {
 
     fn next_batch(&mut self, class: usize) -> Option<Vec<Task>> {
         let queue = &mut self.intake.queues[class];
-        if queue.turns.is_empty() || self.intake.pack_bytes > PACK_BYTES_MAX {
+        if queue.turns.is_empty() || self.intake.pack_bytes > PACK_BYTES_MAX >> class {
             return None;
         }
         let window_max = self.admission.meters[class].capacity() * WINDOW_SECONDS;
@@ -232,6 +242,9 @@ impl Leader {
             (label.seen_at, label.pin) = (pin, Some(pin));
             self.stages[Stage::Queued as usize] += self.now - replace(&mut label.since, self.now);
             queue.window += u64::from(label.window.insert(label.admitted.offer.weight).0);
+            if !parcel.hint.keys.is_empty() {
+                label.charged = self.origins.get(label.node).charge(&mut parcel.hint.keys);
+            }
             batch.push(Task::New(parcel));
         }
         queue.batch_due = self.now + BATCH_INTERVAL + BATCH_INTERVAL_STEP * batch.len() as u32;
@@ -251,8 +264,9 @@ impl Leader {
         self.end_stage(&mut job.label, Stage::Preparing);
         self.intake.hint_bytes -= take(&mut job.label.hint_bytes);
         self.intake.pack_bytes += job.label.pack_bytes;
-        if tally.hinted + tally.witnessed + tally.doubted > 0 {
-            self.origins.get(job.label.node).warmed(tally);
+        let charged = take(&mut job.label.charged);
+        if charged + tally.hinted + tally.witnessed + tally.doubted > 0 {
+            self.origins.get(job.label.node).warmed(charged, tally);
         }
         if let Some(weight) = weight {
             self.correct_offer(&mut job, weight);
@@ -290,7 +304,11 @@ impl Leader {
     pub(super) fn move_up(&mut self, mut job: Box<Job>) {
         (job.tier, job.stalls) = (job.tier.next(), 0);
         if job.tier == Tier::Large {
-            return self.warm_again(job);
+            job.is_reweighed = true;
+            return match self.admission.reweigh(&mut job.label.admitted, self.now) {
+                true => self.warm_again(job),
+                false => self.shed(job, Cause::Slow),
+            };
         } else if self.intake.slow.len() >= SLOW_QUEUED_MAX {
             return self.shed(job, Cause::Slow);
         }

@@ -24,6 +24,8 @@ pub struct Label {
     pub(super) bytes: usize,
     pub(super) hint_bytes: usize,
     pub(super) pack_bytes: usize,
+    /// Its hint's keys, which count against its follower's allowance while it is being warmed.
+    pub(super) charged: u32,
     /// What it takes of the window between the fair queue and its first attempt.
     pub(super) window: Option<Weight>,
     /// Its pack is as new as this block, or newer.
@@ -37,7 +39,19 @@ pub struct Label {
 impl Label {
     pub(super) fn new(node: NodeId, epoch: u64, admitted: Admitted) -> Self {
         let (bytes, hint_bytes, pack_bytes, window, seen_at, since, pin) = Default::default();
-        Self { node, epoch, admitted, bytes, hint_bytes, pack_bytes, window, seen_at, since, pin }
+        Self {
+            node,
+            epoch,
+            admitted,
+            bytes,
+            hint_bytes,
+            pack_bytes,
+            charged: 0,
+            window,
+            seen_at,
+            since,
+            pin,
+        }
     }
 }
 
@@ -63,8 +77,10 @@ pub struct Job {
     pub(super) bounces: u8,
     /// Its gateway has been told that it is held.
     pub(super) is_announced: bool,
-    /// It has been held for as long as it may, so a nonce gap is now a refusal.
-    pub(super) is_overdue: bool,
+    /// It has waited for this nonce for as long as it may, so the same gap is now a refusal.
+    pub(super) overdue_for: Option<u64>,
+    /// It has outrun the ordinary tier, and weighs more than its gas says.
+    pub(super) is_reweighed: bool,
 }
 
 /// What a job in [`Tier::Slow`] has besides.
@@ -93,7 +109,8 @@ impl Job {
             stalls: 0,
             bounces: 0,
             is_announced: false,
-            is_overdue: false,
+            overdue_for: None,
+            is_reweighed: false,
         })
     }
 

@@ -10,7 +10,7 @@ const CREDIT_NEW: f32 = 1.2;
 /// Seconds of credit that a second of overload spends, or a second of calm gives back.
 const CREDIT_PACE: f32 = 0.25;
 /// Weight a second that is assumed until a queue shows less: 40,000 ordinary payments.
-const CAPACITY_ASSUMED: f32 = 400_000.0;
+pub const CAPACITY_ASSUMED: u32 = 400_000;
 const CAPACITY_MIN: f32 = 2_000.0;
 /// The weight of the newest sample in an average.
 const SMOOTHING: f32 = 0.25;
@@ -32,12 +32,13 @@ pub(super) struct Meter {
     /// In seconds of that.
     credit: f32,
     since_refusal: f32,
+    capacity_assumed: f32,
 }
 
 impl Meter {
     /// Starts from the last leader's `capacity`, since the load is the same.
-    pub fn new(capacity: u32) -> Self {
-        let capacity = CAPACITY_ASSUMED.max(capacity as f32);
+    pub fn new(capacity: u32, capacity_assumed: u32) -> Self {
+        let capacity = capacity.max(capacity_assumed) as f32;
         Self {
             backlog: 0,
             backlog_min: 0,
@@ -47,6 +48,7 @@ impl Meter {
             calm_capacity: capacity,
             credit: CREDIT_NEW,
             since_refusal: WARY_FOR,
+            capacity_assumed: capacity_assumed as f32,
         }
     }
 
@@ -58,6 +60,10 @@ impl Meter {
     /// busiest senders are refused first, and one alone can take only half.
     pub fn has_room(&self, share: u64) -> bool {
         self.backlog == 0 || self.backlog + share <= self.limit()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.backlog == 0
     }
 
     pub fn refuse_if(&mut self, is_refused: bool) {
@@ -88,7 +94,8 @@ impl Meter {
         if is_standing {
             smooth(&mut self.capacity, self.rate.max(CAPACITY_MIN));
         } else {
-            let recovered = (self.capacity + self.calm_capacity * seconds).min(CAPACITY_ASSUMED);
+            let recovered =
+                (self.capacity + self.calm_capacity * seconds).min(self.capacity_assumed);
             self.capacity = self.capacity.max(self.rate).max(recovered);
         }
         let step = CREDIT_PACE * seconds;

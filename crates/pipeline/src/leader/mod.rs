@@ -40,6 +40,7 @@ use self::intake::Intake;
 pub use self::job::Job;
 use self::job::Label;
 use self::lanes::Lanes;
+pub use self::meter::CAPACITY_ASSUMED;
 use self::origins::Origins;
 pub use self::pending::Cut;
 use self::pending::Pending;
@@ -110,6 +111,8 @@ pub struct Options {
     pub warming: Warming,
     /// The last leader's [`Wishes::capacity`], since the load is the same.
     pub capacity: u32,
+    /// [`CAPACITY_ASSUMED`], except in a simulation, which is too small to exceed that.
+    pub capacity_assumed: u32,
     /// The slow transactions that may run at once.
     pub rehearsals_max: usize,
     /// Written keys that are kept for packs. Beyond this, the oldest packs go stale.
@@ -193,7 +196,7 @@ impl Leader {
             now,
             unix_ms: 0,
             origins: Origins::default(),
-            admission: Admission::new(options.capacity),
+            admission: Admission::new(options.capacity, options.capacity_assumed),
             intake: Intake::default(),
             ready: Ready::default(),
             holds: Holds::default(),
@@ -227,9 +230,14 @@ impl Leader {
         &mut self.machine
     }
 
-    /// Whether it has no transaction and owes no verdict.
+    /// Whether it has no transaction, owes no verdict, and has all its room back.
     pub fn is_empty(&self) -> bool {
-        self.admission.is_empty() && self.verdicts.is_empty() && self.pending.open_len() == 0
+        self.admission.is_empty()
+            && self.verdicts.is_empty()
+            && self.pending.open_len() == 0
+            && !self.pending.is_pinned()
+            && self.intake.is_empty()
+            && self.holds.announced_bytes == 0
     }
 
     /// Whether something will fall due within a millisecond or so, with no further input.
@@ -383,6 +391,12 @@ impl Leader {
 
     /// Refuses a job for load.
     fn shed(&mut self, mut job: Box<Job>, cause: Cause) {
+        // With its hash given out too, its gateway offers it again.
+        let offer = &job.label.admitted.offer;
+        if matches!(cause, Cause::Lane | Cause::Slow) && self.admission.is_relied_on(offer) {
+            self.reply(&job.label, Reply::Held);
+            job.label.admitted.offer.patient = true;
+        }
         let Label { node, epoch, ref admitted, .. } = job.label;
         self.turn_away(node, epoch, &admitted.offer, cause);
         self.finish(&mut job, false);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::mem::{replace, take};
 use std::time::Duration;
 
-use forewarn_types::NodeId;
+use forewarn_types::{Key, NodeId};
 use metrics::{Counter, counter};
 
 use crate::planted::{self, Bug};
@@ -93,8 +93,17 @@ impl Origin {
         hint.proof.take_if(|_| now < self.proofs_from);
     }
 
-    pub fn warmed(&mut self, tally: Tally) {
-        self.keys.add(-(tally.hinted as f32));
+    /// Pays for a hint's keys just before they are read, or else removes them. Returns how many.
+    pub fn charge(&mut self, keys: &mut Vec<Key>) -> u32 {
+        if self.keys.left < keys.len() as f32 {
+            self.counters[0][2].increment(take(keys).len() as u64);
+        }
+        self.keys.add(-(keys.len() as f32));
+        keys.len() as u32
+    }
+
+    pub fn warmed(&mut self, charged: u32, tally: Tally) {
+        self.keys.add(charged as f32 - tally.hinted as f32);
         if tally.witnessed + tally.doubted > 0 {
             self.witnesses.add(tally.witnessed as f32 / 4.0 - tally.doubted as f32);
             self.counters[1][0].increment(tally.witnessed.into());
@@ -110,9 +119,10 @@ impl Origin {
         self.counters[0][1].increment((hinted - used).into());
     }
 
-    /// A hint's keys will never be judged, through no fault of its follower.
+    /// A hint's keys will never be judged. It costs what a used one earns, or else a follower could
+    /// have any keys read, by naming them for transactions that never run.
     pub fn refund(&mut self, hinted: u32) {
-        self.keys.add(hinted as f32);
+        self.keys.add(hinted as f32 * 0.875);
     }
 
     pub fn spoiled(&mut self, now: Duration) {

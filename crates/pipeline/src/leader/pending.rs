@@ -167,6 +167,10 @@ impl Pending {
         self.applied
     }
 
+    pub fn is_pinned(&self) -> bool {
+        self.remembered.iter().any(|state| state.pins > 0)
+    }
+
     pub fn unpin(&mut self, pin: u64) {
         if let Some(index) = pin.checked_sub(self.fresh_from) {
             self.remembered[index as usize].pins -= 1;

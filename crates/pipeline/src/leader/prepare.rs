@@ -111,7 +111,8 @@ fn finished(job: Box<Job>, tally: Tally) -> Prepared {
     let (offer, weight) = (job.label.admitted.offer, Weight::of(&job.transaction));
     let is_true =
         (offer.sender, offer.nonce, offer.weight) == (job.sender, job.transaction.nonce(), weight);
-    Prepared::Warm(job, tally, (!is_true).then_some(weight))
+    let correction = (!is_true && !job.is_reweighed).then_some(weight);
+    Prepared::Warm(job, tally, correction)
 }
 
 type Signed<'a> = (&'a Transaction, Option<Proof>);

@@ -8,9 +8,10 @@ use alloy_primitives::{Address, B256};
 use forewarn_block::Block;
 use forewarn_evm::{Checks, Machine};
 use forewarn_ledger::testing::SPEC;
-use forewarn_types::{Account, Entry, Key, LogId, Payload, Refusal, Transaction, Write};
+use forewarn_types::{Entry, Key, LogId, Payload, Refusal, Transaction, Write};
 
 use super::Replica;
+use super::hashes::{self, Standing, Standings};
 use super::workload::WORKLOAD;
 use crate::checkers::{Checked, Promise, require};
 
@@ -18,12 +19,15 @@ pub struct Books {
     machine: Machine,
     replay: Replica,
     applied: BTreeSet<B256>,
-    /// Each value that an account has had, with how many transactions had been applied by then.
-    accounts: BTreeMap<Address, Vec<(usize, Account)>>,
+    accounts: Standings,
     /// For each transaction, its submissions that have not been refused. `None` after an override.
     unrefused: Option<BTreeMap<B256, u32>>,
     decoded: BTreeMap<LogId, Arc<Block>>,
     pub refusals: u64,
+    /// Of those, the ones for load.
+    pub overloads: u64,
+    /// Hashes that were given out before the commit.
+    pub holds: u64,
 }
 
 /// A transaction that a client has sent.
@@ -38,8 +42,10 @@ pub struct Submission {
 impl Default for Books {
     fn default() -> Self {
         let replay = Replica::default();
-        let opening =
-            |address| (address, vec![(0, replay.value(&Key::Account(address)).account())]);
+        let opening = |address| {
+            let account = replay.value(&Key::Account(address)).account();
+            (address, vec![Standing { account, after: 0, from_ms: 0, by_ms: 0 }])
+        };
         Self {
             machine: Machine::new(&SPEC),
             applied: BTreeSet::new(),
@@ -47,6 +53,8 @@ impl Default for Books {
             unrefused: Some(BTreeMap::new()),
             decoded: BTreeMap::new(),
             refusals: 0,
+            overloads: 0,
+            holds: 0,
             replay,
         }
     }
@@ -79,6 +87,17 @@ impl Books {
         })
     }
 
+    pub fn check_let_go(&self, submission: &Submission, now_ms: u64) -> Checked {
+        match self.unrefused {
+            Some(_) => hashes::check_let_go(&self.accounts, submission, now_ms),
+            None => Ok(()),
+        }
+    }
+
+    pub fn head_hash(&self) -> B256 {
+        self.replay.head().hash
+    }
+
     pub fn transactions(&self) -> usize {
         self.applied.len()
     }
@@ -95,7 +114,7 @@ impl Books {
     }
 
     /// Takes the next committed entry.
-    pub fn commit(&mut self, entry: &Entry) -> Checked {
+    pub fn commit(&mut self, entry: &Entry, now_ms: u64) -> Checked {
         let Some(block) = self.block(entry) else { return Ok(()) };
         let differs = |what: &str| format!("{what} of block {} differs on replay", block.number());
         let linked = block.header.parent_hash == self.replay.head().hash;
@@ -117,7 +136,9 @@ impl Books {
             self.replay.state.apply(&writes);
             for write in writes {
                 if let Key::Account(address) = write.key {
-                    let value = (self.applied.len(), write.new.account());
+                    let (account, after) = (write.new.account(), self.applied.len());
+                    let value =
+                        Standing { account, after, from_ms: block.timestamp_ms, by_ms: now_ms };
                     self.accounts.entry(address).or_default().push(value);
                 }
                 net.entry(write.key).and_modify(|it| it.new = write.new.clone()).or_insert(write);
@@ -143,7 +164,8 @@ impl Books {
     /// The verdict must be true of some committed state that is no older than the submission.
     pub fn check_refusal(&mut self, submission: &Submission, refusal: &Refusal) -> Checked {
         self.refusals += 1;
-        let Submission { transaction, sender, after } = submission;
+        self.overloads += u64::from(*refusal == Refusal::Overloaded);
+        let transaction = &submission.transaction;
         // The gateway's driver turns this one into the original receipt.
         let is_original = matches!(refusal, Refusal::NonceTooLow { .. })
             && self.applied.contains(&transaction.hash);
@@ -151,9 +173,8 @@ impl Books {
             *unrefused.get_mut(&transaction.hash).expect("it was submitted") -= 1;
             self.check_unrefused(&transaction.hash)?;
         }
-        let history = &self.accounts[sender];
-        let since = &history[history.partition_point(|(at, _)| at <= after) - 1..];
-        let justifies = |(_, account): &(usize, Account)| match refusal {
+        let since = hashes::since(&self.accounts, submission);
+        let justifies = |Standing { account, .. }: &Standing| match refusal {
             Refusal::NonceTooLow { expected, .. } | Refusal::NonceTooHigh { expected, .. } => {
                 account.nonce == *expected
             }

@@ -2,6 +2,7 @@
 //! checkers of what clients see.
 
 mod books;
+mod hashes;
 mod replica;
 mod station;
 mod term;
@@ -10,9 +11,42 @@ mod workload;
 use std::time::Duration;
 
 pub use books::Books;
+use forewarn_pipeline::leader::CAPACITY_ASSUMED;
 pub use replica::Replica;
 pub use station::Station;
 pub use term::Term;
+pub use workload::WORKLOAD;
+
+/// How the clients' load compares with what a leader can do.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    /// The most nonces that a client now and then signs ahead and sends at once. At zero, clients
+    /// send nothing at all.
+    pub burst_max: u64,
+    pub capacity_assumed: u32,
+    /// What each of the leader's preparers takes in a turn.
+    pub tasks_max: usize,
+    /// The chance that a look at a thread's clock finds its time used up.
+    pub slowness: f64,
+    /// The chance that the leader refuses a message whole, as a halted one does.
+    pub halts: f64,
+}
+
+impl Load {
+    pub const LIGHT: Self = Self {
+        burst_max: 1,
+        capacity_assumed: CAPACITY_ASSUMED,
+        tasks_max: usize::MAX,
+        slowness: 0.0,
+        halts: 0.1,
+    };
+
+    /// Moves a thread's CPU clock on.
+    fn tick(&self, rng: &mut impl rand::RngExt) -> Duration {
+        let is_slow = rng.random_bool(self.slowness);
+        Duration::from_micros(if is_slow { 30_000 } else { rng.random_range(0..100) })
+    }
+}
 
 /// Mistakes in the wiring around the pipeline, which the checkers must catch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,9 +57,9 @@ pub enum WiringBug {
     RefuseUnconfirmed,
     /// The executor drops a block's writes before the cache has them.
     ForgetWritesEarly,
-    /// A preparer gets the value from before the last block, as from a fill with no lease.
+    /// A fill installs the value from when its read began, as if there were no lease.
     StaleFill,
-    /// A preparer gets a forged value, as from a witness that is not compared with its sum.
+    /// A witness is believed without comparing its sum.
     TrustWitness,
     /// One in the pipeline itself.
     Pipeline(forewarn_pipeline::planted::Bug),

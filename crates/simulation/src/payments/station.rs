@@ -1,5 +1,6 @@
 //! One node's gateway, cache and hinter, and the clients that use them.
 
+use std::cell::RefCell;
 use std::mem::take;
 use std::time::Duration;
 
@@ -11,14 +12,14 @@ use forewarn_pipeline::gateway::{Checked as Valid, Client, Effects, Gateway, Ver
 use forewarn_pipeline::protocol::{Downward, Hint, Upward};
 use forewarn_pipeline::warm::{Order, Surroundings, Tier, Warmer, Warmth};
 use forewarn_state::{Simulated, State};
-use forewarn_types::{Account, BlockEnv, Key, NodeId, Position, Value};
-use rand::RngExt;
+use forewarn_types::{BlockEnv, NodeId, Position};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 
 use super::books::Submission;
 use super::workload::{NONCES, WORKLOAD};
-use super::{Books, Replica, WiringBug, pipeline_time};
+use super::{Books, Load, Replica, pipeline_time};
 use crate::checkers::Checked;
 
 /// Small enough that most values are cold.
@@ -31,6 +32,8 @@ pub struct Station {
     pub(super) state: State<Simulated>,
     pub(super) programs: Programs,
     effects: Effects<Caller>,
+    /// The transactions whose hashes it has given out, and that its gateway still keeps.
+    hashed: Vec<Submission>,
 }
 
 struct Caller {
@@ -50,8 +53,15 @@ impl Client for Caller {
 
 /// A warmer's surroundings.
 pub(super) struct Chain<'a> {
-    pub replica: &'a Replica,
-    pub bug: Option<WiringBug>,
+    replica: &'a Replica,
+    load: Load,
+    cpu_time: RefCell<(Duration, SmallRng)>,
+}
+
+impl<'a> Chain<'a> {
+    pub fn new(replica: &'a Replica, load: Load, rng: &mut SmallRng) -> Self {
+        Self { replica, load, cpu_time: (Duration::ZERO, SmallRng::from_rng(rng)).into() }
+    }
 }
 
 impl Surroundings for Chain<'_> {
@@ -64,20 +74,9 @@ impl Surroundings for Chain<'_> {
     }
 
     fn cpu_time(&self) -> Duration {
-        Duration::ZERO
-    }
-
-    fn outdated(&self, key: &Key) -> Option<Value> {
-        match (self.bug?, self.replica.value(key)) {
-            (WiringBug::StaleFill, _) => {
-                let write = self.replica.head().writes.iter().find(|write| write.key == *key);
-                write.map(|write| write.old.clone())
-            }
-            (WiringBug::TrustWitness, Value::Account(account)) if !account.has_code() => {
-                Some(Value::Account(Account { balance: account.balance << 1, ..account }))
-            }
-            _ => None,
-        }
+        let (time, rng) = &mut *self.cpu_time.borrow_mut();
+        *time += self.load.tick(rng);
+        *time
     }
 }
 
@@ -87,17 +86,32 @@ impl Station {
         let state = State::simulated(entries, CACHE_BYTES, BUCKET_BITS, boot);
         let programs = Programs::new(&SPEC);
         let warmer = Warmer::new(Tier::Ordinary, &SPEC, &programs, state.clone());
-        Self { gateway: Gateway::new(boot), warmer, state, programs, effects: Effects::default() }
+        Self {
+            gateway: Gateway::new(boot),
+            warmer,
+            state,
+            programs,
+            effects: Effects::default(),
+            hashed: Vec::new(),
+        }
     }
 
     /// Clients know the committed nonce, but resubmit, run ahead, and race themselves. In a lull
     /// they only resubmit, so that a leader deposed then has no block to hold its refusals back.
-    pub fn submit(&mut self, now_ms: u64, books: &mut Books, rng: &mut SmallRng) {
+    pub fn submit(&mut self, now_ms: u64, load: Load, books: &mut Books, rng: &mut SmallRng) {
         let sender = WORKLOAD.senders.choose(rng).expect("there are senders");
         let lead = *[-1, 0, 0, 0, 0, 1, 1, 2].choose(rng).expect("there are options");
         let lead = if now_ms % 4_000 > 2_500 { i64::MIN } else { lead };
         let nonce = books.nonce(sender.address).saturating_add_signed(lead).min(NONCES - 1);
-        let checked = sender.transactions[nonce as usize][rng.random_range(0..2)].clone();
+        let is_burst = lead >= 0 && rng.random_ratio(1, 8);
+        let count = if is_burst { rng.random_range(1..=load.burst_max) } else { 1 };
+        for rivals in sender.transactions[nonce as usize..].iter().take(count as usize) {
+            let kind = *[0, 0, 0, 1, 1, 2].choose(rng).expect("there are options");
+            self.send(rivals[kind].clone(), now_ms, books, rng);
+        }
+    }
+
+    pub fn send(&mut self, checked: Valid, now_ms: u64, books: &mut Books, rng: &mut SmallRng) {
         let submission = books.submit(&checked);
         let wait = if rng.random() { Wait::Accepted } else { Wait::Receipt };
         let caller = Caller { submission, wait };
@@ -109,6 +123,7 @@ impl Station {
         &mut self,
         now_ms: u64,
         replica: &Replica,
+        load: Load,
         rng: &mut SmallRng,
     ) -> Vec<(NodeId, Upward)> {
         for (ticket, checked) in take(&mut self.effects.to_hint) {
@@ -127,7 +142,7 @@ impl Station {
         }
         for _ in 0..3 {
             self.state.store().end_reads(|| rng.random_bool(0.8));
-            self.warmer.turn(&Chain { replica, bug: None }, |mut warmed| {
+            self.warmer.turn(&Chain::new(replica, load, rng), |mut warmed| {
                 let mut proof = warmed.tag.1.proof;
                 match rng.random_range(0..16) {
                     0 | 1 => warmed.keys = WORKLOAD.keys.sample(rng, 8).copied().collect(),
@@ -148,6 +163,10 @@ impl Station {
         self.gateway.hear(from, message, pipeline_time(now_ms), &mut self.effects);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.gateway.is_empty()
+    }
+
     pub fn link_broke(&mut self, peer: NodeId) {
         self.gateway.link_broke(peer);
     }
@@ -159,13 +178,19 @@ impl Station {
     }
 
     /// Judges what clients have been told since the last call.
-    pub fn check_verdicts(&mut self, books: &mut Books) -> Checked {
+    pub fn check_verdicts(&mut self, books: &mut Books, now_ms: u64) -> Checked {
         self.effects.verdicts.drain(..).try_for_each(|(caller, verdict)| match verdict {
             Verdict::Refused(refusal, _) => books.check_refusal(&caller.submission, &refusal),
             Verdict::Included(block, index) => {
                 books.check_receipt(&caller.submission, &block, index)
             }
-            Verdict::Held => Ok(()),
-        })
+            Verdict::Held => {
+                books.holds += 1;
+                self.hashed.push(caller.submission);
+                Ok(())
+            }
+        })?;
+        let let_go = self.hashed.extract_if(.., |it| !self.gateway.keeps(&it.transaction.hash));
+        { let_go }.try_for_each(|submission| books.check_let_go(&submission, now_ms))
     }
 }

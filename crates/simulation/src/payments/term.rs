@@ -19,7 +19,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 
 use super::station::{BUCKET_BITS, Chain, Station};
-use super::{Replica, WiringBug, pipeline_time};
+use super::{Load, Replica, WiringBug, pipeline_time};
 
 pub struct Term {
     pub term: u64,
@@ -42,6 +42,7 @@ pub struct Turn {
 /// All that the leader's host owns.
 struct Desk {
     bug: Option<WiringBug>,
+    load: Load,
     members: Vec<NodeId>,
     state: State<Simulated>,
     tip: Tip,
@@ -60,13 +61,14 @@ impl Term {
         members: Vec<NodeId>,
         now_ms: u64,
         (station, replica): (&Station, &Replica),
-        bug: Option<WiringBug>,
+        (load, bug): (Load, Option<WiringBug>),
     ) -> Self {
         let (head, warming, state) = (replica.head(), Warming::Hints, &station.state);
         let options = Options {
             term,
             warming,
             capacity: 0,
+            capacity_assumed: load.capacity_assumed,
             rehearsals_max: 2,
             remembered_keys_max: 4,
             head: head.number(),
@@ -75,6 +77,7 @@ impl Term {
         let preparer = |tier| Preparer::new(tier, warming, &SPEC, &station.programs, state.clone());
         let desk = Desk {
             bug,
+            load,
             members,
             state: state.clone(),
             tip: replica.tip(),
@@ -112,13 +115,17 @@ impl Term {
     /// Moves every stage on by a few steps, and leaves some work half done.
     pub fn turn(&mut self, now_ms: u64, replica: &Replica, rng: &mut SmallRng) -> Turn {
         let (leader, desk) = (&mut self.leader, &mut self.desk);
+        let mut tasks_left = [desk.load.tasks_max; 2];
         for _ in 0..rng.random_range(1..8) {
             if desk.bug == Some(WiringBug::ForgetWritesEarly) {
                 leader.applied(desk.tip.header.number);
             }
             desk.state.store().end_reads(|| rng.random_bool(0.8));
-            for (preparer, tasks) in self.preparers.iter_mut().zip(&mut desk.tasks) {
-                let prepared = preparer.turn(take(tasks), &Chain { replica, bug: desk.bug });
+            for (tier, preparer) in self.preparers.iter_mut().enumerate() {
+                let count = desk.tasks[tier].len().min(tasks_left[tier]);
+                tasks_left[tier] -= count;
+                let chain = Chain::new(replica, desk.load, rng);
+                let prepared = preparer.turn(desk.tasks[tier].drain(..count).collect(), &chain);
                 prepared.into_iter().for_each(|prepared| leader.prepared(prepared));
             }
             for (key, value, seen_at) in desk.fetches.extract_if(.., |_| rng.random_bool(0.8)) {
@@ -134,6 +141,10 @@ impl Term {
             leader.turn(&mut Machinery { desk, replica, now_ms, rng });
         }
         take(&mut desk.turn)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.leader.is_empty()
     }
 
     /// The node has appended the entry at `index`, after a turn that asked for one.
@@ -168,7 +179,7 @@ impl Host for Machinery<'_> {
     }
 
     fn cpu_time(&mut self) -> Duration {
-        self.desk.cpu_time += Duration::from_micros(self.rng.random_range(0..100));
+        self.desk.cpu_time += self.desk.load.tick(self.rng);
         self.desk.cpu_time
     }
 
@@ -176,13 +187,12 @@ impl Host for Machinery<'_> {
         Some(self.now_ms)
     }
 
-    /// Now and then, so that a message meets a leader that refuses it whole, as a full one would.
     fn is_halted(&mut self) -> bool {
-        self.rng.random_ratio(1, 10)
+        self.rng.random_bool(self.desk.load.halts)
     }
 
     fn has_arrivals(&mut self) -> bool {
-        false
+        self.rng.random_ratio(1, 10)
     }
 
     fn resident(&mut self, key: &Key) -> Option<Value> {

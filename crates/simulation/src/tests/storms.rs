@@ -1,14 +1,15 @@
 //! Random storms, and proof that the checkers catch planted bugs.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, thread};
 
 use forewarn_consensus::Bug;
 use forewarn_pipeline::planted;
 
-use crate::checkers::Promise;
-use crate::payments::WiringBug;
+use crate::checkers::{Checked, Promise, require};
+use crate::payments::{Load, WORKLOAD, WiringBug};
 use crate::storm::{Report, run};
 use crate::world::{Setup, World};
 
@@ -37,8 +38,8 @@ fn storms_break_no_promise() {
     let sum = |field: fn(&Report) -> u64| reports.iter().map(field).sum::<u64>();
     println!(
         "{} seeds passed: {} faults ({} old or empty disks, {} mended logs), {} terms led, \
-         {} changes of members, {} entries, {} transactions, {} refusals; the slowest settled in \
-         {} ms, and {} stayed stopped for an entry with no sound copy",
+         {} changes of members, {} entries, {} transactions, {} refusals ({} for load), {} holds; \
+         the slowest settled in {} ms, and {} stayed stopped for an entry with no sound copy",
         reports.len(),
         sum(|report| report.faults),
         sum(|report| report.old_disks),
@@ -48,17 +49,28 @@ fn storms_break_no_promise() {
         sum(|report| report.committed),
         sum(|report| report.transactions),
         sum(|report| report.refusals),
+        sum(|report| report.overloads),
+        sum(|report| report.holds),
         reports.iter().map(|report| report.settle_ms).max().unwrap_or(0),
         sum(|report| report.stayed_stopped.into()),
     );
     assert_eq!(reports.len() as u64, end - first, "some seeds failed");
 }
 
+/// In another process too, where every hash map has another seed.
 #[test]
 fn a_seed_repeats_exactly() {
-    for seed in 0..5 {
-        assert_eq!(run(seed, |_| {}), run(seed, |_| {}));
+    let reports = || format!("{:?}", Vec::from_iter((0..8).map(|seed| run(seed, |_| {}))));
+    let first = reports();
+    if env::var_os("REPEATING").is_some() {
+        return println!("{first}");
     }
+    assert_eq!(first, reports());
+    let mut again = Command::new(env::current_exe().unwrap());
+    let output =
+        again.args(["a_seed_repeats_exactly", "--nocapture"]).env("REPEATING", "").output();
+    let printed = String::from_utf8(output.unwrap().stdout).unwrap();
+    assert!(printed.contains(&first), "{first}\nbut another process gave\n{printed}");
 }
 
 /// A bug may also trip the product's own assertions, which proves nothing about the checkers.
@@ -69,6 +81,19 @@ fn assert_caught(plant: impl Fn(&mut Setup), by: Promise) {
     };
     let (seed, violation) = (0..2_000).find_map(broken).expect("no seed caught the bug");
     println!("caught by seed {seed}: {violation}");
+}
+
+/// The seed that catches the bug must pass without it.
+fn assert_story_catches(
+    story: impl Fn(u64, Option<WiringBug>) -> Checked,
+    bug: Option<WiringBug>,
+    by: Promise,
+) {
+    let broken = |seed| Some((seed, story(seed, bug).err()?));
+    let (seed, violation) = (0..2_000).find_map(broken).expect("no seed caught the bug");
+    println!("caught by seed {seed}: {violation}");
+    assert_eq!(violation.promise, by);
+    story(seed, None).unwrap();
 }
 
 fn in_core(bug: Bug) -> impl Fn(&mut Setup) {
@@ -153,9 +178,18 @@ fn a_refusal_while_an_earlier_leader_has_a_copy_is_caught() {
     assert_caught(in_pipeline(planted::Bug::ForgetCopies), Promise::RefusedIsNotApplied);
 }
 
+/// Storms seldom leave an old copy waiting while the new one is refused. Here rounds end all the time.
 #[test]
 fn a_copy_that_outlives_its_round_is_caught() {
-    assert_caught(in_pipeline(planted::Bug::KeepWithdrawn), Promise::RefusedIsNotApplied);
+    let lossy = |seed, wiring_bug| {
+        let load = Load { burst_max: 4, ..Load::LIGHT };
+        let mut world = World::new(Setup { members: 5, load, wiring_bug, ..Setup::nine(seed) });
+        world.ids().for_each(|id| world.start(id));
+        world.weather.loss = 0.05;
+        world.run_for(10_000)
+    };
+    let bug = Some(WiringBug::Pipeline(planted::Bug::KeepWithdrawn));
+    assert_story_catches(lossy, bug, Promise::RefusedIsNotApplied);
 }
 
 #[test]
@@ -175,11 +209,51 @@ fn a_refusal_from_a_deposed_leader_is_caught() {
         world.isolate(world.leader().expect("it has settled"));
         world.run_for(2_500)
     };
-    let broken = |seed| Some((seed, depose(seed, Some(WiringBug::RefuseUnconfirmed)).err()?));
-    let (seed, violation) = (0..200).find_map(broken).expect("no seed caught the bug");
-    println!("caught by seed {seed}: {violation}");
-    assert_eq!(violation.promise, Promise::TrueRefusals);
-    depose(seed, None).unwrap();
+    assert_story_catches(depose, Some(WiringBug::RefuseUnconfirmed), Promise::TrueRefusals);
+}
+
+#[test]
+fn a_hold_that_ends_while_its_sender_progresses_is_caught() {
+    assert_caught(in_pipeline(planted::Bug::IgnoreProgress), Promise::HashImpliesReceipt);
+}
+
+/// The standstill in `journal/forwarding.md`: rounds come faster than the queue drains, so a leader
+/// that warms withdrawn copies never gets to a live one.
+#[test]
+fn a_queue_that_feeds_on_itself_is_caught() {
+    let story = |seed, wiring_bug| {
+        // It admits them all, and takes two seconds to prepare them.
+        let capacity_assumed = 4_000_000;
+        let load = Load { burst_max: 0, tasks_max: 4, halts: 0.0, capacity_assumed, ..Load::LIGHT };
+        let mut world = World::new(Setup { members: 5, load, wiring_bug, ..Setup::nine(seed) });
+        world.ids().for_each(|id| world.start(id));
+        world.settle(5_000)?;
+        world.run_for(200)?;
+        let leader = world.leader().expect("it has settled");
+        let follower = (leader + 1) % 5;
+        let station = &mut world.nodes[usize::from(follower)].process.as_mut().unwrap().station;
+        for nonce in 0..48 {
+            for sender in &WORKLOAD.senders {
+                let large = sender.transactions[nonce][2].clone();
+                station.send(large, world.now_ms, &mut world.books, &mut world.rng);
+            }
+        }
+        for _ in 0..3 {
+            let before = world.books.transactions();
+            for _ in 0..4 {
+                world.run_for(900)?;
+                world.reset_link(follower, leader);
+            }
+            let has_moved = world.books.transactions() > before || world.is_drained();
+            require(has_moved, Promise::Live, || "nothing was applied in four rounds".into())?;
+        }
+        world.drain_payments(20_000)?;
+        assert_eq!(world.books.transactions(), 48 * WORKLOAD.senders.len());
+        Ok(())
+    };
+    let bug = Some(WiringBug::Pipeline(planted::Bug::QueueWithdrawn));
+    assert_story_catches(story, bug, Promise::Live);
+    (0..5).for_each(|seed| story(seed, None).unwrap());
 }
 
 #[test]

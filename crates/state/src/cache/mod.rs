@@ -63,9 +63,10 @@ impl Cache {
             words,
             entries: 0.into(),
             large: Large::new(large_bytes).into(),
-            #[cfg(any(test, feature = "planted-bugs"))]
-            skips_lease_check: std::env::var("FOREWARN_PLANTED_BUG")
-                .is_ok_and(|bug| bug == "no-lease-check"),
+            #[cfg(feature = "planted-bugs")]
+            skips_lease_check: forewarn_types::planted("no-lease-check"),
+            #[cfg(all(test, not(feature = "planted-bugs")))]
+            skips_lease_check: false,
         }
     }
 

@@ -123,6 +123,10 @@ impl Sums {
     /// Whether the bucket has this sum, at this instant.
     #[inline]
     pub fn is(&self, bucket: Bucket, sum: u64) -> bool {
+        #[cfg(feature = "planted-bugs")]
+        if forewarn_types::planted("trusted-witness") {
+            return true;
+        }
         self.sums[bucket.number as usize].load(Ordering::Relaxed) == sum
     }
 

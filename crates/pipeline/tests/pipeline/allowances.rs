@@ -1,0 +1,181 @@
+//! What a follower's word may cost the leader.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use forewarn_disk::Priority;
+use forewarn_pipeline::gateway::Checked;
+use forewarn_pipeline::protocol::{Forward, Hint, Offer, Round, Upward, Weight};
+use forewarn_state::{State, Use, Want};
+use forewarn_types::{Key, Transaction, Witnesses};
+use proptest::prelude::*;
+
+use crate::cluster::{BUCKET_BITS, Cluster, GATEWAYS, call, ms, pay, slot};
+use crate::holds::pay_at;
+
+/// Reads the slot that the caller picks, and asks for a block's hash, so that it has no program.
+const CODE: &[u8] = &alloy_primitives::hex!("5f40 33 61ffff 16 6001 01 54");
+
+fn picked(checked: &Checked) -> Key {
+    slot(1 + u64::from(u16::from_be_bytes([checked.sender[18], checked.sender[19]])))
+}
+
+pub fn forward(ticket: u64, checked: &Checked) -> Forward {
+    let Checked { transaction, sender, .. } = checked;
+    let (nonce, weight) = (transaction.nonce(), Weight::of(transaction));
+    let offer = Offer { ticket, sender: *sender, nonce, weight, patient: false };
+    Forward { offer, raw: transaction.raw.clone(), hint: Hint::default() }
+}
+
+/// Follower 0 names 1,000 new keys for each transaction. The others name the right one.
+fn flooded(wallets: usize) -> Cluster {
+    let (mut cluster, mut next) = (Cluster::new(CODE, wallets), 1 << 20);
+    cluster.hint = Box::new(move |node, checked| {
+        next += 1000;
+        let keys =
+            if node == 0 { (next..next + 1000).map(slot).collect() } else { vec![picked(checked)] };
+        Hint { keys, ..Hint::default() }
+    });
+    cluster
+}
+
+#[test]
+fn a_follower_that_floods_is_soon_ignored_and_the_others_are_not() {
+    // All at once, and spread over time.
+    for per_tick in [2000, 1] {
+        let mut cluster = flooded(2000);
+        for wallet in 0..2000 {
+            cluster.send(wallet, call);
+            (0..usize::from(wallet % per_tick == 0)).for_each(|_| cluster.tick());
+        }
+        cluster.settle_receipted();
+        assert!(cluster.reads < 40_000, "{} reads", cluster.reads);
+        let keys = |labels| cluster.counters.get("forewarn_hint_keys_total", labels);
+        assert!(keys(&["0", "ignored"]) > 450_000);
+        assert_eq!(keys(&["ignored"]), keys(&["0", "ignored"]));
+        assert_eq!(keys(&["1", "wasted"]), 0);
+    }
+}
+
+#[test]
+fn nor_can_it_flood_through_transactions_that_never_run() {
+    let mut cluster = flooded(1000);
+    for wallet in 0..1000 {
+        cluster.wallets[wallet].nonce = 1;
+        let early = call(&mut cluster.wallets[wallet]);
+        cluster.submit(0, early);
+        cluster.run_for(ms(10));
+    }
+    cluster.settle();
+    assert!(cluster.reads < 8 * (32_768 + 11 * 1000), "{} reads", cluster.reads);
+}
+
+#[test]
+fn a_forger_is_soon_down_to_a_few_tries_a_second_and_recovers_when_honest() {
+    let mut cluster = Cluster::new(CODE, 7000);
+    let follower = State::simulated(cluster.plain.0.clone(), 4 << 10, BUCKET_BITS, 2);
+    let (forged_one_in, mut serial) = (Rc::new(Cell::new(10)), 0);
+    let (share, mut reader) = (forged_one_in.clone(), follower.reader());
+    cluster.hint = Box::new(move |_, checked| {
+        let (key, testify, witnesses) = (picked(checked), Some(BUCKET_BITS), Witnesses::NONE);
+        let (priority, usage) = (Priority::Needed, Use::Speculative);
+        reader.read(&[Want { key, token: 0, priority, usage, witnesses, testify }], drop);
+        follower.store().end_reads(|| true);
+        let mut hint = Hint { keys: vec![key], ..Hint::default() };
+        serial += 1;
+        reader.poll(|loaded| {
+            let is_forged = serial % share.get() == 0;
+            let witness =
+                loaded.witness.map(|it| if is_forged { it.falsified(serial) } else { it });
+            witness.into_iter().for_each(|witness| hint.witnesses.push(witness));
+        });
+        hint
+    });
+    let mut wallets = 0..;
+    // Sends one a millisecond. Returns the witnesses that passed, failed and were ignored.
+    let mut phase = |one_in, count| {
+        let counts = |cluster: &Cluster| {
+            ["passed", "failed", "ignored"]
+                .map(|it| cluster.counters.get("forewarn_witnesses_total", &[it]))
+        };
+        let before = counts(&cluster);
+        forged_one_in.set(one_in);
+        for wallet in wallets.by_ref().take(count) {
+            let call = call(&mut cluster.wallets[wallet]);
+            cluster.submit(0, call);
+            cluster.tick();
+        }
+        cluster.settle_receipted();
+        let after = counts(&cluster);
+        [0, 1, 2].map(|at| after[at] - before[at])
+    };
+    let [passed, failed, ignored] = phase(10, 3000);
+    assert!(
+        passed > 2400 && failed > 256 && ignored == 0,
+        "one that is sometimes stale keeps its tries"
+    );
+    let [passed, failed, _] = phase(1, 500);
+    assert!(passed == 0 && failed < 280, "{failed}");
+    let [_, failed, _] = phase(1, 1000);
+    assert!(failed <= 20, "{failed}");
+    phase(u64::MAX, 1000);
+    let [passed, _, ignored] = phase(u64::MAX, 1000);
+    assert!(passed > 800 && ignored == 0, "{passed}, {ignored}");
+}
+
+#[test]
+fn a_false_proof_refuses_nothing_and_costs_only_its_follower() {
+    let mut cluster = Cluster::new(&[0], 400);
+    cluster.hint = Box::new(|node, checked| {
+        let (_, mut proof) = Transaction::prove_senders(&[&checked.transaction]).remove(0).unwrap();
+        proof.0[95] ^= u8::from(node == 2);
+        Hint { proof: Some(proof), ..Hint::default() }
+    });
+    for (round, spoiled) in [(0, 1), (1, 1), (2, 2)] {
+        (0..400).for_each(|wallet| _ = cluster.send(wallet, pay));
+        cluster.settle_receipted();
+        let batches = |labels| cluster.counters.get("forewarn_spoiled_batches_total", labels);
+        assert_eq!(batches(&[]), batches(&["2"]));
+        assert!((spoiled..=2 * spoiled).contains(&batches(&[])), "round {round}");
+        (0..240).for_each(|_| cluster.tick_by(ms(25)));
+    }
+}
+
+fn extreme() -> impl Strategy<Value = u64> {
+    prop_oneof![0..4u64, u64::MAX - 2.., any::<u64>()]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(16))]
+
+    #[test]
+    fn no_numbers_from_a_follower_make_the_leader_panic_or_lose_room(
+        lies in prop::collection::vec(
+            ((extreme(), 0..3usize, extreme(), extreme()), (extreme(), extreme(), extreme()), 0..128u8),
+            0..300,
+        ),
+    ) {
+        let mut cluster = Cluster::new(CODE, 4);
+        let (mut round, mut sequence) = (Round { term: 1, boot: 1, number: 1 }, 0);
+        for ((ticket, wallet, nonce, weight), (boot, number, true_nonce), choices) in lies {
+            let chosen = |bit: u8| choices >> bit & 1 == 1;
+            let mut forward = forward(ticket, &pay_at(true_nonce.min(u64::MAX - 1))(&mut cluster.wallets[wallet]));
+            let (sender, weight) = (cluster.wallets[ticket as usize % 3].address, Weight(weight as u16));
+            forward.offer = Offer { ticket, sender, nonce, weight, patient: chosen(0) };
+            forward.hint = Hint { unfunded: chosen(1), keys: vec![slot(nonce); usize::from(choices)], ..Hint::default() };
+            if choices < 4 {
+                (round, sequence) = (Round { term: 1, boot, number }, 0);
+            } else if choices < 12 {
+                forward.raw.truncate(usize::from(choices) * 8);
+            }
+            let offers = vec![forward.offer; usize::from(chosen(2)) * 2];
+            let forwards = vec![forward; usize::from(chosen(3)) + usize::from(chosen(4))];
+            cluster.rig.desk.arrivals.push_back((GATEWAYS as u8, Upward { round, sequence, offers, forwards }));
+            sequence += 1;
+            cluster.tick_by(ms(if chosen(5) { 20 } else { 0 }));
+        }
+        cluster.settle();
+        cluster.send(3, pay);
+        cluster.settle_receipted();
+    }
+}

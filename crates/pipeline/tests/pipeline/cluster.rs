@@ -1,0 +1,331 @@
+//! Real gateways and a real leader over a real cache. Time passes in *ticks*: messages are
+//! delivered, the executor runs until it is stuck, its blocks commit, and reads end.
+//!
+//! Every block is checked against plain execution, and against what its clients were told.
+
+use std::collections::{BTreeMap, HashMap};
+use std::mem::take;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use alloy_primitives::{Address, B256, U256, keccak256};
+use bytes::Bytes;
+use forewarn_block::{Body, Genesis, GenesisHeader, Lattice, Tip};
+use forewarn_disk::Priority;
+use forewarn_evm::{Checks, Machine, MemoryState, StateView};
+use forewarn_ledger::testing::{SPEC, Wallet, contract};
+use forewarn_pipeline::gateway::{Checked, Client, Effects, Gateway, Verdict, Wait};
+use forewarn_pipeline::leader::Cut;
+use forewarn_pipeline::protocol::Hint;
+use forewarn_pipeline::testing::Rig;
+use forewarn_state::{Simulated, State};
+use forewarn_types::{Account, BlockEnv, Key, NodeId, Position, Refusal, Transaction, Value};
+use metrics::LocalRecorderGuard;
+
+use crate::counters::Counters;
+
+pub const CONTRACT: Address = Address::repeat_byte(0xcc);
+/// The contract's slots 1 to `SLOTS` exist, and start cold.
+const SLOTS: u64 = 1 << 16;
+pub const BUCKET_BITS: u8 = 18;
+pub const GATEWAYS: usize = 4;
+/// The most that an ordinary transaction may ask for.
+pub const ORDINARY_GAS: u64 = 1_000_000;
+const WALLETS_MAX: u64 = 8000;
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A transaction's place in the order of submission.
+pub type Id = usize;
+
+pub struct Caller(pub Id, pub Wait);
+
+impl Client for Caller {
+    fn wait(&self) -> Wait {
+        self.1
+    }
+
+    fn has_gone(&self) -> bool {
+        false
+    }
+}
+
+/// A block, or else a refusal with its basis.
+type End = Result<u64, (Refusal, u64)>;
+type Hinter = dyn FnMut(NodeId, &Checked) -> Hint;
+
+/// What became of one submission.
+#[derive(Debug)]
+pub struct Fate {
+    pub sent_at: Duration,
+    /// It was answered with its hash while it was held.
+    pub has_hash: bool,
+    /// A gateway began to make its hint.
+    pub was_hinted: bool,
+    /// With how long it took.
+    pub end: Option<(Duration, End)>,
+}
+
+impl Fate {
+    /// How long its receipt took.
+    pub fn receipt(&self) -> Option<Duration> {
+        self.end.as_ref().filter(|(_, end)| end.is_ok()).map(|(took, _)| *took)
+    }
+
+    pub fn refusal(&self) -> Option<&(Refusal, u64)> {
+        self.end.as_ref()?.1.as_ref().err()
+    }
+
+    pub fn is_shed(&self) -> bool {
+        matches!(self.refusal(), Some((Refusal::Overloaded, _)))
+    }
+}
+
+pub struct Cluster {
+    pub rig: Rig<Simulated>,
+    pub gateways: [Gateway<Caller>; GATEWAYS],
+    pub wallets: Vec<Wallet>,
+    pub fates: Vec<Fate>,
+    /// In the order of their receipts.
+    pub included: Vec<Id>,
+    /// Disk reads so far, and the most that end in a tick.
+    pub reads: usize,
+    pub reads_per_tick: usize,
+    /// By default there is none.
+    pub hint: Box<Hinter>,
+    pub has_block_time_stopped: bool,
+    pub counters: &'static Counters,
+    pub plain: MemoryState,
+    effects: [Effects<Caller>; GATEWAYS],
+    /// Each transaction's submissions.
+    ids: HashMap<B256, Vec<Id>>,
+    machine: Machine,
+    tip: Tip,
+    _recording: LocalRecorderGuard<'static>,
+}
+
+pub fn check(wallet: &Wallet, raw: Bytes) -> Checked {
+    let transaction = Arc::new(Transaction::decode(raw).unwrap());
+    Checked { transaction, sender: wallet.address, proof: None }
+}
+
+/// Pays someone new, so it costs one disk read.
+pub fn pay(wallet: &mut Wallet) -> Checked {
+    let payee = keccak256([wallet.address.as_slice(), &wallet.nonce.to_le_bytes()].concat());
+    let raw = wallet.pay(Address::from_word(payee), 1);
+    check(wallet, raw)
+}
+
+pub fn call(wallet: &mut Wallet) -> Checked {
+    let raw = wallet.sign(CONTRACT.into(), U256::ZERO, &[]);
+    check(wallet, raw)
+}
+
+pub fn slot(n: u64) -> Key {
+    Key::Slot(CONTRACT, U256::from(n).into())
+}
+
+impl Cluster {
+    /// A leader that has just begun, and that every gateway has heard from.
+    pub fn new(code: &[u8], wallets: usize) -> Self {
+        Self::with_state(code, wallets, [])
+    }
+
+    pub fn with_state(
+        code: &[u8],
+        wallets: usize,
+        more: impl IntoIterator<Item = (Key, Value)>,
+    ) -> Self {
+        static WALLETS: LazyLock<Vec<Wallet>> =
+            LazyLock::new(|| (0..WALLETS_MAX).map(Wallet::new).collect());
+        let mut wallets = WALLETS[..wallets].to_vec();
+        wallets.iter_mut().for_each(|wallet| wallet.gas_limit = ORDINARY_GAS);
+        let funded = Account { balance: U256::from(1u128 << 80), ..Account::default() };
+        let accounts = wallets.iter().map(|it| (Key::Account(it.address), Value::Account(funded)));
+        let warm: Vec<_> = accounts.chain(contract(CONTRACT, code)).chain(more).collect();
+        let slots = (1..=SLOTS).map(|n| (slot(n), Value::slot(U256::from(n * 7919 % SLOTS + 1))));
+        let plain = MemoryState(slots.chain(warm.clone()).collect());
+        let state = State::simulated(plain.0.clone(), 64 << 20, BUCKET_BITS, 1);
+        for key in warm.iter().map(|it| it.0).chain([slot(0), Key::Account(SPEC.coinbase)]) {
+            state.load_blocking(key, Priority::Needed).unwrap();
+        }
+        let counters = Box::leak(Box::<Counters>::default());
+        let _recording = metrics::set_default_local_recorder(counters);
+        let (env, store) = (BlockEnv { number: 1, timestamp: 0 }, state.clone());
+        let mut rig = Rig::new(&SPEC, env, state, move |key| Some(store.store().value(key)));
+        rig.desk.members = (0..GATEWAYS as NodeId).collect();
+        let (header, lattice) = (GenesisHeader::default(), Lattice::default());
+        let mut cluster = Self {
+            rig,
+            gateways: std::array::from_fn(|node| Gateway::new(node as u64 + 1)),
+            wallets,
+            fates: Vec::new(),
+            included: Vec::new(),
+            reads: 0,
+            reads_per_tick: usize::MAX,
+            hint: Box::new(|_, _| Hint::default()),
+            has_block_time_stopped: false,
+            counters,
+            plain,
+            effects: Default::default(),
+            ids: HashMap::new(),
+            machine: Machine::new(&SPEC),
+            tip: Genesis { spec: SPEC, header, lattice }.tip(),
+            _recording,
+        };
+        cluster.run_for(ms(5));
+        cluster
+    }
+
+    /// Lets a new leader's leniency run out.
+    pub fn mature(mut self) -> Self {
+        (0..2400).for_each(|_| self.tick_by(ms(25)));
+        self
+    }
+
+    pub fn now(&self) -> Duration {
+        self.rig.desk.now
+    }
+
+    /// Signs with a wallet, and sends to the next gateway.
+    pub fn send(&mut self, wallet: usize, sign: impl FnOnce(&mut Wallet) -> Checked) -> Id {
+        let checked = sign(&mut self.wallets[wallet]);
+        self.submit(self.fates.len() % GATEWAYS, checked)
+    }
+
+    pub fn submit(&mut self, node: usize, checked: Checked) -> Id {
+        let (id, now) = (self.fates.len(), self.now());
+        self.fates.push(Fate { sent_at: now, has_hash: false, was_hinted: false, end: None });
+        self.ids.entry(checked.transaction.hash).or_default().push(id);
+        for wait in [Wait::Receipt, Wait::Accepted] {
+            let out = &mut self.effects[node];
+            self.gateways[node].submit(checked.clone(), Caller(id, wait), now, out);
+        }
+        id
+    }
+
+    pub fn tick(&mut self) {
+        self.tick_by(ms(1));
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        (0..time.as_millis()).for_each(|_| self.tick());
+    }
+
+    /// Runs until everything is decided and all room is given back. Returns the number of ticks.
+    pub fn settle(&mut self) -> usize {
+        let is_settled = |_: &usize| {
+            self.tick();
+            self.rig.leader.is_empty() && self.gateways.iter().all(Gateway::is_empty)
+        };
+        let ticks = (1..200_000).find(is_settled).expect("everything is decided in the end");
+        assert!(self.fates.iter().all(|fate| fate.end.is_some()));
+        ticks
+    }
+
+    /// Settles, and requires a receipt for every submission.
+    #[track_caller]
+    pub fn settle_receipted(&mut self) -> usize {
+        let ticks = self.settle();
+        let missed: Vec<_> = self.fates.iter().filter(|fate| fate.receipt().is_none()).collect();
+        assert!(missed.is_empty(), "{} have no receipt, such as {:?}", missed.len(), missed[0]);
+        ticks
+    }
+
+    pub fn tick_by(&mut self, time: Duration) {
+        let now = self.now() + time;
+        self.rig.desk.now = now;
+        if !self.has_block_time_stopped {
+            self.rig.desk.unix_ms = now.as_millis() as u64;
+        }
+        for (node, (gateway, out)) in (0..).zip(self.gateways.iter_mut().zip(&mut self.effects)) {
+            for (ticket, checked) in take(&mut out.to_hint) {
+                let id = self.ids[&checked.transaction.hash].last().unwrap();
+                self.fates[*id].was_hinted = true;
+                gateway.hinted(ticket, (self.hint)(node, &checked), now);
+            }
+            while let Some((_, message)) = gateway.take_upward(now) {
+                self.rig.desk.arrivals.push_back((node, message));
+            }
+        }
+        // The first step may only hand work to the preparers.
+        self.rig.step();
+        while self.rig.step() {}
+        if !self.rig.is_executing() {
+            take(&mut self.rig.desk.cuts).into_iter().for_each(|cut| self.commit(cut));
+            if take(&mut self.rig.desk.wants_confirmation) {
+                self.rig.leader.confirmed();
+            }
+            for (node, message) in take(&mut self.rig.desk.sent) {
+                let node = usize::from(node);
+                if let Some(gateway) = self.gateways.get_mut(node) {
+                    gateway.hear(0, message, now, &mut self.effects[node]);
+                }
+            }
+        }
+        let (store, mut asked) = (self.rig.desk.state.store(), 0);
+        self.reads += store.reads().min(self.reads_per_tick);
+        store.end_reads(|| {
+            asked += 1;
+            asked <= self.reads_per_tick
+        });
+        self.note_verdicts();
+    }
+
+    fn note_verdicts(&mut self) {
+        let now = self.now();
+        for (Caller(id, wait), verdict) in
+            self.effects.iter_mut().flat_map(|it| it.verdicts.drain(..))
+        {
+            let fate = &mut self.fates[id];
+            let end = match verdict {
+                Verdict::Held => {
+                    fate.has_hash = true;
+                    continue;
+                }
+                _ if wait == Wait::Accepted => continue,
+                Verdict::Included(block, _) => {
+                    self.included.push(id);
+                    Ok(block.number())
+                }
+                Verdict::Refused(refusal, basis) => Err((refusal, basis)),
+            };
+            assert!(fate.end.replace((now - fate.sent_at, end)).is_none(), "answered twice");
+        }
+    }
+
+    fn commit(&mut self, cut: Cut) {
+        let (state, mut changed) = (&mut self.plain, BTreeMap::new());
+        assert!(cut.writes.iter().all(|write| state.get(&write.key) == Ok(write.old.clone())));
+        for included in &cut.transactions {
+            let ids = self.ids.get(&included.hash);
+            let is_awaited =
+                ids.is_none_or(|ids| ids.iter().any(|id| self.fates[*id].end.is_none()));
+            assert!(is_awaited, "a transaction was applied after it was refused");
+            let transaction = Transaction::decode(included.raw.clone()).unwrap();
+            let plain =
+                self.machine.execute(state, &cut.env, &transaction, included.sender, Checks::All);
+            let plain = plain.unwrap();
+            assert_eq!(plain.outcome, included.outcome);
+            assert!(plain.outcome.success);
+            state.apply(&plain.writes);
+            for write in plain.writes {
+                changed.entry(write.key).or_insert((write.old, Value::Absent)).1 = write.new;
+            }
+        }
+        // A key that is changed back within the block is no part of its write set.
+        changed.retain(|_, (old, new)| old != new);
+        let body = Body::new(cut.env, cut.timestamp_ms, cut.transactions, cut.writes);
+        let (block, _) = self.tip.seal(body);
+        let writes = block.writes.iter().map(|it| (it.key, (it.old.clone(), it.new.clone())));
+        assert_eq!(changed, writes.collect());
+        let position = Position { index: block.number(), block: block.number() };
+        self.rig.desk.state.apply(position, &block.writes, &[]).unwrap();
+        self.rig.leader.applied(block.number());
+        for (gateway, out) in self.gateways.iter_mut().zip(&mut self.effects) {
+            gateway.applied(&block, out);
+        }
+    }
+}

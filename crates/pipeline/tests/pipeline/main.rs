@@ -1,0 +1,10 @@
+//! The pipeline's decisions, on one thread and a made-up clock.
+
+mod allowances;
+mod cluster;
+mod counters;
+mod execution;
+mod gateway;
+mod holds;
+mod overload;
+mod protocol;

@@ -1,0 +1,290 @@
+//! The overload rule. The leader's limit here is its disk, of which each payment needs one read.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use alloy_primitives::U256;
+use forewarn_pipeline::gateway::Checked;
+
+use crate::cluster::{CONTRACT, Cluster, Fate, GATEWAYS, Id, ORDINARY_GAS, call, check, ms, pay};
+use crate::execution::burn;
+use crate::holds::pay_at;
+
+/// Payments a millisecond.
+const CAPACITY: usize = 4;
+/// The wallets below this are for the tests' own use.
+const CROWD_FIRST: usize = 4000;
+const WALLETS: usize = 8000;
+
+/// Senders with one payment at a time. A refused one is its sender's next.
+struct Crowd {
+    idle: VecDeque<Checked>,
+    busy: VecDeque<(Id, Checked)>,
+    wallets: std::collections::HashMap<alloy_primitives::Address, usize>,
+    ids: Vec<Id>,
+}
+
+fn start(code: &[u8]) -> (Cluster, Crowd) {
+    let mut cluster = Cluster::new(code, WALLETS);
+    cluster.reads_per_tick = CAPACITY;
+    let crowd = Crowd {
+        idle: cluster.wallets[CROWD_FIRST..].iter_mut().map(pay).collect(),
+        busy: VecDeque::new(),
+        wallets: cluster.wallets.iter().map(|wallet| wallet.address).zip(0..).collect(),
+        ids: Vec::new(),
+    };
+    (cluster, crowd)
+}
+
+fn start_mature(code: &[u8]) -> (Cluster, Crowd) {
+    let (cluster, crowd) = start(code);
+    (cluster.mature(), crowd)
+}
+
+impl Crowd {
+    /// Sends `rate` payments in each of `ticks`, and returns their places in `ids`.
+    fn run(&mut self, cluster: &mut Cluster, rate: usize, ticks: u64) -> Range<usize> {
+        let first = self.ids.len();
+        for _ in 0..ticks {
+            for _ in 0..rate {
+                let payment = self.next(cluster);
+                let id = cluster.submit(self.ids.len() % GATEWAYS, payment.clone());
+                self.ids.push(id);
+                self.busy.push_back((id, payment));
+            }
+            cluster.tick();
+        }
+        first..self.ids.len()
+    }
+
+    fn next(&mut self, cluster: &mut Cluster) -> Checked {
+        if self.idle.is_empty() {
+            self.busy.retain(|(id, payment)| {
+                let fate = &cluster.fates[*id];
+                match fate.receipt() {
+                    Some(_) => self
+                        .idle
+                        .push_back(pay(&mut cluster.wallets[self.wallets[&payment.sender]])),
+                    None => self.idle.extend(fate.end.is_some().then(|| payment.clone())),
+                }
+                fate.end.is_none()
+            });
+        }
+        self.idle.pop_front().expect("the crowd is larger than the backlog")
+    }
+
+    fn fates<'a>(&self, cluster: &'a Cluster, places: Range<usize>) -> Vec<&'a Fate> {
+        self.ids[places].iter().map(|id| &cluster.fates[*id]).collect()
+    }
+
+    /// Requires a receipt for each of these, and returns the longest wait.
+    #[track_caller]
+    fn slowest(&self, cluster: &Cluster, places: Range<usize>) -> Duration {
+        let fates = self.fates(cluster, places);
+        let refused = fates.iter().filter(|fate| fate.receipt().is_none()).count();
+        assert_eq!(refused, 0, "refused, of {}", fates.len());
+        fates.iter().filter_map(|fate| fate.receipt()).max().unwrap()
+    }
+}
+
+#[track_caller]
+fn assert_hashes_have_receipts(cluster: &Cluster) {
+    let stranded = cluster.fates.iter().filter(|fate| fate.has_hash && fate.receipt().is_none());
+    assert_eq!(stranded.count(), 0);
+    assert_eq!(cluster.counters.get("forewarn_dropped_total", &[]), 0);
+}
+
+#[test]
+fn twice_the_capacity_is_halved_before_any_work_and_service_is_back_within_a_second() {
+    let (mut cluster, mut crowd) = start_mature(&[0]);
+    // Long enough for the leader to know what it can do.
+    crowd.run(&mut cluster, CAPACITY - 1, 500);
+    let onset = crowd.run(&mut cluster, 2 * CAPACITY, 2000);
+    let before = cluster.included.len();
+    let steady = crowd.run(&mut cluster, 2 * CAPACITY, 2000);
+    assert!(cluster.included.len() - before >= 2000 * CAPACITY * 9 / 10);
+    assert!(before >= (500 * (CAPACITY - 1) + 2000 * CAPACITY) * 9 / 10);
+    crowd.run(&mut cluster, CAPACITY / 2, 1000);
+    let after = crowd.run(&mut cluster, CAPACITY / 2, 500);
+    cluster.settle();
+
+    let all = crowd.fates(&cluster, onset.start..steady.end);
+    let shed: Vec<_> = all.iter().filter(|fate| fate.is_shed()).collect();
+    assert!(shed.len() > all.len() / 3);
+    assert!(shed.iter().all(|fate| fate.end.as_ref().unwrap().0 <= ms(10)));
+    assert!(shed.iter().filter(|fate| fate.was_hinted).count() <= shed.len() / 100);
+    assert_eq!(cluster.reads, cluster.included.len(), "nothing was read for a refused one");
+    let slowest = crowd.fates(&cluster, steady).iter().filter_map(|fate| fate.receipt()).max();
+    assert!(slowest <= Some(ms(130)), "{slowest:?}");
+    assert!(crowd.slowest(&cluster, after) <= ms(15));
+}
+
+#[test]
+fn a_hiccup_or_a_sudden_batch_refuses_nothing() {
+    let (mut cluster, mut crowd) = start_mature(&[0]);
+    crowd.run(&mut cluster, CAPACITY / 2, 500);
+    cluster.reads_per_tick = 0;
+    crowd.run(&mut cluster, CAPACITY / 2, 100);
+    cluster.reads_per_tick = CAPACITY;
+    crowd.run(&mut cluster, CAPACITY / 2, 1000);
+    crowd.run(&mut cluster, 100 * CAPACITY, 1);
+    crowd.run(&mut cluster, 1, 500);
+    cluster.settle_receipted();
+}
+
+#[test]
+fn a_pause_under_light_load_refuses_nothing() {
+    let (mut cluster, mut crowd) = start_mature(&[0]);
+    for reads_per_tick in [CAPACITY, 0, CAPACITY] {
+        cluster.reads_per_tick = reads_per_tick;
+        for _ in 0..20 {
+            crowd.run(&mut cluster, 1, 1);
+            cluster.run_for(ms(49));
+        }
+    }
+    cluster.settle_receipted();
+}
+
+#[test]
+fn the_backlog_of_a_failover_may_drain_slowly() {
+    let (mut cluster, mut crowd) = start(&[0]);
+    crowd.run(&mut cluster, 400 * CAPACITY, 1);
+    crowd.run(&mut cluster, CAPACITY - 1, 2000);
+    assert!(cluster.settle_receipted() < 20);
+}
+
+#[test]
+fn rounds_that_come_again_to_a_standing_queue_bring_no_leniency_and_no_standstill() {
+    let (mut cluster, mut crowd) = start_mature(&[0]);
+    crowd.run(&mut cluster, 2 * CAPACITY, 2000);
+    let (before, first) = (cluster.included.len(), crowd.ids.len());
+    for turn in 0..8 {
+        cluster.gateways[turn % GATEWAYS].link_broke(0);
+        crowd.run(&mut cluster, 2 * CAPACITY, 250);
+    }
+    assert!(cluster.included.len() - before >= 2000 * CAPACITY * 8 / 10);
+    assert!(cluster.settle() < 300);
+    let fates = crowd.fates(&cluster, first..crowd.ids.len());
+    assert!(fates.iter().filter(|fate| fate.is_shed()).count() > fates.len() / 3);
+}
+
+#[test]
+fn the_busiest_sender_is_shed_and_the_rest_do_not_queue_behind_it() {
+    let (mut cluster, mut crowd) = start_mature(&[0]);
+    // It signs ahead at twice the capacity, and goes back to its first refusal.
+    let (mut sent, mut signed) = (VecDeque::<(Id, usize)>::new(), Vec::new());
+    let (mut next, mut steady) = (0, 0);
+    for tick in 0..3000 {
+        while let Some((id, nonce)) = sent.pop_front_if(|(id, _)| cluster.fates[*id].end.is_some())
+        {
+            if cluster.fates[id].is_shed()
+                && sent.iter().all(|it| cluster.fates[it.0].end.is_none() || it.1 > nonce)
+            {
+                next = nonce;
+                sent.clear();
+            }
+        }
+        for _ in 0..2 * CAPACITY {
+            signed.resize_with(signed.len().max(next + 1), || pay(&mut cluster.wallets[0]));
+            sent.push_back((cluster.submit(next % GATEWAYS, signed[next].clone()), next));
+            next += 1;
+        }
+        crowd.run(&mut cluster, 1, 1);
+        steady = if tick == 2000 { crowd.ids.len() } else { steady };
+    }
+    cluster.settle();
+    crowd.slowest(&cluster, 0..steady);
+    let slowest = crowd.slowest(&cluster, steady..crowd.ids.len());
+    // What has left the fair queue is served in order: at most 520 payments, or 130 ms of this disk.
+    assert!(slowest <= ms(140), "{slowest:?}");
+    assert!(cluster.fates.iter().any(Fate::is_shed));
+    assert!(cluster.reads >= 3000 * CAPACITY * 3 / 4, "{}", cluster.reads);
+    assert_hashes_have_receipts(&cluster);
+}
+
+#[test]
+fn a_sender_that_never_sends_again_gets_a_receipt_for_every_hash() {
+    let (mut cluster, mut crowd) = start_mature(&[0]);
+    for batch in 0..300 {
+        // Eight senders' batches, each spread over the gateways back to front.
+        let payments = Vec::from_iter((0..40).map(|_| pay(&mut cluster.wallets[batch % 8])));
+        for (node, part) in payments.chunks(10).rev().enumerate() {
+            part.iter().for_each(|payment| _ = cluster.submit(node, payment.clone()));
+            crowd.run(&mut cluster, CAPACITY, 2);
+        }
+    }
+    cluster.settle();
+    assert!(cluster.fates.iter().filter(|fate| fate.is_shed()).count() > 1000);
+    assert_hashes_have_receipts(&cluster);
+}
+
+#[test]
+fn a_nonce_that_accepted_ones_wait_for_is_not_refused_for_load() {
+    let (mut cluster, mut crowd) = start_mature(&[0]);
+    let mut ids = Vec::from_iter((0..20).map(|wallet| cluster.send(wallet, pay_at(100))));
+    cluster.run_for(ms(100));
+    assert!(cluster.fates.iter().all(|fate| fate.has_hash));
+    crowd.run(&mut cluster, 2 * CAPACITY, 2500);
+    let meanwhile = crowd.ids.len();
+    for nonce in 0..100 {
+        ids.extend((0..20).map(|wallet| cluster.send(wallet, pay_at(nonce))));
+        crowd.run(&mut cluster, 2 * CAPACITY, 5);
+    }
+    cluster.settle();
+    let others = crowd.fates(&cluster, meanwhile..crowd.ids.len());
+    assert!(others.iter().filter(|fate| fate.is_shed()).count() > others.len() / 2);
+    assert!(ids.iter().all(|id| cluster.fates[*id].receipt().is_some()));
+}
+
+#[test]
+fn a_far_nonce_does_not_exempt_its_sender() {
+    let (mut cluster, mut crowd) = start_mature(&[0]);
+    let flood = Vec::from_iter(
+        [1 << 60].into_iter().chain(0..8000).map(|nonce| pay_at(nonce)(&mut cluster.wallets[0])),
+    );
+    flood.into_iter().for_each(|payment| _ = cluster.submit(0, payment));
+    let others = crowd.run(&mut cluster, 1, 1000);
+    cluster.settle();
+    crowd.slowest(&cluster, others);
+    assert!(cluster.fates.iter().any(Fate::is_shed));
+    assert_hashes_have_receipts(&cluster);
+}
+
+#[test]
+fn costly_transactions_do_not_hold_up_payments() {
+    for (gas, gas_limit) in [(900_000, ORDINARY_GAS), (15_000_000, 1 << 24)] {
+        let (mut cluster, mut crowd) = start_mature(&burn(gas));
+        // The largest take a second.
+        (cluster.rig.desk.cpu_tick, cluster.rig.desk.rehearsal_time) = (ms(1), Some(ms(600)));
+        for wallet in 0..CROWD_FIRST {
+            cluster.wallets[wallet].gas_limit = gas_limit;
+            cluster.send(wallet, call);
+            crowd.run(&mut cluster, 1, 1);
+        }
+        cluster.settle();
+        let slowest = crowd.slowest(&cluster, 0..crowd.ids.len());
+        assert!(slowest <= ms(100), "{slowest:?} beside transactions of {gas} gas");
+        assert!(cluster.included.len() >= crowd.ids.len() + 30);
+    }
+}
+
+#[test]
+fn bulky_transactions_leave_room_for_payments() {
+    let (mut cluster, mut crowd) = start(&[0]);
+    cluster.reads_per_tick = 0;
+    for wallet in 0..1200 {
+        cluster.wallets[wallet].gas_limit = 1_400_000;
+        cluster.send(wallet, |wallet| {
+            // An early nonce, so that it stays.
+            wallet.nonce = 1;
+            let raw = wallet.sign(CONTRACT.into(), U256::ZERO, &[0; 120_000]);
+            check(wallet, raw)
+        });
+    }
+    let payments = crowd.run(&mut cluster, 1000, 1);
+    cluster.reads_per_tick = usize::MAX;
+    cluster.settle();
+    crowd.slowest(&cluster, payments);
+    assert!(cluster.fates.iter().any(Fate::is_shed));
+}

@@ -1,0 +1,65 @@
+//! Gateway messages survive their encoding, and no bytes make the decoder panic.
+
+use alloy_primitives::{Address, B256, U256};
+use bytes::Bytes;
+use forewarn_pipeline::protocol::{
+    Downward, Forward, HINT_KEYS_MAX, Hint, Message, Offer, Reply, Round, Upward, Weight, Wishes,
+};
+use forewarn_types::wire::Wire;
+use forewarn_types::{Key, Proof, Refusal, Value, Witness};
+use proptest::prelude::*;
+
+fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 4] {
+    let round = Round { term: number, boot: !number, number: number / 3 };
+    let (sender, flag) = (Address::from_word(hash), |bit: u8| number >> bit & 1 == 1);
+    let kinds = [Key::Account(sender), Key::Slot(sender, hash), Key::Code(hash)];
+    let keys = kinds.into_iter().cycle().take(keys).collect();
+    let proof = flag(0).then_some(Proof([hash[0]; 96]));
+    let mut hint = Hint { proof, unfunded: flag(1), keys, ..Hint::default() };
+    let opened = &mut [(3, &Value::slot(U256::from(number | 1)))];
+    hint.witnesses.push(Witness::new(number, 24, opened, &mut [[hash[1]; _]]).unwrap());
+    let weight = Weight(number as u16);
+    let offer = Offer { ticket: !number, sender, nonce: number, weight, patient: flag(2) };
+    let replies = [
+        Reply::Come,
+        Reply::Held,
+        Reply::Refused(Refusal::NonceTooHigh { sender, nonce: number, expected: 1 }, number),
+        Reply::Refused(Refusal::Invalid(String::from_utf8_lossy(&raw).into()), 0),
+        Reply::Refused(Refusal::Overloaded, 0),
+    ];
+    let wishes = Wishes {
+        hints: flag(3),
+        witness_bits: flag(4).then_some(24),
+        offers_first: [flag(5), flag(6)],
+        capacity: number as u32,
+    };
+    let (forwards, replies) =
+        (vec![Forward { offer, raw: raw.into(), hint }], replies.map(|it| (number, it)).into());
+    [
+        Message::Upward(Upward { round, sequence: number / 5, offers: vec![offer], forwards }),
+        Message::Downward(Downward { term: number, wishes, round, sequence: !number, replies }),
+        Message::AskHead { term: number, question: !number },
+        Message::Head { question: !number, number },
+    ]
+}
+
+proptest! {
+    #[test]
+    fn messages_round_trip_and_damage_never_panics(number: u64, hash: [u8; 32], raw: Vec<u8>, keys in 0..9usize, at: prop::sample::Index, byte: u8) {
+        for message in messages(number, hash.into(), raw.clone(), keys) {
+            let bytes = message.to_bytes();
+            prop_assert_eq!(Message::from_bytes(&bytes), Ok(message));
+            prop_assert!(Message::from_bytes(&bytes.slice(..at.index(bytes.len()))).is_err());
+            let mut damaged = bytes.to_vec();
+            *at.get_mut(&mut damaged) = byte;
+            let _ = Message::from_bytes(&Bytes::from(damaged));
+        }
+    }
+}
+
+#[test]
+fn a_hint_over_the_limit_is_malformed() {
+    let forward = |keys| messages(1, B256::ZERO, vec![1], keys)[0].to_bytes();
+    assert!(Message::from_bytes(&forward(HINT_KEYS_MAX)).is_ok());
+    assert!(Message::from_bytes(&forward(HINT_KEYS_MAX + 1)).is_err());
+}
