@@ -1,11 +1,14 @@
-//! Keeps freed memory from taking a node past its cache plus 1 GiB.
+//! Decides when freed memory goes back to the system.
 //!
-//! mimalloc keeps what is freed for a second, and reuses it for pages that may stay nearly empty.
-//! That suits payments, but under large reads it doubles what is resident. So a node that nears its
-//! bound returns memory at once, at the price of more page faults, until it is well clear again.
+//! Left alone, mimalloc returns all of it every second, on whichever thread notices, and a busy node
+//! faults most of it in again. So a thread here does that, and seldom while there is room.
+//!
+//! What is kept may be reused for pages that stay nearly empty. That suits payments, but under large
+//! reads it doubles what is resident. So a node that nears its cache plus 1 GiB returns memory at
+//! once, at the price of more page faults, until it is well clear again.
 
 use std::ffi::{c_int, c_long};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 /// Above the cache. A leader in a burst takes up to 850 MiB, and being eager costs it a tenth of its CPU.
@@ -16,6 +19,11 @@ const GROWTH_BYTES_PER_MS: u64 = 4 << 20;
 const PAUSE_MIN: Duration = Duration::from_millis(10);
 /// Whatever filled the memory is likely to come again.
 const EAGER_PAUSE: Duration = Duration::from_secs(2);
+/// How often freed memory is returned, below [`LAZY_BELOW_BYTES`] and above it.
+const ROOMY_PERIOD: Duration = Duration::from_secs(30);
+const TIGHT_PERIOD: Duration = Duration::from_secs(1);
+/// Told never to purge, mimalloc would not note what is free, and could not be asked to.
+const DELAY_NEVER_REACHED_MS: c_long = 3_600_000;
 /// `mi_option_purge_delay`, in milliseconds.
 const PURGE_DELAY: c_int = 15;
 
@@ -23,17 +31,16 @@ const PURGE_DELAY: c_int = 15;
 // allocator reads afresh for each decision, and either value is right for any of them.
 unsafe extern "C" {
     safe fn mi_collect(force: bool);
+    #[cfg(test)]
     safe fn mi_option_get(option: c_int) -> c_long;
     safe fn mi_option_set(option: c_int, value: c_long);
 }
 
 pub fn watch(cache_bytes: u64) -> io::Result<()> {
-    let usual_delay = mi_option_get(PURGE_DELAY);
     let watch = move || {
         loop {
-            while let Some(room) = (cache_bytes + EAGER_ABOVE_BYTES).checked_sub(resident_bytes()) {
-                thread::sleep(Duration::from_millis(room / GROWTH_BYTES_PER_MS).max(PAUSE_MIN));
-            }
+            mi_option_set(PURGE_DELAY, DELAY_NEVER_REACHED_MS);
+            return_lazily(cache_bytes);
             // First, because with no delay it would not look at what was freed before.
             mi_collect(true);
             mi_option_set(PURGE_DELAY, 0);
@@ -41,10 +48,23 @@ pub fn watch(cache_bytes: u64) -> io::Result<()> {
             while resident_bytes() > cache_bytes + LAZY_BELOW_BYTES {
                 thread::sleep(EAGER_PAUSE);
             }
-            mi_option_set(PURGE_DELAY, usual_delay);
         }
     };
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+/// Ends when the node nears its bound.
+fn return_lazily(cache_bytes: u64) {
+    let mut returned_at = Instant::now();
+    while let Some(room) = (cache_bytes + EAGER_ABOVE_BYTES).checked_sub(resident_bytes()) {
+        let is_roomy = room > EAGER_ABOVE_BYTES - LAZY_BELOW_BYTES;
+        if returned_at.elapsed() >= if is_roomy { ROOMY_PERIOD } else { TIGHT_PERIOD } {
+            mi_collect(true);
+            returned_at = Instant::now();
+        }
+        let pause = Duration::from_millis(room / GROWTH_BYTES_PER_MS);
+        thread::sleep(pause.clamp(PAUSE_MIN, ROOMY_PERIOD));
+    }
 }
 
 /// Zero if it cannot be read just now.

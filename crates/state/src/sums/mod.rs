@@ -101,7 +101,8 @@ impl Sums {
 
     /// Adds a block that the store has just taken.
     pub fn apply(&self, block: u64, writes: &[Write]) {
-        let changes = self.changes(writes);
+        // A piece's tokens stay in the processor's cache, and reuse the last piece's memory.
+        let changes: Vec<_> = writes.chunks(4 * GROUP).flat_map(|it| self.changes(it)).collect();
         let mut applied = self.applied.lock();
         // Prefetches overlap only if they come close together.
         for changes in changes.chunks(GROUP) {
