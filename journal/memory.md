@@ -33,7 +33,7 @@ while the kernel finds and clears one, and in the first of those runs the applie
 |---|---|---|---|
 | A thread that promotes stretches which are three quarters resident (commit 8b74bf0) | A third of the write buffer's insertion, and nothing visible in total | 1,027 of 28,667 samples at 13,000 a second, and 20-30 MiB. Only a third of the heap stayed promoted | Reverted |
 | `MADV_COLLAPSE` on the cache's indexes, as one table, and on reused write buffers | About 250 of 22,000 samples | Atomic cells, and an `unsafe` call | Not kept: 1% is within the noise |
-| Never purging, on small pages | Nothing | 25-60 MiB | Not kept |
+| Never purging, on small pages | Nothing | 25-60 MiB | Not kept. Later, [counting faults](sealing-cost.md#page-faults) led to purging seldom |
 
 ## The cache on huge pages
 

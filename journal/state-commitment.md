@@ -23,7 +23,7 @@ root as they apply. The audit does for its share, and `verify` for all.
 ## Without AVX-512
 
 The `blake3` crate makes output blocks side by side only with AVX-512, so the figure above would not have held on an older
-EPYC. `crates/block/src/stretch.rs` does eight at a time with AVX2, and a test holds it to the crate's bytes. Thread CPU
+EPYC. `crates/block/src/stretch/` does eight at a time with AVX2, and a test holds it to the crate's bytes. Thread CPU
 time for one element, two runs each, all on this machine:
 
 | | 40 bytes | 70 bytes |
@@ -32,7 +32,7 @@ time for one element, two runs each, all on this machine:
 | The crate, with its `no_avx512` feature | 3.4-3.6 µs | 3.5 µs |
 | Ours, AVX2 | 0.8-0.9 µs | 1.0-1.2 µs |
 
-Other architectures still take the crate's slow path.
+Other architectures still take the crate's slow path. AVX-512 has since [got code of our own too](sealing-cost.md).
 
 ## What it cannot forgive
 

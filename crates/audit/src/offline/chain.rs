@@ -14,9 +14,9 @@ use crate::execute::{check_header, check_state_root, difference};
 
 /// A batch ends once its decoded blocks take this much memory.
 const BATCH_BYTES: usize = 128 << 20;
-/// Blocks are decoded side by side, in waves that end once their contents pass this. Decoded, they
-/// usually take two or three times as much, and at worst forty.
-const WAVE_BYTES: usize = 8 << 20;
+/// Blocks are decoded side by side, in waves whose contents are one part in this many of a batch.
+/// Decoded, they usually take two or three times as much, and at worst forty.
+const WAVE_SHARE: usize = 16;
 /// What a block takes besides its contents: its header, and its change to the lattice.
 const BLOCK_BYTES: usize = 4096;
 
@@ -61,15 +61,23 @@ impl Chain {
 
     /// Takes and checks as many of the next entries as fit in a batch.
     pub fn extend(&mut self, unchecked: &mut Vec<Entry>) -> Result<Batch> {
+        self.take_batch(unchecked, BATCH_BYTES)
+    }
+
+    fn take_batch(&mut self, unchecked: &mut Vec<Entry>, bytes: usize) -> Result<Batch> {
         let mut batch = Batch::default();
-        while !unchecked.is_empty() && batch.memory_bytes < BATCH_BYTES {
-            self.take_wave(unchecked, &mut batch)?;
+        while !unchecked.is_empty() && batch.memory_bytes < bytes {
+            self.take_wave(unchecked, bytes / WAVE_SHARE, &mut batch)?;
         }
         Ok(batch)
     }
 
-    fn take_wave(&mut self, unchecked: &mut Vec<Entry>, batch: &mut Batch) -> Result<()> {
-        let mut room = WAVE_BYTES;
+    fn take_wave(
+        &mut self,
+        unchecked: &mut Vec<Entry>,
+        mut room: usize,
+        batch: &mut Batch,
+    ) -> Result<()> {
         let last = unchecked.iter().position(|entry| {
             if let Payload::Block { bytes, .. } = &entry.payload {
                 // A malformed block is reported when it is decoded.
@@ -116,5 +124,42 @@ impl Chain {
         self.transactions += block.transactions.len() as u64;
         self.last = block.clone();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::{Address, Log};
+    use forewarn_block::{Body, Unsealed};
+    use forewarn_ledger::testing::TestChain;
+    use forewarn_types::{BlockEnv, LogId, Outcome};
+
+    use super::*;
+
+    #[test]
+    fn a_batch_of_tiny_logs_is_bounded_by_what_it_takes_decoded() {
+        const BYTES: usize = 4 << 20;
+        let genesis = TestChain::new([], Default::default()).ledger.genesis().clone();
+        let (mut tip, log) =
+            (genesis.tip(), Log::new_unchecked(Address::ZERO, vec![B256::ZERO; 4], [].into()));
+        let entries = (1..=100).map(|number| {
+            let outcome = Outcome { success: true, gas_used: 0, logs: vec![log.clone(); 2000] };
+            let raw = vec![2].into();
+            let tiny = Unsealed { raw, hash: B256::ZERO, sender: Address::ZERO, outcome };
+            let env = BlockEnv { number, timestamp: genesis.header.timestamp };
+            let (_, bytes) = tip.seal(Body::new(env, 0, vec![tiny], Vec::new()));
+            Entry {
+                id: LogId { term: 1, index: number },
+                payload: Payload::Block { number, bytes },
+            }
+        });
+        let (mut unchecked, mut chain) = (entries.collect::<Vec<_>>(), Chain::new(&genesis));
+        while !unchecked.is_empty() {
+            let blocks = chain.take_batch(&mut unchecked, BYTES).unwrap().blocks;
+            let memory: usize = blocks.iter().map(|block| block.memory_bytes()).sum();
+            assert!(memory >= blocks.len() * 2000 * 4 * size_of::<B256>(), "the logs are counted");
+            assert!(memory <= 3 * BYTES, "{} blocks take {memory} bytes", blocks.len());
+        }
+        assert_eq!(chain.transactions(), 100);
     }
 }
