@@ -185,3 +185,88 @@ zstd had not changed, and were not read again.
 One more model read `045f699..3dccea2`. It found no wrong answer. What it found in [the slump rule](slow-leader.md#what-we-got-wrong) and in
 [the signatures' tests](sender-recovery.md#avx2-after-all) is fixed. Left: a leader's form carries no term, so a node that missed the last few could
 inherit an old rate; and the vectors' methods are sound only because one module alone names them. The source of `std::arch` was not at hand.
+
+## The recovery rules
+
+A model that wrote none of them read [the argument](../docs/consensus.md#why-nothing-is-lost) against `consensus`, `log`, `replication` and the opening of
+a folder, at about `130ea14`.
+
+**Verdict: the argument holds, but the code departed from it in four places, and it left one case open.** All five are closed (1efd81e), each with a test
+that loses something without the fix.
+
+| Found | What was lost | Fix |
+|---|---|---|
+| A forced leader did without the former majority for every addition of its term, though a forced start is just when nodes get added | Receipts, with four old disks of nine | Only for an addition that it inherits |
+| After a lost record header the block's bytes were searched, and a record found there was mended into the log. A client can shape its bytes like the very entry that holds them | One node had another block under the same term and index. The test plants the bytes; no transaction was built that gets them through compression | Such a record is used only if it starts where the rebuilt entries before it end |
+| Empty disks were not counted while the best log was the one that `init` made | Eight wiped nodes and one folder deployed again began the chain anew, unasked | They always count |
+| A forced muster asked only the members that its own log named | Four old founders gave up blocks that four running nodes held | A poll names the sender's last entry. A forced muster always listens for 3 s, and waits while it hears a better log |
+| Five nodes could grow to eleven, and then be a minority that musters alone | Receipts, with five old disks of eleven | That growth is refused until one of the five is removed |
+
+Two fixes for the forged record were dropped on paper. Never using what a search finds would stop a cold start for one zeroed page in a leader's log. Preferring a
+peer's copy would let the forgery spread when every log is damaged. A secret in each record's checksum would end the matter, but needs a new format.
+
+The test of five empty disks now waits those 3 s before its limit of one second begins.
+
+**Left,** and listed in the docs: the [needless waits](../docs/consensus.md#waits-that-can-be-needless), of which one flipped bit and a power cut can cause two; a node whose
+addition failed counts as an old disk while it runs; and `--force-start` cannot give up an entry of an older segment.
+
+| Checked, by reasoning | Why it holds |
+|---|---|
+| Forgotten votes and damaged term files | A barrier's holders never vote for a candidate that lacks it, and one that restarts must store a later barrier. Reusing a term takes five faults |
+| Growing and shrinking between four and nine | Each earlier list is stored by more nodes than can be old, or by all. A removed member is needed by any muster of a list that names it |
+| A power cut during a mend | The remains and the mark keep their claim until the log meets it. A cut removes only entries that a better log lacks |
+| The operator's word | It must be covered by the log's list, and ends with the next leader. A node that keeps it while cut off blocks the growth that would make it false |
+| Block time | It is read only through the agreed clock, judged against all members, and never falls below the head's. No rule of the log uses it |
+| Relaying | A message is delivered only after its sender's own notice, under an id that is new in each run. Consensus sees only delay and loss |
+
+| Test that its author replaced | As strict as before? |
+|---|---|
+| Seven nodes after a minute | It pinned the bug. Eight now wait three minutes, say for whom, and must settle in half the time |
+| The salvage that cut the log | Stricter: the sound records must remain, over two starts, and every byte of every file is flipped |
+| Another version's log | Right: the old one flipped the version byte, which is now damage and has its own test |
+| A deposed leader's refusal | It catches the same bug by the same promise, and checks that the seed passes without it. It no longer shows that storms reach the case |
+| Storms that may stay stopped | Only unbounded storms may, and only if some node's next entry has no copy that fits. Such a seed checks no other node's liveness, and the excuse covers the needless waits |
+
+**Not checked:** real power cuts; the copying of stores; backups, beyond the entry that `restore` adds; the peers' handshake; the model check's own code.
+
+## Signatures in batches
+
+The same model read [the argument](batch-signatures.md#the-chance-that-a-forgery-passes) against `signatures` and its caller.
+
+**Verdict: sound. A wrong signer passes with at most 2^-64 a batch,** if the generator cannot be told from random. Nothing was changed.
+
+| Checked | Found |
+|---|---|
+| What a proof may be | Ranges, parity and both curve equations are tested before the sum, in every lane. The hash is reduced as the library reduces it |
+| The coefficient | All 64 bits count, −2^63 included, and each signature has its own |
+| Digits | For each width and both kinds of vector, the top digit fits its window and the buckets, and no shift reaches 128 |
+| A failed addition | A zero `z` survives `add`, `add_jacobian` on either side, and `double`. A scalar that splits too long fails the check |
+| The caller | The leader hashes the raw bytes itself, and refuses a high `s` afterwards. The sender that a hint names only steers admission |
+
+A throwaway test drew keys, scalars and hashes with long runs of ones and zeros, to stress carries and the inversion, in batches of 1 to 300. With IFMA and with AVX2, 551,533 right
+proofs passed and 154,320 batches with one forgery failed. The wide recovery always agreed with libsecp256k1.
+
+**Not checked:** the limb bounds were not derived again, and `ruint` and `rand` were not read.
+
+## Tokens, and the cache without locks
+
+The same model read [the argument](witnessed-hints.md#why-it-is-sound) and [the leases](coherence.md) against `state`, at about `9eb1452`.
+
+**Verdict: no stale fill was found. A forged witness passes with 2^-64 a try, plus the chance of a collision in its 160 bits.** For a follower that is also a client the second
+term is the larger from about 2^49 hashes, made offline, and nears one at 2^80. The argument says so. One collision would let it forge a balance of its own in any token, which
+is a larger prize than two owners of one address, and a try costs a hash where an address costs a curve's addition too. Four more bytes a token would raise the work to 2^96.
+
+| Checked | Found |
+|---|---|
+| Hiding a member among the closed tokens | It carries the family's mark, so absence is not concluded. A test fails without that rule |
+| A token twice | Opened members and closed tokens each ascend, and one in both lists has the mark, which turns on the comparison |
+| The bucket, and one witness for several keys | Both follow from the key's family, never from the label |
+| An old witness | It passes only if the bucket is the same again. The lease is taken before the sum is loaded |
+| A write that finds its set locked | The set stays locked until it is emptied, so nobody sees the entry that was left |
+| A lease taken on a locked set | It counts only writes that have reached the store |
+| Large values | They change only under their set's lock, so one read after the entry is no older than the entry |
+| The store's view | It is taken after the lease, for each batch |
+| Saved sums | A chunk is copied between blocks, and the newest block's hash ties the file to the chain |
+
+**Not checked:** weak memory, but by reading the fences; the write buffer; how the executor ages a pack. The comparison of opened with closed tokens has no test that fails
+without it, since a repeated token fails the sum anyway, but for a chance of 2^-63.

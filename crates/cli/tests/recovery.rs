@@ -85,6 +85,16 @@ impl Cluster {
 
     /// Flips a bit in a stopped node's copy of the block that gave the `nth` receipt.
     fn damage(&self, ids: impl IntoIterator<Item = u8>, nth: impl Fn(u8) -> usize) {
+        self.damage_at(5, ids, nth);
+    }
+
+    /// The same, `offset` bytes from the block's start.
+    fn damage_at(
+        &self,
+        offset: isize,
+        ids: impl IntoIterator<Item = u8>,
+        nth: impl Fn(u8) -> usize,
+    ) {
         for id in ids {
             let dir = self.data(id).join("log");
             let number = self.receipts[nth(id)]["blockNumber"].as_str().unwrap();
@@ -93,7 +103,7 @@ impl Cluster {
             let path = dir.join("0000000000000001-0000000000000001.log");
             let mut bytes = fs::read(&path).unwrap();
             let at = bytes.windows(block.len()).position(|it| it == block).unwrap();
-            bytes[at + 5] ^= 1;
+            bytes[at.strict_add_signed(offset)] ^= 1;
             fs::write(path, bytes).unwrap();
         }
     }
@@ -236,6 +246,13 @@ fn logs_that_are_all_damaged_in_different_places_mend_each_other() {
     cluster.pay(1);
     cluster.kill(0..5);
     cluster.damage(0..5, |id| 2 * usize::from(id));
+    cluster.run(0..5);
+    cluster.check();
+
+    // In the records' headers, so that all that follows each is in doubt.
+    cluster.pay(1);
+    cluster.kill(0..5);
+    cluster.damage_at(-16, 0..5, |id| 8 - 2 * usize::from(id));
     cluster.run(0..5);
     cluster.check();
     cluster.nodes.stop();

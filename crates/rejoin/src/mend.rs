@@ -35,10 +35,11 @@ impl Mender<'_> {
         let claim = self.remains.read().claim();
         let is_met = || claim.is_met(&self.reader.shape());
         if !is_met() {
-            // This node's own records first, so that its peers need send only the rest.
-            self.follow(claim, writer, applied, &mut [])?;
+            // This node's own records first, so that its peers need send only the rest. One
+            // that turns out to be of no use is asked of them too.
+            let own = self.follow(claim, writer, applied, &mut []);
             let followed = match is_met() {
-                true => Ok(()),
+                true => own,
                 false => self.follow(claim, writer, applied, &mut self.sources()),
             };
             if is_met() {
