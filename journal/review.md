@@ -252,15 +252,15 @@ proofs passed and 154,320 batches with one forgery failed. The wide recovery alw
 
 The same model read [the argument](witnessed-hints.md#why-it-is-sound) and [the leases](coherence.md) against `state`, at about `9eb1452`.
 
-**Verdict: no stale fill was found. A forged witness passes with 2^-64 a try, plus the chance of a collision in its 160 bits.** For a follower that is also a client the second
-term is the larger from about 2^49 hashes, made offline, and nears one at 2^80. The argument says so. One collision would let it forge a balance of its own in any token, which
-is a larger prize than two owners of one address, and a try costs a hash where an address costs a curve's addition too. Four more bytes a token would raise the work to 2^96.
+**Verdict: no stale fill was found. A forged witness passes with 2^-64 a try, plus the chance of a collision in its token.** Tokens then had 160 bits, so for a follower that is also
+a client the second term was the larger from about 2^49 hashes, made offline, and neared one at 2^80. One collision would have forged a balance of its own in any contract. They now
+have 192 bits: the term stays under 2^-64 up to 2^64 hashes, and a collision takes 2^96.
 
 | Checked | Found |
 |---|---|
 | Hiding a member among the closed tokens | It carries the family's mark, so absence is not concluded. A test fails without that rule |
 | A token twice | Opened members and closed tokens each ascend, and one in both lists has the mark, which turns on the comparison |
-| The bucket, and one witness for several keys | Both follow from the key's family, never from the label |
+| The bucket, and one witness for several keys | Both follow from the key's family, never from the label. No test failed without that rule, and one now does |
 | An old witness | It passes only if the bucket is the same again. The lease is taken before the sum is loaded |
 | A write that finds its set locked | The set stays locked until it is emptied, so nobody sees the entry that was left |
 | A lease taken on a locked set | It counts only writes that have reached the store |

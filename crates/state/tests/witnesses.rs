@@ -492,3 +492,29 @@ fn sums_made_for_a_new_cluster_are_whole_and_each_has_its_own_secret() {
         assert_eq!(fs::read(node.sums_file()).unwrap(), saved, "a scan would have replaced it");
     }
 }
+
+/// A client that knows the salt can choose a slot whose label is that of another family.
+#[test]
+fn families_that_share_a_label_do_not_share_values() {
+    let mut labels = BTreeMap::new();
+    let twins = |number| Some((labels.insert(SALT.place(&key(number)) >> 32, number)?, number));
+    let (present, absent) = (KEYS..).step_by(2).find_map(twins).unwrap();
+    let chain = Chain::new();
+    let node = Node::new(&chain, 8).ready();
+    chain.lock().commit([(present, 7)]);
+    node.catch_up();
+    let keys = [key(present), key(absent)];
+    let (opened, closed) = split(&keys[0], &chain.lock().bucket(node.bucket_of(&keys[0])));
+    let witnesses = &testimony(&keys[0], node.bits, &opened, &closed);
+    let (priority, usage) = (Priority::Needed, Use::Speculative);
+    let want =
+        |at| Want { key: keys[at], token: at as u64, priority, usage, witnesses, testify: None };
+    let (mut reader, mut answers) = (node.state.reader(), BTreeMap::new());
+    let mut note = |it: Loaded| drop(answers.insert(it.token, (it.value.unwrap(), it.source)));
+    reader.read(&[want(0), want(1)], &mut note);
+    while reader.in_flight() > 0 {
+        reader.poll(&mut note);
+    }
+    assert_eq!(answers[&0], (value(&keys[0], 7), Source::Witness));
+    assert_eq!(answers[&1].0, Value::Absent);
+}
