@@ -111,6 +111,7 @@ impl NodeSample {
 pub(crate) struct Costs {
     /// The leader's head at the first sample.
     pub first_block: f64,
+    /// Values that the leader took from its disk or from witnesses, needed or not.
     pub cold_reads_per_payment: f64,
     /// Of the leader's uses of state, the share that found it in the cache before any prefetch.
     pub cache_hit_rate: f64,
@@ -118,8 +119,6 @@ pub(crate) struct Costs {
     pub cache_fill: f64,
     /// The leader's cold reads, as a share of its disk's operations a second.
     pub ceiling_share: f64,
-    /// Of the values that the leader fetched, the share that no execution used.
-    pub wasted_read_share: f64,
     /// Of the hinted keys that the leader acted on, the share that execution used.
     pub hint_accuracy: f64,
     /// Of the cold keys in the followers' hints, the share that the leader would not read.
@@ -167,10 +166,10 @@ impl Costs {
         let generator_cpu = last.generator_cpu_seconds - first.generator_cpu_seconds;
         let machine_cpu = last.machine_cpu_seconds - first.machine_cpu_seconds;
 
-        let cold_reads = moved("forewarn_cold_reads_total", "");
+        let cold_reads = moved("forewarn_cache_fills_total", "");
         let hits = moved("forewarn_cache_hits_total", "");
         let uses = hits + moved("forewarn_cache_misses_total", "");
-        // The leader scores its own guesses too, under names instead of ids.
+        // The leader of 0.1.0 scores its own guesses too, under names instead of ids.
         let [used, wasted, ignored] = ["used", "wasted", "ignored"].map(|outcome| {
             let keys = |labels: String| moved("forewarn_hint_keys_total", &labels);
             let own =
@@ -188,8 +187,6 @@ impl Costs {
             cache_uses_per_payment: uses / payments,
             cache_fill: last.cache_fill()?,
             ceiling_share: cold_reads / seconds / disk_operations.unwrap_or(f64::NAN),
-            wasted_read_share: (1.0 - cold_reads / moved("forewarn_cache_fills_total", ""))
-                .clamp(0.0, 1.0),
             hint_accuracy: used / (used + wasted),
             hints_ignored_share: ignored / (used + wasted + ignored),
             unhinted_misses_per_payment: moved("forewarn_unhinted_misses_total", "") / payments,

@@ -121,11 +121,10 @@ impl fmt::Display for Span {
         };
         writeln!(
             out,
-            "    {:.2} cold reads a payment, {} of the disk's ceiling, {} of reads wasted; \
+            "    {:.2} cold reads a payment, {} of the disk's ceiling; \
              cache {} full, {} hits; hints {} accurate",
             costs.cold_reads_per_payment,
             percent(costs.ceiling_share),
-            percent(costs.wasted_read_share),
             percent(costs.cache_fill),
             percent(costs.cache_hit_rate),
             percent(costs.hint_accuracy),

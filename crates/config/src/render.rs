@@ -114,7 +114,7 @@ impl Display for Faults {
         let duration = |duration| format_duration(duration).to_string();
         let hint = optional("hint", self.hint, "\"wrong\"");
         let hint_period = optional("hint_period", self.hint_period.map(duration), "\"2s\"");
-        let hint_lag_blocks = self.hint_lag_blocks;
+        let Self { hint_lag_blocks, no_programs, .. } = self;
         let fill_delay = optional("fill_delay", self.fill_delay.map(duration), "\"5ms\"");
         write!(
             out,
@@ -129,6 +129,8 @@ impl Display for Faults {
 hint_lag_blocks = {hint_lag_blocks}
 # Holds each value between its disk read and its cache fill.
 {fill_delay}
+# Runs every transaction under revm.
+no_programs = {no_programs}
 "#
         )
     }

@@ -108,6 +108,8 @@ pub struct Faults {
     /// Holds each value between its disk read and its cache fill, to widen the stale-fill race.
     #[serde(with = "humantime_serde")]
     pub fill_delay: Option<Duration>,
+    /// Learns no programs, so that every transaction takes the path of a contract that has none.
+    pub no_programs: bool,
 }
 
 impl NodeConfig {
@@ -153,7 +155,13 @@ impl Faults {
 
 impl Default for Faults {
     fn default() -> Self {
-        Self { hint: None, hint_period: None, hint_lag_blocks: 100, fill_delay: None }
+        Self {
+            hint: None,
+            hint_period: None,
+            hint_lag_blocks: 100,
+            fill_delay: None,
+            no_programs: false,
+        }
     }
 }
 

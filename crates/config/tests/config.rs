@@ -20,6 +20,7 @@ fn faulty() -> NodeConfig {
         hint_period: Some(Duration::from_millis(1500)),
         hint_lag_blocks: 1000,
         fill_delay: Some(Duration::from_micros(250)),
+        no_programs: true,
     };
     NodeConfig {
         faults,

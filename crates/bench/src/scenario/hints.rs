@@ -1,7 +1,7 @@
 //! The scenarios that each reproduce one way in which hints could hurt. Runs in `self` and `off`
 //! mode are there for comparison.
 
-use super::{Judge, Runs, Scenario, last_phase};
+use super::{Judge, Runs, Scenario, last_phase, wasted_read_share};
 use crate::costs::Costs;
 use crate::latency::{Outcomes, P99_LIMIT_MS};
 use crate::report::{Report, Span};
@@ -12,6 +12,9 @@ const SATURATED_PAY: &str = "--workload pay --disk gp3 --rate 50000";
 const SATURATED_CHECKOUT: &str = "--workload checkout --disk gp3 --rate 23000";
 /// Begins the names of the runs that repeat others on `checkout`, and that are compared among themselves.
 const CHECKOUT: &str = "checkout-";
+/// And of those that repeat others without programs. Only then does the leader follow a hint's keys.
+const REVM: &str = "revm-";
+const NO_PROGRAMS: &str = "--devnet=--no-programs";
 const FAULTS: [&str; 7] = ["missing", "late", "lagging", "wrong", "flood", "forged", "proofs"];
 const LAGS: [u16; 2] = [100, 1_000];
 const TOGGLE_SECONDS: u64 = 5;
@@ -27,21 +30,25 @@ pub(super) fn add_runs(scenario: Scenario, runs: &mut Runs) {
     let toggled = format!("--devnet=--hint-fault-period={TOGGLE_SECONDS}s");
     match scenario {
         Scenario::Lagging => {
-            for workload in ["pay", "hot", "checkout"] {
-                let load = format!("--workload {workload} --rate 10000");
-                add(workload, &load, "self off");
+            let workloads = ["pay", "hot", "checkout"];
+            for ((prefix, flags), workload) in [("", ""), (REVM, NO_PROGRAMS)]
+                .into_iter()
+                .flat_map(|family| workloads.map(|workload| (family, workload)))
+            {
+                let load = format!("--workload {workload} --rate 10000 {flags}");
+                add(&format!("{prefix}{workload}-honest"), &load, "hints self off");
                 for (blocks, followers) in
                     LAGS.into_iter().flat_map(|it| [(it, 1), (it, 4), (it, 8)])
                 {
                     let fault = format!(
                         "lagging --devnet=--hint-lag={blocks} --faulty-followers {followers}"
                     );
-                    let name = format!("{workload}-{blocks}-blocks-{followers}-followers");
+                    let name = format!("{prefix}{workload}-{blocks}-blocks-{followers}-followers");
                     add(&name, &format!("{load} --hint-fault {fault}"), "hints");
                 }
             }
             let flags = format!("--rate 10000 --seconds 20 --series --hint-fault wrong {toggled}");
-            add("trust-returns", &flags, "hints");
+            add("trust-returns", &format!("{flags} {NO_PROGRAMS}"), "hints");
         }
         Scenario::Saturated => {
             // Witnesses would lift the ceiling that this is meant to hit.
@@ -74,9 +81,17 @@ pub(super) fn add_runs(scenario: Scenario, runs: &mut Runs) {
                     );
                 }
             }
+            let load = format!("--workload pay {load} {NO_PROGRAMS}");
+            add(&format!("{REVM}honest"), &load, "self");
+            for fault in ["missing", "flood"] {
+                add(&format!("{REVM}{fault}"), &format!("{load} --hint-fault {fault}"), "hints");
+            }
         }
         Scenario::HintFaults => {
-            for (prefix, load) in [("", SATURATED_HEAVY), (CHECKOUT, SATURATED_CHECKOUT)] {
+            let revm = format!("{SATURATED_HEAVY} {NO_PROGRAMS}");
+            for (prefix, load) in
+                [("", SATURATED_HEAVY), (CHECKOUT, SATURATED_CHECKOUT), (REVM, &revm)]
+            {
                 add(&format!("{prefix}honest"), load, "self off hints");
                 for fault in FAULTS {
                     for (who, followers) in [("one", "--faulty-followers 1"), ("all", "")] {
@@ -121,10 +136,9 @@ pub(super) fn add_runs(scenario: Scenario, runs: &mut Runs) {
 /// A condition that compares with a run that was left out is left out too.
 pub(super) fn judge(scenario: Scenario, report: &Report, reports: &[Report], judge: &mut Judge) {
     let is_checkout = report.name.starts_with(CHECKOUT);
-    let rival = |name: &str| {
-        let name = if is_checkout { format!("{CHECKOUT}{name}") } else { name.to_owned() };
-        reports.iter().find(|report| report.name == name)
-    };
+    let prefix = [CHECKOUT, REVM].into_iter().find(|it| report.name.starts_with(it)).unwrap_or("");
+    let named = |name: String| reports.iter().find(|report| report.name == name);
+    let rival = |name: &str| named(format!("{prefix}{name}"));
     let Span { main, beside, .. } = last_phase(report);
     let beside = &beside.clone().unwrap_or_default();
     let undecided = |it: &Outcomes| (it.lost + it.unsent) as f64;
@@ -140,9 +154,13 @@ pub(super) fn judge(scenario: Scenario, report: &Report, reports: &[Report], jud
             let after = longest.saturating_sub(TOGGLE_SECONDS);
             judge.at_most("seconds of distrust after the fault", after as f64, 3.0);
         }
+        Scenario::Lagging if report.name.contains("honest") => {}
         Scenario::Lagging => {
-            let wasted = cost(report, |it| it.wasted_read_share);
-            judge.at_most("share of reads wasted", wasted, 0.1);
+            let load = report.name.split(char::is_numeric).next().unwrap_or_default();
+            let honest = named(format!("{load}honest/hints")).map(last_phase);
+            // This is all that the run is for, so it fails if the honest one was left out.
+            let wasted = honest.map_or(f64::NAN, |it| wasted_read_share(last_phase(report), it));
+            judge.at_most("share of reads wasted, against the honest run", wasted, 0.1);
             // A follower cannot be further behind than the chain is long.
             let length = cost(report, |it| it.first_block);
             judge.at_least("blocks before the measurement", length, LAGS[1].into());

@@ -112,6 +112,13 @@ fn last_phase(report: &Report) -> &Span {
     report.phases.last().expect("a phase was offered")
 }
 
+/// The share of the leader's cold reads in `span` that the same payments did without in `calm`. The
+/// leader cannot tell which of its reads were needless, so its own count would hide them.
+fn wasted_read_share(span: &Span, calm: &Span) -> f64 {
+    let reads = |it: &Span| it.costs.as_ref().map_or(f64::NAN, |it| it.cold_reads_per_payment);
+    1.0 - reads(calm) / reads(span)
+}
+
 struct Judge<'a> {
     run: &'a str,
     conditions: &'a mut Vec<Condition>,

@@ -1,7 +1,7 @@
 //! The scenarios in which the traffic is what is hard: realistic, too much, costly or changing.
 //! Nodes keep their default settings.
 
-use super::{Judge, Runs, Scenario, last_phase};
+use super::{Judge, Runs, Scenario, last_phase, wasted_read_share};
 use crate::latency::{Outcomes, P99_LIMIT_MS};
 use crate::report::{Report, Span};
 
@@ -90,14 +90,15 @@ pub(super) fn judge(scenario: Scenario, report: &Report, judge: &mut Judge) {
         }
         Scenario::Overload => {
             let phase = |name| report.phases.iter().find(|phase| phase.name == name);
-            let Span { main: over, rate, costs, .. } = phase("overload").expect("it was offered");
+            let overload = phase("overload").expect("it was offered");
+            let Span { main: over, rate, .. } = overload;
             judge.at_least("best rate", report.highest_rate.unwrap_or(0.0), 1.0);
             judge.at_least("receipts a second", over.receipts_per_second, 0.9 * rate / 2.0);
             // Otherwise the search stopped short of what the cluster can carry, and this was no overload.
             judge.at_least("payments refused", over.refused as f64, 1.0);
             judge.at_most("p99 of refusals, ms", over.refused_p99_ms, P99_LIMIT_MS);
             judge.at_most("payments with no verdict", (over.lost + over.unsent) as f64, 0.0);
-            let wasted = costs.as_ref().map_or(f64::NAN, |costs| costs.wasted_read_share);
+            let wasted = wasted_read_share(overload, last_phase(report));
             judge.at_most("share of reads wasted", wasted, 0.1);
             judge.at_most("p99 from a second after the load fell, ms", main.p99_ms, P99_LIMIT_MS);
         }

@@ -70,6 +70,9 @@ struct FaultArgs {
     /// Hold each value between its disk read and its cache fill, such as 5ms
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     fill_delay: Option<Duration>,
+    /// Learn no programs, so that revm runs everything and hints must name the keys
+    #[arg(long)]
+    no_programs: bool,
 }
 
 impl FaultArgs {
@@ -80,6 +83,7 @@ impl FaultArgs {
             hint_period: self.hint_fault_period,
             hint_lag_blocks: self.hint_lag,
             fill_delay: self.fill_delay,
+            no_programs: self.no_programs,
         }
     }
 }

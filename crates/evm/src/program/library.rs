@@ -36,7 +36,17 @@ pub struct Totals {
 
 impl Programs {
     pub fn new(spec: &ChainSpec) -> Self {
+        Self::empty(spec, true)
+    }
+
+    /// One that stays empty, to test what happens to contracts that get no program.
+    pub fn never(spec: &ChainSpec) -> Self {
+        Self::empty(spec, false)
+    }
+
+    fn empty(spec: &ChainSpec, learns: bool) -> Self {
         Self(Arc::new(Library {
+            learns,
             spec: spec.clone(),
             version: Apart(AtomicU64::new(0)),
             stock: Mutex::default(),
@@ -57,6 +67,7 @@ struct Apart<T>(T);
 
 pub(super) struct Library {
     pub spec: ChainSpec,
+    pub learns: bool,
     version: Apart<AtomicU64>,
     stock: Mutex<Stock>,
     /// The shelf's order may no longer be that of the hits.

@@ -143,7 +143,9 @@ impl Runner {
 
     /// Whether [`Self::learn`] would look at this transaction, which no program covered.
     pub fn wants(&mut self, transaction: &Transaction) -> bool {
-        Shape::of(transaction).is_some_and(|(shape, to)| self.library.budget.allows(shape, to))
+        self.library.learns
+            && Shape::of(transaction)
+                .is_some_and(|(shape, to)| self.library.budget.allows(shape, to))
     }
 
     /// Derives a path from a transaction that no program covered, if the library wants to. `view`

@@ -123,9 +123,10 @@ impl GatewayDriver {
             shape("hinter", options.workers.div_ceil(2), 128, 48),
             shape("large-hinter", options.workers.div_ceil(4), 4, 1),
         ];
+        let programs = if options.faults.no_programs { Programs::never } else { Programs::new };
         let shared = Arc::new(Shared {
             id: options.id,
-            programs: Programs::new(ledger.spec()),
+            programs: programs(ledger.spec()),
             ledger,
             spoiler: Spoiler::new(options.faults),
             gateway: Mutex::new(Gateway::new(rand::random())),
