@@ -205,7 +205,8 @@ that loses something without the fix.
 Two fixes for the forged record were dropped on paper. Never using what a search finds would stop a cold start for one zeroed page in a leader's log. Preferring a
 peer's copy would let the forgery spread when every log is damaged. A secret in each record's checksum would end the matter, but needs a new format.
 
-The test of five empty disks now waits those 3 s before its limit of one second begins.
+The test of five empty disks now waits those 3 s before its limit of one second begins. With the fixes, seeds 910,000 to 919,999 pass, and 279 of them stay stopped
+for a damaged entry. The storms had found none of the five: they never force a start, grow past ten, or write real records.
 
 **Left,** and listed in the docs: the [needless waits](../docs/consensus.md#waits-that-can-be-needless), of which one flipped bit and a power cut can cause two; a node whose
 addition failed counts as an old disk while it runs; and `--force-start` cannot give up an entry of an older segment.
