@@ -45,5 +45,6 @@ test("pays ether, inspects the payment and replays it", async () => {
   assert.equal(await cast("tx", transactionHash, "to"), payee);
   assert.equal(await cast("receipt", transactionHash, "gasUsed"), "21000");
   assert.equal(await cast("block", String(Number(blockNumber)), "--field", "hash"), blockHash);
+  assert.ok(Number(await cast("block", "latest", "--field", "number")) >= Number(blockNumber));
   assert.match(await cast("run", transactionHash), /successfully executed.*Gas used: 21000/s);
 });

@@ -11,15 +11,15 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
 
 use super::Server;
-use super::http::{Broken, Head, Response, Target};
+use super::http::{Broken, Head, OVERRUN_MAX, Response, Target, in_time};
 use super::intake::{Intake, too_large};
 use super::socket::{Input, Output};
 use crate::budget::Hold;
 use crate::error::Error;
-use crate::limits::{IDLE_TIMEOUT, STALL_TIMEOUT};
+use crate::limits::IDLE_TIMEOUT;
 use crate::seat::Seat;
 
-/// How long a refused client may go on sending.
+/// How long a client may go on sending after its last reply.
 const LINGER: Duration = Duration::from_secs(5);
 
 impl Server {
@@ -72,6 +72,7 @@ impl Server {
                 }
                 (target, Ok((body, hold))) => self.respond(target, body, hold, seat).await,
             };
+            response.body_wanted = head.body_wanted;
             let goes_on = head.keep_alive && !self.stopping.load(Relaxed);
             if !goes_on || head.is_old {
                 response =
@@ -79,7 +80,7 @@ impl Server {
             }
             response.send(output).await?;
             if !goes_on {
-                return Ok(output.shutdown().await?);
+                return Ok(Box::pin(close(input, output)).await?);
             }
         }
         Ok(Box::pin(self.websocket(input, output, seat)).await?)
@@ -95,19 +96,18 @@ impl Server {
     ) -> Result<Result<(Vec<u8>, Hold), (StatusCode, Error)>, Broken> {
         let limit = self.api.limits.request_bytes_max;
         let too_large = || Error::invalid_request(too_large(limit));
+        let overrun = if head.expects_continue { 1 } else { OVERRUN_MAX };
+        if head.length > Some(limit.saturating_mul(overrun)) {
+            return Err(Broken::Refused(StatusCode::PAYLOAD_TOO_LARGE, too_large()));
+        }
         if head.expects_continue {
-            if head.length > Some(limit) {
-                return Err(Broken::Refused(StatusCode::PAYLOAD_TOO_LARGE, too_large()));
-            }
             output.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await?;
         }
         let mut intake = Intake::new(&self.api, seat);
         let whole = if head.length.is_some_and(|length| length <= input.unread().len()) {
             head.read_body(input, &mut intake, limit).await?
         } else {
-            let late = "the request's body did not arrive in time";
-            let read = Box::pin(timeout(STALL_TIMEOUT, head.read_body(input, &mut intake, limit)));
-            read.await.map_err(|_| Broken::refused(StatusCode::REQUEST_TIMEOUT, late))??
+            in_time(head.read_body(input, &mut intake, limit)).await?
         };
         match () {
             _ if !whole => Err(Broken::Refused(StatusCode::PAYLOAD_TOO_LARGE, too_large())),
@@ -128,13 +128,16 @@ impl Server {
     }
 }
 
+async fn refuse(mut input: Input<'_>, mut output: Output<'_>, status: StatusCode, error: Error) {
+    let refusal = Response::refusal(status, error).with("connection", "close");
+    if let Ok(Ok(())) = timeout(LINGER, refusal.send(&mut output)).await {
+        let _ = close(&mut input, &mut output).await;
+    }
+}
+
 /// Reads on for a while, since closing with input unread would reset the connection and lose the
 /// reply.
-async fn refuse(mut input: Input<'_>, mut output: Output<'_>, status: StatusCode, error: Error) {
-    let farewell = async {
-        Response::refusal(status, error).with("connection", "close").send(&mut output).await?;
-        output.shutdown().await?;
-        io::copy_buf(&mut input, &mut io::sink()).await
-    };
-    let _ = timeout(LINGER, farewell).await;
+async fn close(input: &mut Input<'_>, output: &mut Output<'_>) -> io::Result<()> {
+    output.shutdown().await?;
+    timeout(LINGER, io::copy_buf(input, &mut io::sink())).await?.map(drop)
 }

@@ -8,18 +8,23 @@ use std::io;
 use std::mem::MaybeUninit;
 
 use bytes::{Buf, Bytes};
+use futures::FutureExt;
 use http::StatusCode;
 use httparse::Status::{Complete, Partial};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
+use tokio::time::timeout;
 
 use super::intake::Intake;
 use super::socket::{BUFFER_BYTES_MAX, Input, Output};
 use crate::error::Error;
+use crate::limits::STALL_TIMEOUT;
 use crate::reply::Reply;
 
 const HEADERS_MAX: usize = 100;
 /// A body up to this size is copied behind its head, which is cheaper than a gathering write.
 const COPIED_BYTES_MAX: usize = 8 << 10;
+/// A body is read to its end if it has no more than this many times the limit.
+pub(super) const OVERRUN_MAX: usize = 4;
 pub(super) const JSON: &str = "application/json";
 
 /// What a request says before its body.
@@ -28,6 +33,8 @@ pub(super) struct Head {
     /// `None` if the body comes in chunks.
     pub length: Option<usize>,
     pub expects_continue: bool,
+    /// False for `HEAD`, whose reply ends at its head whatever the status.
+    pub body_wanted: bool,
     pub keep_alive: bool,
     /// HTTP/1.0 closes unless told otherwise.
     pub is_old: bool,
@@ -35,10 +42,7 @@ pub(super) struct Head {
 
 pub(super) enum Target {
     Post,
-    Get {
-        path: String,
-        body_wanted: bool,
-    },
+    Get(String),
     /// With the key, or with what is wrong.
     WebSocket(Result<String, &'static str>),
     /// With the headers that a page would like to send.
@@ -75,6 +79,15 @@ impl From<io::Error> for Broken {
     }
 }
 
+/// Boxed, so that a request which arrives whole pays nothing for it.
+pub(super) fn in_time<T>(
+    read: impl Future<Output = Result<T, Broken>>,
+) -> impl Future<Output = Result<T, Broken>> {
+    let late =
+        || Broken::refused(StatusCode::REQUEST_TIMEOUT, "the request did not arrive in time");
+    Box::pin(timeout(STALL_TIMEOUT, read)).map(move |read| read.map_err(|_| late())?)
+}
+
 /// Reads until `parse` finds a whole item, and consumes as many bytes as it says.
 async fn take<T>(
     input: &mut Input<'_>,
@@ -93,18 +106,31 @@ async fn take<T>(
 }
 
 impl Head {
+    /// Waits for a request to begin, and then only so long for the rest of its head.
     pub async fn read(input: &mut Input<'_>) -> Result<Self, Broken> {
-        take(input, |bytes| {
-            let mut headers = [const { MaybeUninit::uninit() }; HEADERS_MAX];
-            let mut request = httparse::Request::new(&mut []);
-            match request.parse_with_uninit_headers(bytes, &mut headers) {
-                Ok(Complete(bytes)) => Ok(Some((bytes, Self::of(&request)?))),
-                Ok(Partial) => Ok(None),
-                Err(httparse::Error::TooManyHeaders) => Err(Broken::too_long()),
-                Err(error) => Err(Broken::malformed(&format!("not HTTP/1: {error}"))),
+        // Some clients send an empty line after a body.
+        while input.unread().iter().all(|byte| b"\r\n".contains(byte)) {
+            input.consume(input.unread().len());
+            input.more().await?;
+        }
+        match Self::parse(input.unread())? {
+            Some((bytes, head)) => {
+                input.consume(bytes);
+                Ok(head)
             }
-        })
-        .await
+            None => in_time(take(input, Self::parse)).await,
+        }
+    }
+
+    fn parse(bytes: &[u8]) -> Result<Option<(usize, Self)>, Broken> {
+        let mut headers = [const { MaybeUninit::uninit() }; HEADERS_MAX];
+        let mut request = httparse::Request::new(&mut []);
+        match request.parse_with_uninit_headers(bytes, &mut headers) {
+            Ok(Complete(bytes)) => Ok(Some((bytes, Self::of(&request)?))),
+            Ok(Partial) => Ok(None),
+            Err(httparse::Error::TooManyHeaders) => Err(Broken::too_long()),
+            Err(error) => Err(Broken::malformed(&format!("not HTTP/1: {error}"))),
+        }
     }
 
     fn of(request: &httparse::Request) -> Result<Self, Broken> {
@@ -148,16 +174,14 @@ impl Head {
                 _ if !lists("sec-websocket-version", "13") => Err("a WebSocket needs version 13"),
                 _ => Ok(key),
             }),
-            method @ ("GET" | "HEAD") => Target::Get {
-                path: path(request.path.unwrap_or_default()).into(),
-                body_wanted: method == "GET",
-            },
+            "GET" | "HEAD" => Target::Get(path(request.path.unwrap_or_default()).into()),
             "OPTIONS" => Target::Preflight(text("access-control-request-headers")),
             _ => Target::Other,
         };
         Ok(Self {
             target,
             length,
+            body_wanted: request.method != Some("HEAD"),
             expects_continue: !is_old && lists("expect", "100-continue"),
             keep_alive: !lists("connection", "close")
                 && (!is_old || lists("connection", "keep-alive")),
@@ -180,9 +204,9 @@ impl Head {
         }
         loop {
             let length = take(input, |bytes| match httparse::parse_chunk_size(bytes) {
-                // The parser takes no digits for zero, and a bare line feed for part of an extension.
+                // The parser takes no digits for zero.
                 Ok(Complete((end, length)))
-                    if bytes[0].is_ascii_hexdigit() && !bytes[..end - 1].contains(&b'\n') =>
+                    if bytes[0].is_ascii_hexdigit() && !has_bare_line_feed(&bytes[..end]) =>
                 {
                     Ok(Some((end, length as usize)))
                 }
@@ -193,23 +217,33 @@ impl Head {
             if !copy(input, length, intake, limit).await? {
                 return Ok(false);
             }
-            // A line ends each chunk, and only the last may have trailers before it.
-            take(input, |bytes| {
-                let mut trailers = [httparse::EMPTY_HEADER; HEADERS_MAX];
-                match httparse::parse_headers(bytes, &mut trailers) {
-                    Ok(Complete((end, _))) if length == 0 || bytes[..end] == *b"\r\n" => {
-                        Ok(Some((end, ())))
-                    }
-                    Ok(Partial) if length == 0 || bytes.len() < 2 => Ok(None),
-                    _ => Err(malformed()),
-                }
+            if length == 0 {
+                break;
+            }
+            take(input, |bytes| match bytes {
+                [b'\r', b'\n', ..] => Ok(Some((2, ()))),
+                [] | [b'\r'] => Ok(None),
+                _ => Err(malformed()),
             })
             .await?;
-            if length == 0 {
-                return Ok(true);
-            }
         }
+        take(input, |bytes| {
+            let mut trailers = [httparse::EMPTY_HEADER; HEADERS_MAX];
+            match httparse::parse_headers(bytes, &mut trailers) {
+                Ok(Complete((end, _))) if !has_bare_line_feed(&bytes[..end]) => {
+                    Ok(Some((end, true)))
+                }
+                Ok(Partial) => Ok(None),
+                _ => Err(malformed()),
+            }
+        })
+        .await
     }
+}
+
+/// Among chunks, some parsers end a line there and some do not.
+fn has_bare_line_feed(lines: &[u8]) -> bool {
+    lines.split_inclusive(|&byte| byte == b'\n').any(|line| !line.ends_with(b"\r\n"))
 }
 
 async fn copy(
@@ -218,7 +252,7 @@ async fn copy(
     intake: &mut Intake<'_>,
     limit: usize,
 ) -> Result<bool, Broken> {
-    while left > 0 && intake.size() <= limit.saturating_mul(4) {
+    while left > 0 && intake.size() <= limit.saturating_mul(OVERRUN_MAX) {
         if input.unread().is_empty() {
             input.more().await?;
         }

@@ -33,7 +33,7 @@ impl Server {
                 let reply = Request::new(&self.api, Origin::Http(seat), hold).reply(&body).await;
                 Response::new(StatusCode::OK, JSON, reply)
             }
-            Target::Get { path, body_wanted } => Response { body_wanted, ..self.get(&path) },
+            Target::Get(path) => self.get(&path),
             Target::WebSocket(handshake) => {
                 let cause = ok(TEXT, format!("{}\n", handshake.err().unwrap_or_default()));
                 with_status(StatusCode::BAD_REQUEST, cause).with("sec-websocket-version", "13")
@@ -48,6 +48,7 @@ impl Server {
             }
             Target::Other => {
                 with_status(StatusCode::METHOD_NOT_ALLOWED, ok(TEXT, "use POST for JSON-RPC\n"))
+                    .with("allow", "GET, HEAD, OPTIONS, POST")
             }
         }
     }

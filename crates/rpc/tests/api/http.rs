@@ -44,7 +44,7 @@ async fn pipelined_and_chunked_requests_are_answered_in_turn_however_they_are_cu
     let text = [
         &plain(),
         &post("transfer-encoding: Chunked", &chunks),
-        "HEAD /health HTTP/1.1\r\n\r\n",
+        "\r\nHEAD /health HTTP/1.1\r\n\r\n",
         "GET http://node/health?a=b HTTP/1.1\r\ncontent-length: 2\r\n\r\n{}",
         "PUT / HTTP/1.1\r\n\r\n",
         &plain(),
@@ -75,6 +75,9 @@ async fn a_request_whose_end_is_in_doubt_is_refused_and_nothing_after_it_is_read
         (post(chunked, "2;\n\r\n{}\r\n0\r\n\r\n"), "400"),
         (post(chunked, "2\r\n{}\n0\r\n\r\n"), "400"),
         (post(chunked, "1\r\n{}\r\n0\r\n\r\n"), "400"),
+        (post(chunked, "0\r\n\n"), "400"),
+        (post(chunked, "0\r\na: b\n\r\n"), "400"),
+        (post("content-length: 1000000000", ""), "413"),
         ("PRI * HTTP/2.0\r\n\r\n".into(), "400"),
         (post(&format!("a: {}", "b".repeat(16 << 10)), ""), "431"),
         (post(&["a: b"; 101].join("\r\n"), ""), "431"),
@@ -115,4 +118,36 @@ async fn a_client_that_asks_first_is_told_to_send_its_body() {
     stream.write_all(body.as_bytes()).await.unwrap();
     stream.read_to_string(&mut reply).await.unwrap();
     assert!(reply.ends_with(CHAIN_ID), "{reply}");
+}
+
+#[tokio::test]
+async fn a_refused_head_request_gets_no_body_that_would_pass_for_the_next_reply() {
+    let cluster = Cluster::start(1).await;
+    let large = post("content-length: 6000000", &" ".repeat(6_000_000)).replace("POST", "HEAD");
+    let reply = talk(&cluster.nodes[0], &(large + &plain()), 1 << 20).await;
+    assert_eq!(statuses(&reply), ["413", "200"]);
+    assert!(reply.contains("\r\n\r\nHTTP/1.1 200"), "{reply}");
+}
+
+#[tokio::test]
+async fn the_last_reply_arrives_though_the_client_sent_on() {
+    let cluster = Cluster::start(1).await;
+    let last = plain().replace("HTTP/1.1", "HTTP/1.1\r\nconnection: close");
+    let reply = talk(&cluster.nodes[0], &(last + &plain().repeat(100_000)), 1 << 20).await;
+    assert_eq!(statuses(&reply), ["200"]);
+    assert!(reply.ends_with(CHAIN_ID), "{reply}");
+}
+
+#[tokio::test]
+async fn a_request_that_stops_in_its_head_or_its_body_is_told_so() {
+    let cluster = Cluster::start(1).await;
+    let request = plain();
+    let stall = async |bytes: usize| {
+        let mut stream = TcpStream::connect(cluster.nodes[0].address).await.unwrap();
+        stream.write_all(&request.as_bytes()[..bytes]).await.unwrap();
+        let mut reply = String::new();
+        stream.read_to_string(&mut reply).await.unwrap();
+        assert_eq!(statuses(&reply), ["408"]);
+    };
+    tokio::join!(stall(20), stall(request.len() - 1));
 }
