@@ -12,7 +12,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use forewarn_config::NodeFolder;
-use forewarn_node::{Exit, Start, successor};
+use forewarn_node::{Exit, Start, StopSignals, successor};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Uid, geteuid};
 
@@ -44,6 +44,7 @@ pub fn run(args: &Args) -> Result<()> {
     if let Some(predecessor) = &args.succeed {
         return successor::check(&args.dir, predecessor).map(|()| print(successor::FIT));
     }
+    let signals = StopSignals::block().context("cannot catch signals")?;
     let listener = args.listener.map(inherit).transpose()?;
     let config = NodeFolder::new(&args.dir).load_config()?;
     start_logging(&config.logging);
@@ -53,7 +54,7 @@ pub fn run(args: &Args) -> Result<()> {
     let installed = args.program.clone().map_or_else(std::env::current_exe, Ok);
     let installed = installed.context("cannot find this program's file")?;
     let start = Start { force: args.force_start, program: installed.clone(), listener };
-    let Exit::Restart { listener, program } = forewarn_node::run(&args.dir, start)? else {
+    let Exit::Restart { listener, program } = forewarn_node::run(&args.dir, start, signals)? else {
         return Ok(());
     };
     fcntl_setfd(&listener, FdFlags::empty())?;

@@ -36,7 +36,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::replica::Replica;
-use crate::signals::StopSignals;
+pub use crate::signals::StopSignals;
 
 /// More workers than this would only contend for their queue.
 const WORKERS_MAX: usize = 16;
@@ -90,14 +90,12 @@ pub enum Exit {
 }
 
 /// Runs the node in `dir` until SIGINT or SIGTERM, or until it cannot go on safely. Its
-/// threads keep their files and ports, so the process must then end or replace itself. The
-/// process must have no other thread yet.
-pub fn run(dir: &Path, start: Start) -> anyhow::Result<Exit> {
+/// threads keep their files and ports, so the process must then end or replace itself.
+pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exit> {
     let folder = NodeFolder::new(dir);
     let (config, lock) = folder.open()?;
     // Only the end of the process closes the store, so only that may let another process in.
     let lock = ManuallyDrop::new(lock);
-    let signals = StopSignals::block().context("cannot catch signals")?;
     forewarn_rpc::install_metrics();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(workers(&config).div_ceil(WORKERS_PER_API_THREAD))

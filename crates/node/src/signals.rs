@@ -13,11 +13,13 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 /// Readable from the first signal on, because nothing reads it.
-pub(crate) struct StopSignals(OwnedFd);
+#[derive(Debug)]
+pub struct StopSignals(OwnedFd);
 
 impl StopSignals {
     /// Call it before any thread is started, so that all inherit the mask.
     pub fn block() -> io::Result<Self> {
+        debug_assert_eq!(std::fs::read_dir("/proc/self/task")?.count(), 1, "a thread has started");
         let mut set = MaybeUninit::uninit();
         // SAFETY: `sigemptyset` initialises the set, which outlives the calls that read it.
         let descriptor = unsafe {
@@ -36,7 +38,7 @@ impl StopSignals {
     }
 
     /// Ends once a signal has come, however long ago. Call it within the runtime.
-    pub fn arrival(self) -> io::Result<impl Future<Output = ()>> {
+    pub(crate) fn arrival(self) -> io::Result<impl Future<Output = ()>> {
         // SAFETY: an `OwnedFd` stays open, and the same, for as long as it lives.
         let descriptor = unsafe { AsyncFd::register_with_interest(self.0, Interest::READABLE) }?;
         // It fails only once the runtime is ending.
