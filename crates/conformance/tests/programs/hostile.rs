@@ -94,6 +94,25 @@ fn the_sentry_of_a_last_store_is_kept_in_every_frame() {
     assert_eq!((0..3_000u64).find(|&gas| covers(gas)), Some(2_105));
 }
 
+#[test]
+fn a_paid_frame_sees_its_gas_and_its_stipend() {
+    try_gas(&state_with(&hex!("5f 5f 5f 5f 6001 60bb 5a f1"), &hex!("5a 5f 5f a1")), &[]);
+}
+
+#[test]
+fn a_payee_may_appear_or_vanish_after_the_run() {
+    let mut states = [(); 2].map(|()| state_with(&hex!("5f 5f 5f 5f 6001 6004 35 5a f1"), &[]));
+    states[1].edit(STRANGERS[0], |account| account.nonce = 1);
+    let sent = send(&[word(STRANGERS[0])], 100_000, &[]);
+    for [before, after] in [[0, 1], [1, 0]].map(|order| order.map(|at| &states[at])) {
+        let mut rig = Rig::new(&SPEC);
+        rig.learn(before, &ENV, &sent);
+        let mut run = rig.warm(before, &ENV, std::slice::from_ref(&sent)).remove(0);
+        rig.execute(run.as_mut(), after, &ENV, &sent).unwrap();
+        assert_eq!(rig.exact, 1);
+    }
+}
+
 /// Every kind of account that the EVM treats differently.
 fn accounts() -> Vec<U256> {
     let precompiles = [2, 4].map(Address::with_last_byte);
