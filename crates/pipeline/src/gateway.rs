@@ -106,6 +106,8 @@ struct Kept<C> {
     /// Those that sent it again after it was forwarded. A verdict on that copy may be older than
     /// what they know, such as a receipt for the money that it needs.
     latecomers: Vec<C>,
+    /// One of them was answered with its hash, and so is owed a new copy too.
+    has_late_hash: bool,
     since: Duration,
 }
 
@@ -185,6 +187,7 @@ impl<C: Client> Gateway<C> {
             Entry::Occupied(ticket) => {
                 let kept = self.kept.get_mut(ticket.get()).expect("both maps list each one");
                 if kept.held && client.wait() == Wait::Accepted {
+                    kept.has_late_hash = true;
                     return out.verdicts.push((client, Verdict::Held));
                 }
                 if kept.latecomers.len().is_power_of_two() {
@@ -211,14 +214,16 @@ impl<C: Client> Gateway<C> {
             Stage::Hinting
         };
         let (clients, latecomers) = (smallvec![client], Vec::new());
-        let kept = Kept { checked, offer, stage, held: false, clients, latecomers, since: now };
+        let (held, has_late_hash) = (false, false);
+        let kept =
+            Kept { checked, offer, stage, held, clients, latecomers, has_late_hash, since: now };
         self.kept.insert(ticket, Box::new(kept));
     }
 
     /// Forwards a transaction from [`Effects::to_hint`], unless its turn has passed.
     pub fn hinted(&mut self, ticket: u64, hint: Hint, now: Duration) {
         if let Some(kept) = self.kept.get_mut(&ticket).filter(|it| it.stage == Stage::Hinting) {
-            kept.stage = Stage::Forwarded;
+            (kept.stage, kept.has_late_hash) = (Stage::Forwarded, false);
             self.hinting_micros.increment(now.saturating_sub(kept.since).as_micros() as u64);
             if !kept.latecomers.is_empty() {
                 kept.clients.retain(|client| !client.has_gone());
@@ -333,6 +338,7 @@ impl<C: Client> Gateway<C> {
             Reply::Held => {
                 (kept.held, kept.offer.patient) = (true, true);
                 let is_answered = |client: &mut C| client.wait() == Wait::Accepted;
+                kept.has_late_hash |= kept.latecomers.iter_mut().any(is_answered);
                 let mut clients = take(&mut kept.clients).into_vec();
                 let answered = clients.extract_if(.., is_answered);
                 let answered = answered.chain(kept.latecomers.extract_if(.., is_answered));
@@ -345,7 +351,7 @@ impl<C: Client> Gateway<C> {
             }
             Reply::Refused(refusal, basis) => {
                 match refusal {
-                    _ if !kept.held => {}
+                    _ if !kept.held || kept.has_late_hash => {}
                     Refusal::NonceTooHigh { .. } => count_dropped("gap"),
                     Refusal::NonceTooLow { .. } if self.outdone.len() < OUTDONE_MAX => {
                         self.outdone.insert(kept.checked.transaction.hash, basis);
@@ -353,13 +359,15 @@ impl<C: Client> Gateway<C> {
                     Refusal::NonceTooLow { .. } => count_dropped("superseded"),
                     _ => count_dropped("invalid"),
                 }
-                let is_final = refusal == Refusal::Overloaded || kept.latecomers.is_empty();
+                let is_final = refusal == Refusal::Overloaded
+                    || kept.latecomers.is_empty() && !kept.has_late_hash;
                 let verdict = Verdict::Refused(refusal, basis);
                 if is_final {
                     return self.decide(ticket, verdict, out);
                 }
                 out.verdicts.extend(kept.clients.drain(..).map(|client| (client, verdict.clone())));
-                (kept.stage, kept.held, kept.offer.patient) = (Stage::Offered, false, false);
+                (kept.stage, kept.held, kept.offer.patient) =
+                    (Stage::Offered, kept.has_late_hash, kept.has_late_hash);
                 self.offers.push_back(kept.offer);
             }
         }

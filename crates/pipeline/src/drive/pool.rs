@@ -5,12 +5,21 @@
 //! The queue has no bound of its own: whoever fills it counts what it has out.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
+#[cfg(not(test))]
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use forewarn_types::Niceness;
+#[cfg(not(test))]
 use parking_lot::{Condvar, Mutex, MutexGuard};
+
+#[cfg(test)]
+use self::tests::{Condvar, Mutex, MutexGuard, thread};
+
+#[cfg(test)]
+mod tests;
 
 /// About half of a disk read.
 const NAP: Duration = Duration::from_micros(250);

@@ -170,3 +170,20 @@ fn a_latecomer_gets_no_verdict_that_may_be_older_than_its_submission() {
     subject.say(3, 1, Some(poor(2)));
     assert_eq!(subject.told(), [(1, Some(poor(2)))]);
 }
+
+#[test]
+fn a_hash_given_while_a_refusal_is_on_its_way_gets_a_new_copy() {
+    for is_held_first in [false, true] {
+        let mut subject = Subject::forwarded_once(Wait::Accepted);
+        subject.say(3, 1, is_held_first.then_some(Reply::Held));
+        subject.submit(1, Wait::Accepted);
+        subject.say(3, 1, (!is_held_first).then_some(Reply::Held));
+        assert_eq!(subject.told(), [(0, None), (1, None)]);
+        subject.say(3, 1, Some(poor(1)));
+        assert!(subject.offered(3).patient);
+        subject.say(3, 1, Some(Reply::Come));
+        subject.sent(3);
+        subject.say(3, 1, Some(poor(2)));
+        assert!(subject.gateway.is_empty());
+    }
+}
