@@ -23,6 +23,9 @@ active senders, and one sender alone can take half.
 
 - **Capacity is not throughput.** A ledger that is offered 1,000 a second completes 1,000, and would refuse a run of 1,000 nonces. So the
   estimate rises with any higher rate, and falls only while a queue stands.
+- **A trip is not a queue.** An admitted offer counts in the backlog while its follower makes the hint. At first that trip came out of the
+  100 ms. With a trip of 120 ms the leader stood idle, took that for a lower capacity, and admitted still less: 260 receipts a second
+  where it could do 2,000, in the pipeline's own test. What a trip takes over 25 ms is now allowed on top.
 - **Credit is kept in weight from the last calm.** In a stall the rate falls to nothing, and seconds of nothing are no credit.
 - **A gap counts in the share.** A run spread over eight followers arrives as nonces 0, 8, 16 ... first. Each one below the highest must
   then be admitted, so admitting 125 would commit the leader to 1,000.

@@ -218,7 +218,7 @@ impl Leader {
         let is_quiet = !self.has_payments();
         let trace = &mut self.ready.trace;
         trace.misses.clear();
-        (trace.lane, trace.reads, trace.is_out_of_time) = (None, 0, false);
+        (trace.lane, trace.packed_reads, trace.is_out_of_time) = (None, 0, false);
         let is_fresh =
             job.label.seen_at >= self.pending.fresh_from() || planted::has(Bug::TrustOldPacks);
         let mut view = View {
@@ -293,7 +293,7 @@ impl Leader {
         if is_warm && !blocks && !is_slow {
             view.on_miss = OnMiss::Guess;
         }
-        view.trace.reads = 0;
+        view.trace.packed_reads = 0;
         let result = self.machine.execute(&mut view, &env, transaction, sender, Checks::All);
         match result {
             Ok(executed) if view.trace.is_real() => {
@@ -353,7 +353,7 @@ impl Leader {
 
     fn settle_hint(&mut self, job: &mut Job) {
         if job.hinted > 0 {
-            let used = self.ready.trace.reads;
+            let used = self.ready.trace.packed_reads;
             self.origins.get(job.label.node).settle(take(&mut job.hinted), used);
         }
     }

@@ -51,8 +51,8 @@ struct FairQueue {
 
 #[derive(Default)]
 pub(super) struct Intake {
-    /// Admitted offers, by epoch and ticket, and when each lapses.
-    reserved: HashMap<(u64, u64), (NodeId, Admitted)>,
+    /// Admitted offers, by epoch and ticket, with when each was admitted; and when each lapses.
+    reserved: HashMap<(u64, u64), (NodeId, Admitted, Duration)>,
     lapses: VecDeque<(Duration, (u64, u64))>,
     queues: [FairQueue; 2],
     /// Jobs to warm again, by tier.
@@ -94,7 +94,8 @@ impl Leader {
         for offer in message.offers {
             let Some(admitted) = self.admit(node, epoch, offer, is_halted) else { continue };
             let place = (epoch, offer.ticket);
-            if let Some((_, mut earlier)) = self.intake.reserved.insert(place, (node, admitted)) {
+            let earlier = self.intake.reserved.insert(place, (node, admitted, self.now));
+            if let Some((_, mut earlier, _)) = earlier {
                 self.admission.finish(&mut earlier, false);
             }
             self.intake.lapses.push_back((self.now + RESERVED_FOR, place));
@@ -102,7 +103,11 @@ impl Leader {
         }
         for forward in message.forwards {
             let reserved = self.intake.reserved.remove(&(epoch, forward.offer.ticket));
-            let admitted = reserved.map(|(_, admitted)| admitted);
+            let admitted = reserved.map(|(_, admitted, at)| {
+                let class = usize::from(admitted.offer.weight.is_large());
+                self.admission.meters[class].arrive(self.now - at);
+                admitted
+            });
             if let Some(admitted) =
                 admitted.or_else(|| self.admit(node, epoch, forward.offer, is_halted))
             {
@@ -171,7 +176,7 @@ impl Leader {
     fn drop_withdrawn(&mut self) {
         let Self { intake, origins, admission, holds, .. } = self;
         let is_withdrawn = |label: &Label| !origins.is_live(label.node, label.epoch);
-        intake.reserved.retain(|(epoch, _), (node, admitted)| {
+        intake.reserved.retain(|(epoch, _), (node, admitted, _)| {
             let is_live = origins.is_live(*node, *epoch);
             if !is_live {
                 admission.finish(admitted, false);
@@ -195,7 +200,7 @@ impl Leader {
     pub(super) fn dispatch(&mut self, host: &mut impl Host) {
         let now = self.now;
         while let Some((_, place)) = self.intake.lapses.pop_front_if(|(at, _)| *at <= now) {
-            if let Some((_, mut admitted)) = self.intake.reserved.remove(&place) {
+            if let Some((_, mut admitted, _)) = self.intake.reserved.remove(&place) {
                 self.admission.finish(&mut admitted, false);
             }
         }

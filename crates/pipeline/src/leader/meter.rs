@@ -1,9 +1,15 @@
 //! How much work may wait: what the leader completes in [`DELAY`], and a credit.
 
+use std::mem::take;
 use std::time::Duration;
 
 /// The delay that a standing queue is held to, in seconds.
 const DELAY: f32 = 0.1;
+/// The time from admitting an offer to its transaction's coming is no queue of the leader's. What is
+/// over the first of these is allowed on top, up to the second. Otherwise a long trip would leave the
+/// leader idle, and that would be taken for a lower capacity, again and again.
+const TRIP_SHORT: f32 = DELAY / 4.0;
+const TRIP_MAX: f32 = 0.3;
 /// Further delay that is borne for a while: after calm, and by a new leader.
 const CREDIT_CALM: f32 = 0.3;
 const CREDIT_NEW: f32 = 1.2;
@@ -23,6 +29,9 @@ pub(super) struct Meter {
     // Since the last sample.
     backlog_min: u64,
     completed: u64,
+    trips: (Duration, u32),
+    /// The delay that is allowed for long trips, in seconds.
+    detour: f32,
     /// Completed in a second, lately.
     rate: f32,
     /// What could be completed in a second. Only a standing queue shows that it has fallen.
@@ -43,6 +52,8 @@ impl Meter {
             backlog: 0,
             backlog_min: 0,
             completed: 0,
+            trips: (Duration::ZERO, 0),
+            detour: 0.0,
             rate: 0.0,
             capacity,
             calm_capacity: capacity,
@@ -53,7 +64,7 @@ impl Meter {
     }
 
     fn limit(&self) -> u64 {
-        (self.capacity * DELAY + self.calm_capacity * self.credit) as u64
+        (self.capacity * (DELAY + self.detour) + self.calm_capacity * self.credit) as u64
     }
 
     /// Whether a sender may have `share` waiting. It may have as much as is still free, so the
@@ -85,12 +96,22 @@ impl Meter {
         self.completed += weight;
     }
 
+    /// A transaction has come, this long after its offer was admitted.
+    pub fn arrive(&mut self, trip: Duration) {
+        self.trips = (self.trips.0 + trip, self.trips.1 + 1);
+    }
+
     /// Takes the time since the last sample, a few dozen milliseconds.
     pub fn sample(&mut self, elapsed: Duration) {
         let seconds = elapsed.as_secs_f32();
         let smooth = |average: &mut f32, sample: f32| *average += SMOOTHING * (sample - *average);
         smooth(&mut self.rate, self.completed as f32 / seconds);
-        let is_standing = self.backlog_min as f32 > self.rate * DELAY / 2.0;
+        let (total, count) = take(&mut self.trips);
+        if count > 0 || !self.is_wary() {
+            let trip = (total / count.max(1)).as_secs_f32();
+            smooth(&mut self.detour, trip.clamp(TRIP_SHORT, TRIP_MAX) - TRIP_SHORT);
+        }
+        let is_standing = self.backlog_min as f32 > self.rate * (DELAY / 2.0 + self.detour);
         if is_standing {
             smooth(&mut self.capacity, self.rate.max(CAPACITY_MIN));
         } else {
@@ -99,7 +120,8 @@ impl Meter {
             self.capacity = self.capacity.max(self.rate).max(recovered);
         }
         let step = CREDIT_PACE * seconds;
-        if self.backlog as f32 > self.capacity * DELAY || self.since_refusal == 0.0 {
+        if self.backlog as f32 > self.capacity * (DELAY + self.detour) || self.since_refusal == 0.0
+        {
             self.credit = (self.credit - step).max(0.0);
         } else {
             self.credit += (CREDIT_CALM - self.credit).clamp(-step / 8.0, step);

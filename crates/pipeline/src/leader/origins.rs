@@ -39,7 +39,8 @@ pub(super) struct Origin {
     received: u64,
     sent: u64,
     replies: Vec<(u64, Reply)>,
-    /// Keys that may be read on its word. Each that is used earns an eighth of another.
+    /// Keys that may be read on its word. Each that is used earns an eighth of another. Eight
+    /// followers that all turn false waste under 2 s of a slow disk, and then 2.5% of it.
     keys: Allowance,
     /// Witnesses that may fail, each a 2^-64 chance at a forgery. Honest ones fail when their bucket
     /// is written on the way, so four that pass earn one.
@@ -64,7 +65,7 @@ impl Origin {
             received: 0,
             sent: 0,
             replies: Vec::new(),
-            keys: Allowance { left: 32_768.0, max: 131_072.0, per_second: 1000.0 },
+            keys: Allowance { left: 16_384.0, max: 16_384.0, per_second: 250.0 },
             witnesses: Allowance { left: 256.0, max: 256.0, per_second: 16.0 },
             proofs_from: Duration::ZERO,
             counters: [
@@ -104,6 +105,9 @@ impl Origin {
 
     pub fn warmed(&mut self, charged: u32, tally: Tally) {
         self.keys.add(charged as f32 - tally.hinted as f32);
+        if tally.needless > 0 {
+            self.settle(tally.needless, 0);
+        }
         if tally.witnessed + tally.doubted > 0 {
             self.witnesses.add(tally.witnessed as f32 / 4.0 - tally.doubted as f32);
             self.counters[1][0].increment(tally.witnessed.into());

@@ -63,7 +63,8 @@ impl<B: Backing> Preparer<B> {
         self.warmer.turn(surroundings, |warmed| {
             let Warmed { tag: mut job, warmth, pack, tally, .. } = warmed;
             job.label.pack_bytes = pack.bytes();
-            (job.pack, job.warmth, job.hinted) = (Some(pack), warmth, tally.hinted);
+            (job.pack, job.warmth) = (Some(pack), warmth);
+            job.hinted = tally.hinted - tally.needless;
             out.push(finished(job, tally));
         });
         out

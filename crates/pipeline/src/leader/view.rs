@@ -28,7 +28,8 @@ pub(super) struct Trace {
     pub misses: Vec<Key>,
     /// The first lane whose plan it read.
     pub lane: Option<LaneId>,
-    pub reads: u32,
+    /// Its reads of keys that are in the job's pack.
+    pub packed_reads: u32,
     pub is_out_of_time: bool,
 }
 
@@ -57,7 +58,6 @@ impl<'a, H: Host> View<'a, H> {
     /// The key's value, if it is planned or may have changed since the job was warmed.
     #[inline]
     fn newest(&mut self, key: &Key) -> Option<&'a Value> {
-        self.trace.reads += 1;
         if let Some((lane, value)) = self.lanes.and_then(|lanes| lanes.planned(key)) {
             self.trace.lane.get_or_insert(*lane);
             return Some(value);
@@ -78,8 +78,9 @@ impl<'a, H: Host> View<'a, H> {
 
     #[inline]
     pub fn get_with(&mut self, pack: Option<&Pack>, key: &Key) -> Result<Value, Unavailable> {
-        let pack = pack.filter(|_| self.is_fresh);
-        if let Some(value) = self.newest(key).or_else(|| pack?.get(key)) {
+        let packed = pack.and_then(|pack| pack.get(key));
+        self.trace.packed_reads += u32::from(packed.is_some());
+        if let Some(value) = self.newest(key).or(packed.filter(|_| self.is_fresh)) {
             return Ok(value.clone());
         }
         let may_guess = self.on_miss == OnMiss::Guess && self.trace.misses.len() < HINT_KEYS_MAX;

@@ -154,6 +154,8 @@ pub enum Warmth {
 pub struct Tally {
     /// Keys that were read because the hint named them.
     pub hinted: u32,
+    /// Those of them that a scout then did without.
+    pub needless: u32,
     pub witnessed: u32,
     /// Witnesses that were tried and failed.
     pub doubted: u32,
@@ -202,6 +204,8 @@ struct Draft<T> {
     failed: bool,
     passes: u8,
     keys: Vec<Key>,
+    /// What was read on the hint's word, if it is scouted as well.
+    hinted: Vec<Key>,
     tally: Tally,
     witnesses: Vec<Witness>,
 }
@@ -246,6 +250,7 @@ impl<T, B: Backing> Warmer<T, B> {
             failed: false,
             passes: 0,
             keys: Vec::new(),
+            hinted: Vec::new(),
             tally: Tally::default(),
             witnesses: Vec::new(),
         })));
@@ -324,8 +329,11 @@ impl<T, B: Backing> Warmer<T, B> {
             return None;
         }
         let may_teach = draft.values.len() <= TEACHING_KEYS_MAX;
-        if matches!(draft.phase, Phase::Hinted) && !(may_teach && self.runner.wants(transaction)) {
-            return Some(Warmth::Hinted);
+        if matches!(draft.phase, Phase::Hinted) {
+            if !(may_teach && self.runner.wants(transaction)) {
+                return Some(Warmth::Hinted);
+            }
+            draft.hinted.extend(draft.values.keys());
         }
         (draft.phase, draft.passes) = (Phase::Scouting, draft.passes + 1);
         let mut pass = Pass {
@@ -350,7 +358,12 @@ impl<T, B: Backing> Warmer<T, B> {
         }
         draft.level = draft.keys.iter().filter(|key| pass.misses.remove(*key)).copied().collect();
         let is_too_wide = draft.values.len() + draft.level.len() > 2 * HINT_KEYS_MAX;
-        (is_too_wide || draft.passes >= self.tier.passes_max()).then_some(Warmth::OutOfTime)
+        if !is_too_wide && draft.passes < self.tier.passes_max() {
+            return None;
+        }
+        // The others were picked by guesses, and a hint that named them would waste the leader's reads.
+        draft.keys.retain(|key| draft.values.contains_key(key));
+        Some(Warmth::OutOfTime)
     }
 
     fn read_levels(&mut self, slots: &[usize], surroundings: &impl Surroundings) {
@@ -459,7 +472,9 @@ impl<T> Draft<T> {
             Phase::Program(run) => Pack::Run(run),
             _ => Pack::Values(self.values),
         };
-        let Self { tally, keys, witnesses, .. } = self;
+        let Self { mut tally, keys, hinted, witnesses, .. } = self;
+        let needless = hinted.iter().filter(|key| !keys.contains(key)).count();
+        tally.needless = tally.hinted.min(needless as u32);
         Warmed { tag, transaction, sender, warmth, pack, tally, keys, witnesses }
     }
 }

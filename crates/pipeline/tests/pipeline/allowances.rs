@@ -58,6 +58,39 @@ fn a_follower_that_floods_is_soon_ignored_and_the_others_are_not() {
 }
 
 #[test]
+fn a_wrong_key_is_wasted_however_much_else_the_transaction_reads() {
+    let (mut cluster, mut next) = (Cluster::new(CODE, 3000), 1 << 20);
+    cluster.hint = Box::new(move |_, _| {
+        next += 1;
+        Hint { keys: vec![slot(next)], ..Hint::default() }
+    });
+    for wallet in 0..3000 {
+        cluster.send(wallet, call);
+        cluster.tick();
+    }
+    cluster.settle_receipted();
+    let keys = |outcome| cluster.counters.get("forewarn_hint_keys_total", &[outcome]);
+    assert!(keys("wasted") > 0);
+    assert_eq!(keys("used"), 0);
+}
+
+#[test]
+fn a_long_good_record_buys_no_long_flood() {
+    let (mut cluster, mut next) = (Cluster::new(CODE, 200), 1 << 20);
+    cluster.hint = Box::new(move |_, _| {
+        next += 1000;
+        Hint { keys: (next..next + 1000).map(slot).collect(), ..Hint::default() }
+    });
+    let mut cluster = cluster.mature();
+    for wallet in 0..200 {
+        let call = call(&mut cluster.wallets[wallet]);
+        cluster.submit(0, call);
+    }
+    cluster.settle_receipted();
+    assert!(cluster.reads < 20_000, "{} reads", cluster.reads);
+}
+
+#[test]
 fn nor_can_it_flood_through_transactions_that_never_run() {
     let mut cluster = flooded(1000);
     for wallet in 0..1000 {
@@ -67,7 +100,7 @@ fn nor_can_it_flood_through_transactions_that_never_run() {
         cluster.run_for(ms(10));
     }
     cluster.settle();
-    assert!(cluster.reads < 8 * (32_768 + 11 * 1000), "{} reads", cluster.reads);
+    assert!(cluster.reads < 8 * (16_384 + 11 * 250) + 1000, "{} reads", cluster.reads);
 }
 
 #[test]

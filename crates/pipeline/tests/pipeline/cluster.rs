@@ -3,7 +3,7 @@
 //!
 //! Every block is checked against plain execution, and against what its clients were told.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::mem::take;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -16,7 +16,7 @@ use forewarn_evm::{Checks, Machine, MemoryState, StateView};
 use forewarn_ledger::testing::{SPEC, Wallet, contract};
 use forewarn_pipeline::gateway::{Checked, Client, Effects, Gateway, Verdict, Wait};
 use forewarn_pipeline::leader::Cut;
-use forewarn_pipeline::protocol::Hint;
+use forewarn_pipeline::protocol::{Hint, Upward};
 use forewarn_pipeline::testing::Rig;
 use forewarn_state::{Simulated, State};
 use forewarn_types::{Account, BlockEnv, Key, NodeId, Position, Refusal, Transaction, Value};
@@ -95,6 +95,9 @@ pub struct Cluster {
     pub reads_per_tick: usize,
     /// By default there is none.
     pub hint: Box<Hinter>,
+    /// How long a gateway's message takes to reach the leader.
+    pub distance: Duration,
+    travelling: VecDeque<(Duration, (NodeId, Upward))>,
     pub has_block_time_stopped: bool,
     pub counters: &'static Counters,
     pub plain: MemoryState,
@@ -166,6 +169,8 @@ impl Cluster {
             reads: 0,
             reads_per_tick: usize::MAX,
             hint: Box::new(|_, _| Hint::default()),
+            distance: Duration::ZERO,
+            travelling: VecDeque::new(),
             has_block_time_stopped: false,
             counters,
             plain,
@@ -247,8 +252,11 @@ impl Cluster {
                 gateway.hinted(ticket, (self.hint)(node, &checked), now);
             }
             while let Some((_, message)) = gateway.take_upward(now) {
-                self.rig.desk.arrivals.push_back((node, message));
+                self.travelling.push_back((now + self.distance, (node, message)));
             }
+        }
+        while let Some((_, arrival)) = self.travelling.pop_front_if(|(due, _)| *due <= now) {
+            self.rig.desk.arrivals.push_back(arrival);
         }
         // The first step may only hand work to the preparers.
         self.rig.step();

@@ -121,6 +121,24 @@ fn twice_the_capacity_is_halved_before_any_work_and_service_is_back_within_a_sec
 }
 
 #[test]
+fn distant_or_slow_followers_keep_an_overloaded_leader_busy() {
+    for distance in [ms(60), ms(120)] {
+        let (mut cluster, mut crowd) = start_mature(&[0]);
+        (cluster.distance, cluster.reads_per_tick) = (distance, 2);
+        crowd.run(&mut cluster, 1, 500);
+        crowd.run(&mut cluster, 4, 4000);
+        let before = cluster.included.len();
+        crowd.run(&mut cluster, 4, 2000);
+        let receipts = cluster.included.len() - before;
+        assert!(receipts >= 2 * 2000 * 9 / 10, "{receipts} at {distance:?}");
+        crowd.run(&mut cluster, 1, 1000);
+        let after = crowd.run(&mut cluster, 1, 500);
+        cluster.settle();
+        assert!(crowd.slowest(&cluster, after) <= 2 * distance + ms(15));
+    }
+}
+
+#[test]
 fn a_hiccup_or_a_sudden_batch_refuses_nothing() {
     let (mut cluster, mut crowd) = start_mature(&[0]);
     crowd.run(&mut cluster, CAPACITY / 2, 500);
