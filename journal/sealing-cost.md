@@ -3,7 +3,8 @@
 **Problem.** On nine separate machines, a `checkout` cost the leader 24 µs in the sealers, of a budget of about 60. Those
 machines have in effect no third-level cache, so what counts is lines and pages touched, allocations, and hash compressions.
 
-**Decision.** Keep the format, and make each stage cheaper. Sealing fell by a third to two fifths. No byte of a block changed.
+**Decision.** Keep the format, and make each stage cheaper. Sealing fell by a third or more, and the sealers as a whole by a
+quarter. No byte of a block changed.
 
 **Method.** `cargo run --release -p forewarn-ledger --example block_cost DATA` seals a real chain again from cold memory, in
 blocks of 240, and prints the last hash, which was the same in every build. The machine was swamped (load about 100 on 32
@@ -28,6 +29,17 @@ A `checkout` has 7.7 writes and 994 bytes, which pack to 501. Each row includes 
   applier went from 0.58 µs in the allocator's `free` to 0.11. An empty log takes 25 bytes.
 - **The first free sealer takes the cut** (d799d4f), where four took turns and passed the tip round a ring, and jobs are
   prefetched before they are freed. Neither could be measured apart on this machine.
+
+## In a cluster
+
+Two clusters of four ran side by side, before 0e91db0 and at a78947d, once for each workload. Figures are `perf` samples, as µs a
+payment. Blocks were small, so each block's wake-ups count for much: 6.5 µs of the sealers' time was the kernel's in both
+`checkout` runs.
+
+| | Sealers | Leader's applier | Follower's applier | Audit |
+|---|---|---|---|---|
+| `checkout`, 6,000 a second, 29 in a block | 29.1, 22.3 | 9.4, 8.7 | 13.9, 13.3 | 4.2, 3.0 |
+| `pay`, 12,000 offered and some refused, 62 in a block | 14.9, 10.7 | 4.4, 4.1 | 7.0, 6.9 | 2.3, 1.5 |
 
 ## The lattice's limit
 
