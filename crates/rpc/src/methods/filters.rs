@@ -228,6 +228,10 @@ async fn changes(request: &Request<'_>, id: U128, cursor: &Cursor) -> Result<Jso
     // The cursor moves only once nothing can refuse the changes any more.
     let changes = request.admit(changes)?;
     *next = through + 1;
+    // An empty answer says that nothing is left.
+    if changes.0 == NO_CHANGES && through < to {
+        return Err(Error::limit("server busy: the filter has more blocks to search; poll again"));
+    }
     if matches!(request.origin, Origin::Peer) && changes.0 != NO_CHANGES {
         cursor.unconfirmed.send_replace(Some(Instant::now() + CONFIRM_TIMEOUT));
     }

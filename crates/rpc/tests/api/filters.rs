@@ -103,3 +103,17 @@ async fn a_node_keeps_only_so_many_filters_and_large_ones_count_for_more() {
     node.ask("eth_uninstallFilter", json!([last])).await;
     node.ask("eth_newFilter", large).await;
 }
+
+#[tokio::test]
+async fn a_poll_that_ends_early_with_nothing_does_not_say_that_nothing_is_left() {
+    let cluster = Cluster::with(1, Limits { log_blocks_max: 2, ..Limits::default() }).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    // The index names each of the wallet's blocks, but no log has four topics.
+    let filter = json!([{"topics": [wallet.address.into_word(), null, null, null]}]);
+    let id = json!([node.ask("eth_newFilter", filter).await]);
+    for value in 0..3 {
+        cluster.commit([wallet.register(0, value)]);
+    }
+    assert_error(&node.error(CHANGES, id.clone()).await, -32005, "poll again");
+    assert_eq!(node.ask(CHANGES, id).await, json!([]));
+}
