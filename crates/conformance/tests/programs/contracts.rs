@@ -28,17 +28,20 @@ fn state_with(code: &[u8]) -> State {
     state
 }
 
-fn send(to: Address, selector: u32, arguments: &[U256]) -> Sent {
+fn fields(to: Address, selector: u32, arguments: &[U256]) -> TxEip1559 {
     let arguments = arguments.iter().flat_map(U256::to_be_bytes::<32>);
-    let transaction = TxEip1559 {
+    TxEip1559 {
         chain_id: SPEC.chain_id,
         gas_limit: 200_000,
         max_fee_per_gas: SPEC.base_fee.into(),
         to: to.into(),
         input: selector.to_be_bytes().into_iter().chain(arguments).collect(),
         ..TxEip1559::default()
-    };
-    Sent::new(SENDER, transaction)
+    }
+}
+
+fn send(to: Address, selector: u32, arguments: &[U256]) -> Sent {
+    Sent::new(SENDER, fields(to, selector, arguments))
 }
 
 fn call(argument: u64) -> Sent {
@@ -341,6 +344,20 @@ fn a_call_with_too_much_to_hash_gets_no_program() {
         let (mut rig, state) = (Rig::new(&SPEC), state_with(&code));
         rig.learn(&state, &ENV, &call(0));
         rig.covers(&state, &ENV, &call(0))
+    });
+    assert_eq!(covered, [true, false]);
+}
+
+#[test]
+fn a_call_with_too_many_powers_gets_no_program() {
+    // Raises the time to the largest power, again and again.
+    let covered = [20, 105].map(|powers| {
+        let code = [&hex!("42")[..], &hex!("5f 19 90 0a").repeat(powers), &hex!("5f 55")].concat();
+        let (mut rig, state) = (Rig::new(&SPEC), state_with(&code));
+        let sent = Sent::new(SENDER, TxEip1559 { gas_limit: 400_000, ..fields(CONTRACT, 1, &[]) });
+        rig.learn(&state, &ENV, &sent);
+        assert!(rig.truth(&state, &ENV, &sent).unwrap().outcome.success);
+        rig.covers(&state, &ENV, &sent)
     });
     assert_eq!(covered, [true, false]);
 }

@@ -10,10 +10,11 @@ use std::sync::atomic::{AtomicU8, AtomicU32};
 
 use alloy_primitives::{B256, U256};
 use revm::bytecode::Bytecode;
+use revm::bytecode::opcode::{DIV, EXP, MOD, SDIV, SMOD};
 
 use super::call::{Input, Shape};
 use super::digest::Digest;
-use super::gas::Event;
+use super::gas::{Charge, Event};
 use super::limits::FAMILY_PATHS_MAX;
 use super::set::Set;
 use super::word::halves;
@@ -165,6 +166,8 @@ pub struct Path {
     /// The fixed gas after the last event.
     pub last_gas: u32,
     pub success: bool,
+    /// Roughly what finding it and one pass take, in plain operations, without computing a digest.
+    pub work: usize,
     /// A hash of the outcomes of the first `n` decisions, for each `n`. Two paths of one shape that
     /// agree so far face the same next decision, which makes them a tree.
     pub trail: Vec<u64>,
@@ -181,10 +184,23 @@ impl Path {
         self.trail[CODE_DECIDED]
     }
 
-    /// Roughly what a pass takes without computing a digest, in operations, with finding the path.
-    pub fn work(&self) -> usize {
-        let (plain, keyed) = (self.operations.len() + self.guards.len(), 8 * self.reads.len());
-        FAMILY_PATHS_MAX + plain + keyed + self.events.len() + self.text_words
+    /// What [`Self::work`] should be.
+    pub fn weigh(&self) -> usize {
+        let operation = |operation: &Operation| match operation {
+            Operation::Apply(EXP, _) => 400,
+            Operation::Modular(..) => 20,
+            Operation::Apply(DIV | MOD | SDIV | SMOD, _) => 8,
+            _ => 1,
+        };
+        // A cold access may search the longest access list.
+        let event =
+            |event: &Event<_>| if matches!(event.charge, Charge::Cold { .. }) { 25 } else { 2 };
+        FAMILY_PATHS_MAX
+            + self.operations.iter().map(operation).sum::<usize>()
+            + self.events.iter().map(event).sum::<usize>()
+            + 8 * (self.reads.len() + self.digests.len() + self.logs.len())
+            + self.guards.len()
+            + self.text_words
     }
 
     pub fn bytes(&self) -> usize {

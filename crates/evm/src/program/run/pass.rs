@@ -128,7 +128,7 @@ impl<'a> Pass<'a> {
         bench.bound.clear();
         bench.bound.resize(path.reads.len(), UNBOUND);
         bench.meter.reset(self.run.call.gas_at_start);
-        self.work += path.work();
+        self.work += path.work;
         bench.abandoned = self.work > WORK_MAX;
         (self.section, self.next_key, self.next_digest) = (0, 0, 0);
         (self.unknown, self.departure) = Default::default();

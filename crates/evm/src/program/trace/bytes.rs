@@ -77,9 +77,9 @@ impl Tracer<'_> {
                 }
             };
             if part != ZERO {
-                self.steps += 1;
                 word = self.graph.apply(OR, word, part);
             }
+            self.steps += usize::from(piece.len() < 32);
             at += piece.len();
         }
         let constant = self.graph.constant(U256::from_be_bytes(constant));

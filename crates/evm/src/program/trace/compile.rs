@@ -118,7 +118,8 @@ impl Tracer<'_> {
         let plans = vec![Plan::default(); self.graph.len()];
         let mut compiler = Compiler { tracer: self, needed: self.needed()?, plans };
         compiler.plan();
-        let path = compiler.path(shape, success);
+        let mut path = compiler.path(shape, success);
+        path.work = path.weigh();
         if path.bytes() > PATH_BYTES_MAX { Err(TOO_LARGE) } else { Ok(path) }
     }
 }
@@ -300,6 +301,7 @@ impl Compiler<'_, '_> {
             events: self.tracer.events.iter().map(|it| it.map(|id| self.register(id))).collect(),
             last_gas: self.tracer.fixed,
             success,
+            work: 0,
             trail,
             codes: self.tracer.codes.clone(),
             hits: AtomicU32::new(0),

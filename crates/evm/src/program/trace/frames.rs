@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use alloy_primitives::U256;
 use revm::bytecode::opcode::{CALL, DELEGATECALL, SUB};
 use revm::interpreter::{CallInputs, CallOutcome, InstructionResult};
 
@@ -17,6 +16,12 @@ use crate::program::limits::DEPTH_MAX;
 use crate::program::path::Test;
 use crate::program::word::{from_address, ones};
 use crate::view::StateView;
+
+#[derive(Clone, Copy)]
+enum Precompile {
+    Identity,
+    Digest(Digest),
+}
 
 #[derive(Default)]
 pub struct Frame {
@@ -35,7 +40,7 @@ pub struct Frame {
     asked: Option<Id>,
     pays: bool,
     unaffordable: bool,
-    precompile: Option<U256>,
+    precompile: Option<Precompile>,
     /// Where the caller wants its output.
     target: Range<usize>,
     checkpoint: Checkpoint,
@@ -74,7 +79,7 @@ impl Tracer<'_> {
             None => Byte::Data(at as u16),
         };
         let data = (0..shape.data_bytes).map(byte).collect();
-        let precompile = self.is_precompile(to).then(|| self.graph.value(to));
+        let precompile = self.precompile_at(to)?;
         let frame = Frame { address: to, caller, value, data, ..Frame::default() };
         self.prepared = Some(Frame { precompile, checkpoint, ..frame });
         Ok(())
@@ -94,7 +99,7 @@ impl Tracer<'_> {
             let delegate = self.access(view, delegate)?;
             self.code(view, delegate)?;
         }
-        let precompile = self.is_precompile(to).then(|| self.graph.value(to));
+        let precompile = self.precompile_at(to)?;
 
         let checkpoint = self.checkpoint();
         let own = self.frame().address;
@@ -145,8 +150,8 @@ impl Tracer<'_> {
             _ => return Err("a frame halts"),
         };
         let precompile = frame.precompile.filter(|_| !frame.unaffordable);
-        if let Some(address) = precompile {
-            frame.output = self.precompile(address, &frame.data)?;
+        if let Some(precompile) = precompile {
+            frame.output = self.answer(precompile, &frame.data);
             // For those that are covered, the price depends only on the input's length.
             self.fixed += real.result.gas.total_gas_spent() as u32;
         }
@@ -172,18 +177,26 @@ impl Tracer<'_> {
         Ok(())
     }
 
-    fn precompile(&mut self, address: U256, data: &[Byte]) -> Traced<Vec<Byte>> {
-        let digest = match address.to::<u64>() {
-            0x01 => Digest::Recover,
-            0x02 => Digest::Sha256,
-            0x04 => return Ok(data.to_vec()),
-            0x100 => Digest::Verify,
+    /// One that is not covered ends the trace before revm runs it, which could take any time.
+    fn precompile_at(&mut self, address: Id) -> Traced<Option<Precompile>> {
+        if !self.is_precompile(address) {
+            return Ok(None);
+        }
+        Ok(Some(match self.graph.value(address).to::<u64>() {
+            0x01 => Precompile::Digest(Digest::Recover),
+            0x02 => Precompile::Digest(Digest::Sha256),
+            0x04 => Precompile::Identity,
+            0x100 => Precompile::Digest(Digest::Verify),
             _ => return Err("a precompile is not covered"),
-        };
+        }))
+    }
+
+    fn answer(&mut self, precompile: Precompile, data: &[Byte]) -> Vec<Byte> {
+        let Precompile::Digest(digest) = precompile else { return data.to_vec() };
         self.steps += digest.work(data.len());
         let input = self.blob(data);
         let word = self.graph.digest(digest, &input);
         let answered = !digest.checks_signature() || self.graph.branch(word);
-        Ok(if answered { self.split(word).to_vec() } else { Vec::new() })
+        if answered { self.split(word).to_vec() } else { Vec::new() }
     }
 }

@@ -80,13 +80,15 @@ pub struct Graph {
     entries: Vec<Entry>,
     ids: HashMap<Node, Id>,
     pub decisions: Vec<Decision>,
+    /// Steps that rewriting has taken, until the tracer counts them.
+    pub steps: usize,
     decided: HashSet<Decision>,
 }
 
 impl Graph {
     pub fn new() -> Self {
         let (ids, decided) = Default::default();
-        let mut graph = Self { entries: Vec::new(), ids, decisions: Vec::new(), decided };
+        let mut graph = Self { entries: Vec::new(), ids, decisions: Vec::new(), steps: 0, decided };
         graph.constant(U256::ZERO);
         graph
     }

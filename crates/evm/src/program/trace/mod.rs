@@ -142,7 +142,7 @@ impl Tracer<'_> {
     }
 
     fn before(&mut self, real: &Interpreter, view: &mut dyn StateView) -> Traced {
-        self.steps += 1;
+        self.steps += 1 + std::mem::take(&mut self.graph.steps);
         if self.steps > TRACE_STEPS_MAX {
             return Err("too many steps");
         }

@@ -97,6 +97,7 @@ impl Graph {
                 _ => break,
             };
             word = self.resolve(inner);
+            self.steps += 1;
         }
         let Bits { may, must } = self.bits(word);
         let [value, may, must] = [self.value(word), may, must].map(|it| shifted(it, shift) & mask);
