@@ -122,3 +122,41 @@ had made no such code. No test has yet found a wrong result in the real code.
   take a second, powers counted as one operation, and a precompile that was not covered ran before the trace refused it. A review found these.
   A pass now has one allowance of work for all its paths.
 - A benchmark with hot caches made the first engine look good enough.
+
+## Review
+
+A model that wrote none of this code reviewed it, as of 833bcb7. No person has. It read all of `crates/evm/src/program` before the
+argument above was written, and then checked the argument against what it had found.
+
+**Verdict.** The argument holds, and no wrong result was found. Five ways for a contract to crash or stall a node were found, and are fixed.
+
+| Found | Before | After | Fixed in |
+|---|---|---|---|
+| 12,000 subtractions and a comparison overflow the tracer's stack. The call costs 125,000 gas | The process aborts | A trace of 3 ms | abd8e8b |
+| Long chains of `ISZERO`, or of nodes that are shown equal | Traces of 167 and 925 ms | 7 and 6 ms | abd8e8b |
+| Memory made of one-byte pieces that come to zero is not counted | A trace of 42 ms | 8 ms | 833bcb7 |
+| A cheap call tries many paths, and does each one's powers or signature checks before the guard that fails | 48 ms in `conclude`, where revm takes 0.02 | 0.15 ms, with the powers cut from 220 to 40 so that paths are still kept | abd8e8b, 833bcb7 |
+| A trace runs a precompile that is not covered, on a balance that differs from the timed run's | No limit (by reading) | Refused before it runs | 833bcb7 |
+
+Each time is from one run on a busy machine. A hostile trace still takes about 10 ms, and the executor traces too. Only the
+budget for tracing limits how often.
+
+**Checked by reading**, beside revm 43's instructions for calls, accounts and storage, its call frames, and its steps before and after execution:
+
+- Gas: 63/64, the stipend, the sentry, refunds across reverts, the floor, memory, and warmth under aliasing, reverts and access lists.
+- Empty accounts, balances that overflow, a sender, callee and coinbase that are the same, delegation, precompiles and static calls.
+- Every rewrite and bound, the order of sections, the check of equal keys, the memo, and each index and narrowing cast that a contract can reach.
+- That the leader's view calls a value unchanged only while it remembers every later write.
+
+**Checked by tests**, in `crates/conformance/tests/programs/hostile.rs`. All results equalled revm's. Of nine planted bugs these
+caught seven, and two tests were added that catch the others.
+
+- 108 sequences of stores across a frame that may revert, and payments to ten kinds of account, at each gas limit near the least, with four access lists.
+- 400 cases of two payments, with each case's path tried on all the others.
+- Signatures whose key is the point at infinity, or needs a doubling.
+- 150,000 contracts of dense arithmetic between guards, with 60 inputs each. The suite runs 1,500.
+- Separately, 100,000 payments each of `safe` and `remit`, which were written without sight of this code. After the first 5,000,
+  programs covered 99.99% and 98.3%.
+
+**Not checked:** revm itself, and its journal beyond transfers; the arithmetic inside `forewarn-signatures` and `forewarn-keccak`; races between
+threads in the library; lanes and witnesses. The new tests use Osaka's rules only, and no hostile contract was sent to a running cluster.
