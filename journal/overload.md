@@ -35,6 +35,17 @@ active senders, and one sender alone can take half.
 - **Weight comes from the gas limit**, which is known before any work and bounds time, reads and logs. It is crude, but the completed rate is in
   the same units, so only changes of the mix are misjudged, and only for a few samples.
 
+## Senders that sign ahead
+
+`bulk` showed that a correct rule can still do nothing useful. It has one large transaction in 50 nonces, and its senders send each refused one
+again on a timer of its own, of up to 640 ms. These are five nodes on one busy machine, with `gp3` and no witnesses, where about 11,000 a second fit.
+
+| The leader | Offered | Receipts a second | Reads a payment | When the load fell to 5,000 |
+|---|---|---|---|---|
+| Refused all that a sender had held for 250 ms, if it had refused any later nonce | 40,000 | 606 | 132 | 304 a second, with no end in sight |
+| Keeps them, and their packs, while the nonce that they wait for is only queued. Assumes a quarter of the capacity for large ones | 25,000 | 2,099 | 14 | Served after 5 s |
+| And holds them for a sender that is seen to send again, up to 1,024 nonces beyond its lowest | 25,000 | 10,643 | 6.9 | Served after 1 s |
+
 ## Rounds
 
 [Rounds](forwarding.md) stay, but each side now numbers its messages. A gateway used to find a lost verdict by a timer of 8 s, and scanned

@@ -40,7 +40,7 @@ lost its count, so an honest follower soon had 95% of its keys ignored.
 
 **And it was blind.** It took the number of keys that execution read for the number of hinted keys that it used. Ten wrong keys on a
 `heavy` payment without a program scored 88% accurate, and doubled the leader's reads for good. The scenarios had missed it, since their workloads all have
-programs. Each key is now looked for, and a good record is worth 16,384 keys, where 131,072 bore five seconds of wrong hints unnoticed.
+programs. Each key is now looked for, and a good record is worth 16,384 wasted keys, where 131,072 bore five seconds of wrong hints unnoticed.
 
 ## Hints carry no keys for a program
 

@@ -7,6 +7,7 @@
 //!   No hash is given out across a gap that was not.
 //! - Once a nonce is refused, the sender's later ones are refused too, until it is sent again.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::mem::{replace, take};
 use std::time::Duration;
@@ -23,14 +24,20 @@ pub(super) const SENDER_COUNT_MAX: u64 = 16_384;
 const DISORDER: u64 = 8;
 /// A transaction that outruns the ordinary tier weighs this many times what its gas said.
 const OUTRUN_FACTOR: u16 = 16;
+/// Large transactions are assumed to be this many times slower for their weight: they have fewer
+/// threads, and no programs.
+const LARGE_SLOWER: u32 = 4;
 /// Undecided transactions in all.
 const COUNT_MAX: usize = 150_000;
 /// Refused senders are remembered in two generations of this many.
 const SHED_MAX: usize = 100_000;
 /// How long a refusal turns later nonces away unseen. It may have been of a copy that was applied.
 const SHED_FOR: Duration = Duration::from_secs(1);
-/// How far out of order the nonces of a sender that is sending again may arrive.
+/// How far beyond its lowest undecided nonce a sender that is sending again may go. Each refused
+/// transaction may have a timer of its own, so they come in any order.
 const RESENT_DISORDER: u64 = 1024;
+/// For how long after it sent a refused nonce again a sender is expected to send the others too.
+const RESENDS_FOR: Duration = Duration::from_secs(2);
 /// A sender's transactions queue behind others' for this many times as long as its own will take.
 const BUSY_PENALTY: f32 = 2.0;
 
@@ -64,6 +71,8 @@ struct Sender {
     span: u64,
     /// The highest nonce whose client may have its hash.
     hashed: u64,
+    /// Each one's nonce, in order. Most senders have one transaction, so it is empty until a second.
+    nonces: VecDeque<u64>,
 }
 
 impl Sender {
@@ -86,6 +95,13 @@ struct Shed {
     last: u64,
     is_resending: bool,
     at: Duration,
+    resent_at: Option<Duration>,
+}
+
+impl Shed {
+    fn resends(&self, now: Duration) -> bool {
+        self.resent_at.is_some_and(|at| now < at + RESENDS_FOR)
+    }
 }
 
 /// An admitted transaction's place in the books. It must be given to [`Admission::finish`].
@@ -120,7 +136,10 @@ pub(super) struct Admission {
 impl Admission {
     pub fn new(capacity: u32, capacity_assumed: u32) -> Self {
         Self {
-            meters: [capacity, 0].map(|capacity| Meter::new(capacity, capacity_assumed)),
+            meters: [
+                Meter::new(capacity, capacity_assumed),
+                Meter::new(0, capacity_assumed / LARGE_SLOWER),
+            ],
             senders: HashMap::default(),
             count: 0,
             shed: Default::default(),
@@ -156,8 +175,13 @@ impl Admission {
                 return Err(Cause::Backlog);
             }
         }
-        if let Some(shed) = self.shed_of(&offer.sender).filter(|shed| offer.nonce >= shed.next) {
-            (shed.next, shed.is_resending) = (offer.nonce.saturating_add(1), true);
+        if let Some(shed) = self.shed_of(&offer.sender) {
+            if offer.nonce <= shed.last && (offer.nonce == shed.next || shed.resends(now)) {
+                (shed.at, shed.resent_at) = (now, Some(now));
+            }
+            if offer.nonce >= shed.next {
+                (shed.next, shed.is_resending) = (offer.nonce.saturating_add(1), true);
+            }
         }
         Ok(self.book(offer, judged_span, now))
     }
@@ -170,9 +194,14 @@ impl Admission {
     fn book(&mut self, offer: Offer, judged_span: Option<u64>, now: Duration) -> Admitted {
         let mut admitted = Admitted { offer, is_metered: true, turn: now };
         let (class, weight, nonce) = (admitted.class(), admitted.weight(), offer.nonce);
-        let new = Sender { count: 0, weights: [0; 2], low: nonce, top: nonce, span: 1, hashed: 0 };
+        let (count, weights, hashed, nonces) = Default::default();
+        let new = Sender { count, weights, low: nonce, top: nonce, span: 1, hashed, nonces };
         let sender = self.senders.entry(offer.sender).or_insert(new);
         if sender.count > 0 {
+            if sender.nonces.is_empty() {
+                sender.nonces.push_back(sender.low);
+            }
+            sender.nonces.insert(sender.nonces.partition_point(|it| *it <= nonce), nonce);
             let own_delay = sender.weights[class] as f32 / self.meters[class].calm_capacity();
             admitted.turn += Duration::from_secs_f32(BUSY_PENALTY * own_delay);
         }
@@ -236,6 +265,7 @@ impl Admission {
         };
         let sender = entry.get_mut();
         sender.count -= 1;
+        sender.nonces.remove(sender.nonces.partition_point(|it| *it < admitted.offer.nonce));
         sender.weights[class] -= weight;
         if is_served {
             self.meters[class].complete(weight);
@@ -258,22 +288,35 @@ impl Admission {
             Some(shed) if cause == Cause::EarlierNonce => shed.last = shed.last.max(nonce),
             Some(shed) => {
                 let next = if shed.next > shed.last { nonce } else { shed.next.min(nonce) };
-                *shed = Shed { next, last: shed.last.max(nonce), is_resending: false, at: now };
+                *shed = Shed {
+                    next,
+                    last: shed.last.max(nonce),
+                    is_resending: false,
+                    at: now,
+                    ..*shed
+                };
             }
             None => {
                 if self.shed[0].len() >= SHED_MAX {
                     self.shed.swap(0, 1);
                     self.shed[0].clear();
                 }
-                let shed = Shed { next: nonce, last: nonce, is_resending: false, at: now };
+                let shed = Shed {
+                    next: nonce,
+                    last: nonce,
+                    is_resending: false,
+                    at: now,
+                    resent_at: None,
+                };
                 self.shed[0].insert(offer.sender, shed);
             }
         }
     }
 
-    /// Whether the nonce that a sender's held transactions wait for may have been refused.
-    pub fn has_shed(&mut self, sender: &Address, expected: u64) -> bool {
-        self.shed_of(sender).is_some_and(|shed| expected <= shed.last)
+    /// Whether the nonce that a sender's held transactions wait for may have been refused, with no
+    /// sign that it will be sent again.
+    pub fn has_shed(&mut self, sender: &Address, expected: u64, now: Duration) -> bool {
+        self.shed_of(sender).is_some_and(|shed| expected <= shed.last && !shed.resends(now))
     }
 
     /// The executor has found that a sender is still waiting for `expected`, which was refused.
@@ -281,6 +324,11 @@ impl Admission {
         if let Some(shed) = self.shed_of(sender) {
             *shed = Shed { next: expected, is_resending: false, at: now, ..*shed };
         }
+    }
+
+    /// Whether the nonce that a sender's held transactions wait for is admitted, and on its way.
+    pub fn is_coming(&self, sender: &Address, expected: u64) -> bool {
+        self.senders.get(sender).is_some_and(|it| it.nonces.binary_search(&expected).is_ok())
     }
 
     /// The number of a sender's undecided transactions.
@@ -293,11 +341,13 @@ impl Admission {
     }
 
     fn follows_refusal(&mut self, offer: &Offer, now: Duration) -> bool {
-        self.shed_of(&offer.sender).is_some_and(|shed| {
-            let disorder = if shed.is_resending { RESENT_DISORDER } else { 0 };
-            let is_open = shed.next <= shed.last && now < shed.at + SHED_FOR;
-            is_open && offer.nonce > shed.next.saturating_add(disorder)
-        })
+        let Some(&mut shed) = self.shed_of(&offer.sender) else { return false };
+        let mut reach = shed.next;
+        if shed.is_resending {
+            let low = self.senders.get(&offer.sender).map_or(shed.next, |sender| sender.low);
+            reach = reach.max(low.saturating_add(RESENT_DISORDER));
+        }
+        shed.next <= shed.last && now < shed.at + SHED_FOR && offer.nonce > reach
     }
 
     /// Also moves it to the newer generation, so that a busy sender is not forgotten.

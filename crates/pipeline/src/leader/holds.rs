@@ -10,6 +10,7 @@ use foldhash::HashMap;
 
 use super::Leader;
 use super::admission::{Cause, SENDER_COUNT_MAX};
+use super::intake::PACK_BYTES_MAX;
 use super::job::Job;
 use crate::planted::{self, Bug};
 use crate::protocol::{Offer, Reply};
@@ -18,8 +19,12 @@ use crate::warm::Tier;
 /// A sender that has stood this long, with nothing else on its way, waits for a nonce that the
 /// leader does not have. Its jobs leave the backlog, and their clients get their hashes.
 const STUCK_AFTER: Duration = Duration::from_millis(25);
-/// After this long that is so whatever else is on its way, and the packs are dropped.
+/// After this long that is so whatever else is on its way.
 const COLD_AFTER: Duration = Duration::from_millis(250);
+/// Their packs are kept while the nonce is on its way, and otherwise for as long as a client may take
+/// to send it again; but only while all packs take less than this.
+const PACKS_KEPT_FOR: Duration = Duration::from_secs(1);
+const HELD_PACK_BYTES_MAX: usize = PACK_BYTES_MAX * 3 / 8;
 /// How long the nonce may take to come: if nothing else is on its way, and at most.
 const HOLD_TIME: Duration = Duration::from_secs(5);
 const HOLD_TIME_MAX: Duration = Duration::from_secs(60);
@@ -153,25 +158,35 @@ impl Leader {
             self.ready.push(job);
         }
         // A hash would promise a receipt, which rests on the client's sending that nonce again.
-        let was_shed = self.admission.has_shed(sender, gap.expected);
+        let was_shed = self.admission.has_shed(sender, gap.expected, self.now);
         let is_cold = stood_for >= COLD_AFTER;
-        if was_shed && is_cold {
+        // Behind a nonce that is only queued, work that was thrown away would be done again, and so
+        // lengthen that queue.
+        let is_coming = self.admission.is_coming(sender, gap.expected);
+        let is_given_up = is_cold && !is_coming;
+        let drops_packs = !is_coming && stood_for >= PACKS_KEPT_FOR
+            || is_cold && self.intake.pack_bytes > HELD_PACK_BYTES_MAX;
+        if was_shed && is_given_up {
             self.admission.confirm_shed(sender, gap.expected, self.now);
         }
         let mut places = take(&mut gap.new);
-        if is_cold {
+        if drops_packs {
             places.append(&mut gap.warm);
         }
         for place in places {
             let Some(job) = gap.jobs.get_mut(&place) else { continue };
             self.admission.set_aside(&mut job.label.admitted);
-            match is_cold {
-                true => self.drop_pack(job),
-                false => gap.warm.push(place),
+            if drops_packs {
+                self.drop_pack(job);
             }
+            if !job.is_announced && was_shed && !is_given_up {
+                gap.new.push(place);
+                continue;
+            }
+            gap.warm.extend((!drops_packs).then_some(place));
             let is_full = self.holds.announced_bytes + job.label.bytes > ANNOUNCED_BYTES_MAX;
             let offer = job.label.admitted.offer;
-            if job.is_announced || was_shed && !is_cold {
+            if job.is_announced {
                 continue;
             } else if offer.patient
                 || !(was_shed || is_full) && self.admission.promise(&offer, gap.expected)

@@ -22,7 +22,7 @@ use crate::warm::{Pack, Tier, Warmth};
 /// the first and the third.
 const BYTES_MAX: usize = 160 << 20;
 const HINT_BYTES_MAX: usize = 96 << 20;
-const PACK_BYTES_MAX: usize = 128 << 20;
+pub(super) const PACK_BYTES_MAX: usize = 128 << 20;
 /// A transaction's memory, besides its encoding and a copy of its input.
 const OVERHEAD_BYTES: usize = 1024;
 /// How long an admitted offer keeps its place. If it comes later, it is judged again.

@@ -17,17 +17,20 @@ use crate::warm::Tally;
 
 /// A follower that spoils a batch of signatures has its proofs ignored for this long.
 const PROOFS_IGNORED_FOR: Duration = Duration::from_secs(10);
+/// The keys that wait to be judged may be this many times those that a follower may yet waste.
+const UNJUDGED_FACTOR: f32 = 8.0;
 
 /// What a follower may yet cost the leader. Useful hints earn it back, and time does slowly.
 struct Allowance {
     left: f32,
+    min: f32,
     max: f32,
     per_second: f32,
 }
 
 impl Allowance {
     fn add(&mut self, amount: f32) {
-        self.left = (self.left + amount).clamp(-self.max, self.max);
+        self.left = (self.left + amount).clamp(self.min, self.max);
     }
 }
 
@@ -39,9 +42,11 @@ pub(super) struct Origin {
     received: u64,
     sent: u64,
     replies: Vec<(u64, Reply)>,
-    /// Keys that may be read on its word. Each that is used earns an eighth of another. Eight
-    /// followers that all turn false waste under 2 s of a slow disk, and then 2.5% of it.
+    /// Keys that it may have the leader read in vain. Each that is used earns an eighth of another.
+    /// Eight followers that are all false waste 2.5% of a slow disk.
     keys: Allowance,
+    /// Keys that are read on its word, and not yet judged.
+    unjudged: u32,
     /// Witnesses that may fail, each a 2^-64 chance at a forgery. Honest ones fail when their bucket
     /// is written on the way, so four that pass earn one.
     witnesses: Allowance,
@@ -65,8 +70,9 @@ impl Origin {
             received: 0,
             sent: 0,
             replies: Vec::new(),
-            keys: Allowance { left: 16_384.0, max: 16_384.0, per_second: 250.0 },
-            witnesses: Allowance { left: 256.0, max: 256.0, per_second: 16.0 },
+            keys: Allowance { left: 4096.0, min: -256.0, max: 16_384.0, per_second: 250.0 },
+            unjudged: 0,
+            witnesses: Allowance { left: 256.0, min: -256.0, max: 256.0, per_second: 16.0 },
             proofs_from: Duration::ZERO,
             counters: [
                 by_outcome("forewarn_hint_keys_total", ["used", "wasted", "ignored"]),
@@ -80,7 +86,7 @@ impl Origin {
     /// Removes from a hint what this follower has no allowance for, or the leader no room for.
     pub fn screen(&mut self, hint: &mut Hint, has_room: bool, now: Duration) {
         let (keys, witnesses) = (hint.keys.len(), hint.witnesses.len());
-        if keys > 0 && (!has_room || self.keys.left < keys as f32) {
+        if keys > 0 && (!has_room || self.keys.left * UNJUDGED_FACTOR < keys as f32) {
             self.counters[0][2].increment(keys as u64);
             hint.keys = Vec::new();
         }
@@ -94,17 +100,17 @@ impl Origin {
         hint.proof.take_if(|_| now < self.proofs_from);
     }
 
-    /// Pays for a hint's keys just before they are read, or else removes them. Returns how many.
+    /// Books a hint's keys just before they are read, or else removes them. Returns how many.
     pub fn charge(&mut self, keys: &mut Vec<Key>) -> u32 {
-        if self.keys.left < keys.len() as f32 {
+        if self.keys.left * UNJUDGED_FACTOR < (self.unjudged as usize + keys.len()) as f32 {
             self.counters[0][2].increment(take(keys).len() as u64);
         }
-        self.keys.add(-(keys.len() as f32));
+        self.unjudged += keys.len() as u32;
         keys.len() as u32
     }
 
     pub fn warmed(&mut self, charged: u32, tally: Tally) {
-        self.keys.add(charged as f32 - tally.hinted as f32);
+        self.unjudged = self.unjudged + tally.hinted - charged;
         if tally.needless > 0 {
             self.settle(tally.needless, 0);
         }
@@ -118,7 +124,8 @@ impl Origin {
     /// Execution has read `used` of the keys that one hint named.
     pub fn settle(&mut self, hinted: u32, used: u32) {
         let used = used.min(hinted);
-        self.keys.add(used as f32 * 1.125);
+        self.unjudged -= hinted;
+        self.keys.add(used as f32 / 8.0 - (hinted - used) as f32);
         self.counters[0][0].increment(used.into());
         self.counters[0][1].increment((hinted - used).into());
     }
@@ -126,7 +133,8 @@ impl Origin {
     /// A hint's keys will never be judged. It costs what a used one earns, or else a follower could
     /// have any keys read, by naming them for transactions that never run.
     pub fn refund(&mut self, hinted: u32) {
-        self.keys.add(hinted as f32 * 0.875);
+        self.unjudged -= hinted;
+        self.keys.add(hinted as f32 / -8.0);
     }
 
     pub fn spoiled(&mut self, now: Duration) {

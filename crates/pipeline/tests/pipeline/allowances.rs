@@ -85,6 +85,7 @@ fn a_long_good_record_buys_no_long_flood() {
     for wallet in 0..200 {
         let call = call(&mut cluster.wallets[wallet]);
         cluster.submit(0, call);
+        cluster.run_for(ms(5));
     }
     cluster.settle_receipted();
     assert!(cluster.reads < 20_000, "{} reads", cluster.reads);

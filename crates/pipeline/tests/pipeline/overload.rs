@@ -1,6 +1,6 @@
 //! The overload rule. The leader's limit here is its disk, of which each payment needs one read.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -219,6 +219,51 @@ fn the_busiest_sender_is_shed_and_the_rest_do_not_queue_behind_it() {
     assert!(cluster.fates.iter().any(Fate::is_shed));
     assert!(cluster.reads >= 3000 * CAPACITY * 3 / 4, "{}", cluster.reads);
     assert_hashes_have_receipts(&cluster);
+}
+
+#[test]
+fn senders_that_send_each_refused_nonce_again_on_a_timer_of_its_own_keep_the_leader_busy() {
+    let (mut cluster, _) = start_mature(&[0]);
+    cluster.reads_per_tick = 2;
+    let (mut sent, mut timers) = (Vec::<(Id, Checked)>::new(), BTreeMap::new());
+    let (mut receipts, mut reads) = (0, 0);
+    for tick in 0..7000 {
+        let now = cluster.now();
+        sent.retain(|(id, payment)| {
+            let fate = &cluster.fates[*id];
+            let due = now + ms(20 + *id as u64 * 7919 % 620);
+            timers.extend(fate.is_shed().then(|| ((due, *id), payment.clone())));
+            fate.end.is_none()
+        });
+        let mut due = Vec::from_iter(timers.extract_if(..(now, 0), |_, _| true).map(|it| it.1));
+        due.extend((0..4).map(|wallet| pay(&mut cluster.wallets[wallet])));
+        for payment in due {
+            sent.push((cluster.submit(cluster.fates.len() % GATEWAYS, payment.clone()), payment));
+        }
+        cluster.tick();
+        if tick == 3000 {
+            (receipts, reads) = (cluster.included.len(), cluster.reads);
+        }
+    }
+    let (receipts, reads) = (cluster.included.len() - receipts, cluster.reads - reads);
+    assert!(receipts >= 2 * 4000 * 8 / 10, "{receipts} receipts for {reads} reads");
+}
+
+#[test]
+fn nothing_is_thrown_away_behind_a_nonce_that_is_only_queued() {
+    let (mut cluster, _) = start_mature(&[0]);
+    // Only the first needs the disk, which has stopped.
+    cluster.reads_per_tick = 0;
+    let mut ids = vec![cluster.send(0, pay)];
+    ids.extend((0..100).map(|_| cluster.send(0, call)));
+    cluster.run_for(ms(10));
+    let refused = cluster.send(0, pay_at(100_000));
+    cluster.run_for(ms(600));
+    assert!(cluster.fates[refused].is_shed());
+    cluster.reads_per_tick = CAPACITY;
+    cluster.settle();
+    assert!(ids.iter().all(|id| cluster.fates[*id].receipt().is_some()));
+    assert_eq!(cluster.counters.get("forewarn_unhinted_misses_total", &[]), 0);
 }
 
 #[test]
