@@ -1,0 +1,70 @@
+# The pipeline, rebuilt
+
+## The problem
+
+Release 0.1.0 carried 16,000 `checkout` payments a second on nine machines, and under 10,000 of a mix. Its gains on `pay` came from
+mechanisms that only fitted `pay`: a hot total voided every rehearsal, and a hint warmed 32 keys. It had 128 constants, and only its executor
+could be simulated.
+
+## The shape
+
+Three state machines, `Gateway`, `Warmer` and `Leader`, with thin drivers. They took the place of three crates. [Warming](warming.md),
+[overload](overload.md) and [programs](programs.md) have entries of their own.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Admission on the executor's thread | A lock shared with the links | One state machine, which the simulation runs whole. It costs that thread about 3 µs a payment, and an offer waits behind a costly job |
+| Warmers keep the values, in the job's pack | Filling the cache and pinning | A key that is used once never enters the cache, and nothing can be evicted between the read and the turn |
+| The executor remembers writes while any pack is older | A fixed 12,000 keys | At 60,000 a second that was 20 ms of `checkout` |
+| A box for each job, freed by the sealer | An arena for each batch | Not built. Holds and lanes let one job outlive its batch by seconds. Allocation is now about 6 µs a payment over all threads |
+| Hashing each key where it is used | Resolving it once to a handle | Not built. A look-up in the ring of writes costs its cache miss, not its hash |
+
+## The machines decide
+
+The nine test machines are shared. On most of them a pointer chase over 8 MB takes 140-220 ns a step: other guests take the L3, and only the 1 MB
+L2 is ours. On a few, at times, it takes 16-30 ns. So code that a microbenchmark put at 2 µs took 10 there, and the roofline is cache lines
+touched. Some hosts also steal up to half of a follower's time, which sets the tail.
+
+## What each change gained
+
+`checkout` offered at 60,000 a second, on one set of nine machines whose leader had no L3. These are single runs of 6-8 s with thin LTO, and
+two runs of one build differed by up to a fifth, so only the large steps mean anything. The release gave 14,500-15,300.
+
+| Step | Receipts a second | The leader's CPU |
+|---|---|---|
+| The new pipeline with programs and batched signatures, on the old cache, without LTO (5f5f6af) | 19,200 | Preparers 113-125 µs, executor 21-25 |
+| A cache without locks, and each worker's own reads (793cb63), with thin LTO | 29,900 | Preparers 105-121, executor 19 |
+| A witness for every read | 39,700-40,800 | Preparers 57, executor 15 |
+| The executor at nice -20, and later stages above earlier ones (24c1df2) | 48,900-49,400 | Executor 14 |
+| Smaller runs, cheaper sealing, three cores left for later stages (c065094) | 52,400-56,600 | Preparers 42, executor 12, sealers 14 |
+
+**A witness for every read.** The first version kept the old controller, which asked for just enough witnesses to hold the leader's disk at 80%. That
+made sense when a witness cost as much as a read. Now a read cost the leader 5.5-7 µs and a witness about 2, with its bytes. At 20,000 a second
+the preparers took 2.6 cores with the controller and 1.0 with a witness for everything, while a follower's hinters took 0.54 and 0.56. So the controller
+is deleted (50abe8a still has it). The price is 2 KB a payment into the leader.
+
+**Priorities.** In overload the executor ran 60% of the time and waited for a core 35%, with 1.6 cores idle. I took that for a bad scheduler and tried pinning.
+It was arithmetic: at nice -10 beside threads at -5, its share of a core is 64%.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Pinning each preparer to a core | 40,900 against 39,700 |
+| Pinning the executor, sealers and preparers apart | 47,200. Nice -20 gave as much, and is safe when nodes share a machine |
+| Spinning at idle priority, so that no vCPU halts | 20,000, against 40,000. The trial was spoiled: the spinners were in another scheduling group, and got half of the machine |
+| Spinning instead of napping, on followers and the executor | Hinting fell from 3.8-15.9 ms to 2.9-12.5, but p99 was no better: 182 against 126 |
+| Returning freed memory at once above 768 MiB | A leader in a burst crossed that line, and spent 7% of its preparers' time on TLB shootdowns |
+
+**No witness was used for the first hour on separate machines.** Each host had imported the state for itself, under a salt of its own, so no witness
+matched any key, and nothing counted that. `init --salt` and `forewarn_witnesses_missing_total` came of it. The release's first figures there were
+taken again for the same reason.
+
+**Four hinters shared 2,500 payments a second**, each napping and taking one or two. A pool now gives work to its first thread that is awake. The hinters'
+CPU did not fall; p99 at 20,000 was 79 ms, against 86-157 in the runs before, which may be chance.
+
+## The ring of writes
+
+The executor's table of recent writes was a hash table with deletion. It is now zlib's kind: a ring, a table of the newest number for each hash, and a link
+back in each entry. Forgetting is free, and a look-up's one miss can be fetched ahead. By the profile that took look-ups and forgetting from 3.3 µs a
+payment to 1.5-2.
