@@ -83,7 +83,8 @@ fn assert_true_history(devnet: &Devnet, id: u8, receipt: &serde_json::Value) {
 fn a_corrupt_leader_halts_the_cluster_until_an_operator_clears_it() {
     let (mut devnet, mut wallet) = (cluster(CORRUPT, &[PAYEE]), Wallet::new(0));
     assert!(fails(&mut devnet.command(&["clear-halt"])).contains("not halted"));
-    let wrong = devnet.client(0).send(&wallet.pay(PAYEE, 1));
+    // Through another node it would come with a witness, and the leader would not read its own store.
+    let wrong = devnet.client(CORRUPT).send(&wallet.pay(PAYEE, 1));
     let mut halted_at = None;
     let next = wallet.pay(Address::repeat_byte(0x78), 1);
     for restart in [false, true] {
@@ -134,7 +135,7 @@ fn a_corrupt_leader_halts_the_cluster_until_an_operator_clears_it() {
 fn a_halt_is_not_cleared_while_a_node_with_another_state_runs() {
     let untouched = Address::repeat_byte(0x79);
     let (mut devnet, mut wallet) = (cluster(CORRUPT, &[PAYEE, untouched]), Wallet::new(0));
-    devnet.client(0).send(&wallet.pay(PAYEE, 1));
+    devnet.client(CORRUPT).send(&wallet.pay(PAYEE, 1));
     await_halt(&devnet);
     assert!(fails(&mut devnet.command(&["clear-halt"])).contains("node 2 holds another state"));
     assert!(alarm(&devnet, CORRUPT).is_some());
