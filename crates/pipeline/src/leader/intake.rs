@@ -67,6 +67,10 @@ pub(super) struct Intake {
 }
 
 impl Intake {
+    pub fn has_queued(&self, class: usize) -> bool {
+        !self.queues[class].turns.is_empty()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.bytes + self.hint_bytes + self.pack_bytes + self.rehearsing == 0
             && self.queues.iter().all(|queue| queue.window == 0)

@@ -28,6 +28,7 @@ pub(super) struct Meter {
     backlog: u64,
     // Since the last sample.
     backlog_min: u64,
+    had_slack: bool,
     completed: u64,
     trips: (Duration, u32),
     /// The delay that is allowed for long trips, in seconds.
@@ -51,6 +52,7 @@ impl Meter {
         Self {
             backlog: 0,
             backlog_min: 0,
+            had_slack: false,
             completed: 0,
             trips: (Duration::ZERO, 0),
             detour: 0.0,
@@ -92,6 +94,11 @@ impl Meter {
         self.backlog_min = self.backlog_min.min(self.backlog);
     }
 
+    /// The executor had nothing to do, and nothing of this class waited for a preparer.
+    pub fn note_slack(&mut self) {
+        self.had_slack = true;
+    }
+
     pub fn complete(&mut self, weight: u64) {
         self.completed += weight;
     }
@@ -111,12 +118,15 @@ impl Meter {
             let trip = (total / count.max(1)).as_secs_f32();
             smooth(&mut self.detour, trip.clamp(TRIP_SHORT, TRIP_MAX) - TRIP_SHORT);
         }
-        let is_standing = self.backlog_min as f32 > self.rate * (DELAY / 2.0 + self.detour);
+        // Work that waits for a follower or a sender says nothing of the leader. Taken for a queue,
+        // it would lower the limit, and so the rate, and so the limit again.
+        let is_standing = !take(&mut self.had_slack)
+            && self.backlog_min as f32 > self.rate * (DELAY / 2.0 + self.detour);
         if is_standing {
             smooth(&mut self.capacity, self.rate.max(CAPACITY_MIN));
         } else {
-            let recovered =
-                (self.capacity + self.calm_capacity * seconds).min(self.capacity_assumed);
+            let recovered = (self.capacity + self.calm_capacity * seconds)
+                .min(self.capacity_assumed.max(self.calm_capacity));
             self.capacity = self.capacity.max(self.rate).max(recovered);
         }
         let step = CREDIT_PACE * seconds;

@@ -253,8 +253,14 @@ impl Leader {
         self.now = host.now();
         self.review_holds();
         self.give_up_lulls();
-        let worked = self.keep_time(host) && !self.is_paused() && self.execute(host);
+        let may_work = self.keep_time(host) && !self.is_paused();
+        let worked = may_work && self.execute(host);
         self.dispatch(host);
+        for (class, meter) in self.admission.meters.iter_mut().enumerate() {
+            if may_work && !worked && !self.intake.has_queued(class) {
+                meter.note_slack();
+            }
+        }
         let interval = BLOCK_INTERVAL + BLOCK_INTERVAL_STEP * self.pending.open_len() as u32;
         if self.now >= self.cut_at + interval.min(BLOCK_INTERVAL_MAX) {
             self.end_block(host);
