@@ -19,6 +19,8 @@ Only the last was built; the others were reasoned.
 
 - A call that is not first still submits, since the first may fail or its node may die. It takes over a claim that was released.
 - A call whose leader changed claims again before it answers, because the new leader may have let another be first.
+  If a term lies between the two, and the new leader did not make the block, it fails: a leader that is gone may have credited another.
+  A fault run found that, once in 2,500 sets of equal sends.
 - The error has code 4, which already meant "may be applied: send the same bytes again". A program written for 0.1.0 takes -32000
   for "not applied", and would sign again.
 - The sync call keeps its answer. Its receipt is what a retry wants, and viem, which uses it, does not cache nonces.

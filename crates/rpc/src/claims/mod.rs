@@ -41,6 +41,8 @@ const BATCH_PAUSE: Duration = Duration::from_millis(2);
 pub(crate) struct Moment {
     term: u64,
     head: u64,
+    /// Its head at its first batch. It made every later block itself.
+    first_head: u64,
     clock_ms: u64,
 }
 
@@ -49,6 +51,11 @@ impl Moment {
     fn age(self, block: &Block) -> Option<Duration> {
         let ms = self.clock_ms.checked_sub(block.timestamp_ms)?;
         (block.number() <= self.head).then(|| Duration::from_millis(ms))
+    }
+
+    /// Whether a leader between the two may have committed the block, and credited another call.
+    fn may_have_missed(self, earlier: Self, block: &Block) -> bool {
+        self.term > earlier.term + 1 && block.number() <= self.first_head
     }
 }
 
@@ -85,7 +92,7 @@ impl<'a> Claim<'a> {
 
     /// Before submitting. Waits for as long as there is no leader.
     pub async fn open(&mut self) -> Standing {
-        self.ask(Step::Open).await
+        self.ask(Step::Open).await.0
     }
 
     /// Once the transaction has been accepted: whether this call may be given its hash.
@@ -101,19 +108,23 @@ impl<'a> Claim<'a> {
                 Standing::First
             }
             // The new leader has no record of it, and may have let another call be first.
-            Some((Standing::First, _)) => self.ask(Step::Renew).await,
-            _ => self.ask(Step::Inherit).await,
+            Some((Standing::First, opened)) => {
+                let (standing, now) = self.ask(Step::Renew).await;
+                let is_in_doubt = applied_in.is_some_and(|it| now.may_have_missed(opened, it));
+                if is_in_doubt { Standing::Applied } else { standing }
+            }
+            _ => self.ask(Step::Inherit).await.0,
         };
         self.kept = standing == Standing::First;
         standing
     }
 
-    async fn ask(&mut self, step: Step) -> Standing {
+    async fn ask(&mut self, step: Step) -> Answer {
         let (waiter, answer) = oneshot::channel();
         self.answer = None;
         self.send(step, Some(waiter));
         let answer = answer.await.unwrap_or((Standing::Full, Moment::default()));
-        self.answer.insert(answer).0
+        *self.answer.insert(answer)
     }
 
     fn send(&self, step: Step, waiter: Option<oneshot::Sender<Answer>>) {
@@ -137,12 +148,13 @@ pub(crate) fn decide(api: &Api, asks: &[Ask]) -> Result<(Moment, Vec<Standing>)>
     let ledger = ledger.ok_or_else(|| Error::unavailable("this node does not lead"))?;
     let head = ledger.head();
     let clock_ms = api.backend.time_ms().unwrap_or(head.timestamp_ms);
-    let moment = Moment { term: status.term, head: head.number(), clock_ms };
+    let (mut register, now) = (api.claims.register.lock(), Instant::now());
+    let first_head = register.first_head(status.term, head.number());
+    let moment = Moment { term: status.term, head: head.number(), first_head, clock_ms };
     let just_applied = |hash| {
         let age = ledger.recent_transaction(hash).and_then(|(block, _)| moment.age(&block));
         age.is_some_and(|age| age < REPEAT_WINDOW)
     };
-    let (mut register, now) = (api.claims.register.lock(), Instant::now());
     register.expire(now);
     Ok((moment, asks.iter().map(|ask| register.decide(ask, now, just_applied)).collect()))
 }

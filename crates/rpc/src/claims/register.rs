@@ -55,6 +55,8 @@ pub(super) struct Register {
     holders: HashMap<Key, Holder>,
     /// Each key once, with when to look at it next.
     reviews: VecDeque<(Instant, Key)>,
+    /// The last term in which it was used, and the head at that term's first use.
+    began: Option<(u64, u64)>,
 }
 
 struct Holder {
@@ -64,6 +66,11 @@ struct Holder {
 }
 
 impl Register {
+    pub fn first_head(&mut self, term: u64, head: u64) -> u64 {
+        self.began.take_if(|(last, _)| *last != term);
+        self.began.get_or_insert((term, head)).1
+    }
+
     pub fn decide(
         &mut self,
         &Ask(step, hash, ticket): &Ask,

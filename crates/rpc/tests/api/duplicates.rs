@@ -69,6 +69,27 @@ async fn a_change_of_leader_between_two_undecided_sends_does_not_let_both_succee
 }
 
 #[tokio::test]
+async fn a_send_that_outlasts_two_leaders_succeeds_only_if_no_other_can_have() {
+    for is_repeated in [true, false] {
+        let cluster = Cluster::start(3).await;
+        let (raw, gate) = (Wallet::new(0).register(1, 1), Arc::new(Barrier::new(2)));
+        cluster.script().gate = Some(gate.clone());
+        let meanwhile = async {
+            eventually(async || cluster.script().last_timeout.is_some()).await;
+            cluster.script().gate = None;
+            cluster.script().term = 1;
+            let repeat = if is_repeated { Some(send(&cluster.nodes[1], &raw).await) } else { None };
+            cluster.script().term = 2;
+            send(&cluster.nodes[1], &Wallet::new(1).register(1, 1)).await.unwrap();
+            gate.wait().await;
+            repeat
+        };
+        let (first, repeat) = tokio::join!(send(&cluster.nodes[0], &raw), meanwhile);
+        assert_one_paid(&Vec::from_iter([first].into_iter().chain(repeat)), &raw);
+    }
+}
+
+#[tokio::test]
 async fn a_send_after_one_that_failed_succeeds() {
     let cluster = Cluster::start(3).await;
     let mut wallet = Wallet::new(0);
