@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use alloy_primitives::U256;
 use forewarn_pipeline::gateway::Checked;
+use forewarn_pipeline::protocol::{Offer, Round, Upward, Weight};
 
 use crate::cluster::{CONTRACT, Cluster, Fate, GATEWAYS, Id, ORDINARY_GAS, call, check, ms, pay};
 use crate::execution::burn;
@@ -350,4 +351,25 @@ fn bulky_transactions_leave_room_for_payments() {
     cluster.settle();
     crowd.slowest(&cluster, payments);
     assert!(cluster.fates.iter().any(Fate::is_shed));
+}
+
+#[test]
+fn work_that_waits_for_a_follower_does_not_lower_the_capacity() {
+    let (mut cluster, mut crowd) = start_mature(&[0]);
+    cluster.reads_per_tick = usize::MAX;
+    // A stalled follower's offers are admitted and lapse, beside a trickle of payments.
+    let round = Round { term: 1, boot: 1, number: 1 };
+    for sequence in 0..500 {
+        let offer = |ticket: u64| {
+            let sender = alloy_primitives::Address::left_padding_from(&ticket.to_be_bytes());
+            Offer { ticket, sender, nonce: 0, weight: Weight(31), patient: false }
+        };
+        let offers = (10 * sequence..10 * sequence + 10).map(offer).collect();
+        let message = Upward { round, sequence, offers, forwards: Vec::new() };
+        cluster.rig.desk.arrivals.push_back((GATEWAYS as u8, message));
+        crowd.run(&mut cluster, 1, 1);
+        cluster.run_for(ms(19));
+    }
+    crowd.run(&mut cluster, 10, 500);
+    cluster.settle_receipted();
 }
