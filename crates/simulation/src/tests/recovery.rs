@@ -19,7 +19,9 @@ fn needs_its_rule(bug: Bug, members: NodeId, story: impl Fn(&mut World) -> Check
         assert_eq!(world.leader(), Some(0));
         story(&mut world)?;
         world.heal();
-        world.ids().for_each(|id| world.start(id));
+        // A removed founder that ran again would count as one more old disk.
+        let kept = world.ids().filter(|id| *id >= members || world.history.members.contains(*id));
+        Vec::from_iter(kept).into_iter().for_each(|id| world.start(id));
         world.settle(5_000)
     };
     tell(None).unwrap();
