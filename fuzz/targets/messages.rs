@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, Hint, Key, Refusal, Value};
+use forewarn_types::{Entry, Key, Refusal, Value};
 
 /// Whatever is accepted has an encoding that decodes to itself.
 fn check<T: Wire>(bytes: &Bytes) {
@@ -16,7 +16,7 @@ fn check<T: Wire>(bytes: &Bytes) {
 const DECODERS: [fn(&Bytes); 10] = [
     check::<Key>,
     check::<Value>,
-    check::<Hint>,
+    check::<forewarn_pipeline::protocol::Forward>,
     check::<Entry>,
     check::<Refusal>,
     check::<forewarn_audit::Message>,

@@ -2,7 +2,7 @@ use std::time::Instant;
 
 use alloy_primitives::{Address, B256, Log, U256, keccak256};
 use bytes::Bytes;
-use forewarn_block::Included;
+use forewarn_block::Unsealed;
 use forewarn_disk::{Disk, DiskModel, Priority};
 use forewarn_ledger::testing::{REGISTER, TestChain};
 use forewarn_ledger::{Folders, Ledger, Options};
@@ -26,13 +26,13 @@ fn wallet(index: u64) -> Address {
 }
 
 /// As large as a payment, but never executed.
-fn transaction() -> Included {
+fn transaction() -> Unsealed {
     let raw = Bytes::from([rand::random::<[u8; 100]>(), [2; 100]].concat());
     let [sender, payee] = [(); 2].map(|()| wallet(rand::random_range(0..WALLETS)));
     let topics = vec![B256::repeat_byte(1), sender.into_word(), payee.into_word()];
     let logs = vec![Log::new_unchecked(REGISTER, topics, [0; 32].into())];
     let outcome = Outcome { success: true, gas_used: 50_000, logs };
-    Included { hash: keccak256(&raw), raw, sender, outcome }
+    Unsealed { hash: keccak256(&raw), raw, sender, outcome }
 }
 
 fn measure(name: &str, mut read: impl FnMut()) {

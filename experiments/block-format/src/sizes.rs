@@ -16,7 +16,9 @@ const TRANSACTIONS_MAX: usize = 100_000;
 /// The obvious encoding: Ethereum's header and receipts but for their blooms, and whole writes.
 fn plain(block: &Block) -> Vec<u8> {
     let mut out = alloy_rlp::encode(&block.header);
-    for Included { raw, sender, outcome, .. } in &block.transactions {
+    for Included { raw, sender, outcome, .. } in
+        &Vec::from_iter(block.transactions.iter().map(Included::to_unsealed))
+    {
         let fields: [&dyn Encodable; 5] =
             [raw, sender, &outcome.success, &outcome.gas_used, &outcome.logs];
         fields.iter().for_each(|field| field.encode(&mut out));
@@ -80,7 +82,8 @@ pub fn run(data_dir: &Path) {
         let parts = logged.chunks(joined).map(|blocks| {
             let mut overlay = Overlay::new(MemoryState::default());
             blocks.iter().for_each(|block| overlay.apply(block.writes.clone()));
-            let transactions = blocks.iter().flat_map(|block| block.transactions.clone());
+            let transactions =
+                blocks.iter().flat_map(|block| &block.transactions).map(Included::to_unsealed);
             let mut writes = overlay.into_writes();
             rand::seq::SliceRandom::shuffle(&mut writes[..], &mut rand::rng());
             (Vec::from_iter(transactions), writes)
