@@ -109,7 +109,7 @@ its stack against revm's before every instruction, and the price of each access.
 |---|---|---|
 | Random contracts, with inputs and state that drift between the worker and several conclusions, and bisection for the least gas | 30,000 seeds: 3.9 million runs, of which 1.9 million were a program's | All equal to revm's |
 | The public state tests, each learned and then mutated | 1,916 of 11,211 cases get a path. Most of the rest halt, create, or use other precompiles or much memory. 107,000 results | All equal |
-| The same generator under libFuzzer | 203,000 inputs in three runs of 15 minutes | No failure |
+| The same generator under libFuzzer | 331,000 inputs, in 23 minutes on each of three cores | No failure |
 | Planted bugs (`experiments/programs/plant.py`) | 36 bugs | Random contracts catch 35, and the state tests 20. The last, an empty stored account, has a test of its own |
 
 The first generator let two of 35 bugs survive: a computed jump that was not fixed, and a bound taken from a traced value. It
