@@ -45,6 +45,11 @@ again on a timer of its own, of up to 640 ms. These are five nodes on one busy m
 | Refused all that a sender had held for 250 ms, if it had refused any later nonce | 40,000 | 606 | 132 | 304 a second, with no end in sight |
 | Keeps them, and their packs, while the nonce that they wait for is only queued. Assumes a quarter of the capacity for large ones | 25,000 | 2,099 | 14 | Served after 5 s |
 | And holds them for a sender that is seen to send again, up to 1,024 nonces beyond its lowest | 25,000 | 10,643 | 6.9 | Served after 1 s |
+| The same, but through the sync call, in batches of 16 | 25,000 | 770 | 46 | Still refusing after 6 s |
+| And the API offers a refused call again while its batch waits | 25,000 | 11,339 | 6.9 | Served after 2 s |
+
+The first three used the plain call. A batch is answered whole, so with the sync call the news of a refusal waited for a held call beside it, which
+waited for a nonce in another batch. I had reasoned that such waits form no cycle. They do not, but their chains outlasted every timeout.
 
 ## Rounds
 

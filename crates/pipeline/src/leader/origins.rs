@@ -72,7 +72,7 @@ impl Origin {
             replies: Vec::new(),
             keys: Allowance { left: 4096.0, min: -256.0, max: 16_384.0, per_second: 250.0 },
             unjudged: 0,
-            witnesses: Allowance { left: 256.0, min: -256.0, max: 256.0, per_second: 16.0 },
+            witnesses: Allowance { left: 256.0, min: -16.0, max: 256.0, per_second: 16.0 },
             proofs_from: Duration::ZERO,
             counters: [
                 by_outcome("forewarn_hint_keys_total", ["used", "wasted", "ignored"]),

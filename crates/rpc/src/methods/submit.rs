@@ -133,7 +133,8 @@ async fn submit(
     start: Instant,
 ) -> std::result::Result<Submitted, SubmitError> {
     request.ledger().map_err(|_| SubmitError::Unavailable)?;
-    let submitted = request.api.backend.submit(raw.clone(), wait, timeout).await?;
+    let submit = |left| request.api.backend.submit(raw.clone(), wait, left);
+    let submitted = request.submissions.run(timeout, submit).await?;
     if submitted.included.is_some() {
         request.api.submit_metrics.receipt_seconds.record(start.elapsed());
     }

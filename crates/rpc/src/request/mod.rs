@@ -4,6 +4,7 @@
 //! is a consistent snapshot.
 
 mod chain;
+mod submissions;
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use tokio::sync::OnceCell;
 use tokio::task::unconstrained;
 
 use self::chain::Head;
+use self::submissions::Submissions;
 use crate::api::Api;
 use crate::budget::{Claim, Hold};
 use crate::error::{Error, Result};
@@ -38,6 +40,7 @@ pub(crate) enum Origin<'a> {
 pub(crate) struct Request<'a> {
     pub api: &'a Arc<Api>,
     pub origin: Origin<'a>,
+    pub submissions: Submissions,
     ledger: Option<Ledger>,
     head: OnceCell<Head>,
     /// Whether the body may name `pending`, in which case `head` must wait for a leader.
@@ -58,7 +61,7 @@ impl<'a> Request<'a> {
     pub fn new(api: &'a Arc<Api>, origin: Origin<'a>, hold: Hold) -> Self {
         let (ledger, head) = (api.backend.ledger(), OnceCell::new());
         let held = Mutex::new(Held { hold, results: 0, aside: None });
-        Self { api, origin, ledger, head, strict: false, held }
+        Self { api, origin, submissions: Submissions::default(), ledger, head, strict: false, held }
     }
 
     /// Empty if the body holds only notifications.
