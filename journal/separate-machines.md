@@ -246,3 +246,27 @@ The load's own model found nothing wrong. Judged again with the 47 real starts, 
 ### Not covered
 
 The damaged flush, since no run damages a file. AVX2 recovery, a slow leader, an upgrade, backup and restore, and hostile hints.
+
+## The new pipeline, on one machine, from `143e460` to `9ef56d1`
+
+By a model that wrote none of the code, on 32 vCPUs that other work kept at a load of 120-210. Beside the fault run, a throwaway client checked
+what the judge does not. It sent runs of nonces by the plain call before their first, and waited for them without sending them again. It also
+sent equal bytes to four nodes at once. Against 0.1.0 it reported repeated hashes from its first seconds, as it should.
+
+| Commit | Run | Faults | Applied | Verdict |
+|---|---|---|---|---|
+| `143e460` | All kinds | 20, until it gave up | 41,799 | **`comes-back` broke** |
+| `8ab4413` with `575f9f5`'s fix | All kinds | 76 | 170,260 | Held |
+| The same | An upgrade from 0.1.0 by a full stop, under `mix` | 2 | 17,453 | **`filters-miss-nothing` broke** |
+| `6c667fe` | All kinds, once with each of the seven hint faults, a 512 KiB cache and late fills | 173 | 528,077 | The judge's held. **Two plain calls got one hash**, once |
+| `9ef56d1` | Kills, a pause and an old disk, under `mix` at 15,000 a second and four kinds of bad hint | 3 | 55,067 | Held |
+| `9ef56d1` | All kinds | 114 | 283,901 | Held |
+
+1. **SIGTERM killed a node outright.** The thread that watches memory started before the signals were blocked. Fixed in `575f9f5`.
+2. **A log filter's poll was empty while logs were due.** Its search had starved past its 5 s before the first match. It is now an error (`6c667fe`).
+3. **A plain call that outlasted two leaders got a hash that another had.** We reasoned the cause from the terms, and a test now stages it (`9ef56d1`).
+4. In the last run, 22,449 held transactions got a hash. 20,666 were applied unaided, and 1,772 were sent again because their node had restarted.
+   11 were dropped when the missing nonce took over 4.5 s to land. It had been sent, perhaps to a node that was cut off. None was dropped sooner.
+
+Reading the HTTP framing against RFC 9112 found six gaps, closed in `669d963`. One let a bare line feed end a chunked body, which a proxy might read otherwise.
+Replies still have no `date`, and a request needs no `host`.
