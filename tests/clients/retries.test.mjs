@@ -61,7 +61,14 @@ async function assertInvitesNoSecondPayment(sending, seen) {
 test("ethers reports one success for each payment made, in turn or all at once", async (context) => {
   const { key, to, paid } = await newPayer();
   const wallet = ethersWallet(context, key, balancer);
-  const pay = (wallet) => wallet.sendTransaction({ to, value: 1 }).then((sent) => sent.wait()).then(() => 1n, () => 0n);
+  const pay = (wallet) =>
+    wallet
+      .sendTransaction({ to, value: 1 })
+      .then((sent) => sent.wait())
+      .then(
+        () => 1n,
+        () => 0n,
+      );
   let successes = 0n;
   for (let count = 0; count < 10; count++) successes += await pay(wallet);
   assert.equal(await paid(), successes);
