@@ -33,9 +33,11 @@ never waits.
 | One quiet machine | The executor again: 90% busy at 60,000 a second, with eleven cores idle | Per-thread CPU, each second | [Rehearsals](executor-cost.md#rehearsals) |
 | One machine, 65,000 a second | Total CPU again, 366 µs a payment, where the leader's disk also filled | `perf`, by thread | [Stand-ins](stand-ins.md), [smaller cache entries](eviction.md), [gentler steering](witnessed-hints.md#steering), one-unit builds |
 | One machine, 78,000 a second | Total CPU, 370 µs a payment. Merges on all nine nodes at once tipped it over | Run-queue waits by thread, each second | [Recipes](recipes.md), [wide merges at different times](apply-cost.md), hashes in lanes, the cache on huge pages |
-| One machine, now | Total CPU again: about 190 µs on the quietest host, near 140,000 a second, and 270 µs and 95,000 on another day. The leader's disk is full from 82,000, and its executor 75-80% busy | The same. Threads wait for cores while six of 32 idle, as this kernel packs them | Not moved. By source line the profile is flat: signatures are 8%, and nothing else passes 1.2% |
+| One machine, 0.1.0 | Total CPU again: about 190 µs on the quietest host, near 140,000 a second, and 270 µs and 95,000 on another day. The leader's disk is full from 82,000, and its executor 75-80% busy | The same. Threads wait for cores while six of 32 idle, as this kernel packs them | Not moved. By source line the profile is flat: signatures are 8%, and nothing else passes 1.2% |
 | One Zen 3 machine | Total CPU near 55,000, three tenths of it signatures | The leader took 160 µs a payment | [Four recoveries at once](sender-recovery.md#avx2-after-all) |
-| Nine machines, now | The leader's eight vCPUs in all, near 45,000 a second | Per-thread CPU; about 1.5 vCPUs are the test network's tunnel | Larger batches of forwards, and later rehearsals: from 38,900 to 49,100 saturated, one run each. Later bursts of 60,000 gave 37,800 to 59,200, by the machines, so that gain is not sure. A backlog also costs the leader its witnesses, and nearly half its rate |
+| Nine machines, 0.1.0 | The leader's eight vCPUs in all, near 45,000 a second | Per-thread CPU; about 1.5 vCPUs are the test network's tunnel | Larger batches of forwards, and later rehearsals: from 38,900 to 49,100 saturated, one run each. Later bursts of 60,000 gave 37,800 to 59,200, by the machines, so that gain is not sure. A backlog also costs the leader its witnesses, and nearly half its rate |
+| Nine machines, `checkout`, 0.1.0 | The executor and the warmers, near 15,000-23,000: a hot total voided every rehearsal | Per-thread CPU | [A new pipeline](pipeline.md), with [programs](programs.md) and a witness for every read |
+| Nine machines, `checkout`, now | The leader's cache misses, at 49,000-70,000. For `auction` and `bulk`, its executor. The tail is the slowest follower's | The same, and each machine's stolen time | Not moved. [What is next](pipeline.md#what-is-left) |
 
 ## Smaller things that were tried
 

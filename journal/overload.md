@@ -26,6 +26,8 @@ active senders, and one sender alone can take half.
 - **A trip is not a queue.** An admitted offer counts in the backlog while its follower makes the hint. At first that trip came out of the
   100 ms. With a trip of 120 ms the leader stood idle, took that for a lower capacity, and admitted still less: 260 receipts a second
   where it could do 2,000, in the pipeline's own test. What a trip takes over 25 ms is now allowed on top.
+- **Only the leader's own queue counts as standing.** Held jobs and a slow follower's lapsed offers also fill the backlog. Taken for a queue, they lowered
+  the limit, which lowered the rate, which lowered the limit (c91492a).
 - **Credit is kept in weight from the last calm.** In a stall the rate falls to nothing, and seconds of nothing are no credit.
 - **A gap counts in the share.** A run spread over eight followers arrives as nonces 0, 8, 16 ... first. Each one below the highest must
   then be admitted, so admitting 125 would commit the leader to 1,000.

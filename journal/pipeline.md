@@ -68,3 +68,22 @@ CPU did not fall; p99 at 20,000 was 79 ms, against 86-157 in the runs before, wh
 The executor's table of recent writes was a hash table with deletion. It is now zlib's kind: a ring, a table of the newest number for each hash, and a link
 back in each entry. Forgetting is free, and a look-up's one miss can be fetched ahead. By the profile that took look-ups and forgetting from 3.3 µs a
 payment to 1.5-2.
+
+## What is left
+
+The rate tripled, but the rate within p99 100 ms did not: it is 20,000-30,000 `checkout` a second. At 20,000 on a busy host, a follower's 35 ms were
+6 hinting, 4 preparing and waiting on the leader, 14 committing, and the rest trips and batching, on a network whose round trip is 3 ms. With 0.1.0's
+`pay` on quiet machines, the whole was 16.
+
+**A slow follower sets p99.** Each has an eighth of the traffic. One whose host took over 3 of its 8 vCPUs had a mean of 460 ms over a sweep where the
+others had 90-100, and made p99 0.2-2 s. I first read that as a regression. A build from before the suspect commits, run beside the new one, had
+p99 85 against 70. `bulk` suffers most, since a run of nonces passes through every follower.
+
+These were not tried:
+
+| Idea | What it should move |
+|---|---|
+| A follower that falls behind stops hinting at once, or says so in `/health` | The tail, and `bulk` |
+| An arena for each batch, and building a program's result off the executor | Cache misses on the preparers and the executor |
+| The lattice hash on followers, with a lagged root | 5 µs of the leader's 105. It needs a new block format |
+| Running a lane's plans off the executor | `auction`, whose executor takes 28 µs |
