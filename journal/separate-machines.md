@@ -270,3 +270,41 @@ sent equal bytes to four nodes at once. Against 0.1.0 it reported repeated hashe
 
 Reading the HTTP framing against RFC 9112 found six gaps, closed in `669d963`. One let a bare line feed end a chunked body, which a proxy might read otherwise.
 Replies still have no `date`, and a request needs no `host`.
+
+## The new pipeline on separate machines, at `b7e3bac`
+
+By the same model. Nine 8-vCPU AMD EPYC virtual machines held 0.8 GB of `mix` state, with a 100 MB cache and the `io2` model. A tenth ran the load,
+the recorder and the throwaway client. Traffic goes through tunnels that use their cores, and the hosts stole CPU. Each run was made once.
+A file written without a sync came back empty on all nine.
+
+| Run | Faults | Recorded and applied | The load's receipts | Verdict |
+|---|---|---|---|---|
+| 1, 150 s at 35,000 a second | Power cuts: the leader twice, four in turn with the leader last, and all nine with one old disk. Four followers cut off. The leader paused, cut off, and an hour ahead | 129,751 | 4.2 M | Held |
+| 2, 75 s at 20,000, with `forged`, `flood`, `proofs` and `wrong` hints from a follower each | The leader's power. Four followers cut off. The leader deafened. All nine, with one old disk and one empty | 65,417 | 1.2 M | Held |
+| 3, 32 s at 8,000, on 0.2 GB | An upgrade from 0.1.0 by a full stop | 19,088 | 0.15 M | Held |
+
+The load's own model found nothing wrong. `verify` passed on all nine after each run, and `replay` on 3, 4 and 9 of them, with one state root in each run.
+In runs 1 and 2, 25,944 held transactions got a hash, and only the 198 whose node had restarted were sent again. No hash was given twice within its window.
+
+| Fault | Longest gap in receipts | What followed |
+|---|---|---|
+| The leader's power, three times under `mix` | 0.32-0.33 s | At 35,000, none and 10 or so refused until the node started again. p99 was near its usual 0.1-0.3 s after 2 and 5 s |
+| The same at 40,000 `checkout` a second, on 10 GB | 0.33 s | None refused in the next 15 s. p99 was 112-292 ms before, 862 at worst, and 174 after 5 s. 20,688 were refused later, from 4 s after the old leader came back. A first try refused 51,595, and kept no series |
+| Four followers cut off silently | 0.17 s at 35,000, and 0.06 s at 20,000 | See finding 1 |
+| The leader paused, cut off, deafened, or an hour ahead | 0.42, 0.36, 0.59 and 0.32 s | 5-9 s of refusals or long waits |
+| All nine | 5.3 s, with 3 s of no power. 19.1 s with an empty disk | At 35,000, refusals went on for 12 s |
+
+### Findings
+
+No promise broke. These are about speed, and none is fixed.
+
+1. **When cut-off followers return, their backlog shuts others out.** After 5 s at 35,000, newcomers got almost no receipt for 4.2 s, though blocks went on,
+   and refusals lasted 20 s. At 20,000 it was 0.75 s. Probably what they had forwarded is patient, and is admitted whole. During the cut the load, which has
+   no health check, fell to 0-10,000 receipts a second.
+2. **After the upgrade's 13 s stop, the load got under 1,000 receipts a second for 9 s more**, and 42,089 timeouts in the run. It had about 80,000 payments to send again.
+   We did not find the cause.
+3. **Four kinds of bad hint together can delay some senders by seconds.** Run 2's p99 was 6-7 s, with refusals, until its first failover, and about 80 ms after it.
+   Two more runs with no fault refused nothing, with a p99 of 0.37 s, and 1.1 s beside the recorder. The flooding follower's own clients waited longest.
+
+Not covered: a destroyed machine, flipped bits, changes of members, backup and restore. The real starts were not added to the records, so `caught-up-first`
+checked only that no head went back.
