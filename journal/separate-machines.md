@@ -302,7 +302,7 @@ No promise broke. These are about speed, and none is fixed.
    and refusals lasted 20 s. At 20,000 it was 0.75 s. Probably what they had forwarded is patient, and is admitted whole. During the cut the load, which has
    no health check, fell to 0-10,000 receipts a second.
 2. **After the upgrade's 13 s stop, the load got under 1,000 receipts a second for 9 s more**, and 42,089 timeouts in the run. It had about 80,000 payments to send again.
-   We did not find the cause.
+   We did not find the cause. The same stop of this version alone, with no recorder, did not repeat it: p99 was 81 ms two seconds after the start.
 3. **Four kinds of bad hint together can delay some senders by seconds.** Run 2's p99 was 6-7 s, with refusals, until its first failover, and about 80 ms after it.
    Two more runs with no fault refused nothing, with a p99 of 0.37 s, and 1.1 s beside the recorder. The flooding follower's own clients waited longest.
 
