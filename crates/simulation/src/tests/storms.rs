@@ -178,11 +178,12 @@ fn a_refusal_while_an_earlier_leader_has_a_copy_is_caught() {
     assert_caught(in_pipeline(planted::Bug::ForgetCopies), Promise::RefusedIsNotApplied);
 }
 
-/// Storms seldom leave an old copy waiting while the new one is refused. Here rounds end all the time.
+/// Storms seldom leave an old copy waiting while the new one is refused. Here rounds end all the time,
+/// jobs wait for a slow preparer, and refusals are common. About one seed in seventy finds it.
 #[test]
 fn a_copy_that_outlives_its_round_is_caught() {
     let lossy = |seed, wiring_bug| {
-        let load = Load { burst_max: 4, ..Load::LIGHT };
+        let load = Load { burst_max: 4, tasks_max: 1, halts: 0.3, ..Load::LIGHT };
         let mut world = World::new(Setup { members: 5, load, wiring_bug, ..Setup::nine(seed) });
         world.ids().for_each(|id| world.start(id));
         world.weather.loss = 0.05;
