@@ -14,6 +14,7 @@ tests:
       - {series: 'forewarn_term{job="forewarn", instance="b"}', values: 1x20 2x280}
       - {series: 'forewarn_members{job="forewarn", instance="b"}', values: 9x300}
       - {series: 'forewarn_members_reachable{job="forewarn", instance="b"}', values: 9x20 8 8 9x278}
+      - {series: 'forewarn_members_working{job="forewarn", instance="b"}', values: 9x20 8 8 9x278}
       - {series: 'forewarn_lag_entries{job="forewarn", instance="b"}', values: 3x300}
       - {series: 'forewarn_clock_skew_seconds{job="forewarn", instance="b"}', values: -0.02x300}
       - {series: 'forewarn_disk_size_bytes{job="forewarn", instance="b"}', values: 1000x300}
@@ -83,7 +84,9 @@ tests:
     input_series:
       - {series: 'forewarn_role{job="forewarn", instance="a", role="leader"}', values: 1x300}
       - {series: 'forewarn_members{job="forewarn", instance="a"}', values: 9x60}
-      - {series: 'forewarn_members_reachable{job="forewarn", instance="a"}', values: 6x20 5x40}
+      - {series: 'forewarn_members_reachable{job="forewarn", instance="a"}', values: 6x60}
+      # One that it still reaches has stopped storing entries.
+      - {series: 'forewarn_members_working{job="forewarn", instance="a"}', values: 6x20 5x40}
     promql_expr_test:
       - expr: *firing
         eval_time: 4m

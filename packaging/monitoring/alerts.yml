@@ -19,12 +19,12 @@ groups:
 
       - alert: ForewarnOneFailureFromStopping
         expr: >-
-          forewarn_members_reachable <= floor(forewarn_members / 2) + 1
+          forewarn_members_working <= floor(forewarn_members / 2) + 1
           and on (job, instance) forewarn_role{role="leader"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The leader reaches only {{ $value }} members, itself included. The cluster stops if it loses another.
+          summary: Only {{ $value }} members store the leader's entries, itself included. The cluster stops if it loses another.
 
       - alert: ForewarnNodeHalted
         expr: forewarn_halted == 1

@@ -84,7 +84,7 @@ fn a_start_waits_for_a_run_that_is_still_stopping() {
     // Half a request keeps the node draining its clients for seconds.
     let mut slow = TcpStream::connect(("127.0.0.1", devnet.ports.base())).unwrap();
     slow.write_all(
-        b"POST / HTTP/1.1\r\ncontent-type: application/json\r\ncontent-length: 9\r\n\r\n{",
+        b"POST / HTTP/1.1\r\nhost: n\r\ncontent-type: application/json\r\ncontent-length: 9\r\n\r\n{",
     )
     .unwrap();
     devnet.client(0).role();

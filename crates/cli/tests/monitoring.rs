@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use alloy_primitives::{Address, hex};
 use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
+use rustix::process::{Resource, Rlimit, prlimit};
 use serde_json::json;
 
 const ALERTS: &str = include_str!("../../../packaging/monitoring/alerts.yml");
@@ -68,6 +69,30 @@ fn a_member_that_is_down_shows_in_the_metrics_and_fails_status() {
 
     devnet.start_node(old);
     eventually("status succeeds again", is_well);
+}
+
+#[test]
+fn a_follower_that_cannot_store_entries_shows_its_lag_and_does_not_count_as_working() {
+    let devnet = Devnet::start(5, &[]);
+    let (leader, stuck, mut wallet) = (devnet.leader(), devnet.follower(), Wallet::new(0));
+    reads(&devnet, leader, "forewarn_members_working", 5.0);
+    // A limit on file sizes stands in for a full disk.
+    let limit_files = |current| {
+        prlimit(Some(devnet.pid(stuck)), Resource::Fsize, Rlimit { current, maximum: None })
+    };
+    limit_files(Some(1)).unwrap();
+    (0..30).for_each(|_| _ = devnet.client(leader).send(&wallet.pay(PAYEE, 1)));
+    let client = devnet.client(stuck);
+    eventually("it shows its lag", || {
+        let lag = client.call("forewarn_status", json!([]))["lag"].as_u64().unwrap();
+        (lag >= 25 && client.metric("forewarn_lag_entries") >= 25.0).then_some(())
+    });
+    reads(&devnet, leader, "forewarn_members_working", 4.0);
+    reads(&devnet, leader, "forewarn_members_reachable", 5.0);
+
+    limit_files(None).unwrap();
+    reads(&devnet, leader, "forewarn_members_working", 5.0);
+    reads(&devnet, stuck, "forewarn_lag_entries", 0.0);
 }
 
 #[test]

@@ -29,6 +29,10 @@ pub struct Limits {
     /// local head. Zero never asks the leader.
     #[serde(with = "humantime_serde")]
     pub latest_wait: Duration,
+    /// An HTTP connection that has had nothing to do for this long is closed. It must outlast the
+    /// load balancer's, or a request may be sent just as the node closes. Google's is 600 s.
+    #[serde(with = "humantime_serde")]
+    pub idle_timeout: Duration,
 }
 
 impl Default for Limits {
@@ -42,6 +46,7 @@ impl Default for Limits {
             logs_max: 20_000,
             log_blocks_max: 10_000,
             latest_wait: Duration::from_millis(250),
+            idle_timeout: Duration::from_secs(660),
         }
     }
 }
@@ -57,8 +62,9 @@ impl Display for Limits {
             logs_max,
             log_blocks_max,
             latest_wait,
+            idle_timeout,
         } = self;
-        let latest_wait = format_duration(*latest_wait);
+        let [latest_wait, idle_timeout] = [*latest_wait, *idle_timeout].map(format_duration);
         write!(
             out,
             r#"
@@ -78,6 +84,8 @@ logs_max = {logs_max}
 log_blocks_max = {log_blocks_max}
 # How long a read at "latest" waits to catch up with the leader. "0s" never asks the leader.
 latest_wait = "{latest_wait}"
+# How long an idle HTTP connection stays open. Keep it above your load balancer's own limit.
+idle_timeout = "{idle_timeout}"
 "#
         )
     }

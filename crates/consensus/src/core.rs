@@ -225,6 +225,7 @@ impl Core {
             last: self.log.last(),
             durable: self.writes.durable.index,
             committed: self.announced_commit,
+            heard_committed: self.commit.max(self.following.leader_commit),
             members: self.log.voters().clone(),
             followers: self.follower_statuses(),
             waiting: self.campaign.waiting.clone(),

@@ -18,7 +18,7 @@ pub(crate) struct Following {
     resigned: bool,
     /// This log equals the leader's up to here.
     matched: u64,
-    leader_commit: u64,
+    pub leader_commit: u64,
     admission_index: Option<u64>,
     ack_due_to: Option<NodeId>,
     /// The candidate and its nonce. The vote is not sent until the term is durable.

@@ -140,6 +140,8 @@ pub struct Status {
     pub last: LogId,
     pub durable: u64,
     pub committed: u64,
+    /// The last entry that it has heard to be committed, whether or not its own disk holds it.
+    pub heard_committed: u64,
     pub members: Members,
     /// Empty except on a leader.
     pub followers: Vec<FollowerStatus>,

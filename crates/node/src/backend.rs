@@ -65,7 +65,7 @@ impl Backend for Node {
             id,
             term: consensus.term,
             leader: consensus.leader,
-            lag: consensus.committed.saturating_sub(position.index),
+            lag: consensus.heard_committed.saturating_sub(position.index),
             is_halted: alarm.is_some(),
             alarm: alarm.or(waiting).or(warning),
             nodes,

@@ -1,5 +1,6 @@
 //! The metrics that say where this node stands: its role, its reach and its room.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
@@ -11,24 +12,28 @@ use metrics::gauge;
 use crate::Node;
 
 const INTERVAL: Duration = Duration::from_millis(500);
+/// A member that has not stored what was committed this many intervals ago could not carry payments.
+const WORKING_INTERVALS: usize = 10;
 
 /// On a thread of its own, for the life of the process, so that a hung disk cannot hold up a scrape.
 pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
     gauge!("forewarn_build_info", "version" => env!("CARGO_PKG_VERSION")).set(1);
     gauge!("forewarn_start_time_seconds").set(node.started_ms as f64 / 1000.0);
+    let mut commits = VecDeque::new();
     // So that the first scrape already has them all.
-    node.set_gauges();
+    node.set_gauges(&mut commits);
     thread::Builder::new().name("gauges".into()).spawn(move || {
         loop {
             thread::sleep(INTERVAL);
-            node.set_gauges();
+            node.set_gauges(&mut commits);
         }
     })?;
     Ok(())
 }
 
 impl Node {
-    fn set_gauges(&self) {
+    /// `commits` has the commit index at each of the last few calls.
+    fn set_gauges(&self, commits: &mut VecDeque<u64>) {
         let status = self.status();
         for (role, name) in [
             (Role::Leader, "leader"),
@@ -43,8 +48,16 @@ impl Node {
         gauge!("forewarn_alarm").set(u8::from(status.alarm.is_some()));
         gauge!("forewarn_halted").set(u8::from(status.is_halted));
 
-        let by_log = self.replica.get().map(|replica| replica.replication.status().members);
-        let members = by_log.unwrap_or_else(|| self.peers.members());
+        let consensus = self.replica.get().map(|replica| replica.replication.status());
+        commits.push_back(consensus.as_ref().map_or(0, |it| it.committed));
+        commits.drain(..commits.len().saturating_sub(WORKING_INTERVALS + 1));
+        let working = consensus.as_ref().filter(|_| status.role == Role::Leader).map_or(0, |it| {
+            let voters = it.followers.iter().filter(|follower| it.members.contains(follower.id));
+            1 + voters.filter(|it| !it.recovering && it.durable >= commits[0]).count()
+        });
+        gauge!("forewarn_members_working").set(working as f64);
+
+        let members = consensus.map_or_else(|| self.peers.members(), |it| it.members);
         let reaches = |id: &_| *id == status.id || self.peers.is_connected(*id, Channel::Control);
         gauge!("forewarn_members").set(members.0.len() as f64);
         gauge!("forewarn_members_reachable").set(members.ids().filter(reaches).count() as f64);

@@ -29,9 +29,6 @@ pub(crate) const SHORT_ANSWER_BYTES: usize = CALL_BYTES / 2;
 pub(crate) const INLINE_BODY_BYTES_MAX: usize = 1 << 20;
 pub(crate) const INLINE_READS_MAX: usize = 32;
 pub(crate) const INLINE_READ_BYTES_MAX: usize = 64 << 10;
-/// A connection that sends no request for this long is closed. Longer than the 60 s that common
-/// load balancers keep one, so that they are the side that closes.
-pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// A client that takes this long to send a body, or reads nothing for this long, is dropped.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long calls in flight get to finish when the node stops. Covers [`SUBMIT_TIMEOUT`].
@@ -63,11 +60,18 @@ pub(crate) const STORAGE_VALUES_MAX: usize = 1_024;
 
 /// Subscriptions on one WebSocket.
 pub(crate) const SUBSCRIPTIONS_MAX: usize = 128;
-/// Messages in flight on one WebSocket, and their size. Past either the node stops reading from it.
-pub(crate) const SOCKET_REQUESTS_MAX: usize = 1_024;
-pub(crate) const SOCKET_BYTES_MAX: usize = 2 << 20;
+/// Requests without a payment in flight on one connection, and their size. Past either the node
+/// stops reading from it.
+pub(crate) const SOCKET_READS_MAX: usize = 1_024;
+pub(crate) const SOCKET_READ_BYTES_MAX: usize = 2 << 20;
+/// Unanswered requests on one HTTP connection, with the same effect. Twice the nonces that a sender
+/// may have undecided, so that any which is waited for can be read.
+pub(crate) const PIPELINED_MAX: usize = 32_768;
 /// A subscriber that falls this many blocks behind is disconnected, never skipped ahead.
 pub(crate) const SUBSCRIBER_LAG_MAX: u64 = 8_192;
+/// Even an idle chain makes a block each second, and a failover takes less than this. So a node with
+/// no block for this long is cut off, removed or stuck, and disconnects its subscribers.
+pub(crate) const FEED_SILENCE_MAX: Duration = Duration::from_secs(10);
 
 /// Committed entries that a node may have left to apply and still call itself healthy: a second
 /// or so of a busy chain.

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::mem::take;
 
-use serde::de::{DeserializeSeed, MapAccess, SeqAccess};
+use serde::de::{DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
@@ -14,9 +14,16 @@ use crate::shape::{Fill, Parsed, Shape, string};
 /// One more than any method takes, which is enough to say "too many".
 const PARAMS_KEPT: usize = 5;
 
+/// The ids that are kept of a batch that is too long, besides those within the limit.
+const EXCESS_IDS_KEPT: usize = 16_384;
+/// How the name of either method that sends a transaction begins.
+pub(crate) const SEND: &str = "\"eth_sendRawTransaction";
+
 pub(crate) enum Body<'a> {
     Single(Call<'a>),
     Batch(Vec<Call<'a>>),
+    /// A batch of so many calls, which is over the limit, with its ids.
+    TooMany(usize, Vec<&'a str>),
 }
 
 /// One call. Its fields are JSON, and are checked late, so that the error can carry the call's id.
@@ -27,7 +34,16 @@ pub(crate) struct Call<'a> {
     jsonrpc: Option<&'a str>,
     method: Option<&'a str>,
     params: Params<'a>,
-    params_are_no_array: bool,
+    params_form: Form,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Form {
+    #[default]
+    Array,
+    /// JSON-RPC allows it, and no method here does.
+    Object,
+    Scalar,
 }
 
 impl<'a> Body<'a> {
@@ -35,8 +51,10 @@ impl<'a> Body<'a> {
     pub fn parse(bytes: &'a [u8], calls_max: usize) -> Result<Self> {
         let text = str::from_utf8(bytes).map_err(Error::parse)?.trim_ascii_start();
         let mut parser = serde_json::Deserializer::from_str(text);
-        let (mut batch, mut single) =
-            (Batch { calls: Vec::new(), calls_max, count: 0 }, Call::default());
+        let (mut batch, mut single) = (
+            Batch { calls: Vec::new(), excess_ids: Vec::new(), calls_max, count: 0 },
+            Call::default(),
+        );
         let is_batch = text.starts_with('[');
         let parsed = match is_batch {
             true => Fill(&mut batch).deserialize(&mut parser),
@@ -46,16 +64,33 @@ impl<'a> Body<'a> {
         match batch.count {
             _ if !is_batch => Ok(Self::Single(single)),
             0 => Err(Error::invalid_request("empty batch")),
-            count if count > calls_max => Err(Error::invalid_request(format_args!(
-                "batch too large: {count} calls, limit {calls_max}"
-            ))),
+            count if count > calls_max => {
+                let ids = batch.calls.iter().filter_map(|call| call.id).chain(batch.excess_ids);
+                Ok(Self::TooMany(count, ids.collect()))
+            }
             _ => Ok(Self::Batch(batch.calls)),
         }
+    }
+
+    /// Those that may run.
+    pub fn calls(&self) -> &[Call<'a>] {
+        match self {
+            Self::Single(call) => std::slice::from_ref(call),
+            Self::Batch(calls) => calls,
+            Self::TooMany(..) => &[],
+        }
+    }
+
+    /// As JSON.
+    pub fn ids(&self) -> impl Iterator<Item = &'a str> {
+        let kept = if let Self::TooMany(_, ids) = self { &ids[..] } else { &[] };
+        self.calls().iter().filter_map(|call| call.id).chain(kept.iter().copied())
     }
 }
 
 struct Batch<'a> {
     calls: Vec<Call<'a>>,
+    excess_ids: Vec<&'a str>,
     calls_max: usize,
     count: usize,
 }
@@ -66,7 +101,11 @@ impl<'a> Shape<'a> for Batch<'a> {
         while array.next_element_seed(Fill(&mut call))?.is_some() {
             self.count += 1;
             let call = take(&mut call);
-            self.calls.extend((self.count <= self.calls_max).then_some(call));
+            if self.count <= self.calls_max {
+                self.calls.push(call);
+            } else if self.excess_ids.len() < EXCESS_IDS_KEPT {
+                self.excess_ids.extend(call.id);
+            }
         }
         Ok(())
     }
@@ -79,7 +118,7 @@ impl<'a> Shape<'a> for Call<'a> {
             // As in geth, case does not matter, and the last of a repeated key counts.
             let is = |name| key.eq_ignore_ascii_case(name);
             if is("params") {
-                (self.params, self.params_are_no_array) = Default::default();
+                (self.params, self.params_form) = Default::default();
                 object.next_value_seed(Fill(&mut ParamsOf(self)))?;
                 continue;
             }
@@ -107,13 +146,26 @@ impl<'a> Shape<'a> for ParamsOf<'_, 'a> {
         Ok(())
     }
 
+    fn object<A: MapAccess<'a>>(&mut self, object: A) -> Parsed<A::Error> {
+        self.0.params_form = Form::Object;
+        IgnoredAny.visit_map(object).map(drop)
+    }
+
     fn other(&mut self) {
-        self.0.params_are_no_array = true;
+        self.0.params_form = Form::Scalar;
     }
 }
 
 impl<'a> Call<'a> {
     pub fn open(&self) -> Result<(Cow<'a, str>, &Params<'a>)> {
+        match (self.method()?, self.params_form) {
+            (method, Form::Array) => Ok((method, &self.params)),
+            _ => Err(Error::invalid_params("non-array args")),
+        }
+    }
+
+    /// Fails unless this is a request as JSON-RPC defines one.
+    fn method(&self) -> Result<Cow<'a, str>> {
         let invalid = |cause| Error::invalid_request(format_args!("invalid request: {cause}"));
         let method = self.method.and_then(string).ok_or_else(|| invalid("no method is named"))?;
         if self.jsonrpc.and_then(string).is_none_or(|version| version != "2.0") {
@@ -122,15 +174,15 @@ impl<'a> Call<'a> {
         if self.id.is_some_and(|id| id.starts_with(['{', '[', 't', 'f'])) {
             return Err(invalid("the id must be a string, a number or null"));
         }
-        if self.params_are_no_array {
-            return Err(Error::invalid_params("non-array args"));
+        if self.params_form == Form::Scalar {
+            return Err(invalid("params must be an array"));
         }
-        Ok((method, &self.params))
+        Ok(method)
     }
 
-    /// A notification is run but not answered.
+    /// A notification is run but not answered. What is no request at all is always answered.
     pub fn is_notification(&self) -> bool {
-        self.id.is_none() && self.method.is_some()
+        self.id.is_none() && self.method().is_ok()
     }
 
     /// The size of its arguments, unless it is a payment.
@@ -139,7 +191,7 @@ impl<'a> Call<'a> {
     }
 
     fn pays(&self) -> bool {
-        self.method.is_some_and(|method| method.starts_with("\"eth_sendRawTransaction"))
+        self.method.is_some_and(|method| method.starts_with(SEND))
     }
 
     /// Whether the block tag `pending` is among its arguments, at any depth.
@@ -209,14 +261,13 @@ mod tests {
             let calls = match Body::parse(&bytes, 10) {
                 Ok(Body::Single(call)) => vec![call],
                 Ok(Body::Batch(calls)) => calls,
-                Err(_) => Vec::new(),
+                Ok(Body::TooMany(..)) | Err(_) => Vec::new(),
             };
             for call in calls {
                 let answer = call.open().and_then(|(_, params)| params.required::<Cow<str>>(0));
                 let mut writer = ReplyWriter::default();
                 writer.answer(call.id(), answer.map(Json::of));
-                let mut reply = Vec::new();
-                writer.finish(()).append_to(&mut reply);
+                let reply: Vec<u8> = writer.finish(()).into_parts().flatten().collect();
                 prop_assert!(serde_json::from_slice::<&RawValue>(&reply).is_ok());
             }
         }

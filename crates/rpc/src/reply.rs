@@ -1,21 +1,20 @@
 //! A reply on its way out.
 //!
 //! A pool may hand over megabytes, and the thread that sends them has other connections. So a large
-//! result is never copied into its envelope, and is sent a slice at a time, with a yield between.
+//! result is never copied into its envelope.
 
 use std::mem::take;
-use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+use crate::budget::{Claim, Hold};
 use crate::error::{Error, Result};
 use crate::json::Json;
+use crate::protocol::Body;
 
 /// A result up to this size is cheaper to copy than to send apart.
 const COPIED_BYTES_MAX: usize = 8 << 10;
-/// What is sent before other connections get a turn: a tenth of a millisecond or so.
-const TURN_BYTES: usize = 128 << 10;
 
 /// Builds the reply to a call, or to a batch.
 #[derive(Default)]
@@ -54,11 +53,15 @@ impl ReplyWriter {
     /// [`Reply`] itself.
     pub fn finish(mut self, kept: impl Send + 'static) -> Reply {
         if self.text.len() > 0 {
-            self.parts.push(Bytes::from_owner(Last { text: self.text.0, _kept: kept }));
+            self.parts.push(with_kept(self.text.0, kept));
         }
-        self.parts.reverse();
-        Reply { parts: self.parts, turn_bytes: 0 }
+        Reply { parts: self.parts }
     }
+}
+
+/// `kept` is dropped with the last of the text.
+pub(crate) fn with_kept(text: Vec<u8>, kept: impl Send + 'static) -> Bytes {
+    Bytes::from_owner(Last { text, _kept: kept })
 }
 
 struct Last<T> {
@@ -74,14 +77,12 @@ impl<T> AsRef<[u8]> for Last<T> {
 
 #[derive(Default)]
 pub(crate) struct Reply {
-    /// The next to be sent is the last.
     parts: SmallVec<[Bytes; 1]>,
-    turn_bytes: usize,
 }
 
 impl Reply {
     pub fn of(bytes: impl Into<Bytes>) -> Self {
-        Self { parts: SmallVec::from_buf([bytes.into()]), ..Self::default() }
+        Self { parts: SmallVec::from_buf([bytes.into()]) }
     }
 
     /// The reply to a request that could not be split into calls.
@@ -91,27 +92,33 @@ impl Reply {
         writer.finish(())
     }
 
-    /// The next slice, and whether it is the last. Yields between turns.
-    pub fn poll_slice(&mut self, context: &mut Context) -> Poll<Option<(Bytes, bool)>> {
-        let Some(part) = self.parts.last_mut() else { return Poll::Ready(None) };
-        if self.turn_bytes >= TURN_BYTES {
-            self.turn_bytes = 0;
-            context.waker().wake_by_ref();
-            return Poll::Pending;
+    /// The reply to a request none of whose calls has run. It names each, since clients match
+    /// replies by id, as far as `hold` has room.
+    pub fn refusal_of(body: &Body, error: &Error, mut hold: Hold) -> Self {
+        let mut ids = body.ids().peekable();
+        if ids.peek().is_none() {
+            return Self::refusal(error.clone());
         }
-        let slice = part.split_to(part.len().min(TURN_BYTES));
-        self.turn_bytes += slice.len();
-        if part.is_empty() {
-            self.parts.pop();
+        let (mut writer, is_batch) =
+            (ReplyWriter::default(), matches!(body, Body::Batch(_) | Body::TooMany(..)));
+        writer.punctuation(if is_batch { "[" } else { "" });
+        for (at, id) in ids.enumerate() {
+            let bytes = 2 * (64 + id.len() + error.bytes());
+            if !hold.grow(bytes, Claim::Receipt) && at > 0 {
+                break;
+            }
+            writer.punctuation(if at > 0 { "," } else { "" });
+            writer.answer(id, Err(error.clone()));
         }
-        Poll::Ready(Some((slice, self.parts.is_empty())))
+        writer.punctuation(if is_batch { "]" } else { "" });
+        writer.finish(hold)
+    }
+
+    pub fn into_parts(self) -> impl Iterator<Item = Bytes> {
+        self.parts.into_iter()
     }
 
     pub fn len(&self) -> usize {
         self.parts.iter().map(Bytes::len).sum()
-    }
-
-    pub fn append_to(&self, out: &mut Vec<u8>) {
-        self.parts.iter().rev().for_each(|part| out.extend_from_slice(part));
     }
 }

@@ -16,7 +16,9 @@ use alloy_rpc_types_eth::state::StateOverride;
 use alloy_rpc_types_eth::{AccessListResult, BlockOverrides, TransactionRequest};
 use forewarn_types::{BlockEnv, ChainSpec, Key, TRANSACTION_GAS_MAX, Value};
 use revm::context::TxEnv;
-use revm::context::result::{EVMError, ExecutionResult, HaltReason, ResultAndState};
+use revm::context::result::{
+    EVMError, ExecutionResult, HaltReason, InvalidTransaction as Invalid, ResultAndState,
+};
 use revm::context_interface::either::Either;
 use revm::handler::MainnetContext;
 use revm::inspector::NoOpInspector;
@@ -130,8 +132,16 @@ impl<'v> Sandbox<'v> {
 
     /// `eth_call`: the bytes that the call returns.
     pub fn call(&mut self, request: TransactionRequest) -> Result<Bytes> {
+        let names_gas = request.gas.is_some();
         let tx = self.prepare(request, self.gas_max)?;
-        output(self.run(tx)?)
+        let result = self.run(tx.clone())?;
+        if let (false, ExecutionResult::Halt { reason: HaltReason::OutOfGas(_), .. }) =
+            (names_gas, &result)
+            && tx.gas_limit < self.gas_max
+        {
+            self.check_funds(&tx, self.gas_max)?;
+        }
+        output(result)
     }
 
     /// `eth_createAccessList`. A revert is part of the answer, not an error.
@@ -222,9 +232,18 @@ impl<'v> Sandbox<'v> {
     fn affordable_gas(&mut self, tx: &TxEnv) -> Result<u64> {
         let balance = self.state.read(&Key::Account(tx.caller))?.account().balance;
         let gas = balance.saturating_sub(tx.value).checked_div(U256::from(tx.gas_price));
-        // Below the cost of any transaction, "insufficient funds" names the cause better than
-        // "intrinsic gas too low".
-        Ok(gas.map_or(u64::MAX, |gas| gas.saturating_to()).max(TRANSFER_GAS))
+        Ok(gas.map_or(u64::MAX, |gas| gas.saturating_to()))
+    }
+
+    /// Gas that was cut to fit the sender's funds must not be blamed for the lack of them.
+    fn check_funds(&mut self, tx: &TxEnv, gas: u64) -> Result<()> {
+        let balance = self.state.read(&Key::Account(tx.caller))?.account().balance;
+        let fee = (U256::from(gas) * U256::from(tx.gas_price)).saturating_add(tx.value);
+        if fee <= balance {
+            return Ok(());
+        }
+        let lack = Invalid::LackOfFundForMaxFee { fee: fee.into(), balance: balance.into() };
+        Err(self.explain(lack.into(), tx))
     }
 
     fn base_fee(&self) -> u64 {
@@ -242,6 +261,13 @@ impl<'v> Sandbox<'v> {
         self.state.meter.check()?;
         let ran = self.evm(&tx, (Watch::default(), inspector)).inspect_tx(tx.clone());
         self.state.meter.check()?;
+        if let Err(EVMError::Transaction(
+            Invalid::CallGasCostMoreThanGasLimit { initial_gas: gas, .. }
+            | Invalid::GasFloorMoreThanGasLimit { gas_floor: gas, .. },
+        )) = ran
+        {
+            self.check_funds(&tx, gas)?;
+        }
         ran.map_err(|error| self.explain(error, &tx))
     }
 

@@ -10,23 +10,9 @@ use alloy_rpc_types_eth::{BlockOverrides, TransactionInput, TransactionRequest};
 
 use super::{Arg, Count, Entries, Fields, Read};
 
-/// What is left over when a tool passes a mined transaction as a call.
-const MINED_FIELDS: &[&str] = &[
-    "hash",
-    "v",
-    "r",
-    "s",
-    "yParity",
-    "blockHash",
-    "blockNumber",
-    "blockTimestamp",
-    "transactionIndex",
-];
-
 impl Arg<'_> for TransactionRequest {
     fn read(json: &str) -> Read<Self> {
         Fields::read(json, |fields| {
-            fields.skip(MINED_FIELDS);
             for name in
                 ["blobVersionedHashes", "maxFeePerBlobGas", "blobs", "commitments", "proofs"]
             {
@@ -35,6 +21,11 @@ impl Arg<'_> for TransactionRequest {
             // As in geth, the other fields decide the type.
             if let Some(Count(kind @ (3 | 5..))) = fields.take("type")? {
                 return Err(format!("transaction type not supported: {kind:#x}"));
+            }
+            let input =
+                TransactionInput { input: fields.take("input")?, data: fields.take("data")? };
+            if input.input().is_none() {
+                fields.refuse("calldata", "name it input")?;
             }
             Ok(Self {
                 from: fields.take("from")?,
@@ -45,10 +36,7 @@ impl Arg<'_> for TransactionRequest {
                 max_priority_fee_per_gas: fields.take("maxPriorityFeePerGas")?,
                 value: fields.take("value")?,
                 nonce: fields.take("nonce")?,
-                input: TransactionInput {
-                    input: fields.take("input")?,
-                    data: fields.take("data")?,
-                },
+                input,
                 access_list: fields.take("accessList")?.map(AccessList),
                 chain_id: fields.take("chainId")?,
                 authorization_list: fields.take("authorizationList")?,
@@ -98,7 +86,7 @@ impl Arg<'_> for StateOverride {
 
 impl Arg<'_> for AccountOverride {
     fn read(json: &str) -> Read<Self> {
-        Fields::read(json, |fields| {
+        Fields::read_all(json, |fields| {
             let slots = |slots: Entries<B256, B256>| slots.0.into_iter().collect();
             Ok(Self {
                 balance: fields.take("balance")?,
@@ -115,7 +103,7 @@ impl Arg<'_> for AccountOverride {
 /// Each second name is an older geth's, or alloy's.
 impl Arg<'_> for BlockOverrides {
     fn read(json: &str) -> Read<Self> {
-        Fields::read(json, |fields| {
+        Fields::read_all(json, |fields| {
             fields.refuse("difficulty", "contracts see prevRandao in its place")?;
             for name in ["beaconRoot", "withdrawals"] {
                 fields.refuse(name, "no system contract is called")?;

@@ -60,7 +60,7 @@ impl Filter {
 
 impl Arg<'_> for Filter {
     fn read(json: &str) -> Read<Self> {
-        Fields::read(json, |fields| {
+        Fields::read_all(json, |fields| {
             let range = (fields.take("fromBlock")?, fields.take("toBlock")?);
             let blocks = match (fields.take("blockHash")?, range) {
                 (None, (from, to)) => {

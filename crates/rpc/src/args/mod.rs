@@ -1,8 +1,9 @@
 //! A call's arguments, read as geth reads them.
 //!
 //! alloy's own readers differ from geth's without saying so: they take `"10"` for ten, miss a key
-//! whose case differs, and drop the keys that they do not know. Here whatever is not understood is
-//! refused.
+//! whose case differs, and drop fields that geth honours. Here those are honoured or refused. A field
+//! that geth does not know is ignored, since libraries add their own, except in a log filter or an
+//! override: without it, those would answer another question.
 
 mod call;
 mod filter;
@@ -225,18 +226,25 @@ impl Arg<'_> for BlockId {
 struct Fields<'a>(Vec<(Cow<'a, str>, &'a str)>);
 
 impl<'a> Fields<'a> {
-    /// More than any object has.
-    const MAX: usize = 48;
+    /// More than any library sends.
+    const MAX: usize = 64;
 
     /// Fails if `build` leaves any untaken.
+    fn read_all<T>(json: &'a str, build: impl FnOnce(&mut Self) -> Read<T>) -> Read<T> {
+        Self::read(json, |fields| match (build(fields)?, fields.0.first()) {
+            (built, None) => Ok(built),
+            (_, Some((name, _))) => Err(format!("unknown field \"{name:.40}\"")),
+        })
+    }
+
+    /// Ignores those that `build` leaves.
     fn read<T>(json: &'a str, build: impl FnOnce(&mut Self) -> Read<T>) -> Read<T> {
         let mut fields = Self(Vec::new());
         each_entry(json, |name, value| {
             fields.0.extend((value != "null").then_some((Cow::read(name)?, value)));
             if fields.0.len() > Self::MAX { Err("too many fields".into()) } else { Ok(()) }
         })?;
-        let built = build(&mut fields)?;
-        fields.0.first().map_or(Ok(built), |(name, _)| Err(format!("unknown field \"{name:.40}\"")))
+        build(&mut fields)
     }
 
     fn take<T: Arg<'a>>(&mut self, name: &str) -> Read<Option<T>> {
@@ -262,12 +270,7 @@ impl<'a> Fields<'a> {
         Ok(self.take(name)?.unwrap_or(false))
     }
 
-    /// Fields that ask for nothing, here or in geth.
-    fn skip(&mut self, names: &[&str]) {
-        self.0.retain(|(key, _)| !names.iter().any(|name| name.eq_ignore_ascii_case(key)));
-    }
-
-    /// A field that geth honours and this chain cannot, unless it is empty.
+    /// A field that cannot be honoured, and that it would mislead to ignore, unless it is empty.
     fn refuse(&mut self, name: &str, cause: &str) -> Read<()> {
         match self.take(name)? {
             None | Some(Unread("[]" | "{}" | "\"0x0\"")) => Ok(()),

@@ -33,7 +33,12 @@ pub(crate) struct TraceCallOptions {
 
 impl Arg<'_> for TraceOptions {
     fn read(json: &str) -> Read<Self> {
-        Fields::read(json, trace_options)
+        Fields::read(json, |fields| {
+            for name in ["stateOverrides", "blockOverrides"] {
+                fields.refuse(name, "only debug_traceCall takes it")?;
+            }
+            trace_options(fields)
+        })
     }
 }
 
@@ -51,8 +56,6 @@ impl Arg<'_> for TraceCallOptions {
 }
 
 fn trace_options(fields: &mut Fields) -> Read<TraceOptions> {
-    // How far geth may go back to rebuild a state. Here none needs rebuilding.
-    fields.skip(&["reexec"]);
     fields.refuse("overrides", "a trace runs under the chain's own rules")?;
     let mut enabled = |part: &str| -> Read<bool> {
         // An older geth had the opposite switches, and tools still send them.

@@ -129,10 +129,8 @@ fn within<T>(
 }
 
 async fn traceable(request: &Request<'_>, id: BlockId) -> Result<Pinned> {
-    match request.find_block(id).await?.ok_or_else(|| Error::no_block_to_trace(id))? {
-        block if block.number() == 0 => Err(Error::failed("genesis is not traceable")),
-        block => block.counted(&request.api.budget),
-    }
+    let block = request.find_block(id).await?.ok_or_else(|| Error::no_block_to_trace(id))?;
+    block.counted(&request.api.budget)
 }
 
 /// The arguments of `eth_call`: a call, a block, state overrides and block overrides.
@@ -166,8 +164,17 @@ fn next_block(request: &Request<'_>, head: BlockEnv) -> BlockEnv {
 
 impl Setting {
     fn replaying(block: Pinned, before: usize, through: usize) -> Self {
-        let (height, env) = (block.number() - 1, block.env());
-        Self { height, env, replay: Some(Replay { block, before, through }), ..Self::default() }
+        let env = block.env();
+        match block.number().checked_sub(1) {
+            // The genesis has no transactions, so the state before them is its own.
+            None => Self { env, ..Self::default() },
+            Some(height) => Self {
+                height,
+                env,
+                replay: Some(Replay { block, before, through }),
+                ..Self::default()
+            },
+        }
     }
 
     async fn at(request: &Request<'_>, id: BlockId) -> Result<Self> {

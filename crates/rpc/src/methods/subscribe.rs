@@ -15,7 +15,7 @@ use forewarn_block::{Block, LogRef};
 use forewarn_ledger::Ledger;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::filters::{self, Topic, new_id};
@@ -27,7 +27,7 @@ use crate::args::Filter;
 use crate::budget::{Claim, Hold, Pinned};
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::limits::{SUBSCRIBER_LAG_MAX, SUBSCRIPTIONS_MAX};
+use crate::limits::{FEED_SILENCE_MAX, SUBSCRIBER_LAG_MAX, SUBSCRIPTIONS_MAX};
 use crate::pool::Background;
 use crate::protocol::Params;
 use crate::request::{Origin, Request};
@@ -64,7 +64,8 @@ impl Feeds {
             let sleepers = Arc::new(Sleepers::new(*heads.borrow()));
             let asleep = sleepers.clone();
             self.spawn(async move {
-                while source.changed().await.is_ok() {
+                // Ending the echo ends every feed. The next subscription starts another.
+                while let Ok(Ok(())) = timeout(FEED_SILENCE_MAX, source.changed()).await {
                     let head = *source.borrow_and_update();
                     asleep.look(backend.ledger().as_ref(), head);
                     echo.send_replace(head);
@@ -197,7 +198,7 @@ impl Feed {
     }
 
     async fn deliver_next(&mut self, api: &Api) -> std::result::Result<(), &'static str> {
-        const GONE: &str = "the node has stopped serving; subscribe on another";
+        const GONE: &str = "the node no longer follows the chain; subscribe on another";
         let next = self.next;
         let head = *self.heads.wait_for(|&head| head >= next).await.map_err(|_| GONE)?;
         if head - next > SUBSCRIBER_LAG_MAX {

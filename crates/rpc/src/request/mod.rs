@@ -71,12 +71,9 @@ impl<'a> Request<'a> {
             Ok(body) => body,
             Err(error) => return Reply::refusal(error),
         };
-        let calls = match &body {
-            Body::Single(call) => std::slice::from_ref(call),
-            Body::Batch(calls) => calls,
-        };
-        if !self.hold(calls.len() * CALL_BYTES, Claim::Request) {
-            return Reply::refusal(Error::out_of_memory());
+        let calls = body.calls();
+        if let Err(error) = self.take_on(&body).await {
+            return Reply::refusal_of(&body, &error, self.api.budget.hold());
         }
         let reads = || calls.iter().filter_map(Call::read_bytes);
         let bulk =
@@ -93,9 +90,20 @@ impl<'a> Request<'a> {
                 }
                 writer
             }
-            Body::Batch(calls) => self.answer_batch(calls).await,
+            _ => self.answer_batch(calls).await,
         };
         writer.finish(self.held.into_inner())
+    }
+
+    async fn take_on(&self, body: &Body<'_>) -> Result<()> {
+        if let Body::TooMany(count, _) = body {
+            self.step_aside_if(true).await;
+            let limit = self.api.limits.batch_calls_max;
+            let message = format_args!("batch too large: {count} calls, limit {limit}");
+            return Err(Error::invalid_request(message));
+        }
+        let has_room = self.hold(body.calls().len() * CALL_BYTES, Claim::Request);
+        has_room.then_some(()).ok_or_else(Error::out_of_memory)
     }
 
     /// Leaves the threads that carry payments, until the reply has been sent.

@@ -1,89 +1,134 @@
-//! One connection's HTTP requests, in turn, until it closes or becomes a WebSocket.
+//! Reads one connection's HTTP requests, until it closes or becomes a WebSocket.
 
-use std::pin::pin;
-use std::sync::atomic::Ordering::Relaxed;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::task::Poll;
 use std::time::Duration;
 
 use http::StatusCode;
-use tokio::io::{self, AsyncWriteExt};
+use tokio::io;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
 
 use super::Server;
-use super::http::{Broken, Head, OVERRUN_MAX, Response, Target, in_time};
+use super::flight::Share;
+use super::http::{Broken, Head, Manner, OVERRUN_MAX, Target, in_time};
 use super::intake::{Intake, too_large};
+use super::outbox::Outbox;
+use super::response::Response;
 use super::socket::{Input, Output};
+use super::turns::Turns;
 use crate::budget::Hold;
 use crate::error::Error;
-use crate::limits::IDLE_TIMEOUT;
 use crate::seat::Seat;
 
 /// How long a client may go on sending after its last reply.
 const LINGER: Duration = Duration::from_secs(5);
 
+/// Why no more requests are read.
+enum Ending {
+    /// The client has asked for that, or has gone, or has been told so.
+    Last,
+    /// The client has sent nothing more, so a plain close loses no reply.
+    Quiet,
+    Upgrade,
+}
+
 impl Server {
     pub(super) async fn converse(&self, mut stream: TcpStream, seat: &Seat) {
         // Fails only on a connection that is already dead, which the first read will report.
         let _ = stream.set_nodelay(true);
-        let (input, output) = stream.split();
-        let (mut input, mut output) =
-            (Input::new(input, self.api.budget.hold()), Output::new(output));
-        if let Err(Broken::Refused(status, error)) =
-            self.requests(&mut input, &mut output, seat).await
-        {
-            Box::pin(refuse(input, output, status, error)).await;
+        let (mut input, mut output) = stream.split();
+        self.talk(Input::new(&mut input, self.api.budget.hold()), Output::new(&mut output), seat)
+            .await;
+    }
+
+    pub(super) async fn talk(&self, mut input: Input<'_>, output: Output<'_>, seat: &Seat) {
+        let mut outbox = Outbox::new(output);
+        let mut turns = Turns::new(self, &mut outbox);
+        let ending = self.requests(&mut input, &mut turns, seat).await.unwrap_or_else(|broken| {
+            if let Broken::Refused(status, error) = broken {
+                turns.push_ready(Response::refusal(status, error), Some(Manner::LAST));
+            }
+            Ending::Last
+        });
+        turns.finish().await;
+        let is_over = turns.is_over;
+        drop(turns);
+        match ending {
+            Ending::Quiet if !is_over => {}
+            Ending::Last | Ending::Quiet => _ = Box::pin(close(&mut input, &mut outbox)).await,
+            Ending::Upgrade => Box::pin(self.websocket(&mut input, &mut outbox, seat)).await,
         }
     }
 
-    async fn requests(
-        &self,
+    async fn requests<'a>(
+        &'a self,
         input: &mut Input<'_>,
-        output: &mut Output<'_>,
-        seat: &Seat,
-    ) -> Result<(), Broken> {
+        turns: &mut Turns<'a, '_>,
+        seat: &'a Seat,
+    ) -> Result<Ending, Broken> {
         // A token of its own, because polling a token takes its lock.
         let closing = self.closing.child_token();
-        let (mut closing, mut idle) = (pin!(closing.cancelled()), pin!(sleep(IDLE_TIMEOUT)));
+        let mut closing = pin!(closing.cancelled());
+        let mut idle = pin!(sleep(self.api.limits.idle_timeout));
         loop {
-            let deadline = Instant::now() + IDLE_TIMEOUT;
-            let head = loop {
-                tokio::select! {
-                    biased;
-                    head = Head::read(input) => break head?,
-                    () = &mut closing => return Ok(()),
-                    // Moved only when it runs out, since moving it for each request takes a lock.
-                    () = &mut idle => match idle.deadline() < deadline {
-                        true => idle.as_mut().reset(deadline),
-                        false => return Ok(()),
-                    },
+            turns.room().await?;
+            let next = self.head(input, turns, closing.as_mut(), idle.as_mut());
+            let Some(head) = next.await? else { return Ok(Ending::Quiet) };
+            let body = self.body(&head, input, turns, seat).await?;
+            let Head { target, manner, .. } = head;
+            match (target, body) {
+                (_, Err((status, error))) => {
+                    turns.push_ready(Response::refusal(status, error), Some(manner));
                 }
-            };
-            let body = self.body(&head, input, output, seat).await?;
-            let mut response = match (head.target, body) {
-                (_, Err((status, error))) => Response::refusal(status, error),
                 (Target::WebSocket(Ok(key)), _) => {
                     let accepted = Response::empty(StatusCode::SWITCHING_PROTOCOLS)
                         .with("connection", "upgrade")
                         .with("upgrade", "websocket")
                         .with("sec-websocket-accept", &derive_accept_key(key.as_bytes()));
-                    accepted.send(output).await?;
-                    break;
+                    turns.push_ready(accepted, None);
+                    return Ok(Ending::Upgrade);
                 }
-                (target, Ok((body, hold))) => self.respond(target, body, hold, seat).await,
-            };
-            response.body_wanted = head.body_wanted;
-            let goes_on = head.keep_alive && !self.stopping.load(Relaxed);
-            if !goes_on || head.is_old {
-                response =
-                    response.with("connection", if goes_on { "keep-alive" } else { "close" });
+                (target, Ok((body, hold))) => {
+                    let (share, kept) = (Share::of(&body), target.bytes());
+                    turns.push(self.respond(target, body, hold, seat), Some(manner), share, kept);
+                }
             }
-            response.send(output).await?;
-            if !goes_on {
-                return Ok(Box::pin(close(input, output)).await?);
+            if !manner.keep_alive {
+                return Ok(Ending::Last);
             }
         }
-        Ok(Box::pin(self.websocket(input, output, seat)).await?)
+    }
+
+    /// `None` if the connection has been idle for too long, or the node is closing.
+    async fn head(
+        &self,
+        input: &mut Input<'_>,
+        turns: &mut Turns<'_, '_>,
+        mut closing: Pin<&mut impl Future>,
+        mut idle: Pin<&mut Sleep>,
+    ) -> Result<Option<Head>, Broken> {
+        let (mut head, mut is_first) = (pin!(Head::read(input)), true);
+        poll_fn(|context| {
+            // The wait for room has only just polled them.
+            if !std::mem::take(&mut is_first) {
+                turns.poll(context)?;
+            }
+            if let Poll::Ready(head) = head.as_mut().poll(context) {
+                return Poll::Ready(head.map(Some));
+            }
+            // Moved only when it runs out, since moving it for each request takes a lock.
+            while idle.as_mut().poll(context).is_ready() {
+                match turns.idle_since() + self.api.limits.idle_timeout {
+                    deadline if deadline > Instant::now() => idle.as_mut().reset(deadline),
+                    _ => return Poll::Ready(Ok(None)),
+                }
+            }
+            closing.as_mut().poll(context).map(|_| Ok(None))
+        })
+        .await
     }
 
     /// The inner error leaves the connection fit for another request.
@@ -91,7 +136,7 @@ impl Server {
         &self,
         head: &Head,
         input: &mut Input<'_>,
-        output: &mut Output<'_>,
+        turns: &mut Turns<'_, '_>,
         seat: &Seat,
     ) -> Result<Result<(Vec<u8>, Hold), (StatusCode, Error)>, Broken> {
         let limit = self.api.limits.request_bytes_max;
@@ -101,13 +146,13 @@ impl Server {
             return Err(Broken::Refused(StatusCode::PAYLOAD_TOO_LARGE, too_large()));
         }
         if head.expects_continue {
-            output.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await?;
+            turns.push_ready(Response::empty(StatusCode::CONTINUE), None);
         }
-        let mut intake = Intake::new(&self.api, seat);
+        let mut intake = Intake::new(&self.api.budget, seat);
         let whole = if head.length.is_some_and(|length| length <= input.unread().len()) {
             head.read_body(input, &mut intake, limit).await?
         } else {
-            in_time(head.read_body(input, &mut intake, limit)).await?
+            turns.beside(in_time(head.read_body(input, &mut intake, limit))).await?
         };
         match () {
             _ if !whole => Err(Broken::Refused(StatusCode::PAYLOAD_TOO_LARGE, too_large())),
@@ -118,26 +163,22 @@ impl Server {
 
     /// Tells a connection over the limit so.
     pub(super) async fn turn_away(&self, mut stream: TcpStream, limit: usize) {
-        let (input, output) = stream.split();
-        let mut input = Input::new(input, self.api.budget.hold());
+        let (mut input, mut output) = stream.split();
+        let mut input = Input::new(&mut input, self.api.budget.hold());
         // Clients discard a reply that comes before their request.
         if let Ok(Ok(())) = timeout(LINGER, input.more()).await {
             let error = Error::limit(format_args!("too many connections: limit {limit}"));
-            refuse(input, Output::new(output), StatusCode::SERVICE_UNAVAILABLE, error).await;
+            let refusal = Response::refusal(StatusCode::SERVICE_UNAVAILABLE, error);
+            let mut outbox = Outbox::new(Output::new(&mut output));
+            refusal.with("connection", "close").send(&mut outbox);
+            let _ = close(&mut input, &mut outbox).await;
         }
-    }
-}
-
-async fn refuse(mut input: Input<'_>, mut output: Output<'_>, status: StatusCode, error: Error) {
-    let refusal = Response::refusal(status, error).with("connection", "close");
-    if let Ok(Ok(())) = timeout(LINGER, refusal.send(&mut output)).await {
-        let _ = close(&mut input, &mut output).await;
     }
 }
 
 /// Reads on for a while, since closing with input unread would reset the connection and lose the
 /// reply.
-async fn close(input: &mut Input<'_>, output: &mut Output<'_>) -> io::Result<()> {
-    output.shutdown().await?;
+async fn close(input: &mut Input<'_>, outbox: &mut Outbox<'_>) -> io::Result<()> {
+    outbox.close().await?;
     timeout(LINGER, io::copy_buf(input, &mut io::sink())).await?.map(drop)
 }

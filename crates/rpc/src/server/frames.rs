@@ -5,24 +5,26 @@
 
 use std::io::{self, Cursor};
 
-use bytes::{Buf, Bytes};
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use bytes::Bytes;
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, timeout_at};
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
 use super::intake::{Intake, too_large};
+use super::outbox::{Outbox, TURN_BYTES};
 use crate::api::Api;
 use crate::budget::Hold;
-use crate::error::Error;
+use crate::json::Json;
 use crate::limits::STALL_TIMEOUT;
+use crate::reply::{Reply, with_kept};
 use crate::seat::Seat;
 
 const CONTROL_BYTES_MAX: u64 = 125;
 
 pub(super) enum Incoming {
-    Message(Result<(Vec<u8>, Hold), Error>),
+    Message(Vec<u8>, Hold),
     Ping(Bytes),
     /// The socket must be closed, with this code and reason.
     Close(CloseCode, String),
@@ -88,7 +90,7 @@ impl<'a, R: AsyncBufRead + Unpin> Reader<'a, R> {
             }
             (OpCode::Data(Data::Continue), Some(partial)) => partial,
             (OpCode::Data(kind @ (Data::Text | Data::Binary)), None) => {
-                let intake = Intake::new(self.api, self.seat);
+                let intake = Intake::new(&self.api.budget, self.seat);
                 Partial { intake, is_text: kind == Data::Text, deadline }
             }
             _ => return malformed("a message's fragments are out of order"),
@@ -115,7 +117,9 @@ impl<'a, R: AsyncBufRead + Unpin> Reader<'a, R> {
         }
         Ok(Some(match message.intake.finish() {
             Ok((bytes, _)) if message.is_text && str::from_utf8(&bytes).is_err() => not_utf8(),
-            whole => Incoming::Message(whole),
+            Ok((bytes, hold)) => Incoming::Message(bytes, hold),
+            // An error could name none of its calls, and the client would wait for ever.
+            Err(error) => Incoming::Close(CloseCode::Again, error.message),
         }))
     }
 
@@ -166,18 +170,40 @@ fn unmask(bytes: &mut [u8], mut mask: [u8; 4], offset: usize) {
 }
 
 /// Appends the header of a frame with `length` bytes of payload.
-pub(super) fn put_header(out: &mut Vec<u8>, opcode: OpCode, is_final: bool, length: usize) {
+fn put_header(out: &mut Vec<u8>, opcode: OpCode, is_final: bool, length: usize) {
     let header = FrameHeader { is_final, opcode, ..FrameHeader::default() };
     header.format(length as u64, out).expect("writing to memory");
 }
 
-pub(super) async fn write(
-    output: &mut (impl AsyncWrite + Unpin),
-    opcode: OpCode,
-    is_final: bool,
-    payload: Bytes,
-) -> io::Result<()> {
-    let mut header = Vec::new();
+fn send(outbox: &mut Outbox, opcode: OpCode, is_final: bool, payload: Bytes) {
+    let mut header = Vec::with_capacity(10);
     put_header(&mut header, opcode, is_final, payload.len());
-    output.write_all_buf(&mut Buf::chain(&header[..], payload)).await
+    outbox.push(header);
+    outbox.push(payload);
+}
+
+pub(super) fn send_control(outbox: &mut Outbox, kind: Control, payload: Bytes) {
+    send(outbox, OpCode::Control(kind), true, payload);
+}
+
+/// One message, in frames that no client finds too large.
+pub(super) fn send_reply(outbox: &mut Outbox, reply: Reply) {
+    let (mut left, mut kind) = (reply.len(), Data::Text);
+    for mut part in reply.into_parts() {
+        while !part.is_empty() {
+            let slice = part.split_to(part.len().min(TURN_BYTES));
+            left -= slice.len();
+            send(outbox, OpCode::Data(kind), left == 0, slice);
+            kind = Data::Continue;
+        }
+    }
+}
+
+pub(super) fn send_messages(outbox: &mut Outbox, messages: Vec<Json>, hold: Hold) {
+    let mut bytes = Vec::with_capacity(messages.iter().map(|it| it.len() + 10).sum());
+    for message in messages {
+        put_header(&mut bytes, OpCode::Data(Data::Text), true, message.len());
+        bytes.extend(message.0);
+    }
+    outbox.push(with_kept(bytes, hold));
 }

@@ -1,31 +1,25 @@
-//! HTTP/1.1 messages to and from bytes (RFC 9112), with `httparse`.
+//! HTTP/1.1 requests from bytes (RFC 9112), with `httparse`.
 //!
 //! A proxy in front must never disagree with this about where a request ends. So a request whose
 //! length could be read two ways is refused, and its connection closed.
 
-use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
 
-use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use http::StatusCode;
 use httparse::Status::{Complete, Partial};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
+use tokio::io::AsyncBufReadExt;
 use tokio::time::timeout;
 
 use super::intake::Intake;
-use super::socket::{BUFFER_BYTES_MAX, Input, Output};
+use super::socket::{BUFFER_BYTES_MAX, Input};
 use crate::error::Error;
 use crate::limits::STALL_TIMEOUT;
-use crate::reply::Reply;
 
 const HEADERS_MAX: usize = 100;
-/// A body up to this size is copied behind its head, which is cheaper than a gathering write.
-const COPIED_BYTES_MAX: usize = 8 << 10;
 /// A body is read to its end if it has no more than this many times the limit.
 pub(super) const OVERRUN_MAX: usize = 4;
-pub(super) const JSON: &str = "application/json";
 
 /// What a request says before its body.
 pub(super) struct Head {
@@ -33,6 +27,12 @@ pub(super) struct Head {
     /// `None` if the body comes in chunks.
     pub length: Option<usize>,
     pub expects_continue: bool,
+    pub manner: Manner,
+}
+
+/// How a request wants to be answered.
+#[derive(Clone, Copy)]
+pub(super) struct Manner {
     /// False for `HEAD`, whose reply ends at its head whatever the status.
     pub body_wanted: bool,
     pub keep_alive: bool,
@@ -40,14 +40,30 @@ pub(super) struct Head {
     pub is_old: bool,
 }
 
+impl Manner {
+    pub const LAST: Self = Self { body_wanted: true, keep_alive: false, is_old: false };
+}
+
 pub(super) enum Target {
     Post,
+    /// A `POST` whose body is compressed.
+    Encoded,
     Get(String),
     /// With the key, or with what is wrong.
     WebSocket(Result<String, &'static str>),
     /// With the headers that a page would like to send.
     Preflight(Option<String>),
     Other,
+}
+
+impl Target {
+    /// The text that it keeps.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Get(text) | Self::Preflight(Some(text)) => text.len(),
+            _ => 0,
+        }
+    }
 }
 
 /// Why a connection cannot go on.
@@ -144,6 +160,10 @@ impl Head {
             words.any(|it| it.trim_ascii().eq_ignore_ascii_case(word.as_bytes()))
         };
         let is_old = request.version == Some(0);
+        let mut hosts = values("host");
+        if !hosts.next().map_or(is_old, is_host) || hosts.next().is_some() {
+            return Err(Broken::malformed("give one valid host header"));
+        }
         let (mut lengths, mut codings) = (values("content-length"), values("transfer-encoding"));
         let length = match (lengths.next(), codings.next()) {
             (None, None) => Some(0),
@@ -161,6 +181,7 @@ impl Head {
             _ => return Err(Broken::malformed("give one content-length, or plain chunks")),
         };
         let target = match request.method.unwrap_or_default() {
+            "POST" if values("content-encoding").any(is_encoding) => Target::Encoded,
             "POST" => Target::Post,
             "GET" if let Some(key) = text("sec-websocket-key") => Target::WebSocket(match () {
                 _ if is_old
@@ -175,17 +196,25 @@ impl Head {
                 _ => Ok(key),
             }),
             "GET" | "HEAD" => Target::Get(path(request.path.unwrap_or_default()).into()),
-            "OPTIONS" => Target::Preflight(text("access-control-request-headers")),
+            "OPTIONS" => match text("access-control-request-headers") {
+                // No browser asks so. It is how HAProxy checks a server, on `/` unless told otherwise.
+                None if values("access-control-request-method").next().is_none() => {
+                    Target::Get("/health".into())
+                }
+                asked => Target::Preflight(asked),
+            },
             _ => Target::Other,
         };
         Ok(Self {
             target,
             length,
-            body_wanted: request.method != Some("HEAD"),
             expects_continue: !is_old && lists("expect", "100-continue"),
-            keep_alive: !lists("connection", "close")
-                && (!is_old || lists("connection", "keep-alive")),
-            is_old,
+            manner: Manner {
+                body_wanted: request.method != Some("HEAD"),
+                keep_alive: !lists("connection", "close")
+                    && (!is_old || lists("connection", "keep-alive")),
+                is_old,
+            },
         })
     }
 
@@ -267,6 +296,15 @@ async fn copy(
     Ok(left == 0)
 }
 
+/// Whether it has only what RFC 3986 allows in a host and its port.
+fn is_host(host: &[u8]) -> bool {
+    host.iter().all(|byte| byte.is_ascii_alphanumeric() || b"-._~!$&'()*+,;=%:[]".contains(byte))
+}
+
+fn is_encoding(coding: &[u8]) -> bool {
+    !coding.is_empty() && !coding.eq_ignore_ascii_case(b"identity")
+}
+
 fn decimal(digits: &[u8]) -> Option<usize> {
     str::from_utf8(digits).ok().filter(|it| !it.starts_with('+'))?.parse().ok()
 }
@@ -277,59 +315,5 @@ fn path(target: &str) -> &str {
     match target.split_once("://") {
         Some((_, rest)) if !target.starts_with('/') => rest.find('/').map_or("/", |at| &rest[at..]),
         _ => target,
-    }
-}
-
-pub(super) struct Response {
-    pub status: StatusCode,
-    /// `None` if the status allows no body.
-    pub content: Option<(&'static str, Reply)>,
-    /// Whole lines.
-    pub headers: String,
-    pub body_wanted: bool,
-}
-
-impl Response {
-    pub fn new(status: StatusCode, content_type: &'static str, body: Reply) -> Self {
-        Self { content: Some((content_type, body)), ..Self::empty(status) }
-    }
-
-    pub fn empty(status: StatusCode) -> Self {
-        Self { status, content: None, headers: String::new(), body_wanted: true }
-    }
-
-    pub fn refusal(status: StatusCode, error: Error) -> Self {
-        Self::new(status, JSON, Reply::refusal(error))
-    }
-
-    pub fn with(mut self, name: &str, value: &str) -> Self {
-        self.headers.extend([name, ": ", value, "\r\n"]);
-        self
-    }
-
-    pub async fn send(self, output: &mut Output<'_>) -> io::Result<()> {
-        let Self { status, content, headers, body_wanted } = self;
-        let length = content.as_ref().map_or(0, |(_, body)| body.len());
-        let copied = if length <= COPIED_BYTES_MAX { length } else { 0 };
-        let mut head = Vec::with_capacity(160 + headers.len() + copied);
-        let mut put = |parts: &[&str]| parts.iter().for_each(|it| head.extend(it.as_bytes()));
-        put(&["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default()]);
-        // The port is public and takes no credentials, so any page may call it.
-        put(&["\r\naccess-control-allow-origin: *\r\n", &headers]);
-        if let Some((content_type, _)) = content {
-            put(&["content-type: ", content_type, "\r\ncontent-length: "]);
-            put(&[itoa::Buffer::new().format(length), "\r\n"]);
-        }
-        put(&["\r\n"]);
-        let mut body = content.filter(|_| body_wanted).map(|(_, body)| body).unwrap_or_default();
-        if copied > 0 || body.len() == 0 {
-            body.append_to(&mut head);
-            return output.write_all(&head).await;
-        }
-        let mut head = Bytes::from(head);
-        while let Some((slice, _)) = poll_fn(|context| body.poll_slice(context)).await {
-            output.write_all_buf(&mut Buf::chain(&mut head, slice)).await?;
-        }
-        Ok(())
     }
 }

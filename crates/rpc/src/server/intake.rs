@@ -1,7 +1,7 @@
 //! An HTTP body or a WebSocket message, counted against the budget as it arrives.
 
-use crate::api::Api;
-use crate::budget::{Claim, Hold};
+use super::socket::UNCOUNTED_BYTES;
+use crate::budget::{Budget, Claim, Hold};
 use crate::error::Error;
 use crate::limits::INLINE_BODY_BYTES_MAX;
 use crate::seat::{Aside, Seat};
@@ -15,8 +15,8 @@ pub(super) struct Intake<'a> {
 }
 
 impl<'a> Intake<'a> {
-    pub fn new(api: &Api, seat: &'a Seat) -> Self {
-        Self { seat, kept: Some((Vec::new(), api.budget.hold())), size: 0, aside: None }
+    pub fn new(budget: &Budget, seat: &'a Seat) -> Self {
+        Self { seat, kept: Some((Vec::new(), budget.hold())), size: 0, aside: None }
     }
 
     /// The bytes so far, kept or not.
@@ -32,7 +32,8 @@ impl<'a> Intake<'a> {
         let Some((bytes, hold)) = &mut self.kept else { return };
         if self.size > bytes.capacity() {
             let capacity = self.size.max(bytes.capacity() / 2 * 3);
-            if !hold.grow(capacity - bytes.capacity(), Claim::Request) {
+            // A small one is kept all the same, so that its refusal can name its calls.
+            if !hold.grow(capacity - hold.bytes(), Claim::Request) && capacity > UNCOUNTED_BYTES {
                 return self.discard();
             }
             bytes.reserve_exact(capacity - bytes.len());

@@ -2,11 +2,15 @@
 
 mod conversation;
 mod files;
+mod flight;
 mod frames;
 mod http;
 mod intake;
+mod outbox;
+mod response;
 mod routes;
 mod socket;
+mod turns;
 mod websocket;
 
 use std::io;

@@ -8,8 +8,10 @@ use metrics::gauge;
 use serde_json::json;
 
 use super::Server;
-use super::http::{JSON, Response, Target};
+use super::http::Target;
+use super::response::{JSON, Response};
 use crate::budget::Hold;
+use crate::error::Error;
 use crate::limits::HEALTHY_LAG_MAX;
 use crate::reply::Reply;
 use crate::request::{Origin, Request};
@@ -32,6 +34,11 @@ impl Server {
             Target::Post => {
                 let reply = Request::new(&self.api, Origin::Http(seat), hold).reply(&body).await;
                 Response::new(StatusCode::OK, JSON, reply)
+            }
+            Target::Encoded => {
+                let error = Error::invalid_request("content-encoding is not supported");
+                Response::refusal(StatusCode::UNSUPPORTED_MEDIA_TYPE, error)
+                    .with("accept-encoding", "identity")
             }
             Target::Get(path) => self.get(&path),
             Target::WebSocket(handshake) => {

@@ -2,13 +2,12 @@
 //! failed, so that it cannot keep a large reply in memory for ever.
 
 use std::future::poll_fn;
-use std::io::{self, IoSlice};
+use std::io;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::time::{Sleep, sleep};
 
 use crate::budget::{Claim, Hold};
@@ -17,10 +16,10 @@ use crate::limits::STALL_TIMEOUT;
 /// The most that is read ahead, and so the longest request head.
 pub(super) const BUFFER_BYTES_MAX: usize = 16 << 10;
 /// A buffer up to this size is not counted. It holds a payment.
-const UNCOUNTED_BYTES: usize = 2 << 10;
+pub(super) const UNCOUNTED_BYTES: usize = 2 << 10;
 
 pub(super) struct Input<'a> {
-    stream: ReadHalf<'a>,
+    stream: &'a mut (dyn AsyncRead + Send + Unpin),
     /// Freed whenever it has all been consumed.
     buffer: Vec<u8>,
     consumed: usize,
@@ -28,7 +27,7 @@ pub(super) struct Input<'a> {
 }
 
 impl<'a> Input<'a> {
-    pub fn new(stream: ReadHalf<'a>, hold: Hold) -> Self {
+    pub fn new(stream: &'a mut (dyn AsyncRead + Send + Unpin), hold: Hold) -> Self {
         Self { stream, buffer: Vec::new(), consumed: 0, hold }
     }
 
@@ -90,13 +89,13 @@ impl AsyncRead for Input<'_> {
 }
 
 pub(super) struct Output<'a> {
-    stream: WriteHalf<'a>,
+    stream: &'a mut (dyn AsyncWrite + Send + Unpin),
     /// Runs while a write is blocked.
     stall: Option<Pin<Box<Sleep>>>,
 }
 
 impl<'a> Output<'a> {
-    pub fn new(stream: WriteHalf<'a>) -> Self {
+    pub fn new(stream: &'a mut (dyn AsyncWrite + Send + Unpin)) -> Self {
         Self { stream, stall: None }
     }
 
@@ -122,19 +121,6 @@ impl AsyncWrite for Output<'_> {
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write(context, bytes);
         self.watch(context, written)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        slices: &[IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
-        self.watch(context, written)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {

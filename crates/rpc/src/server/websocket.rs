@@ -1,25 +1,29 @@
 //! JSON-RPC over WebSocket. Each message is a request of its own, and they run concurrently.
+//!
+//! However a socket ends, the requests that were read run to their end, and their replies come
+//! before the closing frame.
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::Stream;
 use futures::stream::{FuturesUnordered, unfold};
-use tokio::io::{self, AsyncBufRead, AsyncWrite, AsyncWriteExt};
+use tokio::io;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval_at, sleep, timeout};
-use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Control};
 
 use super::Server;
+use super::flight::{self, Reads, Share, TURN_REQUESTS};
 use super::frames::{self, Incoming, Reader};
-use super::socket::{Input, Output};
+use super::outbox::{Outbox, come_back};
+use super::socket::Input;
 use crate::budget::Hold;
-use crate::json::Json;
-use crate::limits::{SOCKET_BYTES_MAX, SOCKET_REQUESTS_MAX, STALL_TIMEOUT};
+use crate::limits::STALL_TIMEOUT;
 use crate::methods::{Notice, Subscriber, Subscriptions};
 use crate::reply::Reply;
 use crate::request::{Origin, Request};
@@ -30,154 +34,121 @@ const PING_PERIOD: Duration = Duration::from_secs(30);
 /// How long a stop waits for a client to close its end.
 const STOP_LINGER: Duration = Duration::from_secs(1);
 
-enum Outgoing {
-    Reply(Reply),
-    Notifications(Vec<Json>, Hold),
-    Control(Control, Bytes),
-}
+/// The closing frame's code and reason, or else why none can be sent.
+type Ending = io::Result<(CloseCode, String)>;
 
 impl Server {
     pub(super) async fn websocket(
         &self,
         input: &mut Input<'_>,
-        output: &mut Output<'_>,
+        outbox: &mut Outbox<'_>,
         seat: &Seat,
-    ) -> io::Result<()> {
-        let (code, reason) = self.exchange(&mut *input, &mut *output, seat).await?;
-        self.close(input, output, code, &reason).await
-    }
-
-    /// Reads on until the client has closed too. Dropping a socket with input unread resets it,
-    /// which discards the replies that the kernel has not sent yet.
-    async fn close(
-        &self,
-        mut input: impl AsyncBufRead + Unpin,
-        mut output: impl AsyncWrite + Unpin,
-        code: CloseCode,
-        reason: &str,
-    ) -> io::Result<()> {
+    ) {
+        let Ok((code, reason)) = self.exchange(input, outbox, seat).await else { return };
         let payload = [&u16::from(code).to_be_bytes(), reason.as_bytes()].concat();
-        send(&mut output, Outgoing::Control(Control::Close, payload.into())).await?;
-        output.shutdown().await?;
+        frames::send_control(outbox, Control::Close, payload.into());
+        if outbox.close().await.is_err() {
+            return;
+        }
+        // Reads on until the client has closed too. Dropping a socket with input unread resets it,
+        // which discards the replies that the kernel has not sent yet.
         let mut nowhere = io::sink();
         let stopping = async {
             self.closing.cancelled().await;
             sleep(STOP_LINGER).await;
         };
         tokio::select! {
-            _ = timeout(STALL_TIMEOUT, io::copy_buf(&mut input, &mut nowhere)) => {}
+            _ = timeout(STALL_TIMEOUT, io::copy_buf(input, &mut nowhere)) => {}
             () = stopping => {}
         }
-        Ok(())
     }
 
-    /// Runs until the socket fails, or returns why it should be closed.
     async fn exchange(
         &self,
-        input: impl AsyncBufRead + Unpin,
-        mut output: impl AsyncWrite + Unpin,
+        input: &mut Input<'_>,
+        outbox: &mut Outbox<'_>,
         seat: &Seat,
-    ) -> io::Result<(CloseCode, String)> {
+    ) -> Ending {
         let mut incoming = pin!(unfold(Reader::new(input, &self.api, seat), |mut reader| async {
             Some((reader.next().await, reader))
         }));
         // One slot: a feed renders no further than its client has read.
-        let (outbox, mut notices) = mpsc::channel(1);
-        let subscriptions = Arc::new(Subscriptions::new(outbox));
-        let (mut requests, mut answered) = (FuturesUnordered::new(), VecDeque::new());
-        let mut request_bytes = 0;
+        let (feeds, mut notices) = mpsc::channel(1);
+        let subscriptions = Arc::new(Subscriptions::new(feeds));
+        let (mut requests, mut reads) = (FuturesUnordered::new(), Reads::default());
         let mut pings = interval_at(Instant::now() + PING_PERIOD, PING_PERIOD);
         let closing = self.closing.child_token();
-        loop {
-            let reading = requests.len() < SOCKET_REQUESTS_MAX
-                && request_bytes < SOCKET_BYTES_MAX
-                && !closing.is_cancelled();
-            let outgoing = if let Some(Answered { reply, subscriber, bytes }) = answered.pop_front()
-            {
-                request_bytes -= bytes;
-                // Only now, so that no notification overtakes the reply that gives its id.
-                subscriber.start_feeds(&self.api);
-                Outgoing::Reply(reply)
-            } else if closing.is_cancelled() && requests.is_empty() {
-                return Ok((CloseCode::Away, "the node is stopping".into()));
-            } else {
-                tokio::select! {
-                    Some(incoming) = incoming.next(), if reading => match incoming? {
-                        Incoming::Message(Ok((body, hold))) => {
-                            request_bytes += body.len();
-                            requests.push(self.answer(body, hold, seat, &subscriptions));
-                            continue;
-                        }
-                        Incoming::Message(Err(error)) => Outgoing::Reply(Reply::refusal(error)),
-                        Incoming::Ping(payload) => Outgoing::Control(Control::Pong, payload),
-                        Incoming::Close(code, reason) => return Ok((code, reason)),
-                    },
-                    Some(answer) = requests.next() => {
-                        answered.push_back(answer);
-                        continue;
-                    }
-                    Some(notice) = notices.recv() => match notice {
-                        Notice::Messages(messages, hold) => Outgoing::Notifications(messages, hold),
-                        Notice::Ended(reason) => return Ok((CloseCode::Again, reason.into())),
-                    },
-                    _ = pings.tick() => Outgoing::Control(Control::Ping, Bytes::new()),
-                    () = closing.cancelled(), if !closing.is_cancelled() => continue,
-                }
-            };
-            // Nothing is read while the client is slow to take this, but requests run on, so that
+        let (mut closing, mut ending) = (pin!(closing.cancelled()), None::<Ending>);
+        poll_fn(|context| {
+            if ending.is_none() && closing.as_mut().poll(context).is_ready() {
+                ending = Some(Ok((CloseCode::Away, "the node is stopping".into())));
+            }
+            // Nothing is taken on while the client is slow to read. But requests run on, so that
             // their results leave the pools and are counted.
-            let mut sending = pin!(send(&mut output, outgoing));
-            loop {
-                tokio::select! {
-                    biased;
-                    sent = &mut sending => break sent?,
-                    Some(answer) = requests.next() => answered.push_back(answer),
+            let is_open = ending.is_none() && outbox.is_empty();
+            // Whether there may be more to take on, of which nothing will wake this task.
+            let (mut has_input, mut has_notices) = (true, true);
+            for _ in 0..TURN_REQUESTS {
+                if !is_open || ending.is_some() || !reads.has_room() {
+                    break;
+                }
+                let Poll::Ready(Some(next)) = incoming.as_mut().poll_next(context) else {
+                    has_input = false;
+                    break;
+                };
+                match next {
+                    Ok(Incoming::Message(body, hold)) => {
+                        let share = Share::of(&body);
+                        reads.add(share);
+                        requests.push(self.answer(body, hold, share, seat, &subscriptions));
+                    }
+                    Ok(Incoming::Ping(data)) => frames::send_control(outbox, Control::Pong, data),
+                    Ok(Incoming::Close(code, reason)) => ending = Some(Ok((code, reason))),
+                    Err(error) => ending = Some(Err(error)),
                 }
             }
-        }
+            if is_open && ending.is_none() {
+                match notices.poll_recv(context) {
+                    Poll::Ready(Some(Notice::Messages(messages, hold))) => {
+                        frames::send_messages(outbox, messages, hold);
+                    }
+                    Poll::Ready(Some(Notice::Ended(reason))) => {
+                        ending = Some(Ok((CloseCode::Again, reason.into())));
+                    }
+                    _ => has_notices = false,
+                }
+            }
+            flight::run(&mut requests, context, |(reply, subscriber, share)| {
+                reads.remove(share);
+                frames::send_reply(outbox, reply);
+                // Only now, so that no notification overtakes the reply that gives its id.
+                subscriber.start_feeds(&self.api);
+            });
+            while pings.poll_tick(context).is_ready() {
+                frames::send_control(outbox, Control::Ping, Bytes::new());
+            }
+            std::task::ready!(outbox.poll_send(context));
+            if outbox.has_stalled() {
+                ending = Some(Err(io::ErrorKind::TimedOut.into()));
+            }
+            if ending.is_none() && (has_notices || has_input && reads.has_room()) {
+                come_back(context);
+            }
+            ending.take_if(|_| requests.is_empty()).map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
     }
 
     async fn answer(
         &self,
         body: Vec<u8>,
         hold: Hold,
+        share: Share,
         seat: &Seat,
         subscriptions: &Arc<Subscriptions>,
-    ) -> Answered {
+    ) -> (Reply, Subscriber, Share) {
         let subscriber = Subscriber::new(subscriptions.clone());
         let request = Request::new(&self.api, Origin::Socket(seat, &subscriber), hold);
-        Answered { reply: request.reply(&body).await, subscriber, bytes: body.len() }
-    }
-}
-
-struct Answered {
-    reply: Reply,
-    subscriber: Subscriber,
-    /// The request's size.
-    bytes: usize,
-}
-
-async fn send(output: &mut (impl AsyncWrite + Unpin), outgoing: Outgoing) -> io::Result<()> {
-    match outgoing {
-        // One message, in a frame for each of its slices.
-        Outgoing::Reply(mut reply) => {
-            let mut kind = Data::Text;
-            while let Some((slice, last)) = poll_fn(|context| reply.poll_slice(context)).await {
-                frames::write(output, OpCode::Data(kind), last, slice).await?;
-                kind = Data::Continue;
-            }
-            Ok(())
-        }
-        Outgoing::Notifications(messages, _hold) => {
-            let mut bytes = Vec::with_capacity(messages.iter().map(|it| it.len() + 10).sum());
-            for message in messages {
-                frames::put_header(&mut bytes, OpCode::Data(Data::Text), true, message.len());
-                bytes.extend(message.0);
-            }
-            output.write_all(&bytes).await
-        }
-        Outgoing::Control(kind, payload) => {
-            frames::write(output, OpCode::Control(kind), true, payload).await
-        }
+        (request.reply(&body).await, subscriber, share)
     }
 }

@@ -54,7 +54,7 @@ async fn what_geth_refuses_or_would_not_understand_is_refused_with_its_cause() {
         (("eth_newFilter", json!([{"fromBlock": "0x1", "toBlock": "earliest"}])), "block range"),
         (call(json!({"value": "100"})), "value: hex string without 0x prefix"),
         (call(json!({"value": 100})), "value: want a string"),
-        (call(json!({"calldata": "0x01"})), "unknown field \"calldata\""),
+        (call(json!({"calldata": "0x01"})), "name it input"),
         (call(json!({"gas": "0x1", "GAS": "0x2"})), "gas is given twice"),
         (call(json!({"type": "0x3"})), "type not supported"),
         (call(json!({"maxFeePerBlobGas": "0x1"})), "no blobs"),
@@ -68,17 +68,15 @@ async fn what_geth_refuses_or_would_not_understand_is_refused_with_its_cause() {
         (logs(json!({"topics": [null, null, null, null, null]})), "max topics"),
         (logs(json!({"addresses": [REGISTER]})), "unknown field"),
         (trace(json!({"tracer": "flatCallTracer"})), "unsupported"),
-        (trace(json!({"tracer": "callTracer", "tracerConfig": {"withLogs": true}})), "withLogs"),
         (trace(json!({"tracer": "prestateTracer", "tracerConfig": both})), "cannot use diffMode"),
-        (trace(json!({"tracerConfig": {"enableMemory": true}})), "unknown field"),
-        (trace(json!({"stateOverrides": {}})), "unknown field"),
+        (header(json!({"clock": "0x1"})), "unknown field \"clock\""),
+        (trace(json!({"stateOverrides": {hex(PROBE): {}}})), "only debug_traceCall"),
         (trace(json!({"timeout": "5"})), "invalid duration"),
         (trace(json!({"overrides": {"pragueTime": 0}})), "own rules"),
     ] {
         assert_error(&cluster.nodes[0].error(method, params).await, -32602, words);
     }
     for (method, params, words) in [
-        ("debug_traceBlockByNumber", json!(["0x0"]), "genesis is not traceable"),
         ("debug_traceBlockByNumber", json!(["0xffff"]), "block #65535 not found"),
         ("debug_traceCall", json!([{}, "0x1", {"txIndex": "0x1"}]), "index 1 out of range"),
         ("eth_getBalance", json!([REGISTER, B256::ZERO]), "header for hash not found"),
@@ -86,6 +84,34 @@ async fn what_geth_refuses_or_would_not_understand_is_refused_with_its_cause() {
     ] {
         assert_error(&cluster.nodes[0].error(method, params).await, -32000, words);
     }
+}
+
+#[tokio::test]
+async fn the_fields_that_libraries_add_change_no_answer() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let tx = cluster.commit([Wallet::new(0).register(1, 1)]).transactions[0].hash;
+    let entry = json!({"address": REGISTER, "storageKeys": [], "note": 1});
+    let call = json!({
+        "to": PROBE, "accessList": [entry], "chain": "mainnet", "hardfork": "london",
+        "networkId": "0x539", "common": {"customChain": {"name": "ledger"}},
+    });
+    let block = json!({"blockNumber": "0x1", "note": 1});
+    assert_eq!(node.ask("eth_estimateGas", json!([call, block])).await, "0x5b68");
+    let plain = json!({"tracer": "prestateTracer", "tracerConfig": {"diffMode": true}});
+    let mut padded = plain.clone();
+    (padded["reexec"], padded["tracerConfig"]["onlyTopCall"]) = (json!(9), json!(false));
+    let trace = async |options| node.ask("debug_traceTransaction", json!([tx, options])).await;
+    assert_eq!(trace(padded).await, trace(plain).await);
+}
+
+#[tokio::test]
+async fn the_genesis_is_traced_as_an_empty_block() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    assert_eq!(node.ask("debug_traceBlockByNumber", json!(["0x0"])).await, json!([]));
+    let params = json!([{"to": PROBE}, "0x0", {"txIndex": "0x0", "tracer": "callTracer"}]);
+    assert_eq!(node.ask("debug_traceCall", params).await["gasUsed"], "0x5208");
 }
 
 #[tokio::test]

@@ -73,6 +73,26 @@ async fn a_failed_call_says_why_in_geths_words() {
 }
 
 #[tokio::test]
+async fn a_sender_who_cannot_pay_for_the_gas_is_told_that_funds_are_short() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let call = json!({"to": PROBE, "data": hex([1; 68]), "maxFeePerGas": "0x10"});
+    let with = |gas: u64| {
+        let funds = json!({"balance": format!("{:#x}", 16 * gas)});
+        json!([call, "latest", {hex([0; 20]): funds, hex(PROBE): {"code": "0x5b5f56"}}])
+    };
+    // For nothing, for a plain transfer, and for the data but not for its floor.
+    for gas in [0, 21_000, 22_500] {
+        for method in ["eth_call", "eth_estimateGas", "eth_createAccessList"] {
+            assert_error(&node.error(method, with(gas)).await, -32000, "insufficient funds");
+        }
+    }
+    assert_error(&node.error("eth_call", with(50_000)).await, -32000, "insufficient funds");
+    let stingy = json!([{"to": PROBE, "data": "0x01", "gas": "0x5208"}]);
+    assert_error(&node.error("eth_call", stingy).await, -32000, "intrinsic gas too low");
+}
+
+#[tokio::test]
 async fn an_estimate_is_enough_and_not_much_more() {
     let cluster = Cluster::start(1).await;
     let node = &cluster.nodes[0];

@@ -1,15 +1,19 @@
 //! HTTP/1.1 as bytes: where a request ends, and when its connection does.
 
+use std::time::{Duration, Instant};
+
+use forewarn_rpc::Limits;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
-use crate::cluster::{Cluster, Node, call};
+use crate::cluster::{Cluster, Node, PATIENT, call};
 
 const CHAIN_ID: &str = r#""result":"0x539"}"#;
 
 fn post(headers: &str, body: &str) -> String {
-    format!("POST / HTTP/1.1\r\n{headers}\r\n\r\n{body}")
+    format!("POST / HTTP/1.1\r\nhost: n\r\n{headers}\r\n\r\n{body}")
 }
 
 fn plain() -> String {
@@ -44,9 +48,9 @@ async fn pipelined_and_chunked_requests_are_answered_in_turn_however_they_are_cu
     let text = [
         &plain(),
         &post("transfer-encoding: Chunked", &chunks),
-        "\r\nHEAD /health HTTP/1.1\r\n\r\n",
-        "GET http://node/health?a=b HTTP/1.1\r\ncontent-length: 2\r\n\r\n{}",
-        "PUT / HTTP/1.1\r\n\r\n",
+        "\r\nHEAD /health HTTP/1.1\r\nhost: n\r\n\r\n",
+        "GET http://node/health?a=b HTTP/1.1\r\nhost: n\r\ncontent-length: 2\r\n\r\n{}",
+        "PUT / HTTP/1.1\r\nhost: n\r\n\r\n",
         &plain(),
     ]
     .concat();
@@ -77,6 +81,9 @@ async fn a_request_whose_end_is_in_doubt_is_refused_and_nothing_after_it_is_read
         (post(chunked, "1\r\n{}\r\n0\r\n\r\n"), "400"),
         (post(chunked, "0\r\n\n"), "400"),
         (post(chunked, "0\r\na: b\n\r\n"), "400"),
+        (plain().replace("host: n\r\n", ""), "400"),
+        (plain().replace("host: n", "host: n\r\nHost: n"), "400"),
+        (plain().replace("host: n", "host: a b/c"), "400"),
         (post("content-length: 1000000000", ""), "413"),
         ("PRI * HTTP/2.0\r\n\r\n".into(), "400"),
         (post(&format!("a: {}", "b".repeat(16 << 10)), ""), "431"),
@@ -102,6 +109,52 @@ async fn a_connection_stays_open_as_its_version_and_its_header_say() {
         assert_eq!(reply.matches(CHAIN_ID).count(), answers, "{line}");
         assert_eq!(reply.contains("connection: keep-alive"), answers == 2);
     }
+}
+
+#[tokio::test]
+async fn a_compressed_body_is_refused_as_such_and_every_reply_is_dated() {
+    let cluster = Cluster::start(1).await;
+    let coded = |coding: &str| {
+        plain().replace("host: n", &format!("host: n\r\ncontent-encoding: {coding}"))
+    };
+    let reply = talk(&cluster.nodes[0], &(coded("gzip") + &coded("identity")), 1 << 20).await;
+    assert_eq!(statuses(&reply), ["415", "200"]);
+    let dates = reply.lines().filter_map(|line| line.strip_prefix("date: "));
+    let age = |date| httpdate::parse_http_date(date).unwrap().elapsed().unwrap();
+    assert_eq!(dates.filter(|date| age(date) < PATIENT).count(), 2);
+}
+
+#[tokio::test]
+async fn a_balancers_options_request_is_a_health_check() {
+    let cluster = Cluster::start(1).await;
+    for (leaderless, status) in [(false, "200"), (true, "503")] {
+        cluster.script().leaderless = leaderless;
+        for path in ["/health", "/"] {
+            let reply =
+                talk(&cluster.nodes[0], &format!("OPTIONS {path} HTTP/1.0\r\n\r\n"), 99).await;
+            assert_eq!(statuses(&reply), [status]);
+        }
+    }
+    let browser = "OPTIONS / HTTP/1.0\r\naccess-control-request-method: POST\r\n\r\n";
+    assert_eq!(statuses(&talk(&cluster.nodes[0], browser, 99).await), ["204"]);
+}
+
+#[tokio::test]
+async fn a_connection_is_closed_when_it_has_been_idle_but_not_while_a_call_waits() {
+    let limits = Limits { idle_timeout: Duration::from_millis(700), ..Limits::default() };
+    assert!(Limits::default().idle_timeout > Duration::from_secs(600));
+    let cluster = Cluster::with(1, limits).await;
+    let mut stream = TcpStream::connect(cluster.nodes[0].address).await.unwrap();
+    // It waits a second for its block.
+    let body = call(1, "eth_getBlockByNumber", json!(["0x9", false])).to_string();
+    let (start, mut reply) = (Instant::now(), String::new());
+    stream
+        .write_all(post(&format!("content-length: {}", body.len()), &body).as_bytes())
+        .await
+        .unwrap();
+    timeout(PATIENT, stream.read_to_string(&mut reply)).await.unwrap().unwrap();
+    assert_eq!(statuses(&reply), ["200"]);
+    assert!(start.elapsed() >= Duration::from_millis(1_700));
 }
 
 #[tokio::test]

@@ -15,4 +15,5 @@ mod server;
 mod submit;
 mod subscriptions;
 mod traces;
+mod waiting;
 mod websocket;

@@ -17,7 +17,8 @@ fn large_call(opcode: &str) -> Value {
 
 async fn post_and_stall(node: &Node, body: &str) -> TcpStream {
     let mut stream = TcpStream::connect(node.address).await.unwrap();
-    let request = format!("POST / HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let request =
+        format!("POST / HTTP/1.1\r\nhost: n\r\ncontent-length: {}\r\n\r\n{body}", body.len());
     stream.write_all(request.as_bytes()).await.unwrap();
     stream.read_exact(&mut [0]).await.unwrap();
     stream

@@ -24,6 +24,9 @@ async fn a_malformed_call_is_told_what_is_wrong() {
         ("[]".into(), Value::Null, -32600, "empty batch"),
         ("7".into(), Value::Null, -32600, "no method"),
         (r#"{"id":"a","method":"eth_chainId"}"#.into(), json!("a"), -32600, "2.0"),
+        (r#"{"jsonrpc":"2.0","method":5}"#.into(), Value::Null, -32600, "no method"),
+        (r#"{"method":"eth_chainId"}"#.into(), Value::Null, -32600, "2.0"),
+        (r#"{"jsonrpc":"2.0","method":"a","params":1}"#.into(), Value::Null, -32600, "an array"),
         (with("eth_getProof", json!([])), json!(7), -32601, "does not exist"),
         (with("eth_chainId", json!({})), json!(7), -32602, "non-array"),
         (with("eth_chainId", json!([1])), json!(7), -32602, "too many arguments"),
@@ -60,7 +63,13 @@ async fn oversized_requests_and_batches_are_refused_whole() {
     let cluster = Cluster::with(1, limits).await;
     let node = &cluster.nodes[0];
     let pay = call(1, "eth_sendRawTransaction", json!([hex(Wallet::new(0).register(1, 1))]));
-    assert_error(&node.exchange(json!([pay, pay, pay])).await["error"], -32600, "limit 2");
+    let (mut second, mut third) = (pay.clone(), pay.clone());
+    (second["id"], third["id"]) = (json!("b"), json!(3));
+    let replies = node.exchange(json!([pay, second, third])).await;
+    let ids: Vec<_> = replies.as_array().unwrap().iter().map(|reply| &reply["id"]).collect();
+    assert_eq!(json!(ids), json!([1, "b", 3]));
+    (0..3).for_each(|at| assert_error(&replies[at]["error"], -32600, "limit 2"));
+    assert_error(&node.exchange("[1,2,3]").await["error"], -32600, "limit 2");
     let padded = |bytes: usize| pay.to_string() + &" ".repeat(bytes - pay.to_string().len());
     let response = node.post(padded((1 << 20) + 1)).await;
     assert_eq!(response.status(), 413);
@@ -172,7 +181,8 @@ async fn a_client_that_shuts_its_sending_side_still_gets_its_reply() {
     // A block that is yet to come, so that the reply waits and the shutdown is seen first.
     let body = call(1, "eth_getBlockByNumber", json!(["0x9", false])).to_string();
     let mut stream = TcpStream::connect(cluster.nodes[0].address).await.unwrap();
-    let request = format!("POST / HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let request =
+        format!("POST / HTTP/1.1\r\nhost: n\r\ncontent-length: {}\r\n\r\n{body}", body.len());
     stream.write_all(request.as_bytes()).await.unwrap();
     stream.shutdown().await.unwrap();
     let mut reply = String::new();

@@ -57,6 +57,26 @@ async fn a_subscriber_that_stops_reading_holds_up_no_payment_and_misses_nothing(
 }
 
 #[tokio::test]
+async fn a_node_that_gets_no_more_blocks_disconnects_its_subscribers_and_serves_new_ones_later() {
+    let cluster = Cluster::start(2).await;
+    let (node, mut wallet) = (&cluster.nodes[1], Wallet::new(0));
+    let mut clients = Vec::new();
+    let asleep = json!(["logs", {"topics": [wallet.address.into_word()]}]);
+    for params in [json!(["newHeads"]), asleep] {
+        clients.push_mut(Client::connect(node).await).ask("eth_subscribe", params).await;
+    }
+    let mut bystander = Client::connect(node).await;
+    cluster.hold(1, true);
+    cluster.commit([wallet.register(0, 1)]);
+    for client in &mut clients {
+        assert_eq!(client.close_code().await, CloseCode::Again);
+    }
+    bystander.ask("eth_subscribe", json!(["newHeads"])).await;
+    cluster.hold(1, false);
+    assert_eq!(bystander.next().await["params"]["result"]["number"], "0x1");
+}
+
+#[tokio::test]
 async fn subscriptions_and_messages_have_limits() {
     let mut cluster =
         Cluster::with(1, Limits { request_bytes_max: 999, ..Limits::default() }).await;

@@ -1,0 +1,75 @@
+//! An HTTP response, as bytes.
+
+use std::cell::RefCell;
+use std::time::{Duration, SystemTime};
+
+use http::StatusCode;
+
+use super::outbox::Outbox;
+use crate::error::Error;
+use crate::reply::Reply;
+
+pub(super) const JSON: &str = "application/json";
+
+pub(super) struct Response {
+    pub status: StatusCode,
+    /// `None` if the status allows no body.
+    pub content: Option<(&'static str, Reply)>,
+    /// Whole lines.
+    pub headers: String,
+    pub body_wanted: bool,
+}
+
+impl Response {
+    pub fn new(status: StatusCode, content_type: &'static str, body: Reply) -> Self {
+        Self { content: Some((content_type, body)), ..Self::empty(status) }
+    }
+
+    pub fn empty(status: StatusCode) -> Self {
+        Self { status, content: None, headers: String::new(), body_wanted: true }
+    }
+
+    pub fn refusal(status: StatusCode, error: Error) -> Self {
+        Self::new(status, JSON, Reply::refusal(error))
+    }
+
+    pub fn with(mut self, name: &str, value: &str) -> Self {
+        self.headers.extend([name, ": ", value, "\r\n"]);
+        self
+    }
+
+    pub fn send(self, outbox: &mut Outbox) {
+        let Self { status, content, headers, body_wanted } = self;
+        let mut head = Vec::with_capacity(192 + headers.len());
+        let mut put = |parts: &[&str]| parts.iter().for_each(|it| head.extend(it.as_bytes()));
+        let reason = status.canonical_reason().unwrap_or_default();
+        put(&["HTTP/1.1 ", status.as_str(), " ", reason, "\r\n", &headers]);
+        if !status.is_informational() {
+            // The port is public and takes no credentials, so any page may call it.
+            with_date(|date| put(&["access-control-allow-origin: *\r\ndate: ", date, "\r\n"]));
+        }
+        if let Some((content_type, body)) = &content {
+            put(&["content-type: ", content_type, "\r\ncontent-length: "]);
+            put(&[itoa::Buffer::new().format(body.len()), "\r\n"]);
+        }
+        put(&["\r\n"]);
+        outbox.push(head);
+        if let Some((_, body)) = content.filter(|_| body_wanted) {
+            body.into_parts().for_each(|part| outbox.push(part));
+        }
+    }
+}
+
+/// Each thread formats the date once a second.
+fn with_date(write: impl FnOnce(&str)) {
+    thread_local!(static DATE: RefCell<(u64, String)> = const { RefCell::new((u64::MAX, String::new())) });
+    // The formatter panics outside the years 1970 to 9999, and a clock may be wrong.
+    let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs().min(253_402_300_799));
+    DATE.with_borrow_mut(|(second, text)| {
+        if *second != now {
+            let time = SystemTime::UNIX_EPOCH + Duration::from_secs(now);
+            (*second, *text) = (now, httpdate::fmt_http_date(time));
+        }
+        write(text);
+    });
+}
