@@ -20,6 +20,8 @@ const node = (file) => [process.execPath, file];
 const SUITES = {
   viem: node("viem.test.mjs"),
   ethers: node("ethers.test.mjs"),
+  web3js: node("web3js.test.mjs"),
+  subsquid: node("subsquid.test.mjs"),
   retries: node("retries.test.mjs"),
   web3: ["python3", "-m", "unittest", "--verbose", "test_web3"],
   alloy: ["cargo", "test", "--workspace", "--locked", "--test", "alloy", "--", "--ignored"],

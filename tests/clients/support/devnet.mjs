@@ -12,6 +12,7 @@ import { roles } from "./rpc.mjs";
 
 const HOST = "127.0.0.1";
 const DEVNET_PORTS = 100;
+const FIRST_PORT = Number(process.env.FOREWARN_FIRST_PORT ?? 17000);
 
 async function isFree(port) {
   const server = net.createServer().listen(port, HOST);
@@ -21,11 +22,11 @@ async function isFree(port) {
 }
 
 async function freeBasePort() {
-  for (let base = 17000; base < 18000; base += DEVNET_PORTS) {
+  for (let base = FIRST_PORT; base < FIRST_PORT + 1000; base += DEVNET_PORTS) {
     const ports = Array.from({ length: DEVNET_PORTS }, (_, offset) => base + offset);
     if ((await Promise.all(ports.map(isFree))).every(Boolean)) return base;
   }
-  throw new Error("no hundred free ports from 17000 up");
+  throw new Error(`no hundred free ports from ${FIRST_PORT} up`);
 }
 
 export async function startDevnet(binary, dir) {
