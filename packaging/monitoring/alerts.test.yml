@@ -194,3 +194,17 @@ tests:
         eval_time: 61m
         exp_samples:
           - {labels: '{alertname="ForewarnMixedVersions"}', value: 1}
+
+  - name: a program disagrees with revm, and an operator ends the alarm
+    interval: 15s
+    input_series:
+      - {series: 'forewarn_program_alarm{job="forewarn", instance="a"}', values: 0x4 1x4 0x10}
+      - {series: 'forewarn_program_alarm{job="forewarn", instance="b"}', values: 0x5 1x3 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m30s
+        exp_samples:
+          - {labels: '{alertname="ForewarnWrongProgram"}', value: 1}
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []

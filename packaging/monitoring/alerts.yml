@@ -33,6 +33,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} takes no transactions. `forewarn status` says why."
 
+      - alert: ForewarnWrongProgram
+        expr: max by (job) (forewarn_program_alarm) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A program disagreed with revm, so receipted results may be wrong. `forewarn status` says what revm has found.
+
       - alert: ForewarnPaymentsRefused
         expr: >-
           sum by (job) (rate(forewarn_refusals_total{reason=~"overloaded|unavailable"}[2m]))

@@ -45,10 +45,25 @@ pub enum Request {
     CorrectRoot(Scan),
     /// Lifts the audit's halt, on every node.
     ClearHalt,
+    /// Ends the alarm about retired programs, on every node. Answered by that alarm, if there is one.
+    AcknowledgePrograms,
     /// Stop in good order, and start again in the same process from the program and the
     /// configuration now on disk, unless they would fail. Answered before the stop begins.
     Restart,
     Backup,
+    /// Answered by [`BackupNotes`].
+    BackupNotes,
+}
+
+/// What a backup keeps besides the chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupNotes {
+    /// Those that the node runs with, as a `forewarn.toml`.
+    pub settings: String,
+    /// The retired programs, encoded.
+    pub retirements: Vec<u8>,
+    /// The block for which the audit has halted the cluster.
+    pub wrong_block: Option<u64>,
 }
 
 /// One node's account of itself.

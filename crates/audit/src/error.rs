@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use alloy_primitives::B256;
-use forewarn_types::{Key, Position, Value};
+use forewarn_types::Position;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -50,27 +50,4 @@ impl Error {
 pub struct Difference {
     pub block: u64,
     pub what: String,
-}
-
-pub(crate) fn name_key(key: &Key) -> String {
-    match key {
-        Key::Account(address) => format!("account {address}"),
-        Key::Slot(address, slot) => format!("slot {slot} of {address}"),
-        Key::Code(hash) => format!("code {hash}"),
-    }
-}
-
-pub(crate) fn name_value(value: &Value) -> String {
-    match value {
-        Value::Absent => "nothing".into(),
-        Value::Account(account) if account.has_code() => format!(
-            "(nonce {}, balance {}, code {})",
-            account.nonce, account.balance, account.code_hash
-        ),
-        Value::Account(account) => {
-            format!("(nonce {}, balance {})", account.nonce, account.balance)
-        }
-        Value::Slot(word) => format!("{word:#x}"),
-        Value::Code(code) => format!("{} bytes of code", code.len()),
-    }
 }

@@ -2,12 +2,12 @@
 //! everything that it claims.
 
 use forewarn_block::{Block, Included, Lattice, Roots};
+use forewarn_evm::differences::{check_outcome, check_writes};
 use forewarn_evm::{Checks, Executed, Failure, Machine, StateView};
 use forewarn_ledger::Overlay;
-use forewarn_types::{ChainSpec, Key, Outcome, Transaction, Write};
+use forewarn_types::{ChainSpec, Transaction};
 
 use crate::Difference;
-use crate::error::{name_key, name_value};
 
 pub(crate) fn difference(block: &Block, what: impl Into<String>) -> Difference {
     Difference { block: block.number(), what: what.into() }
@@ -52,7 +52,8 @@ pub(crate) fn check_execution(
             difference(block, format!("transaction {index}, {}: {what}", included.hash))
         })?;
     }
-    check_writes(&block.writes, &state.into_writes()).map_err(|what| difference(block, what))
+    check_writes("the block", &block.writes, &state.into_writes())
+        .map_err(|what| difference(block, what))
 }
 
 fn check_transaction(
@@ -71,41 +72,7 @@ fn check_transaction(
     }
     let Executed { outcome, writes } =
         machine.execute(state, &block.env(), &transaction, sender, Checks::All).map_err(invalid)?;
-    let claimed = included.to_unsealed().outcome;
-    if outcome != claimed {
-        return Err(name_outcomes(&claimed, &outcome));
-    }
+    check_outcome("the block", &included.to_unsealed().outcome, &outcome)?;
     state.apply(writes);
     Ok(())
-}
-
-fn name_outcomes(claimed: &Outcome, executed: &Outcome) -> String {
-    let summary = |Outcome { success, gas_used, logs }: &Outcome| {
-        let status = if *success { "success" } else { "failure" };
-        format!("{status}, {gas_used} gas and {} logs", logs.len())
-    };
-    let (said, got) = (summary(claimed), summary(executed));
-    if said != got {
-        return format!("the block records {said}, but execution gives {got}");
-    }
-    let same = claimed.logs.iter().zip(&executed.logs).take_while(|(said, got)| said == got);
-    format!("log {} is not the one that execution gives", same.count())
-}
-
-/// Both lists are in ascending order of key.
-fn check_writes(claimed: &[Write], executed: &[Write]) -> Result<(), String> {
-    let same = claimed.iter().zip(executed).take_while(|(said, got)| said == got).count();
-    let (said, got) = (claimed.get(same), executed.get(same));
-    let Some(key) = said.into_iter().chain(got).map(|write| write.key).min() else { return Ok(()) };
-    let (said, got) = (name_change(said, &key), name_change(got, &key));
-    Err(format!("{}: the block {said}, but execution {got}", name_key(&key)))
-}
-
-fn name_change(write: Option<&Write>, key: &Key) -> String {
-    match write.filter(|write| write.key == *key) {
-        Some(Write { old, new, .. }) => {
-            format!("changes it from {} to {}", name_value(old), name_value(new))
-        }
-        None => "leaves it unchanged".into(),
-    }
 }

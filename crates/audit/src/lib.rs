@@ -3,8 +3,8 @@
 //!
 //! Followers apply the leader's write sets without executing, so nothing else would notice a
 //! leader's mistake. [`verify`] and [`replay`] check a stopped node in full. The [`Auditor`] checks
-//! a share of blocks on a running cluster. Replay and the auditor judge a block by the same code,
-//! in `execute`.
+//! a share of blocks on a running cluster, and all that a retired program may have served. Replay
+//! and the auditor judge a block by the same code, in `execute`.
 
 #![forbid(unsafe_code)]
 
@@ -13,8 +13,9 @@ mod execute;
 mod offline;
 mod progress;
 mod rotation;
+mod suspects;
 
 pub use error::{Difference, Error, Result};
 pub use offline::{Report, check_store, replay, scan_state, verify};
 pub use progress::Progress;
-pub use rotation::{Alarm, Auditor, Cluster, Message, damaged_alarm_file};
+pub use rotation::{Alarm, Auditor, Cluster, Message, damaged_alarm_file, inherit_retirements};

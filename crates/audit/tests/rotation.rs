@@ -11,6 +11,7 @@ use bytes::Bytes;
 use forewarn_audit::{Alarm, Auditor, Cluster, Message};
 use forewarn_block::{Lattice, seal_correction};
 use forewarn_disk::Disk;
+use forewarn_evm::Programs;
 use forewarn_ledger::testing::{TestChain, Wallet, register_slot};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Account, Entry, Key, LogId, NodeId, Payload, Value, Write};
@@ -63,7 +64,8 @@ impl Replicas {
         let chain = &self.chains[usize::from(id)];
         let links = Arc::new(Links { from: id, auditors: Arc::downgrade(&self.auditors) });
         let (data_dir, disk) = (chain.data_dir(), Disk::cached().unwrap());
-        let auditor = Auditor::start(id, 1.0, &data_dir, disk, chain.ledger.clone(), links);
+        let (ledger, programs) = (chain.ledger.clone(), Programs::new(chain.ledger.spec()));
+        let auditor = Auditor::start(id, 1.0, &data_dir, disk, ledger, programs, links);
         *self.auditors[usize::from(id)].write() = Some(auditor.unwrap());
     }
 
@@ -103,6 +105,19 @@ impl Replicas {
         let deadline = Instant::now() + Duration::from_secs(30);
         while !wanted(self.alarm(id).as_ref()) {
             assert!(Instant::now() < deadline, "node {id} has {:?}", self.alarm(id));
+            thread::sleep(Duration::from_millis(2));
+        }
+    }
+
+    fn program_alarm(&self, id: NodeId) -> Option<String> {
+        self.auditors[usize::from(id)].read().as_ref()?.program_alarm()
+    }
+
+    #[track_caller]
+    fn await_program_alarm(&self, id: NodeId, words: &[&str]) {
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while !self.program_alarm(id).is_some_and(|it| words.iter().all(|word| it.contains(word))) {
+            assert!(Instant::now() < deadline, "node {id} has {:?}", self.program_alarm(id));
             thread::sleep(Duration::from_millis(2));
         }
     }
@@ -154,6 +169,7 @@ fn a_stale_value_from_before_any_write_is_confirmed_against_the_genesis() {
         }
     });
     replicas.await_halt(0, 1, "the block takes it to hold");
+    assert!((0..NODES).all(|id| replicas.program_alarm(id).is_none()));
 }
 
 #[test]
@@ -200,9 +216,39 @@ fn a_halt_outlasts_absences_and_restarts_until_an_operator_clears_it() {
     replicas.await_halt(0, 2, words);
 }
 
+#[test]
+fn a_wrong_result_retires_its_program_and_the_followers_that_are_up_find_the_first_such_block() {
+    let (words, mistake) = MISTAKES[3];
+    let mut replicas = Replicas::new();
+    // Block 6 is the turn of node 3, which is down throughout, and is in one of its stripes.
+    replicas.stop(3);
+    (1..=40)
+        .for_each(|block| replicas.commit(if [6, 40].contains(&block) { mistake } else { SOUND }));
+    let found =
+        ["is retired (block 40", words, "has checked its calls up to block 40", "found is 6"];
+    [0, 1, 2, 4].into_iter().for_each(|id| replicas.await_program_alarm(id, &found));
+
+    (0..NODES).for_each(|id| replicas.stop(id));
+    replicas.start(0);
+    assert!(replicas.program_alarm(0).is_some_and(|alarm| alarm.contains("found is 6")));
+    replicas.start(3);
+    replicas.await_program_alarm(3, &found);
+}
+
+#[test]
+fn only_the_programs_that_touch_a_wrong_key_are_retired() {
+    let mut replicas = Replicas::new();
+    let calls = [Wallet::new(1).register(1, 1), Wallet::new(2).pay(Wallet::new(3).address, 1)];
+    let (mut transactions, mut writes) = replicas.chains[0].execute(calls);
+    MISTAKES[3].1(&mut transactions[0], &mut writes);
+    let entry = replicas.chains[0].seal(transactions, writes);
+    replicas.commit_entry(entry);
+    replicas.await_program_alarm(0, &["with 64 bytes of data", "is retired (block 1"]);
+}
+
 proptest! {
     #[test]
-    fn any_bytes_are_refused_or_are_a_message(kind in 0..4u8, rest in prop::collection::vec(0..3u8, 0..60)) {
+    fn any_bytes_are_refused_or_are_a_message(kind in 0..5u8, rest in prop::collection::vec(0..3u8, 0..60)) {
         let bytes = Bytes::from([vec![kind], rest].concat());
         if let Ok(message) = Message::from_bytes(&bytes) {
             prop_assert_eq!(Message::from_bytes(&message.to_bytes()), Ok(message));

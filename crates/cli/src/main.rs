@@ -40,7 +40,8 @@ enum Command {
     Status(status::StatusArgs),
     /// Hand leadership to another node.
     MoveLeader(status::MoveLeaderArgs),
-    /// Resume commits after the audit has halted them, accepting the state as a majority holds it.
+    /// Resume commits after the audit has halted them, accepting the state as a majority holds it,
+    /// and end the alarm about a retired program.
     ClearHalt(operate::ClusterDir),
     /// Let a cluster of four go on after it has stopped, by confirming that it has no other members.
     Resume(resume::Args),

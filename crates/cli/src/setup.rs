@@ -24,6 +24,7 @@ use forewarn_store::Checkpoint;
 use forewarn_types::{Key, Members, Warming};
 use indicatif::{HumanBytes, HumanCount};
 
+use crate::operate::backup::Restoration;
 use crate::process::{StopSignals, say};
 use crate::progress::ProgressLine;
 
@@ -72,6 +73,9 @@ pub struct Settings {
     /// The share of blocks that followers execute again, from 0 to 1 [default: 0.03125]
     #[arg(long, value_name = "SHARE", value_parser = parse_share)]
     audit_share: Option<f64>,
+    /// Whether common calls run as programs; with false, revm runs everything [default: true]
+    #[arg(long, value_name = "true|false")]
+    programs: Option<bool>,
     /// Threads for requests, signatures and warming [default: by the number of cores]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     worker_threads: Option<u16>,
@@ -84,6 +88,7 @@ impl Settings {
         config.warming = self.warming.unwrap_or(config.warming);
         config.witness_share = self.witness_share.unwrap_or(config.witness_share);
         config.audit_share = self.audit_share.unwrap_or(config.audit_share);
+        config.programs = self.programs.unwrap_or(config.programs);
         config.worker_threads = self.worker_threads.map(usize::from).or(config.worker_threads);
     }
 }
@@ -91,8 +96,7 @@ impl Settings {
 /// What a new cluster's chain starts from.
 pub enum Origin<'a> {
     Genesis(&'a GenesisArgs),
-    /// A backup's data folder.
-    Backup(&'a Path),
+    Backup(&'a Restoration<'a>),
 }
 
 pub struct Plan<'a> {
@@ -167,13 +171,11 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
     let draft = OperatorFolder::new(&scratch.0);
     let data: Vec<_> = members.ids().map(|id| draft.node(id).data()).collect();
     let is_new_chain = matches!(plan.origin, Origin::Genesis(_));
+    let mut inherited = None;
     let genesis = match plan.origin {
         Origin::Backup(backup) => {
-            ProgressLine::during(
-                || "copying the backup".into(),
-                || forewarn_rejoin::restore(backup, &data, &members),
-            )?;
-            forewarn_ledger::read_genesis(backup)?
+            inherited.clone_from(&backup.settings);
+            backup.fill(&members.ids().map(|id| draft.node(id)).collect::<Vec<_>>(), &members)?
         }
         Origin::Genesis(args) => {
             let fresh = scratch.0.join("genesis");
@@ -203,6 +205,9 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
     let mut sums_bytes_max = 0;
     for host in &roster.nodes {
         let mut config = roster.node_config(host);
+        if let Some(inherited) = &inherited {
+            config = config.with_settings_of(inherited.clone());
+        }
         settings.apply(&mut config);
         sums_bytes_max = config.sums_bytes_max();
         create_node(&draft.node(host.id), &config, &authority, for_testing)?;

@@ -8,7 +8,7 @@ use alloy_primitives::{Address, U256, hex};
 use forewarn_disk::Disk;
 use forewarn_store::Store;
 use forewarn_types::{Account, Key, Value, Write};
-use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
+use harness::{Devnet, Signal, Wallet, eventually, fails, forewarn, succeeds};
 use serde_json::json;
 
 const PAYEE: Address = Address::repeat_byte(0x77);
@@ -107,7 +107,21 @@ fn a_corrupt_leader_halts_the_cluster_until_an_operator_clears_it() {
 
     let backup = devnet.node_dir(0).with_file_name("backup");
     let mut back_up = devnet.command(&["backup", "--node", "0", "--to", backup.to_str().unwrap()]);
-    assert!(fails(&mut back_up).contains("halted"));
+    // It must not look sound, and must still lead back to before the wrong block.
+    succeeds(&mut back_up);
+    let restore = |to_block: Option<u64>| {
+        let mut command = forewarn(["restore", "--lose-later-blocks", "--hosts", "a,b,c,d"]);
+        command.arg("--from").arg(&backup).arg("--dir").arg(backup.with_file_name("restored"));
+        command.args(to_block.map(|block| format!("--to-block={block}")));
+        command
+    };
+    for to_block in [None, Some(number(&wrong))] {
+        assert!(fails(&mut restore(to_block)).contains("the audit found block"));
+    }
+    succeeds(&mut restore(Some(number(&wrong) - 1)));
+    succeeds(forewarn(["replay", "--dir"]).arg(backup.with_file_name("restored").join("node3")));
+    // The leader's store was at fault, and no program.
+    assert_eq!(devnet.client(0).metric("forewarn_programs_retired"), 0.0);
 
     succeeds(&mut devnet.command(&["clear-halt"]));
     for id in devnet.ids() {

@@ -217,6 +217,50 @@ fn a_backup_is_brought_up_to_date_and_restored_as_a_new_cluster() {
 }
 
 #[test]
+fn an_updated_backup_is_restored_to_any_block_with_its_settings() {
+    let mut old = Devnet::start(5, &["--cache", "48MiB", "--programs", "false"]);
+    let (client, mut wallet) = (old.client(1), Wallet::new(0));
+    let backup = old.scratch().join("backup");
+    let mut receipts = Vec::new();
+    for _ in 0..2 {
+        receipts.extend((0..3).map(|_| client.send(&wallet.pay(PAYEE, 1))));
+        succeeds(old.command(&["backup", "--node", "1"]).arg("--to").arg(&backup));
+    }
+    old.stop();
+    let restore = |new: &Devnet, block: u64| {
+        let mut command =
+            new.command(&["restore", "--lose-later-blocks", "--hosts", &hosts(new, 5)]);
+        command.args(["--to-block", &block.to_string(), "--audit-share", "0.5", "--from"]);
+        command.arg(&backup);
+        command
+    };
+    assert!(fails(&mut restore(&Devnet::unstarted(), 1 << 40)).contains("before block"));
+
+    for kept in [0, 2, 5] {
+        let mut new = Devnet::unstarted();
+        succeeds(&mut restore(&new, receipts[..kept].last().map_or(0, block_of)));
+        let config = forewarn_config::NodeFolder::new(new.node_dir(4)).load_config().unwrap();
+        assert_eq!(
+            (config.cache_bytes(), config.programs, config.worker_threads, config.audit_share),
+            (48 << 20, false, Some(2), 0.5)
+        );
+        start_nodes(&mut new, 5);
+        let client = new.client(4);
+        for (at, receipt) in receipts.iter().enumerate() {
+            let found =
+                client.call("eth_getTransactionReceipt", json!([receipt["transactionHash"]]));
+            assert_eq!(&found, if at < kept { receipt } else { &Value::Null });
+        }
+        wallet.nonce = kept as u64;
+        let next = client.send(&wallet.pay(PAYEE, 100));
+        assert_eq!(client.balance(PAYEE, &next["blockNumber"]), U256::from(kept + 100));
+        new.stop();
+        succeeds(&mut new.node_command(4, &["replay"]));
+    }
+    succeeds(forewarn(["replay", "--dir"]).arg(&backup));
+}
+
+#[test]
 fn a_bare_majority_starts_a_stopped_cluster_only_when_forced() {
     let mut cluster = Devnet::unstarted();
     let genesis = cluster.scratch().join("genesis.json");

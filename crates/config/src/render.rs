@@ -16,7 +16,7 @@ impl Display for NodeConfig {
         let worker_threads = optional("worker_threads", self.worker_threads, "4");
         let (rpc, peers, admin) = (value(&listen.rpc), value(&listen.peers), value(&listen.admin));
         let (format, level) = (value(logging.format), value(&logging.level));
-        let upkeep = &self.upkeep;
+        let (upkeep, programs) = (&self.upkeep, self.programs);
         let genesis = cluster.genesis;
         let members = cluster.members.0.iter();
         let members: Vec<_> = members
@@ -48,6 +48,10 @@ witness_share = {witness_share:?}
 
 # The share of committed blocks that followers execute again to check the leader, from 0 to 1.
 audit_share = {audit_share:?}
+
+# Whether common calls run as programs, which this node derives and checks against revm. With false,
+# revm runs every transaction, at two to three times the cost. Give every node the same value.
+programs = {programs}
 
 # Serve state only this many blocks back, and drop its index for the rest, which cannot be undone.
 # Blocks, receipts and logs are kept regardless.

@@ -28,6 +28,10 @@ pub struct NodeConfig {
     /// The share of committed blocks that the followers, between them, execute again.
     #[serde(default = "default_audit_share")]
     pub audit_share: f64,
+    /// Whether common calls run as programs. Without them revm runs everything, at two to three times
+    /// the cost: for an operator who has cause to distrust them.
+    #[serde(default = "default_programs")]
+    pub programs: bool,
     /// How many blocks back state can be read. `None` is all the way to the genesis.
     pub history_blocks: Option<u64>,
     /// Threads for requests, signatures and warming. `None` lets the node choose.
@@ -108,7 +112,7 @@ pub struct Faults {
     /// Holds each value between its disk read and its cache fill, to widen the stale-fill race.
     #[serde(with = "humantime_serde")]
     pub fill_delay: Option<Duration>,
-    /// Learns no programs, so that every transaction takes the path of a contract that has none.
+    /// Does what `programs = false` does, for one run of a devnet.
     pub no_programs: bool,
 }
 
@@ -122,6 +126,7 @@ impl NodeConfig {
             warming: Warming::default(),
             witness_share: default_witness_share(),
             audit_share: default_audit_share(),
+            programs: default_programs(),
             history_blocks: None,
             worker_threads: None,
             listen,
@@ -131,6 +136,16 @@ impl NodeConfig {
             logging: Logging::default(),
             faults: Faults::default(),
         }
+    }
+
+    /// This node, with the settings of `other`.
+    pub fn with_settings_of(self, other: Self) -> Self {
+        Self { id: self.id, listen: self.listen, cluster: self.cluster, ..other }
+    }
+
+    /// The fault switches, where `programs = false` counts as `no_programs`.
+    pub fn gateway_faults(&self) -> Faults {
+        Faults { no_programs: self.faults.no_programs || !self.programs, ..self.faults.clone() }
     }
 
     pub fn cache_bytes(&self) -> usize {
@@ -192,6 +207,10 @@ fn default_cache() -> ByteSize {
 /// Leaves room for 128 MiB of sums in a cache of 1 GB, as well as in one of 1 GiB.
 fn default_witness_share() -> f64 {
     0.28
+}
+
+fn default_programs() -> bool {
+    true
 }
 
 fn default_audit_share() -> f64 {

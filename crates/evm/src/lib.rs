@@ -5,6 +5,7 @@
 //! what becomes of them. The leader, its scouts, the followers, the audit and replay all run this
 //! code, so they can differ only in what they let it read.
 
+pub mod differences;
 mod environment;
 mod machine;
 mod program;
@@ -17,7 +18,7 @@ mod view;
 mod writes;
 
 pub use machine::{Checks, Executed, Failure, Machine};
-pub use program::{Conclusion, Programs, Run, Runner, Stage, Totals};
+pub use program::{Conclusion, Mismatch, ProgramId, Programs, Run, Runner, Stage, Totals};
 pub use refusal::precheck;
 pub use rehearsal::{Rehearsal, Rehearser};
 pub use sandbox::{CallError, OpcodeOptions, PrestateOptions, Sandbox, Tracer};

@@ -62,6 +62,11 @@ impl Ledger {
         self.0.doubt.audited.store(number, SeqCst);
     }
 
+    /// Whether block `number` is within [`Self::doubt_through`].
+    pub fn is_doubted_by_audit(&self, number: u64) -> bool {
+        number <= self.0.doubt.audited.load(SeqCst)
+    }
+
     /// What the keys that `block` wrote held just before it: none, if its word is in doubt.
     pub fn old_values<'a>(&self, block: &'a Block) -> impl Iterator<Item = (Key, Value)> + use<'a> {
         let writes = if self.0.doubt.covers(block.number()) { &[][..] } else { &block.writes };

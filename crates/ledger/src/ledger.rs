@@ -200,6 +200,11 @@ impl Ledger {
         self.position().block
     }
 
+    /// The log's last block, which may not be committed.
+    pub fn last_logged(&self) -> u64 {
+        self.0.log.end().block
+    }
+
     /// The head's number, as it moves.
     pub fn heads(&self) -> watch::Receiver<u64> {
         self.0.heads.subscribe()
@@ -235,7 +240,8 @@ impl Ledger {
         (number <= self.head_number()).then(|| self.committed_block(number)).transpose()
     }
 
-    pub(crate) fn committed_block(&self, number: u64) -> Result<Arc<Block>> {
+    /// An error past the head.
+    pub fn committed_block(&self, number: u64) -> Result<Arc<Block>> {
         self.check_committed(number)?;
         if let Some(block) = self.recent_block(number).or_else(|| self.0.old.lock().get(number)) {
             return Ok(block);

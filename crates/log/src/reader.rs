@@ -71,6 +71,15 @@ impl LogReader {
 
     /// The encoded block `number`. Block 0 is not in the log.
     pub fn block(&self, number: u64) -> Result<Bytes> {
+        Ok(self.find_block(number)?.1)
+    }
+
+    /// The index of the entry that holds block `number`.
+    pub fn index_of_block(&self, number: u64) -> Result<u64> {
+        Ok(self.find_block(number)?.0)
+    }
+
+    fn find_block(&self, number: u64) -> Result<(u64, Bytes)> {
         if number == 0 {
             return Err(Error::NoBlock(number));
         }
@@ -79,8 +88,10 @@ impl LogReader {
             |segment| segment.table.record_of_block((number - segment.after.block - 1) as usize),
             1,
         )?;
-        match entries.into_iter().next().map(|entry| entry.payload) {
-            Some(Payload::Block { number: found, bytes }) if found == number => Ok(bytes),
+        match entries.into_iter().next().map(|entry| (entry.id.index, entry.payload)) {
+            Some((at, Payload::Block { number: found, bytes })) if found == number => {
+                Ok((at, bytes))
+            }
             _ => Err(Error::NoBlock(number)),
         }
     }

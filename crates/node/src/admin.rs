@@ -87,6 +87,10 @@ impl Node {
                     .map(|cause| cause.to_string().into())
                     .ok_or_else(|| Declined::ForGood("commits are not halted".into()));
             }
+            Request::AcknowledgePrograms => {
+                return Ok(json!(replica()?.auditor.acknowledge_programs()));
+            }
+            Request::BackupNotes => return Ok(json!(replica()?.backup_notes(&self.config))),
             Request::MoveLeader { to } => {
                 replica()?.replication.transfer_leadership(*to).map(Value::from)
             }

@@ -9,13 +9,16 @@ use std::thread;
 
 use anyhow::Context;
 use bytes::Bytes;
+use forewarn_admin::BackupNotes;
 use forewarn_audit::{Alarm, Auditor, Cluster};
+use forewarn_config::{Faults, NodeConfig};
 use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_replication::Replication;
 use forewarn_types::NodeId;
 
 use crate::Node;
+use crate::replica::Replica;
 use crate::router::Router;
 
 struct Links {
@@ -37,6 +40,17 @@ impl Cluster for Links {
     }
 }
 
+impl Replica {
+    pub fn backup_notes(&self, config: &NodeConfig) -> BackupNotes {
+        let wrong_block = match self.auditor.alarm() {
+            Some(Alarm::Halted(difference)) => Some(difference.block),
+            _ => None,
+        };
+        let settings = NodeConfig { faults: Faults::default(), ..config.clone() }.to_string();
+        BackupNotes { settings, retirements: self.auditor.retirements(), wrong_block }
+    }
+}
+
 pub(crate) fn start(
     node: &Node,
     ledger: &Ledger,
@@ -46,7 +60,8 @@ pub(crate) fn start(
     let Node { folder, config, disk, peers, .. } = node;
     let links = Arc::new(Links { peers: peers.clone(), replication: replication.clone() });
     let (data, share) = (folder.data(), config.audit_share);
-    let auditor = Auditor::start(config.id, share, &data, disk.clone(), ledger.clone(), links)
+    let (ledger, programs) = (ledger.clone(), router.gateway().programs().clone());
+    let auditor = Auditor::start(config.id, share, &data, disk.clone(), ledger, programs, links)
         .context("cannot start the audit")?;
     let auditor = Arc::new(auditor);
     let receiver = auditor.clone();

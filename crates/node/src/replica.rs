@@ -48,7 +48,7 @@ impl Replica {
         let options = GatewayOptions {
             id: config.id,
             workers: workers(config),
-            faults: config.faults.clone(),
+            faults: config.gateway_faults(),
         };
         let router = Router::start(peers.clone(), |link| {
             GatewayDriver::start(options, ledger.clone(), link)
@@ -97,7 +97,10 @@ impl Replica {
     pub fn alarm(&self) -> Option<String> {
         let stalled = || "the disk is full, failing or hung".into();
         let is_stalled = self.replication.is_stalled() || self.stuck.load(Ordering::Relaxed);
-        let audit = self.auditor.alarm().map(|alarm| alarm.to_string());
+        let audit = self.auditor.alarm().map(|alarm| match self.auditor.program_alarm() {
+            Some(programs) => format!("{alarm}; {programs}"),
+            None => alarm.to_string(),
+        });
         let removed = self.timekeeper.is_removed().then(|| REMOVED.into());
         removed.or(audit).or_else(|| is_stalled.then(stalled))
     }

@@ -3,6 +3,7 @@
 //! A backup is a `data/` folder with only committed entries in its log. Bringing it up to date
 //! fetches only the parts and entries that it lacks. The store's manifest is replaced last, so an
 //! interrupted run leaves the earlier backup usable, and the next run goes on from where it ended.
+//! The log only grows, and the genesis stays, so a backup can give the chain as it was at any block.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -13,8 +14,8 @@ use anyhow::{Context, Result};
 use forewarn_block::Genesis;
 use forewarn_config::Upkeep;
 use forewarn_disk::Disk;
-use forewarn_ledger::Folders;
-use forewarn_log::Log;
+use forewarn_ledger::{Folders, Ledger};
+use forewarn_log::{Log, LogReader};
 use forewarn_peers::Connection;
 use forewarn_store::Checkpoint;
 use forewarn_types::wire::Wire;
@@ -24,6 +25,9 @@ use crate::donor::Donor;
 use crate::pool::Pool;
 use crate::protocol::{Offer, Part};
 use crate::{folder, log};
+
+/// Of the log at a time, when a store is made from it.
+const READ_BYTES: usize = 16 << 20;
 
 /// Copies node `id`'s chain into `data`, which is new or an earlier backup of the same cluster.
 /// The other end of `call` is that node's [`crate::Server`]. Returns how far the backup reaches.
@@ -66,18 +70,40 @@ pub fn back_up(
 }
 
 /// Makes each of `targets` the `data/` of a node in a new cluster of `members`, which goes on from
-/// the backup's last block. The targets share what never changes by hard links.
-pub fn restore(backup: &Path, targets: &[PathBuf], members: &Members) -> Result<()> {
+/// the backup's block `head`. The targets share what never changes by hard links.
+pub fn restore(backup: &Path, head: u64, targets: &[PathBuf], members: &Members) -> Result<()> {
     let Some((first, others)) = targets.split_first() else { return Ok(()) };
     // No log file is shared with the backup: a node may cut a damaged one.
     copy_data(backup, first, false)?;
     let (mut writer, reader) = Log::open(&Folders::new(first).log, Disk::cached()?)?;
+    if head < reader.end().block {
+        writer.truncate_after(reader.index_of_block(head + 1)? - 1)?;
+        rewind_store(first, &reader)?;
+    }
     let id = LogId { term: writer.term() + 1, index: reader.end().index + 1 };
     writer.set_term(id.term)?;
     writer.append(&[Entry { id, payload: Payload::Members(members.clone()) }])?;
     drop(writer);
     Log::note_made(&Folders::new(first).log, SystemTime::now())?;
     others.iter().try_for_each(|other| copy_data(first, other, true))
+}
+
+/// Brings the store to the end of a log that was cut. One that is past it is made again from the
+/// genesis: undoing blocks would believe their old values, which may be what is wrong with them.
+fn rewind_store(data: &Path, log: &LogReader) -> Result<()> {
+    let folders = Folders::new(data);
+    if Checkpoint::read(&folders.store)?.position.index <= log.end().index {
+        return Ok(());
+    }
+    folder::remove_all(&folders.store)?;
+    Checkpoint::link(&folders.genesis, &folders.store)?;
+    let ledger = Ledger::open(data, Disk::cached()?, log.clone(), Default::default())?;
+    while ledger.position().index < log.end().index {
+        for entry in log.entries(ledger.position().index + 1, READ_BYTES)? {
+            ledger.apply(&entry, None)?;
+        }
+    }
+    Ok(ledger.store().flush()?)
 }
 
 fn copy_data(from: &Path, to: &Path, share_sealed: bool) -> Result<()> {

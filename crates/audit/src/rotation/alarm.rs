@@ -10,7 +10,6 @@
 //! finding    flag present, then varint block and text
 //! ```
 
-use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use forewarn_disk::Disk;
@@ -19,10 +18,11 @@ use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use metrics::gauge;
 use tokio::sync::watch;
 
+use super::file::{self, Magic};
 use crate::{Difference, Error, Result};
 
 const FILE_NAME: &str = "alarm";
-const MAGIC: [u8; 9] = *b"FWALARMS\x01";
+const MAGIC: Magic = *b"FWALARMS\x01";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Alarm {
@@ -75,26 +75,16 @@ impl Record {
         let halted = || self.halt.cause().cloned().map(Alarm::Halted);
         self.damage.clone().map(Alarm::Damaged).or_else(halted)
     }
+}
 
-    fn to_file(&self) -> Vec<u8> {
-        let mut out = MAGIC.to_vec();
-        self.halt.encode(&mut out);
-        put_finding(&mut out, self.damage.as_ref());
-        let digest = blake3::hash(&out);
-        out.extend_from_slice(digest.as_bytes());
-        out
+impl Wire for Record {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.halt.encode(out);
+        put_finding(out, self.damage.as_ref());
     }
 
-    fn from_file(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut reader = Reader::new(bytes);
-        if reader.array()? != MAGIC {
-            return Err(DecodeError("not an alarm file of a known version"));
-        }
-        let record = Self { halt: reader.read()?, damage: read_finding(&mut reader)? };
-        if record.to_file() != bytes {
-            return Err(DecodeError("the alarm file does not match its digest"));
-        }
-        Ok(record)
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self { halt: reader.read()?, damage: read_finding(reader)? })
     }
 }
 
@@ -126,7 +116,7 @@ fn read_finding(reader: &mut Reader) -> Result<Option<Difference>, DecodeError> 
 /// have been all that said that this replica's state is wrong.
 pub fn damaged_alarm_file(data_dir: &Path) -> Option<PathBuf> {
     let path = data_dir.join(FILE_NAME);
-    Record::from_file(&std::fs::read(&path).ok()?).is_err().then_some(path)
+    file::decode::<Record>(MAGIC, &std::fs::read(&path).ok()?).is_err().then_some(path)
 }
 
 /// Keeps the record on disk, and its alarm in the ledger, the logs, the metrics and a watch.
@@ -141,11 +131,7 @@ pub(super) struct AlarmFile {
 impl AlarmFile {
     pub fn open(data_dir: &Path, disk: Disk, ledger: Ledger) -> Result<(Self, Record)> {
         let path = data_dir.join(FILE_NAME);
-        let read = match std::fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Record::default()),
-            read => read.and_then(|bytes| Record::from_file(&bytes).map_err(io::Error::other)),
-        };
-        let record = read.map_err(Error::io(&path))?;
+        let record: Record = file::read(MAGIC, &path).map_err(Error::io(&path))?;
         let (saved, alarm) = (record.clone(), watch::Sender::new(None));
         let file = Self { path, disk, ledger, saved, alarm };
         file.raise(&record);
@@ -159,7 +145,7 @@ impl AlarmFile {
     /// The alarm takes effect even if the disk fails. The next call then tries the disk again.
     pub fn save(&mut self, record: &Record) {
         if self.saved != *record {
-            match self.disk.replace(&self.path, &record.to_file()) {
+            match self.disk.replace(&self.path, &file::encode(MAGIC, record)) {
                 Ok(()) => self.saved = record.clone(),
                 Err(error) => tracing::error!("could not save the audit's alarm: {error}"),
             }

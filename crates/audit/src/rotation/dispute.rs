@@ -30,6 +30,8 @@ pub(super) enum Event {
     Clear {
         head: u64,
     },
+    /// This node has retired a program, or an operator has acknowledged one.
+    Retired,
     Tick,
 }
 
@@ -79,7 +81,7 @@ impl Dispute {
                 self.open = Some(Open { question, difference, last_asked: self.id, asks: 0 });
                 ask = true;
             }
-            Event::Found { .. } => {}
+            Event::Found { .. } | Event::Retired => {}
             Event::Examined { asker, block, difference: None } => {
                 outputs.push(Output::Send { to: asker, message: Message::Sound { block } });
             }
@@ -129,6 +131,7 @@ impl Dispute {
                 self.record.halt.merge(&theirs);
                 (self.record.halt != theirs).then(|| self.tell_halt(from))
             }
+            Message::Retired(_) => None,
         }
     }
 

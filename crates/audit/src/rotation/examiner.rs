@@ -12,7 +12,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use crossbeam_channel::{Receiver, Sender, bounded, select_biased};
 use forewarn_block::Block;
 use forewarn_disk::Priority;
-use forewarn_evm::Machine;
+use forewarn_evm::differences::{name_key, name_value};
+use forewarn_evm::{Machine, Mismatch};
 use forewarn_ledger::Ledger;
 use forewarn_state::Use;
 use forewarn_types::{Niceness, NodeId, Value, Write};
@@ -20,8 +21,10 @@ use metrics::counter;
 
 use super::dispute::Event;
 use super::message::Question;
-use crate::error::{name_key, name_value};
+use super::recall::Recall;
+use super::retirements::Retirements;
 use crate::execute::{check_execution, check_header, check_state_root, difference};
+use crate::suspects::suspects;
 use crate::{Difference, Error, Result};
 
 /// Turns that wait, and the memory of their blocks. The second also bounds their reads in flight.
@@ -68,6 +71,7 @@ impl Turns {
 
 pub(super) struct Examiner {
     ledger: Ledger,
+    recall: Arc<Recall>,
     turns: Receiver<Turn>,
     turn_bytes: Arc<AtomicUsize>,
     questions: Receiver<(NodeId, Question)>,
@@ -75,11 +79,15 @@ pub(super) struct Examiner {
 }
 
 impl Examiner {
-    pub fn new(ledger: Ledger, events: Sender<Event>) -> (Self, Turns, Questions) {
+    pub fn new(
+        ledger: Ledger,
+        recall: Arc<Recall>,
+        events: Sender<Event>,
+    ) -> (Self, Turns, Questions) {
         let ((queue, turns), (ask, questions)) = (bounded(TURNS_MAX), bounded(QUESTIONS_MAX));
         let bytes = Arc::<AtomicUsize>::default();
         let turn_bytes = bytes.clone();
-        let examiner = Self { ledger, turns, turn_bytes, questions, events };
+        let examiner = Self { ledger, recall, turns, turn_bytes, questions, events };
         (examiner, Turns { queue, bytes }, ask)
     }
 
@@ -136,8 +144,24 @@ impl Examiner {
             }
             None => Ok(()),
         };
+        // A wrong old value is the fault of the leader's store or memory, and not of a program.
+        let had_true_values = old_value.is_ok();
         let verdict = conclude(&block, old_value.and_then(|()| self.examine(machine, &block)))?;
+        if let (Err(difference), true) = (&verdict, had_true_values) {
+            self.retire_suspects(machine, &block, difference);
+        }
         Some(Event::Examined { asker, block: block.number(), difference: verdict.err() })
+    }
+
+    /// Two followers have now found `difference`. This comes before the halt, which may be cleared.
+    fn retire_suspects(&self, machine: &mut Machine, block: &Block, difference: &Difference) {
+        let Ok(before) = self.ledger.at(block.number() - 1) else { return };
+        let mut before = before.with_priority(Priority::Background);
+        let suspects = suspects(machine, &mut before, block).into_iter();
+        let mismatches = suspects.map(|program| Mismatch { program, what: difference.to_string() });
+        if self.recall.merge(&Retirements::of(mismatches)) {
+            let _ = self.events.send(Event::Retired);
+        }
     }
 
     fn examine(&self, machine: &mut Machine, block: &Block) -> Result<()> {
@@ -147,10 +171,7 @@ impl Examiner {
             return Err(difference(block, "it replaces the state root").into());
         }
         let parent = block.number() - 1;
-        let mut before = self.ledger.at(parent)?.with_priority(Priority::Background);
-        let verdict = check_execution(self.ledger.spec(), machine, &mut before, block);
-        before.take_error().map_or(Ok(()), Err)?;
-        verdict?;
+        execute_again(&self.ledger, machine, block)?;
         let mut lattice = match self.ledger.lattice_at(parent) {
             Err(error @ forewarn_ledger::Error::StateRoot(_)) => {
                 return Err(difference(block, error.to_string()).into());
@@ -160,6 +181,14 @@ impl Examiner {
         lattice.apply(&block.writes);
         Ok(check_state_root(block, &lattice)?)
     }
+}
+
+/// On this replica's history.
+pub(super) fn execute_again(ledger: &Ledger, machine: &mut Machine, block: &Block) -> Result<()> {
+    let mut before = ledger.at(block.number() - 1)?.with_priority(Priority::Background);
+    let verdict = check_execution(ledger.spec(), machine, &mut before, block);
+    before.take_error().map_or(Ok(()), Err)?;
+    Ok(verdict?)
 }
 
 fn check_old(block: &Block, write: &Write, held: &Value) -> Result<(), Difference> {

@@ -4,6 +4,7 @@
 //! 0 ask     varint block, 32 its hash, varint head, list of at most one key
 //! 1 sound   varint block
 //! 2 halt    as in the alarm file
+//! 3 retired as in `retirements`
 //! ```
 
 use alloy_primitives::B256;
@@ -11,6 +12,7 @@ use forewarn_types::Key;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 
 use super::alarm::Halt;
+use super::retirements::Retirements;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Message {
@@ -21,6 +23,7 @@ pub enum Message {
         block: u64,
     },
     Halt(Halt),
+    Retired(Box<Retirements>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +55,10 @@ impl Wire for Message {
                 out.push(2);
                 halt.encode(out);
             }
+            Self::Retired(retirements) => {
+                out.push(3);
+                retirements.encode(out);
+            }
         }
     }
 
@@ -65,6 +72,7 @@ impl Wire for Message {
             }),
             1 => Self::Sound { block: reader.varint()? },
             2 => Self::Halt(reader.read()?),
+            3 => Self::Retired(Box::new(reader.read()?)),
             _ => return Err(DecodeError("unknown kind of audit message")),
         })
     }

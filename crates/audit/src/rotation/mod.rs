@@ -10,11 +10,18 @@
 //! A difference that a second follower also finds is the leader's, and halts the cluster. One that
 //! it does not find is this replica's own, which then holds itself damaged. Both alarms survive a
 //! restart. The audit never holds up the applier: a turn that finds the queue full is skipped.
+//!
+//! A program that disagrees with revm, in a node's own sample or in a confirmed difference, is
+//! retired on every node (`recall`). The followers then check its calls between them (`sweeper`).
 
 mod alarm;
 mod dispute;
 mod examiner;
+mod file;
 mod message;
+mod recall;
+mod retirements;
+mod sweeper;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -26,22 +33,26 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use forewarn_block::Block;
 use forewarn_disk::Disk;
+use forewarn_evm::Programs;
 use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
 pub use message::Message;
+pub use recall::inherit_retirements;
 use tokio::sync::watch;
 
 use self::alarm::AlarmFile;
 use self::dispute::{Dispute, Event, Output};
 use self::examiner::{Examiner, Questions, Turns};
+use self::recall::Recall;
+use self::sweeper::Sweeper;
 use crate::{Difference, Error, Result};
 
 /// Every message is sent again until it has its effect, so one that finds the queue full is
 /// dropped.
 const EVENTS_MAX: usize = 256;
 /// How long a question waits for its answer before another follower is asked, and how often a halt
-/// is announced again.
+/// and the retired programs are announced again.
 const TICK: Duration = Duration::from_secs(1);
 
 /// What the audit needs of the node's peers. No method may block.
@@ -68,6 +79,7 @@ pub struct Auditor {
     share: f64,
     ledger: Ledger,
     cluster: Arc<dyn Cluster>,
+    recall: Arc<Recall>,
     turns: Turns,
     events: Sender<Event>,
     alarm: watch::Receiver<Option<Alarm>>,
@@ -77,31 +89,48 @@ pub struct Auditor {
 
 impl Auditor {
     /// `share` is the part of all blocks, from 0 to 1, that the followers audit between them.
+    /// Those of `programs` that were ever retired are retired again before this returns.
     pub fn start(
         id: NodeId,
         share: f64,
         data_dir: &Path,
         disk: Disk,
         ledger: Ledger,
+        programs: Programs,
         cluster: Arc<dyn Cluster>,
     ) -> Result<Self> {
-        let (file, record) = AlarmFile::open(data_dir, disk, ledger.clone())?;
+        let (file, record) = AlarmFile::open(data_dir, disk.clone(), ledger.clone())?;
         let alarm = file.subscribe();
         let (events, inbox) = bounded(EVENTS_MAX);
         let (stop, stopped) = bounded(0);
-        let (examiner, turns, questions) = Examiner::new(ledger.clone(), events.clone());
-        let dispute = Dispute::new(id, record);
-        let (peers, examiner_stopped) = (cluster.clone(), stopped.clone());
+        let waker = events.clone();
+        programs.watch(move || drop(waker.try_send(Event::Retired)));
+        let recall = Arc::new(Recall::open(data_dir, disk, ledger.clone(), programs));
+        let (examiner, turns, questions) =
+            Examiner::new(ledger.clone(), recall.clone(), events.clone());
+        let sweeper = Sweeper {
+            id,
+            ledger: ledger.clone(),
+            recall: recall.clone(),
+            cluster: cluster.clone(),
+            alarm: alarm.clone(),
+            events: events.clone(),
+        };
+        let (dispute, peers) = (Dispute::new(id, record), cluster.clone());
+        let driver =
+            Driver { id, dispute, file, recall: recall.clone(), cluster: peers, questions };
+        let (examiner_stopped, sweeper_stopped) = (stopped.clone(), stopped.clone());
         let spawn = || -> io::Result<_> {
             let named = |name: &str| thread::Builder::new().name(name.into());
             Ok(vec![
                 named("audit").spawn(move || examiner.run(&examiner_stopped))?,
-                named("audit-dispute")
-                    .spawn(move || drive(dispute, &inbox, &stopped, file, &*peers, &questions))?,
+                named("audit-sweep").spawn(move || sweeper.run(&sweeper_stopped))?,
+                named("audit-dispute").spawn(move || driver.run(&inbox, &stopped))?,
             ])
         };
         let threads = spawn().map_err(Error::io(data_dir))?;
-        Ok(Self { id, share, ledger, cluster, turns, events, alarm, threads, stop: Some(stop) })
+        let stop = Some(stop);
+        Ok(Self { id, share, ledger, cluster, recall, turns, events, alarm, threads, stop })
     }
 
     /// Call on the applier's thread, just before it applies `block`: afterwards this replica has
@@ -155,6 +184,26 @@ impl Auditor {
         let _ = self.events.send(Event::Clear { head: self.ledger.head_number() });
         Some(cause)
     }
+
+    /// That a program is retired, and what revm has found of its calls. The node works on.
+    pub fn program_alarm(&self) -> Option<String> {
+        self.recall.alarm()
+    }
+
+    /// An operator has seen [`Self::program_alarm`], which then ends on every node once all blocks
+    /// are checked. Returns it, if there was one. The programs stay retired.
+    pub fn acknowledge_programs(&self) -> Option<String> {
+        let alarm = self.program_alarm()?;
+        self.recall.retirements.lock().acknowledge();
+        self.recall.save();
+        let _ = self.events.send(Event::Retired);
+        Some(alarm)
+    }
+
+    /// What a backup must keep, for [`inherit_retirements`].
+    pub fn retirements(&self) -> Vec<u8> {
+        self.recall.export()
+    }
 }
 
 impl Drop for Auditor {
@@ -166,32 +215,67 @@ impl Drop for Auditor {
     }
 }
 
-/// Does the dispute's I/O.
-fn drive(
-    mut dispute: Dispute,
-    inbox: &Receiver<Event>,
-    stopped: &Receiver<()>,
-    mut file: AlarmFile,
-    cluster: &dyn Cluster,
-    questions: &Questions,
-) {
-    let ticks = crossbeam_channel::tick(TICK);
-    loop {
-        let event = crossbeam_channel::select! {
-            recv(inbox) -> event => match event {
-                Ok(event) => event,
-                Err(_) => return,
-            },
-            recv(ticks) -> _ => Event::Tick,
-            recv(stopped) -> _ => return,
-        };
-        let outputs = dispute.handle(event, &cluster.members(), &cluster.followers());
-        file.save(dispute.record());
-        for output in outputs {
-            match output {
-                Output::Send { to, message } => cluster.send(to, message.to_bytes()),
-                Output::Examine { asker, question } => drop(questions.try_send((asker, question))),
+/// Does the I/O of the dispute and of the recall.
+struct Driver {
+    id: NodeId,
+    dispute: Dispute,
+    file: AlarmFile,
+    recall: Arc<Recall>,
+    cluster: Arc<dyn Cluster>,
+    questions: Questions,
+}
+
+impl Driver {
+    fn run(mut self, inbox: &Receiver<Event>, stopped: &Receiver<()>) {
+        let ticks = crossbeam_channel::tick(TICK);
+        loop {
+            let event = crossbeam_channel::select! {
+                recv(inbox) -> event => match event {
+                    Ok(event) => event,
+                    Err(_) => break,
+                },
+                recv(ticks) -> _ => Event::Tick,
+                recv(stopped) -> _ => break,
+            };
+            let members = self.cluster.members();
+            self.spread_retirements(&event, &members);
+            let outputs = self.dispute.handle(event, &members, &self.cluster.followers());
+            self.file.save(self.dispute.record());
+            for output in outputs {
+                match output {
+                    Output::Send { to, message } => self.cluster.send(to, message.to_bytes()),
+                    Output::Examine { asker, question } => {
+                        let _ = self.questions.try_send((asker, question));
+                    }
+                }
             }
         }
+        self.recall.collect();
+        self.recall.save();
+    }
+
+    /// News is saved and told at once, and the sweep's progress at each tick.
+    fn spread_retirements(&self, event: &Event, members: &[NodeId]) {
+        let told = match event {
+            Event::Message { message: Message::Retired(theirs), .. } => {
+                let is_news = self.recall.merge(theirs);
+                if !is_news {
+                    return;
+                }
+                members
+            }
+            Event::Retired | Event::Tick => members,
+            Event::Linked(peer) => std::slice::from_ref(peer),
+            _ => return,
+        };
+        self.recall.collect();
+        let retirements = self.recall.retirements.lock().clone();
+        // Before the save, so that a slow disk does not keep a leader from hearing.
+        if !retirements.programs().is_empty() {
+            let message = Message::Retired(Box::new(retirements)).to_bytes();
+            let others = told.iter().filter(|id| **id != self.id);
+            others.for_each(|&to| self.cluster.send(to, message.clone()));
+        }
+        self.recall.save();
     }
 }

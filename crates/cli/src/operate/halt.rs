@@ -18,7 +18,10 @@ use crate::progress::ProgressLine;
 pub fn clear(dir: &ClusterDir) -> Result<()> {
     let cluster = Cluster::open(dir)?;
     let (_, leader) = cluster.leader()?;
-    ensure!(leader.alarm.is_some(), "commits are not halted");
+    if leader.alarm.is_none() {
+        ensure!(cluster.acknowledge_programs()?, "commits are not halted");
+        return Ok(());
+    }
     let (scan, holders) = cluster.agreed_scan(leader.members.majority())?;
     if !scan.matches_root {
         cluster.correct_root(&scan, &holders)?;
@@ -26,10 +29,21 @@ pub fn clear(dir: &ClusterDir) -> Result<()> {
     }
     let cause: String = cluster.ask_leader("clearing the halt", &Request::ClearHalt)?;
     print(format_args!("commits resume, although {cause}"));
+    cluster.acknowledge_programs()?;
     Ok(())
 }
 
 impl Cluster {
+    /// Returns whether there was an alarm about retired programs.
+    fn acknowledge_programs(&self) -> Result<bool> {
+        let alarm: Option<String> =
+            self.ask_leader("ending the programs' alarm", &Request::AcknowledgePrograms)?;
+        if let Some(alarm) = &alarm {
+            print(format_args!("this alarm ends once no block is left to check: {alarm}"));
+        }
+        Ok(alarm.is_some())
+    }
+
     /// The state that a majority holds, and those who hold it. No running node may hold another.
     fn agreed_scan(&self, majority: usize) -> Result<(Scan, Vec<&Host>)> {
         let scan_all = || {

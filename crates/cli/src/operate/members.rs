@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use forewarn_admin::Request;
-use forewarn_config::{Host, NodeConfig, Roster};
+use forewarn_config::{Host, Roster};
 use forewarn_types::{Members, NodeId};
 
 use super::init::parse_host;
@@ -113,8 +113,7 @@ fn enlist(
         .chain(roster.members().ids().collect::<Vec<_>>())
         .find_map(|id| folder.node(id).load_config().ok());
     if let Some(sibling) = sibling {
-        config =
-            NodeConfig { id: config.id, listen: config.listen, cluster: config.cluster, ..sibling };
+        config = config.with_settings_of(sibling);
     }
     settings.apply(&mut config);
     create_node(&folder.node(host.id), &config, authority, roster.for_testing)?;

@@ -94,6 +94,8 @@ pub struct Devnet {
     restarted: HashMap<u8, Child>,
     clocks: HashMap<u8, FakeClock>,
     pub ports: Ports,
+    /// For the nodes that start from now on.
+    pub env: Vec<(&'static str, &'static str)>,
     scratch: TempDir,
 }
 
@@ -124,6 +126,7 @@ impl Devnet {
             restarted: HashMap::new(),
             clocks: HashMap::new(),
             ports: Ports::take(),
+            env: Vec::new(),
             scratch: tempfile::tempdir().unwrap(),
         }
     }
@@ -133,6 +136,7 @@ impl Devnet {
         let log = self.scratch().join("devnet.log");
         let mut command = self.command(&["devnet", "--base-port", &self.ports.base().to_string()]);
         command.args(flags).stdout(Stdio::null()).stderr(File::create(&log).unwrap());
+        command.envs(self.env.clone());
         let listing = self.dir().join("cluster.json");
         let supervisor = self.supervisor.insert(command.spawn().unwrap());
         let listing: Value = eventually("the devnet is ready", || {
@@ -249,6 +253,7 @@ impl Devnet {
             File::options().create(true).append(true).open(self.node_dir(id).join("node.log"));
         let mut command = Command::new(program);
         command.args(["node", "--dir"]).arg(self.node_dir(id)).stdin(Stdio::null());
+        command.envs(self.env.clone());
         if let Some(clock) = self.clocks.get(&id) {
             clock.govern(&mut command);
         }

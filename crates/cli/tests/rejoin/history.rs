@@ -53,6 +53,10 @@ fn a_rejoin_and_a_backup_keep_the_history_that_their_donor_has_dropped() {
     let hosts: Vec<_> = (0..5).map(|id| new.host(id)).collect();
     let mut restore = new.command(&["restore", "--hosts", &hosts.join(","), "--cache", "64MiB"]);
     succeeds(restore.args(["--worker-threads", "2", "--lose-later-blocks", "--from"]).arg(&backup));
+    let folder = NodeFolder::new(new.node_dir(2));
+    let mut config = folder.load_config().unwrap();
+    assert_eq!(config.history_blocks.take(), Some(WINDOW));
+    folder.save_config(&config).unwrap();
     (0..5).for_each(|id| new.start_node(id));
     await_whole_history(&new.client(2), &blocks);
     new.stop();

@@ -9,7 +9,7 @@ use super::word::from_address;
 use crate::refusal::gas_terms;
 
 /// What every path takes for granted about its call, without a guard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Shape {
     /// The start of the data, padded with zeros.
     pub selector: [u8; 4],

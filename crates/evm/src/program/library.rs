@@ -3,9 +3,9 @@
 //! Threads read an immutable [`Shelf`], and fetch the next when its version changes.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
 use alloy_primitives::map::{HashMap, HashSet};
 use forewarn_types::ChainSpec;
@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use super::budget::Budget;
 use super::call::Shape;
+use super::id::ProgramId;
 use super::limits::{FAMILY_PATHS_MAX, LIBRARY_BYTES_MAX, PATHS_MAX, RETIRED_MAX};
 use super::path::Path;
 
@@ -34,12 +35,23 @@ pub struct Totals {
     pub mismatches: u64,
 }
 
+/// A program that has disagreed with revm on this node, and is retired here.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Mismatch {
+    pub program: ProgramId,
+    /// The transaction, and the key or the result that differed.
+    pub what: String,
+}
+
 impl Programs {
+    /// With this many retired, no program is used.
+    pub const RETIRED_MAX: usize = RETIRED_MAX;
+
     pub fn new(spec: &ChainSpec) -> Self {
         Self::empty(spec, true)
     }
 
-    /// One that stays empty, to test what happens to contracts that get no program.
+    /// One that stays empty, so that revm runs everything.
     pub fn never(spec: &ChainSpec) -> Self {
         Self::empty(spec, false)
     }
@@ -49,7 +61,9 @@ impl Programs {
             learns,
             spec: spec.clone(),
             version: Apart(AtomicU64::new(0)),
+            served_through: Apart(AtomicU64::new(0)),
             stock: Mutex::default(),
+            watcher: OnceLock::new(),
             disordered: AtomicBool::new(false),
             hits: AtomicU64::new(0),
             budget: Budget::new(),
@@ -58,6 +72,23 @@ impl Programs {
 
     pub fn totals(&self) -> Totals {
         self.0.stock.lock().totals
+    }
+
+    /// Has `wake` called after each mismatch, on the thread that met it. There is one watcher.
+    pub fn watch(&self, wake: impl Fn() + Send + Sync + 'static) {
+        let _ = self.0.watcher.set(Box::new(wake));
+    }
+
+    /// The first mismatch of each program, since the last call.
+    pub fn take_mismatches(&self) -> Vec<Mismatch> {
+        std::mem::take(&mut self.0.stock.lock().untold)
+    }
+
+    /// Drops `program`, and never learns it again. Returns the last block to which it may have given
+    /// a result in this process, or 0.
+    pub fn retire(&self, program: ProgramId) -> u64 {
+        self.0.retire(&mut self.0.stock.lock(), program);
+        self.0.served_through.0.load(SeqCst)
     }
 }
 
@@ -69,7 +100,11 @@ pub(super) struct Library {
     pub spec: ChainSpec,
     pub learns: bool,
     version: Apart<AtomicU64>,
+    /// The last block for which a run was concluded. It is written before the executor looks at
+    /// `version`, and read after that is changed, so no result of a retired program is past it.
+    served_through: Apart<AtomicU64>,
     stock: Mutex<Stock>,
+    watcher: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// The shelf's order may no longer be that of the hits.
     disordered: AtomicBool,
     hits: AtomicU64,
@@ -80,8 +115,10 @@ pub(super) struct Library {
 struct Stock {
     paths: Vec<Arc<Path>>,
     shelf: Arc<Shelf>,
-    /// Programs that have disagreed with revm, by shape and code.
-    retired: HashSet<(Shape, u64)>,
+    /// Programs that have disagreed with revm, here or on another node.
+    retired: HashSet<ProgramId>,
+    /// At most one for each of them.
+    untold: Vec<Mismatch>,
     totals: Totals,
 }
 
@@ -132,9 +169,17 @@ impl Shelf {
 impl Library {
     #[inline]
     pub fn refresh(&self, shelf: &mut Arc<Shelf>) {
-        if self.version.0.load(Acquire) != shelf.version {
+        if self.version.0.load(SeqCst) != shelf.version {
             let current = self.stock.lock().shelf.clone();
             *shelf = current;
+        }
+    }
+
+    /// Comes before the refresh for a result in `block`.
+    #[inline]
+    pub fn will_serve(&self, block: u64) {
+        if self.served_through.0.load(Relaxed) < block {
+            self.served_through.0.fetch_max(block, SeqCst);
         }
     }
 
@@ -179,23 +224,32 @@ impl Library {
         }
     }
 
-    /// Counts a disagreement with revm.
-    pub fn mismatched(&self) {
+    /// A path or a trace has disagreed with revm. Its siblings share its beginning, so they all go.
+    #[cold]
+    pub fn mismatched(&self, program: ProgramId, what: String) {
+        tracing::error!(
+            "{program} disagreed with revm, whose result stands, and is retired: {what}. Please \
+             report this"
+        );
         metrics::counter!("forewarn_program_mismatches_total").increment(1);
-        self.stock.lock().totals.mismatches += 1;
+        let mut stock = self.stock.lock();
+        stock.totals.mismatches += 1;
+        if self.retire(&mut stock, program) {
+            stock.untold.push(Mismatch { program, what });
+        }
+        drop(stock);
+        self.watcher.get().into_iter().for_each(|wake| wake());
     }
 
-    /// `path` has disagreed with revm. Its siblings share its beginning, so they go too, for good.
-    pub fn retire(&self, path: &Path) {
-        self.mismatched();
-        let program = (path.shape, path.code_trail());
-        let mut stock = self.stock.lock();
-        if stock.retired.len() < RETIRED_MAX {
-            stock.retired.insert(program);
+    /// Returns whether it was in use until now.
+    fn retire(&self, stock: &mut Stock, program: ProgramId) -> bool {
+        let is_new = stock.retired.len() < RETIRED_MAX && stock.retired.insert(program);
+        if is_new {
+            let some_trust = stock.retired.len() < RETIRED_MAX;
+            stock.paths.retain(|path| some_trust && path.program() != program);
+            self.publish(stock);
         }
-        let some_trust = stock.retired.len() < RETIRED_MAX;
-        stock.paths.retain(|other| some_trust && (other.shape, other.code_trail()) != program);
-        self.publish(&mut stock);
+        is_new
     }
 
     fn publish(&self, stock: &mut Stock) {
@@ -205,7 +259,7 @@ impl Library {
         stock.totals.paths = stock.paths.len();
         stock.totals.bytes = stock.paths.iter().map(|path| path.bytes()).sum();
         metrics::gauge!("forewarn_program_paths").set(stock.totals.paths as f64);
-        self.version.0.store(stock.shelf.version, Release);
+        self.version.0.store(stock.shelf.version, SeqCst);
     }
 }
 
@@ -213,7 +267,7 @@ impl Stock {
     fn admits(&self, path: &Path) -> bool {
         let decisions = path.trail.len() - 1;
         self.retired.len() < RETIRED_MAX
-            && !self.retired.contains(&(path.shape, path.code_trail()))
+            && !self.retired.contains(&path.program())
             && self.shelf.likeliest(path.shape, decisions, path.trail[decisions]).is_none()
     }
 

@@ -17,15 +17,19 @@ mod budget;
 mod call;
 mod digest;
 mod gas;
+mod id;
 mod library;
 mod path;
+#[cfg(feature = "planted-bugs")]
+mod planted;
 mod run;
 mod runner;
 mod set;
 mod trace;
 mod word;
 
-pub use library::{Programs, Totals};
+pub use id::ProgramId;
+pub use library::{Mismatch, Programs, Totals};
 pub use run::{Conclusion, Run, Stage};
 pub use runner::Runner;
 

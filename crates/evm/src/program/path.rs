@@ -15,6 +15,7 @@ use revm::bytecode::opcode::{DIV, EXP, MOD, SDIV, SMOD};
 use super::call::{Input, Shape};
 use super::digest::Digest;
 use super::gas::{Charge, Event};
+use super::id::ProgramId;
 use super::limits::FAMILY_PATHS_MAX;
 use super::set::Set;
 use super::word::halves;
@@ -141,6 +142,8 @@ pub struct Path {
     /// No other path in this process has had it.
     pub serial: u64,
     pub shape: Shape,
+    /// The callee's.
+    pub code_hash: B256,
     pub sections: Vec<Section>,
     pub constants: Vec<U256>,
     pub operations: Vec<Operation>,
@@ -180,6 +183,10 @@ pub struct Path {
 }
 
 impl Path {
+    pub fn program(&self) -> ProgramId {
+        ProgramId { shape: self.shape, code_hash: self.code_hash }
+    }
+
     pub fn code_trail(&self) -> u64 {
         self.trail[CODE_DECIDED]
     }

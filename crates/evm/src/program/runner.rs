@@ -8,10 +8,12 @@ use forewarn_types::{BlockEnv, Key, Transaction, Value};
 
 use super::call::{Call, Shape};
 use super::digest::Batch;
+use super::id::ProgramId;
 use super::library::{Library, Programs, Shelf};
 use super::path::{CODE_DECIDED, Path, secret_hash};
 use super::run::{Bench, Conclusion, Run, Stage, advance_together};
 use super::trace::{DIVERGED, Recording, trace};
+use crate::differences::{check_outcome, check_writes, name_key};
 use crate::machine::{Checks, Executed, Failure, Machine};
 use crate::view::{StateView, Unavailable};
 
@@ -112,11 +114,14 @@ impl Runner {
         env: &BlockEnv,
         transaction: &Transaction,
     ) -> Conclusion {
+        self.library.will_serve(env.number);
         self.library.refresh(&mut self.shelf);
         let draw = self.draw();
         let counted = draw.is_multiple_of(COUNTED);
         let conclusion =
             run.conclude(&self.shelf, view, env, transaction, &mut self.benches[0], counted);
+        #[cfg(feature = "planted-bugs")]
+        let (conclusion, draw) = super::planted::spoil(conclusion, draw, transaction);
         let Conclusion::Exact(executed) = &conclusion else { return conclusion };
         let path = self.shelf.path(run.path()).expect("it has just run on this shelf");
         if counted {
@@ -126,13 +131,14 @@ impl Runner {
         if !on_probation && !draw.is_multiple_of(COMPARED) {
             return conclusion;
         }
-        let view = &mut Compared { view, path, run, strayed: false };
+        let view = &mut Compared { view, path, run, strayed: None };
         let truth = self.machine.execute(view, env, transaction, run.sender(), Checks::All);
-        if truth == Err(Failure::Unavailable) && !view.strayed {
+        if truth == Err(Failure::Unavailable) && view.strayed.is_none() {
             return conclusion;
         }
-        if truth.as_ref() != Ok(executed) || view.strayed {
-            report(&self.library, path, transaction, Some(executed), &truth);
+        if truth.as_ref() != Ok(executed) || view.strayed.is_some() {
+            let what = name_mismatch(transaction, Some(executed), &truth, view.strayed);
+            self.library.mismatched(path.program(), what);
             return truth.map_or(Conclusion::Left, Conclusion::Exact);
         }
         if on_probation {
@@ -172,12 +178,13 @@ impl Runner {
         {
             return;
         }
-        let (steps, path) = trace(&self.library.spec, view, env, transaction, shape, &call);
+        let Some(program) = ProgramId::of(transaction, view) else { return };
+        let (steps, path) = trace(&self.library.spec, view, env, transaction, program, &call);
         self.library.budget.charge(shape, to, steps);
         match path {
             Err(DIVERGED) => {
-                tracing::error!(transaction = %transaction.hash, "{DIVERGED}. Please report this");
-                self.library.mismatched();
+                let what = format!("transaction {}: {DIVERGED}", transaction.hash);
+                self.library.mismatched(program, what);
             }
             Err(why) => tracing::debug!(%to, why, "a call has no program"),
             Ok(_) => {}
@@ -193,8 +200,10 @@ impl Runner {
             let truth = self.machine.execute(view, env, transaction, sender, Checks::All);
             let executed = if let Conclusion::Exact(it) = &conclusion { Some(it) } else { None };
             let agrees = executed.is_some() && truth.as_ref().ok() == executed;
-            if !agrees {
-                report(&self.library, path, transaction, executed, &truth);
+            // A view that has run out of time says nothing about the path.
+            if !agrees && truth != Err(Failure::Unavailable) {
+                self.library
+                    .mismatched(program, name_mismatch(transaction, executed, &truth, None));
             }
             agrees
         });
@@ -211,21 +220,30 @@ impl Runner {
 }
 
 #[cold]
-fn report(
-    library: &Library,
-    path: &Path,
+fn name_mismatch(
     transaction: &Transaction,
-    executed: Option<&Executed>,
+    claimed: Option<&Executed>,
     truth: &Result<Executed, Failure>,
-) {
-    let summary = |it: &Executed| (it.outcome.success, it.outcome.gas_used, it.writes.len());
-    tracing::error!(
-        transaction = %transaction.hash,
-        program = ?executed.map(summary),
-        revm = ?truth.as_ref().map(summary),
-        "a program disagreed with revm and was retired; revm's result stands. Please report this"
-    );
-    library.retire(path);
+    strayed: Option<Key>,
+) -> String {
+    let sorted = |executed: &Executed| {
+        let mut writes = executed.writes.clone();
+        writes.sort_by_key(|write| write.key);
+        writes
+    };
+    let differences = match (claimed, truth) {
+        (None, _) => vec!["the program gives no result".into()],
+        (_, Err(failure)) => vec![format!("it cannot be executed: {failure}")],
+        (Some(claimed), Ok(truth)) => {
+            let writes = check_writes("the program", &sorted(claimed), &sorted(truth));
+            let outcome = check_outcome("the program", &claimed.outcome, &truth.outcome);
+            writes.err().into_iter().chain(outcome.err()).collect()
+        }
+    };
+    let strayed = strayed.map(|key| format!("{}: only execution reads it", name_key(&key)));
+    let all = differences.into_iter().chain(strayed).reduce(|all, next| format!("{all}; {next}"));
+    let what = all.unwrap_or_else(|| "the program's writes are out of order".into());
+    format!("transaction {}: {what}", transaction.hash)
 }
 
 /// The executor's view, for a comparison. Programs read no code, so the view may not hold any.
@@ -233,8 +251,8 @@ struct Compared<'a, V> {
     view: &'a mut V,
     path: &'a Path,
     run: &'a Run,
-    /// revm has asked for a key that the program did not.
-    strayed: bool,
+    /// The first key that revm has asked for and the program did not.
+    strayed: Option<Key>,
 }
 
 impl<V: StateView> StateView for Compared<'_, V> {
@@ -243,7 +261,7 @@ impl<V: StateView> StateView for Compared<'_, V> {
             return Ok(Value::Code(code.clone()));
         }
         self.run.read_again(self.view, key).unwrap_or_else(|| {
-            self.strayed = true;
+            self.strayed.get_or_insert(*key);
             self.view.get(key)
         })
     }

@@ -10,7 +10,7 @@ use revm::bytecode::opcode::{ADD, OR, SUB};
 
 use super::graph::{Blob, Decision, Id, Node};
 use super::{DIVERGED, Traced, Tracer};
-use crate::program::call::Shape;
+use crate::program::id::ProgramId;
 use crate::program::limits::{OPERANDS_MAX, OPERATIONS_MAX, PATH_BYTES_MAX};
 use crate::program::path::{
     Digesting, Guard, Log, Operation, Path, Read, Register, Section, Test, Text, Written,
@@ -113,12 +113,12 @@ impl Tracer<'_> {
         if size > OPERATIONS_MAX { Err(TOO_LARGE) } else { Ok(needed.into_iter().collect()) }
     }
 
-    pub(super) fn compile(&self, shape: Shape) -> Traced<Path> {
+    pub(super) fn compile(&self, program: ProgramId) -> Traced<Path> {
         let success = self.success.ok_or(DIVERGED)?;
         let plans = vec![Plan::default(); self.graph.len()];
         let mut compiler = Compiler { tracer: self, needed: self.needed()?, plans };
         compiler.plan();
-        let mut path = compiler.path(shape, success);
+        let mut path = compiler.path(program, success);
         path.work = path.weigh();
         if path.bytes() > PATH_BYTES_MAX { Err(TOO_LARGE) } else { Ok(path) }
     }
@@ -237,7 +237,7 @@ impl Compiler<'_, '_> {
         (guards, trail)
     }
 
-    fn path(&self, shape: Shape, success: bool) -> Path {
+    fn path(&self, ProgramId { shape, code_hash }: ProgramId, success: bool) -> Path {
         let Tracer { graph, places, .. } = self.tracer;
         let (mut constants, mut operations, mut digests) = (Vec::new(), Vec::new(), Vec::new());
         for &id in &self.needed {
@@ -283,6 +283,7 @@ impl Compiler<'_, '_> {
         Path {
             serial: SERIALS.fetch_add(1, Relaxed),
             shape,
+            code_hash,
             sections: sections.collect(),
             constants,
             text_words: digests.iter().map(|(_, it)| it.input.words.len()).sum::<usize>()

@@ -26,8 +26,9 @@ use revm::{InspectEvm, Inspector};
 use self::frames::Frame;
 use self::graph::{Bits, Blob, Graph, Id, Node};
 use self::places::{Place, Transient};
-use super::call::{Call, Input, Shape};
+use super::call::{Call, Input};
 use super::gas::{self, Charge, Event};
+use super::id::ProgramId;
 use super::limits::TRACE_STEPS_MAX;
 use super::path::Path;
 use super::word::ones;
@@ -45,7 +46,7 @@ pub fn trace(
     view: &mut Recording,
     env: &BlockEnv,
     transaction: &Transaction,
-    shape: Shape,
+    program: ProgramId,
     call: &Call,
 ) -> (usize, Traced<Path>) {
     let mut tracer = Tracer {
@@ -72,12 +73,12 @@ pub fn trace(
         state: Ok(()),
         success: None,
     };
-    let path = tracer.prepare_transaction(view, shape).and_then(|()| {
+    let path = tracer.prepare_transaction(view, program.shape).and_then(|()| {
         let result = new_evm(spec, env, view, &mut tracer)
             .inspect_one_tx(transaction_env(transaction, call.sender));
         tracer.state?;
         result.map_err(|_| "the transaction is invalid, or state is unavailable")?;
-        tracer.compile(shape)
+        tracer.compile(program)
     });
     (tracer.steps, path)
 }

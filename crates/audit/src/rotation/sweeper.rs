@@ -1,0 +1,116 @@
+//! Executes again, on a thread of low priority, every block that a retired program may have served.
+//!
+//! Any earlier leader may have derived the same program, so that is every block with such a call.
+//! A difference goes the way of any other. The sweep goes on through the halt, to find the first.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use forewarn_block::Block;
+use forewarn_evm::{Machine, ProgramId, Programs};
+use forewarn_ledger::Ledger;
+use forewarn_types::{Niceness, NodeId, Transaction};
+use tokio::sync::watch;
+
+use super::dispute::Event;
+use super::examiner::execute_again;
+use super::message::Question;
+use super::recall::Recall;
+use super::retirements::{STRIPES, Verdict};
+use super::{Alarm, Cluster, TICK};
+use crate::{Error, Result};
+
+/// Between looks for work.
+const IDLE: Duration = Duration::from_millis(100);
+
+pub(super) struct Sweeper {
+    pub id: NodeId,
+    pub ledger: Ledger,
+    pub recall: Arc<Recall>,
+    pub cluster: Arc<dyn Cluster>,
+    pub alarm: watch::Receiver<Option<Alarm>>,
+    pub events: Sender<Event>,
+}
+
+impl Sweeper {
+    pub fn run(self, stopped: &Receiver<()>) {
+        Niceness::Upkeep.set();
+        let (mut machine, mut pause) = (Machine::new(self.ledger.spec()), Duration::ZERO);
+        while stopped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+            pause = match self.next() {
+                None => IDLE,
+                Some((number, programs)) => match self.judge(&mut machine, number, &programs) {
+                    None => TICK,
+                    Some(verdict) => {
+                        self.recall.retirements.lock().note(number, verdict, programs.len());
+                        Duration::ZERO
+                    }
+                },
+            };
+        }
+    }
+
+    /// From this follower's own stripes, and then from those that others have not finished.
+    fn next(&self) -> Option<(u64, Vec<ProgramId>)> {
+        let head = self.ledger.head_number();
+        if self.recall.retirements.lock().unchecked(head) == 0
+            || matches!(*self.alarm.borrow(), Some(Alarm::Damaged(_)))
+        {
+            return None;
+        }
+        let followers = self.cluster.followers();
+        let rank = followers.iter().position(|id| *id == self.id)?;
+        let retirements = self.recall.retirements.lock();
+        let candidates = (0..STRIPES).filter_map(|stripe| {
+            Some((stripe % followers.len() == rank, retirements.next_in(stripe, head)?))
+        });
+        Some((candidates.max()?.1, retirements.programs()))
+    }
+
+    /// `None` if the block must be looked at again.
+    fn judge(&self, machine: &mut Machine, number: u64, programs: &[ProgramId]) -> Option<Verdict> {
+        use forewarn_ledger::Error::{Doubted, OutsideWindow};
+        // Block 0 has no transactions, and no state before it.
+        if number > 0 && number <= self.ledger.oldest_state() {
+            return Some(Verdict::TooOld);
+        }
+        let mut hash = Default::default();
+        let mut check = || -> Result<()> {
+            let block = self.ledger.committed_block(number)?;
+            hash = block.hash;
+            if may_have_served(programs, &block) {
+                execute_again(&self.ledger, machine, &block)?;
+            }
+            Ok(())
+        };
+        match check() {
+            Ok(()) => Some(Verdict::Sound),
+            // The cluster has halted, or an operator has accepted the block.
+            Err(Error::Difference(difference)) if self.ledger.is_doubted_by_audit(number) => {
+                tracing::error!("a retired program may have served a wrong block: {difference}");
+                Some(Verdict::Wrong)
+            }
+            Err(Error::Difference(difference)) => {
+                let head = self.ledger.head_number();
+                let question = Question { block: number, hash, head, doubted: None };
+                let _ = self.events.try_send(Event::Found { question, difference });
+                None
+            }
+            Err(Error::Ledger(OutsideWindow { .. })) => Some(Verdict::TooOld),
+            Err(Error::Ledger(Doubted { .. })) => Some(Verdict::Unreadable),
+            Err(error) => {
+                tracing::warn!("could not check block {number}: {error}");
+                None
+            }
+        }
+    }
+}
+
+fn may_have_served(programs: &[ProgramId], block: &Block) -> bool {
+    block.transactions.iter().any(|included| {
+        programs.len() >= Programs::RETIRED_MAX
+            || Transaction::decode(included.raw.clone())
+                .map_or(true, |call| programs.iter().any(|program| program.may_serve(&call)))
+    })
+}

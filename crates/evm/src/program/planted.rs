@@ -1,0 +1,26 @@
+//! The planted bug `wrong-program`, which only test builds have: a program that pays 777 or 999 wei
+//! credits one more. The sample always misses the first and always draws the second, so that a test
+//! can choose who finds the bug.
+
+use alloy_consensus::Transaction as _;
+use alloy_primitives::U256;
+use forewarn_types::{Key, Transaction, Value, planted};
+
+use super::run::Conclusion;
+
+/// Also gives the draw that decides whether it is compared.
+pub fn spoil(mut conclusion: Conclusion, draw: u64, call: &Transaction) -> (Conclusion, u64) {
+    let amount: u64 = call.envelope.value().saturating_to();
+    if !planted("wrong-program") || ![777, 999].contains(&amount) {
+        return (conclusion, draw);
+    }
+    if let Conclusion::Exact(executed) = &mut conclusion {
+        let payee = call.envelope.to().map(Key::Account);
+        for write in executed.writes.iter_mut().filter(|write| Some(write.key) == payee) {
+            if let Value::Account(account) = &mut write.new {
+                account.balance += U256::ONE;
+            }
+        }
+    }
+    (conclusion, (amount == 777).into())
+}
