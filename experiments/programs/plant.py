@@ -10,7 +10,9 @@ import pathlib
 import subprocess
 import sys
 
-# A name, a file in crates/evm/src/program, the right code and the wrong. Most are right on the
+LEADER = "../../../pipeline/src/leader/"
+
+# A name, a file from crates/evm/src/program, the right code and the wrong. Most are right on the
 # traced transaction itself, so the check of a new path against revm does not see them.
 BUGS = [
     ("keys may alias", "run/pass.rs", "self.may_clash |= index < self.next_key;", ""),
@@ -164,10 +166,41 @@ BUGS = [
         "ones(self.bits(greater).may.bit_len())",
         "ones(self.value(greater).bit_len())",
     ),
+    ("SIGNEXTEND skips byte 30", "word.rs", "SIGNEXTEND if *a < U256::from(31)", "SIGNEXTEND if *a < U256::from(30)"),
+    ("a fee that overflows saturates", "run/conclude.rs", ".unwrap_or(account.balance)", ".unwrap_or(U256::MAX)"),
+    ("a digest is recalled by eight words", "run/memo.rs", "&& pairs.all(", "&& pairs.by_ref().take(8).all("),
+    ("a long SAR stops short", "word.rs", "shift(a).unwrap_or(255)", "shift(a).unwrap_or(254)"),
+    (
+        "a product is a bit narrower",
+        "trace/rewrite.rs",
+        "ones(x.may.bit_len() + y.may.bit_len())",
+        "ones((x.may.bit_len() + y.may.bit_len()).saturating_sub(1))",
+    ),
+    ("v is read as one byte", "digest.rs", "v == U256::from(known)", "v.byte(0) == known as u8"),
+    (
+        "signers lose their places",
+        "digest.rs",
+        ".zip(recover_all(&signed))",
+        ".zip({ let mut all = recover_all(&signed); all.sort_by_key(Option::is_none); all })",
+    ),
+    ("the precompiles end early", "trace/places.rs", "END: usize = 0x200", "END: usize = 0x100"),
+    ("an address is listed once", "gas.rs", "item.address == address)", "item.address == address).take(1)"),
+    ("a rehearsal ignores the time", "../rehearsal.rs", "timestamp == env.timestamp", "timestamp <= env.timestamp"),
+    ("a rehearsal ignores the coinbase", "../rehearsal.rs", "!self.machine.used_coinbase() &&", ""),
+    (
+        "the leader believes a pack one block too old",
+        LEADER + "execute.rs",
+        "job.label.seen_at >= self.pending.fresh_from()",
+        "job.label.seen_at + 1 >= self.pending.fresh_from()",
+    ),
+    ("the leader keeps a late read", LEADER + "pending.rs", "if seen_at >= self.fresh_from &&", "if seen_at < u64::MAX &&"),
+    ("the leader skips a rehearsal's old reads", LEADER + "execute.rs", "view.is_fresh = false;", ""),
 ]
 
 SUITES = [
     ("random", ["--test", "programs", "random"]),
+    ("registers", ["--test", "programs", "registers::"]),
+    ("leader", ["--test", "programs", "leader::"]),
     ("contracts", ["--test", "programs", "contracts::"]),
     ("state tests", ["--test", "ethereum", "programs"]),
 ]

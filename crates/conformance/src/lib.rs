@@ -3,5 +3,6 @@
 #![forbid(unsafe_code)]
 
 pub mod random;
+pub mod registers;
 pub mod rig;
 pub mod traffic;

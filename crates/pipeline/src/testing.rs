@@ -70,6 +70,17 @@ impl<B: Backing> Rig<B> {
         state: State<B>,
         load: impl Fn(&Key) -> Option<Value> + 'static,
     ) -> Self {
+        Self::remembering(100_000, spec, env, state, load)
+    }
+
+    /// One whose leader remembers only so many keys that applied blocks wrote.
+    pub fn remembering(
+        remembered_keys_max: usize,
+        spec: &ChainSpec,
+        env: BlockEnv,
+        state: State<B>,
+        load: impl Fn(&Key) -> Option<Value> + 'static,
+    ) -> Self {
         let (programs, warming) = (Programs::new(spec), Warming::Hints);
         let options = Options {
             term: 1,
@@ -77,7 +88,7 @@ impl<B: Backing> Rig<B> {
             capacity: 0,
             capacity_assumed: crate::leader::CAPACITY_ASSUMED,
             rehearsals_max: 2,
-            remembered_keys_max: 100_000,
+            remembered_keys_max,
             head: env.number - 1,
             head_timestamp_ms: 0,
         };

@@ -53,7 +53,7 @@ impl<'a> Dice<'a> {
         Self { bytes, random: SmallRng::seed_from_u64(seed) }
     }
 
-    /// `count` is at most 256.
+    /// A fuzzer's byte reaches only the first 256.
     pub fn below(&mut self, count: usize) -> usize {
         match self.bytes.split_off_first() {
             Some(&byte) => usize::from(byte) % count,
@@ -141,7 +141,7 @@ impl Plan {
     }
 }
 
-fn delegation(to: Address) -> Bytes {
+pub(crate) fn delegation(to: Address) -> Bytes {
     [&[0xef, 1, 0], to.as_slice()].concat().into()
 }
 
