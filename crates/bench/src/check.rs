@@ -62,8 +62,8 @@ pub struct Checked {
     pub receipts_beside: usize,
     /// Payments that were never refused and, in the end, not applied either.
     pub undecided: usize,
-    /// Those of them that the plain call had answered with a hash.
-    pub hashes_never_applied: usize,
+    /// Those of them that a call had answered with a hash, or as a duplicate.
+    pub successes_not_applied: usize,
     /// Nonces, balances and slots that the load wrote, and how many values each node was asked for.
     pub values_written: usize,
     pub values_read: usize,
@@ -163,7 +163,7 @@ pub fn check(
         reverted: applied.iter().filter(|(inclusion, _)| inclusion.outcome.reverted).count(),
         receipts_beside: applied.iter().filter(|(_, record)| is_beside(record)).count(),
         undecided: undecided().count(),
-        hashes_never_applied: undecided().filter(|record| record.acknowledged).count(),
+        successes_not_applied: undecided().filter(|record| record.succeeded).count(),
         values_written,
         values_read: expected.len(),
         nodes_read: nodes.len(),

@@ -112,6 +112,15 @@ fn join_chunks(mut bytes: &[u8]) -> Result<Option<Vec<u8>>> {
 pub struct RpcError {
     pub code: i64,
     pub message: String,
+    #[serde(default)]
+    pub data: Value,
+}
+
+impl RpcError {
+    /// Another call with the same bytes was the one that succeeded, so there is a receipt to fetch.
+    pub fn is_duplicate(&self) -> bool {
+        self.code == 4 && self.message.starts_with("duplicate:")
+    }
 }
 
 impl fmt::Display for RpcError {

@@ -83,13 +83,6 @@ impl Sample {
         terms.max().map_or(f64::NAN, |term| term as f64)
     }
 
-    /// All the nodes' counts of transactions that they accepted and then dropped.
-    pub fn dropped(&self) -> f64 {
-        let series = self.nodes.iter().flatten().flat_map(|node| &node.metrics);
-        let dropped = series.filter(|(name, _)| name.starts_with("forewarn_dropped"));
-        dropped.fold(0.0, |sum, (_, count)| sum + count)
-    }
-
     pub fn resident_peak_bytes(&self) -> Option<u64> {
         self.nodes.iter().flatten().filter_map(|node| Some(node.usage?.resident_peak_bytes)).max()
     }

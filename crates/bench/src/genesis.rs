@@ -87,6 +87,8 @@ fn each_contract(
     mut visit: impl FnMut(Address, &str) -> io::Result<()>,
 ) -> io::Result<()> {
     world.contracts().try_for_each(|(contract, code)| visit(contract, code))?;
+    let mut made = world.parts.iter().flat_map(|part| part.workload.made_contracts());
+    made.try_for_each(|(contract, code)| visit(contract, &code))?;
     world.published().try_for_each(|published| {
         let code = published.code()?;
         (0..published.count).try_for_each(|number| visit((published.address)(number), &code))

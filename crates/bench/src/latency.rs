@@ -19,8 +19,6 @@ pub(crate) struct Outcomes {
     pub lost: usize,
     pub unsent: usize,
     pub resubmitted: usize,
-    /// Among the lost: the plain call answered with a hash, and no receipt followed in time.
-    pub hash_without_receipt: usize,
     /// Further tries, each made to close a gap in a sender's nonces. They are not among the offered.
     pub resent: usize,
     /// Among the receipted, as far as their receipts have been read.
@@ -31,6 +29,8 @@ pub(crate) struct Outcomes {
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub max_ms: f64,
+    /// Of the payments that had a request each, and so waited for no other's answer.
+    pub alone_p99_ms: Option<f64>,
     /// The highest of the p99s of each endpoint's payments.
     pub worst_node_p99_ms: f64,
     /// From falling due to being sent. Past a few milliseconds, the generator is part of the result.
@@ -41,6 +41,8 @@ pub(crate) struct Outcomes {
     pub refused_p50_ms: f64,
     pub refused_p99_ms: f64,
     pub refused_max_ms: f64,
+    /// The same, from being sent, for a client whose own queue is long.
+    pub refused_after_sending_p99_ms: f64,
 }
 
 impl Outcomes {
@@ -57,8 +59,15 @@ impl Outcomes {
             times
         };
         let receipted = sorted(&|it| it.fate == Fate::Receipted);
-        let is_timed = |it: &Record| settings.alone_one_in.is_none() || settings.is_alone(it);
-        let refused = sorted(&|it| it.fate == Fate::Refused && is_timed(it));
+        let is_alone = |it: &Record| settings.batch_calls_max == 1 || settings.is_alone(it);
+        let alone = due().filter(|it| is_alone(it)).count();
+        let receipted_alone = sorted(&|it| it.fate == Fate::Receipted && is_alone(it));
+        let is_timed = |it: &Record| it.fate == Fate::Refused && (alone == 0 || is_alone(it));
+        let refused = sorted(&is_timed);
+        let after_sending = |it: &Record| Some(it.decided_us.saturating_sub(it.sent?.0));
+        let mut after_sending: Vec<_> =
+            due().filter(|it| is_timed(it)).filter_map(after_sending).collect();
+        after_sending.sort_unstable();
         let mut delays = Vec::new();
         let mut by_node = vec![(0, Vec::new()); settings.endpoints.len()];
         for (record, (sent_us, node)) in due().filter_map(|it| Some((it, it.sent?))) {
@@ -81,7 +90,6 @@ impl Outcomes {
             lost: count(|it| it.fate == Fate::Lost),
             unsent: count(|it| it.fate == Fate::Unsent),
             resubmitted: count(|it| it.resubmitted),
-            hash_without_receipt: count(|it| it.acknowledged && it.fate == Fate::Lost),
             resent: tries().count() - offered,
             reverted: count(|it| it.inclusion.is_some_and(|it| it.outcome.reverted)),
             receipts_per_second: (arrived as u64 * SECOND_US / (span_us.end - span_us.start))
@@ -90,12 +98,14 @@ impl Outcomes {
             p99_ms: quantile_ms(&receipted, offered, 0.99),
             p999_ms: quantile_ms(&receipted, offered, 0.999),
             max_ms: quantile_ms(&receipted, offered, 1.0),
+            alone_p99_ms: (alone > 0).then(|| quantile_ms(&receipted_alone, alone, 0.99)),
             worst_node_p99_ms: node_p99s.fold(0.0, f64::max),
             send_delay_p99_ms: quantile_ms(&delays, delays.len(), 0.99),
             receipted_p99_ms: quantile_ms(&receipted, receipted.len(), 0.99),
             refused_p50_ms: quantile_ms(&refused, refused.len(), 0.5),
             refused_p99_ms: quantile_ms(&refused, refused.len(), 0.99),
             refused_max_ms: quantile_ms(&refused, refused.len(), 1.0),
+            refused_after_sending_p99_ms: quantile_ms(&after_sending, after_sending.len(), 0.99),
         }
     }
 }
@@ -115,28 +125,37 @@ fn quantile_ms(sorted_us: &[u64], count: usize, quantile: f64) -> f64 {
     sorted_us.get(rank).map_or(f64::INFINITY, |&time_us| time_us as f64 / 1e3)
 }
 
-/// What clients saw when nodes were killed.
+/// What clients saw from when nodes were killed, or came back.
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Failover {
-    /// The longest time without any receipt, from the kill on.
+    /// The longest time without any receipt.
     pub pause_ms: f64,
-    /// From the kill to the start of the first whole second whose payments have p99 within 100 ms.
+    /// The longest time in which no payment fell due that got its receipt within a second.
+    pub shut_out_ms: f64,
+    /// Until the start of the first whole second whose payments have p99 within 100 ms.
     pub recovery_ms: f64,
 }
 
 impl Failover {
-    /// `span_us` runs from the kill to the end of the load.
+    /// `span_us` runs from then to the end of the load.
     pub fn of(load: &Load, span_us: Range<u64>) -> Self {
-        let mut times: Vec<_> = arrivals(load, span_us.clone()).map(|it| it.decided_us).collect();
-        times.extend([span_us.start, span_us.end]);
-        times.sort_unstable();
-        let pause_us = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default();
+        let longest_gap_ms = |mut times: Vec<u64>| {
+            times.extend([span_us.start, span_us.end]);
+            times.sort_unstable();
+            times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default() as f64 / 1e3
+        };
+        let served = load.records_due(span_us.clone()).filter(|it| {
+            it.fate == Fate::Receipted && it.earlier_tries == 0 && it.latency_us() <= SECOND_US
+        });
         let recovered_us =
             (span_us.start..span_us.end.saturating_sub(SECOND_US)).step_by(100_000).find(|&at| {
                 Outcomes::of(load, Stream::is_main, at..at + SECOND_US).p99_ms <= P99_LIMIT_MS
             });
         Self {
-            pause_ms: pause_us as f64 / 1e3,
+            pause_ms: longest_gap_ms(
+                arrivals(load, span_us.clone()).map(|it| it.decided_us).collect(),
+            ),
+            shut_out_ms: longest_gap_ms(served.map(|it| it.due_us).collect()),
             recovery_ms: recovered_us.map_or(f64::INFINITY, |at| (at - span_us.start) as f64 / 1e3),
         }
     }

@@ -16,6 +16,8 @@ pub mod genesis;
 mod latency;
 pub mod load;
 pub mod model;
+mod network;
+mod outage;
 mod plan;
 mod plot;
 pub mod published;

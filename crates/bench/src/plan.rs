@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::args::Options;
 use crate::check::ask;
 use crate::client::{Client, Endpoint, RpcError};
-use crate::load::{Confirm, Pace, Settings, Shard, Stream};
+use crate::load::{Confirm, Pace, Quirks, Settings, Shard, Stream};
 use crate::model::Saved;
 use crate::wallets::CHAIN_ID;
 use crate::workload::{Kind, Senders};
@@ -24,7 +24,7 @@ const NO_SUCH_METHOD: i64 = -32601;
 pub(crate) fn settings(
     options: &Options,
     world: &World,
-    endpoints: Vec<Endpoint>,
+    mut endpoints: Vec<Endpoint>,
 ) -> Result<(Settings, Option<Saved>)> {
     let mut client = Client::new(&endpoints[0]);
     ensure!(
@@ -65,6 +65,10 @@ pub(crate) fn settings(
     };
     let threads = 1 + options.rate_max().saturating_mul(weight) / rate_per_thread;
     let threads = options.threads.unwrap_or(threads.min(64));
+    let threads = threads + u32::from(streams.iter().any(|stream| stream.quirks.apart));
+    // Each thread has a connection to each endpoint, at least.
+    endpoints.truncate(options.connections as usize);
+    let threads = threads.min(options.connections / endpoints.len() as u32);
     ensure!(
         threads * options.shard.count <= world.wallets.count(),
         "too few wallets for so many generators"
@@ -75,8 +79,10 @@ pub(crate) fn settings(
         confirm,
         after_refusal: options.after_refusal,
         batch_calls_max: options.batch.into(),
-        alone_one_in: options.alone.map(|count| count as usize),
-        connections_max: options.connections,
+        alone_one_in: options.alone.filter(|&count| count > 0).map(|count| count as usize),
+        connections_max: options.connections as usize,
+        websocket: options.websocket,
+        queued_max: options.queue.unwrap_or(usize::MAX),
         lookups: options.lookups,
         timeout: Duration::from_secs(options.timeout),
         threads,
@@ -121,24 +127,30 @@ fn nonces(node: &Endpoint, world: &World, shard: Shard) -> Result<Vec<Option<u32
 }
 
 fn streams(options: &Options, world: &World) -> Vec<Stream> {
-    let stream = |of: Kind, kind: Kind, pace, turn: Option<u16>| {
-        let part = world.parts.iter().position(|part| part.kind == kind).expect("in the recipe");
+    let stream = |of: Kind, kind: Kind, pace, turn: Option<u16>, quirks: Quirks| {
+        let (home, method) = kind.home();
+        let part = world.parts.iter().position(|part| part.kind == home).expect("in the recipe");
         let workload = &world.parts[part].workload;
         let senders = match workload.senders() {
             Senders::Waiting if of == Kind::Mix => Senders::Crowd,
+            _ if quirks.lone || matches!(pace, Pace::Every { .. }) => Senders::Crowd,
             senders => senders,
         };
-        Stream { part, pace, senders, turn: turn.unwrap_or(1).next_multiple_of(workload.turn()) }
+        let turn = turn.unwrap_or(1).next_multiple_of(workload.turn());
+        Stream { part, method, pace, senders, turn, quirks }
     };
     let mut streams = Vec::new();
     for of in options.main_workloads() {
         let pace = Pace::Main { of, share: 1.0 / of.parts().len() as f64 };
-        streams.extend(of.parts().into_iter().map(|kind| stream(of, kind, pace, None)));
+        let quirks = Quirks { gas_limit: options.gas_limit, ..Quirks::default() };
+        streams.extend(of.parts().into_iter().map(|kind| stream(of, kind, pace, None, quirks)));
     }
     if let Some(beside) = options.beside {
-        let (of, parts) = (beside.workload, beside.workload.parts());
-        let pace = Pace::Beside { rate: f64::from(beside.rate) / parts.len() as f64 };
-        streams.extend(parts.into_iter().map(|kind| stream(of, kind, pace, beside.turn)));
+        let (of, parts, quirks) =
+            (beside.workload, beside.workload.parts(), options.manner.quirks());
+        let steady = Pace::Beside { rate: f64::from(beside.rate) / parts.len() as f64 };
+        let pace = beside.every.map_or(steady, |seconds| Pace::Every { seconds });
+        streams.extend(parts.into_iter().map(|kind| stream(of, kind, pace, beside.turn, quirks)));
     }
     streams
 }

@@ -28,6 +28,8 @@ pub(crate) struct Report {
     /// The measured phases, or the steps of a search or sweep.
     pub phases: Vec<Span>,
     pub failover: Option<Failover>,
+    /// How long some node was away in an `--outage`. `failover` is from when all were back.
+    pub outage_ms: Option<f64>,
     /// From emptying a follower until it served again, if it did so under the load.
     pub rejoin_seconds: Option<u64>,
     pub errors: BTreeMap<String, u64>,
@@ -42,8 +44,6 @@ pub(crate) struct Report {
     /// How far the term rose, and whether another node led at the end than at the start.
     pub elections: f64,
     pub leader_moved: bool,
-    /// Transactions that the nodes counted as dropped after they had been accepted.
-    pub dropped: f64,
     /// The highest rate offered that kept p99 within 100 ms.
     pub highest_rate: Option<f64>,
     /// Of the last phase, or of the highest rate in a search or sweep. They come last, for tools
@@ -80,7 +80,10 @@ impl fmt::Display for Outcomes {
              p99.9 {p999_ms:.1}, max {max_ms:.1}"
         )?;
         let Self { offered, refused, lost, unsent, resubmitted, receipted_p99_ms, .. } = self;
-        let Self { refused_p50_ms, refused_p99_ms, hash_without_receipt, resent, .. } = self;
+        let Self { refused_p50_ms, refused_p99_ms, resent, .. } = self;
+        if let Some(alone_p99_ms) = self.alone_p99_ms {
+            write!(out, "; alone, p99 {alone_p99_ms:.1}")?;
+        }
         if self.send_delay_p99_ms > SEND_DELAY_NOTED_MS {
             write!(out, "; the generator sent late, p99 {:.1}", self.send_delay_p99_ms)?;
         }
@@ -91,9 +94,8 @@ impl fmt::Display for Outcomes {
             write!(
                 out,
                 "; of {offered}: {refused} refused (after p50 {refused_p50_ms:.1}, p99 \
-                 {refused_p99_ms:.1}), {lost} lost ({hash_without_receipt} got a hash but no \
-                 receipt), {unsent} unsent, {resubmitted} resubmitted, {resent} more tries; \
-                 receipted p99 {receipted_p99_ms:.1}"
+                 {refused_p99_ms:.1}), {lost} lost, {unsent} unsent, {resubmitted} resubmitted, \
+                 {resent} more tries; receipted p99 {receipted_p99_ms:.1}"
             )?;
         }
         Ok(())
@@ -149,10 +151,12 @@ impl fmt::Display for Report {
         for second in &self.series {
             writeln!(out, "  second {}, {:.0}/s: {}", second.name, second.rate, second.main)?;
         }
-        if let Some(Failover { pause_ms, recovery_ms }) = self.failover {
+        if let Some(Failover { pause_ms, shut_out_ms, recovery_ms }) = self.failover {
+            let event = self.outage_ms.map_or("the kill".into(), |it| format!("{it:.0} ms away"));
             writeln!(
                 out,
-                "  after the kill: a pause of {pause_ms:.0} ms, p99 back in {recovery_ms:.0} ms"
+                "  after {event}: a pause of {pause_ms:.0} ms, new payments shut out for \
+                 {shut_out_ms:.0} ms, p99 back in {recovery_ms:.0} ms"
             )?;
         }
         if let Some(seconds) = self.rejoin_seconds {

@@ -8,12 +8,13 @@ use anyhow::{Context, Result, bail, ensure};
 
 use crate::args::{Options, Variant};
 use crate::check::check;
-use crate::client::Client;
+use crate::client::{Client, Endpoint};
 use crate::cluster::{self, Cluster, Node, Role};
 use crate::costs::{Costs, Probe, Sample};
 use crate::latency::{Failover, Outcomes, P99_LIMIT_MS, arrivals};
 use crate::load::{Load, Pace, Phase, SECOND_US, Stream};
 use crate::model::Saved;
+use crate::outage::{Outage, Watch};
 use crate::reads::{Readers, Target};
 use crate::rejoin::Rejoin;
 use crate::report::{Report, Span};
@@ -30,6 +31,8 @@ const SEARCH_PRECISION: f64 = 1.05;
 const SEARCH_STEPS_MAX: usize = 20;
 /// A search gives up below this rate.
 const SEARCH_RATE_MIN: f64 = 50.0;
+/// After an outage: time to start, to elect a leader, and to work off what has piled up.
+const RETURN_SECONDS: u64 = 8;
 const SWEEP_P99_MAX_MS: f64 = 1_000.0;
 
 /// The chain gets a folder in `home`, and starts from a state in `states`.
@@ -138,21 +141,27 @@ struct Run<'a> {
     series: Vec<Span>,
     failover: Option<Failover>,
     rejoin: Option<Rejoin>,
+    outage: Option<Outage>,
+    outage_ms: Option<f64>,
+    /// The leader too.
+    nodes: Vec<Endpoint>,
 }
 
 impl<'a> Run<'a> {
     fn new(
         options: &'a Options,
         world: Arc<World>,
-        cluster: Option<&'a mut Cluster>,
+        mut cluster: Option<&'a mut Cluster>,
     ) -> Result<Self> {
+        let outage = options.outage.zip(cluster.as_deref_mut());
+        let outage = outage.map(|(fault, cluster)| Outage::prepare(fault, cluster)).transpose()?;
         let nodes: Vec<_> = match &cluster {
             Some(cluster) => cluster.nodes.iter().map(|it| (&it.endpoint, Some(it.pid))).collect(),
             None => options.endpoints.iter().map(|endpoint| (endpoint, None)).collect(),
         };
         let probe = Probe::new(nodes.iter().copied());
-        let mut endpoints: Vec<_> =
-            nodes.into_iter().map(|(endpoint, _)| endpoint.clone()).collect();
+        let nodes: Vec<_> = nodes.into_iter().map(|(endpoint, _)| endpoint.clone()).collect();
+        let mut endpoints = nodes.clone();
         let rejoin = cluster.as_deref().zip(options.rejoin_at);
         let rejoin = rejoin
             .map(|(cluster, at)| Rejoin::plan(cluster, options.warm_up.saturating_add(at)))
@@ -177,6 +186,9 @@ impl<'a> Run<'a> {
             series,
             failover: None,
             rejoin,
+            outage,
+            outage_ms: None,
+            nodes,
         })
     }
 
@@ -197,6 +209,12 @@ impl<'a> Run<'a> {
         }
         if options.overload {
             self.overload(highest_rate.unwrap_or(options.rate.into()))?;
+        } else if options.outage.is_some() {
+            let (workload, rate) = (options.workload, options.rate.into());
+            let phase = |name, seconds| Phase { name, workload, rate, seconds };
+            let (away, back) =
+                (phase("outage", options.outage_seconds), phase("return", RETURN_SECONDS));
+            self.offer(rate, [away, back, phase("recovered", options.seconds)])?;
         } else if !options.search && options.sweep.is_empty() {
             let burst = options.burst.map(|rate| Phase {
                 name: "burst",
@@ -247,6 +265,7 @@ impl<'a> Run<'a> {
             series: self.series,
             phases: self.phases,
             failover: self.failover,
+            outage_ms: self.outage_ms,
             rejoin_seconds: self.rejoin.and_then(|rejoin| rejoin.seconds),
             errors: self.load.errors(),
             checked,
@@ -256,14 +275,13 @@ impl<'a> Run<'a> {
             cache_bytes: None,
             elections: last.term() - first.term(),
             leader_moved: last.leader() != first.leader(),
-            dropped: last.dropped() - first.dropped(),
         })
     }
 
     /// The store's write buffers count as cache and come and go, so each step's peak is compared.
     fn fill_cache(&mut self) -> Result<()> {
         let step = [Phase {
-            name: "fill",
+            name: Phase::FILL,
             workload: self.options.workload,
             rate: self.options.fill_cache.into(),
             seconds: FILL_STEP_SECONDS,
@@ -306,9 +324,12 @@ impl<'a> Run<'a> {
     fn overload(&mut self, capacity: f64) -> Result<()> {
         let Options { workload, seconds, burst_seconds, rate, .. } = *self.options;
         let easy = f64::from(rate).min(capacity / 2.0);
+        // What was refused last cannot be served before it is sent again.
+        let resend_us = self.options.manner.quirks().resend_after_us.unwrap_or(0);
+        let settling = 1 + resend_us.div_ceil(SECOND_US);
         let phases = [
             Phase { name: "overload", workload, rate: 2.0 * capacity, seconds: burst_seconds },
-            Phase { name: "settling", workload, rate: easy, seconds: 1 },
+            Phase { name: "settling", workload, rate: easy, seconds: settling },
             Phase { name: "recovered", workload, rate: easy, seconds },
         ];
         self.offer(easy, phases).map(drop)
@@ -318,11 +339,11 @@ impl<'a> Run<'a> {
     fn offer(&mut self, rate: f64, more: impl IntoIterator<Item = Phase>) -> Result<f64> {
         let (options, workload) = (self.options, self.options.workload);
         let mut phases = vec![
-            Phase { name: "warm-up", workload, rate, seconds: options.warm_up },
+            Phase { name: Phase::WARM_UP, workload, rate, seconds: options.warm_up },
             Phase { name: "steady", workload, rate, seconds: options.seconds },
         ];
         phases.extend(more);
-        let reads_from = options.warm_up + options.seconds;
+        let steady_end = options.warm_up + options.seconds;
         let read_phase = |name| Phase { name, workload, rate, seconds: options.seconds };
         phases.extend(options.reads.iter().map(|read| read_phase(read.name())));
         let readers = self.readers()?;
@@ -336,7 +357,15 @@ impl<'a> Run<'a> {
         let (mut samples, mut killed) = (Vec::new(), Ok(()));
         let slow_second = options.slow_at.map(|second| options.warm_up.saturating_add(second));
         let mut stutter = None;
+        let watch = options.outage.map(|_| Watch::start(&self.nodes));
         let start_us = self.load.run(&phases, |second| {
+            if let Some((outage, cluster)) = self.outage.as_ref().zip(self.cluster.as_mut()) {
+                if second == steady_end {
+                    killed = outage.begin(cluster);
+                } else if second == steady_end + options.outage_seconds && killed.is_ok() {
+                    killed = outage.end(cluster);
+                }
+            }
             if let Some(cluster) = self.cluster.as_ref().filter(|_| Some(second) == slow_second) {
                 killed = cluster.leader().map(|leader| {
                     stutter = Some(Stutter::start(cluster.nodes[leader].pid));
@@ -350,11 +379,12 @@ impl<'a> Run<'a> {
             {
                 killed = Err(error);
             }
-            if let Some(second) = second.checked_sub(reads_from) {
+            if let Some(second) = second.checked_sub(steady_end) {
                 readers.send(options.reads.get((second / options.seconds) as usize).copied());
             }
             samples.push(self.probe.sample());
         })?;
+        let away = watch.and_then(Watch::finish);
         drop(stutter);
         killed?;
         let tallies = readers.finish();
@@ -381,8 +411,10 @@ impl<'a> Run<'a> {
             self.series.extend(series);
             first += phase.seconds;
         }
-        self.failover =
-            kill_second.map(|second| Failover::of(&self.load, at_us(second)..at_us(seconds)));
+        self.outage_ms = away.as_ref().map(|away| (away.end - away.start).as_secs_f64() * 1e3);
+        let back_us = away.map(|away| (away.end - self.load.epoch()).as_micros() as u64);
+        let from_us = kill_second.map(at_us).or(back_us).filter(|&it| it < at_us(seconds));
+        self.failover = from_us.map(|from_us| Failover::of(&self.load, from_us..at_us(seconds)));
         Ok(self.phases.last().expect("just pushed").main.p99_ms)
     }
 

@@ -6,7 +6,8 @@
 //! who cares, and makes no signature cheaper to check.
 
 use alloy_consensus::transaction::RlpEcdsaEncodableTx;
-use alloy_consensus::{SignableTransaction, TxEip1559};
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEip7702};
+use alloy_eips::eip7702::SignedAuthorization;
 use alloy_primitives::{Address, B256, Bytes, Signature, U256, keccak256};
 use rayon::prelude::*;
 use secp256k1::{PublicKey, SecretKey};
@@ -81,13 +82,15 @@ impl Signer {
         Self { first_secret: wallets.first_secret, presignatures }
     }
 
-    /// Replaces `raw` with a signed EIP-1559 transaction, and returns its hash. The same arguments
-    /// give the same bytes; `serial` picks the presignature, so callers count it up.
+    /// Replaces `raw` with a signed transaction, and returns its hash. It is of EIP-7702 if there
+    /// are `delegations`, and otherwise of EIP-1559. The same arguments give the same bytes;
+    /// `serial` picks the presignature, so callers count it up.
     pub fn sign(
         &self,
         wallet: u32,
         nonce: u64,
         call: Call,
+        delegations: Vec<SignedAuthorization>,
         serial: usize,
         raw: &mut Vec<u8>,
     ) -> B256 {
@@ -102,6 +105,31 @@ impl Signer {
             input: call.input,
             access_list: Default::default(),
         };
+        if delegations.is_empty() {
+            return self.seal(&transaction, wallet, serial, raw);
+        }
+        let TxEip1559 { chain_id, gas_limit, max_fee_per_gas, value, input, .. } = transaction;
+        let transaction = TxEip7702 {
+            chain_id,
+            nonce,
+            gas_limit,
+            max_fee_per_gas,
+            to: call.to,
+            value,
+            input,
+            authorization_list: delegations,
+            ..Default::default()
+        };
+        self.seal(&transaction, wallet, serial, raw)
+    }
+
+    fn seal(
+        &self,
+        transaction: &(impl SignableTransaction<Signature> + RlpEcdsaEncodableTx),
+        wallet: u32,
+        serial: usize,
+        raw: &mut Vec<u8>,
+    ) -> B256 {
         raw.clear();
         transaction.encode_for_signing(raw);
         let signature = self.sign_digest(wallet, keccak256(&raw), serial);
@@ -165,7 +193,7 @@ mod tests {
         let mut raw = Vec::new();
         for wallet in (0..5_000).step_by(13) {
             let call = Call { to: Address::ZERO, value: 1, input: Bytes::new(), gas: 21_000 };
-            let hash = signer.sign(wallet, 7, call, wallet as usize * 31, &mut raw);
+            let hash = signer.sign(wallet, 7, call, Vec::new(), wallet as usize * 31, &mut raw);
             let signed = TxEip1559::eip2718_decode(&mut &raw[..]).unwrap();
             let signature = signed.signature();
             assert_eq!(*signed.hash(), hash);

@@ -84,10 +84,48 @@ fn the_burdens_agree_with_their_models() {
 }
 
 #[test]
+fn the_awkward_workloads_agree_with_their_models() {
+    let steps =
+        "--then queue:200,hashing:5,authorizations:2,cold-code:50,authorizations-unfunded:5";
+    for beside in ["slow-total", "slow-number"] {
+        let report = report(&format!("--workload till {steps} --beside {beside}:1/30 --replay"));
+        assert_checked(&report);
+        let offered = |phase: &Value| phase["beside"]["offered"] == 1;
+        assert!(report["phases"].as_array().unwrap().iter().all(offered), "{report}");
+    }
+}
+
+#[test]
+fn awkward_senders_are_all_paid_over_either_transport() {
+    for flags in [
+        "--beside transfer:1/5:100 --withhold 100 --websocket --connections 1 --batch 1",
+        "--beside transfer:200 --lone --ahead 20 --resend-after 50 --connections 64 --alone 4",
+    ] {
+        let report = report(&format!("{flags} --gas-limit 500000"));
+        assert_checked(&report);
+        let phase = &report["phases"][0];
+        assert!(phase["beside"]["offered"].as_u64() >= Some(100), "{report}");
+        assert_eq!(phase["beside"]["receipted"], phase["beside"]["offered"]);
+        assert!(phase["alone_p99_ms"].is_number(), "{report}");
+    }
+}
+
+#[test]
+fn an_outage_is_seen_and_what_was_sent_again_is_paid_once() {
+    for kind in ["cut --outage-seconds 4", "restart --outage-seconds 1"] {
+        let report = report(&format!("--workload checkout --outage {kind}"));
+        assert_checked(&report);
+        assert!(report["outage_ms"].as_f64() > Some(0.0), "{report}");
+        assert_eq!(report["checked"]["successes_not_applied"], 0);
+    }
+}
+
+#[test]
 fn a_missed_condition_fails_the_command() {
     let ports = Ports::take();
     // No cluster refuses anything at this rate, so the run shows nothing about overload.
-    let flags = "--scenario hashes --only mix --holding mix --then mix:200 --nodes 5 --base-port";
+    let flags =
+        "--scenario flood --only in-order --holding mix --beside bulk:100 --nodes 5 --base-port";
     let output = fails(bench(flags).arg(ports.base().to_string()));
     assert!(output.contains("of the scenario's conditions were missed"), "{output}");
 }

@@ -1,5 +1,6 @@
 //! The command line.
 
+mod manner;
 mod presets;
 
 use std::collections::BTreeSet;
@@ -11,10 +12,12 @@ use bytesize::ByteSize;
 use clap::{Parser, value_parser};
 use serde::Serialize;
 
+use self::manner::Manner;
 pub use self::presets::Args;
 pub(crate) use self::presets::Variant;
 use crate::client::Endpoint;
 use crate::load::{AfterRefusal, Confirm, Shard};
+use crate::outage::Fault;
 use crate::reads::{Read, Target};
 use crate::scenario::Scenario;
 use crate::workload::Kind;
@@ -105,6 +108,7 @@ pub(crate) struct Options {
     #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, value_parser = parse_step, conflicts_with_all = ["search", "sweep", "reads"], value_name = "WORKLOAD:RATE,...", help_heading = "Load")]
     pub then: Vec<Step>,
     /// More traffic throughout. With TURN, each sender sends that many nonces at once, shuffled.
+    /// A RATE of 1/30 is one turn every 30 s, from the start of each measured phase.
     #[arg(long, value_parser = parse_beside, value_name = "WORKLOAD:RATE[:TURN]", help_heading = "Load")]
     pub beside: Option<Beside>,
     /// Receipt look-ups for each payment: one as it is sent, the rest once it is receipted.
@@ -122,15 +126,25 @@ pub(crate) struct Options {
     /// The most calls in one request. A request holds what fell due within a millisecond.
     #[arg(long, default_value_t = 16, value_parser = value_parser!(u16).range(1..), help_heading = "Load")]
     pub batch: u16,
-    /// Send one payment in this many in a request of its own, and time refusals by those alone.
-    #[arg(long, value_parser = value_parser!(u32).range(1..), value_name = "COUNT", help_heading = "Load")]
+    /// Send one payment in this many in a request of its own, report their p99 too, and time
+    /// refusals by them. 0 sends none.
+    #[arg(long, value_name = "COUNT", help_heading = "Load")]
     pub alone: Option<u32>,
     /// What a sender that signs ahead does about a refused payment's nonce.
     #[arg(long, default_value = "fill", help_heading = "Load")]
     pub after_refusal: AfterRefusal,
     /// The most connections, to all nodes together.
-    #[arg(long, default_value_t = 16_000, help_heading = "Load")]
-    pub connections: usize,
+    #[arg(long, default_value_t = 16_000, value_parser = value_parser!(u32).range(1..), help_heading = "Load")]
+    pub connections: u32,
+    /// Send over WebSockets: one from each thread to each node, within --connections.
+    #[arg(long, help_heading = "Load")]
+    pub websocket: bool,
+    /// The most payments that wait for a connection, in each thread. More count as unsent.
+    #[arg(long, value_name = "COUNT", help_heading = "Load")]
+    pub queue: Option<usize>,
+    /// Give the main traffic this gas limit, instead of its workload's own.
+    #[arg(long, value_parser = value_parser!(u64).range(1..), value_name = "GAS", help_heading = "Load")]
+    pub gas_limit: Option<u64>,
     /// Generator threads [default: one, and one more for each 30,000 or 40,000 a second; more with --batch 1]
     #[arg(long, value_parser = value_parser!(u32).range(1..=64), help_heading = "Load")]
     pub threads: Option<u32>,
@@ -178,6 +192,13 @@ pub(crate) struct Options {
     /// It gets no load, as behind a load balancer, and is one of the two nodes checked.
     #[arg(long, conflicts_with_all = ["kill_at", "endpoints", "search", "sweep"], value_name = "SECOND", help_heading = "Cluster")]
     pub rejoin_at: Option<u64>,
+    /// After the steady phase, take nodes away and let them return. With --endpoints, do that
+    /// yourself: the generator only watches for their return.
+    #[arg(long, conflicts_with_all = ["kill_at", "slow_at", "rejoin_at", "search", "sweep", "overload", "burst", "then", "reads"], value_name = "KIND", help_heading = "Cluster")]
+    pub outage: Option<Fault>,
+    /// How long they are away.
+    #[arg(long, default_value_t = 6, value_parser = seconds(1), value_name = "SECONDS", help_heading = "Cluster")]
+    pub outage_seconds: u64,
     /// The first of the cluster's 100 ports.
     #[arg(long, default_value_t = 18_545, help_heading = "Cluster")]
     pub base_port: u16,
@@ -227,6 +248,8 @@ pub(crate) struct Options {
     pub plot: Option<PathBuf>,
 
     #[command(flatten)]
+    pub manner: Manner,
+    #[command(flatten)]
     pub faults: crate::faults::Flags,
 }
 
@@ -251,7 +274,10 @@ impl Disk {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Beside {
     pub workload: Kind,
+    /// Zero, if it has `every` instead.
     pub rate: u32,
+    /// The seconds from one turn to the next.
+    pub every: Option<u64>,
     pub turn: Option<u16>,
 }
 
@@ -279,15 +305,18 @@ fn parse_beside(text: &str) -> Result<Beside> {
     let mut parts = text.splitn(3, ':');
     let workload = clap::ValueEnum::from_str(parts.next().unwrap_or_default(), false);
     let workload = workload.map_err(anyhow::Error::msg)?;
-    let rate = parts.next().context("the rate is missing")?.parse()?;
+    let rate = parts.next().context("the rate is missing")?;
+    let every = rate.strip_prefix("1/").map(str::parse).transpose()?;
+    let rate = if every.is_some() { 0 } else { rate.parse()? };
     let turn = parts.next().map(str::parse).transpose()?;
-    ensure!(rate > 0 && turn != Some(0), "the rate and the turn must be above zero");
-    Ok(Beside { workload, rate, turn })
+    let has_rate = rate > 0 || every > Some(0);
+    ensure!(has_rate && turn != Some(0), "the rate and the turn must be above zero");
+    Ok(Beside { workload, rate, every, turn })
 }
 
 fn parse_step(text: &str) -> Result<Step> {
-    let Beside { workload, rate, turn } = parse_beside(text)?;
-    ensure!(turn.is_none(), "expected WORKLOAD:RATE");
+    let Beside { workload, rate, every, turn } = parse_beside(text)?;
+    ensure!(turn.is_none() && every.is_none(), "expected WORKLOAD:RATE");
     Ok(Step { workload, rate })
 }
 
@@ -320,9 +349,9 @@ impl Options {
 
     pub fn recipe(&self) -> Recipe {
         let sent = self.main_workloads().into_iter().chain(self.beside.map(|it| it.workload));
-        let sent: BTreeSet<_> = sent.flat_map(Kind::parts).collect();
+        let sent: BTreeSet<_> = sent.flat_map(Kind::parts).map(|kind| kind.home().0).collect();
         let mut held = sent.clone();
-        held.extend(self.holding.iter().flat_map(|kind| kind.parts()));
+        held.extend(self.holding.iter().flat_map(|kind| kind.parts()).map(|it| it.home().0));
         let slots = self.size.map_or(self.slots, |size| {
             let slots = (size.as_u64() / SLOT_BYTES).saturating_sub(self.wallets.into());
             (slots / held.iter().filter(|kind| kind.fills_slots()).count().max(1) as u64)

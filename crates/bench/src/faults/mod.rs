@@ -15,7 +15,6 @@ mod corner;
 mod feeds;
 mod injector;
 mod judge;
-mod network;
 mod nodes;
 mod ports;
 mod queries;
@@ -34,10 +33,10 @@ use self::clients::Clients;
 pub use self::clock::FakeClock;
 use self::corner::Corner;
 use self::injector::{Injector, Kind};
-use self::network::Network;
 use self::ports::Ports;
 use self::record::Recorder;
 use crate::args::Options;
+use crate::network::Network;
 use crate::scratch::Scratch;
 
 /// How long nodes get to serve again. A cold start may wait a minute by design.

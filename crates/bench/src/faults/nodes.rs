@@ -16,15 +16,12 @@ use rand::seq::IndexedRandom;
 
 use super::clock::FakeClock;
 use super::injector::{Kind, SPARE_SEATS};
-use super::network::Network;
 use super::record::{Event, Recorder};
 use crate::args::Options;
 use crate::client::Endpoint;
+use crate::network::{self, NODES_MAX, Network};
 use crate::{cluster, system};
 
-/// From the base port. The devnet's own peer ports go to the proxies, and the nodes move up.
-const PUBLIC_PEERS: u16 = 33;
-const PRIVATE_PEERS: u16 = 49;
 /// How long a running node may take to see that its clock has been shifted.
 const CLOCK_LAG: Duration = Duration::from_secs(2);
 
@@ -59,8 +56,7 @@ pub(super) async fn create(
 ) -> Result<Vec<Node>> {
     let draws = |some: [Kind; 2]| some.iter().any(|kind| options.faults.kinds().contains(kind));
     let spare = if draws([Kind::Resize, Kind::Replace]) { SPARE_SEATS } else { 0 };
-    let (founders, nodes_max) =
-        (options.nodes as usize, usize::from(PRIVATE_PEERS - PUBLIC_PEERS) - spare);
+    let (founders, nodes_max) = (options.nodes as usize, NODES_MAX - spare);
     ensure!(founders <= nodes_max, "a run with these faults has at most {nodes_max} nodes");
     let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let mut devnet = Command::new(&binary);
@@ -71,7 +67,7 @@ pub(super) async fn create(
     let mut nodes = Vec::new();
     for seat in 0..founders + spare {
         let rpc = options.base_port + seat as u16;
-        network.proxy(seat, rpc + PUBLIC_PEERS, rpc + PRIVATE_PEERS).await?;
+        network.proxy(seat, rpc).await?;
         let clock = draws([Kind::Clock, Kind::BootClock])
             .then(|| FakeClock::new(dir.join(format!("clock{seat}"))));
         let mut node = Node {
@@ -101,11 +97,7 @@ impl Node {
     /// Gives the seat to the member `id`, whose folder exists, and puts it behind the proxy.
     fn take_seat(&mut self, id: usize) -> Result<()> {
         (self.id, self.dir, self.flipped) = (id, self.cluster_dir.join(format!("node{id}")), false);
-        let [old, new] = [PUBLIC_PEERS, PRIVATE_PEERS]
-            .map(|step| format!("peers = \"127.0.0.1:{}\"", self.endpoint.address.port() + step));
-        let settings = fs::read_to_string(self.dir.join("forewarn.toml"))?;
-        ensure!(settings.contains(&old), "node {id}'s forewarn.toml lacks `{old}`");
-        fs::write(self.dir.join("forewarn.toml"), settings.replace(&old, &new))?;
+        network::move_behind_proxy(&self.dir, self.endpoint.address.port())?;
         self.vacant.store(false, Relaxed);
         self.keep_old_copy()
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use alloy_primitives::B256;
 
 use super::senders::Roster;
-use super::{AfterRefusal, Shared};
+use super::{AfterRefusal, Quirks, Shared};
 use crate::check::Wrong;
 use crate::client::{Receipt, RpcError};
 use crate::model::Outcome;
@@ -49,8 +49,10 @@ pub struct Record {
     pub fate: Fate,
     /// Sent again, because its connection broke.
     pub resubmitted: bool,
-    /// The plain call answered with its hash.
-    pub acknowledged: bool,
+    /// A call said that it was committed, without giving its receipt.
+    pub succeeded: bool,
+    /// Later nonces of its sender were out before it fell due.
+    pub fills_gap: bool,
     /// How often these bytes had been sent and turned down. Only a first try counts as offered.
     pub earlier_tries: u8,
     /// A later record sends the same bytes, and any receipt is that one's.
@@ -118,6 +120,9 @@ pub(super) struct Book {
     pub records: Vec<Record>,
     /// No record before this one is pending.
     oldest: usize,
+    /// Set while no more payments may wait for a connection.
+    pub is_full: bool,
+    far_nonce_sent: bool,
     /// Times and records. Each decided record adds one at most.
     resends: BTreeSet<(u64, usize)>,
     pub wrong: Wrong,
@@ -129,7 +134,24 @@ impl Book {
         let lanes = shared.settings.shard.count * shared.settings.threads;
         let roster = Roster::new(&shared.settings.first_nonces, lane, lanes);
         let (records, resends, wrong, errors) = Default::default();
-        Self { shared, lane, lanes, roster, records, oldest: 0, resends, wrong, errors }
+        let (oldest, is_full, far_nonce_sent) = Default::default();
+        Self {
+            shared,
+            lane,
+            lanes,
+            roster,
+            records,
+            oldest,
+            is_full,
+            far_nonce_sent,
+            resends,
+            wrong,
+            errors,
+        }
+    }
+
+    fn quirks(&self, id: usize) -> Quirks {
+        self.shared.settings.streams[usize::from(self.records[id].stream)].quirks
     }
 
     fn is_funded(&self, wallet: u32) -> bool {
@@ -138,11 +160,21 @@ impl Book {
 
     /// Records a payment that has fallen due, or one that found no sender.
     pub fn open(&mut self, stream: usize, payment: Option<Payment>, due_us: u64) {
+        let payment = payment.filter(|_| !self.is_full);
+        let ahead = self.shared.settings.streams[stream].quirks.nonces_ahead;
         let (stream, funded) = (stream as u8, payment.filter(|it| self.is_funded(it.sender)));
+        let fills_gap = funded.is_some_and(|it| self.roster.has_gap(it.sender));
+        let nonce = match funded {
+            None => ahead,
+            Some(it) if ahead > 0 && !std::mem::replace(&mut self.far_nonce_sent, true) => {
+                self.roster.take_far_nonce(it.sender, stream, ahead)
+            }
+            Some(it) => self.roster.take_nonce(it.sender, stream),
+        };
         self.records.push(Record {
             stream,
             payment: payment.unwrap_or_default(),
-            nonce: funded.map_or(0, |it| self.roster.take_nonce(it.sender, stream)),
+            nonce,
             ordinal: self.records.len() as u32,
             hash: B256::ZERO,
             due_us,
@@ -150,7 +182,8 @@ impl Book {
             decided_us: due_us,
             fate: if payment.is_some() { Fate::Pending } else { Fate::Unsent },
             resubmitted: false,
-            acknowledged: false,
+            succeeded: false,
+            fills_gap,
             earlier_tries: 0,
             resent: false,
             inclusion: None,
@@ -164,11 +197,12 @@ impl Book {
     /// Records the next resend, unless its nonce is no longer a gap.
     pub fn resend(&mut self) {
         let Some((due_us, id)) = self.resends.pop_first() else { return };
+        let keeps_nonce = self.quirks(id).resend_after_us.is_some();
         let earlier = &mut self.records[id];
         let in_doubt = earlier.fate == Fate::Lost;
         let needed = match in_doubt {
             true => earlier.inclusion.is_none(),
-            false => self.roster.retake(earlier.payment.sender, earlier.nonce, id),
+            false => keeps_nonce || self.roster.retake(earlier.payment.sender, earlier.nonce, id),
         };
         if needed {
             let again = Record {
@@ -176,7 +210,8 @@ impl Book {
                 sent: None,
                 fate: Fate::Pending,
                 resubmitted: in_doubt,
-                acknowledged: false,
+                succeeded: false,
+                fills_gap: true,
                 earlier_tries: earlier.earlier_tries.saturating_add(1),
                 ..earlier.clone()
             };
@@ -194,11 +229,15 @@ impl Book {
 
     /// Signs a payment into `raw`, the same way every time.
     pub fn sign(&mut self, id: usize, raw: &mut Vec<u8>) -> B256 {
+        let gas_limit = self.quirks(id).gas_limit;
         let record = &mut self.records[id];
-        let call = self.shared.workload(record.stream.into()).call(&record.payment);
+        let workload = self.shared.workload(record.stream.into());
+        let mut call = workload.call(&record.payment);
+        call.gas = gas_limit.unwrap_or(call.gas);
         let serial = record.ordinal as usize * self.lanes as usize + self.lane as usize;
         let (sender, nonce) = (record.payment.sender, record.nonce.into());
-        record.hash = self.shared.signer.sign(sender, nonce, call, serial, raw);
+        let (signer, delegations) = (&self.shared.signer, workload.delegations(&record.payment));
+        record.hash = signer.sign(sender, nonce, call, delegations, serial, raw);
         record.hash
     }
 
@@ -253,6 +292,9 @@ impl Book {
         match fate {
             Fate::Pending => unreachable!("that is no decision"),
             Fate::Receipted => self.roster.settle(sender),
+            Fate::Refused if self.quirks(id).resend_after_us.is_some() => {
+                self.plan_resend(id, now_us);
+            }
             _ if self.signs_ahead(id) && !self.fills_gaps(id) => {
                 self.roster.settle(sender);
                 self.roster.strand(sender);
@@ -278,7 +320,8 @@ impl Book {
 
     fn plan_resend(&mut self, id: usize, now_us: u64) {
         let doublings = self.records[id].earlier_tries.min(RESEND_DOUBLINGS_MAX);
-        self.resends.insert((now_us + (RESEND_AFTER_US << doublings), id));
+        let wait_us = self.quirks(id).resend_after_us.unwrap_or(RESEND_AFTER_US << doublings);
+        self.resends.insert((now_us + wait_us, id));
     }
 
     /// Gives up on the payments that are past the timeout. Returns whether any is still

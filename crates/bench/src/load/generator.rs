@@ -5,20 +5,22 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::{B256, hex};
+use alloy_primitives::B256;
 use anyhow::Result;
 use foldhash::HashMap;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use serde::Deserialize;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::IgnoredAny;
 
 use super::book::{Book, Fate, Record};
-use super::pool::{Answer, Pool};
+use super::calls::{each_result, put_calls, put_hex};
+use super::pool::{Answer, Connections, Pool};
+use super::sockets::Sockets;
 use super::traffic::Traffic;
 use super::{Confirm, Phase, SECOND_US, Shared};
-use crate::client::{LIMIT_EXCEEDED, Receipt, Response, RpcError, replies};
+use crate::client::{Receipt, RpcError};
 
 /// The wait for the next tick counts as latency, like any other.
 const TICK_US: u64 = 1_000;
@@ -31,6 +33,8 @@ enum Request {
     /// Records of one stream.
     Payments(Vec<usize>),
     Lookups(Vec<usize>),
+    /// The receipts of payments that were answered as duplicates.
+    Fetches(Vec<usize>),
     Block(u64),
 }
 
@@ -38,7 +42,7 @@ pub(super) struct Generator {
     shared: Arc<Shared>,
     random: SmallRng,
     traffic: Traffic,
-    pool: Pool<Request>,
+    pool: Box<dyn Connections<Request> + Send>,
     pub book: Book,
     work: Work,
     raw: Vec<u8>,
@@ -47,8 +51,12 @@ pub(super) struct Generator {
 
 /// What is waiting to be sent or seen.
 struct Work {
-    /// By stream, and last those that get a request each. The timeout bounds them.
+    /// In the order of sending: by stream those that fill a gap, which others wait for; by stream
+    /// the rest; and those that get a request each. The timeout bounds them.
     payments: Vec<VecDeque<usize>>,
+    /// The first nonces of turns, each after its time to be sent.
+    withheld: VecDeque<(u64, usize)>,
+    fetches: VecDeque<usize>,
     lookups: VecDeque<usize>,
     /// For [`Confirm::Poll`]: the payments not yet seen in a block, the blocks to ask for, and
     /// the first that is neither among those nor asked for.
@@ -63,14 +71,19 @@ impl Generator {
         let lane = settings.shard.index + settings.shard.count * thread;
         let book = Book::new(shared.clone(), lane);
         let work = Work {
-            payments: vec![VecDeque::new(); settings.streams.len() + 1],
+            payments: vec![VecDeque::new(); 2 * settings.streams.len() + 1],
+            withheld: VecDeque::new(),
+            fetches: VecDeque::new(),
             lookups: VecDeque::new(),
             awaited: HashMap::default(),
             next_block: 0,
             blocks: VecDeque::new(),
         };
-        let pool =
-            Pool::new(&settings.endpoints, settings.connections_max / settings.threads as usize)?;
+        let connections_max = settings.connections_max / settings.threads as usize;
+        let pool: Box<dyn Connections<Request> + Send> = match settings.websocket {
+            true => Box::new(Sockets::new(&settings.endpoints)?),
+            false => Box::new(Pool::new(&settings.endpoints, connections_max)?),
+        };
         let mut random = SmallRng::seed_from_u64(settings.seed ^ u64::from(lane) << 32);
         let traffic = Traffic::new(shared.clone(), lane, SmallRng::from_rng(&mut random));
         Ok(Self { shared, random, traffic, pool, book, work, raw: Vec::new(), body: Vec::new() })
@@ -110,11 +123,26 @@ impl Generator {
     }
 
     fn queue_due(&mut self, now_us: u64) {
-        while let Some(ids) = self.traffic.next(&mut self.book, now_us) {
+        while let Some((_, id)) = self.work.withheld.pop_front_if(|(at_us, _)| *at_us <= now_us) {
+            self.work.queue_of(&self.shared, &self.book.records[id]).push_back(id);
+        }
+        let mut queued: usize = self.work.payments.iter().map(VecDeque::len).sum();
+        loop {
+            self.book.is_full = queued >= self.shared.settings.queued_max;
+            let Some(mut ids) = self.traffic.next(&mut self.book, now_us) else { return };
+            let records = &self.book.records[ids.clone()];
+            let Some(first) = records.first().filter(|it| it.fate == Fate::Pending) else {
+                continue;
+            };
+            queued += ids.len();
             if ids.len() == 1 {
                 let queue = self.work.queue_of(&self.shared, &self.book.records[ids.start]);
                 queue.push_back(ids.start);
                 continue;
+            }
+            let quirks = self.shared.settings.streams[usize::from(first.stream)].quirks;
+            if quirks.withheld_us > 0 {
+                self.work.withheld.extend(ids.next().map(|id| (now_us + quirks.withheld_us, id)));
             }
             let mut ids: Vec<_> = ids.collect();
             ids.shuffle(&mut self.random);
@@ -130,10 +158,11 @@ impl Generator {
         let start_us = self.shared.now_us();
         // First, or under overload payments would take its connection and receipts go unseen.
         while self.poll_block().is_some() {}
+        while self.ask_receipts(true).is_some() {}
         for queue in 0..self.work.payments.len() {
             while self.send_payments(queue).is_some() {}
         }
-        while self.send_lookups().is_some() {}
+        while self.ask_receipts(false).is_some() {}
 
         let Self { shared, pool, book, work, .. } = self;
         let mut take = |request, answer: Answer<'_>| work.take(shared, book, request, answer);
@@ -153,7 +182,8 @@ impl Generator {
     /// Sends one request, if there is something to send and a connection for it.
     fn send_payments(&mut self, queue: usize) -> Option<()> {
         let settings = &self.shared.settings;
-        let calls_max = if queue < settings.streams.len() { settings.batch_calls_max } else { 1 };
+        let is_alone = queue + 1 == self.work.payments.len();
+        let calls_max = if is_alone { 1 } else { settings.batch_calls_max };
         let (queue, records) = (&mut self.work.payments[queue], &self.book.records);
         while records[*queue.front()?].fate != Fate::Pending {
             queue.pop_front();
@@ -166,7 +196,7 @@ impl Generator {
             Confirm::Poll => "eth_sendRawTransaction",
         };
         let sent = (self.shared.now_us(), self.pool.endpoint_of(connection) as u16);
-        put_calls(&mut self.body, method, &ids, |body, id| {
+        put_calls(&mut self.body, method, self.pool.first_id(), &ids, |body, id| {
             self.book.records[id].sent.get_or_insert(sent);
             let hash = self.book.sign(id, &mut self.raw);
             put_hex(body, &self.raw);
@@ -179,16 +209,23 @@ impl Generator {
         Some(())
     }
 
-    fn send_lookups(&mut self) -> Option<()> {
-        let queue = &mut self.work.lookups;
+    fn ask_receipts(&mut self, of_duplicates: bool) -> Option<()> {
+        let queue = if of_duplicates { &mut self.work.fetches } else { &mut self.work.lookups };
         queue.front()?;
         let connection = self.pool.next_free()?;
         let count = queue.len().min(self.shared.settings.batch_calls_max);
         let ids: Vec<_> = queue.drain(..count).collect();
-        put_calls(&mut self.body, "eth_getTransactionReceipt", &ids, |body, id| {
-            put_hex(body, self.book.records[id].hash.as_slice());
-        });
-        self.pool.send(connection, &self.body, Request::Lookups(ids));
+        put_calls(
+            &mut self.body,
+            "eth_getTransactionReceipt",
+            self.pool.first_id(),
+            &ids,
+            |body, id| {
+                put_hex(body, self.book.records[id].hash.as_slice());
+            },
+        );
+        let request = if of_duplicates { Request::Fetches(ids) } else { Request::Lookups(ids) };
+        self.pool.send(connection, &self.body, request);
         Some(())
     }
 
@@ -196,7 +233,7 @@ impl Generator {
         let block = *self.work.blocks.front()?;
         let connection = self.pool.next_free()?;
         self.work.blocks.pop_front();
-        put_calls(&mut self.body, "eth_getBlockByNumber", &[0], |body, _| {
+        put_calls(&mut self.body, "eth_getBlockByNumber", self.pool.first_id(), &[0], |body, _| {
             write!(body, r#""{block:#x}",false"#).expect("writing to memory");
         });
         self.pool.send(connection, &self.body, Request::Block(block));
@@ -211,8 +248,26 @@ struct Block {
 
 impl Work {
     fn queue_of(&mut self, shared: &Shared, record: &Record) -> &mut VecDeque<usize> {
-        let alone = shared.settings.is_alone(record).then_some(shared.settings.streams.len());
-        &mut self.payments[alone.unwrap_or(record.stream.into())]
+        let (streams, stream) = (shared.settings.streams.len(), usize::from(record.stream));
+        let batched = if record.fills_gap { stream } else { streams + stream };
+        &mut self.payments[if shared.settings.is_alone(record) { 2 * streams } else { batched }]
+    }
+
+    /// A duplicate is committed, so it is not sent again. Its time ends with its receipt.
+    fn fail(&mut self, book: &mut Book, id: usize, error: &RpcError, now_us: u64) {
+        self.awaited.remove(&book.records[id].hash);
+        if error.is_duplicate() {
+            book.count_error(&error.message);
+            book.records[id].succeeded = true;
+            self.fetch(book, id);
+        } else {
+            book.fail(id, error, now_us);
+        }
+    }
+
+    /// The timeout ends the asking.
+    fn fetch(&mut self, book: &Book, id: usize) {
+        self.fetches.extend((book.records[id].fate == Fate::Pending).then_some(id));
     }
 
     fn look_up(&mut self, book: &mut Book, id: usize, times: u8) {
@@ -245,19 +300,28 @@ impl Work {
                         self.receipted(shared, book, id, now_us)
                     }
                     Ok(_) => book.decide(id, Fate::Lost, now_us),
-                    Err(error) => book.fail(id, error, now_us),
+                    Err(error) => self.fail(book, id, error, now_us),
                 }),
                 Confirm::Poll => {
                     each_result::<IgnoredAny>(&response, &ids, |id, result| match result {
-                        Ok(_) => book.records[id].acknowledged = true,
+                        Ok(_) => book.records[id].succeeded = true,
                         Err(_) if book.records[id].resent => {}
-                        Err(error) => {
-                            self.awaited.remove(&book.records[id].hash);
-                            book.fail(id, error, now_us);
-                        }
+                        Err(error) => self.fail(book, id, error, now_us),
                     })
                 }
             },
+            (Request::Fetches(ids), Answer::Broken { .. }) => {
+                ids.into_iter().for_each(|id| self.fetch(book, id))
+            }
+            (Request::Fetches(ids), Answer::Response(response)) => {
+                each_result(&response, &ids, |id, result| match result {
+                    Ok(Some(receipt)) if book.include(id, receipt) => {
+                        self.receipted(shared, book, id, now_us)
+                    }
+                    Ok(Some(_)) => book.decide(id, Fate::Lost, now_us),
+                    Ok(None) | Err(_) => self.fetch(book, id),
+                })
+            }
             (Request::Lookups(_), Answer::Broken { .. }) => {
                 book.count_error("look-up not answered")
             }
@@ -284,57 +348,4 @@ impl Work {
             }
         }
     }
-}
-
-/// Hands over the result of each call that [`put_calls`] made for `ids`.
-fn each_result<T: DeserializeOwned>(
-    response: &Response,
-    ids: &[usize],
-    mut take: impl FnMut(usize, Result<Option<&T>, &RpcError>),
-) {
-    let mut fail_all = |error: &RpcError| ids.iter().for_each(|&id| take(id, Err(error)));
-    match replies::<T>(&response.body) {
-        Ok(replies) if replies.iter().all(|reply| reply.id.is_some_and(|at| at < ids.len())) => {
-            for reply in &replies {
-                let id = ids[reply.id.unwrap_or_default()];
-                take(id, reply.error.as_ref().map_or(Ok(reply.result.as_ref()), Err));
-            }
-        }
-        Ok(ref replies) if let Some(error) = &replies[0].error => fail_all(error),
-        _ => {
-            let message = format!("unreadable reply with HTTP status {}", response.status);
-            let turned_away = matches!(response.status, 429 | 503);
-            fail_all(&RpcError { code: if turned_away { LIMIT_EXCEEDED } else { -32603 }, message })
-        }
-    }
-}
-
-/// Replaces `body` with one call for each of `ids`, as a batch unless there is only one.
-fn put_calls(
-    body: &mut Vec<u8>,
-    method: &str,
-    ids: &[usize],
-    mut put_params: impl FnMut(&mut Vec<u8>, usize),
-) {
-    body.clear();
-    for (at, &id) in ids.iter().enumerate() {
-        if ids.len() > 1 {
-            body.push(if at == 0 { b'[' } else { b',' });
-        }
-        write!(body, r#"{{"jsonrpc":"2.0","id":{at},"method":"{method}","params":["#)
-            .expect("writing to memory");
-        put_params(body, id);
-        body.extend_from_slice(b"]}");
-    }
-    if ids.len() > 1 {
-        body.push(b']');
-    }
-}
-
-fn put_hex(body: &mut Vec<u8>, bytes: &[u8]) {
-    body.extend_from_slice(b"\"0x");
-    let start = body.len();
-    body.resize(start + 2 * bytes.len(), 0);
-    hex::encode_to_slice(bytes, &mut body[start..]).expect("sized to fit");
-    body.push(b'"');
 }

@@ -6,9 +6,11 @@
 //! to close the gap that it leaves ([`AfterRefusal`]).
 
 mod book;
+mod calls;
 mod generator;
 mod pool;
 mod senders;
+mod sockets;
 mod traffic;
 
 use std::collections::BTreeMap;
@@ -52,6 +54,8 @@ pub enum Pace {
     Main { of: Kind, share: f64 },
     /// Payments a second, in every phase.
     Beside { rate: f64 },
+    /// One turn in this many seconds, from the start of each measured phase.
+    Every { seconds: u64 },
 }
 
 /// One kind of traffic. Streams never share a request, so one cannot delay another's replies.
@@ -59,10 +63,30 @@ pub enum Pace {
 pub struct Stream {
     /// Which of the world's parts.
     pub part: usize,
+    /// What each payment's method is before the workload draws it.
+    pub method: u8,
     pub pace: Pace,
     pub senders: Senders,
     /// Consecutive nonces that a sender sends at once, shuffled.
     pub turn: u16,
+    pub quirks: Quirks,
+}
+
+/// Ways in which a stream's senders are awkward.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Quirks {
+    /// The last thread sends this stream, and no other.
+    pub apart: bool,
+    /// One wallet sends it all.
+    pub lone: bool,
+    /// How early the lone sender's first nonce is, or every nonce of senders who own nothing.
+    pub nonces_ahead: u32,
+    /// How much later than the rest a turn's first nonce is sent.
+    pub withheld_us: u64,
+    /// A refused payment keeps its nonce, and is sent again after this long.
+    pub resend_after_us: Option<u64>,
+    /// Instead of the workload's own.
+    pub gas_limit: Option<u64>,
 }
 
 impl Stream {
@@ -75,6 +99,7 @@ impl Stream {
             Pace::Main { of, share } if of == phase.workload => share * phase.rate,
             Pace::Main { .. } => 0.0,
             Pace::Beside { rate } => rate,
+            Pace::Every { seconds } => f64::from(self.turn) / seconds as f64,
         }
     }
 }
@@ -85,6 +110,11 @@ pub struct Phase {
     pub workload: Kind,
     pub rate: f64,
     pub seconds: u64,
+}
+
+impl Phase {
+    pub const FILL: &str = "fill";
+    pub const WARM_UP: &str = "warm-up";
 }
 
 /// Generator `index` of `count` sends from the wallets whose number leaves that remainder.
@@ -103,6 +133,9 @@ pub struct Settings {
     /// One payment in this many gets a request of its own, so that no other delays its answer.
     pub alone_one_in: Option<usize>,
     pub connections_max: usize,
+    pub websocket: bool,
+    /// Payments that may wait for a connection, in each thread. More are unsent, and take no nonce.
+    pub queued_max: usize,
     /// `eth_getTransactionReceipt` calls for each payment: one as it is sent, the rest afterwards.
     pub lookups: u8,
     /// A payment undecided this long after it fell due is lost.
@@ -117,6 +150,17 @@ pub struct Settings {
 impl Settings {
     pub fn is_alone(&self, record: &Record) -> bool {
         self.alone_one_in.is_some_and(|count| (record.ordinal as usize).is_multiple_of(count))
+            && self.streams[usize::from(record.stream)].is_main()
+    }
+
+    /// The share of a stream that a thread sends.
+    fn share(&self, stream: &Stream, thread: u32) -> f64 {
+        let apart = self.threads > 1 && self.streams.iter().any(|it| it.quirks.apart);
+        let (is_last, sharers) = (thread + 1 == self.threads, self.threads - u32::from(apart));
+        match stream.quirks.apart || matches!(stream.pace, Pace::Every { .. }) {
+            true => f64::from(is_last),
+            false => f64::from(!(apart && is_last)) / f64::from(sharers),
+        }
     }
 }
 
@@ -164,10 +208,13 @@ impl Load {
         }
         // Growing a list of a million records would stall its generator for 100 ms or more, and
         // that would count as the ledger's latency.
-        let rate = |phase| self.settings().streams.iter().map(|it| it.rate(phase)).sum::<f64>();
-        let payments: f64 = phases.iter().map(|phase| rate(phase) * phase.seconds as f64).sum();
-        let room = (1.5 * payments) as usize / self.generators.len();
-        self.generators.iter_mut().for_each(|generator| generator.book.records.reserve(room));
+        let settings = &self.shared.settings;
+        for (thread, generator) in (0..).zip(&mut self.generators) {
+            let own = |phase, stream: &Stream| stream.rate(phase) * settings.share(stream, thread);
+            let rate = |phase| settings.streams.iter().map(|it| own(phase, it)).sum::<f64>();
+            let payments: f64 = phases.iter().map(|it| rate(it) * it.seconds as f64).sum();
+            generator.book.records.reserve((1.5 * payments) as usize);
+        }
         let start_us = self.shared.now_us();
         std::thread::scope(|scope| {
             let threads: Vec<_> = (self.generators.iter_mut())
@@ -181,6 +228,11 @@ impl Load {
             threads.into_iter().try_for_each(|thread| thread.join().expect("a generator panicked"))
         })?;
         Ok(start_us)
+    }
+
+    /// The time at which the records' clock read zero.
+    pub fn epoch(&self) -> Instant {
+        self.shared.epoch
     }
 
     pub fn settings(&self) -> &Settings {

@@ -10,7 +10,7 @@ use mio::{Events, Interest, Poll, Token};
 use crate::client::{Endpoint, Response};
 
 /// How long an endpoint is passed over after a connection to it fails.
-const REST: Duration = Duration::from_millis(250);
+pub(super) const REST: Duration = Duration::from_millis(250);
 
 pub(super) enum Answer<'a> {
     Response(Response<'a>),
@@ -20,7 +20,31 @@ pub(super) enum Answer<'a> {
     },
 }
 
-/// `R` is what the caller wants back with each answer.
+pub(super) type Take<'a, R> = &'a mut dyn FnMut(R, Answer);
+
+/// One thread's ways to the nodes. `R` is what the caller wants back with each answer.
+pub(super) trait Connections<R> {
+    /// A free connection to the next endpoint in turn that has one. It stays free until `send`.
+    fn next_free(&mut self) -> Option<usize>;
+
+    /// The place among the endpoints of the one that a connection leads to.
+    fn endpoint_of(&self, token: usize) -> usize;
+
+    /// The id for the first call of the next request: a multiple of [`super::calls::IDS_EACH`].
+    fn first_id(&self) -> usize {
+        0
+    }
+
+    /// Sends `body` on the connection that `next_free` has just returned.
+    fn send(&mut self, token: usize, body: &[u8], request: R);
+
+    /// Waits up to `timeout` for answers, and hands over those that have come.
+    fn wait(&mut self, timeout: Duration, take: Take<R>) -> io::Result<()>;
+
+    /// Closes the connections that have a request older than `age`.
+    fn expire(&mut self, age: Duration, take: Take<R>);
+}
+
 pub(super) struct Pool<R> {
     poll: Poll,
     events: Events,
@@ -72,25 +96,6 @@ impl<R> Pool<R> {
         })
     }
 
-    /// A free connection to the next endpoint in turn that has one. It stays free until `send`.
-    pub fn next_free(&mut self) -> Option<usize> {
-        let now = Instant::now();
-        (0..self.targets.len()).find_map(|_| {
-            self.next_target = (self.next_target + 1) % self.targets.len();
-            let (at, target) = (self.next_target, &self.targets[self.next_target]);
-            if now < target.rests_until {
-                return None;
-            }
-            if target.idle.is_empty()
-                && target.open < self.connections_each_max
-                && self.connect(at).is_err()
-            {
-                self.targets[at].rests_until = now + REST;
-            }
-            self.targets[at].idle.last().copied()
-        })
-    }
-
     fn connect(&mut self, target: usize) -> io::Result<()> {
         let mut stream = TcpStream::connect(self.targets[target].endpoint.address)?;
         stream.set_nodelay(true)?;
@@ -108,13 +113,43 @@ impl<R> Pool<R> {
         Ok(())
     }
 
-    /// The place among the endpoints of the one that a connection leads to.
-    pub fn endpoint_of(&self, token: usize) -> usize {
+    fn close(&mut self, token: usize, take: Take<R>) {
+        let Some(connection) = self.connections[token].take() else { return };
+        self.free_tokens.push(token);
+        let target = &mut self.targets[connection.target];
+        target.open -= 1;
+        target.idle.retain(|&idle| idle != token);
+        if let Some((request, _)) = connection.request {
+            target.rests_until = Instant::now() + REST;
+            take(request, Answer::Broken { sent: connection.written > 0 });
+        }
+    }
+}
+
+impl<R> Connections<R> for Pool<R> {
+    fn next_free(&mut self) -> Option<usize> {
+        let now = Instant::now();
+        (0..self.targets.len()).find_map(|_| {
+            self.next_target = (self.next_target + 1) % self.targets.len();
+            let (at, target) = (self.next_target, &self.targets[self.next_target]);
+            if now < target.rests_until {
+                return None;
+            }
+            if target.idle.is_empty()
+                && target.open < self.connections_each_max
+                && self.connect(at).is_err()
+            {
+                self.targets[at].rests_until = now + REST;
+            }
+            self.targets[at].idle.last().copied()
+        })
+    }
+
+    fn endpoint_of(&self, token: usize) -> usize {
         self.connections[token].as_ref().expect("an open connection").target
     }
 
-    /// Posts `body` on the connection that `next_free` has just returned.
-    pub fn send(&mut self, token: usize, body: &[u8], request: R) {
+    fn send(&mut self, token: usize, body: &[u8], request: R) {
         let connection = self.connections[token].as_mut().expect("a free connection");
         let target = &mut self.targets[connection.target];
         assert_eq!(target.idle.pop(), Some(token));
@@ -126,8 +161,7 @@ impl<R> Pool<R> {
         let _ = connection.write();
     }
 
-    /// Waits up to `timeout` for answers, and hands over those that have come.
-    pub fn wait(&mut self, timeout: Duration, mut take: impl FnMut(R, Answer)) -> io::Result<()> {
+    fn wait(&mut self, timeout: Duration, take: Take<R>) -> io::Result<()> {
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
             result => result?,
@@ -137,7 +171,7 @@ impl<R> Pool<R> {
             let token = event.token().0;
             let Some(connection) = &mut self.connections[token] else { continue };
             let progress = connection.write().and_then(|()| match event.is_readable() {
-                true => connection.read(&mut self.scratch, &mut take),
+                true => connection.read(&mut self.scratch, take),
                 false => Ok(false),
             });
             match progress {
@@ -147,30 +181,17 @@ impl<R> Pool<R> {
                 Err(_) => failed.push(token),
             }
         }
-        failed.into_iter().for_each(|token| self.close(token, &mut take));
+        failed.into_iter().for_each(|token| self.close(token, take));
         Ok(())
     }
 
-    /// Closes the connections whose request is older than `age`.
-    pub fn expire(&mut self, age: Duration, mut take: impl FnMut(R, Answer)) {
+    fn expire(&mut self, age: Duration, take: Take<R>) {
         let now = Instant::now();
         for token in 0..self.connections.len() {
             let request = self.connections[token].as_ref().and_then(|it| it.request.as_ref());
             if request.is_some_and(|(_, sent)| now > *sent + age) {
-                self.close(token, &mut take);
+                self.close(token, take);
             }
-        }
-    }
-
-    fn close(&mut self, token: usize, take: &mut impl FnMut(R, Answer)) {
-        let Some(connection) = self.connections[token].take() else { return };
-        self.free_tokens.push(token);
-        let target = &mut self.targets[connection.target];
-        target.open -= 1;
-        target.idle.retain(|&idle| idle != token);
-        if let Some((request, _)) = connection.request {
-            target.rests_until = Instant::now() + REST;
-            take(request, Answer::Broken { sent: connection.written > 0 });
         }
     }
 }
@@ -187,7 +208,7 @@ impl<R> Connection<R> {
     }
 
     /// Returns whether the request has now been answered.
-    fn read(&mut self, scratch: &mut [u8], take: &mut impl FnMut(R, Answer)) -> Result<bool> {
+    fn read(&mut self, scratch: &mut [u8], take: Take<R>) -> Result<bool> {
         loop {
             let fresh = match self.stream.read(scratch) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),

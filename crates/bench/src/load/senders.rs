@@ -91,6 +91,19 @@ impl Roster {
         })
     }
 
+    pub fn has_gap(&self, wallet: u32) -> bool {
+        self.gaps.get(&wallet).is_some_and(|gaps| !gaps.is_empty())
+    }
+
+    /// Like [`Self::take_nonce`], but leaves `skipped` nonces before it for later payments.
+    pub fn take_far_nonce(&mut self, wallet: u32, stream: u8, skipped: u32) -> u32 {
+        let first = self.sender(wallet).nonce;
+        self.sender(wallet).nonce += skipped;
+        let far = self.take_nonce(wallet, stream);
+        self.gaps.entry(wallet).or_default().extend((first..far).map(|it| (it, usize::MAX)));
+        far
+    }
+
     /// Takes a nonce back for the record that freed it, if it is still a gap.
     pub fn retake(&mut self, wallet: u32, nonce: u32, record: usize) -> bool {
         let gaps = self.gaps.get_mut(&wallet).filter(|gaps| gaps.get(&nonce) == Some(&record));
@@ -168,6 +181,13 @@ mod tests {
         assert!(!roster.retake(0, 11, 1));
         assert!(roster.retake(0, 12, 2));
         assert_eq!(roster.take_nonce(0, 0), 14);
+    }
+
+    #[test]
+    fn later_payments_take_the_nonces_below_a_far_one_and_then_pass_it() {
+        let mut roster = Roster::new(&[Some(10)], 0, 1);
+        assert_eq!(roster.take_far_nonce(0, 0, 2), 12);
+        assert_eq!([0; 3].map(|_| roster.take_nonce(0, 0)), [10, 11, 13]);
     }
 
     #[test]

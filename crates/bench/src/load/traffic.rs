@@ -8,8 +8,11 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 
 use super::book::Book;
-use super::{Phase, SECOND_US, Shared};
+use super::{Pace, Phase, SECOND_US, Shared, Stream};
 use crate::workload::{Payment, Senders};
+
+/// How long after a phase begins its first regular turn comes.
+const FIRST_TURN_US: f64 = 500_000.0;
 
 /// A payment that an earlier one has set the time of.
 enum Sequel {
@@ -35,6 +38,7 @@ struct Busy {
 
 pub(super) struct Traffic {
     shared: Arc<Shared>,
+    thread: u32,
     random: SmallRng,
     /// By stream: the mean time between arrivals, and the next one's. An arrival is a turn, a run,
     /// or a payment with its answer.
@@ -54,11 +58,12 @@ impl Traffic {
             Senders::Runs { count, .. } | Senders::Answered { count, .. } => {
                 vec![Busy::default(); ((count + lanes - 1 - lane) / lanes).max(1) as usize]
             }
-            Senders::Waiting | Senders::Crowd => Vec::new(),
+            Senders::Waiting | Senders::Crowd => vec![Busy::default(); stream.quirks.lone.into()],
         });
         let (mean_gaps_us, arrivals_us, sequels) = Default::default();
         let busy = busy.collect();
-        Self { shared, random, mean_gaps_us, arrivals_us, busy, sequels, sequels_made: 0 }
+        let thread = lane / shared.settings.shard.count;
+        Self { shared, thread, random, mean_gaps_us, arrivals_us, busy, sequels, sequels_made: 0 }
     }
 
     pub fn begin(&mut self, phase: &Phase, start_us: u64) {
@@ -71,11 +76,20 @@ impl Traffic {
                 }
                 Senders::Answered { .. } => 2.0,
             };
-            SECOND_US as f64 * f64::from(settings.threads) * payments_each / stream.rate(phase)
+            let rate = stream.rate(phase) * settings.share(stream, self.thread);
+            SECOND_US as f64 * payments_each / rate
         });
         self.mean_gaps_us = mean_gaps_us.collect();
         let streams = 0..self.mean_gaps_us.len();
-        self.arrivals_us = streams.map(|stream| start_us as f64 + self.gap_us(stream)).collect();
+        let is_measured = ![Phase::FILL, Phase::WARM_UP].contains(&phase.name);
+        let first_us = |stream: usize| match self.shared.settings.streams[stream].pace {
+            Pace::Every { .. } if is_measured && self.mean_gaps_us[stream].is_finite() => {
+                FIRST_TURN_US
+            }
+            Pace::Every { .. } => f64::INFINITY,
+            _ => self.gap_us(stream),
+        };
+        self.arrivals_us = streams.map(first_us).map(|it| start_us as f64 + it).collect();
     }
 
     /// Nothing more falls due, until the next phase begins.
@@ -107,13 +121,13 @@ impl Traffic {
     }
 
     fn arrive(&mut self, book: &mut Book, stream: usize, due_us: u64) {
-        let (senders, turn) = {
-            let stream = &self.shared.settings.streams[stream];
-            (stream.senders, stream.turn)
-        };
+        let Stream { senders, turn, quirks, .. } = self.shared.settings.streams[stream];
         match senders {
             Senders::Waiting | Senders::Crowd => {
-                let sender = self.one_of_the_crowd(book, stream);
+                let sender = match quirks.lone {
+                    true => self.busy_sender(book, stream, due_us, 0),
+                    false => self.one_of_the_crowd(book, stream),
+                };
                 for step in 0..turn {
                     self.pay(book, stream, sender, step, 0, due_us);
                 }
@@ -171,6 +185,7 @@ impl Traffic {
     ) -> Payment {
         let payment = Payment {
             sender: sender.unwrap_or(0),
+            method: self.shared.settings.streams[stream].method,
             amount: self.random.random_range(1..=10_000),
             targets: [0, answerer],
             ..Payment::default()
@@ -210,6 +225,9 @@ impl Traffic {
 
     /// Infinite for a stream that is silent in this phase.
     fn gap_us(&mut self, stream: usize) -> f64 {
+        if let Pace::Every { .. } = self.shared.settings.streams[stream].pace {
+            return self.mean_gaps_us[stream];
+        }
         -self.mean_gaps_us[stream] * self.random.random_range(f64::MIN_POSITIVE..1.0).ln()
     }
 }

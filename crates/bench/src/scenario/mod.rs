@@ -1,6 +1,7 @@
 //! Named sets of runs, and the conditions that their results must meet.
 
 mod hints;
+mod neighbours;
 mod traffic;
 
 use std::fmt;
@@ -36,8 +37,6 @@ pub(crate) enum Scenario {
     Realistic,
     /// Each of those at twice what the cluster can carry, and then at an easy rate again.
     Overload,
-    /// Whatever the plain call answers with a hash gets a receipt, under overload too.
-    Hashes,
     /// Transactions that take up to a second each, by the thousand, beside payments.
     Costly,
     /// Transactions whose keys the block picks, on an idle cluster.
@@ -46,6 +45,20 @@ pub(crate) enum Scenario {
     Memory,
     /// Changes of traffic must not move leadership, and a slow leader must hand over.
     Leadership,
+    /// Followers that were cut off return, or every node restarts, under 40,000 a second.
+    Outage,
+    /// Thousands of nonces arrive out of order, over few connections.
+    Disorder,
+    /// A bank sends again what an overload refused, after a short or a long delay.
+    Bank,
+    /// One sender floods, with or without a far nonce first.
+    Flood,
+    /// Unfunded early nonces, authorizations, a serial contract or slow calls, beside payments.
+    Neighbours,
+    /// Cheap payments whose gas limit is far more than they use.
+    Generous,
+    /// Now and then a transaction of 100 ms, or of a second, needs what payments keep changing.
+    Slow,
 }
 
 #[derive(Debug, Serialize)]
@@ -65,12 +78,16 @@ impl Scenario {
         self < Self::Realistic
     }
 
+    fn is_about_neighbours(self) -> bool {
+        self >= Self::Disorder
+    }
+
     /// The traffic's scenarios share one state, so that one chain can serve them all.
     pub fn state(self, quillmark: bool) -> &'static str {
         match (self.is_about_hints(), quillmark) {
             (true, _) => "",
-            (false, false) => "--holding mix,pay,burdens --size 1GB --wallets 75000",
-            (false, true) => "--holding mix,pay,burdens --size 21GB",
+            (false, false) => "--holding mix,pay,burdens,awkward --size 1GB --wallets 75000",
+            (false, true) => "--holding mix,pay,burdens,awkward --size 21GB",
         }
     }
 
@@ -79,6 +96,7 @@ impl Scenario {
         let mut runs = Runs(Vec::new());
         match self.is_about_hints() {
             true => hints::add_runs(self, &mut runs),
+            false if self.is_about_neighbours() => neighbours::add_runs(self, &mut runs),
             false => traffic::add_runs(self, &mut runs),
         }
         runs.0
@@ -91,8 +109,11 @@ impl Scenario {
             let mut judge = Judge { run: &report.name, conditions: &mut conditions };
             match self.is_about_hints() {
                 true => hints::judge(self, report, reports, &mut judge),
+                false if self.is_about_neighbours() => neighbours::judge(report, &mut judge),
                 false => traffic::judge(self, report, &mut judge),
             }
+            let unkept = report.checked.successes_not_applied as f64;
+            judge.at_most("successes that are not in the chain", unkept, 0.0);
         }
         conditions
     }

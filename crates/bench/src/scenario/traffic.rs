@@ -2,13 +2,18 @@
 //! Nodes keep their default settings.
 
 use super::{Judge, Runs, Scenario, last_phase, wasted_read_share};
-use crate::latency::{Outcomes, P99_LIMIT_MS};
+use crate::latency::{Failover, Outcomes, P99_LIMIT_MS};
 use crate::report::{Report, Span};
 
 const REALISTIC: [&str; 5] = ["checkout", "bulk", "banks", "auction", "mix"];
 const EVERYDAY: &str = "--rate 20000 --fill-cache 20000";
 /// More than any of the realistic workloads has been carried at.
 const TOO_MUCH: u32 = 160_000;
+/// A client with few connections cannot send all that falls due, and does not keep it for ever.
+const NARROW: [(&str, &str); 2] = [
+    ("narrow-http", "--connections 64 --batch 16 --threads 2 --queue 2000 --alone 0"),
+    ("narrow-websocket", "--websocket --connections 1 --queue 4000 --alone 0"),
+];
 const BEYOND_CACHE_MIB: f64 = 1_024.0;
 
 pub(super) fn add_runs(scenario: Scenario, runs: &mut Runs) {
@@ -16,7 +21,7 @@ pub(super) fn add_runs(scenario: Scenario, runs: &mut Runs) {
     match scenario {
         Scenario::Realistic => {
             for workload in REALISTIC {
-                add(workload, &format!("--workload {workload} {EVERYDAY} --seconds 60"));
+                add(workload, &format!("--workload {workload} {EVERYDAY} --seconds 60 --alone 64"));
             }
         }
         Scenario::Overload => {
@@ -25,14 +30,9 @@ pub(super) fn add_runs(scenario: Scenario, runs: &mut Runs) {
             for workload in REALISTIC {
                 add(workload, &format!("--workload {workload} {EVERYDAY} {flags}"));
             }
-        }
-        Scenario::Hashes => {
-            let load = |workload| {
-                let then = format!("--then {workload}:{TOO_MUCH},{workload}:20000");
-                format!("--workload {workload} --rate 20000 --warm-up 2 {then} --confirm poll")
-            };
-            ["bulk", "banks", "mix"].into_iter().for_each(|it| add(it, &load(it)));
-            add("stranded", &format!("{} --after-refusal strand", load("banks")));
+            for (name, client) in NARROW.into_iter().chain([("plain", "--confirm poll")]) {
+                add(name, &format!("--workload bulk {EVERYDAY} {flags} {client}"));
+            }
         }
         Scenario::Costly => {
             for workload in ["spin", "passkeys"] {
@@ -61,6 +61,8 @@ pub(super) fn add_runs(scenario: Scenario, runs: &mut Runs) {
             }
             let overload = format!("--burst {TOO_MUCH} --burst-seconds 20 --lookups 3");
             add("overload", &format!("--workload mix {EVERYDAY} --seconds 1 {overload}"));
+            let payouts = "--beside cold-code:1/4:6000 --withhold 1000 --batch 100 --apart";
+            add("cold-code", &format!("--workload checkout --rate 2000 {payouts}"));
         }
         Scenario::Leadership => {
             // The cheapest first, so that whatever the leader learns is too hopeful for the rest.
@@ -74,7 +76,12 @@ pub(super) fn add_runs(scenario: Scenario, runs: &mut Runs) {
                 "--workload checkout --rate 20000 --warm-up 35 --seconds 15 --slow-at 1",
             );
         }
-        _ => unreachable!("the hints' scenarios"),
+        Scenario::Outage => {
+            let load = "--workload checkout --rate 40000 --warm-up 4 --seconds 5 --timeout 30";
+            add("cut", &format!("{load} --outage cut"));
+            add("restart", &format!("{load} --outage restart --outage-seconds 1"));
+        }
+        _ => unreachable!("another module's scenario"),
     }
 }
 
@@ -95,26 +102,19 @@ pub(super) fn judge(scenario: Scenario, report: &Report, judge: &mut Judge) {
             judge.at_least("best rate", report.highest_rate.unwrap_or(0.0), 1.0);
             judge.at_least("receipts a second", over.receipts_per_second, 0.9 * rate / 2.0);
             // Otherwise the search stopped short of what the cluster can carry, and this was no overload.
-            judge.at_least("payments refused", over.refused as f64, 1.0);
-            judge.at_most("p99 of refusals, ms", over.refused_p99_ms, P99_LIMIT_MS);
-            judge.at_most("payments with no verdict", (over.lost + over.unsent) as f64, 0.0);
+            if report.name.starts_with("narrow") {
+                judge.at_least("refused or unsent", (over.refused + over.unsent) as f64, 1.0);
+                let refusals = over.refused_after_sending_p99_ms;
+                judge.at_most("p99 of refusals, from sending, ms", refusals, P99_LIMIT_MS);
+                judge.at_most("payments with no verdict", over.lost as f64, 0.0);
+            } else {
+                judge.at_least("payments refused", over.refused as f64, 1.0);
+                judge.at_most("p99 of refusals, ms", over.refused_p99_ms, P99_LIMIT_MS);
+                judge.at_most("payments with no verdict", (over.lost + over.unsent) as f64, 0.0);
+            }
             let wasted = wasted_read_share(overload, last_phase(report));
             judge.at_most("share of reads wasted", wasted, 0.1);
             judge.at_most("p99 from a second after the load fell, ms", main.p99_ms, P99_LIMIT_MS);
-        }
-        Scenario::Hashes => {
-            judge.at_least("payments refused", all(|it| it.refused), 1.0);
-            let never = report.checked.hashes_never_applied as f64;
-            if report.name.starts_with("stranded") {
-                judge.at_least("drops that the nodes counted", report.dropped, never);
-            } else {
-                judge.at_most(
-                    "hashes with no receipt in time",
-                    all(|it| it.hash_without_receipt),
-                    0.0,
-                );
-                judge.at_most("hashes with no receipt at all", never, 0.0);
-            }
         }
         Scenario::Costly => {
             judge.at_most(
@@ -148,6 +148,8 @@ pub(super) fn judge(scenario: Scenario, report: &Report, judge: &mut Judge) {
             );
             if report.name.starts_with("shouts") {
                 judge.at_least("shouts applied", report.checked.receipts_beside as f64, 1.0);
+            } else if report.name.starts_with("cold-code") {
+                judge.at_least("payouts applied", report.checked.receipts_beside as f64, 1.0);
             }
         }
         Scenario::Leadership if report.name.starts_with("slow") => {
@@ -155,7 +157,19 @@ pub(super) fn judge(scenario: Scenario, report: &Report, judge: &mut Judge) {
             return;
         }
         Scenario::Leadership => {}
-        _ => unreachable!("the hints' scenarios"),
+        Scenario::Outage => {
+            let figure = |of: fn(&Failover) -> f64| report.failover.as_ref().map_or(f64::NAN, of);
+            judge.at_least("ms for which nodes were away", report.outage_ms.unwrap_or(0.0), 1.0);
+            judge.at_most(
+                "ms for which new payments were shut out",
+                figure(|it| it.shut_out_ms),
+                1e3,
+            );
+            judge.at_most("ms until p99 was back", figure(|it| it.recovery_ms), 3e3);
+            judge.at_most("p99 afterwards, ms", main.p99_ms, P99_LIMIT_MS);
+            return;
+        }
+        _ => unreachable!("another module's scenario"),
     }
     // No machine is at fault in any of these.
     judge.at_most("elections", report.elections, 0.0);

@@ -11,7 +11,7 @@ use crate::model::Effects;
 use crate::wallets::Call;
 
 /// The most that a transaction may have, since Osaka.
-const GAS_MAX: u64 = 1 << 24;
+pub(super) const GAS_MAX: u64 = 1 << 24;
 /// As many as that pays for.
 const LOGS: u64 = 39_000;
 const WINS: usize = 0;
@@ -19,7 +19,7 @@ const WINS: usize = 0;
 const TICKETS: u64 = 200_000;
 
 /// A valid P-256 signature, as the precompile takes it: the digest, r, s and the key's x and y.
-const SIGNED: [B256; 5] = [
+pub(super) const SIGNED: [B256; 5] = [
     b256!("0bf474896363505e5ea5e5d6ace8ebfb13a760a409b1fb467d428fc716f9f284"),
     b256!("03b163f70c355463a1e7befbe3cce8bfc49d4b8e45da209515ebe300472c59f9"),
     b256!("2dd4996ebc3bf807c1269e1ac9a9a9214f8b23a1b1f334e1374e9206f4eab94a"),

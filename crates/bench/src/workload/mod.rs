@@ -7,6 +7,7 @@
 //! Results are compared across versions, so a workload is never changed: add another instead.
 
 mod auction;
+mod awkward;
 mod banks;
 mod bulk;
 mod burden;
@@ -20,11 +21,13 @@ mod remit;
 mod safe;
 mod solidity;
 mod survey;
+mod till;
 mod transfer;
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use alloy_eips::eip7702::SignedAuthorization;
 use alloy_primitives::{Address, B256, U256};
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -88,6 +91,30 @@ pub enum Kind {
     Safe,
     /// Relayers submit signed orders that change currency in up to two pools and pay a short list.
     Remit,
+    /// A payment that adds to a total. The next five use its contract.
+    Till,
+    /// Adds to that total too, and pops a queue from cold state, so that each waits for the last.
+    Queue,
+    /// About 5 ms of hashing, which shares nothing.
+    Hashing,
+    /// Up to 100 ms of hashing, which starts from the total and adds to it.
+    SlowTotal,
+    /// The same, starting from the block's number, and sharing nothing.
+    SlowNumber,
+    /// Starts from the total, checks P-256 signatures for up to a second, and adds to it.
+    Slowest,
+    /// A plain transfer from senders who own nothing.
+    Penniless,
+    /// 600 EIP-7702 authorizations in each transaction.
+    Authorizations,
+    /// The same, from senders who own nothing.
+    AuthorizationsUnfunded,
+    /// Turns of eight transfers, whose first has too little gas to be valid. All must be refused.
+    Gapped,
+    /// Calls 12 of up to 12,000 accounts that each have 24 KB of code of their own.
+    ColdCode,
+    /// Everything from till on, in equal parts. They need 320 MB of state.
+    Awkward,
 }
 
 /// Who sends a workload's payments, and when.
@@ -214,6 +241,11 @@ pub trait Workload: Send + Sync {
         Vec::new()
     }
 
+    /// More accounts, each with code of its own, which is too much to hold at once.
+    fn made_contracts(&self) -> Box<dyn Iterator<Item = (Address, String)> + '_> {
+        Box::new(std::iter::empty())
+    }
+
     fn tables(&self) -> Vec<Table>;
 
     /// The consecutive nonces that a sender must send together.
@@ -242,6 +274,10 @@ pub trait Workload: Send + Sync {
     }
 
     fn call(&self, payment: &Payment) -> Call;
+
+    fn delegations(&self, _payment: &Payment) -> Vec<SignedAuthorization> {
+        Vec::new()
+    }
 
     /// A payment that reverts must say so before it changes anything.
     fn apply(&self, payment: &Payment, effects: &mut Effects);
@@ -298,20 +334,31 @@ impl Kind {
                     [Self::Spin, Self::SpinUnfunded, Self::Passkeys, Self::PasskeysUnfunded];
                 costly.into_iter().chain([Self::Shout, Self::Lottery]).collect()
             }
+            Self::Awkward => {
+                let all = <Self as clap::ValueEnum>::value_variants().iter().copied();
+                all.filter(|kind| (Self::Till..Self::Awkward).contains(kind)).collect()
+            }
             _ => vec![self],
         }
     }
 
+    /// For one of [`Self::parts`]: the workload whose state it uses, and the method that it calls.
+    pub fn home(self) -> (Self, u8) {
+        let method = till::METHODS.iter().position(|&kind| kind == self);
+        method.map_or((self, 0), |method| (Self::Till, method as u8))
+    }
+
     /// Whether its state is as large as [`Scale::slots`] says, and so takes a share of `--size`.
     pub fn fills_slots(self) -> bool {
-        self != Self::Contended && !Self::Burdens.parts().contains(&self)
+        let small = [Self::Contended, Self::Burdens, Self::Awkward];
+        !small.iter().any(|kind| kind.parts().contains(&self))
     }
 
     /// For one of [`Self::parts`].
     pub fn build(self, scale: Scale) -> Box<dyn Workload> {
         // Distinct addresses let any two workloads share a chain.
         let mut address = Address::repeat_byte(0xfa);
-        address[18] = self as u8;
+        address[18] = self.home().0 as u8;
         match self {
             Self::Pay => Box::new(pay::Pay::new(address, scale)),
             Self::Transfer => Box::new(transfer::Transfer::new(address, scale)),
@@ -335,7 +382,20 @@ impl Kind {
             | Self::PasskeysUnfunded
             | Self::Shout
             | Self::Lottery => Box::new(burden::Burden::new(address, scale, self)),
-            Self::Mix | Self::Burdens => unreachable!("it has only its parts' contracts"),
+            Self::Till
+            | Self::Queue
+            | Self::Hashing
+            | Self::SlowTotal
+            | Self::SlowNumber
+            | Self::Slowest => Box::new(till::Till::new(address, scale)),
+            Self::Penniless
+            | Self::Authorizations
+            | Self::AuthorizationsUnfunded
+            | Self::Gapped
+            | Self::ColdCode => Box::new(awkward::Awkward::new(address, scale, self)),
+            Self::Mix | Self::Burdens | Self::Awkward => {
+                unreachable!("it has only its parts' contracts")
+            }
         }
     }
 }
@@ -413,7 +473,7 @@ mod tests {
     fn no_two_rows_share_a_slot() {
         let scale = Scale { seed: 3, wallets: Arc::new(Wallets::new(3, 200)), slots: 20_000 };
         let mut seen = HashSet::new();
-        for kind in Kind::value_variants().iter().filter(|kind| kind.parts().len() == 1) {
+        for kind in Kind::value_variants().iter().filter(|it| it.parts() == [it.home().0]) {
             for table in kind.build(scale.clone()).tables() {
                 for row in 0..table.rows {
                     assert!(

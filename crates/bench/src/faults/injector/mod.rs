@@ -22,11 +22,11 @@ use tokio::time::{sleep, timeout};
 use self::members::Change;
 pub(super) use self::members::SPARE_SEATS;
 use super::COMEBACK;
-use super::network::{Cut, Network};
 use super::nodes::Node;
 use super::ports::{Ports, RETRY};
 use super::record::Event;
 use crate::cluster::Role;
+use crate::network::{Cut, Network};
 use crate::world::name_of;
 
 /// One fails the run, which still goes on to see what else breaks.

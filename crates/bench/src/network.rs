@@ -6,21 +6,37 @@
 
 use std::fs;
 use std::net::Ipv4Addr;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OnceCell, watch};
 
+/// From a node's public port. The devnet's own peer ports go to the proxies, and the nodes move up.
+const PUBLIC_PEERS: u16 = 33;
+const PRIVATE_PEERS: u16 = 49;
+pub(crate) const NODES_MAX: usize = (PRIVATE_PEERS - PUBLIC_PEERS) as usize;
+
+/// Has a stopped node of a devnet, whose public port is `rpc`, leave its peer port to a proxy.
+pub(crate) fn move_behind_proxy(dir: &Path, rpc: u16) -> Result<()> {
+    let [old, new] =
+        [PUBLIC_PEERS, PRIVATE_PEERS].map(|step| format!("peers = \"127.0.0.1:{}\"", rpc + step));
+    let path = dir.join("forewarn.toml");
+    let settings = fs::read_to_string(&path)?;
+    ensure!(settings.contains(&old), "{} lacks `{old}`", path.display());
+    Ok(fs::write(path, settings.replace(&old, &new))?)
+}
+
 /// Bytes from the first node do not reach the second.
-pub(super) type Cut = (usize, usize);
+pub(crate) type Cut = (usize, usize);
 
 #[derive(Default)]
-pub(super) struct Network {
+pub(crate) struct Network {
     cuts: watch::Sender<Vec<Cut>>,
     pids: Mutex<HashMap<usize, u32>>,
     /// When `/proc` was last read, and which node then had each pair of local and remote port.
@@ -38,8 +54,9 @@ struct Connection {
 }
 
 impl Network {
-    /// Passes what arrives at `public` on to `private`, where `node` listens.
-    pub async fn proxy(self: &Arc<Self>, node: usize, public: u16, private: u16) -> Result<()> {
+    /// Stands in at the peer port of `node`, whose public port is `rpc`.
+    pub async fn proxy(self: &Arc<Self>, node: usize, rpc: u16) -> Result<()> {
+        let (public, private) = (rpc + PUBLIC_PEERS, rpc + PRIVATE_PEERS);
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, public)).await;
         let listener = listener.with_context(|| format!("cannot listen on port {public}"))?;
         let network = self.clone();
