@@ -25,7 +25,7 @@ const READERS: usize = 24;
 const FEEDS: usize = 12;
 const QUERIERS: usize = 6;
 const READ_GAP: Duration = Duration::from_millis(40);
-/// Receipted transactions that a client keeps, to send again and to look up.
+/// Committed transactions that a client keeps, to send again and to look up.
 const KEPT: usize = 32;
 
 pub(super) struct Clients {
@@ -120,6 +120,9 @@ impl Clients {
                     Answer::Receipt(receipt.into())
                 }
                 Some(Reply { result: Some(Accepted::Hash(hash)), .. }) => Answer::Hash(hash),
+                Some(Reply { error: Some(error), .. }) if error.is_duplicate() => {
+                    Answer::Duplicate(B256::deserialize(error.data).ok())
+                }
                 Some(Reply { error: Some(error), .. }) => {
                     Answer::Error { code: error.code, message: error.message }
                 }
@@ -230,7 +233,12 @@ impl Payer {
         let mut undecided = Vec::new();
         for (transaction, answer) in batches.into_iter().flatten().zip(answers.concat()) {
             match answer {
-                Answer::Receipt(_) => self.keep(transaction),
+                Answer::Receipt(_) | Answer::Hash(_) => self.keep(transaction),
+                Answer::Duplicate(_) => {
+                    let node = self.all.ports.pick(&mut self.random);
+                    self.all.look_up(node, &[(transaction.id, transaction.hash)]).await;
+                    self.keep(transaction);
+                }
                 Answer::Error { code, .. } if super::judge::is_refusal(code) => {}
                 _ => undecided.push(transaction),
             }
@@ -248,7 +256,7 @@ impl Payer {
         }
     }
 
-    /// Sends a receipted transaction again, or asks for its receipt and perhaps its trace.
+    /// Sends a committed transaction again, or asks for its receipt and perhaps its trace.
     async fn revisit(&mut self) -> bool {
         if !self.kept.is_empty() {
             let old = self.kept[self.random.random_range(0..self.kept.len())].clone();

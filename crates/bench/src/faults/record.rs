@@ -125,6 +125,8 @@ pub(super) enum Answer {
     Receipt(Receipt),
     /// From `eth_sendRawTransaction`.
     Hash(B256),
+    /// Error 4, marked as a duplicate, and the hash in its data.
+    Duplicate(Option<B256>),
     Error {
         code: i64,
         message: String,

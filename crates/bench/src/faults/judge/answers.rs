@@ -8,7 +8,8 @@ use crate::faults::record::{Answer, Item, LookedUp, Read, Sent};
 
 /// EIP-7966's "not ready", and EIP-1474's "unavailable" and "limit exceeded".
 const NOT_TAKEN: [i64; 3] = [5, -32_002, -32_005];
-const OVERLOADED: &str = "txpool is full";
+/// Refusals that rest on the load, not on any state.
+const FOR_LOAD: [&str; 2] = ["txpool is full", "transaction takes too long"];
 
 pub(super) fn transaction(history: &History, transaction: &Transaction, verdict: &mut Verdict) {
     let Transaction { signed, sends, receipts, place } = transaction;
@@ -31,15 +32,18 @@ pub(super) fn transaction(history: &History, transaction: &Transaction, verdict:
     for sent in sends {
         let Answer::Error { code, message } = &sent.answer else {
             all_turned_away = false;
-            if let Answer::Hash(hash) = sent.answer {
-                verdict.check(Promise::ResubmissionIsSafe, hash == signed.hash, || {
-                    format!("{sent:?} is not the hash of {signed:?}")
-                });
-            }
+            let hash = match sent.answer {
+                Answer::Hash(hash) => Some(hash),
+                Answer::Duplicate(hash) => hash,
+                _ => continue,
+            };
+            verdict.check(Promise::ResubmissionIsSafe, hash == Some(signed.hash), || {
+                format!("{sent:?} is not the hash of {signed:?}")
+            });
             continue;
         };
         all_turned_away &= is_refusal(*code) || NOT_TAKEN.contains(code);
-        if is_refusal(*code) && !message.starts_with(OVERLOADED) {
+        if is_refusal(*code) && !FOR_LOAD.iter().any(|it| message.starts_with(it)) {
             let receipted = original.is_some_and(|(span, _)| span.end < sent.span.start);
             let invites_another = place.is_some() && message.starts_with("nonce too low");
             verdict.check(Promise::ResubmissionIsSafe, !receipted && !invites_another, || {

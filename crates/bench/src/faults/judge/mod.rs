@@ -136,6 +136,7 @@ fn kind_of(answer: &Answer) -> String {
     match answer {
         Answer::Receipt(_) => "receipt",
         Answer::Hash(_) => "hash",
+        Answer::Duplicate(_) => "duplicate",
         Answer::Error { message, .. } => message.split([':', ';']).next().unwrap_or_default(),
         Answer::Silence => "no answer",
     }
