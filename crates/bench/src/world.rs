@@ -27,7 +27,14 @@ pub struct Recipe {
 impl Recipe {
     /// A folder name that no other recipe has.
     pub fn name(&self) -> String {
-        let kinds: Vec<_> = self.workloads.iter().map(name_of).collect();
+        let mut kinds = self.workloads.clone();
+        // Spelled out, they would leave no room in a file name for the rest.
+        let awkward: Vec<_> = Kind::Awkward.parts().into_iter().map(|it| it.home().0).collect();
+        if awkward.iter().all(|kind| kinds.contains(kind)) {
+            kinds.retain(|kind| !awkward.contains(kind));
+            kinds.push(Kind::Awkward);
+        }
+        let kinds: Vec<_> = kinds.iter().map(name_of).collect();
         format!(
             "{}-{}-wallets-{}-slots-seed-{}",
             kinds.join("+"),
