@@ -20,6 +20,8 @@ const TOO_LONG: &str = "transaction takes too long";
 enum Must {
     /// Every ordinary payment is receipted, with p99 within this many milliseconds.
     Ordinary(f64),
+    /// No call gets an error, not even in the warm-up, when nodes first meet the traffic.
+    NoErrors,
     /// Every awkward one is receipted, the slowest within this many.
     AllWithin(f64),
     /// Every awkward one is refused, with p99 within 100 ms.
@@ -64,8 +66,8 @@ const ROWS: &[Row] = {
         (Neighbours, "authorizations-funded", CHECKOUT, "--beside authorizations:150 --apart", SERVED),
         (Neighbours, "serial", TILL, "--beside queue:3000", SERVED),
         (Neighbours, "second-each", CHECKOUT, "--beside passkeys:20 --apart", SERVED),
-        (Generous, "transfer-at-cap", TRANSFER, "--gas-limit 16777216", &[UNHARMED]),
-        (Generous, "checkout-at-cap", CHECKOUT, "--gas-limit 16777216", &[UNHARMED]),
+        (Generous, "transfer-at-cap", TRANSFER, "--gas-limit 16777216", &[UNHARMED, NoErrors]),
+        (Generous, "checkout-at-cap", CHECKOUT, "--gas-limit 16777216", &[UNHARMED, NoErrors]),
         (Generous, "beside-costly", TRICKLE, "--gas-limit 3000000 --beside hashing:300", SERVED),
         (Slow, "hot-state", TILL, "--seconds 61 --beside slow-total:1/30", &[DELAYED, AllWithin(2e3)]),
         (Slow, "block-number", TILL, "--seconds 61 --beside slow-number:1/30", &[DELAYED, AllWithin(2e3)]),
@@ -99,6 +101,7 @@ pub(super) fn judge(report: &Report, judge: &mut Judge) {
                     limit_ms,
                 );
             }
+            NoErrors => judge.at_most("errors", report.errors.values().sum::<u64>() as f64, 0.0),
             AllWithin(limit_ms) => {
                 judge.at_most("awkward ones without a receipt", unpaid(awkward), 0.0);
                 judge.at_most("the slowest of them, ms", awkward.max_ms, limit_ms);
