@@ -51,6 +51,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [genesis](genesis.md) | What a genesis says is honoured or refused |
 | [commit-quorum](commit-quorum.md) | Commit on the leader and four followers |
 | [old-and-empty-disks](old-and-empty-disks.md) | No node trusts its disk after a start, nor the members that it names, and a damaged log is mended before it votes |
+| [lost-and-removed-nodes](lost-and-removed-nodes.md) | A forced start names the lost and needs all the rest; a removed node falls silent for good; what no rule can detect |
 | [slow-leader](slow-leader.md) | A leader whose machine measures much worse than the others' hands over, whatever the traffic |
 | [block-log](block-log.md) | Plain appends, a footer in each segment, and no thread for the core |
 | [rejoin](rejoin.md) | Copy up to four followers' files, then start as an old disk |

@@ -38,6 +38,17 @@ pub enum Request {
     Resume {
         members: Vec<NodeId>,
     },
+    /// The operator's order to go on without the `lost`, once every other member has been heard. It
+    /// lapses within seconds unless it is repeated.
+    Force {
+        members: Vec<NodeId>,
+        lost: Vec<NodeId>,
+    },
+    /// To a node whose removal has committed. Answered once it has recorded that.
+    Retire,
+    /// To the leader: these removed nodes can never vote again. Answered by a warning, if the cluster
+    /// has outgrown earlier members that still could.
+    Silenced(Vec<NodeId>),
     /// Reads the node's whole state. Answered by a [`Scan`].
     Scan,
     /// Answered by whether the next block has set the state root to the scan's. If not, the node
@@ -83,9 +94,21 @@ pub struct Report {
     pub leaderless: bool,
     /// The voters, by its log. Empty while it has none.
     pub members: Members,
+    /// Where its log ends, once it has looked.
+    #[serde(default)]
+    pub last_entry: Option<LastEntry>,
     pub version: String,
     /// Unix time. It tells a restarted node from one that has yet to stop.
     pub started_ms: u64,
+}
+
+/// Of two logs, the one whose last entry has the later term is the newer, and then the longer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastEntry {
+    pub term: u64,
+    pub index: u64,
+    /// The node's own log was lost, and this is the end of a peer's copy.
+    pub emptied: bool,
 }
 
 /// What a node's store holds after `block`.

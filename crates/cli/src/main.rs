@@ -43,7 +43,7 @@ enum Command {
     /// Resume commits after the audit has halted them, accepting the state as a majority holds it,
     /// and end the alarm about a retired program.
     ClearHalt(operate::ClusterDir),
-    /// Let a cluster of four go on after it has stopped, by confirming that it has no other members.
+    /// Let a stopped cluster go on, by confirming its members, and naming any that are lost.
     Resume(resume::Args),
     /// Restart nodes one at a time, with the program and configuration now on their disks.
     Restart(restart::Args),

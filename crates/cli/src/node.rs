@@ -24,10 +24,8 @@ pub struct Args {
     /// The node's folder, which holds forewarn.toml
     #[arg(long, value_name = "NODE_DIR")]
     dir: PathBuf,
-    /// After the whole cluster has stopped, start with a bare majority instead of waiting for the
-    /// rest, and give up log entries of which no running node has a sound copy. Receipted blocks
-    /// that no running node can read are lost
-    #[arg(long)]
+    /// Refused, with the command that has taken its place
+    #[arg(long, hide = true)]
     force_start: bool,
     /// The public socket, from the run before a restart
     #[arg(long, hide = true, value_parser = clap::value_parser!(RawFd).range(3..))]
@@ -44,6 +42,11 @@ pub fn run(args: &Args) -> Result<()> {
     if let Some(predecessor) = &args.succeed {
         return successor::check(&args.dir, predecessor).map(|()| print(successor::FIT));
     }
+    ensure!(
+        !args.force_start,
+        "--force-start could lose blocks that sound members held. Start every node that you can \
+         without it, and then name the rest in `forewarn resume --lost`"
+    );
     let signals = StopSignals::block().context("cannot catch signals")?;
     let listener = args.listener.map(inherit).transpose()?;
     let config = NodeFolder::new(&args.dir).load_config()?;
@@ -53,7 +56,7 @@ pub fn run(args: &Args) -> Result<()> {
     // Now, because once an upgrade has replaced the file this names a deleted one.
     let installed = args.program.clone().map_or_else(std::env::current_exe, Ok);
     let installed = installed.context("cannot find this program's file")?;
-    let start = Start { force: args.force_start, program: installed.clone(), listener };
+    let start = Start { program: installed.clone(), listener };
     let Exit::Restart { listener, program } = forewarn_node::run(&args.dir, start, signals)? else {
         return Ok(());
     };

@@ -199,8 +199,13 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
     ensure!(!signals.arrives_within(Duration::ZERO), INTERRUPTED);
 
     let Plan { hosts, for_testing, settings, .. } = plan;
-    let roster =
-        Roster { genesis: genesis.identity(), for_testing, retired: Vec::new(), nodes: hosts };
+    let roster = Roster {
+        genesis: genesis.identity(),
+        for_testing,
+        retired: vec![],
+        silenced: vec![],
+        nodes: hosts,
+    };
     let authority = Authority::generate()?;
     let mut sums_bytes_max = 0;
     for host in &roster.nodes {

@@ -280,8 +280,8 @@ fn a_bare_majority_starts_a_stopped_cluster_only_when_forced() {
     (0..3).for_each(|id| cluster.start_node(id));
     (0..3).for_each(|id| drop(eventually("it answers", || cluster.client(id).role())));
     assert!(fails(&mut cluster.command(&["status"])).contains("no node leads"));
-    cluster.stop();
-    (0..3).for_each(|id| cluster.start_node_with(id, &["--force-start"]));
+    assert!(fails(&mut cluster.node_command(3, &["node", "--force-start"])).contains("--lost"));
+    succeeds(&mut cluster.command(&["resume", "--lost", "3,4"]));
     cluster.wait_until_serving(0);
     assert_eq!(cluster.client(0).balance(PAYEE, &receipt["blockNumber"]), U256::from(5));
 }

@@ -164,7 +164,8 @@ fn forced_old_founders_give_way_to_a_newer_node_that_runs() {
     (0..4).for_each(|id| cluster.roll_back(id));
     cluster.run(1..6);
     cluster.await_alarm(4, "the members [0, 6] do not answer");
-    cluster.nodes.start_node_with(0, &["--force-start"]);
+    cluster.run([0]);
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", "6"]));
     cluster.check();
 }
 
@@ -289,8 +290,7 @@ fn an_entry_with_no_sound_copy_stops_the_cluster_until_it_is_forced() {
     cluster.assert_stopped();
     assert!(fails(&mut cluster.nodes.command(&["status"])).contains("no node leads"));
 
-    cluster.kill(0..3);
-    (0..3).for_each(|id| cluster.nodes.start_node_with(id, &["--force-start"]));
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", "0,1,2"]));
     cluster.receipts.truncate(6);
     cluster.check();
     assert!(cluster.data(0).join("log/given-up-1/remains").is_dir());
@@ -313,4 +313,100 @@ fn a_store_that_is_ahead_of_every_other_gets_its_log_back_in_a_cold_start() {
     fs::remove_dir_all(data.join("log")).unwrap();
     cluster.run(0..5);
     cluster.check();
+}
+
+#[test]
+fn a_forced_start_needs_every_member_that_it_does_not_name() {
+    let mut cluster = Cluster::start(7);
+    cluster.kill(4..7);
+    cluster.pay(10);
+    cluster.kill(0..4);
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    cluster.run([1, 4, 5, 6]);
+    cluster.await_alarm(1, "the members [0, 2, 3] do not answer");
+    let problems = cluster.nodes.problems();
+    assert!(problems.contains("node 1 waits (its disk was emptied, and its copy ends at entry"));
+    let end = Log::read_only(&cluster.data(4).join("log"), Disk::cached().unwrap()).unwrap().end();
+    let line = format!("node 4 waits (its log ends at entry {} of term", end.index);
+    assert!(problems.contains(&line), "{problems}");
+
+    let mut force = cluster.nodes.command(&["resume", "--lost", "0"]);
+    assert!(fails(&mut force).contains("the members [2, 3] do not answer"));
+    cluster.assert_stopped();
+    cluster.run(2..4);
+    succeeds(&mut force);
+    cluster.check();
+    cluster.run([0]);
+    cluster.check();
+}
+
+#[test]
+fn a_forced_start_keeps_a_damaged_entry_until_every_other_member_has_been_asked_for_it() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill(3..5);
+    cluster.pay(10);
+    cluster.kill(0..3);
+    cluster.damage([1], |_| 3);
+    cluster.damage([2], |_| 6);
+    cluster.run([1, 3, 4]);
+    let mut force = cluster.nodes.command(&["resume", "--lost", "0"]);
+    assert!(fails(&mut force).contains("Start the members [2]"));
+    cluster.run([2]);
+    succeeds(&mut force);
+    cluster.check();
+}
+
+#[test]
+fn a_removed_founder_never_completes_a_muster_of_old_disks() {
+    let mut cluster = Cluster::start(5);
+    (0..5).for_each(|id| cluster.save(id));
+    (5..10).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
+    cluster.kill([1]);
+    let keys = cluster.nodes.node_dir(1).join("keys");
+    assert!(succeeds(&mut cluster.nodes.command(&["remove-node", "1"])).contains("not be told"));
+    // Its own machine would not have the mark that the operator's copy has got.
+    fs::remove_file(keys.join("removed")).unwrap();
+    succeeds(&mut cluster.invite(10));
+    let mut eleventh = cluster.invite(11);
+    assert!(fails(&mut eleventh).contains("Node 1 is removed, but may not know it"));
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    cluster.run([1]);
+    cluster.await_alarm(1, "has been removed");
+    eventually("it records that", || keys.join("removed").exists().then_some(()));
+    cluster.kill([1]);
+    succeeds(&mut cluster.nodes.command(&["remove-node", "1", "--destroyed"]));
+    succeeds(&mut eleventh);
+    cluster.pay(10);
+    eventually("all is well", || cluster.nodes.problems().is_empty().then_some(()));
+
+    cluster.kill(cluster.nodes.ids());
+    (0..5).for_each(|id| cluster.roll_back(id));
+    cluster.run(0..5);
+    cluster.await_alarm(1, "has been removed");
+    cluster.await_alarm(0, "the members [1] do not answer");
+    cluster.assert_stopped();
+    cluster.kill([1]);
+    cluster.run(5..12);
+    cluster.check();
+}
+
+#[test]
+fn old_disks_do_not_tell_a_member_that_it_has_been_removed() {
+    let mut cluster = Cluster::start(5);
+    (0..2).for_each(|id| cluster.save(id));
+    cluster.kill([2]);
+    succeeds(&mut cluster.invite(5));
+    succeeds(&mut cluster.nodes.command(&["remove-node", "4"]));
+    cluster.kill([4]);
+    cluster.pay(5);
+    cluster.kill([0, 1, 3, 5]);
+    (0..2).for_each(|id| cluster.roll_back(id));
+    cluster.run([0, 1, 2, 5]);
+    // It takes a whole poll to say that, by when it has heard all three.
+    cluster.await_alarm(5, "the members [3] do not answer");
+    cluster.run([3]);
+    cluster.check();
+    assert!(!cluster.nodes.node_dir(5).join("keys/removed").exists());
+    let log = fs::read_to_string(cluster.nodes.node_dir(5).join("node.log")).unwrap();
+    assert!(!log.contains("removed"), "{log}");
 }

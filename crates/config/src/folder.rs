@@ -3,6 +3,7 @@
 //! ```text
 //! forewarn.toml     the configuration
 //! keys/             the node's certificate and key; keys/for-testing allows fault switches
+//! keys/removed      the node has been removed, and never votes again
 //! lock              held with flock by the process that has the folder open
 //! data/             everything else; empty it and the node fetches it again from its peers
 //! ```
@@ -82,6 +83,21 @@ impl NodeFolder {
 
     pub fn allows_faults(&self) -> bool {
         self.testing_mark().exists()
+    }
+
+    /// The mark lives with the keys, since they are what a node votes with. It outlasts `data/`.
+    pub fn note_removed(&self) -> Result<(), ConfigError> {
+        let text = "This node has been removed from its cluster, and must never vote again.\n";
+        replace_file(&self.removal_mark(), text)?;
+        File::open(self.keys()).and_then(|keys| keys.sync_all()).map_err(failed(&self.keys()))
+    }
+
+    pub fn is_removed(&self) -> Result<bool, ConfigError> {
+        self.removal_mark().try_exists().map_err(failed(&self.removal_mark()))
+    }
+
+    fn removal_mark(&self) -> PathBuf {
+        self.keys().join("removed")
     }
 
     fn testing_mark(&self) -> PathBuf {

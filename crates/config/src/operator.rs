@@ -36,6 +36,9 @@ pub struct Roster {
     /// Ids that were members once, and are not given out again.
     #[serde(default)]
     pub retired: Vec<NodeId>,
+    /// Those of them that have recorded their removal, or whose keys no longer exist.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub silenced: Vec<NodeId>,
     pub nodes: Vec<Host>,
 }
 

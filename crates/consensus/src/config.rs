@@ -14,7 +14,7 @@ pub struct Config {
     pub stall_ms: u64,
     /// A leader that applies nothing for this long hands over, if a follower is doing better.
     pub apply_stall_ms: u64,
-    /// How long a muster waits for more nodes under [`Boot::force`](crate::Boot::force).
+    /// How long a forced muster listens for nodes that it does not know to wait for.
     pub forced_patience_ms: u64,
     /// A node being added is given up after this much silence.
     pub joiner_silence_ms: u64,
@@ -42,9 +42,14 @@ pub enum Bug {
     MusterWithoutLateNodes,
     MusterWithoutRemovedNode,
     MusterOfFounders,
+    MusterOfFoundersAndJoiner,
+    ForceOfMajority,
+    ForceOfOldMembers,
+    DismissBeforeCommit,
     JoinerCommitsItsAddition,
     GrowWithMembersBehind,
     OutgrowEarlierMembers,
+    OutgrowUnawareNode,
     /// In the driver: it starts the core on a log that is cut at its damage.
     VoteWithCutLog,
     ConfirmWithoutRoll,

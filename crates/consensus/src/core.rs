@@ -1,7 +1,7 @@
 //! One node's consensus state, and its inputs and outputs. What it does with them is in
-//! `follower`, `election`, `muster`, `leader`, `roll` and `membership`.
+//! `follower`, `election`, `muster`, `leader`, `roll`, `membership` and `removal`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use forewarn_types::{Entry, LogId, NodeId, Payload};
 
@@ -17,7 +17,6 @@ pub struct Core {
     pub(crate) config: Config,
     pub(crate) id: NodeId,
     pub(crate) nonce: u64,
-    pub(crate) force: bool,
     pub(crate) copied: bool,
     pub(crate) just_made: bool,
     /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
@@ -36,6 +35,8 @@ pub struct Core {
     pub(crate) seat: Seat,
     pub(crate) following: Following,
     pub(crate) campaign: Campaign,
+    /// Removed nodes that can never vote again, by the operator's word.
+    pub(crate) silenced: BTreeSet<NodeId>,
     pub(crate) outputs: VecDeque<Output>,
     applied: u64,
     /// When the applier last moved, or was last given work while idle.
@@ -67,7 +68,7 @@ pub(crate) enum Seat {
 impl Core {
     /// `now_ms` is any monotonic clock, the same one in every call.
     pub fn new(config: Config, boot: Boot, now_ms: u64) -> Self {
-        let Boot { id, nonce, term, log, applied, commit_mark, force, copied, just_made } = boot;
+        let Boot { id, nonce, term, log, applied, commit_mark, copied, just_made } = boot;
         let term = term.max(log.last().term);
         let commit = applied.min(log.last_index);
         let marked = commit_mark.filter(|id| log.contains(*id)).map_or(0, |id| id.index);
@@ -76,7 +77,6 @@ impl Core {
             config,
             id,
             nonce,
-            force,
             copied,
             just_made,
             clock_agreed: true,
@@ -90,6 +90,7 @@ impl Core {
             seat: Seat::Follower,
             following: Following::default(),
             campaign: Campaign::default(),
+            silenced: BTreeSet::new(),
             outputs: VecDeque::new(),
             applied,
             applying_since_ms: now_ms,
@@ -136,8 +137,10 @@ impl Core {
         let Message { term, body } = message;
         // A campaign moves nobody's term unless it is granted a vote, so a node that was cut off
         // cannot unseat a leader by asking.
-        let campaigning =
-            matches!(body, Body::Poll { .. } | Body::Answer(_) | Body::Canvass { .. });
+        let campaigning = matches!(
+            body,
+            Body::Poll { .. } | Body::Answer(_) | Body::Canvass { .. } | Body::Dismissed
+        );
         if term > self.term && !campaigning {
             self.raise_term(term);
         }
@@ -148,6 +151,7 @@ impl Core {
                 self.on_canvass(from, term, candidate, last, muster);
             }
             Body::Vote { candidate, granted } => self.on_vote(from, term, candidate, granted),
+            Body::Dismissed => self.retire(),
             Body::Heartbeat { .. } | Body::Roll { .. } if term < self.term => {
                 self.send(from, Body::Outdated)
             }
@@ -229,11 +233,16 @@ impl Core {
             members: self.log.voters().clone(),
             followers: self.follower_statuses(),
             waiting: self.campaign.waiting.clone(),
+            emptied: self.is_emptied(),
         }
     }
 
     pub(crate) fn is_trusted(&self) -> bool {
         self.standing != Standing::Recovering
+    }
+
+    pub(crate) fn is_emptied(&self) -> bool {
+        self.copied && !self.is_trusted() || self.log.last_index == 0
     }
 
     /// The last index that is known to have been committed.
@@ -314,7 +323,7 @@ impl Core {
         }
     }
 
-    fn announce(&mut self) {
+    pub(crate) fn announce(&mut self) {
         let mut committed = self.commit.min(self.writes.durable.index);
         if planted!(self.config, CommitBeforeLeaderFlush) && matches!(self.seat, Seat::Leading(_)) {
             committed = self.commit;

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use forewarn_types::{LogId, Members, NodeId};
 
-use crate::Wait;
 use crate::core::{Core, Seat};
 use crate::message::{Answer, Body};
+use crate::{Force, Wait};
 
 /// A forced muster may have missed terms that were used. It skips
 /// at least this many, so that a node returning from the lost history cannot mistake new entries
@@ -29,6 +29,8 @@ pub(crate) struct Campaign {
     pub waiting: Option<Wait>,
     /// All the members that there are, by the operator's word.
     pub word: Option<Vec<NodeId>>,
+    /// The operator's order, and when it lapses.
+    pub force: Option<(Force, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -86,6 +88,7 @@ impl Core {
             return self.ask_for_votes();
         }
         if !self.may_stand() {
+            self.ask_if_removed();
             self.seat = Seat::Follower;
             return self.await_leader();
         }
@@ -108,14 +111,15 @@ impl Core {
             });
         }
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
-        let mut asked = self.summoned();
+        let mut asked = self.polled();
         asked.remove(&self.id);
         asked.into_iter().for_each(|id| self.send(id, Body::Poll { last: self.log.last() }));
     }
 
     pub(crate) fn on_poll(&mut self, from: NodeId, last: LogId) {
+        self.dismiss_if_removed(from);
         if last > self.log.last()
-            && !self.summoned().contains(&from)
+            && !self.polled().contains(&from)
             && let Seat::Polling(poll) = &mut self.seat
         {
             poll.stranger = Some(from);
@@ -130,7 +134,7 @@ impl Core {
         if self.log.contains(answer.committed) {
             self.marked = self.marked.max(answer.committed.index);
         }
-        let (own, asked) = (self.answer(), self.summoned());
+        let (own, asked) = (self.answer(), self.polled());
         let Seat::Polling(poll) = &mut self.seat else { return };
         if asked.contains(&from) {
             poll.answers.extend([(from, answer), (self.id, own)]);
@@ -273,10 +277,10 @@ impl Core {
             last: self.log.last(),
             committed: self.log.id_at(self.known_commit()),
             trusted: self.is_trusted(),
-            emptied: self.copied && !self.is_trusted() || self.log.last_index == 0,
+            emptied: self.is_emptied(),
             unused: self.term == 0,
             led: hears_leader || matches!(self.seat, Seat::Leading(_)),
-            force: self.force && !self.is_trusted(),
+            member: self.log.voters().contains(self.id),
         }
     }
 

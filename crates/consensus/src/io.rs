@@ -18,9 +18,6 @@ pub struct Boot {
     pub applied: u64,
     /// An entry that an earlier run announced as committed. It is ignored unless the log holds it.
     pub commit_mark: Option<LogId>,
-    /// The operator accepts losing commits that no running node holds: a muster may go ahead with
-    /// a bare majority. One node's flag is enough, and it lapses when that node has recovered.
-    pub force: bool,
     /// The log was copied from a peer after the disk was emptied. It holds nothing that this node
     /// once promised, so a muster counts the disk as empty until the node is trusted again.
     pub copied: bool,
@@ -76,6 +73,9 @@ pub enum Event {
     MembersChanged(Result<(), ChangeError>),
     /// The node must stop. The core does nothing more.
     Halted(Alarm),
+    /// This node is no member, and never will be. The core does nothing more. The driver records
+    /// that where it outlasts the log, and never starts a core again.
+    Removed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -110,11 +110,19 @@ pub enum ChangeError {
     NoMajority,
     #[error("node {0} must catch up, or be removed, before the cluster can grow")]
     Behind(NodeId),
+    #[error("node {0} was removed, and an id is never used twice")]
+    Removed(NodeId),
     #[error(
-        "{size} of the members were once the whole cluster, and on old disks could start without \
-         the rest; remove one of them, such as node {member}, before the cluster grows further"
+        "{size} nodes were once the whole cluster, and on old disks could start without the rest. \
+         Before it grows further, remove one of them while it runs, such as node {member}"
     )]
     Outgrown { size: usize, member: NodeId },
+    #[error(
+        "{size} nodes were once the whole cluster, and on old disks could start without the rest. \
+         Node {node} is removed, but may not know it. If no copy of its keys can ever be started, \
+         run `forewarn remove-node {node} --destroyed`"
+    )]
+    Unaware { size: usize, node: NodeId },
     #[error("no such follower is healthy and caught up")]
     NoSuccessor,
     #[error("node {0} does not answer")]
@@ -147,16 +155,26 @@ pub struct Status {
     pub followers: Vec<FollowerStatus>,
     /// What this node's last poll lacked, while it has no leader.
     pub waiting: Option<Wait>,
+    /// It has lost its log, and holds at most a peer's copy.
+    pub emptied: bool,
 }
 
 /// Why a cluster that has no leader does not choose one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Wait {
-    #[error("the members {0:?} do not answer, and may hold the only copy of a receipted block")]
+    #[error(
+        "the members {0:?} do not answer, and may hold the only copy of a receipted block. Start \
+         them, or name those that are gone for good in `forewarn resume --lost`"
+    )]
     Members(Vec<NodeId>),
     #[error(
+        "the members {0:?} are lost, and the rest are too few to commit. Start some of the lost \
+         ones on other machines, with their settings and keys and no data"
+    )]
+    NoMajority(Vec<NodeId>),
+    #[error(
         "the members {0:?} have lost their disks, and may have held the only copy of a receipted \
-         block; see --force-start in `forewarn node --help`"
+         block. To go on without it, name them in `forewarn resume --lost`"
     )]
     EmptyDisks(Vec<NodeId>),
     #[error(
@@ -165,13 +183,13 @@ pub enum Wait {
     )]
     Word,
     #[error(
-        "entry {index} is committed on node {node}, but the newest log has another; empty that \
-         node if its history was given up"
+        "entry {index} is committed on node {node}, but the newest log has another. Keep both. To \
+         give up one history, stop the nodes that hold it, and name them in `forewarn resume --lost`"
     )]
     OtherHistory { node: NodeId, index: u64 },
     #[error(
-        "node {0} is no member by this log, but has a newer one; start more of its cluster, or \
-         stop it if its history was given up"
+        "node {0} is no member by this log, but has a newer one. Start more of its cluster. To give \
+         up what only it holds, stop it, and name it in `forewarn resume --lost`"
     )]
     Stranger(NodeId),
 }

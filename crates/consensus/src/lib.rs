@@ -33,6 +33,7 @@
 //! - When too few trusted nodes are left to elect, the node with the best log holds a *muster*:
 //!   an election that needs every member. Its winner admits all who took part.
 //! - An addition commits only on a majority of the former members too.
+//! - A removed node is told so once committed entries prove it, and takes no part ever after.
 
 #![forbid(unsafe_code)]
 
@@ -58,6 +59,7 @@ mod mend;
 mod message;
 mod muster;
 mod progress;
+mod removal;
 mod roll;
 mod shape;
 mod writes;
@@ -71,4 +73,5 @@ pub use io::{
 };
 pub use mend::{Claim, Piece, Route, Run};
 pub use message::Message;
+pub use muster::Force;
 pub use shape::LogShape;

@@ -12,7 +12,7 @@
 //! stored the change that ended it, or too many for all to be old. Two rules keep it so: an addition
 //! commits on a majority of the former members too, and the cluster does not come to tolerate
 //! another old disk while too many members are behind. Nor does it come to tolerate as many as a list
-//! that could muster without the operator's word.
+//! that could muster without the operator's word, unless a node on that list can never vote again.
 
 use forewarn_types::{Member, Members, NodeId, Payload};
 
@@ -48,9 +48,10 @@ impl Core {
         if self.log.voters().0.len() >= Members::VOTERS_MAX {
             return Err(ChangeError::TooMany);
         }
-        if let Some((size, member)) = self.too_few_to_outgrow() {
-            return Err(ChangeError::Outgrown { size, member });
+        if self.log.rosters().iter().any(|(_, members)| members.contains(member.id)) {
+            return Err(ChangeError::Removed(member.id));
         }
+        self.check_none_outgrown(self.log.voters().0.len() + 1)?;
         if let Some(id) = self.too_far_behind_to_grow() {
             return Err(ChangeError::Behind(id));
         }
@@ -94,7 +95,10 @@ impl Core {
             {
                 self.change_to(self.log.voters().clone());
             }
-            Some(Change::Committing { index }) if *index <= self.commit => self.end_change(Ok(())),
+            Some(Change::Committing { index }) if *index <= self.commit => {
+                self.dismiss_last_removed();
+                self.end_change(Ok(()));
+            }
             Some(Change::Joining(member)) => {
                 let progress = &leadership.followers[&member.id];
                 if self.is_caught_up(progress) && leadership.transfer.is_none() {
@@ -130,16 +134,30 @@ impl Core {
         [voters].into_iter().chain(former.filter(|it| it.0.len() < voters.0.len() && !waived))
     }
 
-    /// The size of an earlier list that needs no word to muster, whose nodes are all still members,
-    /// and would be a minority with one more. With it comes one of those nodes.
-    fn too_few_to_outgrow(&self) -> Option<(usize, NodeId)> {
+    /// Fails if an earlier list that needs no word to muster is a minority of `size` members, and
+    /// all its nodes could still vote. One that was removed may not know it.
+    pub fn check_none_outgrown(&self, size: usize) -> Result<(), ChangeError> {
         let voters = self.log.voters();
-        let sizes = UNVOUCHED_MEMBERS_MIN..=voters.0.len() / 2;
+        let may_vote = |id| match voters.contains(id) {
+            true => true,
+            false => !self.silenced.contains(&id) && !planted!(self.config, OutgrowUnawareNode),
+        };
+        let sizes = UNVOUCHED_MEMBERS_MIN..=size.saturating_sub(1) / 2;
         let lists = self.log.rosters().iter().map(|(_, members)| members);
-        let list = lists
+        let Some(list) = lists
             .filter(|_| !planted!(self.config, OutgrowEarlierMembers))
-            .find(|it| sizes.contains(&it.0.len()) && it.ids().all(|id| voters.contains(id)))?;
-        Some((list.0.len(), list.ids().find(|&id| id != self.id)?))
+            .find(|it| sizes.contains(&it.0.len()) && it.ids().all(may_vote))
+        else {
+            return Ok(());
+        };
+        let size = list.0.len();
+        Err(match list.ids().find(|&id| !voters.contains(id)) {
+            Some(node) => ChangeError::Unaware { size, node },
+            None => {
+                let member = list.ids().find(|&id| id != self.id).expect("it has five");
+                ChangeError::Outgrown { size, member }
+            }
+        })
     }
 
     /// A member that has missed an earlier change, and could complete a muster of as many old disks

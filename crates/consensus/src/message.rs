@@ -71,6 +71,8 @@ pub(crate) enum Body {
     Present {
         call: u64,
     },
+    /// Committed entries prove that the receiver has been removed.
+    Dismissed,
 }
 
 /// The run of a node named by `nonce` may count itself trusted once it has flushed `index`.
@@ -105,7 +107,8 @@ pub(crate) struct Answer {
     pub unused: bool,
     /// It leads, or hears a leader.
     pub led: bool,
-    pub force: bool,
+    /// Its own log names it as a member, so it could lead.
+    pub member: bool,
 }
 
 impl Message {
@@ -168,13 +171,13 @@ impl Wire for Message {
                 emptied,
                 unused,
                 led,
-                force,
+                member,
             }) => {
                 out.push(7);
                 out.extend(nonce.to_le_bytes());
                 last.encode(out);
                 committed.encode(out);
-                out.extend([*trusted, *emptied, *unused, *led, *force].map(u8::from));
+                out.extend([*trusted, *emptied, *unused, *led, *member].map(u8::from));
             }
             Body::Canvass { candidate, last, muster } => {
                 out.push(8);
@@ -197,6 +200,7 @@ impl Wire for Message {
                 out.push(12);
                 put_varint(out, *call);
             }
+            Body::Dismissed => out.push(13),
         }
     }
 
@@ -233,7 +237,7 @@ impl Wire for Message {
                 emptied: reader.flag()?,
                 unused: reader.flag()?,
                 led: reader.flag()?,
-                force: reader.flag()?,
+                member: reader.flag()?,
             }),
             8 => Body::Canvass {
                 candidate: nonce(reader)?,
@@ -244,6 +248,7 @@ impl Wire for Message {
             10 => Body::Outdated,
             11 => Body::Roll { call: number(reader)? },
             12 => Body::Present { call: number(reader)? },
+            13 => Body::Dismissed,
             _ => return Err(DecodeError("unknown kind of consensus message")),
         };
         Ok(Self { term, body })

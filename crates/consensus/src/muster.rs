@@ -8,6 +8,9 @@
 //!
 //! The list of members comes from those same disks. `membership` sees to it that a list which is
 //! out of date can be mustered only if every disk on it is old.
+//!
+//! A *forced* muster does without the members that the operator has named as lost, and no others.
+//! Every other log is then weighed, so only what none of them holds is given up.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +24,26 @@ use crate::message::Answer;
 
 /// A cluster of nine tolerates four old disks, which could be all the members that it once had.
 pub(crate) const UNVOUCHED_MEMBERS_MIN: usize = 5;
+
+/// An operator's order to go on without what only the `lost` members hold.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Force {
+    /// The members as the operator knows them. An old log may name fewer.
+    pub members: Vec<NodeId>,
+    pub lost: Vec<NodeId>,
+}
+
+impl Force {
+    /// The operator's command repeats the order for as long as it runs. One that was abandoned must
+    /// not take effect later, when the lost may be on their way back.
+    pub const LAPSE_MS: u64 = 5_000;
+
+    /// Those that must be heard before anything is given up, if a log names `logged`.
+    pub fn needs(&self, logged: impl IntoIterator<Item = NodeId>) -> BTreeSet<NodeId> {
+        let all = logged.into_iter().chain(self.members.iter().copied());
+        all.filter(|id| !self.lost.contains(id)).collect()
+    }
+}
 
 /// The muster that a poll's answers allow.
 pub(crate) struct Muster {
@@ -37,9 +60,27 @@ impl Core {
         self.campaign.word = Some(members);
     }
 
+    /// It lapses once there is a leader, or after [`Force::LAPSE_MS`].
+    pub fn force(&mut self, now_ms: u64, force: Force) {
+        self.campaign.force = Some((force, now_ms + Force::LAPSE_MS));
+    }
+
+    fn forced_by(&self) -> Option<&Force> {
+        self.campaign.force.as_ref().filter(|(_, until_ms)| self.now_ms < *until_ms).map(|it| &it.0)
+    }
+
+    /// Whose answers are weighed. A member that was named as lost still counts if it does answer.
+    pub(crate) fn polled(&self) -> BTreeSet<NodeId> {
+        let named = self.forced_by().filter(|_| !planted!(self.config, ForceOfOldMembers));
+        self.summoned()
+            .into_iter()
+            .chain(named.into_iter().flat_map(|it| it.members.clone()))
+            .collect()
+    }
+
     /// Whom a muster needs: the members, and a node whose removal may not have committed. Another
     /// leader could since have counted that node's copies.
-    pub(crate) fn summoned(&self) -> BTreeSet<NodeId> {
+    fn summoned(&self) -> BTreeSet<NodeId> {
         let former = self.log.members_before_unsettled(self.known_commit());
         let former = former.filter(|_| !planted!(self.config, MusterWithoutRemovedNode));
         self.log.voters().ids().chain(former.into_iter().flat_map(Members::ids)).collect()
@@ -47,7 +88,7 @@ impl Core {
 
     /// `None` if it is another node's turn to act.
     pub(crate) fn possible_muster(&self, poll: &Poll) -> Result<Option<Muster>, Wait> {
-        let (Poll { answers, stranger, .. }, summoned) = (poll, self.summoned());
+        let (Poll { answers, stranger, .. }, summoned) = (poll, self.polled());
         let present = || answers.iter().filter(|(id, _)| summoned.contains(id));
         let those = |test: fn(&Answer) -> bool| -> Vec<NodeId> {
             present().filter(|(_, answer)| test(answer)).map(|(id, _)| *id).collect()
@@ -55,20 +96,21 @@ impl Core {
         if !those(|answer| answer.led).is_empty() {
             return Ok(None);
         }
-        let (voters, forced) = (self.log.voters(), !those(|answer| answer.force).is_empty());
-        let has_majority =
-            present().filter(|(id, _)| voters.contains(**id)).count() >= voters.majority();
-        let absent: Vec<_> =
-            summoned.iter().copied().filter(|id| !answers.contains_key(id)).collect();
-        let minority = (summoned.len() - 1) / 2;
-        let absent_max = if forced || planted!(self.config, MusterOfMajority) {
-            summoned.len()
+        let (voters, force) = (self.log.voters(), self.forced_by());
+        let is_lost = |id: &NodeId| force.is_some_and(|it| it.lost.contains(id));
+        let (lost, absent): (Vec<_>, Vec<_>) =
+            summoned.iter().copied().filter(|id| !answers.contains_key(id)).partition(is_lost);
+        let (minority, forced) = ((summoned.len() - 1) / 2, force.is_some());
+        let absent_max = if planted!(self.config, MusterOfMajority)
+            || forced && planted!(self.config, ForceOfMajority)
+        {
+            minority
         } else if planted!(self.config, MusterWithoutLateNodes) {
             minority / 2
         } else {
             0
         };
-        if absent.len() > absent_max || !has_majority {
+        if absent.len() > absent_max {
             return Err(Wait::Members(absent));
         }
         let trusted = those(|answer| answer.trusted).len();
@@ -84,9 +126,13 @@ impl Core {
             // Whoever just made the folders has vouched for their first start. And so many trusted nodes
             // cannot all have missed a change of members.
             let is_new = self.just_made && self.log.is_new();
+            // An addition that is in doubt may have failed, and left a list that is one shorter.
+            let former = self.log.members_before_unsettled(self.known_commit());
+            let former = former.filter(|_| !planted!(self.config, MusterOfFoundersAndJoiner));
+            let fewest = former.map_or(usize::MAX, |it| it.0.len()).min(voters.0.len());
             let evident = is_new && those(|answer| answer.emptied).is_empty()
                 || trusted > minority
-                || voters.0.len() >= UNVOUCHED_MEMBERS_MIN
+                || fewest >= UNVOUCHED_MEMBERS_MIN
                 || planted!(self.config, MusterOfFounders);
             let word = self.campaign.word.as_ref();
             if !evident && !word.is_some_and(|word| word.iter().all(|id| summoned.contains(id))) {
@@ -94,16 +140,22 @@ impl Core {
             }
         }
         // Only one node tries, because a single rival would split a vote that must be unanimous.
-        let best = present().max_by_key(|(id, answer)| (answer.last, Reverse(**id)));
-        if best.is_none_or(|(id, _)| *id != self.id) {
-            return Ok(None);
+        let best = present().max_by_key(|(id, it)| (it.last, it.member, Reverse(**id)));
+        match best {
+            Some((&id, answer)) if forced && !answer.member => return Err(Wait::Stranger(id)),
+            Some((&id, _)) if id == self.id => {}
+            _ => return Ok(None),
         }
-        let lost = present().find(|(_, answer)| !self.log.contains(answer.committed));
-        if let Some((&node, answer)) = lost.filter(|_| !forced) {
+        if present().filter(|(id, _)| voters.contains(**id)).count() < voters.majority() {
+            return Err(Wait::NoMajority(lost));
+        }
+        let other = present().find(|(_, answer)| !self.log.contains(answer.committed));
+        if let Some((&node, answer)) = other {
             return Err(Wait::OtherHistory { node, index: answer.committed.index });
         }
-        // Force gives up only what no running node holds, and this log's members may be out of date.
-        if let Some(node) = stranger.filter(|_| forced) {
+        // The operator's list may be as old as this log's.
+        if let Some(node) = stranger.filter(|_| forced && !planted!(self.config, ForceOfOldMembers))
+        {
             return Err(Wait::Stranger(node));
         }
         let patience_ms = if forced {

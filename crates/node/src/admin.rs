@@ -5,9 +5,9 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use anyhow::Context;
-use forewarn_admin::{Declined, Report, Request, Role};
+use forewarn_admin::{Declined, LastEntry, Report, Request, Role};
 use forewarn_peers::{Connection, Credentials, serve_operators};
-use forewarn_replication::ChangeError;
+use forewarn_replication::{ChangeError, Force};
 use forewarn_rpc::Backend;
 use serde_json::{Value, json};
 
@@ -42,7 +42,7 @@ impl Node {
     }
 
     fn grant(&self, request: &Request) -> Result<Value, Declined> {
-        if *request != Request::Status {
+        if !matches!(request, Request::Status | Request::Silenced(_)) {
             tracing::info!(?request, "an operator asks");
         }
         let replica = || {
@@ -73,6 +73,17 @@ impl Node {
                          {id}, or leave it out of --members if it never became a member"
                     ))),
                 };
+            }
+            Request::Force { members, lost } => {
+                let force = Force { members: members.clone(), lost: lost.clone() };
+                self.site.force(force.clone());
+                self.replica.get().inspect(|replica| replica.replication.force(force));
+                return Ok(Value::Null);
+            }
+            Request::Retire => return self.retire().map(|()| Value::Null).map_err(for_good),
+            Request::Silenced(nodes) => {
+                let outgrown = replica()?.replication.note_silenced(nodes).err();
+                return Ok(json!(outgrown.map(|error| error.to_string())));
             }
             Request::Scan => {
                 let scan = replica()?.scan(workers(&self.config));
@@ -112,6 +123,9 @@ impl Node {
                 ChangeError::NotMember(_)
                 | ChangeError::TooFew
                 | ChangeError::TooMany
+                | ChangeError::Removed(_)
+                | ChangeError::Outgrown { .. }
+                | ChangeError::Unaware { .. }
                 | ChangeError::RemovesLeader,
             ) => Err(Declined::ForGood(error.to_string())),
             _ => Err(Declined::ForNow(error.to_string())),
@@ -127,7 +141,11 @@ impl Node {
             forewarn_rpc::Role::Follower => Role::Follower,
             forewarn_rpc::Role::Recovering => Role::Recovering,
         };
-        let members = self.replica.get().map(|replica| replica.replication.status().members);
+        let consensus = self.replica.get().map(|replica| replica.replication.status());
+        let last = consensus.as_ref().map(|it| (it.last, it.emptied));
+        let last = last.or_else(|| Some((self.site.waits_at()?, self.site.is_emptied())));
+        let last_entry =
+            last.map(|(id, emptied)| LastEntry { term: id.term, index: id.index, emptied });
         let version = env!("CARGO_PKG_VERSION").into();
         Report {
             role,
@@ -137,7 +155,8 @@ impl Node {
             alarm,
             warning,
             leaderless: leader.is_none(),
-            members: members.unwrap_or_default(),
+            members: consensus.map(|it| it.members).unwrap_or_default(),
+            last_entry,
             version,
             started_ms: self.started_ms,
         }

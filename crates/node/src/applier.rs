@@ -11,6 +11,7 @@ use forewarn_replication::Event;
 use forewarn_state::Urgency;
 use forewarn_types::{Entry, Niceness, Payload};
 
+use crate::removal::REMOVED;
 use crate::replica::Replica;
 use crate::retry::patiently;
 use crate::router::Term;
@@ -19,8 +20,15 @@ use crate::{Node, workers};
 
 /// Opens the node's data, and follows the cluster until replication stops.
 pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
+    if node.is_removed() {
+        tracing::error!("{REMOVED}");
+        return Ok(());
+    }
     let (replica, events) = Replica::open(node)?;
     let replica = node.replica.get_or_init(|| Arc::new(replica));
+    if node.is_removed() {
+        replica.replication.retire();
+    }
     #[cfg(feature = "planted-bugs")]
     replica.caught_up.store(forewarn_types::planted("serve-while-recovering"), Ordering::Release);
     // The term that this node leads, and the block that it must start after.
@@ -68,6 +76,7 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
                 tracing::info!(head = replica.ledger.head_number(), "caught up");
             }
             Event::Halted(alarm) => bail!("{alarm}"),
+            Event::Removed => node.retire().unwrap_or_else(|error| tracing::error!("{error:#}")),
         }
         let head = || replica.ledger.head_number();
         if let Some((term, _)) = opening.take_if(|(_, after)| *after <= head()) {

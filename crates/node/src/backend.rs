@@ -12,6 +12,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 
 use crate::Node;
+use crate::removal::REMOVED;
 use crate::replica::Replica;
 
 /// A follower that the leader has not heard from for this long is shown as unreachable.
@@ -36,7 +37,7 @@ impl Backend for Node {
     fn status(&self) -> Status {
         let id = self.config.id;
         let Some(replica) = self.replica.get() else {
-            let alarm = self.site.waiting();
+            let alarm = self.is_removed().then(|| REMOVED.into()).or_else(|| self.site.waiting());
             return Status { id, is_halted: alarm.is_some(), alarm, ..Status::default() };
         };
         let (consensus, position) = (replica.replication.status(), replica.ledger.position());

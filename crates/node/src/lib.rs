@@ -11,6 +11,7 @@ mod correction;
 mod gauges;
 #[cfg(feature = "planted-bugs")]
 mod planted;
+mod removal;
 mod replica;
 mod retry;
 mod router;
@@ -23,6 +24,7 @@ mod vitals;
 use std::mem::ManuallyDrop;
 use std::net::{TcpListener, ToSocketAddrs};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
@@ -57,7 +59,7 @@ struct Node {
     /// Set once a part of the store has been found damaged, and unlinked.
     damaged: watch::Sender<bool>,
     restart_asked: Notify,
-    force: bool,
+    removed: Arc<AtomicBool>,
     program: PathBuf,
     /// Unix time.
     started_ms: u64,
@@ -67,9 +69,6 @@ struct Node {
 /// What a run of a node is given, besides its folder.
 #[derive(Debug)]
 pub struct Start {
-    /// The operator accepts losing blocks that only absent nodes hold, so that a bare majority can
-    /// start a stopped cluster.
-    pub force: bool,
     /// Where the program is installed, and an upgrade would replace it.
     pub program: PathBuf,
     /// From [`Exit::Restart`].
@@ -128,6 +127,7 @@ impl Node {
         let (genesis, upkeep) = (config.cluster.genesis, config.upkeep.clone());
         let site = Site::new(&folder.data(), disk.clone(), peers.clone(), genesis, upkeep).into();
         let (damaged, restart_asked) = (watch::Sender::new(false), Notify::new());
+        let removed = Arc::new(folder.is_removed()?.into());
         let started_ms = forewarn_types::Moment::now().wall_ms;
         Ok(Self {
             folder,
@@ -137,7 +137,7 @@ impl Node {
             site,
             damaged,
             restart_asked,
-            force: start.force,
+            removed,
             program: start.program.clone(),
             started_ms,
             replica: OnceLock::new(),
@@ -186,7 +186,7 @@ async fn serve(
     let api = async {
         let mut signalled = Box::pin(signalled);
         let caught_up = async {
-            while node.serving().is_none() {
+            while node.serving().is_none() && !node.is_removed() {
                 tokio::time::sleep(Duration::from_millis(2)).await;
             }
         };

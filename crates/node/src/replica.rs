@@ -11,7 +11,8 @@ use forewarn_rejoin::{Opened, Server, Standing};
 use forewarn_replication::{Events, Replication, Role};
 use parking_lot::Mutex;
 
-use crate::clock::{REMOVED, Timekeeper};
+use crate::clock::Timekeeper;
+use crate::removal::REMOVED;
 use crate::router::Router;
 use crate::vitals::Vitals;
 use crate::{Node, audit, workers};
@@ -27,6 +28,7 @@ pub(crate) struct Replica {
     pub caught_up: AtomicBool,
     /// The applier is waiting out a fault.
     pub stuck: AtomicBool,
+    removed: Arc<AtomicBool>,
     /// A block, and the lattice that a majority's scans gave after it, against its state root.
     pub correction: Mutex<Option<(u64, Lattice)>>,
 }
@@ -40,7 +42,7 @@ impl Replica {
             history_blocks: config.history_blocks,
             ..Default::default()
         };
-        let Opened { writer, reader, ledger, copied } = site.open(&options, node.force)?;
+        let Opened { writer, reader, ledger, copied } = site.open(&options)?;
         let damaged = node.damaged.clone();
         site.keep_up(&ledger, &reader, move || {
             damaged.send_replace(true);
@@ -53,8 +55,7 @@ impl Replica {
         let router = Router::start(peers.clone(), |link| {
             GatewayDriver::start(options, ledger.clone(), link)
         })?;
-        let options =
-            forewarn_replication::Options { copied, force: node.force, ..Default::default() };
+        let options = forewarn_replication::Options { copied, ..Default::default() };
         #[cfg(feature = "planted-bugs")]
         let (options, writer) = (
             crate::planted::in_consensus(options),
@@ -87,6 +88,7 @@ impl Replica {
                 donor,
                 caught_up: false.into(),
                 stuck: false.into(),
+                removed: node.removed.clone(),
                 correction: Mutex::default(),
             },
             events,
@@ -101,7 +103,7 @@ impl Replica {
             Some(programs) => format!("{alarm}; {programs}"),
             None => alarm.to_string(),
         });
-        let removed = self.timekeeper.is_removed().then(|| REMOVED.into());
+        let removed = self.removed.load(Ordering::Relaxed).then(|| REMOVED.into());
         removed.or(audit).or_else(|| is_stalled.then(stalled))
     }
 }

@@ -43,9 +43,11 @@ use std::time::{Duration, Instant};
 use alloy_primitives::B256;
 pub use backup::{back_up, restore};
 use forewarn_config::Upkeep;
+use forewarn_consensus::Force;
 use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
 use forewarn_peers::Peers;
+use forewarn_types::LogId;
 pub use open::Opened;
 use parking_lot::Mutex;
 pub use protocol::Standing;
@@ -63,17 +65,42 @@ pub struct Site {
     /// Why each job of upkeep failed, if it did the last time.
     failing: Mutex<BTreeMap<&'static str, String>>,
     waiting: Mutex<Option<String>>,
+    /// The log's last entry, while [`Self::open`] waits.
+    waits_at: Mutex<Option<LogId>>,
+    /// The operator's order, and when it was last given.
+    force: Mutex<Option<(Force, Instant)>>,
 }
 
 impl Site {
     pub fn new(data: &Path, disk: Disk, peers: Peers, genesis: B256, upkeep: Upkeep) -> Self {
         let (folders, failing, waiting) = (Folders::new(data), Mutex::default(), Mutex::default());
-        Self { data: data.into(), folders, disk, peers, genesis, upkeep, failing, waiting }
+        let (data, waits_at, force) = (data.into(), Mutex::default(), Mutex::default());
+        Self { data, folders, disk, peers, genesis, upkeep, failing, waiting, waits_at, force }
     }
 
     /// What keeps [`Self::open`] from going on, if anything does.
     pub fn waiting(&self) -> Option<String> {
         self.waiting.lock().clone()
+    }
+
+    /// Where the log ended when [`Self::open`] last had to wait.
+    pub fn waits_at(&self) -> Option<LogId> {
+        *self.waits_at.lock()
+    }
+
+    /// Whether the log was lost, so that what it holds now is a peer's copy.
+    pub fn is_emptied(&self) -> bool {
+        self.copied_mark().exists()
+    }
+
+    /// Lets [`Self::open`] give up damaged entries of which none but the lost could have a copy.
+    pub fn force(&self, force: Force) {
+        *self.force.lock() = Some((force, Instant::now()));
+    }
+
+    fn forced_by(&self) -> Option<Force> {
+        let order = self.force.lock().clone();
+        order.filter(|(_, at)| at.elapsed() < Duration::from_millis(Force::LAPSE_MS)).map(|it| it.0)
     }
 
     /// Records that the node has caught up, so its log is its own again.

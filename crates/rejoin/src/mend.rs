@@ -5,12 +5,11 @@
 //! it, from the moment that it is open.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use forewarn_consensus::{Claim, Piece, Route};
+use forewarn_consensus::{Claim, Force, Piece, Route};
 use forewarn_log::{LogReader, LogWriter, Remains};
-use forewarn_types::{Entry, LogId};
+use forewarn_types::{Entry, LogId, NodeId};
 use metrics::counter;
 use parking_lot::RwLock;
 
@@ -18,15 +17,10 @@ use crate::donor::{self, Donor};
 use crate::protocol::CHUNK_BYTES;
 use crate::{Report, Site};
 
-/// How long a forced start looks for copies, so that nodes started together find each other.
-const FORCED_PATIENCE: Duration = Duration::from_secs(3);
-
 pub struct Mender<'a> {
     pub site: &'a Site,
     pub reader: &'a LogReader,
     pub remains: Arc<RwLock<Remains>>,
-    /// When the operator forced this start, if so.
-    pub forced_at: Option<Instant>,
 }
 
 impl Mender<'_> {
@@ -37,25 +31,39 @@ impl Mender<'_> {
         if !is_met() {
             // This node's own records first, so that its peers need send only the rest. One
             // that turns out to be of no use is asked of them too.
-            let own = self.follow(claim, writer, applied, &mut []);
-            let followed = match is_met() {
-                true => own,
-                false => self.follow(claim, writer, applied, &mut self.sources()),
-            };
+            let before = self.reader.end();
+            let (mut followed, mut sources) =
+                (self.follow(claim, writer, applied, &mut []), vec![]);
+            if !is_met() {
+                sources = self.sources();
+                followed = self.follow(claim, writer, applied, &mut sources);
+            }
+            let (end, force) = (self.reader.end(), self.site.forced_by());
+            let absent = self.absent(&sources, force.as_ref());
             if is_met() {
                 counter!("forewarn_log_repairs_total").increment(1);
-                tracing::warn!(entry = self.reader.end().index, "repaired the log");
-            } else if self.forced_at.is_some_and(|at| at.elapsed() >= FORCED_PATIENCE) {
+                tracing::warn!(entry = end.index, "repaired the log");
+            } else if force.is_some() && absent.is_empty() && end == before {
                 let kept = self.remains.write().give_up()?;
-                let (end, kept) = (self.reader.end().index, kept.display());
+                let (end, kept) = (end.index, kept.display());
                 tracing::error!("gave up the entries after {end}; what remains is in {kept}");
             } else {
                 followed?;
+                let advice = match absent.is_empty() {
+                    true => format!(
+                        "To give it up, run `forewarn resume --lost {}`",
+                        self.site.peers.id()
+                    ),
+                    false => format!(
+                        "Start the members {absent:?}, or name those that are gone for good in \
+                         `forewarn resume --lost`"
+                    ),
+                };
                 bail!(
                     "the log reached entry {}, and no member that answers has a sound copy of \
-                     entry {}; start the others, or see --force-start in `forewarn node --help`",
+                     entry {}. {advice}",
                     claim.best().index,
-                    self.reader.end().index + 1
+                    end.index + 1
                 );
             }
         }
@@ -65,9 +73,8 @@ impl Mender<'_> {
     /// For a store that has applied more than the log holds, while the cluster is stopped. No peer
     /// can say that those entries are committed, but the best log of all holds them.
     pub fn reach_store(&self, writer: &mut LogWriter, applied: u64) -> Result<()> {
-        let (mut sources, own) = (self.sources(), self.site.peers.id());
-        let answers = |id| id == own || sources.iter().any(|(donor, _)| donor.id == id);
-        let absent: Vec<_> = self.site.peers.members().ids().filter(|&id| !answers(id)).collect();
+        let mut sources = self.sources();
+        let absent = self.absent(&sources, self.site.forced_by().as_ref());
         if absent.is_empty() {
             let last = sources.iter().flat_map(|(_, pieces)| pieces).map(Piece::last).max();
             let claim = Claim { last: last.unwrap_or_default(), ..self.remains.read().claim() };
@@ -78,6 +85,14 @@ impl Mender<'_> {
             _ if absent.is_empty() => bail!("entry {applied} is committed, but in no member's log"),
             _ => bail!("the log lacks entry {applied}, and the members {absent:?} do not answer"),
         }
+    }
+
+    /// The members that may hold more than `sources` do.
+    fn absent(&self, sources: &[(Donor, Vec<Piece>)], force: Option<&Force>) -> Vec<NodeId> {
+        let (members, own) = (self.site.peers.members(), self.site.peers.id());
+        let needed = force.map_or_else(|| members.ids().collect(), |it| it.needs(members.ids()));
+        let answers = |id| id == own || sources.iter().any(|(donor, _)| donor.id == id);
+        needed.into_iter().filter(|&id| !answers(id)).collect()
     }
 
     fn sources(&self) -> Vec<(Donor, Vec<Piece>)> {

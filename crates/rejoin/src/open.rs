@@ -8,7 +8,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_audit::{Progress, check_store, damaged_alarm_file};
@@ -59,9 +59,8 @@ struct OwnStore {
 
 impl Site {
     /// Blocks until the data is whole, however long its peers take to appear. It fails only on
-    /// what no peer can put right. The process may end at any point meanwhile. With `force`, log
-    /// entries of which no running node has a sound copy are given up.
-    pub fn open(&self, options: &ledger::Options, force: bool) -> Result<Opened> {
+    /// what no peer can put right. The process may end at any point meanwhile.
+    pub fn open(&self, options: &ledger::Options) -> Result<Opened> {
         folder::remove_all(&self.offers())?;
         let survey = self.survey()?;
         let (mut writer, reader, remains) = self.open_log()?;
@@ -69,10 +68,9 @@ impl Site {
         let remains = Arc::new(RwLock::new(remains));
         let served = (reader.clone(), remains.clone());
         self.peers.serve(move |_, call| serve_log(&served.0, &served.1, call));
-        let mender =
-            Mender { site: self, reader: &reader, remains, forced_at: force.then(Instant::now) };
+        let mender = Mender { site: self, reader: &reader, remains };
         while let Err(error) = mender.mend(&mut writer, survey.applied()) {
-            self.wait_out(&error);
+            self.wait_out(&error, &reader);
         }
         self.waiting.lock().take();
         if let Some(applied) = survey.applied_if_whole(&reader)
@@ -104,7 +102,7 @@ impl Site {
                     Ok(ledger) => {
                         folder::remove_all(&self.staging())?;
                         folder::remove_all(&self.set_aside())?;
-                        let copied = self.copied_mark().exists();
+                        let copied = self.is_emptied();
                         return Ok(Opened { writer, reader, ledger, copied });
                     }
                     Err(ledger::Error::Log(error @ forewarn_log::Error::Damaged { index, .. })) => {
@@ -116,13 +114,14 @@ impl Site {
             };
             match attempt {
                 Ok(()) => drop(self.waiting.lock().take()),
-                Err(error) => self.wait_out(&error),
+                Err(error) => self.wait_out(&error, &reader),
             }
         }
     }
 
     /// Says what is lacking, unless that is no news, and pauses before the next attempt.
-    fn wait_out(&self, error: &anyhow::Error) {
+    fn wait_out(&self, error: &anyhow::Error, log: &LogReader) {
+        *self.waits_at.lock() = Some(log.shape().last());
         let failure = format!("the data folder is not whole yet: {error:#}");
         if self.waiting.lock().replace(failure.clone()).as_ref() != Some(&failure) {
             tracing::warn!("{failure}");

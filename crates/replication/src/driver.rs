@@ -264,6 +264,7 @@ impl Driver {
             consensus::Event::Confirmed => state.mailbox.answer(),
             consensus::Event::CaughtUp => state.mailbox.post(Event::CaughtUp),
             consensus::Event::Halted(alarm) => state.mailbox.post(Event::Halted(alarm)),
+            consensus::Event::Removed => state.mailbox.post(Event::Removed),
             consensus::Event::MembersChanged(result) => {
                 if let Some(changer) = state.changer.take() {
                     let _ = changer.try_send(result);

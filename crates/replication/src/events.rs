@@ -37,6 +37,8 @@ pub enum Event {
     CaughtUp,
     /// This node holds a committed entry that the cluster lacks, and must stop.
     Halted(Alarm),
+    /// This node has been removed, and takes no more part. It must never be started again.
+    Removed,
 }
 
 pub(crate) type Done = Box<dyn FnOnce() + Send>;

@@ -29,7 +29,9 @@ use driver::Driver;
 pub use events::{Event, Events};
 #[cfg(feature = "planted-bugs")]
 pub use forewarn_consensus::Bug;
-pub use forewarn_consensus::{Alarm, ChangeError, Config, FollowerStatus, Role, Status, Wait};
+pub use forewarn_consensus::{
+    Alarm, ChangeError, Config, FollowerStatus, Force, Role, Status, Wait,
+};
 use forewarn_consensus::{Boot, Core};
 use forewarn_disk::Priority;
 use forewarn_log::{LogReader, LogWriter};
@@ -48,9 +50,6 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Default)]
 pub struct Options {
     pub config: Config,
-    /// The operator accepts losing commits that no running node holds, so that a cluster can start
-    /// with a bare majority.
-    pub force: bool,
     /// The log is a peer's copy, and this node has not caught up since it was made.
     pub copied: bool,
 }
@@ -79,7 +78,6 @@ impl Replication {
             log: reader.shape(),
             applied: applied.index,
             commit_mark: reader.commit_mark(),
-            force: options.force,
             copied: options.copied,
             just_made: reader.cluster_age() < FIRST_START_WITHIN,
         };
@@ -192,6 +190,24 @@ impl Replication {
     /// Passes on the operator's word that the cluster has no members but these.
     pub fn vouch(&self, members: Vec<NodeId>) {
         self.driver.state.lock().core.vouch(members);
+    }
+
+    /// Passes on the operator's order to do without some members.
+    pub fn force(&self, force: Force) {
+        self.driver.state.lock().core.force(self.driver.now_ms(), force);
+    }
+
+    /// Passes on the operator's word that these removed nodes can never vote again. Fails if the
+    /// cluster has outgrown an earlier list of members that still could.
+    pub fn note_silenced(&self, nodes: &[NodeId]) -> Result<(), ChangeError> {
+        let core = &mut self.driver.state.lock().core;
+        core.note_silenced(nodes.iter().copied());
+        core.check_none_outgrown(core.status().members.0.len())
+    }
+
+    /// Ends this node's part, because it has been removed. [`Event::Removed`] follows.
+    pub fn retire(&self) {
+        self.driver.step(&mut self.driver.state.lock(), |state, _| state.core.retire());
     }
 
     /// Adds a running node once it has caught up, and waits for that to commit.

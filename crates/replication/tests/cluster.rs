@@ -78,6 +78,7 @@ impl Applied {
             Event::Following { .. } => self.leading = None,
             Event::CaughtUp => self.caught_up = Some(self.index),
             Event::Halted(alarm) => panic!("{alarm}"),
+            Event::Removed => {}
         }
     }
 }

@@ -31,6 +31,8 @@ pub enum Promise {
     Drains,
     /// A leader that is confirmed has all that any node had committed when it was questioned.
     CurrentHead,
+    /// A node is told that it has been removed only once that has committed.
+    TrueRemoval,
     /// The cluster commits again once a majority is well.
     Live,
 }
@@ -77,9 +79,18 @@ impl History {
         self.committed.iter().map(|(entry, _)| entry)
     }
 
-    /// For an operator's override, which gives up what no running node holds.
+    /// For an operator's forced start, which gives up what only the lost members hold.
     pub fn forget_after(&mut self, index: u64) {
         self.committed.truncate(index as usize);
+        self.members = self.rosters().last().expect("the first entry is one").clone();
+    }
+
+    /// Every list of members that has committed.
+    pub fn rosters(&self) -> impl Iterator<Item = &Members> {
+        self.entries().filter_map(|entry| match &entry.payload {
+            Payload::Members(members) => Some(members),
+            _ => None,
+        })
     }
 
     /// A node made `entry` itself, on top of `log`.

@@ -65,6 +65,12 @@ impl Image {
         entries
     }
 
+    /// A store that has applied more than is left must be copied again.
+    fn give_up(&mut self) {
+        (self.remains, self.commit_mark) = (Vec::new(), None);
+        self.cut_after(self.log.len() as u64);
+    }
+
     fn claim(&self) -> Claim {
         let last = self.remains.iter().filter_map(|it| it.last()).map(|it| it.id).max();
         Claim { last: last.unwrap_or_default(), committed: self.commit_mark.unwrap_or_default() }
@@ -105,7 +111,12 @@ impl World {
         let disk = |peer| &self.nodes[usize::from(peer)].disk.durable;
         let peers: Vec<_> = self.ids().filter(answers).map(disk).collect();
         let mut image = self.backup(id);
+        let needed = self.force.as_ref().map(|force| force.needs(image.shape().voters().ids()));
+        let has_heard_all = needed.is_some_and(|it| it.iter().all(|it| *it == id || answers(it)));
         let entries = image.mend(&peers, 1 << self.rng.random_range(0..14));
+        if has_heard_all && entries.is_empty() && !image.is_whole() {
+            image.give_up();
+        }
         self.history.flushed(id, &entries);
         let is_whole = image.is_whole();
         self.nodes[usize::from(id)].disk = Disk::holding(image);

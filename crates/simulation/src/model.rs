@@ -5,7 +5,7 @@
 //!
 //! - A node restarts on its own disk, or on any earlier or empty one. At most a minority of disks
 //!   is old at once. Or it restarts with one entry damaged, which any number may.
-//! - Some group of nodes can talk. One of them times out, mends its log, proposes or adds a node, or
+//! - Some group of nodes can talk. One of them times out, mends its log, proposes, adds or removes a node, or
 //!   held messages are let go. Messages then travel for some number of hops. Those that leave the
 //!   group are lost, and those still under way at the end are held for a later step. A node that is
 //!   late to start is one that is in no group.
@@ -19,7 +19,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use forewarn_consensus::{Boot, Bug, Config, Core, Event, Message, Output, Role};
+use forewarn_consensus::{Boot, Bug, Config, Core, Event, Force, Message, Output, Role, Wait};
 
 use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -31,6 +31,7 @@ use crate::world::World;
 const SAFE: &str = "no promise is broken";
 const LIVE: &str = "a healed cluster commits again";
 const OLD_DISK_RECOVERS: &str = "a node recovers from an old disk";
+const REMOVAL_LEARNT: &str = "a node learns of its removal";
 
 /// From a poll to a commit notice is seven hops. The last choice runs until all is quiet.
 const HOPS: [u8; 8] = [1, 2, 3, 4, 5, 6, 7, u8::MAX];
@@ -50,6 +51,11 @@ enum Scene {
     /// majority; or a deposed leader holds a removal that never committed. Messages always travel
     /// until all is quiet.
     Blackout,
+    /// The same three blackouts, with a disk old or empty, or both founders', and any one or two members gone for
+    /// good. The operator names those in a forced start, and no more disks go back.
+    Forced,
+    /// Five running nodes, of which the last may be removed. If it learns of that it never runs again.
+    Shrinking,
 }
 
 struct Cluster {
@@ -67,6 +73,8 @@ struct Node {
     announced: usize,
     committed_at_boot: usize,
     old: bool,
+    /// It was lost, or has recorded its removal.
+    gone: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -77,10 +85,12 @@ struct State {
     /// As committed.
     members: Members,
     damaged: BTreeSet<LogId>,
+    force: Option<Force>,
     /// The nonce of each term's leader.
     leaders: BTreeMap<u64, u64>,
     steps: u8,
     old_disk_recovered: bool,
+    removal_learnt: bool,
     broken: Option<Promise>,
 }
 
@@ -107,6 +117,7 @@ enum Cause {
     Timeout(NodeId),
     Proposal(NodeId),
     Addition(NodeId),
+    Removal(NodeId),
     Release,
 }
 
@@ -117,6 +128,7 @@ impl Cluster {
             election_ms: 0,
             turn_ms: 0,
             quorum_ms: 0,
+            forced_patience_ms: 0,
             ..Config::default()
         };
         Self { scene, nodes, steps_max, config: Config { bug, ..timers } }
@@ -130,7 +142,6 @@ impl Cluster {
             log: disk.shape(),
             applied: 0,
             commit_mark: None,
-            force: false,
             copied: false,
             just_made: state.committed.is_empty(),
         };
@@ -142,6 +153,7 @@ impl Cluster {
             announced: 0,
             committed_at_boot: state.committed.len(),
             old: false,
+            gone: false,
         }
     }
 
@@ -170,6 +182,34 @@ impl Cluster {
         state
     }
 
+    fn blackouts(&self, running: State, cold: State) -> [State; 3] {
+        let mut grown = self.after(&self.found(2), &[(Cause::Timeout(0), ALL)]);
+        for _ in 2..self.nodes {
+            grown = self.after(&grown, &[(Cause::Addition(0), ALL)]);
+            grown = self.heal(grown).expect("the newcomer catches up");
+        }
+        assert_eq!(grown.members.0.len(), usize::from(self.nodes));
+        let mut doubted = running;
+        doubted.feed(0, &mut Vec::new(), |core| core.remove_member(0, 4).expect("five"));
+        doubted = self.after(&doubted, &[(Cause::Timeout(2), 0b11100)]);
+        assert_eq!(doubted.nodes[2].role(), Role::Leader);
+        [self.after_power_cut(grown), cold, self.after_power_cut(doubted)]
+    }
+
+    /// What no other member holds is no longer owed.
+    fn after_loss(&self, mut state: State, lost: u16) -> State {
+        let (lost, rest): (Vec<_>, Vec<_>) =
+            state.members.ids().partition(|id| lost >> id & 1 == 1);
+        let held = |id: &NodeId| {
+            let log = &state.nodes[usize::from(*id)].disk.log;
+            log.iter().zip(&state.committed).take_while(|(entry, id)| entry.id == **id).count()
+        };
+        state.committed.truncate(rest.iter().map(held).max().expect("most are left"));
+        lost.iter().for_each(|&id| Arc::make_mut(&mut state.nodes[usize::from(id)]).gone = true);
+        state.force = Some(Force { members: state.members.ids().collect(), lost });
+        self.after_power_cut(state)
+    }
+
     /// Lets everyone talk, and times each node out in turn, until all have announced a new entry.
     /// They may instead wait for a damaged entry that has no copy.
     fn heal(&self, mut state: State) -> Option<State> {
@@ -177,8 +217,17 @@ impl Cluster {
         for id in (0..self.nodes).cycle().take(6 * usize::from(self.nodes)) {
             state.talk(self, Cause::Timeout(id), ALL, u8::MAX);
             state.talk(self, Cause::Proposal(id), ALL, u8::MAX);
-            let settled =
-                |node: &Arc<Node>| node.announced > before && node.role() != Role::Recovering;
+            // As the node asks, the operator starts the lost ones on empty disks.
+            if let Some(Wait::NoMajority(lost)) = state.nodes[usize::from(id)].core.status().waiting
+            {
+                for id in lost {
+                    Arc::make_mut(&mut state.nodes[usize::from(id)]).gone = false;
+                    state.restart(self, id, |disk| *disk = Image::default());
+                }
+            }
+            let settled = |node: &Arc<Node>| {
+                node.gone || node.announced > before && node.role() != Role::Recovering
+            };
             if state.members.ids().map(|id| &state.nodes[usize::from(id)]).all(settled) {
                 return state.broken.is_none().then_some(state);
             }
@@ -212,6 +261,9 @@ impl State {
                     }
                 });
             }
+            Cause::Removal(id) => self.feed(id, &mut wave, |core| {
+                let _ = core.remove_member(0, cluster.nodes - 1);
+            }),
             Cause::Timeout(id) if !self.nodes[usize::from(id)].disk.is_whole() => {
                 let nodes = self.nodes.clone();
                 let peers = (0..).zip(&nodes).filter(|(peer, _)| inside(*peer));
@@ -225,8 +277,9 @@ impl State {
                     self.feed(peer, &mut wave, |core| core.link_reset(0, leader.unwrap_or(peer)));
                 }
                 // The operator is prompt, and knows the members.
-                let members = self.members.ids().collect();
+                let (members, force) = (self.members.ids().collect(), self.force.clone());
                 self.feed(id, &mut wave, |core| {
+                    force.into_iter().for_each(|force| core.force(0, force));
                     core.vouch(members);
                     core.tick(0);
                 });
@@ -249,7 +302,7 @@ impl State {
 
     /// Gives a core one input, and does all that it asks.
     fn feed(&mut self, id: NodeId, sent: &mut Vec<Packet>, input: impl FnOnce(&mut Core)) {
-        if !self.nodes[usize::from(id)].disk.is_whole() {
+        if !self.nodes[usize::from(id)].disk.is_whole() || self.nodes[usize::from(id)].gone {
             return;
         }
         let node = Arc::make_mut(&mut self.nodes[usize::from(id)]);
@@ -288,16 +341,20 @@ impl State {
                     self.old_disk_recovered |= std::mem::take(&mut node.old);
                 }
                 Output::Event(Event::Halted(_)) => require(false, Promise::NeverLost),
+                Output::Event(Event::Removed) => {
+                    require(!self.members.contains(id), Promise::TrueRemoval);
+                    (node.gone, self.removal_learnt) = (true, true);
+                }
                 Output::Event(_) | Output::Peers(_) => {}
             }
         }
     }
 
     fn restart(&mut self, cluster: &Cluster, id: NodeId, change: impl FnOnce(&mut Image)) {
-        let Node { nonce, mut disk, old, .. } = Node::clone(&self.nodes[usize::from(id)]);
+        let Node { nonce, mut disk, old, gone, .. } = Node::clone(&self.nodes[usize::from(id)]);
         change(&mut disk);
         self.nodes[usize::from(id)] =
-            Arc::new(Node { old, ..cluster.boot(id, nonce + 1, disk, self) });
+            Arc::new(Node { old, gone, ..cluster.boot(id, nonce + 1, disk, self) });
     }
 }
 
@@ -313,18 +370,23 @@ impl Model for Cluster {
         match self.scene {
             Scene::Fixed => vec![new, running, uneven, cold],
             Scene::Growing => vec![running],
-            Scene::Blackout => {
-                let mut grown = self.after(&self.found(2), &[(Cause::Timeout(0), ALL)]);
-                for _ in 2..self.nodes {
-                    grown = self.after(&grown, &[(Cause::Addition(0), ALL)]);
-                    grown = self.heal(grown).expect("the newcomer catches up");
-                }
-                assert_eq!(grown.members.0.len(), usize::from(self.nodes));
-                let mut doubted = running;
-                doubted.feed(0, &mut Vec::new(), |core| core.remove_member(0, 4).expect("five"));
-                doubted = self.after(&doubted, &[(Cause::Timeout(2), 0b11100)]);
-                assert_eq!(doubted.nodes[2].role(), Role::Leader);
-                vec![self.after_power_cut(grown), cold, self.after_power_cut(doubted)]
+            Scene::Shrinking => vec![running],
+            Scene::Blackout => self.blackouts(running, cold).into(),
+            Scene::Forced => {
+                let with_old_disks = |state: &State| {
+                    let keeps = |id: NodeId| 0..=state.nodes[usize::from(id)].disk.log.len();
+                    let steps = (0..self.nodes)
+                        .flat_map(|id| keeps(id).map(move |n| Step::Restart { id, keep: Some(n) }));
+                    Vec::from_iter(steps.filter_map(|step| self.next_state(state, step)))
+                };
+                let losses = (1..1u16 << self.nodes).filter(|lost| lost.count_ones() <= 2);
+                let [grown, cold, doubted] = self.blackouts(running, cold);
+                let founder = Step::Restart { id: 0, keep: Some(2) };
+                let relapsed = self.next_state(&grown, founder).expect("a step always leads on");
+                let states =
+                    [grown, relapsed, cold, doubted].map(|it| with_old_disks(&it)).concat();
+                let lose = |lost| states.iter().map(move |it| self.after_loss(it.clone(), lost));
+                losses.flat_map(lose).map(|state| State { steps: 0, ..state }).collect()
             }
         }
     }
@@ -336,27 +398,37 @@ impl Model for Cluster {
         let old = state.nodes.iter().filter(|node| node.old).count();
         let mut causes = Vec::from_iter((!state.held.is_empty()).then_some(Cause::Release));
         for (id, node) in (0..).zip(&state.nodes) {
+            if node.gone {
+                continue;
+            }
             let entries = node.disk.log.len();
             steps.push(Step::Restart { id, keep: None });
-            if node.old || old < (state.members.0.len() - 1) / 2 {
+            if state.force.is_none() && (node.old || old < (state.members.0.len() - 1) / 2) {
                 steps.extend((0..=entries).map(|n| Step::Restart { id, keep: Some(n) }));
             }
-            if self.scene != Scene::Blackout {
+            if matches!(self.scene, Scene::Fixed | Scene::Growing) {
                 steps.extend((1..entries as u64).map(|index| Step::Damage { id, index }));
             }
             causes.push(Cause::Timeout(id));
             if node.role() == Role::Leader {
                 causes.push(Cause::Proposal(id));
-                causes.extend(
-                    (state.members.0.len() < state.nodes.len()).then_some(Cause::Addition(id)),
-                );
+                if self.scene == Scene::Shrinking {
+                    causes.push(Cause::Removal(id));
+                } else if state.members.0.len() < state.nodes.len() {
+                    causes.push(Cause::Addition(id));
+                }
             }
         }
-        let hops = if self.scene == Scene::Blackout { &[u8::MAX] } else { &HOPS[..] };
+        let is_cold = matches!(self.scene, Scene::Blackout | Scene::Forced);
+        let hops = if is_cold { &[u8::MAX] } else { &HOPS[..] };
         for (cause, group) in
             causes.iter().flat_map(|&it| (1..1 << self.nodes).map(move |g| (it, g)))
         {
-            let (Cause::Timeout(id) | Cause::Proposal(id) | Cause::Addition(id)) = cause else {
+            let (Cause::Timeout(id)
+            | Cause::Proposal(id)
+            | Cause::Addition(id)
+            | Cause::Removal(id)) = cause
+            else {
                 steps.extend(hops.iter().map(|&hops| Step::Talk { cause, group, hops }));
                 continue;
             };
@@ -395,6 +467,8 @@ impl Model for Cluster {
                 Property::always(LIVE, |it: &Self, state: &State| it.heal(state.clone()).is_some()),
                 Property::sometimes(OLD_DISK_RECOVERS, |_, state: &State| state.old_disk_recovered),
             ]);
+            let learnt = Property::sometimes(REMOVAL_LEARNT, |_, it: &State| it.removal_learnt);
+            properties.extend((self.scene == Scene::Shrinking).then_some(learnt));
         }
         properties
     }
@@ -413,6 +487,8 @@ fn recovery_holds_in_every_short_history() {
         (Scene::Fixed, nodes, steps),
         (Scene::Growing, nodes, steps),
         (Scene::Blackout, 5, steps - 1),
+        (Scene::Forced, 5, steps - 2),
+        (Scene::Shrinking, 5, steps - 1),
     ];
     for (scene, nodes, steps) in scenes {
         let checker = check(Cluster::new(scene, nodes, steps, None));
@@ -441,6 +517,21 @@ fn a_cold_start_by_old_founders_is_caught() {
 #[test]
 fn a_cold_start_without_a_late_node_is_caught() {
     assert_caught_in(Scene::Blackout, 5, Bug::MusterWithoutLateNodes);
+}
+
+#[test]
+fn a_forced_start_by_a_bare_majority_is_caught() {
+    assert_caught_in(Scene::Forced, 5, Bug::ForceOfMajority);
+}
+
+#[test]
+fn a_forced_start_by_an_old_list_of_members_is_caught() {
+    assert_caught_in(Scene::Forced, 5, Bug::ForceOfOldMembers);
+}
+
+#[test]
+fn a_dismissal_before_its_commit_is_caught() {
+    assert_caught_in(Scene::Shrinking, 5, Bug::DismissBeforeCommit);
 }
 
 #[test]

@@ -11,13 +11,15 @@ use rand::RngExt;
 use crate::checkers::{Checked, Promise, require};
 use crate::disk::Disk;
 use crate::payments::{Replica, Station, Term, WiringBug};
-use crate::world::World;
+use crate::world::{Crash, World};
 
 #[derive(Default)]
 pub struct Node {
     pub disk: Disk,
     pub process: Option<Process>,
     pub alarm: Option<Alarm>,
+    /// Recorded with its keys, so no change of disk undoes it.
+    pub removed: bool,
 }
 
 /// Everything that a crash loses.
@@ -87,6 +89,7 @@ impl World {
                 if core.status().waiting == Some(Wait::Word) {
                     core.vouch(self.history.members.ids().collect());
                 }
+                self.force.iter().for_each(|force| core.force(now_ms, force.clone()));
             }
             Input::Mend => {}
             Input::Message { from, bytes } => {
@@ -230,7 +233,16 @@ impl World {
                 let at_ms = self.now_ms + self.rng.random_range(0..=self.weather.flush_ms_max);
                 self.schedule(at_ms, id, Input::Applied(index));
             }
-            Event::Leading { term } => self.start_leading(id, term)?,
+            Event::Leading { term } => {
+                self.force = None;
+                self.start_leading(id, term)?;
+            }
+            Event::Removed => {
+                node.removed = true;
+                self.crash(id, Crash::Kill);
+                let is_true = !self.history.members.contains(id) || self.overridden;
+                require(is_true, Promise::TrueRemoval, || format!("node {id} is a member"))?;
+            }
             Event::Following { .. } => {
                 process.leading = None;
                 process.questions.clear();

@@ -8,6 +8,9 @@
 //!   disks is old or empty at once. Any number may be damaged. Every node is started at the end,
 //!   and the cluster may stay stopped only for an entry that is on no disk.
 //!
+//! A storm may instead end in a *forced start*: all power is cut, some members never return, and the
+//! operator names them at once, while the others are still starting one by one.
+//!
 //! In a third of them the cluster starts smaller, and grows to nine before or during the storm. In
 //! half of them the clients send more than the leader can take.
 
@@ -19,7 +22,7 @@ use forewarn_types::NodeId;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use crate::checkers::{Checked, Promise, Violation};
+use crate::checkers::{Checked, Promise, Violation, require};
 use crate::disk::Image;
 use crate::network::Weather;
 use crate::payments::Load;
@@ -31,6 +34,8 @@ const OUTAGE_MS_MAX: u64 = 2_500;
 const SETTLE_MS_MAX: u64 = 5_000;
 /// An overloaded leader may prepare only twenty transactions a second, and have hundreds waiting.
 const DRAIN_MS_MAX: u64 = 120_000;
+/// Machines that are spared all faults until they are needed, since an id is never used twice.
+const RESERVE: NodeId = 3;
 
 /// What a run went through, to show that the checkers had something to check.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -103,6 +108,8 @@ struct Storm {
     minority: usize,
     /// The cluster grows to this, and then moves between it and one more.
     size: usize,
+    /// Those below this are in use.
+    machines: NodeId,
     /// Nodes whose disk went back, until they have recovered.
     old: BTreeSet<NodeId>,
     cut_off: BTreeSet<NodeId>,
@@ -120,6 +127,13 @@ pub fn run(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Report, Violati
     storm.clear()
 }
 
+/// The same storm, with a forced start at its end.
+pub fn run_forced(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Report, Violation> {
+    let mut storm = Storm::draw(seed, adjust);
+    storm.rage()?;
+    storm.force()
+}
+
 impl Storm {
     fn draw(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Self {
         let mut setup = Setup::nine(seed);
@@ -131,7 +145,7 @@ impl Storm {
         if pick(3, 4 << 40) == 0 {
             (setup.members, size) = ([4, 4, 5, 7][pick(4, 7 << 40) as usize], 9);
         }
-        setup.spares = size + 2 - setup.members;
+        setup.spares = size + 2 + RESERVE - setup.members;
         setup.block_gap_ms_max = [10, 40, 400][pick(3, 2 << 40) as usize];
         if pick(2, 3 << 40) == 0 {
             (setup.consensus.window_bytes, setup.consensus.message_bytes) = (8_000, 1_000);
@@ -162,6 +176,7 @@ impl Storm {
             bounded: choose(&[0, 1]) == 1,
             minority,
             size: size.into(),
+            machines: size + 2,
             old: BTreeSet::new(),
             cut_off: BTreeSet::new(),
             out_until_ms: BTreeMap::new(),
@@ -208,6 +223,7 @@ impl Storm {
             let mark = |world: &World| (world.recovered.len(), world.history.terms_led());
             let (before, eager) = (mark(&self.world), self.world.rng.random_bool(0.5));
             self.world.run_until(gap_ms, |world| eager && mark(world) != before)?;
+            self.invited.retain(|&id| !self.world.nodes[usize::from(id)].removed);
             self.old.retain(|id| !self.world.is_recovered(*id));
             let (act, _) = acts.choose_weighted(&mut self.world.rng, |it| it.1).expect("weights");
             self.act(*act)?;
@@ -234,8 +250,45 @@ impl Storm {
                 self.world.drain_payments(DRAIN_MS_MAX)?;
             }
         }
+        Ok(self.report())
+    }
+
+    fn force(mut self) -> Result<Report, Violation> {
+        let world = &mut self.world;
+        world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
+        world.heal();
+        // Nothing that was sent before the power went is still on its way.
+        world.run_for(2 * OUTAGE_MS_MAX)?;
+        world.weather = Weather::CALM;
+        let mut lost: Vec<_> = world.history.members.ids().collect();
+        lost.shuffle(&mut world.rng);
+        // No more than leave a majority, even of a list that is one change off.
+        let mut late = lost.split_off(world.rng.random_range(0..=(lost.len() - 2) / 2));
+        late.extend(world.ids().filter(|&id| !world.history.members.contains(id)));
+        lost.extend(world.ids().filter(|&id| world.nodes[usize::from(id)].removed));
+        world.force_without(&lost);
+        for id in late {
+            world.start(id);
+            let gap_ms = [0, 100, 2 * world.setup.consensus.forced_patience_ms];
+            let gap_ms = *gap_ms.choose(&mut world.rng).expect("there are options");
+            world.run_for(if world.leader().is_none() { gap_ms } else { 0 })?;
+        }
+        let settled = world.settle(world.setup.consensus.forced_patience_ms + SETTLE_MS_MAX);
+        // With no copy of even the first entry, there is no cluster to start.
+        let is_bare = |id| lost.contains(&id) || world.backup(id).log.is_empty();
+        self.report.stayed_stopped = world.history.members.ids().all(is_bare);
+        match settled {
+            Err(Violation { promise: Promise::Live, .. }) if self.report.stayed_stopped => {}
+            settled => self.report.settle_ms = settled?,
+        }
+        let alarm = world.history.members.ids().find_map(|id| world.alarm(id));
+        require(alarm.is_none(), Promise::NeverLost, || format!("{alarm:?}"))?;
+        Ok(self.report())
+    }
+
+    fn report(&self) -> Report {
         let World { history, books, .. } = &self.world;
-        Ok(Report {
+        Report {
             mended_logs: self.world.mended,
             terms_led: history.terms_led() as u64,
             member_changes: self.world.changes_reported,
@@ -246,7 +299,7 @@ impl Storm {
             holds: books.holds,
             head: books.head_hash(),
             ..self.report
-        })
+        }
     }
 
     fn act(&mut self, act: Act) -> Checked {
@@ -412,9 +465,15 @@ impl Storm {
         if status.members.0.len() > self.size {
             self.world.command(leader, |core, now_ms| core.remove_member(now_ms, id))?;
         } else if !self.bounded || self.at_fault().len() < self.minority {
-            let spare =
-                self.world.ids().cycle().skip(id.into()).find(|id| !status.members.contains(*id));
-            let spare = spare.expect("there are more machines than members");
+            let is_unused = |id: &NodeId| {
+                let mut rosters = self.world.history.rosters().chain([&status.members]);
+                !rosters.any(|members| members.contains(*id))
+            };
+            let mut spares = self.world.ids().skip(id.into()).chain(0..id);
+            let in_use = |id: &NodeId| *id < self.machines;
+            let spare = spares.clone().filter(in_use).find(is_unused);
+            let Some(spare) = spare.or_else(|| spares.find(is_unused)) else { return Ok(()) };
+            self.machines = self.machines.max(spare + 1);
             self.invited.insert(spare);
             self.world
                 .command(leader, |core, now_ms| core.add_member(now_ms, World::member(spare)))?;
@@ -436,7 +495,6 @@ impl Storm {
     }
 
     fn any(&mut self) -> NodeId {
-        let ids = self.world.ids();
-        self.world.rng.random_range(ids)
+        self.world.rng.random_range(0..self.machines)
     }
 }

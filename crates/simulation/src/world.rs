@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use forewarn_consensus::{Alarm, Boot, Config, Core, LogWrite, Status};
+use forewarn_consensus::{Alarm, Boot, Config, Core, Force, LogWrite, Status};
 use forewarn_pipeline::planted::PLANTED;
 use forewarn_types::{Entry, LogId, Member, Members, NodeId, Payload};
 use rand::rngs::SmallRng;
@@ -70,6 +70,8 @@ pub struct World {
     /// Every entry of which some copy was damaged.
     pub damaged: BTreeSet<LogId>,
     pub overridden: bool,
+    /// The operator repeats it to every node until one leads.
+    pub force: Option<Force>,
     pub messages: u64,
     /// Keyed by time, then by the order of scheduling.
     agenda: BTreeMap<(u64, u64), (NodeId, Input)>,
@@ -109,6 +111,7 @@ impl World {
             changes_reported: 0,
             damaged: BTreeSet::new(),
             overridden: false,
+            force: None,
             messages: 0,
             agenda: BTreeMap::new(),
             scheduled: 0,
@@ -153,13 +156,22 @@ impl World {
         self.recovered.contains(&id)
     }
 
-    pub fn start(&mut self, id: NodeId) {
-        self.boot(id, false);
-    }
-
-    /// Starts a node with the operator's override, giving up every entry after `kept`.
-    pub fn start_forced(&mut self, id: NodeId, kept: u64) {
-        self.overridden = true;
+    /// The operator forces a start without `lost`. From now on, losing an entry is excused only if
+    /// no other member has it on a sound disk.
+    pub fn force_without(&mut self, lost: &[NodeId]) {
+        let members: Vec<_> = self.history.members.ids().collect();
+        let held = |&id: &NodeId| {
+            let disk = &self.nodes[usize::from(id)].disk.durable;
+            let shared = self.history.entries().zip(&disk.log).take_while(|(a, b)| a == b).count();
+            (disk.is_whole() && !lost.contains(&id)).then_some(shared as u64)
+        };
+        let kept = members.iter().filter_map(held).max().unwrap_or(0).max(1);
+        (self.overridden, self.force) = (true, Some(Force { members, lost: lost.into() }));
+        // A store that is ahead of its damaged log is copied again.
+        for id in self.ids().filter(|id| !lost.contains(id)) {
+            let disk = &mut self.nodes[usize::from(id)].disk.durable;
+            disk.applied = disk.applied.min(kept);
+        }
         self.history.forget_after(kept);
         self.books = Books::after_override();
         self.history
@@ -169,12 +181,11 @@ impl World {
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
             process.committed_at_boot = process.committed_at_boot.min(kept);
         }
-        self.boot(id, true);
     }
 
-    fn boot(&mut self, id: NodeId, force: bool) {
+    pub fn start(&mut self, id: NodeId) {
         let node = &mut self.nodes[usize::from(id)];
-        if node.process.is_some() || self.mending.contains(&id) {
+        if node.process.is_some() || node.removed || self.mending.contains(&id) {
             return;
         }
         node.disk.durable.copied |=
@@ -192,7 +203,6 @@ impl World {
             log: image.shape(),
             applied,
             commit_mark: image.commit_mark,
-            force,
             copied: image.copied,
             just_made: self.history.terms_led() == 0,
         };
@@ -310,8 +320,10 @@ impl World {
         command: impl FnOnce(&mut Core, u64) -> T,
     ) -> Result<Option<T>, Violation> {
         let now_ms = self.now_ms;
+        let silenced = Vec::from_iter(self.ids().filter(|&id| self.nodes[usize::from(id)].removed));
         let awake = self.process(id).filter(|process| process.paused_until_ms <= now_ms);
         let Some(process) = awake else { return Ok(None) };
+        process.core.note_silenced(silenced);
         let result = command(&mut process.core, now_ms);
         self.drain(id).map(|()| Some(result))
     }

@@ -70,7 +70,7 @@ impl Cluster {
                 // It is likely the leader, and would make the next wrong block.
                 (Ok(scan), Some(agreed)) if scan.block == agreed.block && scan != agreed => bail!(
                     "node {id} holds another state than the rest, so commits stay halted. Stop \
-                     it, run this again, and empty its data before it starts"
+                     it, run this again, and move its data aside before it starts"
                 ),
                 _ => {}
             }

@@ -11,8 +11,9 @@ use forewarn_config::{Host, Roster};
 use forewarn_types::{Members, NodeId};
 
 use super::init::parse_host;
-use super::{Cluster, ClusterDir};
+use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
 use crate::process::print;
+use crate::progress::ProgressLine;
 use crate::setup::{Settings, create_node};
 
 #[derive(clap::Args)]
@@ -35,6 +36,9 @@ pub struct RemoveArgs {
     cluster: ClusterDir,
     /// The node to remove
     id: NodeId,
+    /// Your word that no copy of its keys can ever be started, for a node that cannot be told
+    #[arg(long)]
+    destroyed: bool,
 }
 
 #[derive(clap::Args)]
@@ -50,7 +54,16 @@ pub fn add(args: &AddArgs) -> Result<()> {
 }
 
 pub fn remove(args: &RemoveArgs) -> Result<()> {
-    dismiss(&mut Cluster::open(&args.cluster)?, args.id)
+    let (mut cluster, id) = (Cluster::open(&args.cluster)?, args.id);
+    if !(args.destroyed && cluster.roster.retired.contains(&id)) {
+        dismiss(&mut cluster, id)?;
+    }
+    if args.destroyed && !cluster.roster.silenced.contains(&id) {
+        cluster.roster.silenced.push(id);
+        cluster.folder.save_roster(&cluster.roster)?;
+        print(format_args!("node {id} counts as destroyed"));
+    }
+    Ok(())
 }
 
 /// Adds first, so that the cluster is never weaker than it was.
@@ -85,7 +98,13 @@ fn join(cluster: &mut Cluster, args: &AddArgs, replaced: Option<NodeId>) -> Resu
         true => Err("it is copying the chain".into()),
         false => Ok(()),
     })?;
-    cluster.ask_leader::<()>(&format!("adding node {id}"), &Request::AddMember(host.member()))?;
+    let doing = format!("adding node {id}");
+    retry(&doing, LEADER_PATIENCE, || {
+        let (leader, _) = cluster.find_leader()?;
+        cluster.tell_silenced(&leader)?;
+        let add = || cluster.ask::<()>(&leader, &Request::AddMember(host.member()));
+        ProgressLine::during(|| doing.clone(), add)
+    })?;
     print(format_args!("node {id} is a member"));
     Ok(())
 }
@@ -138,11 +157,21 @@ fn dismiss(cluster: &mut Cluster, id: NodeId) -> Result<()> {
         cluster.ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
     }
     cluster.ask_leader::<()>(&format!("removing node {id}"), &Request::RemoveMember(id))?;
+    // The copy that is kept here could be deployed again.
+    let kept = cluster.folder.node(id);
+    let told = cluster.host(id).and_then(|host| Ok(cluster.ask::<()>(host, &Request::Retire)?));
+    if kept.keys().is_dir() {
+        kept.note_removed()?;
+    }
     cluster.roster.nodes.retain(|host| host.id != id);
     cluster.roster.retired.push(id);
+    cluster.roster.silenced.extend(told.is_ok().then_some(id));
     cluster.folder.save_roster(&cluster.roster)?;
     print(format_args!(
         "node {id} is removed; stop it, and delete its folder, whose keys still open the peer ports"
     ));
+    if let Err(error) = told {
+        print(format_args!("it could not be told ({error:#}), so do not start it again"));
+    }
     Ok(())
 }

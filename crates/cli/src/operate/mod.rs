@@ -103,6 +103,11 @@ impl Cluster {
         })
     }
 
+    /// Tells the leader which removed nodes can never vote again, and returns its warning.
+    fn tell_silenced(&self, leader: &Host) -> Result<Option<String>, Error> {
+        self.ask(leader, &Request::Silenced(self.roster.silenced.clone()))
+    }
+
     /// Waits until `host` gives a report that `ready` accepts.
     fn wait_for(
         &self,

@@ -1,14 +1,15 @@
-//! `forewarn resume`: the operator's word, without which a stopped cluster of four does not go on.
+//! `forewarn resume`: the operator's word, without which a stopped cluster does not go on if it has
+//! four members, or has lost any.
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use forewarn_admin::{Declined, Request};
 use forewarn_config::Host;
 use forewarn_types::NodeId;
 
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
-use crate::process::print;
+use crate::process::{print, say};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,19 +18,41 @@ pub struct Args {
     /// All the cluster's members, such as 0,1,2,3 [default: the nodes in operator/cluster.toml]
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     members: Vec<NodeId>,
+    /// Force the start without these members, whose machines or disks are lost. Every other member
+    /// must be running. Receipted blocks that none of those can read are lost
+    #[arg(long, value_name = "IDS", value_delimiter = ',')]
+    lost: Vec<NodeId>,
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let cluster = Cluster::open(&args.cluster)?;
+    let mut cluster = Cluster::open(&args.cluster)?;
     let listed = cluster.roster.members().ids().collect();
     let members = if args.members.is_empty() { listed } else { args.members.clone() };
+    for id in &args.lost {
+        let is_known = members.contains(id) || cluster.roster.retired.contains(id);
+        ensure!(is_known || cluster.host(*id).is_ok(), "the cluster has no node {id}");
+    }
+    // One that runs is waited for like any other. The rest would cost a timeout in every round.
+    let survey = cluster.survey();
+    let (running, lost): (Vec<_>, Vec<_>) =
+        args.lost.iter().partition(|id| survey.reports().any(|(host, _)| host.id == **id));
+    cluster.roster.nodes.retain(|host| !lost.contains(&host.id));
+    if survey.leader().is_none() && !running.is_empty() {
+        say(format_args!("the nodes {running:?} are running, so whatever they can read is kept"));
+    }
+    let request = match args.lost.is_empty() {
+        true => Request::Resume { members: members.clone() },
+        false => Request::Force { members: members.clone(), lost },
+    };
     let leader = retry("resuming", LEADER_PATIENCE, || {
         let survey = cluster.survey();
         if let Some((leader, _)) = survey.leader() {
             return Ok(leader.id);
         }
-        let refusals = cluster.vouch(&members);
-        let why = refusals.into_iter().chain(survey.problems()).next();
+        let running: Vec<_> = survey.reports().map(|(host, _)| host.id).collect();
+        let told: Vec<_> = members.iter().copied().filter(|id| running.contains(id)).collect();
+        let refusals = cluster.tell(&told, &request);
+        let why = refusals.into_iter().chain(survey.waits()).next();
         Err(Declined::ForNow(why.unwrap_or_else(|| survey.why_leaderless())).into())
     })?;
     print(format_args!("node {leader} leads"));
@@ -39,17 +62,17 @@ pub fn run(args: &Args) -> Result<()> {
 /// Gives the word once, for the nodes that the folder lists now, and does not wait for a leader.
 pub fn vouch_for_roster(dir: &Path) -> Result<()> {
     let cluster = Cluster::open(&ClusterDir { dir: dir.into() })?;
-    cluster.vouch(&cluster.roster.members().ids().collect::<Vec<_>>());
+    let members: Vec<_> = cluster.roster.members().ids().collect();
+    cluster.tell(&members, &Request::Resume { members: members.clone() });
     Ok(())
 }
 
 impl Cluster {
     /// Tells every node, since any may have the best log. Returns the reasons of those that decline.
-    fn vouch(&self, members: &[NodeId]) -> Vec<String> {
-        let request = Request::Resume { members: members.into() };
+    fn tell(&self, members: &[NodeId], request: &Request) -> Vec<String> {
         let hosts = self.roster.nodes.iter().filter(|host| members.contains(&host.id));
         let tell = |host: &Host| {
-            Some(format!("node {}: {}", host.id, self.ask::<()>(host, &request).err()?))
+            Some(format!("node {}: {}", host.id, self.ask::<()>(host, request).err()?))
         };
         hosts.filter_map(tell).collect()
     }

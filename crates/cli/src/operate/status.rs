@@ -1,7 +1,7 @@
 //! `forewarn status` and `forewarn move-leader`.
 
 use anyhow::{Result, ensure};
-use forewarn_admin::{Declined, Report, Request, Role};
+use forewarn_admin::{Declined, LastEntry, Report, Request, Role};
 use forewarn_config::Host;
 use forewarn_types::NodeId;
 use serde_json::json;
@@ -29,8 +29,11 @@ pub struct MoveLeaderArgs {
 
 /// Fails if no node leads, or a member is down.
 pub fn status(args: &StatusArgs) -> Result<()> {
-    let survey = Cluster::open(&args.cluster)?.survey();
-    let (leader, problems) = (survey.leader().map(|(host, _)| host.id), survey.problems());
+    let cluster = Cluster::open(&args.cluster)?;
+    let survey = cluster.survey();
+    let (leader, mut problems) = (survey.leader().map(|(host, _)| host.id), survey.problems());
+    // Only an earlier release can have let a cluster grow so.
+    problems.extend(survey.leader().and_then(|(host, _)| cluster.tell_silenced(host).ok()?));
     if args.json {
         let nodes = survey.0.iter().map(|(host, report)| {
             json!({"id": host.id, "rpc": format!("http://{}", host.rpc), "status": report.as_ref().ok()})
@@ -44,7 +47,7 @@ pub fn status(args: &StatusArgs) -> Result<()> {
     ensure!(
         leader.is_some(),
         "no node leads. An election takes under a second, but a cluster that has stopped waits for \
-         what its nodes' alarms name; see also --force-start in `forewarn node --help`"
+         what its nodes' alarms name; see also `forewarn resume --help`"
     );
     let down = survey.down();
     ensure!(down.is_empty(), "the members {down:?} are down, or cut off from the leader");
@@ -76,6 +79,17 @@ impl Survey {
         down.map(|(host, _)| host.id).filter(|id| is_member(*id)).collect()
     }
 
+    /// What the nodes that answer say that they wait for.
+    pub(super) fn waits(&self) -> impl Iterator<Item = String> {
+        self.reports().filter_map(|(host, report)| {
+            Some(format!(
+                "node {}: {}",
+                host.id,
+                report.alarm.as_ref().or(report.warning.as_ref())?
+            ))
+        })
+    }
+
     /// Everything that keeps the cluster from being at full strength.
     pub(super) fn problems(&self) -> Vec<String> {
         let members = self.leader().map(|(_, leader)| &leader.members);
@@ -84,6 +98,13 @@ impl Survey {
                 Some(format!("node {id} is not a member: finish its add-node, or remove-node it"))
             }
             Err(error) => Some(format!("node {id} does not answer at {admin}: {error}")),
+            Ok(report @ Report { last_entry: Some(last), .. }) if members.is_none() => {
+                let LastEntry { term, index, emptied } = last;
+                let log = if *emptied { "its disk was emptied, and its copy" } else { "its log" };
+                let alarm = report.alarm.as_ref().or(report.warning.as_ref());
+                let alarm = alarm.map(|it| format!(", and has an alarm: {it}")).unwrap_or_default();
+                Some(format!("node {id} waits ({log} ends at entry {index} of term {term}){alarm}"))
+            }
             Ok(Report { alarm: Some(alarm), .. } | Report { warning: Some(alarm), .. }) => {
                 Some(format!("node {id} has an alarm: {alarm}"))
             }

@@ -26,7 +26,7 @@ fn any_payload() -> impl Strategy<Value = Payload> {
 
 fn any_message() -> impl Strategy<Value = Message> {
     let fields = (any_id(), any_number(), any::<u64>(), any::<[bool; 4]>(), of(any::<u8>()));
-    (0..13, fields, vec(any_payload(), 0..4)).prop_map(|(kind, fields, payloads)| {
+    (0..14, fields, vec(any_payload(), 0..4)).prop_map(|(kind, fields, payloads)| {
         let (id, number, nonce, [a, b, c, d], successor) = fields;
         let entry = |(index, payload)| Entry { id: LogId { index, ..id }, payload };
         let entries = (id.index + 1..).zip(payloads).map(entry).collect();
@@ -49,12 +49,13 @@ fn any_message() -> impl Strategy<Value = Message> {
                 emptied: b,
                 unused: a != b,
                 led: c,
-                force: d,
+                member: d,
             }),
             8 => Body::Canvass { candidate: nonce, last: id, muster: a.then_some(!nonce) },
             9 => Body::Vote { candidate: nonce, granted: a },
             10 => Body::Outdated,
             11 => Body::Roll { call: number },
+            13 => Body::Dismissed,
             _ => Body::Present { call: number },
         };
         Message { term: id.term, body }

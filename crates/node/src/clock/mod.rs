@@ -3,26 +3,23 @@
 //! Followers do it too, so a new leader has the time at once. A node without it makes no blocks,
 //! hands over if it leads, and stands last in elections. It still votes, and serves clients.
 //!
-//! The same messages carry two other things that every member tells every other: its vitals, and
-//! whether it counts the asker as a member. A removed node is never sent the entry that removes it.
+//! The same messages carry every member's vitals to every other.
 //!
 //! ```text
 //! 0 question   varint the asker's steady clock, and the report of its vitals once it has one
-//! 1 answer     varint that again, varint the Unix time, both in milliseconds; flag: disowned
+//! 1 answer     varint that again, varint the Unix time, both in milliseconds
 //! ```
 
 mod survey;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming, Peers};
-use forewarn_replication::{Replication, Status};
+use forewarn_replication::Replication;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{AgreedClock, Members, Moment, NodeId};
 use metrics::gauge;
@@ -35,9 +32,6 @@ const INTERVAL: Duration = Duration::from_millis(250);
 /// Two clocks that each agree with a majority can be twice the tolerance apart.
 const CHAIN_AHEAD_MS_MAX: u64 = 2 * TOLERANCE_MS + 1000;
 
-pub(crate) const REMOVED: &str =
-    "this node has been removed from the cluster; stop it, and delete its folder";
-
 pub(crate) struct Timekeeper {
     pub clock: AgreedClock,
     peers: Peers,
@@ -47,7 +41,6 @@ pub(crate) struct Timekeeper {
     state: Mutex<State>,
     /// Apart from the state, so that asking for it never waits for consensus.
     alarm: Mutex<Option<String>>,
-    is_removed: AtomicBool,
 }
 
 struct State {
@@ -55,15 +48,6 @@ struct State {
     /// The voters. The links' own list also has any node that is being added.
     members: Members,
     is_agreed: bool,
-    /// Those whose last answer said that this node is no member.
-    disowned_by: BTreeSet<NodeId>,
-}
-
-impl State {
-    /// A node with an empty log knows no members, and disowns nobody.
-    fn disowns(&self, id: NodeId) -> bool {
-        !self.members.0.is_empty() && !self.members.contains(id)
-    }
 }
 
 impl Timekeeper {
@@ -75,12 +59,10 @@ impl Timekeeper {
         vitals: Arc<Vitals>,
     ) -> io::Result<Arc<Self>> {
         let (survey, members) = (Survey::new(peers.id()), replication.status().members);
-        let state =
-            Mutex::new(State { survey, members, is_agreed: false, disowned_by: BTreeSet::new() });
+        let state = Mutex::new(State { survey, members, is_agreed: false });
         replication.set_clock_agreed(false);
-        let (clock, alarm, is_removed) = Default::default();
-        let keeper =
-            Arc::new(Self { clock, peers, replication, ledger, vitals, state, alarm, is_removed });
+        let (clock, alarm) = Default::default();
+        let keeper = Arc::new(Self { clock, peers, replication, ledger, vitals, state, alarm });
         let (receiver, asker) = (keeper.clone(), keeper.clone());
         keeper.peers.on(Channel::Clock, move |from, incoming| receiver.receive(from, incoming));
         thread::Builder::new().name("clock".into()).spawn(move || asker.run())?;
@@ -92,31 +74,13 @@ impl Timekeeper {
         self.alarm.lock().clone()
     }
 
-    /// Whether most of the members that this node knows say that it is no longer one of them.
-    pub fn is_removed(&self) -> bool {
-        self.is_removed.load(Ordering::Relaxed)
-    }
-
     fn run(&self) {
         loop {
-            let Status { members, leader, .. } = self.replication.status();
+            let members = self.replication.status().members;
             members.ids().for_each(|id| self.ask(id));
             let verdict = self.update(|state| state.members = members.clone());
             self.report(verdict, &members);
-            self.note_removal(&members, leader.is_some());
             thread::sleep(INTERVAL);
-        }
-    }
-
-    /// A majority of the former members stores an addition, so those that lag cannot disown a member.
-    fn note_removal(&self, members: &Members, is_led: bool) {
-        let state = self.state.lock();
-        let disowning = members.ids().filter(|id| state.disowned_by.contains(id)).count();
-        drop(state);
-        let is_removed =
-            !is_led && members.contains(self.peers.id()) && disowning >= members.majority();
-        if !self.is_removed.swap(is_removed, Ordering::Relaxed) && is_removed {
-            tracing::error!("{REMOVED}");
         }
     }
 
@@ -137,17 +101,12 @@ impl Timekeeper {
         let now = Moment::now();
         match Message::from_bytes(&bytes) {
             Ok(Message::Question { asked_ms, report }) => {
-                let disowned = self.state.lock().disowns(from);
-                self.send(from, Message::Answer { asked_ms, wall_ms: now.wall_ms, disowned });
+                self.send(from, Message::Answer { asked_ms, wall_ms: now.wall_ms });
                 report.into_iter().for_each(|report| self.vitals.hear(from, report));
             }
-            Ok(Message::Answer { asked_ms, wall_ms, disowned }) => {
+            Ok(Message::Answer { asked_ms, wall_ms }) => {
                 self.vitals.answered(from, asked_ms);
-                self.update(|state| {
-                    state.survey.hear(from, asked_ms, wall_ms, now);
-                    state.disowned_by.remove(&from);
-                    state.disowned_by.extend(disowned.then_some(from));
-                });
+                self.update(|state| state.survey.hear(from, asked_ms, wall_ms, now));
             }
             Err(error) => tracing::warn!(from, %error, "dropped a clock message"),
         }
@@ -206,7 +165,7 @@ impl Timekeeper {
 
 enum Message {
     Question { asked_ms: u64, report: Option<Report> },
-    Answer { asked_ms: u64, wall_ms: u64, disowned: bool },
+    Answer { asked_ms: u64, wall_ms: u64 },
 }
 
 impl Wire for Message {
@@ -217,11 +176,10 @@ impl Wire for Message {
                 put_varint(out, asked_ms);
                 report.iter().for_each(|report| report.encode(out));
             }
-            Self::Answer { asked_ms, wall_ms, disowned } => {
+            Self::Answer { asked_ms, wall_ms } => {
                 out.push(1);
                 put_varint(out, asked_ms);
                 put_varint(out, wall_ms);
-                out.push(disowned.into());
             }
         }
     }
@@ -234,11 +192,7 @@ impl Wire for Message {
                     (reader.remaining() > 0).then(|| Report::decode(reader)).transpose()?;
                 Ok(Self::Question { asked_ms, report })
             }
-            1 => Ok(Self::Answer {
-                asked_ms: reader.varint()?,
-                wall_ms: reader.varint()?,
-                disowned: reader.flag()?,
-            }),
+            1 => Ok(Self::Answer { asked_ms: reader.varint()?, wall_ms: reader.varint()? }),
             _ => Err(DecodeError("unknown kind of clock message")),
         }
     }

@@ -1,11 +1,12 @@
 //! Histories too particular for a storm to draw often. Each loses nothing, and is shown to lose a
 //! committed entry once the rule that it is about is taken away.
 
-use forewarn_consensus::{Bug, ChangeError, Wait};
+use forewarn_consensus::{Bug, ChangeError, Force, Wait};
 use forewarn_types::NodeId;
 
 use crate::checkers::{Checked, Promise, Violation};
 use crate::disk::Image;
+use crate::node::Node;
 use crate::world::{Crash, Setup, World};
 
 fn needs_its_rule(bug: Bug, members: NodeId, story: impl Fn(&mut World) -> Checked) {
@@ -19,9 +20,7 @@ fn needs_its_rule(bug: Bug, members: NodeId, story: impl Fn(&mut World) -> Check
         assert_eq!(world.leader(), Some(0));
         story(&mut world)?;
         world.heal();
-        // A removed founder that ran again would count as one more old disk.
-        let kept = world.ids().filter(|id| *id >= members || world.history.members.contains(*id));
-        Vec::from_iter(kept).into_iter().for_each(|id| world.start(id));
+        world.ids().for_each(|id| world.start(id));
         world.settle(5_000)
     };
     tell(None).unwrap();
@@ -214,8 +213,8 @@ fn one_damaged_log_is_waited_for_when_its_four_fellow_holders_are_old() {
 fn a_forced_start_waives_nothing_for_later_additions() {
     needs_its_rule(Bug::JoinerCommitsItsAddition, 8, |world| {
         world.ids().for_each(|id| world.crash(id, Crash::Kill));
-        world.start_forced(0, world.committed());
-        (1..7).for_each(|id| world.start(id));
+        world.force_without(&[7]);
+        (0..7).for_each(|id| world.start(id));
         world.run_until(10_000, |world| world.leader() == Some(0))?.expect("it is forced");
         world.ids().for_each(|id| world.start(id));
         world.settle(1_000)?;
@@ -249,7 +248,141 @@ fn forced_old_founders_give_way_to_running_nodes_with_a_better_log() -> Checked 
             world.run_for(200)
         })
     })?;
-    (1..8).for_each(|id| world.start(id));
-    world.start_forced(0, world.committed());
+    (0..8).for_each(|id| world.start(id));
+    world.force_without(&[8]);
     world.settle(10_000).map(drop)
+}
+
+#[test]
+fn forced_old_founders_wait_for_members_that_only_the_operator_knows() {
+    needs_its_rule(Bug::ForceOfOldMembers, 4, |world| {
+        relapse(world, &[0, 1, 2, 3], 4, |world| grow(world, 4..9))?;
+        world.force_without(&[8]);
+        world.run_for(10_000)?;
+        let waiting = world.status(1).expect("it runs").waiting;
+        assert_eq!(waiting, Some(Wait::Members(vec![4, 5, 6, 7])));
+        (4..8).for_each(|id| world.start(id));
+        world.settle(5_000).map(drop)
+    });
+}
+
+/// Of the five that hold the last entries, one is gone, one is empty, and three are late.
+#[test]
+fn a_forced_start_waits_for_every_member_that_is_not_named() {
+    needs_its_rule(Bug::ForceOfMajority, 9, |world| {
+        relapse(world, &[], 0, |world| {
+            (5..9).for_each(|id| world.isolate(id));
+            Ok(())
+        })?;
+        world.restore(1, Image::default());
+        world.force_without(&[0]);
+        [1, 5, 6, 7, 8].into_iter().for_each(|id| world.start(id));
+        world.run_for(60_000)?;
+        assert_eq!(world.status(5).expect("it runs").waiting, Some(Wait::Members(vec![2, 3, 4])));
+        (2..5).for_each(|id| world.start(id));
+        world.settle(5_000).map(drop)
+    });
+}
+
+#[test]
+fn an_abandoned_force_lapses() -> Checked {
+    let mut world = World::new(Setup::nine(0));
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    relapse(&mut world, &[], 7, |_| Ok(()))?;
+    world.force_without(&[8]);
+    world.run_for(1_000)?;
+    world.force = None;
+    world.run_for(Force::LAPSE_MS)?;
+    world.start(7);
+    world.run_for(60_000)?;
+    assert_eq!(world.status(0).expect("it runs").waiting, Some(Wait::Members(vec![8])));
+    Ok(())
+}
+
+fn grow(world: &mut World, ids: impl IntoIterator<Item = NodeId>) -> Checked {
+    ids.into_iter().try_for_each(|id| {
+        assert_eq!(add(world, id)?, Ok(()));
+        world.run_for(200)
+    })
+}
+
+fn remove(world: &mut World, id: NodeId) -> Checked {
+    assert_eq!(world.command(0, |core, now| core.remove_member(now, id))?, Some(Ok(())));
+    world.run_for(200)
+}
+
+/// Founder 1 is down when it is removed, and returns with four old disks: five of eleven.
+#[test]
+fn five_founders_are_not_outgrown_while_a_removed_one_may_not_know() {
+    needs_its_rule(Bug::OutgrowUnawareNode, 5, |world| {
+        let old: Vec<_> = (0..5).map(|id| world.backup(id)).collect();
+        grow(world, 5..10)?;
+        world.crash(1, Crash::Kill);
+        remove(world, 1)?;
+        grow(world, [10])?;
+        if let Err(refusal) = add(world, 11)? {
+            assert_eq!(refusal, ChangeError::Unaware { size: 5, node: 1 });
+            world.start(1);
+            world.run_for(500)?;
+            grow(world, [11])?;
+        }
+        world.run_for(500)?;
+        assert_eq!(world.history.members.0.len(), 11);
+        for (id, image) in (0..).zip(old) {
+            world.restore(id, image);
+        }
+        relapse(world, &[], 5, |_| Ok(()))
+    });
+}
+
+#[test]
+fn a_node_whose_addition_failed_does_not_make_four_old_founders_five() {
+    needs_its_rule(Bug::MusterOfFoundersAndJoiner, 4, |world| {
+        let old: Vec<_> = (0..4).map(|id| world.backup(id)).collect();
+        assert_eq!(add(world, 4)?, Ok(()));
+        let lists_five = |it: &World| it.status(0).is_some_and(|it| it.members.0.len() == 5);
+        world.run_until(1_000, lists_five)?.expect("the leader appends the addition");
+        // Only the newcomer stores it, and is then stopped.
+        let failed = Image { log: world.nodes[0].disk.written.log.clone(), ..world.backup(4) };
+        world.isolate(0);
+        world.restore(4, failed);
+        for id in 0..4 {
+            let mut image = world.backup(id);
+            image.cut_after(world.backup(4).log.len() as u64 - 1);
+            world.restore(id, image);
+        }
+        world.run_for(100)?;
+        world.heal();
+        (0..4).for_each(|id| world.start(id));
+        world.settle(5_000)?;
+        let leader = world.leader().expect("it has settled");
+        world.command(leader, |core, now| core.transfer_leadership(now, Some(0)))?;
+        world.run_for(500)?;
+        world.nodes.push(Node::default());
+        world.start(9);
+        grow(world, 5..10)?;
+        world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
+        (0..).zip(old).for_each(|(id, image)| world.restore(id, image));
+        (0..5).for_each(|id| world.start(id));
+        world.run_for(5_000)
+    });
+}
+
+#[test]
+fn old_disks_cannot_tell_a_member_that_it_was_removed() -> Checked {
+    let mut world = World::new(Setup { spares: 1, ..Setup::nine(0) });
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    relapse(&mut world, &[1, 2, 3, 4], 0, |world| {
+        world.isolate(7);
+        grow(world, [9])?;
+        remove(world, 8)
+    })?;
+    (1..10).for_each(|id| world.start(id));
+    world.run_for(5_000)?;
+    world.start(0);
+    world.settle(1_000)?;
+    assert!(world.is_recovered(9) && !world.is_up(8));
+    Ok(())
 }

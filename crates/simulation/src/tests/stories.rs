@@ -218,8 +218,7 @@ fn five_empty_disks_wait_for_the_operator() -> Checked {
     world.ids().for_each(|id| world.start(id));
     world.run_for(120_000)?;
     assert_eq!(world.leader(), None);
-    world.crash(0, Crash::Kill);
-    world.start_forced(0, world.committed());
+    world.force_without(&[0, 1, 2, 3, 4]);
     world.run_for(world.setup.consensus.forced_patience_ms)?;
     world.settle(1_000).map(drop)
 }
@@ -232,8 +231,8 @@ fn after_a_forced_restore_a_node_from_the_lost_history_raises_the_alarm() -> Che
     world.run_for(2_000)?;
     world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
     (0..).zip(backups).for_each(|(id, image)| world.restore(id, image));
-    world.start_forced(4, kept);
-    (0..4).for_each(|id| world.start(id));
+    world.force_without(&[5, 6, 7, 8]);
+    (0..5).for_each(|id| world.start(id));
     world.settle(5_000)?;
 
     let leader = world.leader();

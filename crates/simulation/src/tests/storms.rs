@@ -8,13 +8,33 @@ use std::{env, thread};
 use forewarn_consensus::Bug;
 use forewarn_pipeline::planted;
 
-use crate::checkers::{Checked, Promise, require};
+use crate::checkers::{Checked, Promise, Violation, require};
 use crate::payments::{Load, WORKLOAD, WiringBug};
-use crate::storm::{Report, run};
+use crate::storm::{Report, run, run_forced};
 use crate::world::{Setup, World};
 
 #[test]
 fn storms_break_no_promise() {
+    check_seeds(|seed, trace| run(seed, |setup| setup.trace = trace));
+}
+
+#[test]
+fn forced_starts_lose_only_what_the_lost_members_held() {
+    check_seeds(|seed, trace| run_forced(seed, |setup| setup.trace = trace));
+}
+
+#[test]
+fn a_forced_start_by_a_bare_majority_is_caught() {
+    let broken = |seed| run_forced(seed, in_core(Bug::ForceOfMajority)).err();
+    (0..2_000).filter_map(broken).find(|it| it.promise == Promise::NeverLost).expect("no seed");
+}
+
+#[test]
+fn a_dismissal_before_its_commit_is_caught() {
+    assert_caught(in_core(Bug::DismissBeforeCommit), Promise::TrueRemoval);
+}
+
+fn check_seeds(run: fn(u64, bool) -> Result<Report, Violation>) {
     let seeds = env::var("SEEDS").unwrap_or("0..100".into());
     let parse = |(first, end): (&str, &str)| first.parse().ok().zip(end.parse::<u64>().ok());
     let (first, end) = seeds.split_once("..").and_then(parse).expect("SEEDS is FIRST..END");
@@ -22,7 +42,7 @@ fn storms_break_no_promise() {
     let work = || {
         let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         let passed = seeds.take_while(|seed| *seed < end).filter_map(|seed| {
-            match catch_unwind(|| run(seed, |setup| setup.trace = trace)) {
+            match catch_unwind(|| run(seed, trace)) {
                 Ok(Ok(report)) => return Some(report),
                 Ok(Err(violation)) => println!("seed {seed}: {violation}"),
                 Err(_) => println!("seed {seed}: panicked"),

@@ -1,0 +1,70 @@
+# Lost and removed nodes
+
+0.2.0 lost receipts in two ways, and gave one piece of advice that could have lost more. All three were shown on real processes.
+[The argument](../docs/consensus.md#why-nothing-is-lost) for today's rules is in the docs. The options were reasoned, and only the chosen
+ones built. Each old rule lives on as a planted bug.
+
+## A forced start: 50 of 50 receipts
+
+One machine was gone and one disk empty. The manual said to restart a majority with `--force-start`, and the first five that heard each
+other for 3 s went on, although three sound nodes held every receipt. The flag said "some are lost", and left the cluster to guess which.
+
+| Option | Why not |
+|---|---|
+| Wait longer, or leave empty disks out of the majority | An old disk does the same as the empty one, and no wait is long enough |
+| `--force-start=0,3` on a node | Each damaged node must be restarted with it, and a flag can be left in a unit. A node knows only the members in its own log, which may be old |
+| **One operator's command, `resume --lost`, that needs the vote of every member not named** | |
+
+The command carries the operator's list of members too, so four old founders wait for the five that joined. It is repeated while the command
+runs, and lapses 5 s after. Without that, an order that failed today would take effect whenever the last node came up. A node with a damaged
+log has no core yet, so it gets the same order, and gives an entry up only in an attempt in which every other member answered and nothing more was found.
+
+Force used to override a node that knew of a commit which the best log lacked. It no longer does: the operator must name one side.
+One case is left that no rule can decide. An entry of term 2 commits under term 4, every copy of the term 4 entry is lost, and a rival of term 3 survives
+beside a copy of the first. If no disk marked the commit, the same disks arise when nothing committed in term 4, and the rival is then the right choice.
+That takes a majority of lost or old disks.
+
+## A removed founder: one nonce receipted twice
+
+Five founders grew to eleven, after one was removed as the rule demanded. The four others came back on old disks, the removed one on an empty one, and the five
+mustered. The rule had assumed that a removed node is never started. The simulation found this, and 0fbd068 changed the story instead of the
+system. The story is back as it was.
+
+| Option | Why not |
+|---|---|
+| Ask for the operator's word when a muster rests on an empty disk | The removed founder does the same with its own disk, if it died before the growth. And every power cut with one new disk would need an operator |
+| Ask for the word whenever five muster | Clusters of five would no longer survive a power cut unattended, and six grow to thirteen |
+| The node records its removal, and nothing more | One that was down when it was removed never learns. Four old disks and that one are still a minority of eleven |
+| Log that the node has recorded it | A new kind of entry, and so a new format, for clusters of eleven or more |
+| **The node records it beside its keys, and growth counts a node as gone only on the operator's evidence** | |
+
+`remove-node` asks the node to record it, notes the answer in `operator/cluster.toml`, and `add-node` hands that list to the leader. Losing the list
+only refuses growth. `--destroyed` stands in for a machine that can never answer. The operator's own copy of the folder gets the mark too, since it is what would
+be deployed again.
+
+## A member was told to delete its folder
+
+A node believed that it was removed when most of its members did not list it. Four old disks and one that lagged were enough. Now one node's word
+does, but only if it has caught up, and has seen commit both the removal and the entry that repeats it.
+
+- **Why the repeat.** A muster waits for a node whose removal is in doubt. Had that node already fallen silent, a power cut would need a forced start.
+- **Why caught up.** After `restore`, the first part of the log names other nodes by the same ids. A node that has copied only that far would dismiss a founder.
+- **An id is never used twice.** The commands already saw to that. Now the core does, and the storms keep machines in reserve.
+
+`remove-node` still says to delete the folder, after both entries have committed. Every other message now says to stop a node, or to move its data aside.
+
+## Checks
+
+| Planted bug | Model check | Storms | A story |
+|---|---|---|---|
+| A forced start by a bare majority | Yes | Yes | Yes |
+| A forced start by the members of an old log | Yes | Not tried | Yes |
+| A dismissal before the removal has committed | Yes | Yes | |
+| Growth past a removed node that may not know; a failed addition that makes four founders five | Needs over five nodes | Not tried | Yes, each |
+
+The model check has two new scenes of five nodes. `Forced` starts from three blackouts, with old disks and any one or two members lost: 49,855 states at one step.
+`Shrinking` removes a node, which may then start on any old disk: 113,141 states at two steps. A storm can now end in a power cut and a forced start, with the
+other members starting up to 6 s apart. Its judge excuses only entries that no other member has on a whole log.
+
+The model check showed one wait that we had not foreseen. A log that holds an uncommitted removal can be the best that is left, and the lost are then half of its
+members. The node asks for stand-ins on empty disks.
