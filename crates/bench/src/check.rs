@@ -127,7 +127,8 @@ pub fn check(
             _ => B256::ZERO,
         };
         let context = Block { number: *block, time, parent_hash };
-        let outcome = model.apply(part, &record.payment, inclusion.fee, context);
+        let outcome =
+            model.apply(part, &record.payment, inclusion.fee, &record.measured_gas, context);
         if against_model && outcome.reverted != inclusion.outcome.reverted {
             flag(if outcome.reverted { "should have reverted" } else { "should have succeeded" });
         } else if against_model && outcome != inclusion.outcome {

@@ -64,13 +64,16 @@ fn write_alloc(world: &World, out: &mut impl Write) -> io::Result<()> {
             holdings.entry(contract).or_default().push((table, rows));
         }
     }
-    each_contract(world, |contract, code| {
+    each_contract(world, |contract, code, balance| {
         let mut storage = Vec::new();
         for (table, rows) in holdings.remove(&contract).unwrap_or_default() {
             put_rows(&mut storage, table, rows, true);
         }
         storage.pop();
-        write!(out, r#""{contract:#x}":{{"balance":"0x0","code":"0x{code}","storage":{{"#)?;
+        write!(
+            out,
+            r#""{contract:#x}":{{"balance":"{balance:#x}","code":"0x{code}","storage":{{"#
+        )?;
         out.write_all(&storage)?;
         writeln!(out, "}}}},")
     })?;
@@ -81,25 +84,28 @@ fn write_alloc(world: &World, out: &mut impl Write) -> io::Result<()> {
     Ok(())
 }
 
-/// Visits each contract's address and code.
+/// Visits each contract's address, code and balance.
 fn each_contract(
     world: &World,
-    mut visit: impl FnMut(Address, &str) -> io::Result<()>,
+    mut visit: impl FnMut(Address, &str, u128) -> io::Result<()>,
 ) -> io::Result<()> {
-    world.contracts().try_for_each(|(contract, code)| visit(contract, code))?;
+    world.contracts().try_for_each(|(contract, code)| visit(contract, code, 0))?;
     let mut made = world.parts.iter().flat_map(|part| part.workload.made_contracts());
-    made.try_for_each(|(contract, code)| visit(contract, &code))?;
+    made.try_for_each(|(contract, code)| visit(contract, &code, 0))?;
     world.published().try_for_each(|published| {
         let code = published.code()?;
-        (0..published.count).try_for_each(|number| visit((published.address)(number), &code))
+        (0..published.count)
+            .try_for_each(|number| visit((published.address)(number), &code, published.balance))
     })
 }
 
 /// Streams the state as JSON Lines, made on all cores and in no fixed order.
 pub fn write_state(world: &World, mut out: impl Write + Send) -> io::Result<()> {
     let mut buffered = BufWriter::new(&mut out);
-    each_contract(world, |contract, code| {
-        writeln!(buffered, r#"{{"address":"{contract:#x}","code":"0x{code}"}}"#)
+    each_contract(world, |contract, code, balance| {
+        let balance =
+            if balance > 0 { format!(r#","balance":"{balance:#x}""#) } else { String::new() };
+        writeln!(buffered, r#"{{"address":"{contract:#x}","code":"0x{code}"{balance}}}"#)
     })?;
     buffered.into_inner()?;
     let out = Mutex::new(out);

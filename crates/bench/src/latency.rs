@@ -50,7 +50,7 @@ impl Outcomes {
         let settings = load.settings();
         let streams: Vec<_> = settings.streams.iter().map(streams).collect();
         let own = |record: &&Record| streams[usize::from(record.stream)];
-        let tries = || load.records_due(span_us.clone()).filter(own);
+        let tries = || load.records_due(span_us.clone()).filter(own).flat_map(by_weight);
         let due = || tries().filter(|record| record.earlier_tries == 0);
         let count = |wanted: fn(&Record) -> bool| due().filter(|it| wanted(it)).count();
         let sorted = |wanted: &dyn Fn(&Record) -> bool| {
@@ -81,8 +81,10 @@ impl Outcomes {
             times.sort_unstable();
             quantile_ms(&times, sent, 0.99)
         });
-        let (offered, arrived) =
-            (due().count(), arrivals(load, span_us.clone()).filter(own).count());
+        let (offered, arrived) = (
+            due().count(),
+            arrivals(load, span_us.clone()).filter(own).flat_map(by_weight).count(),
+        );
         Self {
             offered,
             receipted: receipted.len(),
@@ -110,7 +112,12 @@ impl Outcomes {
     }
 }
 
-/// The payments whose receipts arrived within the span.
+/// A transaction, once for each payment that it counts as.
+fn by_weight(record: &Record) -> impl Iterator<Item = &Record> {
+    std::iter::repeat_n(record, record.weight.into())
+}
+
+/// The transactions whose receipts arrived within the span.
 pub(crate) fn arrivals(load: &Load, span_us: Range<u64>) -> impl Iterator<Item = &Record> {
     // A payment is given up at the first tick past its timeout.
     let reach_us = load.settings().timeout.as_micros() as u64 + SECOND_US;

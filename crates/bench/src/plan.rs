@@ -18,6 +18,8 @@ use crate::world::World;
 const RATE_PER_THREAD: u32 = 40_000;
 /// Their receipts have more logs to read.
 const REALISTIC_RATE_PER_THREAD: u32 = 30_000;
+/// An operation has two signatures to make and two logs to read.
+const OPERATIONS_PER_THREAD: u32 = 12_000;
 const NO_SUCH_METHOD: i64 = -32601;
 
 /// Makes sure that the ledger holds `world`. With `--model`, also returns where the model stands.
@@ -61,6 +63,7 @@ pub(crate) fn settings(
     let streams = streams(options, world);
     let rate_per_thread = match streams.iter().all(|stream| stream.senders == Senders::Waiting) {
         true => RATE_PER_THREAD,
+        false if options.main_workloads().contains(&Kind::Bundles) => OPERATIONS_PER_THREAD,
         false => REALISTIC_RATE_PER_THREAD,
     };
     let threads = 1 + options.rate_max().saturating_mul(weight) / rate_per_thread;

@@ -45,7 +45,9 @@ impl Traffic {
             let code =
                 hex::decode(published.code().expect("it is installed")).expect("hexadecimal");
             for number in 0..published.count {
-                state.install((published.address)(number), code.clone().into());
+                let address = (published.address)(number);
+                state.install(address, code.clone().into());
+                state.edit(address, |it| it.balance = U256::from(published.balance));
             }
         }
         for wallet in 0..wallets {

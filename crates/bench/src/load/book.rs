@@ -37,6 +37,8 @@ pub enum Fate {
 pub struct Record {
     pub stream: u8,
     pub payment: Payment,
+    /// How many payments it counts as.
+    pub weight: u8,
     pub nonce: u32,
     /// Its place among its thread's records, which picks its presignature. A resend keeps it.
     pub ordinal: u32,
@@ -58,6 +60,8 @@ pub struct Record {
     /// A later record sends the same bytes, and any receipt is that one's.
     pub resent: bool,
     pub inclusion: Option<Inclusion>,
+    /// See [`Workload::measured_gas`].
+    pub measured_gas: Box<[u32]>,
 }
 
 /// What a receipt said.
@@ -104,6 +108,7 @@ impl Record {
         } else if *self.inclusion.get_or_insert(inclusion) != inclusion {
             "an earlier receipt differs"
         } else {
+            self.measured_gas = workload.measured_gas(&receipt.logs);
             return Ok(());
         };
         Err(format!("the receipt for {hash} is wrong: {flaw}"))
@@ -160,6 +165,7 @@ impl Book {
 
     /// Records a payment that has fallen due, or one that found no sender.
     pub fn open(&mut self, stream: usize, payment: Option<Payment>, due_us: u64) {
+        let weight = payment.map_or(1, |it| self.shared.workload(stream).weight(&it));
         let payment = payment.filter(|_| !self.is_full);
         let ahead = self.shared.settings.streams[stream].quirks.nonces_ahead;
         let (stream, funded) = (stream as u8, payment.filter(|it| self.is_funded(it.sender)));
@@ -174,6 +180,7 @@ impl Book {
         self.records.push(Record {
             stream,
             payment: payment.unwrap_or_default(),
+            weight,
             nonce,
             ordinal: self.records.len() as u32,
             hash: B256::ZERO,
@@ -187,6 +194,7 @@ impl Book {
             earlier_tries: 0,
             resent: false,
             inclusion: None,
+            measured_gas: Box::default(),
         });
     }
 

@@ -190,6 +190,8 @@ pub struct Load {
 
 impl Load {
     pub fn new(world: Arc<World>, settings: Settings) -> Result<Self> {
+        let mut sent = settings.streams.iter().map(|stream| &world.parts[stream.part].workload);
+        sent.try_for_each(|workload| workload.check_installed())?;
         let signer = Signer::new(&world.wallets, settings.seed);
         let shared = Arc::new(Shared { world, signer, settings, epoch: Instant::now() });
         let threads = 0..shared.settings.threads;

@@ -68,7 +68,7 @@ impl Traffic {
 
     pub fn begin(&mut self, phase: &Phase, start_us: u64) {
         let settings = &self.shared.settings;
-        let mean_gaps_us = settings.streams.iter().map(|stream| {
+        let mean_gaps_us = settings.streams.iter().enumerate().map(|(at, stream)| {
             let payments_each = match stream.senders {
                 Senders::Waiting | Senders::Crowd => f64::from(stream.turn),
                 Senders::Runs { shortest, longest, .. } => {
@@ -77,7 +77,7 @@ impl Traffic {
                 Senders::Answered { .. } => 2.0,
             };
             let rate = stream.rate(phase) * settings.share(stream, self.thread);
-            SECOND_US as f64 * payments_each / rate
+            SECOND_US as f64 * payments_each * self.shared.workload(at).mean_weight() / rate
         });
         self.mean_gaps_us = mean_gaps_us.collect();
         let streams = 0..self.mean_gaps_us.len();

@@ -1,8 +1,8 @@
 //! The independent model: what the state and the logs must be after payments in a given order.
 //!
 //! It holds only what has been written. It takes three things from the ledger on trust: the order
-//! and the blocks' times, which are the ledger's to choose, and each payment's fee, which must then
-//! match the balances.
+//! and the blocks' times, which are the ledger's to choose, and the gas that each payment used, which
+//! must then match the balances.
 
 mod saved;
 
@@ -42,7 +42,14 @@ impl<'a> Model<'a> {
     }
 
     /// Applies a payment of the world's workload number `part`.
-    pub fn apply(&mut self, part: usize, payment: &Payment, fee: u64, block: Block) -> Outcome {
+    pub fn apply(
+        &mut self,
+        part: usize,
+        payment: &Payment,
+        fee: u64,
+        measured_gas: &[u32],
+        block: Block,
+    ) -> Outcome {
         let sender = &mut self.accounts[payment.sender as usize];
         sender.nonce += 1;
         sender.balance -= u128::from(fee);
@@ -50,6 +57,7 @@ impl<'a> Model<'a> {
             tables: &self.world.parts[part].tables,
             written: &mut self.written[part],
             accounts: &mut self.accounts,
+            measured_gas,
             block,
             outcome: Outcome::default(),
         };
@@ -68,6 +76,7 @@ pub struct Effects<'a> {
     tables: &'a [Table],
     written: &'a mut [HashMap<u64, Word>],
     accounts: &'a mut [Account],
+    measured_gas: &'a [u32],
     block: Block,
     outcome: Outcome,
 }
@@ -93,6 +102,11 @@ impl Effects<'_> {
         self.block
     }
 
+    /// The figure at that place in [`crate::workload::Workload::measured_gas`], or zero.
+    pub(crate) fn measured_gas(&self, at: usize) -> u64 {
+        self.measured_gas.get(at).copied().unwrap_or(0).into()
+    }
+
     pub(crate) fn revert(&mut self) {
         self.outcome.reverted = true;
     }
@@ -114,6 +128,19 @@ impl Effects<'_> {
 
     pub(crate) fn debit(&mut self, table: usize, row: u64, amount: u64) {
         self.edit(table, row)[0] -= amount;
+    }
+
+    pub(crate) fn get_whole(&self, table: usize, row: u64) -> U256 {
+        U256::from_limbs(self.get(table, row))
+    }
+
+    pub(crate) fn set_whole(&mut self, table: usize, row: u64, value: U256) {
+        self.written[table].insert(row, value.into_limbs());
+    }
+
+    /// A contract pays a wallet in the native coin.
+    pub(crate) fn receive(&mut self, wallet: u32, amount: u64) {
+        self.accounts[wallet as usize].balance += u128::from(amount);
     }
 
     /// Moves the native coin between wallets.

@@ -10,6 +10,7 @@ mod auction;
 mod awkward;
 mod banks;
 mod bulk;
+mod bundles;
 mod burden;
 mod checkout;
 mod contended;
@@ -21,6 +22,7 @@ mod remit;
 mod safe;
 mod solidity;
 mod survey;
+mod ticks;
 mod till;
 mod transfer;
 
@@ -33,6 +35,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::Serialize;
 
+use crate::client::Log;
 use crate::model::Effects;
 use crate::published::Published;
 use crate::wallets::{Call, Wallets};
@@ -115,6 +118,10 @@ pub enum Kind {
     ColdCode,
     /// Everything from till on, in equal parts. They need 320 MB of state.
     Awkward,
+    /// 36 bundlers send ERC-4337's EntryPoint 1 to 10 operations each, which its rate counts. From npm.
+    Bundles,
+    /// Swaps through Uniswap V3's router on three pools, now and then across a tick. From npm.
+    Ticks,
 }
 
 /// Who sends a workload's payments, and when.
@@ -248,6 +255,26 @@ pub trait Workload: Send + Sync {
 
     fn tables(&self) -> Vec<Table>;
 
+    /// Fails if its calls need something that is not installed.
+    fn check_installed(&self) -> std::io::Result<()> {
+        Ok(())
+    }
+
+    /// How many payments a transaction counts as, and how many on average.
+    fn weight(&self, _payment: &Payment) -> u8 {
+        1
+    }
+
+    fn mean_weight(&self) -> f64 {
+        1.0
+    }
+
+    /// The gas that a contract measured for itself, by its logs. Only an EVM can know that, so the
+    /// model takes it on trust, as it does a receipt's.
+    fn measured_gas(&self, _logs: &[Log]) -> Box<[u32]> {
+        Box::default()
+    }
+
     /// The consecutive nonces that a sender must send together.
     fn turn(&self) -> u16 {
         1
@@ -375,6 +402,8 @@ impl Kind {
             Self::Banks => Box::new(banks::Banks::new(address, scale)),
             Self::Auction => Box::new(auction::Auction::new(address, scale)),
             Self::Safe => Box::new(safe::Safe::new(address, scale)),
+            Self::Bundles => Box::new(bundles::Bundles::new(address, scale)),
+            Self::Ticks => Box::new(ticks::Ticks::new(address, scale)),
             Self::Remit => Box::new(remit::Remit::new(address, scale)),
             Self::Spin
             | Self::SpinUnfunded

@@ -11,11 +11,10 @@ use rand::rngs::SmallRng;
 use super::solidity::{Abi, Argument, eip712, encode, entry, fields, hash_words, word};
 use super::{Noise, Payment, Scale, Senders, Table, Workload, mostly_even, uneven};
 use crate::model::Effects;
-use crate::published::{Package, Published};
+use crate::published::{self, Package, Published};
 use crate::wallets::{CHAIN_ID, Call};
 
 const SAFE: Package = Package { name: "@safe-global/safe-contracts", version: "1.4.1" };
-const OPENZEPPELIN: Package = Package { name: "@openzeppelin/contracts", version: "4.9.6" };
 
 /// The Safes' balances, and then those of accounts without keys.
 const BALANCES: usize = 0;
@@ -127,15 +126,10 @@ impl Workload for Safe {
     }
 
     fn published(&self) -> Vec<Published> {
-        let one = |package, artifact, address| Published {
-            package,
-            artifact,
-            count: 1,
-            address: Box::new(move |_| address),
-        };
+        let one = Package::at;
         let ([singleton, multi_send, handler], accounts) = (self.libraries(), self.accounts);
         vec![
-            one(OPENZEPPELIN, "build/contracts/ERC20PresetMinterPauser.json", self.token),
+            published::token(self.token),
             one(SAFE, "build/artifacts/contracts/SafeL2.sol/SafeL2.json", singleton),
             one(
                 SAFE,
@@ -149,10 +143,13 @@ impl Workload for Safe {
                 handler,
             ),
             Published {
-                package: SAFE,
-                artifact: "build/artifacts/contracts/proxies/SafeProxy.sol/SafeProxy.json",
                 count: self.scale.wallet_count(),
                 address: Box::new(move |row| Address::from_word(accounts.address(row))),
+                ..one(
+                    SAFE,
+                    "build/artifacts/contracts/proxies/SafeProxy.sol/SafeProxy.json",
+                    Address::ZERO,
+                )
             },
         ]
     }
