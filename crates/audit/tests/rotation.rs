@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::U256;
 use bytes::Bytes;
-use forewarn_audit::{Alarm, Auditor, Cluster, Message};
+use forewarn_audit::{Alarm, Auditor, Cluster, Message, inherit_retirements};
 use forewarn_block::{Lattice, seal_correction};
 use forewarn_disk::Disk;
 use forewarn_evm::Programs;
@@ -233,6 +233,25 @@ fn a_wrong_result_retires_its_program_and_the_followers_that_are_up_find_the_fir
     assert!(replicas.program_alarm(0).is_some_and(|alarm| alarm.contains("found is 6")));
     replicas.start(3);
     replicas.await_program_alarm(3, &found);
+}
+
+#[test]
+fn the_check_of_a_retired_program_does_not_believe_old_values() {
+    let mut replicas = Replicas::new();
+    // Nobody audits these. The second is consistent with itself, and the third with the second.
+    (0..NODES).for_each(|id| replicas.stop(id));
+    [SOUND, MISTAKES[6].1, SOUND].into_iter().for_each(|mistake| replicas.commit(mistake));
+    (0..NODES).for_each(|id| replicas.start(id));
+
+    // The news of a mismatch in another chain's calls of the register.
+    let mut other = Replicas::new();
+    other.commit(MISTAKES[3].1);
+    other.await_program_alarm(0, &["is retired"]);
+    let exported = other.auditors[0].read().as_ref().unwrap().retirements();
+    replicas.stop(0);
+    inherit_retirements(&exported, &replicas.chains[0].data_dir(), 3).unwrap();
+    replicas.start(0);
+    (0..NODES).for_each(|id| replicas.await_halt(id, 2, "the block takes it to hold 0x29b"));
 }
 
 #[test]

@@ -191,7 +191,7 @@ pub(super) fn execute_again(ledger: &Ledger, machine: &mut Machine, block: &Bloc
     Ok(verdict?)
 }
 
-fn check_old(block: &Block, write: &Write, held: &Value) -> Result<(), Difference> {
+pub(super) fn check_old(block: &Block, write: &Write, held: &Value) -> Result<(), Difference> {
     if write.old == *held {
         return Ok(());
     }
