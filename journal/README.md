@@ -41,6 +41,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [history](history.md) | Old state from postings into write sets, not from versions |
 | [apply-cost](apply-cost.md) | Cutting what every node pays for a block: hashes in lanes, prefetched writes, and wide merges |
 | [sealing-cost](sealing-cost.md) | The same bytes for a third less: a lattice in the vectors' order, flat logs, and fewer page faults |
+| [wrong-program](wrong-program.md) | Retire it everywhere and check its blocks; restoring to a block; the second generator |
 | [audit](audit.md) | Followers execute a share of the blocks again; correcting a wrong root; replay in parallel |
 | [genesis-import](genesis-import.md) | Streaming a state that does not fit in memory |
 

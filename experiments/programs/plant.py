@@ -193,7 +193,12 @@ BUGS = [
         "job.label.seen_at >= self.pending.fresh_from()",
         "job.label.seen_at + 1 >= self.pending.fresh_from()",
     ),
-    ("the leader keeps a late read", LEADER + "pending.rs", "if seen_at >= self.fresh_from &&", "if seen_at < u64::MAX &&"),
+    (
+        "the leader keeps a late read",
+        LEADER + "pending.rs",
+        "if seen_at >= self.fresh_from &&",
+        "if seen_at < u64::MAX &&",
+    ),
     ("the leader skips a rehearsal's old reads", LEADER + "execute.rs", "view.is_fresh = false;", ""),
 ]
 

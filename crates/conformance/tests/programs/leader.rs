@@ -173,7 +173,7 @@ fn try_leader(seed: u64) -> (u64, u64) {
     rig.desk.cpu_tick = Duration::from_micros(dice.pick(&[1, 20, 150, 3000, 9000]));
     rig.desk.rehearsal_time = dice.one_in(3).then(|| Duration::from_millis(dice.pick(&[0, 3, 30])));
     // Each happens at one chance in so many.
-    let [read, apply, follow] = [[1, 2, 8], [1, 3, 12], [1, 3, 20]].map(|odds| dice.pick(&odds));
+    let [read, apply, follow] = [[1, 4, 40], [1, 3, 12], [1, 3, 20]].map(|odds| dice.pick(&odds));
     let (burst, mut machine) = (dice.pick(&[2, 6, 30]), Machine::new(spec));
 
     let (mut model, mut nonces) = (Plan::new(&mut world), [0; SENDERS]);
@@ -255,7 +255,7 @@ fn try_leader(seed: u64) -> (u64, u64) {
 
 #[test]
 fn a_leader_under_strain_makes_revms_blocks() {
-    let (sent, included) = try_seeds(200, try_leader);
+    let (sent, included) = try_seeds(600, try_leader);
     eprintln!("{included} of {sent} were in a block");
     assert!(included * 2 > sent, "too few were executed to show anything");
 }
