@@ -53,6 +53,31 @@ does, but only if it has caught up, and has seen commit both the removal and the
 
 `remove-node` still says to delete the folder, after both entries have committed. Every other message now says to stop a node, or to move its data aside.
 
+## What 0.2.0 could not detect
+
+Where two worlds leave the same bytes on every disk that is heard, a rule can stop in the bad one only by stopping in the good one too. So for each case the
+question is whether the good world may be made to stop.
+
+| Case | Now |
+|---|---|
+| A majority of old disks | Excused by the design. The good world is any power cut |
+| A removed node that runs | Closed, above |
+| A node whose addition failed | Closed. Its log listed five, and so let four old founders muster without the operator's word. The shorter of the two lists now decides |
+| Five that an earlier release let grow to eleven, all on disks of that time | The good world is the upgrade of any cluster of 5 to 15, so no rule that lets those start by themselves can tell. The bad one is visible beforehand, in the leader's log: `status` reports it until a node of that time is silenced |
+| Four founders get their first folders again within the hour | The good world is a first start of four. `add-node` now spoils the operator's copies, which leaves copies that were taken elsewhere. Only two rules could close it: `resume` at every first start of four, or no growth to nine in the first hour. Both break what the manual promises, so neither is taken |
+| A last write that is damaged before the commit mark is synced | Closed for a majority of damaged or empty disks: a write that is unreadable, and not just short, makes its disk count as empty. Four old disks and one such write are the same bytes as a power cut that tore the leader's write. Telling them apart takes a second fsync before each acknowledgement, or an operator after any torn write, and five faults are past what is promised |
+
+## A cold start beside empty disks
+
+A node had no core until it had copied the chain, so a muster waited for the copy: over 20 minutes at Quillmark's size. But all that a muster learns from
+an empty disk is that the node's last run is over. A *stand-in* now says so from the first moment, and grants its vote. It stores no term. That is safe
+because a disk that is emptied again after each vote is one old disk, and the node counts as one until it has recovered. A muster still needs a majority
+that can store entries, or its winner would only resign.
+
+Starting the real core on the empty log was the other option. The leader would then send the whole log, which the copy from followers exists to spare it.
+
+A stand-in speaks only for a disk that shows nothing. One whose log is gone but whose store is not does show committed entries, and is waited for as before.
+
 ## Checks
 
 | Planted bug | Model check | Storms | A story |

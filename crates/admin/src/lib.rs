@@ -107,7 +107,7 @@ pub struct Report {
 pub struct LastEntry {
     pub term: u64,
     pub index: u64,
-    /// The node's own log was lost, and this is the end of a peer's copy.
+    /// The node's own log was lost, or its last write was unreadable.
     pub emptied: bool,
 }
 

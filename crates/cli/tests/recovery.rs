@@ -8,6 +8,7 @@ use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use alloy_primitives::Address;
+use forewarn_config::NodeFolder;
 use forewarn_disk::Disk;
 use forewarn_log::Log;
 use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
@@ -325,7 +326,7 @@ fn a_forced_start_needs_every_member_that_it_does_not_name() {
     cluster.run([1, 4, 5, 6]);
     cluster.await_alarm(1, "the members [0, 2, 3] do not answer");
     let problems = cluster.nodes.problems();
-    assert!(problems.contains("node 1 waits (its disk was emptied, and its copy ends at entry"));
+    assert!(problems.contains("node 1 waits (its disk may have lost entries, and its log ends"));
     let end = Log::read_only(&cluster.data(4).join("log"), Disk::cached().unwrap()).unwrap().end();
     let line = format!("node 4 waits (its log ends at entry {} of term", end.index);
     assert!(problems.contains(&line), "{problems}");
@@ -409,4 +410,61 @@ fn old_disks_do_not_tell_a_member_that_it_has_been_removed() {
     assert!(!cluster.nodes.node_dir(5).join("keys/removed").exists());
     let log = fs::read_to_string(cluster.nodes.node_dir(5).join("node.log")).unwrap();
     assert!(!log.contains("removed"), "{log}");
+}
+
+#[test]
+fn a_cold_start_does_not_wait_while_empty_disks_copy_the_chain() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill(3..5);
+    cluster.pay(10);
+    cluster.kill(0..3);
+    let folders = [0, 1].map(|id| NodeFolder::new(cluster.nodes.node_dir(id)));
+    for folder in &folders {
+        fs::remove_dir_all(folder.data()).unwrap();
+        // No copy can be finished while this is in the way.
+        fs::create_dir(folder.data()).unwrap();
+        fs::write(folder.data().join("rejoin"), "").unwrap();
+    }
+    cluster.run(0..5);
+    (2..5).for_each(|id| cluster.nodes.wait_until_serving(id));
+    cluster.receipts.push(cluster.nodes.client(4).send(&cluster.wallet.pay(Address::ZERO, 1)));
+    (0..2).for_each(|id| cluster.await_alarm(id, "not whole yet"));
+    folders.iter().for_each(|folder| fs::remove_file(folder.data().join("rejoin")).unwrap());
+    cluster.check();
+}
+
+/// The marks are as a power cut can leave them, so nothing shows that the write had finished.
+#[test]
+fn a_last_write_that_is_unreadable_on_a_majority_stops_the_cluster() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(3);
+    cluster.kill(0..5);
+    for id in 0..3 {
+        let (dir, name) = (cluster.data(id).join("log"), "0000000000000001-0000000000000001.log");
+        let mut bytes = fs::read(dir.join(name)).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(dir.join(name), bytes).unwrap();
+        fs::remove_file(dir.join("committed")).unwrap();
+    }
+    for _ in 0..2 {
+        cluster.kill(cluster.nodes.ids());
+        cluster.run(0..5);
+        cluster.await_alarm(4, "the members [0, 1, 2] have lost their disks or their last writes");
+        cluster.assert_stopped();
+    }
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", "0,1,2"]));
+    cluster.check();
+    assert!(!Log::garbled_mark(&cluster.data(0).join("log")).exists());
+}
+
+#[test]
+fn the_operators_copies_of_four_founders_are_no_first_start_once_the_cluster_has_grown() {
+    let mut cluster = Cluster::start(4);
+    let age = |cluster: &Cluster| {
+        let log = || Log::read_only(&cluster.data(0).join("log"), Disk::cached().unwrap()).ok();
+        eventually("the log is read", log).cluster_age()
+    };
+    assert!(age(&cluster) < Duration::from_secs(3600));
+    succeeds(&mut cluster.invite(4));
+    assert!(age(&cluster) > Duration::from_secs(3600));
 }

@@ -280,6 +280,7 @@ impl Core {
             emptied: self.is_emptied(),
             unused: self.term == 0,
             led: hears_leader || matches!(self.seat, Seat::Leading(_)),
+            copying: false,
             member: self.log.voters().contains(self.id),
         }
     }

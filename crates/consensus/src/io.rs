@@ -18,8 +18,9 @@ pub struct Boot {
     pub applied: u64,
     /// An entry that an earlier run announced as committed. It is ignored unless the log holds it.
     pub commit_mark: Option<LogId>,
-    /// The log was copied from a peer after the disk was emptied. It holds nothing that this node
-    /// once promised, so a muster counts the disk as empty until the node is trusted again.
+    /// The log was copied from a peer after the disk was emptied, or lost an unreadable last write.
+    /// It may lack what this node once promised, so a muster counts the disk as empty until the node
+    /// is trusted again.
     pub copied: bool,
     /// The cluster was made so lately that a log with nothing but its members is not an old disk.
     pub just_made: bool,
@@ -155,7 +156,7 @@ pub struct Status {
     pub followers: Vec<FollowerStatus>,
     /// What this node's last poll lacked, while it has no leader.
     pub waiting: Option<Wait>,
-    /// It has lost its log, and holds at most a peer's copy.
+    /// As [`Boot::copied`], or the log is empty.
     pub emptied: bool,
 }
 
@@ -172,8 +173,10 @@ pub enum Wait {
          ones on other machines, with their settings and keys and no data"
     )]
     NoMajority(Vec<NodeId>),
+    #[error("the members {0:?} are copying the chain, and the rest are too few to commit")]
+    Copying(Vec<NodeId>),
     #[error(
-        "the members {0:?} have lost their disks, and may have held the only copy of a receipted \
+        "the members {0:?} have lost their disks or their last writes, and may have held the only copy of a receipted \
          block. To go on without it, name them in `forewarn resume --lost`"
     )]
     EmptyDisks(Vec<NodeId>),

@@ -62,6 +62,7 @@ mod progress;
 mod removal;
 mod roll;
 mod shape;
+mod stand_in;
 mod writes;
 
 pub use self::core::Core;
@@ -75,3 +76,4 @@ pub use mend::{Claim, Piece, Route, Run};
 pub use message::Message;
 pub use muster::Force;
 pub use shape::LogShape;
+pub use stand_in::StandIn;

@@ -101,7 +101,7 @@ pub(crate) struct Answer {
     /// The last entry that it knows to be committed.
     pub committed: LogId,
     pub trusted: bool,
-    /// It has lost its log, and holds at most a peer's copy.
+    /// Its disk shows that it may have lost entries, and cannot say which.
     pub emptied: bool,
     /// Its disk shows no sign of ever having taken part.
     pub unused: bool,
@@ -109,6 +109,8 @@ pub(crate) struct Answer {
     pub led: bool,
     /// Its own log names it as a member, so it could lead.
     pub member: bool,
+    /// It is a stand-in, and can store nothing yet.
+    pub copying: bool,
 }
 
 impl Message {
@@ -172,12 +174,13 @@ impl Wire for Message {
                 unused,
                 led,
                 member,
+                copying,
             }) => {
                 out.push(7);
                 out.extend(nonce.to_le_bytes());
                 last.encode(out);
                 committed.encode(out);
-                out.extend([*trusted, *emptied, *unused, *led, *member].map(u8::from));
+                out.extend([*trusted, *emptied, *unused, *led, *member, *copying].map(u8::from));
             }
             Body::Canvass { candidate, last, muster } => {
                 out.push(8);
@@ -238,6 +241,7 @@ impl Wire for Message {
                 unused: reader.flag()?,
                 led: reader.flag()?,
                 member: reader.flag()?,
+                copying: reader.flag()?,
             }),
             8 => Body::Canvass {
                 candidate: nonce(reader)?,

@@ -149,6 +149,13 @@ impl Core {
         if present().filter(|(id, _)| voters.contains(**id)).count() < voters.majority() {
             return Err(Wait::NoMajority(lost));
         }
+        let copying = those(|answer| answer.copying);
+        let can_commit = |of: &Members| {
+            present().filter(|(id, it)| of.contains(**id) && !it.copying).count() >= of.majority()
+        };
+        if !copying.is_empty() && !self.quorums().all(can_commit) {
+            return Err(Wait::Copying(copying));
+        }
         let other = present().find(|(_, answer)| !self.log.contains(answer.committed));
         if let Some((&node, answer)) = other {
             return Err(Wait::OtherHistory { node, index: answer.committed.index });

@@ -38,6 +38,8 @@ pub struct Catalog {
 
 /// A log as it was found.
 pub struct Found {
+    /// Past the last entry are bytes that could have been a whole record.
+    pub is_garbled: bool,
     /// Reaches as far as the log is sound.
     pub catalog: Catalog,
     /// Why the log ends there, unless at its end or at a torn write.
@@ -128,10 +130,11 @@ impl Catalog {
                 }
             };
             let damage = cause.map(|cause| damaged(walk.segment.file.path(), end.index + 1, cause));
+            let is_garbled = damage.is_none() && !walk.runs_out()?;
             let beyond = segments.split_off(at + 1);
             segments.pop();
             let catalog = Self { sealed: segments, open: walk.segment, shape };
-            return Ok(Found { catalog, damage, beyond });
+            return Ok(Found { catalog, damage, beyond, is_garbled });
         }
     }
 }

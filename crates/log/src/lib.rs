@@ -5,6 +5,7 @@
 //! log/term                                    the highest term seen; absent until there is one
 //! log/committed                               a recent committed entry; see `mark.rs`
 //! log/made                                    when the cluster was made; see `made.rs`
+//! log/garbled                                 see [`Log::garbled_mark`]
 //! log/remains/                                damaged segments, until they are rebuilt; see `remains.rs`
 //! ```
 //!
@@ -98,6 +99,10 @@ impl Log {
                 found => break found?,
             }
         };
+        if found.is_garbled {
+            tracing::warn!("the log's last write is unreadable, and may or may not have finished");
+            disk.replace(Self::garbled_mark(dir), b"")?;
+        }
         for file in [TERM_FILE, MADE_FILE] {
             if let Err(damage @ Error::Damaged { .. }) = read_number(dir, file) {
                 tracing::error!("{damage}; the node does without it");
@@ -105,6 +110,12 @@ impl Log {
             }
         }
         Self::start(dir, disk, found, read_number(dir, TERM_FILE)?)
+    }
+
+    /// A file that [`Self::salvage`] makes before it cuts a last write which is not merely short. That
+    /// write may have been durable, and damaged since.
+    pub fn garbled_mark(dir: &Path) -> PathBuf {
+        dir.join("garbled")
     }
 
     /// Opens a stopped node's log, and changes nothing: a torn last write is left out, not cut.

@@ -22,6 +22,14 @@ impl Log {
         file.write_all(&format::encode_number(magic, unix_s(time)))?;
         file.sync_all()
     }
+
+    /// Makes the log in `dir`, if there is one, look as if it was made long ago.
+    pub fn forget_made(dir: &Path) -> io::Result<()> {
+        match std::fs::remove_file(dir.join(MADE_FILE.0)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
 }
 
 impl LogReader {

@@ -159,6 +159,14 @@ impl<'a> Walk<'a> {
         self.size > self.segment.table.end()
     }
 
+    /// Whether the file ends before the next record would.
+    pub fn runs_out(&mut self) -> Result<bool> {
+        let offset = self.segment.table.end();
+        let Some(header) = self.bytes(offset, HEADER_BYTES)? else { return Ok(true) };
+        let end = |header: Header| offset + (HEADER_BYTES + header.body_bytes) as u64;
+        Ok(Header::parse(&header, offset).is_some_and(|header| end(header) > self.size))
+    }
+
     /// Every sound record from here on, whatever lies between them.
     pub fn sound_records(&mut self) -> Result<Vec<Record>> {
         let (mut records, mut offset) = (Vec::<Record>::new(), self.segment.table.end());

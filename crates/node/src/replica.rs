@@ -8,7 +8,7 @@ use forewarn_block::Lattice;
 use forewarn_ledger::Ledger;
 use forewarn_pipeline::drive::{GatewayDriver, GatewayOptions};
 use forewarn_rejoin::{Opened, Server, Standing};
-use forewarn_replication::{Events, Replication, Role};
+use forewarn_replication::{Events, Replication, Role, StandIn};
 use parking_lot::Mutex;
 
 use crate::clock::Timekeeper;
@@ -42,7 +42,11 @@ impl Replica {
             history_blocks: config.history_blocks,
             ..Default::default()
         };
-        let Opened { writer, reader, ledger, copied } = site.open(&options)?;
+        let (mut stand_in, removed) = (None, node.removed.clone());
+        let may_vote = move || !removed.load(Ordering::SeqCst);
+        let Opened { writer, reader, ledger, copied } =
+            site.open(&options, || stand_in = Some(StandIn::start(peers, may_vote)))?;
+        drop(stand_in);
         let damaged = node.damaged.clone();
         site.keep_up(&ledger, &reader, move || {
             damaged.send_replace(true);

@@ -153,6 +153,14 @@ impl Peers {
         registry.link_members(&self.0);
     }
 
+    /// Closes `channel` and its links, so that it can be opened again. A message that was being
+    /// delivered may still reach the old handler.
+    pub fn off(&self, channel: Channel) {
+        let mut registry = self.0.registry.write();
+        registry.handlers.remove(&channel);
+        registry.links.extract_if(.., |(_, it), _| *it == channel).for_each(|(_, it)| it.close());
+    }
+
     /// Queues `message` without blocking. False means that it was not sent: either the queue is
     /// full, or the link is down and a [`Incoming::LinkReset`] will announce its return.
     pub fn send(&self, to: NodeId, channel: Channel, message: Bytes) -> bool {
@@ -249,8 +257,10 @@ impl Shared {
 
     fn retire_unless_member(&self, link: &Link) {
         let mut registry = self.registry.write();
-        if !registry.members.contains(link.peer) {
-            registry.links.remove(&(link.peer, link.channel));
+        let key = (link.peer, link.channel);
+        let is_current = registry.links.get(&key).is_some_and(|it| std::ptr::eq(&**it, link));
+        if is_current && !registry.members.contains(link.peer) {
+            registry.links.remove(&key);
             link.close();
         }
     }

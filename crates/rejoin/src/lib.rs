@@ -46,6 +46,7 @@ use forewarn_config::Upkeep;
 use forewarn_consensus::Force;
 use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
+use forewarn_log::Log;
 use forewarn_peers::Peers;
 use forewarn_types::LogId;
 pub use open::Opened;
@@ -88,9 +89,9 @@ impl Site {
         *self.waits_at.lock()
     }
 
-    /// Whether the log was lost, so that what it holds now is a peer's copy.
+    /// See [`Opened::copied`].
     pub fn is_emptied(&self) -> bool {
-        self.copied_mark().exists()
+        self.copied_mark().exists() || Log::garbled_mark(&self.folders.log).exists()
     }
 
     /// Lets [`Self::open`] give up damaged entries of which none but the lost could have a copy.
@@ -105,7 +106,8 @@ impl Site {
 
     /// Records that the node has caught up, so its log is its own again.
     pub fn caught_up(&self) {
-        if let Err(error) = folder::remove(&self.copied_mark()) {
+        let marks = [self.copied_mark(), Log::garbled_mark(&self.folders.log)];
+        if let Err(error) = marks.iter().try_for_each(|mark| folder::remove(mark)) {
             tracing::warn!("{error:#}");
         }
     }

@@ -39,8 +39,8 @@ pub struct Opened {
     pub writer: LogWriter,
     pub reader: LogReader,
     pub ledger: Ledger,
-    /// The log came from a peer, and this node has not caught up since. It vouches for nothing
-    /// that the node once promised, so consensus must count the disk as empty.
+    /// The log came from a peer, or lost an unreadable last write, and this node has not caught up
+    /// since. It may lack what the node once promised, so consensus must count the disk as empty.
     pub copied: bool,
 }
 
@@ -60,11 +60,15 @@ struct OwnStore {
 impl Site {
     /// Blocks until the data is whole, however long its peers take to appear. It fails only on
     /// what no peer can put right. The process may end at any point meanwhile.
-    pub fn open(&self, options: &ledger::Options) -> Result<Opened> {
+    /// `if_bare` is called first if the disk shows no entry at all.
+    pub fn open(&self, options: &ledger::Options, if_bare: impl FnOnce()) -> Result<Opened> {
         folder::remove_all(&self.offers())?;
         let survey = self.survey()?;
         let (mut writer, reader, remains) = self.open_log()?;
         writer.set_segment_bytes(self.upkeep.segment.as_u64());
+        if reader.end().index.max(remains.claim().best().index).max(survey.applied()) == 0 {
+            if_bare();
+        }
         let remains = Arc::new(RwLock::new(remains));
         let served = (reader.clone(), remains.clone());
         self.peers.serve(move |_, call| serve_log(&served.0, &served.1, call));

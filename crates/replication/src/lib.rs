@@ -16,6 +16,7 @@ mod driver;
 mod events;
 mod ordered;
 mod relay;
+mod stand_in;
 mod tail;
 mod writer;
 
@@ -40,6 +41,7 @@ use forewarn_types::{Member, Niceness, NodeId, Position};
 use parking_lot::Mutex;
 #[cfg(feature = "fuzzing")]
 pub use relay::Frame;
+pub use stand_in::StandIn;
 
 /// Time enough to deploy most clusters, and too little to grow one and then forget that. A cluster of
 /// four that first starts later needs the operator's word.

@@ -106,7 +106,11 @@ impl World {
         let answers = |peer: &NodeId| {
             let linked =
                 [(id, *peer), (*peer, id)].iter().all(|it| !self.network.cuts.contains(it));
-            linked && *peer != id && (self.is_up(*peer) || self.mending.contains(peer))
+            linked
+                && *peer != id
+                && (self.is_up(*peer)
+                    || self.mending.contains(peer)
+                    || self.copying.contains_key(peer))
         };
         let disk = |peer| &self.nodes[usize::from(peer)].disk.durable;
         let peers: Vec<_> = self.ids().filter(answers).map(disk).collect();

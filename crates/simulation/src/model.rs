@@ -19,7 +19,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use forewarn_consensus::{Boot, Bug, Config, Core, Event, Force, Message, Output, Role, Wait};
+use forewarn_consensus::{
+    Boot, Bug, Config, Core, Event, Force, Message, Output, Role, StandIn, Wait,
+};
 
 use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -75,6 +77,8 @@ struct Node {
     old: bool,
     /// It was lost, or has recorded its removal.
     gone: bool,
+    /// Its disk is empty, and until it times out only a stand-in speaks for it.
+    copying: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -101,6 +105,8 @@ enum Step {
         id: NodeId,
         keep: Option<usize>,
     },
+    /// The disk is emptied, and its node starts copying.
+    Copy(NodeId),
     Damage {
         id: NodeId,
         index: u64,
@@ -154,6 +160,7 @@ impl Cluster {
             committed_at_boot: state.committed.len(),
             old: false,
             gone: false,
+            copying: false,
         }
     }
 
@@ -264,6 +271,9 @@ impl State {
             Cause::Removal(id) => self.feed(id, &mut wave, |core| {
                 let _ = core.remove_member(0, cluster.nodes - 1);
             }),
+            Cause::Timeout(id) if self.nodes[usize::from(id)].copying => {
+                self.restart(cluster, id, |_| {});
+            }
             Cause::Timeout(id) if !self.nodes[usize::from(id)].disk.is_whole() => {
                 let nodes = self.nodes.clone();
                 let peers = (0..).zip(&nodes).filter(|(peer, _)| inside(*peer));
@@ -288,7 +298,10 @@ impl State {
         wave.retain(|(_, to, _)| inside(*to));
         for _ in 0..hops {
             for (from, to, message) in std::mem::take(&mut wave) {
-                if self.broken.is_none() {
+                let Node { copying, nonce, .. } = *self.nodes[usize::from(to)];
+                if copying {
+                    wave.extend(StandIn { nonce }.reply(&message).map(|it| (to, from, it)));
+                } else if self.broken.is_none() {
                     self.feed(to, &mut wave, |core| core.receive(0, from, message));
                 }
             }
@@ -302,7 +315,8 @@ impl State {
 
     /// Gives a core one input, and does all that it asks.
     fn feed(&mut self, id: NodeId, sent: &mut Vec<Packet>, input: impl FnOnce(&mut Core)) {
-        if !self.nodes[usize::from(id)].disk.is_whole() || self.nodes[usize::from(id)].gone {
+        let Node { disk, gone, copying, .. } = &*self.nodes[usize::from(id)];
+        if !disk.is_whole() || *gone || *copying {
             return;
         }
         let node = Arc::make_mut(&mut self.nodes[usize::from(id)]);
@@ -405,6 +419,7 @@ impl Model for Cluster {
             steps.push(Step::Restart { id, keep: None });
             if state.force.is_none() && (node.old || old < (state.members.0.len() - 1) / 2) {
                 steps.extend((0..=entries).map(|n| Step::Restart { id, keep: Some(n) }));
+                steps.push(Step::Copy(id));
             }
             if matches!(self.scene, Scene::Fixed | Scene::Growing) {
                 steps.extend((1..entries as u64).map(|index| Step::Damage { id, index }));
@@ -449,6 +464,11 @@ impl Model for Cluster {
                     let term = log.last().map_or(0, |entry| entry.id.term);
                     *disk = Image { term, log, ..Image::default() };
                 });
+            }
+            Step::Copy(id) => {
+                state.restart(self, id, |disk| *disk = Image::default());
+                let node = Arc::make_mut(&mut state.nodes[usize::from(id)]);
+                (node.old, node.copying) = (true, true);
             }
             Step::Damage { id, index } => {
                 state.damaged.insert(state.nodes[usize::from(id)].disk.log[index as usize - 1].id);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use forewarn_consensus::{Alarm, Core, Event, LogWrite, Message, Output, Wait};
+use forewarn_consensus::{Alarm, Core, Event, LogWrite, Message, Output, StandIn, Wait};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, NodeId, Payload};
 use rand::RngExt;
@@ -44,6 +44,8 @@ pub enum Input {
     Timer,
     /// For a node that is mending its log, and has no process yet.
     Mend,
+    /// The same, for one that has been copying the chain.
+    Copied(StandIn),
     /// Encoded, so that the codec is under test too.
     Message {
         from: NodeId,
@@ -74,8 +76,17 @@ pub enum Input {
 impl World {
     pub fn handle(&mut self, id: NodeId, input: Input) -> Checked {
         let now_ms = self.now_ms;
-        if matches!(input, Input::Mend) {
-            self.mend(id);
+        match (&input, self.copying.get(&id)) {
+            (Input::Mend, _) => self.mend(id),
+            (Input::Copied(done), Some(stand_in)) if done == stand_in => {
+                self.copying.remove(&id);
+                self.boot(id);
+            }
+            (Input::Message { from, bytes }, Some(stand_in)) => {
+                let reply = stand_in.reply(&Message::from_bytes(bytes).expect("a core encoded it"));
+                reply.iter().for_each(|reply| self.send(id, *from, reply));
+            }
+            _ => {}
         }
         let Node { disk, process: Some(process), .. } = &mut self.nodes[usize::from(id)] else {
             return Ok(());
@@ -91,7 +102,7 @@ impl World {
                 }
                 self.force.iter().for_each(|force| core.force(now_ms, force.clone()));
             }
-            Input::Mend => {}
+            Input::Mend | Input::Copied(_) => {}
             Input::Message { from, bytes } => {
                 core.receive(now_ms, from, Message::from_bytes(&bytes).expect("a core encoded it"));
             }

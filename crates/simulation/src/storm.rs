@@ -161,6 +161,7 @@ impl Storm {
                 Load { burst_max: 12, capacity_assumed: 2_000, tasks_max: 4, ..setup.load };
         }
         setup.load.slowness = [0.0, 0.1, 0.5][pick(3, 9 << 40) as usize];
+        setup.copy_ms_max = [0, 1_500][pick(2, 10 << 40) as usize];
         adjust(&mut setup);
 
         let mut world = World::new(setup);

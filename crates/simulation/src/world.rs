@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use forewarn_consensus::{Alarm, Boot, Config, Core, Force, LogWrite, Status};
+use forewarn_consensus::{Alarm, Boot, Config, Core, Force, LogWrite, StandIn, Status};
 use forewarn_pipeline::planted::PLANTED;
 use forewarn_types::{Entry, LogId, Member, Members, NodeId, Payload};
 use rand::rngs::SmallRng;
@@ -21,6 +21,8 @@ pub struct Setup {
     /// Further machines, with empty disks, that can be added as members.
     pub spares: NodeId,
     pub block_gap_ms_max: u64,
+    /// An empty disk copies the chain for up to this long, and has only a stand-in meanwhile.
+    pub copy_ms_max: u64,
     pub load: Load,
     pub consensus: Config,
     pub wiring_bug: Option<WiringBug>,
@@ -36,6 +38,7 @@ impl Setup {
             members: 9,
             spares: 0,
             block_gap_ms_max: 20,
+            copy_ms_max: 0,
             load: Load::LIGHT,
             consensus,
             wiring_bug: None,
@@ -65,6 +68,7 @@ pub struct World {
     pub recovered: BTreeSet<NodeId>,
     /// Nodes that have been started, but whose logs are not whole yet.
     pub mending: BTreeSet<NodeId>,
+    pub copying: BTreeMap<NodeId, StandIn>,
     pub mended: u64,
     pub changes_reported: u64,
     /// Every entry of which some copy was damaged.
@@ -107,6 +111,7 @@ impl World {
             books: Books::default(),
             recovered: BTreeSet::new(),
             mending: BTreeSet::new(),
+            copying: BTreeMap::new(),
             mended: 0,
             changes_reported: 0,
             damaged: BTreeSet::new(),
@@ -184,6 +189,19 @@ impl World {
     }
 
     pub fn start(&mut self, id: NodeId) {
+        let node = &self.nodes[usize::from(id)];
+        let is_bare = node.disk.durable.log.is_empty() && node.disk.durable.is_whole();
+        if !is_bare || self.setup.copy_ms_max == 0 || node.process.is_some() || node.removed {
+            self.boot(id);
+        } else if !self.copying.contains_key(&id) {
+            let stand_in = StandIn { nonce: self.rng.random() };
+            self.copying.insert(id, stand_in);
+            let at_ms = self.now_ms + self.rng.random_range(0..=self.setup.copy_ms_max);
+            self.schedule(at_ms, id, Input::Copied(stand_in));
+        }
+    }
+
+    pub fn boot(&mut self, id: NodeId) {
         let node = &mut self.nodes[usize::from(id)];
         if node.process.is_some() || node.removed || self.mending.contains(&id) {
             return;
@@ -231,6 +249,7 @@ impl World {
 
     pub fn crash(&mut self, id: NodeId, how: Crash) {
         self.mending.remove(&id);
+        self.copying.remove(&id);
         let node = &mut self.nodes[usize::from(id)];
         if node.process.take().is_none() {
             return;
@@ -366,6 +385,7 @@ impl World {
         let settled = |world: &Self, id: NodeId| {
             let node = &world.nodes[usize::from(id)];
             !world.mending.contains(&id)
+                && !world.copying.contains_key(&id)
                 && node.process.as_ref().is_none_or(|process| {
                     let announced = node.disk.written.log[..process.announced as usize].last();
                     world.is_recovered(id) && announced.map(|entry| entry.id) > newest
@@ -390,7 +410,10 @@ impl World {
     /// Only a message outlasts the run of the node that it was meant for.
     pub fn schedule(&mut self, at_ms: u64, id: NodeId, input: Input) {
         if self.is_up(id)
-            || matches!(input, Input::Message { .. } | Input::Payments { .. } | Input::Mend)
+            || matches!(
+                input,
+                Input::Message { .. } | Input::Payments { .. } | Input::Mend | Input::Copied(_)
+            )
         {
             self.scheduled += 1;
             self.agenda.insert((at_ms, self.scheduled), (id, input));

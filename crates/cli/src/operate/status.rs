@@ -100,7 +100,11 @@ impl Survey {
             Err(error) => Some(format!("node {id} does not answer at {admin}: {error}")),
             Ok(report @ Report { last_entry: Some(last), .. }) if members.is_none() => {
                 let LastEntry { term, index, emptied } = last;
-                let log = if *emptied { "its disk was emptied, and its copy" } else { "its log" };
+                let log = if *emptied {
+                    "its disk may have lost entries, and its log"
+                } else {
+                    "its log"
+                };
                 let alarm = report.alarm.as_ref().or(report.warning.as_ref());
                 let alarm = alarm.map(|it| format!(", and has an alarm: {it}")).unwrap_or_default();
                 Some(format!("node {id} waits ({log} ends at entry {index} of term {term}){alarm}"))

@@ -50,6 +50,7 @@ fn any_message() -> impl Strategy<Value = Message> {
                 unused: a != b,
                 led: c,
                 member: d,
+                copying: c != d,
             }),
             8 => Body::Canvass { candidate: nonce, last: id, muster: a.then_some(!nonce) },
             9 => Body::Vote { candidate: nonce, granted: a },

@@ -386,3 +386,21 @@ fn old_disks_cannot_tell_a_member_that_it_was_removed() -> Checked {
     assert!(world.is_recovered(9) && !world.is_up(8));
     Ok(())
 }
+
+#[test]
+fn a_cold_start_does_not_wait_while_four_empty_disks_copy_the_chain() -> Checked {
+    let mut world = World::new(Setup::nine(0));
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    relapse(&mut world, &[], 0, |world| {
+        (5..9).for_each(|id| world.isolate(id));
+        Ok(())
+    })?;
+    (0..4).for_each(|id| world.restore(id, Image::default()));
+    world.setup.copy_ms_max = u64::from(u32::MAX);
+    world.ids().for_each(|id| world.start(id));
+    let committed = world.committed();
+    world.run_until(1_000, |world| world.committed() > committed + 5)?.expect("it goes on");
+    assert_eq!((world.leader(), world.copying.len()), (Some(4), 4));
+    Ok(())
+}
