@@ -51,7 +51,8 @@ does, but only if it has caught up, and has seen commit both the removal and the
 - **Why caught up.** After `restore`, the first part of the log names other nodes by the same ids. A node that has copied only that far would dismiss a founder.
 - **An id is never used twice.** The commands already saw to that. Now the core does, and the storms keep machines in reserve.
 
-`remove-node` still says to delete the folder, after both entries have committed. Every other message now says to stop a node, or to move its data aside.
+No message now says to delete data. Even a committed removal does not prove that safe, since a node that was named as lost may hold the only copy of what
+was given up. So `remove-node` speaks only of the keys.
 
 ## What 0.2.0 could not detect
 
@@ -88,7 +89,7 @@ A stand-in speaks only for a disk that shows nothing. One whose log is gone but 
 | Growth past a removed node that may not know; a failed addition that makes four founders five | Needs over five nodes | Not tried | Yes, each |
 
 The model check has two new scenes of five nodes. `Forced` starts from three blackouts, with old disks and any one or two members lost: 49,855 states at one step.
-`Shrinking` removes a node, which may then start on any old disk: 113,141 states at two steps. A storm can now end in a power cut and a forced start, with the
+`Shrinking` removes a node, which may then start on any old disk: 115,535 states at two steps. A storm can now end in a power cut and a forced start, with the
 other members starting up to 6 s apart. Its judge excuses only entries that no other member has on a whole log.
 
 The model check showed one wait that we had not foreseen. A log that holds an uncommitted removal can be the best that is left, and the lost are then half of its

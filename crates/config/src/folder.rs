@@ -86,10 +86,11 @@ impl NodeFolder {
     }
 
     /// The mark lives with the keys, since they are what a node votes with. It outlasts `data/`.
+    /// It is empty, so that it needs no room, and several may make it at once.
     pub fn note_removed(&self) -> Result<(), ConfigError> {
-        let text = "This node has been removed from its cluster, and must never vote again.\n";
-        replace_file(&self.removal_mark(), text)?;
-        File::open(self.keys()).and_then(|keys| keys.sync_all()).map_err(failed(&self.keys()))
+        let path = self.removal_mark();
+        let made = File::create(&path).and_then(|mark| mark.sync_all());
+        made.and_then(|()| File::open(self.keys())?.sync_all()).map_err(failed(&path))
     }
 
     pub fn is_removed(&self) -> Result<bool, ConfigError> {

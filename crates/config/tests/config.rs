@@ -126,3 +126,17 @@ proptest! {
         let _ = NodeConfig::parse(&damaged, true);
     }
 }
+
+#[test]
+fn a_removal_can_be_recorded_by_several_at_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = forewarn_config::NodeFolder::new(dir.path());
+    std::fs::create_dir(folder.keys()).unwrap();
+    assert!(!folder.is_removed().unwrap());
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| (0..20).for_each(|_| folder.note_removed().unwrap()));
+        }
+    });
+    assert!(folder.is_removed().unwrap());
+}

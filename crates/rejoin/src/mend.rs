@@ -82,7 +82,10 @@ impl Mender<'_> {
         }
         match self.reader.end().index {
             end if end >= applied => Ok(()),
-            _ if absent.is_empty() => bail!("entry {applied} is committed, but in no member's log"),
+            _ if absent.is_empty() => bail!(
+                "entry {applied} is committed, but in no member's log. To give it up, stop this \
+                 node, move its data aside, and start it again"
+            ),
             _ => bail!("the log lacks entry {applied}, and the members {absent:?} do not answer"),
         }
     }

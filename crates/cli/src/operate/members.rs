@@ -164,21 +164,22 @@ fn dismiss(cluster: &mut Cluster, id: NodeId) -> Result<()> {
         cluster.ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
     }
     cluster.ask_leader::<()>(&format!("removing node {id}"), &Request::RemoveMember(id))?;
-    // The copy that is kept here could be deployed again.
-    let kept = cluster.folder.node(id);
     let told = cluster.host(id).and_then(|host| Ok(cluster.ask::<()>(host, &Request::Retire)?));
-    if kept.keys().is_dir() {
-        kept.note_removed()?;
-    }
     cluster.roster.nodes.retain(|host| host.id != id);
     cluster.roster.retired.push(id);
     cluster.roster.silenced.extend(told.is_ok().then_some(id));
     cluster.folder.save_roster(&cluster.roster)?;
+    // Not its data: after a forced start, that may have the only copy of what was given up.
     print(format_args!(
-        "node {id} is removed; stop it, and delete its folder, whose keys still open the peer ports"
+        "node {id} is removed; stop it, and destroy its keys/, which still open the peer ports"
     ));
     if let Err(error) = told {
         print(format_args!("it could not be told ({error:#}), so do not start it again"));
+    }
+    // The copy that is kept here could be deployed again.
+    let kept = cluster.folder.node(id);
+    if kept.keys().is_dir() {
+        kept.note_removed()?;
     }
     Ok(())
 }

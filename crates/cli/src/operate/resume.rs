@@ -38,7 +38,10 @@ pub fn run(args: &Args) -> Result<()> {
         args.lost.iter().partition(|id| survey.reports().any(|(host, _)| host.id == **id));
     cluster.roster.nodes.retain(|host| !lost.contains(&host.id));
     if survey.leader().is_none() && !running.is_empty() {
-        say(format_args!("the nodes {running:?} are running, so whatever they can read is kept"));
+        say(format_args!(
+            "the nodes {running:?} run, so they are waited for, and what they can read is kept; \
+             stop any that must be left out"
+        ));
     }
     let request = match args.lost.is_empty() {
         true => Request::Resume { members: members.clone() },
