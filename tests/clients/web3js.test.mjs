@@ -21,7 +21,7 @@ const deploy = (supply) =>
 test("pays from a local account, whether or not it describes the chain", async () => {
   const to = newAccount().address;
   const common = { customChain: { name: "ledger", chainId: 1337, networkId: 1337 } };
-  for (const extra of [{}, { common }]) {
+  for (const extra of [{}, { common, chainId: 1337 }]) {
     assert.equal((await web3.eth.sendTransaction({ from, to, value: 5n, ...extra })).status, 1n);
   }
   assert.equal(await web3.eth.getBalance(to), 10n);
