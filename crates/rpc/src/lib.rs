@@ -46,4 +46,6 @@ pub use backend::{Backend, NodeStatus, PeerHandler, Role, Status};
 pub use forewarn_pipeline::{SubmitError, Submitted, Wait};
 pub use limits::Limits;
 pub use prometheus::install_metrics;
+#[cfg(feature = "fuzzing")]
+pub use server::fuzzing::Fuzzed;
 pub use server::serve;

@@ -4,6 +4,8 @@ mod conversation;
 mod files;
 mod flight;
 mod frames;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod http;
 mod intake;
 mod outbox;
@@ -53,6 +55,18 @@ struct Server {
     closing: CancellationToken,
 }
 
+impl Server {
+    fn start(backend: Arc<dyn Backend>, limits: Limits) -> io::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            api: Api::start(backend, limits)?,
+            bulk: Background::start("bulk", BULK_THREADS)?,
+            tasks: TaskTracker::new(),
+            stopping: AtomicBool::new(false),
+            closing: CancellationToken::new(),
+        }))
+    }
+}
+
 /// Serves the API until `shutdown` completes, then stops accepting and lets calls in flight finish.
 /// The backend must keep answering submissions until this returns.
 pub async fn serve(
@@ -62,13 +76,7 @@ pub async fn serve(
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let share = Share::claim(limits.connections_max);
-    let server = Arc::new(Server {
-        api: Api::start(backend, limits)?,
-        bulk: Background::start("bulk", BULK_THREADS)?,
-        tasks: TaskTracker::new(),
-        stopping: AtomicBool::new(false),
-        closing: CancellationToken::new(),
-    });
+    let server = Server::start(backend, limits)?;
     rustix::net::listen(&listener, BACKLOG)?;
     let slots = Arc::new(Semaphore::new(share.connections));
     let refusals = Arc::new(Semaphore::new(share.refusals));
