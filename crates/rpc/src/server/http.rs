@@ -7,7 +7,7 @@ use std::io;
 use std::mem::MaybeUninit;
 
 use futures::FutureExt;
-use http::StatusCode;
+use http::{StatusCode, Uri};
 use httparse::Status::{Complete, Partial};
 use tokio::io::AsyncBufReadExt;
 use tokio::time::timeout;
@@ -125,9 +125,13 @@ impl Head {
     /// Waits for a request to begin, and then only so long for the rest of its head.
     pub async fn read(input: &mut Input<'_>) -> Result<Self, Broken> {
         // Some clients send an empty line after a body.
-        while input.unread().iter().all(|byte| b"\r\n".contains(byte)) {
-            input.consume(input.unread().len());
-            input.more().await?;
+        loop {
+            match input.unread() {
+                [b'\n', ..] => input.consume(1),
+                [b'\r', b'\n', ..] => input.consume(2),
+                [] | [b'\r'] => input.more().await?,
+                _ => break,
+            }
         }
         match Self::parse(input.unread())? {
             Some((bytes, head)) => {
@@ -180,6 +184,8 @@ impl Head {
             }
             _ => return Err(Broken::malformed("give one content-length, or plain chunks")),
         };
+        let uri = Uri::try_from(request.path.unwrap_or_default())
+            .map_err(|_| Broken::malformed("the request's target is no URI"))?;
         let target = match request.method.unwrap_or_default() {
             "POST" if values("content-encoding").any(is_encoding) => Target::Encoded,
             "POST" => Target::Post,
@@ -195,7 +201,7 @@ impl Head {
                 _ if !lists("sec-websocket-version", "13") => Err("a WebSocket needs version 13"),
                 _ => Ok(key),
             }),
-            "GET" | "HEAD" => Target::Get(path(request.path.unwrap_or_default()).into()),
+            "GET" | "HEAD" => Target::Get(uri.path().into()),
             "OPTIONS" => match text("access-control-request-headers") {
                 // No browser asks so. It is how HAProxy checks a server, on `/` unless told otherwise.
                 None if values("access-control-request-method").next().is_none() => {
@@ -307,13 +313,4 @@ fn is_encoding(coding: &[u8]) -> bool {
 
 fn decimal(digits: &[u8]) -> Option<usize> {
     str::from_utf8(digits).ok().filter(|it| !it.starts_with('+'))?.parse().ok()
-}
-
-/// Without its query, or the host that a proxy may put before it.
-fn path(target: &str) -> &str {
-    let target = target.split_once('?').map_or(target, |(path, _)| path);
-    match target.split_once("://") {
-        Some((_, rest)) if !target.starts_with('/') => rest.find('/').map_or("/", |at| &rest[at..]),
-        _ => target,
-    }
 }

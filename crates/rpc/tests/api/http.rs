@@ -81,6 +81,8 @@ async fn a_request_whose_end_is_in_doubt_is_refused_and_nothing_after_it_is_read
         (post(chunked, "1\r\n{}\r\n0\r\n\r\n"), "400"),
         (post(chunked, "0\r\n\n"), "400"),
         (post(chunked, "0\r\na: b\n\r\n"), "400"),
+        (plain().replace("POST /", "POST a/b"), "400"),
+        (format!("\r\n\r{}", plain()), "400"),
         (plain().replace("host: n\r\n", ""), "400"),
         (plain().replace("host: n", "host: n\r\nHost: n"), "400"),
         (plain().replace("host: n", "host: a b/c"), "400"),
