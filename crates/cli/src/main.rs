@@ -20,7 +20,7 @@ use crate::operate::{backup, halt, init, members, restart, resume, status};
 use crate::process::{print, say};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: memory::Allocator = memory::Allocator;
 
 /// A replicated EVM ledger for payment networks whose state is far larger than memory.
 #[derive(Parser)]

@@ -6,10 +6,18 @@
 //! What is kept may be reused for pages that stay nearly empty. That suits payments, but under large
 //! reads it doubles what is resident. So a node that nears its cache plus 1 GiB returns memory at
 //! once, at the price of more page faults, until it is well clear again.
+//!
+//! Nothing can return a page that a thread owns. So no object goes in mimalloc's 4 MiB pages, of which
+//! each of a hundred threads would own one for each of eleven sizes, and the API's pools give up
+//! their empty pages as they go. The figures are in journal/memory.md.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{c_int, c_long};
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
+
+use mimalloc::MiMalloc;
 
 /// Above the cache. A leader in a burst takes up to 850 MiB, and being eager costs it a tenth of its CPU.
 const EAGER_ABOVE_BYTES: u64 = 896 << 20;
@@ -27,6 +35,9 @@ const DELAY_NEVER_REACHED_MS: c_long = 3_600_000;
 /// `mi_option_purge_delay`, in milliseconds.
 const PURGE_DELAY: c_int = 15;
 
+/// The sizes that share 4 MiB pages. A larger object has pages of its own, which any thread can free.
+const SHARING_BYTES: RangeInclusive<usize> = 80 << 10..=512 << 10;
+
 // SAFETY: these are their declarations in `mimalloc.h`. An option is one aligned word, which the
 // allocator reads afresh for each decision, and either value is right for any of them.
 unsafe extern "C" {
@@ -36,7 +47,54 @@ unsafe extern "C" {
     safe fn mi_option_set(option: c_int, value: c_long);
 }
 
+pub struct Allocator;
+
+/// The size to ask for. The padding is never touched, so it takes no memory unless it already did.
+#[inline]
+fn padded(size: usize) -> usize {
+    if SHARING_BYTES.contains(&size) { SHARING_BYTES.end() + 1 } else { size }
+}
+
+// SAFETY: each block is mimalloc's, and at least as large as was asked. mimalloc knows a block's size
+// by its address, and takes only the alignment from the layout of one that exists. A padded size is
+// far below the limit of a layout.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let size = padded(layout.size());
+        unsafe { MiMalloc.alloc(Layout::from_size_align_unchecked(size, layout.align())) }
+    }
+
+    /// Not padded, since zeroing could touch the padding.
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        if !SHARING_BYTES.contains(&size) && !SHARING_BYTES.contains(&layout.size()) {
+            return unsafe { MiMalloc.realloc(block, layout, size) };
+        }
+        // mimalloc would copy any padding too, and so touch it.
+        unsafe {
+            let new = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !new.is_null() {
+                new.copy_from_nonoverlapping(block, layout.size().min(size));
+                self.dealloc(block, layout);
+            }
+            new
+        }
+    }
+}
+
 pub fn watch(cache_bytes: u64) -> io::Result<()> {
+    forewarn_rpc::tidy_pools_with(|| mi_collect(false));
     let watch = move || {
         loop {
             mi_option_set(PURGE_DELAY, DELAY_NEVER_REACHED_MS);
@@ -81,5 +139,16 @@ mod tests {
     #[test]
     fn the_option_is_still_the_purge_delay() {
         assert_eq!(mi_option_get(PURGE_DELAY), 1_000);
+    }
+
+    #[test]
+    fn a_vector_keeps_its_contents_through_the_padded_sizes() {
+        let mut numbers = Vec::new();
+        (0..400_000u32).for_each(|number| numbers.push(number));
+        for length in [100_000, 30_000, 1_000] {
+            numbers.truncate(length);
+            numbers.shrink_to_fit();
+            assert!(numbers.iter().copied().eq(0..length as u32));
+        }
     }
 }

@@ -45,6 +45,7 @@ mod shape;
 pub use backend::{Backend, NodeStatus, PeerHandler, Role, Status};
 pub use forewarn_pipeline::{SubmitError, Submitted, Wait};
 pub use limits::Limits;
+pub use pool::tidy_pools_with;
 pub use prometheus::install_metrics;
 #[cfg(feature = "fuzzing")]
 pub use server::fuzzing::Fuzzed;

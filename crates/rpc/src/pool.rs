@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use forewarn_types::Niceness;
@@ -18,6 +18,18 @@ use crate::error::{Error, Result};
 
 /// A queue whose oldest job has waited this long takes no more, however short it is.
 const QUEUE_DELAY_MAX: Duration = Duration::from_secs(2);
+
+/// How often a busy thread tidies, and how long after its last job an idle one does so again.
+const TIDY_PERIOD: Duration = Duration::from_millis(10);
+const TIDY_AFTER_REST: Duration = Duration::from_millis(500);
+
+static TIDY: OnceLock<fn()> = OnceLock::new();
+
+/// Names what a pool's thread calls between jobs, to give up the memory that it no longer uses.
+/// Other threads free its results, and an allocator may keep that memory for the thread that asked.
+pub fn tidy_pools_with(tidy: fn()) {
+    TIDY.get_or_init(|| tidy);
+}
 
 pub(crate) struct Pools {
     /// One value, transaction or block from the disk. At 500 µs a read, 64,000 a second.
@@ -128,15 +140,26 @@ impl Drop for Pool {
 impl Shared {
     fn work(self: Arc<Self>) {
         Niceness::Spare.set();
-        let mut queue = self.queue.lock();
+        let tidy = || TIDY.get().inspect(|tidy| tidy());
+        let (mut queue, mut tidied_at, mut has_rested) = (self.queue.lock(), Instant::now(), true);
         while !queue.closed {
             if queue.open < self.open_max
                 && let Some((_, job)) = queue.jobs.pop_front()
             {
                 queue.open += 1;
-                MutexGuard::unlocked(&mut queue, || job(Open(self.clone())));
-            } else {
+                has_rested = false;
+                MutexGuard::unlocked(&mut queue, || {
+                    job(Open(self.clone()));
+                    if tidied_at.elapsed() >= TIDY_PERIOD {
+                        tidy();
+                        tidied_at = Instant::now();
+                    }
+                });
+            } else if has_rested {
                 self.work.wait(&mut queue);
+            } else if self.work.wait_for(&mut queue, TIDY_AFTER_REST).timed_out() {
+                has_rested = true;
+                MutexGuard::unlocked(&mut queue, tidy);
             }
         }
     }
