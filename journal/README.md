@@ -19,7 +19,8 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [load-balancer](load-balancer.md) | `latest` asks the leader, which proves that it leads, and a filter's id names its node |
 | [api-cost](api-cost.md) | HTTP without hyper; one budget for running calls too; freed memory goes back near the bound |
 | [duplicates](duplicates.md) | A plain send claims its hash with the leader, so that equal bytes succeed once |
-| [arguments](arguments.md) | Our own readers for arguments, which follow geth and refuse what they do not know |
+| [arguments](arguments.md) | Our own readers for arguments, which follow geth, and refuse an unknown field only where ignoring it would mislead |
+| [connections](connections.md) | A waiting payment holds up nothing on its connection, and outlives it |
 | [sender-recovery](sender-recovery.md) | Four or eight signatures at once, with libsecp256k1 as the authority |
 | [batch-signatures](batch-signatures.md) | The leader checks the keys that followers found with one sum, and a forgery passes once in 2^64 |
 | [relaying](relaying.md) | Followers take turns to forward a block, so the leader sends one copy |

@@ -22,3 +22,16 @@ A subscription's past `fromBlock` replays nothing, as in geth. Replaying would b
 The opcode logger and `prestateTracer` are now ours. revm-inspectors records every step before it writes any, so it cannot keep a
 limit in bytes, and its prestate has no `codeHash`, `includeEmpty` or cleared code. No geth was run: the expected values in the
 tests were worked out from its source. A step that runs out of gas shows the gas that it took, where geth shows what it needed.
+
+## Refusing every unknown field was wrong
+
+"A tool that sends extras needs them listed" assumed that we knew the tools. web3.js 4 adds `chain`, `hardfork`, `networkId` and `common` to every
+estimate, so it could not pay. Subsquid gives `onlyTopCall` to `prestateTracer`, and traces block 0, which we refused because geth does. Both had worked in 0.1.0.
+
+| Option | Verdict |
+|---|---|
+| List those five fields too | The next library breaks the same way (reasoned) |
+| Ignore all, as geth does | A misspelt filter returns everyone's logs, and a misspelt override answers for another state (reasoned) |
+| **Ignore them, except in log filters and overrides** | Kept. Libraries pass their own transaction objects as calls, but build filters and overrides field by field |
+
+Two known slips stay errors: `calldata` with no `input`, and overrides on a trace of a mined transaction. Both libraries are now in the client tests.

@@ -88,3 +88,23 @@ that, the leader's memory follows its queues' peaks, and comes down again. Its r
 | The same on five nodes, 150 s, starved of CPU, accepted p99 3.5-5.6 s | 585; 651 | 795; 1,112 | 712; 982 |
 
 Nothing was changed in the node. The scenario now runs for 60 s.
+
+## Pages that threads own
+
+Under overload with three look-ups for each payment, followers passed the bound, and stayed there when idle, although purging was eager. `mi_collect`
+only looks at the calling thread's pages. The 32 look-up threads decode blocks that other threads free, so each kept its own.
+
+Five nodes with a 64 MiB cache, so a bound of 1,088 MiB; `mix` offered at 120,000 a second for 15 s, on a swamped machine. Within a run each follower
+had its own variant, so that they shared the load. Peak MiB:
+
+| Variant | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| As it was | 1,290, and 1,147 when idle | | |
+| A pool's thread ends after 500 ms; after 50 ms | 1,091; 1,071 | | |
+| It calls `mi_collect` between jobs | 1,040 | 1,062; 1,074 | |
+| That, and no 4 MiB pages while purging is eager | | | 1,005; 1,062 |
+| **That, and no 4 MiB pages at all** | | 960; 979 | 982; 981 |
+
+Eager purging begins at 960, so the last row holds that line. The first guess, that the look-up threads were all of it, was two thirds right. Objects of 80-512 KiB
+are padded just past 512 KiB, which gives each its own pages. `MI_ENABLE_LARGE_PAGES=0` would do the same without padding, but only for those who build with our
+`CFLAGS`. The cost in CPU was not measured: the machine was too busy. Peaks are `VmHWM`, and no run had a real cap.
