@@ -58,6 +58,7 @@ fn padded(size: usize) -> usize {
 // SAFETY: each block is mimalloc's, and at least as large as was asked. mimalloc knows a block's size
 // by its address, and takes only the alignment from the layout of one that exists. A padded size is
 // far below the limit of a layout.
+#[allow(clippy::undocumented_unsafe_blocks, reason = "the comment above is about them all")]
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
