@@ -7,7 +7,7 @@ use forewarn_types::{BlockEnv, ChainSpec, Key, Value, Write};
 
 use crate::contents::Contents;
 use crate::frame::Frame;
-use crate::{Included, Lattice, header};
+use crate::{Included, Lattice, gateways, header};
 
 /// What the transactions before one in its block add up to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,6 +23,8 @@ pub struct Block {
     /// When the leader cut the block, in milliseconds since the Unix epoch.
     pub timestamp_ms: u64,
     pub transactions: Vec<Included>,
+    /// For each transaction, the run of the gateway whose copy was applied. Empty if that is not known.
+    pub gateways: Vec<u64>,
     /// The block's net changes, in ascending order of key.
     pub writes: Vec<Write>,
     /// The lattice after this block. Only some blocks carry it.
@@ -42,7 +44,9 @@ impl Block {
         let frame = Frame::parse(bytes)?;
         let contents = Contents::decode(&frame.unpack()?)?;
         let header = header::build(spec, &contents, frame.digest(), &frame.link);
-        let block = Self::assemble(header, contents, frame.is_idle, frame.lattice, bytes.len());
+        let gateways = gateways::decode(frame.gateways, contents.transactions.len())?;
+        let block =
+            Self::assemble(header, contents, gateways, frame.is_idle, frame.lattice, bytes.len());
         if !block.hash.starts_with(&frame.hash_prefix) {
             return Err(DecodeError("a block does not match its hash"));
         }
@@ -60,6 +64,7 @@ impl Block {
     pub(crate) fn assemble(
         header: Header,
         contents: Contents,
+        gateways: Vec<u64>,
         is_idle: bool,
         lattice: Option<Box<Lattice>>,
         encoded_bytes: usize,
@@ -84,6 +89,7 @@ impl Block {
             + held_bytes
             + lattice.as_ref().map_or(0, |_| Lattice::BYTES)
             + transactions.capacity() * (size_of::<Included>() + size_of::<Preceding>())
+            + size_of_val(&*gateways)
             + writes.capacity() * size_of::<Write>()
             + code_bytes.sum::<usize>();
         Self {
@@ -91,6 +97,7 @@ impl Block {
             header,
             timestamp_ms,
             transactions,
+            gateways,
             writes,
             lattice,
             encoded_bytes,

@@ -2,9 +2,10 @@
 //! second, which depends on the parent, is appended in order.
 //!
 //! ```text
-//! magic "FB", version 1, or 2 for an idle block
-//! varint    size of the contents            -+ the BLAKE3 digest of all this, from
-//! bytes     the contents, as one zstd frame -+ the magic on, is the header's extraData
+//! magic "FB", version 1; 2 for an idle block; 3 for one that names gateways
+//! varint    size of the contents            -+ the BLAKE3 digest of all this,
+//! bytes     the contents, as one zstd frame  | from the magic on, is the
+//! bytes     in version 3: the gateways      -+ header's extraData
 //! 32        parent hash
 //! 32        state root
 //! 8         the start of the block's own hash, so that the newest block is checked too
@@ -22,12 +23,13 @@ use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::compress_bound;
 
-use crate::Lattice;
 use crate::scratch::Scratch;
+use crate::{Lattice, gateways};
 
 const MAGIC: [u8; 2] = *b"FB";
 const VERSION: u8 = 1;
 const VERSION_IDLE: u8 = 2;
+const VERSION_GATEWAYS: u8 = 3;
 const HASH_PREFIX_BYTES: usize = 8;
 const TRAILER_BYTES: usize = 2 * size_of::<B256>() + HASH_PREFIX_BYTES;
 /// A block ends with the transaction that takes it past 1 MiB, and 2^24 gas buys 2 MiB of logs. A
@@ -58,7 +60,7 @@ pub(crate) struct Packed {
 
 impl Packed {
     /// `encode` writes the contents.
-    pub fn new(encode: impl FnOnce(&mut Vec<u8>), is_idle: bool) -> Self {
+    pub fn new(encode: impl FnOnce(&mut Vec<u8>), gateways: &[u64], is_idle: bool) -> Self {
         const PREAMBLE_BYTES_MAX: usize = 24;
         let (mut plain, mut packed) = (Scratch::empty(), Scratch::empty());
         encode(&mut plain);
@@ -66,11 +68,17 @@ impl Packed {
         packed.reserve(compress_bound(plain.len()));
         let compress = |zstd: &mut Compressor| zstd.compress_to_buffer(&plain, &mut *packed);
         COMPRESSOR.with_borrow_mut(compress).expect("zstd compresses anything");
-        let mut bytes = Vec::with_capacity(PREAMBLE_BYTES_MAX + packed.len() + TRAILER_BYTES);
+        let gateways = gateways::encode(gateways);
+        let size = PREAMBLE_BYTES_MAX + packed.len() + gateways.len() + TRAILER_BYTES;
+        let mut bytes = Vec::with_capacity(size);
         bytes.extend_from_slice(&MAGIC);
-        bytes.push(if is_idle { VERSION_IDLE } else { VERSION });
+        let busy = if gateways.is_empty() { VERSION } else { VERSION_GATEWAYS };
+        bytes.push(if is_idle { VERSION_IDLE } else { busy });
         put_varint(&mut bytes, plain.len() as u64);
         put_bytes(&mut bytes, &packed);
+        if !gateways.is_empty() {
+            put_bytes(&mut bytes, &gateways);
+        }
         Self { digest: digest(&bytes), is_idle, bytes }
     }
 
@@ -95,6 +103,8 @@ pub(crate) struct Frame<'a> {
     pub is_idle: bool,
     pub plain_bytes: usize,
     packed: &'a [u8],
+    /// Empty before version 3.
+    pub gateways: &'a [u8],
     pub link: Link,
     pub hash_prefix: [u8; HASH_PREFIX_BYTES],
     pub lattice: Option<Box<Lattice>>,
@@ -106,12 +116,12 @@ impl<'a> Frame<'a> {
         if reader.array()? != MAGIC {
             return Err(DecodeError("not a block"));
         }
-        let is_idle = match reader.byte()? {
-            VERSION => false,
-            VERSION_IDLE => true,
-            _ => return Err(DecodeError("a block of an unknown version")),
-        };
+        let version = reader.byte()?;
+        if !(VERSION..=VERSION_GATEWAYS).contains(&version) {
+            return Err(DecodeError("a block of an unknown version"));
+        }
         let (plain_bytes, packed) = (reader.varint()?, reader.bytes()?);
+        let gateways = if version == VERSION_GATEWAYS { reader.bytes()? } else { &[] };
         if plain_bytes > CONTENTS_BYTES_MAX as u64 {
             return Err(DecodeError("a block claims more contents than a block may have"));
         }
@@ -122,9 +132,10 @@ impl<'a> Frame<'a> {
         reader.finish()?;
         Ok(Self {
             digested,
-            is_idle,
+            is_idle: version == VERSION_IDLE,
             plain_bytes: plain_bytes as usize,
             packed,
+            gateways,
             link,
             hash_prefix,
             lattice,

@@ -60,7 +60,7 @@ impl Genesis {
             held_bytes: 0,
         };
         let lattice = Some(Box::new(self.lattice.clone()));
-        Block::assemble(header, contents, false, lattice, self.to_bytes().len())
+        Block::assemble(header, contents, Vec::new(), false, lattice, self.to_bytes().len())
     }
 
     pub fn tip(&self) -> Tip {

@@ -6,6 +6,7 @@
 mod block;
 mod contents;
 mod frame;
+mod gateways;
 mod genesis;
 mod header;
 mod included;

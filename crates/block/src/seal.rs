@@ -21,6 +21,7 @@ const LATTICE_GAP_BLOCKS: u64 = 128;
 /// A block but for its place in the chain.
 pub struct Body {
     contents: Contents,
+    gateways: Vec<u64>,
     packed: Packed,
     change: Box<Lattice>,
 }
@@ -33,14 +34,27 @@ impl Body {
         transactions: Vec<Unsealed>,
         writes: Vec<Write>,
     ) -> Self {
+        Self::forwarded(env, timestamp_ms, transactions, Vec::new(), writes)
+    }
+
+    /// The same, with [`Block::gateways`].
+    pub fn forwarded(
+        env: BlockEnv,
+        timestamp_ms: u64,
+        transactions: Vec<Unsealed>,
+        gateways: Vec<u64>,
+        writes: Vec<Write>,
+    ) -> Self {
+        assert!(gateways.is_empty() || gateways.len() == transactions.len());
         let is_idle = transactions.is_empty() && writes.is_empty();
-        Self::build(env, timestamp_ms, transactions, writes, is_idle)
+        Self::build(env, timestamp_ms, transactions, gateways, writes, is_idle)
     }
 
     fn build(
         env: BlockEnv,
         timestamp_ms: u64,
         transactions: Vec<Unsealed>,
+        gateways: Vec<u64>,
         mut writes: Vec<Write>,
         is_idle: bool,
     ) -> Self {
@@ -50,8 +64,8 @@ impl Body {
         let (transactions, held_bytes) = Gatherer::of(&transactions).finish();
         let roots = Roots::compute(&transactions);
         let contents = Contents { env, timestamp_ms, roots, transactions, writes, held_bytes };
-        let packed = Packed::new(|out| contents.encode(out), is_idle);
-        Self { contents, packed, change }
+        let packed = Packed::new(|out| contents.encode(out), &gateways, is_idle);
+        Self { contents, gateways, packed, change }
     }
 
     pub fn number(&self) -> u64 {
@@ -95,7 +109,7 @@ impl Tip {
     /// Makes `body` the next block, and returns it with its encoding.
     pub fn seal(&mut self, body: Body) -> (Arc<Block>, Bytes) {
         assert_eq!(body.number(), self.header.number + 1, "bodies are sealed in order");
-        let Body { contents, packed, change } = body;
+        let Body { contents, gateways, packed, change } = body;
         self.lattice.merge(&change);
         self.gap_writes += contents.writes.len();
         self.gap_blocks += 1;
@@ -108,8 +122,14 @@ impl Tip {
         let link = Link { parent_hash: self.hash, state_root: self.lattice.digest() };
         self.header = header::build(&self.spec, &contents, packed.digest, &link);
         let encoded_bytes = packed.finished_bytes(carried.as_deref());
-        let block =
-            Block::assemble(self.header.clone(), contents, packed.is_idle, carried, encoded_bytes);
+        let block = Block::assemble(
+            self.header.clone(),
+            contents,
+            gateways,
+            packed.is_idle,
+            carried,
+            encoded_bytes,
+        );
         (self.hash, self.timestamp_ms) = (block.hash, block.timestamp_ms);
         let bytes = packed.finish(&link, &block.hash, block.lattice.as_deref());
         (Arc::new(block), bytes)
@@ -120,5 +140,5 @@ impl Tip {
 pub fn seal_correction(spec: &ChainSpec, parent: &Block, lattice: Lattice) -> Bytes {
     let env = BlockEnv { number: parent.number() + 1, ..parent.env() };
     let mut tip = Tip { gap_blocks: LATTICE_GAP_BLOCKS, ..Tip::after(spec, parent, lattice) };
-    tip.seal(Body::build(env, parent.timestamp_ms, Vec::new(), Vec::new(), false)).1
+    tip.seal(Body::build(env, parent.timestamp_ms, Vec::new(), Vec::new(), Vec::new(), false)).1
 }

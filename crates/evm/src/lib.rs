@@ -19,7 +19,7 @@ mod writes;
 
 pub use machine::{Checks, Executed, Failure, Machine};
 pub use program::{Conclusion, Mismatch, ProgramId, Programs, Run, Runner, Stage, Totals};
-pub use refusal::precheck;
+pub use refusal::{check_funds, precheck};
 pub use rehearsal::{Rehearsal, Rehearser};
 pub use sandbox::{CallError, OpcodeOptions, PrestateOptions, Sandbox, Tracer};
 pub use view::{MemoryState, StateView, Unavailable};

@@ -3,7 +3,8 @@
 use std::iter;
 use std::sync::LazyLock;
 
-use alloy_primitives::Address;
+use alloy_consensus::Transaction as _;
+use alloy_primitives::{Address, U256};
 use forewarn_types::{ChainSpec, Fork, Refusal, TRANSACTION_GAS_MAX, Transaction};
 use revm::context::result::InvalidTransaction as Invalid;
 use revm::context::{Transaction as _, TxEnv};
@@ -22,6 +23,23 @@ pub fn precheck(spec: &ChainSpec, transaction: &Transaction) -> Result<(), Refus
     check_without_state(spec, &tx)
         .map(drop)
         .map_err(|invalid| refusal(&invalid, &tx, spec.base_fee))
+}
+
+/// Refuses a transaction that a sender with this balance cannot pay for, as execution would, but
+/// without recovering its authorities.
+pub fn check_funds(
+    transaction: &Transaction,
+    sender: Address,
+    balance: U256,
+) -> Result<(), Refusal> {
+    let envelope = &transaction.envelope;
+    let fee = U256::from(envelope.gas_limit()) * U256::from(envelope.max_fee_per_gas());
+    let fee = fee.saturating_add(envelope.value());
+    if balance >= fee {
+        return Ok(());
+    }
+    let invalid = Invalid::LackOfFundForMaxFee { fee: fee.into(), balance: balance.into() };
+    Err(refusal(&invalid, &TxEnv { caller: sender, ..TxEnv::default() }, 0))
 }
 
 /// The intrinsic gas and the floor of a transaction that passes [`precheck`].

@@ -108,7 +108,7 @@ fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<Option<Arc<Block>>>
         if let Some(leader) = leader {
             leader.applied(block.number());
         }
-        replica.router.gateway().applied(block);
+        replica.router.gateway().committed(block);
     }
     Ok(applied)
 }
@@ -120,7 +120,7 @@ fn lead(node: &Node, replica: &Replica, term: u64) -> anyhow::Result<()> {
         warming: node.config.warming,
         workers: workers(&node.config),
         capacity: router.gateway().leaders_capacity(),
-        programs: router.gateway().programs().clone(),
+        lessons: router.gateway().lessons().clone(),
     };
     let clock = replica.timekeeper.clock.clone();
     let cluster =

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming};
-use forewarn_rpc::{Backend, NodeStatus, PeerHandler, Role, Status, SubmitError, Submitted, Wait};
+use forewarn_rpc::{Answer, Backend, Batch, NodeStatus, PeerHandler, Role, Status, SubmitError};
 use forewarn_types::NodeId;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
@@ -81,11 +81,11 @@ impl Backend for Node {
     fn submit(
         &self,
         raw: Bytes,
-        wait: Wait,
+        batch: Option<Batch>,
         timeout: Duration,
-    ) -> BoxFuture<'static, Result<Submitted, SubmitError>> {
+    ) -> BoxFuture<'static, Answer> {
         match self.serving().filter(|replica| replica.alarm().is_none()) {
-            Some(replica) => replica.router.gateway().submit(raw, wait, timeout).boxed(),
+            Some(replica) => replica.router.gateway().submit(raw, batch, timeout).boxed(),
             None => ready(Err(SubmitError::Unavailable)).boxed(),
         }
     }

@@ -14,6 +14,8 @@ pub enum Bug {
     QueueWithdrawn,
     /// A hold ends on time even though its sender is making progress.
     IgnoreProgress,
+    /// A gateway lets a call succeed although another gateway's copy was applied.
+    CreditAnyCopy,
 }
 
 /// Whether this thread has the bug. Each simulation has a thread to itself, and a node names its

@@ -5,71 +5,58 @@
 //! round, which withdraws what the earlier one left with the leader. So a refusal always concerns
 //! the only live copy.
 //!
-//! Success needs no message: the gateway finds the transaction in a committed block.
+//! A transaction leaves its gateway at once, and its hint follows. Success needs no message: the
+//! gateway finds the transaction in a committed block.
 
-use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
 use bytes::Bytes;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
-use forewarn_types::{Key, Proof, Refusal, Transaction, Witnesses};
+use forewarn_types::{Key, Proof, Refusal, Witnesses};
+
+use crate::cost::{Cost, Function};
 
 /// Keys in one hint: all that a transaction's gas can pay for.
 pub const HINT_KEYS_MAX: usize = 8192;
-const GAS_PER_UNIT: u64 = 1 << 15;
-const BYTES_PER_UNIT: usize = 1 << 10;
-/// A million gas. A payment asks for a third of that or less.
-const ORDINARY_UNITS_MAX: u16 = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Round {
     /// The leader's term.
     pub term: u64,
-    /// Drawn at random when the gateway starts.
+    /// Drawn at random when the gateway starts. A block names it for each of the gateway's copies.
     pub boot: u64,
     /// Counts up within a boot.
     pub number: u64,
 }
 
-/// A transaction's cost, as far as that is known before any work. Its gas limit bounds its time,
-/// its reads and its logs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Weight(pub u16);
-
-impl Weight {
-    pub const LARGE_MIN: Self = Self(ORDINARY_UNITS_MAX + 1);
-
-    pub fn of(transaction: &Transaction) -> Self {
-        let gas = transaction.envelope.gas_limit() / GAS_PER_UNIT;
-        let units = 1 + gas + (transaction.raw.len() / BYTES_PER_UNIT) as u64;
-        Self(units.try_into().unwrap_or(u16::MAX))
-    }
-
-    /// Large transactions have a backlog and threads of their own, so they cannot delay the others.
-    pub fn is_large(self) -> bool {
-        self.0 > ORDINARY_UNITS_MAX
-    }
-}
-
-/// What the leader needs to admit or refuse a transaction. It checks all this later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Offer {
-    /// The gateway's name for the transaction, repeated in replies.
+/// A copy of a transaction, with what the leader needs to admit it unread. It checks all that later.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Forward {
+    /// The gateway's name for this copy, repeated in its hint and in replies.
     pub ticket: u64,
     pub sender: Address,
     pub nonce: u64,
-    pub weight: Weight,
-    /// Its client has its hash, or an earlier copy may yet be applied. So it cannot be refused for
-    /// load, only put off.
-    pub patient: bool,
-}
-
-/// What a follower adds to a transaction. The leader believes none of it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Hint {
+    pub function: Function,
     /// Makes the signature cheaper to check.
     pub proof: Option<Proof>,
+    pub hinting: Hinting,
+    pub raw: Bytes,
+}
+
+/// Whether a hint follows a [`Forward`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hinting {
+    No,
+    Begun,
+    /// It will be begun at [`Reply::Admitted`].
+    IfAdmitted,
+}
+
+/// What a follower found by running a transaction. The leader believes none of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Hint {
     /// The sender could not pay, so nothing else is worth reading.
     pub unfunded: bool,
+    pub cost: Cost,
     /// What it reads, unless a program gives that.
     pub keys: Vec<Key>,
     /// Of the values that the follower read from its disk, if the leader can check them.
@@ -83,31 +70,44 @@ impl Hint {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Forward {
-    pub offer: Offer,
-    pub raw: Bytes,
-    pub hint: Hint,
+/// A nonce was refused, in a batch whose answer a copy with a later nonce is holding up. Its client
+/// cannot send the missing one until that answer, so the copy must not wait for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stranded {
+    pub ticket: u64,
+    pub sender: Address,
+    pub nonce: u64,
+    pub missing: u64,
 }
 
-/// From a gateway to the leader.
+/// From a gateway to the leader. A ticket's [`Forward`] comes before anything else about it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Upward {
     pub round: Round,
     pub sequence: u64,
-    /// Transactions that wait for [`Reply::Come`] before any work is spent on them.
-    pub offers: Vec<Offer>,
     pub forwards: Vec<Forward>,
+    /// Each with its ticket.
+    pub hints: Vec<(u64, Hint)>,
+    pub stranded: Vec<Stranded>,
+}
+
+impl Upward {
+    /// Roughly what it takes, in memory and in a message.
+    pub fn bytes(&self) -> usize {
+        let forwards = self.forwards.iter().map(|forward| size_of::<Forward>() + forward.raw.len());
+        let hints = self.hints.iter().map(|(_, hint)| size_of::<Hint>() + hint.bytes());
+        forwards.chain(hints).sum::<usize>() + size_of_val(&*self.stranded)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
-    /// The offer is admitted.
-    Come,
-    /// The transaction waits for an earlier nonce, and its client may have its hash.
-    Held,
-    /// With the committed block whose state the verdict rests on.
-    Refused(Refusal, u64),
+    /// Only after [`Hinting::IfAdmitted`].
+    Admitted,
+    /// A verdict on state, with the committed block that it rests on. It covers every earlier copy.
+    Judged(Refusal, u64),
+    /// This copy will not be applied, for want of room or time.
+    Dropped(Refusal),
 }
 
 /// How the leader wants its transactions.
@@ -117,9 +117,9 @@ pub struct Wishes {
     /// The size of its buckets, if it can check witnesses. It then wants one for every disk read:
     /// a witness costs it a third of what the read would.
     pub witness_bits: Option<u8>,
-    /// Whether to offer ordinary transactions, and large ones, before forwarding them.
-    pub offers_first: [bool; 2],
-    /// The weight that it can complete in a second, for whichever node leads next.
+    /// Refusals are near, so a hint should wait until its transaction is admitted.
+    pub is_wary: bool,
+    /// The cost that it can complete in a second, for whichever node leads next.
     pub capacity: u32,
 }
 
@@ -160,13 +160,16 @@ impl Wire for Round {
     }
 }
 
-impl Wire for Offer {
+impl Wire for Forward {
     fn encode(&self, out: &mut Vec<u8>) {
         put_varint(out, self.ticket);
         out.extend_from_slice(self.sender.as_slice());
         put_varint(out, self.nonce);
-        out.extend_from_slice(&self.weight.0.to_le_bytes());
-        out.push(self.patient.into());
+        out.extend_from_slice(&self.function.0.to_le_bytes());
+        out.push(self.proof.is_some().into());
+        self.proof.iter().for_each(|proof| out.extend_from_slice(&proof.0));
+        out.push(self.hinting as u8);
+        put_bytes(out, &self.raw);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -174,39 +177,54 @@ impl Wire for Offer {
             ticket: reader.varint()?,
             sender: reader.array()?.into(),
             nonce: reader.varint()?,
-            weight: Weight(u16::from_le_bytes(reader.array()?)),
-            patient: reader.flag()?,
+            function: Function(u64::from_le_bytes(reader.array()?)),
+            proof: if reader.flag()? { Some(Proof(reader.array()?)) } else { None },
+            hinting: *[Hinting::No, Hinting::Begun, Hinting::IfAdmitted]
+                .get(usize::from(reader.byte()?))
+                .ok_or(DecodeError("unknown kind of hinting"))?,
+            // Copied, because a job that waits must not keep a whole message of hints alive.
+            raw: Bytes::copy_from_slice(reader.bytes()?),
         })
     }
 }
 
-impl Wire for Forward {
+impl Wire for Hint {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Hint { proof, unfunded, keys, witnesses } = &self.hint;
-        self.offer.encode(out);
-        put_bytes(out, &self.raw);
-        out.push(proof.is_some().into());
-        proof.iter().for_each(|proof| out.extend_from_slice(&proof.0));
-        out.push((*unfunded).into());
-        keys.encode(out);
-        witnesses.encode(out);
+        out.push(self.unfunded.into());
+        out.extend_from_slice(&self.cost.0.to_le_bytes());
+        self.keys.encode(out);
+        self.witnesses.encode(out);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let (offer, raw) = (reader.read()?, reader.shared_bytes()?);
-        let hint = Hint {
-            proof: if reader.flag()? { Some(Proof(reader.array()?)) } else { None },
+        Ok(Self {
             unfunded: reader.flag()?,
+            cost: Cost(u32::from_le_bytes(reader.array()?)),
             keys: reader.list(HINT_KEYS_MAX)?,
             witnesses: reader.read()?,
-        };
-        Ok(Self { offer, raw, hint })
+        })
+    }
+}
+
+impl Wire for Stranded {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.sender.as_slice());
+        [self.ticket, self.nonce, self.missing].into_iter().for_each(|it| put_varint(out, it));
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            sender: reader.array()?.into(),
+            ticket: reader.varint()?,
+            nonce: reader.varint()?,
+            missing: reader.varint()?,
+        })
     }
 }
 
 impl Wire for Wishes {
     fn encode(&self, out: &mut Vec<u8>) {
-        out.extend([self.hints, self.offers_first[0], self.offers_first[1]].map(u8::from));
+        out.extend([self.hints, self.is_wary].map(u8::from));
         out.push(self.witness_bits.unwrap_or(u8::MAX));
         out.extend_from_slice(&self.capacity.to_le_bytes());
     }
@@ -214,7 +232,7 @@ impl Wire for Wishes {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(Self {
             hints: reader.flag()?,
-            offers_first: [reader.flag()?, reader.flag()?],
+            is_wary: reader.flag()?,
             witness_bits: match reader.byte()? {
                 bits @ ..=32 => Some(bits),
                 u8::MAX => None,
@@ -228,36 +246,52 @@ impl Wire for Wishes {
 impl Wire for Reply {
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Come => out.push(0),
-            Self::Held => out.push(1),
-            Self::Refused(refusal, basis) => {
-                out.push(2);
+            Self::Admitted => out.push(0),
+            Self::Judged(refusal, basis) => {
+                out.push(1);
                 refusal.encode(out);
                 put_varint(out, *basis);
+            }
+            Self::Dropped(refusal) => {
+                out.push(2);
+                refusal.encode(out);
             }
         }
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(match reader.byte()? {
-            0 => Self::Come,
-            1 => Self::Held,
-            2 => Self::Refused(reader.read()?, reader.varint()?),
+            0 => Self::Admitted,
+            1 => Self::Judged(reader.read()?, reader.varint()?),
+            2 => Self::Dropped(reader.read()?),
             _ => return Err(DecodeError("unknown kind of reply")),
         })
     }
 }
 
+fn put_ticketed<T: Wire>(out: &mut Vec<u8>, items: &[(u64, T)]) {
+    put_varint(out, items.len() as u64);
+    for (ticket, item) in items {
+        put_varint(out, *ticket);
+        item.encode(out);
+    }
+}
+
+fn read_ticketed<T: Wire>(reader: &mut Reader) -> Result<Vec<(u64, T)>, DecodeError> {
+    (0..reader.count()?).map(|_| Ok((reader.varint()?, reader.read()?))).collect()
+}
+
 impl Wire for Message {
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Upward(Upward { round, sequence, offers, forwards }) => {
-                out.reserve(forwards.iter().map(|it| it.raw.len() + it.hint.bytes() + 160).sum());
+            Self::Upward(message @ Upward { round, sequence, forwards, hints, stranded }) => {
+                out.reserve(message.bytes());
                 out.push(0);
                 round.encode(out);
                 put_varint(out, *sequence);
-                offers.encode(out);
                 forwards.encode(out);
+                put_ticketed(out, hints);
+                stranded.encode(out);
             }
             Self::Downward(Downward { term, wishes, round, sequence, replies }) => {
                 out.push(1);
@@ -265,11 +299,7 @@ impl Wire for Message {
                 wishes.encode(out);
                 round.encode(out);
                 put_varint(out, *sequence);
-                put_varint(out, replies.len() as u64);
-                for (ticket, reply) in replies {
-                    put_varint(out, *ticket);
-                    reply.encode(out);
-                }
+                put_ticketed(out, replies);
             }
             Self::AskHead { term, question } => {
                 out.push(2);
@@ -287,17 +317,16 @@ impl Wire for Message {
             0 => Self::Upward(Upward {
                 round: reader.read()?,
                 sequence: reader.varint()?,
-                offers: reader.read()?,
                 forwards: reader.read()?,
+                hints: read_ticketed(reader)?,
+                stranded: reader.read()?,
             }),
             1 => Self::Downward(Downward {
                 term: reader.varint()?,
                 wishes: reader.read()?,
                 round: reader.read()?,
                 sequence: reader.varint()?,
-                replies: (0..reader.count()?)
-                    .map(|_| Ok((reader.varint()?, reader.read()?)))
-                    .collect::<Result<_, DecodeError>>()?,
+                replies: read_ticketed(reader)?,
             }),
             2 => Self::AskHead { term: reader.varint()?, question: reader.varint()? },
             3 => Self::Head { question: reader.varint()?, number: reader.varint()? },

@@ -11,9 +11,10 @@ use forewarn_state::{Backing, Reader, State, Use, Want};
 use forewarn_types::{BlockEnv, ChainSpec, Key, NodeId, Value, Warming, Witnesses};
 use slab::Slab;
 
+use crate::cost::Tier;
 use crate::leader::{Cut, Host, Job, Leader, Options, Prepared, Preparer, Task, rehearse};
 use crate::protocol::{Downward, Upward};
-use crate::warm::{Surroundings, Tier};
+use crate::warm::{Lessons, Surroundings};
 
 /// By tier: the threads that share the preparers' work, and the most that they take at once.
 const THREADS: [u32; 2] = [4, 1];
@@ -25,6 +26,7 @@ pub struct Rig<B: Backing> {
     pub leader: Leader,
     pub rehearser: Rehearser,
     pub desk: Desk<B>,
+    pub lessons: Lessons,
     preparers: [Preparer<B>; 2],
     /// When each stage's work ends, and what comes of it then.
     preparing: [(Duration, Vec<Prepared>); 2],
@@ -46,6 +48,8 @@ pub struct Desk<B: Backing> {
     pub fetched: usize,
     /// For [`Leader::hear`], once the executor is free.
     pub arrivals: VecDeque<(NodeId, Upward)>,
+    /// If set, something arrives in the middle of any turn that is longer.
+    pub lull_max: Option<Duration>,
     /// What each look at the CPU clock, and so each 25,000 gas, is taken to cost.
     pub cpu_tick: Duration,
     /// If set, work keeps its stage busy for its CPU time, and a rehearsal takes this long.
@@ -70,36 +74,38 @@ impl<B: Backing> Rig<B> {
         state: State<B>,
         load: impl Fn(&Key) -> Option<Value> + 'static,
     ) -> Self {
-        Self::remembering(100_000, spec, env, state, load)
+        Self::adjusted(|_| {}, spec, env, state, load)
     }
 
-    /// One whose leader remembers only so many keys that applied blocks wrote.
-    pub fn remembering(
-        remembered_keys_max: usize,
+    /// One whose leader has other options.
+    pub fn adjusted(
+        adjust: impl FnOnce(&mut Options),
         spec: &ChainSpec,
         env: BlockEnv,
         state: State<B>,
         load: impl Fn(&Key) -> Option<Value> + 'static,
     ) -> Self {
-        let (programs, warming) = (Programs::new(spec), Warming::Hints);
-        let options = Options {
+        let (lessons, warming) = (Lessons::new(Programs::new(spec)), Warming::Hints);
+        let mut options = Options {
             term: 1,
             warming,
             capacity: 0,
             capacity_assumed: crate::leader::CAPACITY_ASSUMED,
             rehearsals_max: 2,
-            remembered_keys_max,
+            remembered_keys_max: 100_000,
             head: env.number - 1,
             head_timestamp_ms: 0,
         };
-        let preparer = |tier| Preparer::new(tier, warming, spec, &programs, state.clone());
+        adjust(&mut options);
+        let preparer = |tier| Preparer::new(tier, warming, spec, &lessons, state.clone());
         Self {
-            leader: Leader::new(options, spec, &programs, Duration::ZERO),
+            leader: Leader::new(options, spec, &lessons, Duration::ZERO),
             rehearser: Rehearser::new(spec),
             preparers: [Tier::Ordinary, Tier::Large].map(preparer),
             preparing: Default::default(),
             rehearsing: VecDeque::new(),
             executing_until: Duration::ZERO,
+            lessons,
             desk: Desk {
                 reader: state.reader(),
                 state,
@@ -112,6 +118,7 @@ impl<B: Backing> Rig<B> {
                 wants_confirmation: false,
                 fetched: 0,
                 arrivals: VecDeque::new(),
+                lull_max: None,
                 cpu_tick: Duration::from_micros(20),
                 rehearsal_time: None,
                 load: Box::new(load),
@@ -127,7 +134,7 @@ impl<B: Backing> Rig<B> {
 
     /// Gives each stage that is free one turn. Returns whether the leader executed anything.
     pub fn step(&mut self) -> bool {
-        let Self { leader, rehearser, desk, preparers, preparing, rehearsing, .. } = self;
+        let Self { leader, rehearser, desk, preparers, preparing, rehearsing, lessons, .. } = self;
         for (tier, (until, prepared)) in preparing.iter_mut().enumerate() {
             if desk.now >= *until && prepared.is_empty() {
                 let count = desk.tasks[tier].len().min(BATCH_MAX[tier]);
@@ -146,8 +153,16 @@ impl<B: Backing> Rig<B> {
             leader.loaded(&key, loaded.value.ok(), seen_at);
         }
         for mut job in desk.rehearsals.drain(..) {
-            rehearse(&mut job, rehearser, desk.unix_ms / 1000, &desk.load);
-            rehearsing.push_back((desk.now + desk.rehearsal_time.unwrap_or_default(), job));
+            let (mut clock, took) = (Duration::ZERO, desk.rehearsal_time.unwrap_or_default());
+            let cpu_time = || std::mem::replace(&mut clock, took);
+            rehearse(
+                &mut job,
+                rehearser,
+                (desk.unix_ms / 1000, &lessons.costs),
+                cpu_time,
+                &desk.load,
+            );
+            rehearsing.push_back((desk.now + took, job));
         }
         while let Some((_, job)) = rehearsing.pop_front_if(|(until, _)| desk.now >= *until) {
             leader.rehearsed(job);
@@ -199,6 +214,11 @@ impl<B: Backing> Host for Desk<B> {
         Surroundings::cpu_time(self)
     }
 
+    fn now_in_run(&mut self) -> Duration {
+        Surroundings::cpu_time(self);
+        self.now()
+    }
+
     fn unix_ms(&mut self) -> Option<u64> {
         Some(self.unix_ms)
     }
@@ -208,7 +228,7 @@ impl<B: Backing> Host for Desk<B> {
     }
 
     fn has_arrivals(&mut self) -> bool {
-        !self.arrivals.is_empty()
+        !self.arrivals.is_empty() || self.lull_max.is_some_and(|lull| self.spent() > lull)
     }
 
     fn resident(&mut self, key: &Key) -> Option<Value> {
@@ -238,7 +258,7 @@ impl<B: Backing> Host for Desk<B> {
     }
 
     fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
-        self.tasks[tier as usize].extend(tasks);
+        self.tasks[tier.pool()].extend(tasks);
     }
 
     fn rehearse(&mut self, job: Box<Job>) {

@@ -13,7 +13,7 @@ use alloy_primitives::{B256, hex};
 use bytes::Bytes;
 use forewarn_ledger::testing::{TestChain, Wallet};
 use forewarn_ledger::{Ledger, Options};
-use forewarn_rpc::{Backend, Limits, PeerHandler, Role, Status, SubmitError, Submitted, Wait};
+use forewarn_rpc::{Answer, Backend, Batch, Limits, PeerHandler, Role, Status};
 use forewarn_types::NodeId;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, pending};
@@ -38,8 +38,8 @@ const ROUNDS: usize = 10;
 struct Cluster {
     ledger: Ledger,
     /// By the end of its signature.
-    submitted: HashMap<[u8; 8], Submitted>,
-    waiting: Mutex<Vec<(oneshot::Sender<Submitted>, [u8; 8])>>,
+    submitted: HashMap<[u8; 8], Answer>,
+    waiting: Mutex<Vec<(oneshot::Sender<Answer>, [u8; 8])>>,
 }
 
 impl Backend for Cluster {
@@ -58,12 +58,12 @@ impl Backend for Cluster {
     fn submit(
         &self,
         raw: Bytes,
-        _: Wait,
+        _: Option<Batch>,
         timeout: Duration,
-    ) -> BoxFuture<'static, Result<Submitted, SubmitError>> {
+    ) -> BoxFuture<'static, Answer> {
         let (sender, verdict) = oneshot::channel();
         self.waiting.lock().push((sender, *raw.last_chunk().unwrap()));
-        tokio::time::timeout(timeout, verdict).map(|verdict| Ok(verdict.unwrap().unwrap())).boxed()
+        tokio::time::timeout(timeout, verdict).map(|verdict| verdict.unwrap().unwrap()).boxed()
     }
 
     fn leader_head(&self) -> BoxFuture<'static, Option<u64>> {
@@ -85,7 +85,7 @@ fn main() {
         let block =
             chain.commit((0..BLOCK_PAYMENTS as u64).map(|at| wallet.register(at, wallet.nonce)));
         for (index, it) in block.transactions.iter().enumerate() {
-            let verdict = Submitted { hash: it.hash, included: Some((block.clone(), index)) };
+            let verdict = Ok((block.clone(), index));
             submitted.insert(*it.raw.last_chunk().unwrap(), verdict);
             payments.push((hex::encode_prefixed(&it.raw), it.hash));
         }

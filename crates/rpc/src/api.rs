@@ -9,7 +9,6 @@ use forewarn_types::NodeId;
 use metrics::{Counter, counter};
 
 use crate::budget::{Budget, Pinned};
-use crate::claims::Claims;
 use crate::error::{Error, Result};
 use crate::leader_head::LeaderHead;
 use crate::limits::WORK_TIMEOUT;
@@ -26,7 +25,6 @@ pub(crate) struct Api {
     pub limits: Limits,
     pub pools: Pools,
     pub relay: Relay,
-    pub claims: Claims,
     pub filters: Filters,
     pub feeds: Feeds,
     pub submit_metrics: SubmitMetrics,
@@ -45,7 +43,6 @@ impl Api {
             limits,
             pools: Pools::new(),
             relay: Relay::start(backend.clone(), api.clone()),
-            claims: Claims::start(api.clone()),
             filters: Filters::new(),
             feeds,
             submit_metrics: SubmitMetrics::new(),

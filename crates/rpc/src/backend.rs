@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forewarn_ledger::Ledger;
-use forewarn_pipeline::{SubmitError, Submitted, Wait};
+use forewarn_pipeline::{Answer, Batch};
 use forewarn_types::NodeId;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -23,9 +23,9 @@ pub trait Backend: Send + Sync + 'static {
     fn submit(
         &self,
         raw: Bytes,
-        wait: Wait,
+        batch: Option<Batch>,
         timeout: Duration,
-    ) -> BoxFuture<'static, Result<Submitted, SubmitError>>;
+    ) -> BoxFuture<'static, Answer>;
 
     /// A block number that covers everything receipted anywhere so far; `None` if this node
     /// cannot ask. It waits for as long as there is no leader. One call is made at a time.

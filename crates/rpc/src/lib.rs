@@ -7,7 +7,6 @@
 //! args/      arguments, as geth reads them
 //! request/   one body: its height and its budget
 //! methods/   one file for each family of methods  from memory, or through `pool`
-//! claims/    which of equal sends is the payment
 //! objects    blocks, receipts and logs as JSON
 //! reply      the answers, wrapped and sent
 //! ```
@@ -23,7 +22,6 @@ mod args;
 mod backend;
 mod bloom;
 mod budget;
-mod claims;
 mod error;
 mod json;
 mod leader_head;
@@ -43,7 +41,7 @@ mod server;
 mod shape;
 
 pub use backend::{Backend, NodeStatus, PeerHandler, Role, Status};
-pub use forewarn_pipeline::{SubmitError, Submitted, Wait};
+pub use forewarn_pipeline::{Answer, Batch, SubmitError};
 pub use limits::Limits;
 pub use pool::tidy_pools_with;
 pub use prometheus::install_metrics;

@@ -21,7 +21,7 @@ impl World {
             let block = self.books.block(entry);
             if let Some(block) = block {
                 process.replica.apply(block.clone());
-                process.station.apply(entry.id.index, &block);
+                process.station.apply(entry.id.index, &block, self.now_ms);
             }
             if let Some(leading) = &mut process.leading {
                 leading.applied(entry.id.index, &process.replica);

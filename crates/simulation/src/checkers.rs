@@ -24,9 +24,13 @@ pub enum Promise {
     TrueRefusals,
     /// Nothing is applied that was refused every time it was sent.
     RefusedIsNotApplied,
-    /// What was answered with its hash gets its receipt while its follower stays up, unless it or an
-    /// earlier nonce is invalid, superseded or never sent.
-    HashImpliesReceipt,
+    /// A call succeeds, or is called a duplicate, only once its transaction is committed.
+    SuccessIsCommitted,
+    /// Of equal calls that come before their node has known of the commit for long, at most one
+    /// succeeds. Later ones all do.
+    OneSuccess,
+    /// An early nonce is refused only once its sender has stood still for long.
+    GapsAreWaitedFor,
     /// Once the clients stop, every transaction is decided, and the leader has all its room back.
     Drains,
     /// A leader that is confirmed has all that any node had committed when it was questioned.

@@ -51,7 +51,7 @@ pub struct Report {
     pub transactions: u64,
     pub refusals: u64,
     pub overloads: u64,
-    pub holds: u64,
+    pub duplicates: u64,
     pub settle_ms: u64,
     pub head: B256,
 }
@@ -158,7 +158,7 @@ impl Storm {
         setup.consensus.quorum_ms *= 1 + 2 * pick(2, 5 << 40);
         if pick(2, 8 << 40) == 0 {
             setup.load =
-                Load { burst_max: 12, capacity_assumed: 2_000, tasks_max: 4, ..setup.load };
+                Load { burst_max: 12, capacity_assumed: 6_400, tasks_max: 4, ..setup.load };
         }
         setup.load.slowness = [0.0, 0.1, 0.5][pick(3, 9 << 40) as usize];
         setup.copy_ms_max = [0, 1_500][pick(2, 10 << 40) as usize];
@@ -297,7 +297,7 @@ impl Storm {
             transactions: books.transactions() as u64,
             refusals: books.refusals,
             overloads: books.overloads,
-            holds: books.holds,
+            duplicates: books.duplicates,
             head: books.head_hash(),
             ..self.report
         }

@@ -240,7 +240,7 @@ impl World {
             applied: 0,
             questions: Default::default(),
             replica: Replica::default(),
-            station: Box::new(Station::new(nonce)),
+            station: Box::new(Station::new(id, nonce, self.now_ms)),
             leading: None,
         });
         self.schedule(self.now_ms, id, Input::Clients);

@@ -18,6 +18,13 @@ pub enum Refusal {
     NonceTooHigh { sender: Address, nonce: u64, expected: u64 },
     #[error("txpool is full: the ledger is overloaded and did not take the transaction; retry")]
     Overloaded,
+    #[error(
+        "transaction takes too long: it depends on state or on a block's number that other traffic \
+         keeps changing, and would hold that traffic up; split it, or retry when the ledger is quiet"
+    )]
+    TooLong,
+    #[error("an earlier transaction of this sender was refused in the same batch; send that first")]
+    Stranded,
 }
 
 impl Wire for Refusal {
@@ -35,6 +42,8 @@ impl Wire for Refusal {
                 put_varint(out, *expected);
             }
             Self::Overloaded => out.push(3),
+            Self::TooLong => out.push(4),
+            Self::Stranded => out.push(5),
         }
     }
 
@@ -51,6 +60,8 @@ impl Wire for Refusal {
                 }
             }
             3 => Self::Overloaded,
+            4 => Self::TooLong,
+            5 => Self::Stranded,
             _ => return Err(DecodeError("unknown kind of refusal")),
         })
     }

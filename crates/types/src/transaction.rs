@@ -118,7 +118,6 @@ impl Transaction {
         self.envelope.nonce()
     }
 
-    /// Also recovers the [`Self::authorities`], so that the executor's thread never has to.
     pub fn recover_sender(&self) -> Result<Address, Refusal> {
         self.accept_signer(recover(&(*self.envelope.signature(), self.envelope.signature_hash())))
     }
@@ -170,23 +169,30 @@ impl Transaction {
     }
 
     fn accept_signer<T>(&self, signer: Option<T>) -> Result<T, Refusal> {
-        let sender = signer
+        signer
             .filter(|_| is_canonical(self.envelope.signature()))
-            .ok_or_else(|| invalid("invalid sender: invalid transaction v, r, s values"))?;
-        self.authorities();
-        Ok(sender)
+            .ok_or_else(|| invalid("invalid sender: invalid transaction v, r, s values"))
     }
 
-    /// Who signed each EIP-7702 authorization; `None` where the signature is bad.
+    /// Who signed each EIP-7702 authorization; `None` where the signature is bad. The first call
+    /// recovers them, which may take milliseconds.
     pub fn authorities(&self) -> &[Option<Address>] {
         let Some(list) = self.envelope.authorization_list() else { return &[] };
         self.authorities.get_or_init(|| {
-            list.iter()
-                .map(|item| {
-                    recover(&(item.signature().ok().filter(is_canonical)?, item.signature_hash()))
-                })
-                .collect()
+            let signed = list.iter().map(|item| {
+                Some((item.signature().ok().filter(is_canonical)?, item.signature_hash()))
+            });
+            let signed: Vec<_> = signed.collect();
+            let mut signers =
+                recover_all(&Vec::from_iter(signed.iter().flatten().copied())).into_iter();
+            signed.iter().map(|signed| signed.and_then(|_| signers.next()?)).collect()
         })
+    }
+
+    /// The signatures that the next call of [`Self::authorities`] would have to recover.
+    pub fn unrecovered_authorities(&self) -> usize {
+        let list = self.envelope.authorization_list().filter(|_| self.authorities.get().is_none());
+        list.map_or(0, <[_]>::len)
     }
 }
 

@@ -6,10 +6,11 @@ use std::time::Duration;
 use alloy_primitives::{Address, B256, keccak256};
 use forewarn_disk::Priority;
 use forewarn_evm::Programs;
+use forewarn_pipeline::cost::Tier;
 use forewarn_pipeline::leader::Cut;
 use forewarn_pipeline::protocol::{Hint, Reply};
 use forewarn_pipeline::testing::Rig;
-use forewarn_pipeline::warm::{Order, Tier, Warmer};
+use forewarn_pipeline::warm::{Lessons, Order, Warmer};
 use forewarn_state::State;
 use forewarn_store::Store;
 use forewarn_types::{BlockEnv, ChainSpec, Key, Refusal, Transaction};
@@ -32,8 +33,12 @@ impl Attempt<'_> {
     /// The keys that a follower would name.
     pub fn right_hint(&self) -> Vec<Key> {
         let desk = self.rig().desk;
-        let mut warmer =
-            Warmer::new(Tier::Large, self.spec, &Programs::new(self.spec), desk.state.clone());
+        let mut warmer = Warmer::new(
+            Tier::Large,
+            self.spec,
+            &Lessons::new(Programs::new(self.spec)),
+            desk.state.clone(),
+        );
         let (transaction, sender, hint) = (self.transaction.clone(), self.sender, Hint::default());
         warmer.start(Order {
             tag: (),
@@ -75,7 +80,7 @@ impl Attempt<'_> {
             }
             let mut replies = rig.desk.sent.drain(..).flat_map(|(_, message)| message.replies);
             let refusal = replies.find_map(|(_, reply)| match reply {
-                Reply::Refused(refusal, _) => Some(Err(refusal)),
+                Reply::Judged(refusal, _) | Reply::Dropped(refusal) => Some(Err(refusal)),
                 _ => None,
             });
             drop(replies);

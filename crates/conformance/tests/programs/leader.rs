@@ -12,10 +12,11 @@ use alloy_eips::eip7702::Authorization;
 use alloy_primitives::{Address, B256, Signature, TxKind, U256, hex};
 use forewarn_conformance::registers::{Plan, World};
 use forewarn_evm::{Checks, Machine, Programs};
+use forewarn_pipeline::cost::{Function, Tier};
 use forewarn_pipeline::leader::Cut;
-use forewarn_pipeline::protocol::{Forward, Hint, Offer, Reply, Round, Upward, Weight};
+use forewarn_pipeline::protocol::{Forward, Hint, Hinting, Reply, Round, Upward};
 use forewarn_pipeline::testing::{Desk, Rig};
-use forewarn_pipeline::warm::{Order, Tier, Warmer};
+use forewarn_pipeline::warm::{Lessons, Order, Warmer};
 use forewarn_state::{Backing, State};
 use forewarn_types::{BlockEnv, Fork, Key, Position, Refusal, Transaction, Write};
 use secp256k1::ecdsa::RecoverableSignature;
@@ -61,15 +62,18 @@ struct Gateway {
     sent: Vec<(Address, Arc<Transaction>)>,
     refused: Vec<u64>,
     forwards: Vec<Forward>,
+    hints: Vec<(u64, Hint)>,
     sequence: u64,
 }
 
 impl Gateway {
     fn forward(&mut self, ticket: u64, hint: Hint) {
         let (sender, call) = &self.sent[ticket as usize];
-        let (nonce, weight) = (call.nonce(), Weight::of(call));
-        let offer = Offer { ticket, sender: *sender, nonce, weight, patient: false };
-        self.forwards.push(Forward { offer, raw: call.raw.clone(), hint });
+        let (sender, nonce, function, raw) =
+            (*sender, call.nonce(), Function::of(call), call.raw.clone());
+        let (proof, hinting) = (None, Hinting::Begun);
+        self.forwards.push(Forward { ticket, sender, nonce, function, proof, hinting, raw });
+        self.hints.push((ticket, hint));
     }
 
     fn send_again(&mut self) {
@@ -83,12 +87,13 @@ impl Gateway {
         if !self.forwards.is_empty() {
             let (round, forwards) =
                 (Round { term: 1, boot: 1, number: 1 }, take(&mut self.forwards));
-            let message = Upward { round, sequence: self.sequence, offers: Vec::new(), forwards };
+            let (sequence, hints) = (self.sequence, take(&mut self.hints));
+            let message = Upward { round, sequence, forwards, hints, stranded: Vec::new() };
             desk.arrivals.push_back((0, message));
             self.sequence += 1;
         }
         for (ticket, reply) in desk.sent.drain(..).flat_map(|(_, message)| message.replies) {
-            if let Reply::Refused(Refusal::Overloaded | Refusal::NonceTooHigh { .. }, _) = reply {
+            if let Reply::Dropped(_) | Reply::Judged(Refusal::NonceTooHigh { .. }, _) = reply {
                 self.refused.push(ticket);
             }
         }
@@ -165,11 +170,13 @@ fn try_leader(seed: u64) -> (u64, u64) {
     let (bits, cache_bytes) = (dice.pick(&[3, 6, 9]), dice.pick(&[8 << 10, 40 << 10, 1 << 20]));
     let leaders = State::simulated(genesis.0.clone(), cache_bytes, bits, seed);
     let followers = State::simulated(genesis.0.clone(), 40 << 10, bits, seed + 1);
-    let mut follower = Warmer::new(Tier::Large, spec, &Programs::new(spec), followers.clone());
+    let mut follower =
+        Warmer::new(Tier::Large, spec, &Lessons::new(Programs::new(spec)), followers.clone());
     let (env, committed) = (BlockEnv { number: 1, timestamp: 1000 }, leaders.clone());
     let load = move |key: &Key| Some(committed.store().value(key));
+    let keys_max = dice.pick(&[0, 10, 100, 100_000]);
     let mut rig =
-        Rig::remembering(dice.pick(&[0, 10, 100, 100_000]), spec, env, leaders.clone(), load);
+        Rig::adjusted(|it| it.remembered_keys_max = keys_max, spec, env, leaders.clone(), load);
     rig.desk.cpu_tick = Duration::from_micros(dice.pick(&[1, 20, 150, 3000, 9000]));
     rig.desk.rehearsal_time = dice.one_in(3).then(|| Duration::from_millis(dice.pick(&[0, 3, 30])));
     // Each happens at one chance in so many.
@@ -206,7 +213,7 @@ fn try_leader(seed: u64) -> (u64, u64) {
             }
         }
         followers.store().end_reads(|| true);
-        follower.turn(&rig.desk, |mut warmed| gateway.forward(warmed.tag, warmed.hint(None)));
+        follower.turn(&rig.desk, |mut warmed| gateway.forward(warmed.tag, warmed.hint()));
         if world.dice.one_in(20) {
             gateway.send_again();
         }

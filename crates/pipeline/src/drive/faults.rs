@@ -31,6 +31,14 @@ pub(super) struct Spoiler {
     samples: Arc<Mutex<Samples>>,
 }
 
+pub(super) fn spoil_proof(fault: Option<HintFault>, mut proof: Proof) -> Option<Proof> {
+    // One in a batch costs the leader as much as all of them would.
+    if fault == Some(HintFault::Proofs) && rand::random_ratio(1, 8) {
+        proof.0[rand::random_range(0..Proof::BYTES)] ^= 1;
+    }
+    (!matches!(fault, Some(HintFault::Missing | HintFault::Late))).then_some(proof)
+}
+
 impl Spoiler {
     pub fn new(faults: Faults) -> Self {
         let samples = Arc::new(Mutex::new(Samples { keys: Vec::new(), bits: 28 }));
@@ -49,13 +57,7 @@ impl Spoiler {
     }
 
     /// Spoils what a hint is about to be made of, for the faults that do.
-    pub fn spoil<T>(
-        &self,
-        fault: Option<HintFault>,
-        warmed: &mut Warmed<T>,
-        proof: &mut Option<Proof>,
-        ledger: &Ledger,
-    ) {
+    pub fn spoil<T>(&self, fault: Option<HintFault>, warmed: &mut Warmed<T>, ledger: &Ledger) {
         match fault {
             Some(HintFault::Wrong) => warmed.keys = self.unrelated_keys(ledger),
             Some(HintFault::Flood) => {
@@ -68,12 +70,6 @@ impl Spoiler {
                 for witness in warmed.witnesses.iter_mut().filter(|_| rand::random()) {
                     *witness = witness.falsified(rand::random());
                 }
-            }
-            // One in a batch costs the leader as much as all of them would.
-            Some(HintFault::Proofs) if rand::random_ratio(1, 8) => {
-                proof
-                    .iter_mut()
-                    .for_each(|proof| proof.0[rand::random_range(0..Proof::BYTES)] ^= 1);
             }
             _ => {}
         }

@@ -1,12 +1,11 @@
-//! Runs a node's [`Gateway`]: under one lock, for the API's threads, the [`Hinter`]s, the link from
-//! the leader and the applier.
+//! Runs a node's [`Gateway`]: under one lock, for its checkers and hinters, the link from the leader
+//! and the applier.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use alloy_primitives::{B256, keccak256};
 use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_config::Faults;
@@ -17,20 +16,21 @@ use metrics::counter;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
-use super::answer::{SubmitError, Submitted};
+use super::checker::{self, OVERHEAD_BYTES, Work};
 use super::faults::Spoiler;
 use super::heads::HeadQuestion;
-use super::hinter::{Hinter, Work};
+use super::hinter::{Hinter, Wanted};
 use super::pool::{Pool, Shape};
-use crate::gateway::{Client, Effects, Gateway, Verdict, Wait};
-use crate::protocol::{Downward, Message, Weight};
-use crate::warm::Tier;
+use crate::cost::{Function, Tier};
+use crate::gateway::{Answer, Batch, Call, Client, Effects, Gateway, Search, SubmitError, Verdict};
+use crate::protocol::{Downward, Hint, Message};
+use crate::room::has_room;
+use crate::warm::Lessons;
 
-/// Submissions that wait to be checked. A hinter that is behind makes no hints, so this fills only
-/// on a node that cannot even recover their senders.
-const UNCHECKED_BYTES_MAX: usize = 16 << 20;
-/// A submission's memory besides its encoding.
-pub(super) const OVERHEAD_BYTES: usize = 256;
+/// Calls that wait to be checked. This fills only on a node that cannot even recover their senders.
+const UNCHECKED_BYTES_MAX: usize = 48 << 20;
+/// Of a slow function's calls, one in so many is still hinted, which shows if it has become cheap.
+const SLOW_HINTED_ONE_IN: u64 = 16;
 /// Resubmissions that may search the disk for their original at once.
 const SEARCHES_MAX: usize = 16;
 
@@ -44,37 +44,23 @@ pub struct GatewayOptions {
     pub faults: Faults,
 }
 
-pub(super) struct Waiting {
-    sender: oneshot::Sender<Verdict>,
-    wait: Wait,
-}
-
-impl Waiting {
-    pub fn tell(self, verdict: Verdict) {
-        // The client may have stopped waiting.
-        let _ = self.sender.send(verdict);
-    }
-}
+pub(super) struct Waiting(oneshot::Sender<Verdict>);
 
 impl Client for Waiting {
-    fn wait(&self) -> Wait {
-        self.wait
-    }
-
     fn has_gone(&self) -> bool {
-        self.sender.is_closed()
+        self.0.is_closed()
     }
 }
 
-/// What the driver shares with its hinters.
+/// What the driver shares with its threads.
 pub(super) struct Shared {
-    pub id: NodeId,
     pub ledger: Ledger,
-    pub programs: Programs,
+    pub lessons: Lessons,
     pub spoiler: Spoiler,
-    pub gateway: Mutex<Gateway<Waiting>>,
-    /// For ordinary transactions, and for large ones.
-    pub pools: [Pool<Work>; 2],
+    gateway: Mutex<Gateway<Waiting>>,
+    checkers: Pool<Work>,
+    /// By [`Tier::pool`].
+    pub hinters: [Pool<Wanted>; 2],
     pub unchecked_bytes: AtomicUsize,
     link: Link,
     /// Held while sending, so that messages leave in the order of their numbers.
@@ -83,8 +69,37 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub fn now(&self) -> Duration {
+    fn now(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    /// Gives the gateway an input, with the time, and then does what it asks.
+    pub fn with_gateway(
+        &self,
+        input: impl FnOnce(&mut Gateway<Waiting>, Duration, &mut Effects<Waiting>),
+    ) {
+        let (mut effects, mut gateway) = (Effects::default(), self.gateway.lock());
+        input(&mut gateway, self.now(), &mut effects);
+        let (since, testify) = (Instant::now(), gateway.wishes().witness_bits);
+        let mut wanted = [Vec::new(), Vec::new()];
+        for (ticket, checked) in effects.to_hint {
+            let cost = self.lessons.costs.guess(Function::of(&checked.transaction));
+            if cost.tier() == Tier::Slow && !ticket.is_multiple_of(SLOW_HINTED_ONE_IN) {
+                gateway.hinted(ticket, Hint { cost, ..Hint::default() }, self.now());
+            } else {
+                wanted[cost.tier().pool()].push(Wanted { ticket, checked, since, testify });
+            }
+        }
+        drop(gateway);
+        // A client may have stopped waiting.
+        effects.verdicts.into_iter().for_each(|(client, verdict)| _ = client.0.send(verdict));
+        let wanted = self.hinters.iter().zip(wanted).filter(|(_, wanted)| !wanted.is_empty());
+        wanted.for_each(|(pool, wanted)| pool.push(wanted));
+    }
+
+    /// Has a checker send the outbox when its time comes.
+    pub fn flush_later(&self) {
+        self.checkers.push([Work::Flush]);
     }
 
     /// Sends what is due. Returns whether more waits for its time.
@@ -112,36 +127,43 @@ pub struct GatewayDriver {
 impl GatewayDriver {
     /// It runs for the life of the process.
     pub fn start(options: GatewayOptions, ledger: Ledger, link: Link) -> io::Result<Self> {
-        let shape = |name, threads, batch_max, wake_at| Shape {
+        let shape = |name, threads, niceness, batch_max, wake_at| Shape {
             name,
             threads,
-            niceness: Niceness::Ordinary,
+            niceness,
             batch_max,
             wake_at,
         };
-        let shapes = [
-            shape("hinter", options.workers.div_ceil(2), 128, 48),
-            shape("large-hinter", options.workers.div_ceil(4), 4, 1),
+        let (many, few) = (options.workers.div_ceil(2), options.workers.div_ceil(4));
+        let checking = shape("checker", few, Niceness::Pipeline, 128, 48);
+        let hinting = [
+            shape("hinter", many, Niceness::Ordinary, 128, 48),
+            shape("large-hinter", many, Niceness::Ordinary, 4, 1),
         ];
         let programs = if options.faults.no_programs { Programs::never } else { Programs::new };
+        let gateway =
+            Gateway::new(options.id, rand::random(), ledger.head_number(), Duration::ZERO);
         let shared = Arc::new(Shared {
-            id: options.id,
-            programs: programs(ledger.spec()),
+            lessons: Lessons::new(programs(ledger.spec())),
             ledger,
             spoiler: Spoiler::new(options.faults),
-            gateway: Mutex::new(Gateway::new(rand::random())),
-            pools: shapes.each_ref().map(Pool::new),
+            gateway: Mutex::new(gateway),
+            checkers: Pool::new(&checking),
+            hinters: hinting.each_ref().map(Pool::new),
             unchecked_bytes: AtomicUsize::new(0),
             link,
             sending: Mutex::default(),
             started: Instant::now(),
         });
-        for ((pool, shape), tier) in
-            shared.pools.iter().zip(&shapes).zip([Tier::Ordinary, Tier::Large])
-        {
-            let shared = shared.clone();
-            pool.start(shape, move || {
-                let mut hinter = Hinter::new(shared.clone(), tier);
+        let for_checkers = shared.clone();
+        shared.checkers.start(&checking, move || {
+            let shared = for_checkers.clone();
+            move |batch| checker::turn(&shared, batch)
+        })?;
+        for tier in [Tier::Ordinary, Tier::Large] {
+            let for_hinters = shared.clone();
+            shared.hinters[tier.pool()].start(&hinting[tier.pool()], move || {
+                let mut hinter = Hinter::new(for_hinters.clone(), tier);
                 move |batch| hinter.turn(batch)
             })?;
         }
@@ -149,9 +171,12 @@ impl GatewayDriver {
         Ok(Self { shared, searches, head: Mutex::default() })
     }
 
-    /// What this node has learnt as a follower, which serves it as leader too.
+    pub fn lessons(&self) -> &Lessons {
+        &self.shared.lessons
+    }
+
     pub fn programs(&self) -> &Programs {
-        &self.shared.programs
+        &self.shared.lessons.programs
     }
 
     /// The last that any leader stated.
@@ -163,64 +188,47 @@ impl GatewayDriver {
     pub fn submit(
         &self,
         raw: Bytes,
-        wait: Wait,
+        batch: Option<Batch>,
         timeout: Duration,
-    ) -> impl Future<Output = Result<Submitted, SubmitError>> + use<> {
+    ) -> impl Future<Output = Answer> + use<> {
         let (sender, verdict) = oneshot::channel();
-        let at = Instant::now();
-        self.enqueue(raw.clone(), Waiting { sender, wait }, at);
-        let (ledger, searches) = (self.shared.ledger.clone(), self.searches.clone());
+        let (shared, at) = (&self.shared, self.shared.now());
+        let bytes = raw.len() + OVERHEAD_BYTES;
+        let is_taken = has_room(shared.unchecked_bytes.load(Relaxed), bytes, UNCHECKED_BYTES_MAX);
+        if is_taken {
+            shared.unchecked_bytes.fetch_add(bytes, Relaxed);
+            shared.checkers.push([Work::Check(raw, Call { client: Waiting(sender), at, batch })]);
+        } else {
+            counter!("forewarn_overloads_total", "cause" => "gateway_full").increment(1);
+            let _ = sender.send(Verdict::Answer(Err(SubmitError::Refused(Refusal::Overloaded))));
+        }
+        let (deadline, shared, searches) =
+            (shared.started + at + timeout, shared.clone(), self.searches.clone());
         async move {
-            let hash = || keccak256(&raw);
-            let settle = async {
+            let answer = async {
                 match verdict.await.ok()? {
-                    Verdict::Included(block, index) => Some(Ok(included(block, index))),
-                    Verdict::Held => Some(Ok(Submitted { hash: hash(), included: None })),
-                    // The nonce may be this very transaction's. Saying "nonce too low" about that
-                    // would invite the client to pay again.
-                    Verdict::Refused(refusal @ Refusal::NonceTooLow { .. }, basis) => {
-                        let original = find_original(ledger, &searches, hash(), basis).await?;
-                        Some(original.ok_or(SubmitError::Refused(refusal)))
+                    Verdict::Answer(answer) => Some(answer),
+                    Verdict::Search(search) => {
+                        Box::pin(find(shared.ledger.clone(), &searches, search)).await
                     }
-                    Verdict::Refused(refusal, _) => Some(Err(SubmitError::Refused(refusal))),
                 }
             };
-            let settled = tokio::time::timeout_at((at + timeout).into(), settle).await;
-            settled.ok().flatten().unwrap_or_else(|| Err(SubmitError::Unknown { hash: hash() }))
+            let answer = tokio::time::timeout_at(deadline.into(), answer).await;
+            answer.ok().flatten().unwrap_or(Err(SubmitError::Unknown))
         }
     }
 
-    fn enqueue(&self, raw: Bytes, client: Waiting, at: Instant) {
-        let (unchecked, bytes) = (&self.shared.unchecked_bytes, raw.len() + OVERHEAD_BYTES);
-        if unchecked.fetch_add(bytes, Relaxed) < UNCHECKED_BYTES_MAX {
-            return self.shared.pools[0].push([Work::Check { raw, client, at }]);
-        }
-        unchecked.fetch_sub(bytes, Relaxed);
-        counter!("forewarn_overloads_total", "cause" => "gateway_full").increment(1);
-        client.tell(Verdict::Refused(Refusal::Overloaded, 0));
-    }
-
-    /// Answers the clients whose transactions are in a block that the ledger has just published.
-    pub fn applied(&self, block: &Arc<Block>) {
-        let mut effects = Effects::default();
-        self.shared.gateway.lock().applied(block, &mut effects);
-        effects.verdicts.into_iter().for_each(|(client, verdict)| client.tell(verdict));
+    /// Answers the calls whose transactions are in the next committed block.
+    pub fn committed(&self, block: &Arc<Block>) {
+        self.shared.with_gateway(|gateway, now, out| gateway.committed(block, now, out));
     }
 
     pub fn hear(&self, from: NodeId, message: Downward) {
-        let (shared, mut effects, at) = (&self.shared, Effects::default(), Instant::now());
         let is_beacon = message.replies.is_empty();
-        let mut gateway = shared.gateway.lock();
-        gateway.hear(from, message, shared.now(), &mut effects);
-        let has_outbox = gateway.has_outbox();
-        drop(gateway);
-        effects.verdicts.into_iter().for_each(|(client, verdict)| client.tell(verdict));
-        let mut work = [Vec::from_iter(has_outbox.then_some(Work::Flush)), Vec::new()];
-        for (ticket, checked) in effects.to_hint {
-            let is_large = Weight::of(&checked.transaction).is_large();
-            work[usize::from(is_large)].push(Work::Hint { ticket, checked, at });
+        self.shared.with_gateway(|gateway, now, out| gateway.hear(from, message, now, out));
+        if self.shared.gateway.lock().has_outbox() {
+            self.shared.flush_later();
         }
-        shared.pools.iter().zip(work).for_each(|(pool, work)| pool.push(work));
         if is_beacon {
             self.ask_head();
         }
@@ -253,28 +261,18 @@ impl GatewayDriver {
     }
 }
 
-fn included(block: Arc<Block>, index: usize) -> Submitted {
-    Submitted { hash: block.transactions[index].hash, included: Some((block, index)) }
-}
-
-/// Looks for a transaction in the blocks up to `basis` at least. The outer `None` means that the
-/// search itself failed, which proves nothing.
-async fn find_original(
-    ledger: Ledger,
-    searches: &Semaphore,
-    hash: B256,
-    basis: u64,
-) -> Option<Option<Submitted>> {
-    ledger.heads().wait_for(|head| *head >= basis).await.ok()?;
+/// `None` if the search itself failed, which proves nothing.
+async fn find(ledger: Ledger, searches: &Semaphore, search: Search) -> Option<Answer> {
+    let hash = search.hash;
+    ledger.heads().wait_for(|head| *head >= search.through).await.ok()?;
     let mut found = ledger.recent_transaction(hash);
     if found.is_none() {
         let _turn = searches.acquire().await.ok()?;
-        let search =
-            tokio::task::spawn_blocking(move || ledger.find_transaction(hash)).await.ok()?;
-        if let Err(error) = &search {
+        let read = tokio::task::spawn_blocking(move || ledger.find_transaction(hash)).await.ok()?;
+        if let Err(error) = &read {
             tracing::warn!(%hash, %error, "could not search for a resubmitted transaction");
         }
-        found = search.ok()?;
+        found = read.ok()?;
     }
-    Some(found.map(|(block, index)| included(block, index)))
+    Some(search.answer(found))
 }

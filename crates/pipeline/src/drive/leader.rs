@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use forewarn_block::{Block, Tip};
 use forewarn_disk::{Disk, Priority};
-use forewarn_evm::{Programs, Rehearser};
+use forewarn_evm::Rehearser;
 use forewarn_ledger::Ledger;
 use forewarn_state::{Loaded, Urgency, Use, Want};
 use forewarn_types::{Key, Niceness, NodeId, Value, Warming, Witnesses, thread_cpu_time};
@@ -21,9 +21,10 @@ use slab::Slab;
 use super::Chain;
 use super::pool::{Pool, Shape};
 use super::sealer::{self, Sealed, Sealers};
+use crate::cost::{Costs, Tier};
 use crate::leader::{Cut, Host, Job, Leader, Options, Prepared, Preparer, Task, rehearse};
 use crate::protocol::{Downward, Message, Upward};
-use crate::warm::{Surroundings, Tier};
+use crate::warm::{Lessons, Surroundings};
 
 /// Under load the executor naps between bursts, so that nobody pays to wake it.
 const NAP: Duration = Duration::from_micros(150);
@@ -61,7 +62,7 @@ pub struct LeaderOptions {
     pub workers: usize,
     /// The last leader's.
     pub capacity: u32,
-    pub programs: Programs,
+    pub lessons: Lessons,
 }
 
 /// A key that a lane waits for, and the block that was applied when it was asked for.
@@ -107,7 +108,7 @@ impl LeaderDriver {
         disk: Disk,
         cluster: Arc<dyn Cluster>,
     ) -> io::Result<Self> {
-        let LeaderOptions { term, warming, workers, capacity, programs } = options;
+        let LeaderOptions { term, warming, workers, capacity, lessons } = options;
         let (inputs, receiver) = crossbeam_channel::unbounded();
         let (head, head_timestamp_ms) = (tip.header.number, tip.timestamp_ms);
         let (sealed, arrivals_bytes, is_stopped) = Default::default();
@@ -116,11 +117,11 @@ impl LeaderDriver {
         // The executor, the sealers, the applier and the links need about three cores.
         let preparers = workers.saturating_sub(3).max(workers.div_ceil(2));
         let preparers = [
-            start_preparers(Tier::Ordinary, preparers, warming, &shared, &programs)?,
-            start_preparers(Tier::Large, workers.div_ceil(4), warming, &shared, &programs)?,
+            start_preparers(Tier::Ordinary, preparers, warming, &shared, &lessons)?,
+            start_preparers(Tier::Large, workers.div_ceil(4), warming, &shared, &lessons)?,
         ];
         let rehearsals_max = workers.div_ceil(2).clamp(2, 4);
-        let rehearsers = start_rehearsers(rehearsals_max, &shared)?;
+        let rehearsers = start_rehearsers(rehearsals_max, &shared, &lessons.costs)?;
         let fetcher = start_fetcher(&shared)?;
         let sealers = sealer::start(&shared.sealed, tip, &shared.cluster)?;
         let driver = Self(shared.clone());
@@ -136,7 +137,7 @@ impl LeaderDriver {
                 head,
                 head_timestamp_ms,
             };
-            let leader = Leader::new(options, shared.ledger.spec(), &programs, Duration::ZERO);
+            let leader = Leader::new(options, shared.ledger.spec(), &lessons, Duration::ZERO);
             let host = Machinery {
                 fetcher,
                 shared,
@@ -155,8 +156,7 @@ impl LeaderDriver {
     }
 
     pub fn hear(&self, from: NodeId, message: Upward) {
-        let forwards = message.forwards.iter().map(|it| 256 + it.raw.len() + it.hint.bytes());
-        let bytes = 64 * message.offers.len() + forwards.sum::<usize>();
+        let bytes = message.bytes();
         if self.0.arrivals_bytes.fetch_add(bytes, Relaxed) < ARRIVALS_BYTES_MAX {
             self.0.tell(Input::Upward(from, message, bytes));
         } else {
@@ -200,7 +200,7 @@ fn start_preparers(
     threads: usize,
     warming: Warming,
     shared: &Arc<Shared>,
-    programs: &Programs,
+    lessons: &Lessons,
 ) -> io::Result<Pool<Task>> {
     let shape = match tier {
         Tier::Ordinary => Shape {
@@ -218,11 +218,11 @@ fn start_preparers(
             wake_at: 1,
         },
     };
-    let (pool, shared, programs) = (Pool::new(&shape), shared.clone(), programs.clone());
+    let (pool, shared, lessons) = (Pool::new(&shape), shared.clone(), lessons.clone());
     pool.start(&shape, move || {
         let (shared, ledger) = (shared.clone(), &shared.ledger);
         let mut preparer =
-            Preparer::new(tier, warming, ledger.spec(), &programs, ledger.state().clone());
+            Preparer::new(tier, warming, ledger.spec(), &lessons, ledger.state().clone());
         move |tasks| {
             let prepared = preparer.turn(tasks, &Chain { ledger: &shared.ledger, old_state: None });
             if !prepared.is_empty() {
@@ -266,19 +266,24 @@ fn start_fetcher(shared: &Arc<Shared>) -> io::Result<Pool<Fetch>> {
     Ok(pool)
 }
 
-fn start_rehearsers(threads: usize, shared: &Arc<Shared>) -> io::Result<Pool<Box<Job>>> {
+fn start_rehearsers(
+    threads: usize,
+    shared: &Arc<Shared>,
+    costs: &Costs,
+) -> io::Result<Pool<Box<Job>>> {
     let shape =
         Shape { name: "rehearser", threads, niceness: Niceness::Spare, batch_max: 1, wake_at: 1 };
-    let (pool, shared) = (Pool::new(&shape), shared.clone());
+    let (pool, shared, costs) = (Pool::new(&shape), shared.clone(), costs.clone());
     pool.start(&shape, move || {
-        let shared = shared.clone();
+        let (shared, costs) = (shared.clone(), costs.clone());
         move |jobs: Vec<Box<Job>>| {
             let ledger = &shared.ledger;
             for mut job in jobs {
                 let timestamp = Chain { ledger, old_state: None }.env().timestamp;
                 let load = |key: &Key| ledger.state().load_blocking(*key, Priority::Guess).ok();
                 // Made afresh, because a machine keeps the most memory that it has ever needed.
-                rehearse(&mut job, &mut Rehearser::new(ledger.spec()), timestamp, load);
+                let rehearser = &mut Rehearser::new(ledger.spec());
+                rehearse(&mut job, rehearser, (timestamp, &costs), thread_cpu_time, load);
                 shared.tell(Input::Rehearsed(job));
             }
             false
@@ -393,7 +398,7 @@ impl Host for Machinery {
     }
 
     fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
-        self.preparers[tier as usize].push(tasks);
+        self.preparers[tier.pool()].push(tasks);
     }
 
     fn rehearse(&mut self, job: Box<Job>) {

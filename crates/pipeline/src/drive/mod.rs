@@ -1,6 +1,6 @@
 //! The threads, clocks and disks that run the pipeline on a real node. They decide nothing.
 
-mod answer;
+mod checker;
 mod faults;
 mod gateway;
 mod heads;
@@ -15,7 +15,6 @@ use alloy_primitives::B256;
 use forewarn_ledger::Ledger;
 use forewarn_types::{BlockEnv, Key, Value, thread_cpu_time};
 
-pub use self::answer::{SubmitError, Submitted};
 pub use self::gateway::{GatewayDriver, GatewayOptions, Link};
 pub use self::leader::{Cluster, LeaderDriver, LeaderOptions};
 use crate::warm::Surroundings;

@@ -81,7 +81,7 @@ pub(super) fn start(
         thread::Builder::new().name(format!("sealer-{rank}")).spawn(move || {
             Niceness::Pipeline.set();
             for (cut, spent) in cuts {
-                chain.extend(Body::new(cut.env, cut.timestamp_ms, cut.transactions, cut.writes));
+                chain.extend(cut.into_body());
                 free(spent);
                 load.fetch_sub(1, Relaxed);
             }

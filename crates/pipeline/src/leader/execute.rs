@@ -1,22 +1,23 @@
 //! A job's turn. Only an attempt that saw nothing but real values has a result.
 
 use std::collections::VecDeque;
-use std::mem::{replace, take};
+use std::mem::take;
 use std::time::Duration;
 
 use forewarn_block::Included;
-use forewarn_evm::{Checks, Conclusion, Executed, Failure, StateView};
+use forewarn_evm::{Checks, Conclusion, Executed, Failure, StateView, check_funds};
 use forewarn_types::{Key, Refusal, Transaction, Value, Warming, prefetch};
-use metrics::{Counter, counter};
 
-use super::admission::Cause;
-use super::intake::SLOW_QUEUED_MAX;
+use super::admission::{Cause, Outcome};
 use super::job::Job;
 use super::lanes::Retrial;
+use super::slow::{HOLD_UP_MAX, STUCK_MAX, Terms};
 use super::view::{OnMiss, Trace, View};
+use super::windows::NONCES_MAX;
 use super::{Host, Leader, Stage};
+use crate::cost::{Cost, Function, Tier};
 use crate::planted::{self, Bug};
-use crate::warm::{Budget, Pack, Tier, Warmth};
+use crate::warm::{Budget, Pack, Warmth};
 
 /// Attempts between looks at the leader's inputs and its open block.
 const TURN_STEPS: usize = 64;
@@ -31,67 +32,47 @@ const BOUNCES_MAX: u8 = 4;
 /// A contract that really is serial sheds its own newcomers, instead of everyone's.
 const SERIAL_DELAY_MAX: Duration = Duration::from_millis(250);
 const LANE_JOBS_MAX: usize = 16_384;
-/// Rehearsals of one slow job.
-const REHEARSALS_MAX: u8 = 3;
-/// A slow job whose rehearsals have all fallen runs on the executor, while nothing else is there. It
-/// waits this long for a lull that is long enough. Its block's time is that of its start, which
-/// limits the run too.
-const LULL_WAIT_MAX: Duration = Duration::from_secs(4);
+/// A job that has founded this many lanes may be undone by those that pass them, so none may.
+const STALLS_PASSED_MAX: u8 = 4;
 /// A precompile cannot make way for a payment. So a long one is begun only after this much quiet.
 const QUIET_FOR: Duration = Duration::from_secs(1);
 
 /// Warm jobs, and what the executor keeps between attempts.
+#[derive(Default)]
 pub(super) struct Ready {
     ordinary: VecDeque<Box<Job>>,
+    /// Ordinary jobs whose earlier nonces have run. They take turns with the others, so that a run of
+    /// nonces neither waits once for each, nor keeps the executor to itself.
+    released: VecDeque<Box<Job>>,
+    is_turn_of_released: bool,
     costly: VecDeque<Box<Job>>,
-    awaiting_lull: VecDeque<Box<Job>>,
     /// The ordinary jobs that go before the next costly one, and before the next retrial.
     owed: [usize; 2],
     costly_from: Duration,
     retrial: Option<Retrial>,
     trace: Trace,
-    /// Results by a program, by revm and by a rehearsal.
-    executions: [Counter; 3],
-    misses: Counter,
-}
-
-impl Default for Ready {
-    fn default() -> Self {
-        let by = |means| counter!("forewarn_executions_total", "by" => means);
-        Self {
-            ordinary: VecDeque::new(),
-            costly: VecDeque::new(),
-            awaiting_lull: VecDeque::new(),
-            owed: [0; 2],
-            costly_from: Duration::ZERO,
-            retrial: None,
-            trace: Trace::default(),
-            executions: ["program", "revm", "rehearsal"].map(by),
-            misses: counter!("forewarn_unhinted_misses_total"),
-        }
-    }
 }
 
 impl Ready {
-    fn queue_of(&mut self, job: &Job) -> &mut VecDeque<Box<Job>> {
-        if job.is_costly() { &mut self.costly } else { &mut self.ordinary }
-    }
-
     pub fn push(&mut self, job: Box<Job>) {
-        self.queue_of(&job).push_back(job);
+        if job.is_costly() { &mut self.costly } else { &mut self.ordinary }.push_back(job);
     }
 
-    /// For a job that has had its wait. At the back, a run of nonces would wait once for each.
-    fn push_front(&mut self, job: Box<Job>) {
-        self.queue_of(&job).push_front(job);
+    pub fn push_released(&mut self, job: Box<Job>) {
+        job.prefetch();
+        if job.is_costly() { self.costly.push_front(job) } else { self.released.push_back(job) }
     }
 
     fn is_owed(&self, kind: usize) -> bool {
-        self.owed[kind] > 0 && !self.ordinary.is_empty()
+        self.owed[kind] > 0 && self.ordinary.len() + self.released.len() > 0
     }
 
     fn pop_ordinary(&mut self) -> Option<Box<Job>> {
         self.owed = self.owed.map(|owed| owed.saturating_sub(1));
+        self.is_turn_of_released ^= true;
+        if !self.released.is_empty() && (self.is_turn_of_released || self.ordinary.is_empty()) {
+            return self.released.pop_front();
+        }
         let job = self.ordinary.pop_front()?;
         self.ordinary.front().into_iter().for_each(|next| next.prefetch());
         self.ordinary.get(1).into_iter().for_each(|after| prefetch(&**after));
@@ -100,13 +81,15 @@ impl Ready {
 }
 
 enum Attempt {
-    /// With the index of its means in [`Ready::executions`].
+    /// With the index of its means among the tallies of executions.
     Done(Executed, usize),
     Refused(Refusal),
+    /// Its sender's next nonce is this, and it must wait: for that, or behind a rival.
+    Early(u64),
     /// Its values must be read again, all together.
     Cold,
-    /// It met a cold key or a plan, and expects to write these to keys that pick keys.
-    Stalled(Vec<(Key, Value)>),
+    /// It met a cold key or a plan, and expects to write these to keys that may pick keys, or that do.
+    Stalled(Vec<(Key, Value)>, bool),
     OutOfTime,
 }
 
@@ -128,13 +111,13 @@ impl Leader {
                     (!self.ready.is_owed(0) && !is_resting).then(|| self.ready.costly.pop_front());
                 costly.flatten().or_else(|| self.ready.pop_ordinary())
             });
-            let Some(job) = job else { return step > 0 || self.use_lull(host) };
+            let Some(job) = job else { return step > 0 };
             if !job.is_costly() {
-                self.take_turn(job, false, host);
+                self.take_turn(job, Terms::Usual, host);
                 continue;
             }
             let start = host.now();
-            self.take_turn(job, false, host);
+            self.take_turn(job, Terms::Usual, host);
             self.now = host.now();
             let took = self.now - start;
             self.ready.owed[0] = took.div_duration_f32(ORDINARY_STEP) as usize;
@@ -150,75 +133,70 @@ impl Leader {
         self.lanes.loaded(key);
     }
 
-    fn take_turn(&mut self, mut job: Box<Job>, is_alone: bool, host: &mut impl Host) {
-        self.intake.leave_window(&mut job.label);
-        if !self.origins.is_live(job.label.node, job.label.epoch) {
-            return self.finish(&mut job, false);
+    pub(super) fn take_turn(&mut self, mut job: Box<Job>, terms: Terms, host: &mut impl Host) {
+        self.intake.leave_pool(&mut job.label);
+        let seat = job.label.seat;
+        if self.windows.place(seat).is_none() {
+            return self.free(&mut job);
         }
         if !self.pending.has_room(&job.transaction) {
             self.cut(host);
         }
-        match self.attempt(&mut job, is_alone, host) {
+        let heeds_plans = job.bounces < BOUNCES_MAX && job.tier != Tier::Slow;
+        let mut attempt = self.attempt(&mut job, terms, heeds_plans, host);
+        if matches!(attempt, Attempt::Stalled(..)) && self.ready.trace.may_pass_lane() {
+            attempt = self.attempt(&mut job, terms, false, host);
+        }
+        match attempt {
             Attempt::Done(executed, means) => {
-                self.ready.executions[means].increment(1);
+                self.tallies.executions[means] += 1;
                 self.include(job, executed);
             }
-            Attempt::Refused(Refusal::NonceTooHigh { expected, .. })
-                if job.overdue_for != Some(expected) =>
-            {
-                self.holds.insert(job, expected, self.now)
+            Attempt::Early(next) => {
+                self.advance(seat.window, next);
+                self.hold(job);
             }
             Attempt::Refused(refusal) => {
-                self.refuse(&job.label, refusal);
+                if let Refusal::NonceTooLow { expected, .. }
+                | Refusal::NonceTooHigh { expected, .. } = refusal
+                {
+                    self.advance(seat.window, expected);
+                }
+                self.judge(&job.label, refusal);
                 self.conclude(&mut job);
             }
             Attempt::Cold => self.cool(job),
-            Attempt::Stalled(writes) => self.stall(job, writes, host),
+            Attempt::Stalled(writes, picks_keys) => self.stall(job, writes, picks_keys, host),
             Attempt::OutOfTime => self.run_out(job),
         }
     }
 
-    fn has_payments(&self) -> bool {
+    fn advance(&mut self, window: usize, next: u64) {
+        self.windows.advance(window, next, self.now, |job| self.ready.push_released(job));
+    }
+
+    pub(super) fn has_payments(&self) -> bool {
         self.intake.ordinary_at.is_some_and(|at| self.now < at + QUIET_FOR)
     }
 
-    /// Runs a job that waits for a lull, if nothing else is under way. Returns whether it did.
-    fn use_lull(&mut self, host: &mut impl Host) -> bool {
-        if self.ready.awaiting_lull.is_empty()
-            || self.is_busy()
-            || !self.unapplied.is_empty()
-            || self.confirming.is_some()
-            || host.has_arrivals()
-        {
-            return false;
-        }
-        let job = self.ready.awaiting_lull.pop_front().expect("it is not empty");
-        self.take_turn(job, true, host);
-        self.now = host.now();
-        true
-    }
-
-    /// Refuses the jobs that have waited too long for a lull.
-    pub(super) fn give_up_lulls(&mut self) {
-        let now = self.now;
-        let is_late = |job: &mut Box<Job>| now > job.label.since + LULL_WAIT_MAX;
-        while let Some(job) = self.ready.awaiting_lull.pop_front_if(is_late) {
-            self.shed(job, Cause::Slow);
-        }
-    }
-
     /// Runs a job for the open block, and changes no state.
-    fn attempt(&mut self, job: &mut Job, is_alone: bool, host: &mut impl Host) -> Attempt {
+    fn attempt(
+        &mut self,
+        job: &mut Job,
+        terms: Terms,
+        heeds_plans: bool,
+        host: &mut impl Host,
+    ) -> Attempt {
         if let Some(Pack::Run(run)) = &job.pack {
             run.reads().iter().for_each(|(key, _)| self.pending.prefetch(key));
         }
         let env = self.pending.env(self.unix_ms);
         let (transaction, sender) = (&*job.transaction, job.sender);
-        let blocks = is_alone || self.options.warming == Warming::Off;
-        let is_quiet = !self.has_payments();
+        let is_stuck = terms != Terms::Usual;
+        let blocks = is_stuck || self.options.warming == Warming::Off;
+        let step_max = if self.has_payments() { Tier::Large.time() } else { STUCK_MAX };
         let trace = &mut self.ready.trace;
-        trace.misses.clear();
-        (trace.lane, trace.packed_reads, trace.is_out_of_time) = (None, 0, false);
+        trace.clear();
         let is_fresh =
             job.label.seen_at >= self.pending.fresh_from() || planted::has(Bug::TrustOldPacks);
         let mut view = View {
@@ -228,8 +206,13 @@ impl Leader {
             pack: None,
             host,
             on_miss: if blocks { OnMiss::Block } else { OnMiss::Stop },
-            budget: if is_alone { Budget::new(LULL_WAIT_MAX) } else { job.tier.budget() },
-            yields: is_alone.then_some(if is_quiet { LULL_WAIT_MAX } else { Tier::Large.time() }),
+            budget: Budget::new(match terms {
+                Terms::Usual => job.tier.time(),
+                Terms::HoldUp => HOLD_UP_MAX,
+                Terms::Lull => STUCK_MAX,
+            }),
+            yields: (terms == Terms::Lull).then_some(step_max),
+            is_stuck,
             trace,
         };
         // The nonce comes before every other check: a transaction that was already applied must be
@@ -238,21 +221,30 @@ impl Leader {
             return if view.trace.is_real() {
                 Attempt::OutOfTime
             } else {
-                Attempt::Stalled(Vec::new())
+                Attempt::Stalled(Vec::new(), false)
             };
         };
         let (nonce, expected) = (transaction.nonce(), account.account().nonce);
         if nonce < expected {
             return Attempt::Refused(Refusal::NonceTooLow { sender, nonce, expected });
-        } else if nonce > expected {
+        } else if nonce > expected
+            && (nonce - expected >= NONCES_MAX || job.overdue_for == Some(expected))
+        {
             return Attempt::Refused(Refusal::NonceTooHigh { sender, nonce, expected });
+        } else if nonce > expected || !self.windows.is_first(job.label.seat) {
+            return Attempt::Early(expected);
+        }
+        // Warming leaves them out if the sender could not pay, since they can take milliseconds.
+        if transaction.unrecovered_authorities() > 0 {
+            let funds = check_funds(transaction, sender, account.account().balance);
+            return funds.map_or_else(Attempt::Refused, |()| Attempt::Cold);
         }
         let is_slow = job.tier == Tier::Slow;
         if job.pack.is_none() && !is_slow {
             return Attempt::Cold;
         }
         let is_warm = is_fresh && job.warmth == Warmth::Whole;
-        view.lanes = (job.bounces < BOUNCES_MAX && !is_slow).then_some(&self.lanes);
+        view.lanes = heeds_plans.then_some(&self.lanes);
         let mut has_left_program = false;
 
         if let Some(slow) = &mut job.slow
@@ -263,7 +255,7 @@ impl Leader {
             let changed = |(key, seen): &(Key, Value)| Some((*key, view.changed(key, seen).ok()??));
             slow.known.extend(rehearsal.reads().iter().filter_map(changed));
             if !view.trace.is_real() {
-                return Attempt::Stalled(Vec::new());
+                return Attempt::Stalled(Vec::new(), false);
             }
             let confirmed = rehearsal.confirm(&mut view, &env);
             slow.rehearsal = None;
@@ -278,12 +270,11 @@ impl Leader {
                 _ if !is_warm && !view.trace.misses.is_empty() => return Attempt::Cold,
                 Conclusion::Exact(Executed { mut writes, .. }) => {
                     writes.retain(|write| run.picks_keys(&write.key));
-                    return Attempt::Stalled(
-                        writes.into_iter().map(|it| (it.key, it.new)).collect(),
-                    );
+                    let writes = writes.into_iter().map(|it| (it.key, it.new));
+                    return Attempt::Stalled(writes.collect(), true);
                 }
                 Conclusion::Blocked(writes) if !view.trace.is_real() => {
-                    return Attempt::Stalled(writes);
+                    return Attempt::Stalled(writes, true);
                 }
                 Conclusion::Blocked(_) | Conclusion::Left => has_left_program = true,
             }
@@ -293,12 +284,21 @@ impl Leader {
         if is_warm && !blocks && !is_slow {
             view.on_miss = OnMiss::Guess;
         }
-        view.trace.packed_reads = 0;
+        (view.trace.packed_reads, view.trace.stray_reads) = (0, 0);
+        let start = view.host.now();
         let result = self.machine.execute(&mut view, &env, transaction, sender, Checks::All);
+        let took = view.host.now() - start;
+        if let Some(slow) = job.slow.as_mut().filter(|_| is_stuck && view.trace.is_out_of_time) {
+            // It stops short of its time rather than begin a long precompile.
+            slow.took = slow.took.max(if terms == Terms::HoldUp { HOLD_UP_MAX } else { took });
+        } else if result.is_ok() && view.trace.is_real() && !blocks {
+            let keys = (view.trace.packed_reads + view.trace.stray_reads) as usize;
+            self.costs.learn(Function::of(transaction), Cost::measured(transaction, keys, took));
+        }
         match result {
             Ok(executed) if view.trace.is_real() => {
                 if has_left_program && self.runner.wants(transaction) {
-                    (view.budget, view.on_miss) = (Tier::Large.budget(), OnMiss::Stop);
+                    (view.budget, view.on_miss) = (Budget::new(Tier::Large.time()), OnMiss::Stop);
                     self.runner.learn(&mut view, &env, transaction, sender);
                 }
                 Attempt::Done(executed, 1)
@@ -318,51 +318,58 @@ impl Leader {
                 let is_planned = |key: &Key| ![self.coinbase, Key::Account(sender)].contains(key);
                 let writes = result.map(|executed| executed.writes).unwrap_or_default();
                 let writes = writes.into_iter().filter(|write| is_planned(&write.key));
-                Attempt::Stalled(writes.map(|write| (write.key, write.new)).collect())
+                let writes = writes.map(|write| (write.key, write.new)).collect();
+                Attempt::Stalled(writes, job.stalls >= STALLS_PASSED_MAX)
             }
         }
     }
 
     fn include(&mut self, mut job: Box<Job>, executed: Executed) {
         let Transaction { raw, hash, envelope, .. } = &*job.transaction;
-        let mut release = |sender, nonce| {
-            self.holds.release(sender, nonce, self.now, |job| self.ready.push_front(job));
-        };
-        release(&job.sender, job.transaction.nonce() + 1);
+        self.advance(job.label.seat.window, job.transaction.nonce() + 1);
         // An EIP-7702 authorisation moves a nonce too, the sender's own included.
         if envelope.is_eip7702() {
             for write in &executed.writes {
-                if let Key::Account(address) = &write.key {
-                    release(address, write.new.account().nonce);
+                if let Key::Account(address) = &write.key
+                    && let Some(window) = self.windows.of(address)
+                {
+                    self.advance(window, write.new.account().nonce);
                 }
             }
         }
-        let (raw, hash, outcome) = (raw.clone(), *hash, executed.outcome);
-        self.pending.push(Included { raw, hash, sender: job.sender, outcome }, executed.writes);
-        self.end_stage(&mut job.label, Stage::Ready);
+        let included = Included {
+            raw: raw.clone(),
+            hash: *hash,
+            sender: job.sender,
+            outcome: executed.outcome,
+        };
+        self.pending.push(included, job.label.gateway, executed.writes);
+        self.tallies.end_stage(&mut job.label, Stage::Ready, self.now);
+        self.included_at += self.now;
+        self.end(job.label.seat, Outcome::Applied);
         self.conclude(&mut job);
         self.spent.push(job);
     }
 
-    /// Ends a job that has a verdict.
+    /// Frees a job that has had its verdict.
     fn conclude(&mut self, job: &mut Job) {
         self.settle_hint(job);
         self.ready.retrial.iter_mut().for_each(|retrial| retrial.finished += 1);
-        self.finish(job, true);
+        self.free(job);
     }
 
     fn settle_hint(&mut self, job: &mut Job) {
         if job.hinted > 0 {
             let used = self.ready.trace.packed_reads;
-            self.origins.get(job.label.node).settle(take(&mut job.hinted), used);
+            self.origins.get(job.label.source.node).settle(take(&mut job.hinted), used);
         }
     }
 
     /// Warms a job again, and with it the sender's next ones that would be as cold.
     fn cool(&mut self, mut job: Box<Job>) {
-        self.ready.misses.increment(1);
+        self.tallies.misses += 1;
         self.settle_hint(&mut job);
-        let successors = self.holds.take_cold(&job.sender, self.pending.fresh_from());
+        let successors = self.take_cold(job.label.seat.window);
         job.stalls += 1;
         if job.stalls > job.tier.passes_max() {
             self.run_out(job)
@@ -374,24 +381,19 @@ impl Leader {
 
     fn run_out(&mut self, mut job: Box<Job>) {
         self.settle_hint(&mut job);
-        let Some(slow) = job.slow.as_mut().filter(|it| it.rehearsals >= REHEARSALS_MAX) else {
-            return self.move_up(job);
-        };
-        // It is back from a lull that ended, and keeps its turn.
-        if replace(&mut slow.awaits_lull, true) {
-            self.ready.awaiting_lull.push_front(job);
-        } else if self.ready.awaiting_lull.len() >= SLOW_QUEUED_MAX {
-            self.shed(job, Cause::Slow);
-        } else {
-            self.end_stage(&mut job.label, Stage::Ready);
-            self.ready.awaiting_lull.push_back(job);
-        }
+        self.move_up(job);
     }
 
     /// Puts a job behind the lane whose plan it read, or at the front of a new one.
-    fn stall(&mut self, mut job: Box<Job>, writes: Vec<(Key, Value)>, host: &mut impl Host) {
-        let Ready { trace, retrial, misses, .. } = &mut self.ready;
-        misses.increment(1);
+    fn stall(
+        &mut self,
+        mut job: Box<Job>,
+        writes: Vec<(Key, Value)>,
+        picks_keys: bool,
+        host: &mut impl Host,
+    ) {
+        let Ready { trace, retrial, .. } = &mut self.ready;
+        self.tallies.misses += 1;
         let lane = match trace.lane {
             Some(lane) => {
                 job.bounces += u8::from(retrial.as_ref().is_some_and(|it| !it.has_founded(lane)));
@@ -409,7 +411,7 @@ impl Leader {
         // What is read for it must still be there at its next turn.
         job.label.pin.get_or_insert_with(|| self.pending.pin());
         if self.lanes.has_room(lane) {
-            self.lanes.plan(lane, job, writes, &mut trace.misses, retrial.as_ref());
+            self.lanes.plan(lane, job, (writes, picks_keys), &mut trace.misses, retrial.as_ref());
             return host.fetch(&trace.misses, self.pending.applied_through());
         }
         let serial_since = self.lanes.serial_since(lane);
@@ -417,7 +419,7 @@ impl Leader {
         if retrial.is_none() && (is_stuck || self.lanes.len_of(lane) >= LANE_JOBS_MAX) {
             return self.shed(job, Cause::Lane);
         } else if serial_since.is_some() {
-            self.admission.set_aside(&mut job.label.admitted);
+            self.windows.charge(job.label.seat, None, false);
         }
         self.lanes.queue(lane, job, retrial.as_mut(), self.now);
     }

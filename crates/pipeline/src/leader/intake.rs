@@ -1,85 +1,74 @@
-//! From a gateway's message to a warm job: admission, the fair queue, and the preparers.
+//! From a gateway's message to a warm job.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
-use std::mem::{replace, take};
+use std::collections::VecDeque;
+use std::mem::take;
 use std::time::Duration;
 
-use bytes::Bytes;
-use foldhash::HashMap;
-use forewarn_types::{NodeId, Refusal};
-use slab::Slab;
+use forewarn_types::NodeId;
 
-use super::admission::{Admitted, Cause};
+use super::admission::{Cause, Outcome};
 use super::job::{Job, Label, Parcel};
+use super::queue::Queue;
+use super::windows::Source;
 use super::{Host, Leader, Prepared, Stage, Task};
+use crate::cost::{Cost, Tier};
 use crate::planted::{self, Bug};
-use crate::protocol::{Forward, Hint, Offer, Reply, Upward, Weight};
-use crate::warm::{Pack, Tier, Warmth};
+use crate::protocol::{Forward, Hint, Hinting, Reply, Stranded, Upward};
+use crate::room::has_room;
+use crate::warm::Warmth;
 
 /// Undecided transactions, their hints and their packs. A transaction is refused beyond the first
-/// and loses its hint beyond the second. Beyond the third it waits. Large ones may fill only half of
-/// the first and the third.
+/// and loses its hint beyond the second. Beyond the third it waits, and a large one beyond half of it.
 const BYTES_MAX: usize = 160 << 20;
 const HINT_BYTES_MAX: usize = 96 << 20;
-pub(super) const PACK_BYTES_MAX: usize = 128 << 20;
+const PACK_BYTES_MAX: usize = 128 << 20;
 /// A transaction's memory, besides its encoding and a copy of its input.
 const OVERHEAD_BYTES: usize = 1024;
-/// How long an admitted offer keeps its place. If it comes later, it is judged again.
-const RESERVED_FOR: Duration = Duration::from_secs(1);
 /// The least time between batches, and what each transaction adds, up to a limit. Signatures cost
 /// half as much in a batch of 256 as in one of 16.
 const BATCH_INTERVAL: Duration = Duration::from_micros(600);
 const BATCH_INTERVAL_STEP: Duration = Duration::from_micros(7);
 const BATCH_MAX: usize = 256;
-/// The work that may have left the fair queue and not yet reached the executor: seconds of the
-/// leader's capacity, and at least this weight.
-const WINDOW_SECONDS: f32 = 0.04;
-const WINDOW_MIN: u64 = 8192;
-/// Slow jobs that may wait for a thread, and for a lull.
-pub(super) const SLOW_QUEUED_MAX: usize = 32;
-
-/// Parcels of one class, each served at its [`Admitted::turn`].
-#[derive(Default)]
-struct FairQueue {
-    turns: BinaryHeap<Reverse<(Duration, u64, usize)>>,
-    parcels: Slab<Parcel>,
-    serial: u64,
-    window: u64,
-    batch_due: Duration,
-}
+/// The work that a pool may have been given and the executor has not reached, where no fair turn can
+/// overtake it: seconds of the leader's capacity, and at least this much.
+const DISPATCHED_SECONDS: f32 = 0.04;
+const DISPATCHED_MIN: [u64; 2] = [256 * Cost::PAYMENT.0 as u64, 4096 * Cost::PAYMENT.0 as u64];
 
 #[derive(Default)]
 pub(super) struct Intake {
-    /// Admitted offers, by epoch and ticket, with when each was admitted; and when each lapses.
-    reserved: HashMap<(u64, u64), (NodeId, Admitted, Duration)>,
-    lapses: VecDeque<(Duration, (u64, u64))>,
-    queues: [FairQueue; 2],
-    /// Jobs to warm again, by tier.
+    queue: Queue,
+    /// By pool: its jobs to warm again, the cost that it has been given, and when its next batch is due.
     again: [Vec<Task>; 2],
-    slow: VecDeque<Box<Job>>,
+    dispatched: [u64; 2],
+    batch_due: [Duration; 2],
+    pub slow: VecDeque<Box<Job>>,
     rehearsing: usize,
-    pub bytes: usize,
-    pub hint_bytes: usize,
+    bytes: usize,
+    hint_bytes: usize,
     pub pack_bytes: usize,
     /// When an ordinary transaction last came.
     pub ordinary_at: Option<Duration>,
 }
 
 impl Intake {
-    pub fn has_queued(&self, class: usize) -> bool {
-        !self.queues[class].turns.is_empty()
+    pub fn has_queued_payments(&self) -> bool {
+        self.queue.lined_up(Tier::Ordinary.pool()) > 0
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.bytes > BYTES_MAX / 2 || self.pack_bytes > PACK_BYTES_MAX / 2
     }
 
     pub fn is_empty(&self) -> bool {
         self.bytes + self.hint_bytes + self.pack_bytes + self.rehearsing == 0
-            && self.queues.iter().all(|queue| queue.window == 0)
+            && self.dispatched == [0; 2]
+            && self.queue.is_empty()
     }
 
     #[inline]
-    pub fn leave_window(&mut self, label: &mut Label) {
-        if let Some(weight) = label.window.take() {
-            self.queues[usize::from(weight.is_large())].window -= u64::from(weight.0);
+    pub fn leave_pool(&mut self, label: &mut Label) {
+        if let Some((pool, cost)) = label.dispatched.take() {
+            self.dispatched[pool] -= u64::from(cost.0);
         }
     }
 }
@@ -91,128 +80,93 @@ impl Leader {
         }
         self.now = host.now();
         let epoch = self.origins.receive(node, message.round, message.sequence);
-        if take(&mut self.origins.has_withdrawn) && !planted::has(Bug::QueueWithdrawn) {
-            self.drop_withdrawn();
+        if take(&mut self.origins.has_withdrawn) && !planted::has(Bug::KeepWithdrawn) {
+            self.withdraw();
         }
         let (Some(epoch), is_halted) = (epoch, host.is_halted()) else { return };
-        for offer in message.offers {
-            let Some(admitted) = self.admit(node, epoch, offer, is_halted) else { continue };
-            let place = (epoch, offer.ticket);
-            let earlier = self.intake.reserved.insert(place, (node, admitted, self.now));
-            if let Some((_, mut earlier, _)) = earlier {
-                self.admission.finish(&mut earlier, false);
-            }
-            self.intake.lapses.push_back((self.now + RESERVED_FOR, place));
-            self.origins.reply(node, epoch, offer.ticket, Reply::Come);
-        }
+        let source = |ticket| Source { node, epoch, ticket };
         for forward in message.forwards {
-            let reserved = self.intake.reserved.remove(&(epoch, forward.offer.ticket));
-            let admitted = reserved.map(|(_, admitted, at)| {
-                let class = usize::from(admitted.offer.weight.is_large());
-                self.admission.meters[class].arrive(self.now - at);
-                admitted
-            });
-            if let Some(admitted) =
-                admitted.or_else(|| self.admit(node, epoch, forward.offer, is_halted))
-            {
-                self.enqueue(node, epoch, admitted, forward);
+            let (source, bytes) = (source(forward.ticket), 2 * forward.raw.len() + OVERHEAD_BYTES);
+            if is_halted {
+                self.turn_away(source, Cause::Halted);
+            } else if !has_room(self.intake.bytes, bytes, BYTES_MAX) {
+                self.turn_away(source, Cause::Memory);
+            } else {
+                self.take_forward(source, message.round.boot, forward, bytes);
+            }
+        }
+        for (ticket, hint) in message.hints {
+            self.take_hint(source(ticket), hint);
+        }
+        for Stranded { ticket, sender, nonce, missing } in message.stranded {
+            if let Some(seat) = self.windows.behind(&sender, nonce, source(ticket), missing) {
+                self.end(seat, Outcome::Dropped(Cause::EarlierNonce));
             }
         }
     }
 
-    fn admit(
-        &mut self,
-        node: NodeId,
-        epoch: u64,
-        offer: Offer,
-        is_halted: bool,
-    ) -> Option<Admitted> {
-        let admitted = match is_halted {
-            true => Err(Cause::Halted),
-            false => self.admission.admit(offer, self.now),
-        };
-        admitted.map_err(|cause| self.turn_away(node, epoch, &offer, cause)).ok()
-    }
-
-    pub(super) fn turn_away(&mut self, node: NodeId, epoch: u64, offer: &Offer, cause: Cause) {
-        self.gauges.overloads[cause as usize].increment(1);
-        self.admission.shed(offer, cause, self.now);
-        if offer.patient {
-            self.holds.put_off(offer);
+    fn take_forward(&mut self, source: Source, gateway: u64, forward: Forward, bytes: usize) {
+        let Forward { sender, nonce, function, mut proof, hinting, raw, .. } = forward;
+        // A slow one is charged only until its rehearsal, which takes nothing that payments need.
+        let cost = self.costs.guess(function).min(Tier::Slow.cost_min());
+        let seat = self.windows.enter(sender, nonce, source, cost);
+        let Some(turn) = self.admit(seat) else { return };
+        if hinting == Hinting::IfAdmitted {
+            self.origins.reply(source, Reply::Admitted);
         }
-        self.origins.reply(node, epoch, offer.ticket, Reply::Refused(Refusal::Overloaded, 0));
-    }
-
-    fn enqueue(&mut self, node: NodeId, epoch: u64, mut admitted: Admitted, forward: Forward) {
-        let Forward { mut raw, mut hint, .. } = forward;
-        let bytes = 2 * raw.len() + OVERHEAD_BYTES;
-        if self.intake.bytes + bytes > BYTES_MAX >> u32::from(admitted.offer.weight.is_large()) {
-            self.turn_away(node, epoch, &admitted.offer, Cause::Memory);
-            return self.admission.finish(&mut admitted, false);
-        }
-        let offered_bytes = hint.bytes();
-        let has_room = self.intake.hint_bytes + offered_bytes <= HINT_BYTES_MAX;
-        match self.wishes.hints {
-            true => self.origins.get(node).screen(&mut hint, has_room, self.now),
-            false => hint = Hint::default(),
-        }
-        let hint_bytes = hint.bytes();
-        if hint_bytes < offered_bytes {
-            // It would keep the message, and so the rest of the hint, in memory.
-            raw = Bytes::copy_from_slice(&raw);
-        }
-        self.intake.bytes += bytes;
-        self.intake.hint_bytes += hint_bytes;
-        let (is_large, turn) = (admitted.offer.weight.is_large(), admitted.turn);
-        if !is_large {
+        if cost.tier() == Tier::Ordinary {
             self.intake.ordinary_at = Some(self.now);
         }
+        proof.take_if(|_| !self.wishes.hints || !self.origins.get(source.node).may_prove(self.now));
+        self.intake.bytes += bytes;
         let label =
-            Label { bytes, hint_bytes, since: self.now, ..Label::new(node, epoch, admitted) };
-        let queue = &mut self.intake.queues[usize::from(is_large)];
-        let slot = queue.parcels.insert(Parcel { label, raw, hint });
-        queue.serial += 1;
-        queue.turns.push(Reverse((turn, queue.serial, slot)));
+            Label { gateway, bytes, since: self.now, ..Label::new(source, sender, seat, cost) };
+        let expects_hint = self.wishes.hints && hinting != Hinting::No;
+        self.intake.queue.push(
+            Parcel { label, raw, proof, hint: Hint::default() },
+            turn,
+            expects_hint,
+        );
     }
 
-    /// Frees the room of copies whose round is over, so that it is there for the new ones. Those
-    /// that are under way are dropped at their turn.
-    fn drop_withdrawn(&mut self) {
-        let Self { intake, origins, admission, holds, .. } = self;
-        let is_withdrawn = |label: &Label| !origins.is_live(label.node, label.epoch);
-        intake.reserved.retain(|(epoch, _), (node, admitted, _)| {
-            let is_live = origins.is_live(*node, *epoch);
-            if !is_live {
-                admission.finish(admitted, false);
-            }
-            is_live
-        });
-        let mut parcels = Vec::new();
-        for FairQueue { turns, parcels: queued, .. } in &mut intake.queues {
-            turns.retain(|Reverse((.., slot))| {
-                let is_gone = is_withdrawn(&queued[*slot].label);
-                parcels.extend(is_gone.then(|| queued.remove(*slot)));
-                !is_gone
-            });
+    fn take_hint(&mut self, source: Source, mut hint: Hint) {
+        let Some(slot) = self.intake.queue.claim(source.epoch, source.ticket) else { return };
+        let has_room = self.intake.hint_bytes + hint.bytes() <= HINT_BYTES_MAX;
+        self.origins.get(source.node).screen(&mut hint, has_room);
+        self.intake.hint_bytes += hint.bytes();
+        let label = &mut self.intake.queue.get(slot).0.label;
+        self.tallies.end_stage(label, Stage::Unhinted, self.now);
+        let (seat, cost) = (label.seat, hint.cost.min(Tier::Slow.cost_min()));
+        let is_costlier = cost.0 > 2 * label.cost.0 || cost.tier() > label.cost.tier();
+        let later_turn = is_costlier.then(|| self.charge(seat, cost)).flatten();
+        let (parcel, turn) = self.intake.queue.get(slot);
+        if let Some(later_turn) = later_turn {
+            (parcel.label.cost, *turn) = (cost, later_turn);
         }
-        let held = holds.take_if(|job| is_withdrawn(&job.label));
-        parcels.iter_mut().for_each(|parcel| self.finish_label(&mut parcel.label, false));
-        held.into_iter().for_each(|mut job| self.finish(&mut job, false));
+        (parcel.label.hint_bytes, parcel.hint) = (hint.bytes(), hint);
+        self.intake.queue.line_up(slot);
+    }
+
+    /// Ends the copies whose round is over, and frees the queued ones' room for the new copies.
+    fn withdraw(&mut self) {
+        for seat in self.windows.seats_where(|source| !self.origins.is_live(source)) {
+            self.end(seat, Outcome::Withdrawn);
+        }
+        if !planted::has(Bug::QueueWithdrawn) {
+            let has_ended = |parcel: &Parcel| self.windows.place(parcel.label.seat).is_none();
+            let ended = self.intake.queue.take_if(has_ended);
+            ended.into_iter().for_each(|mut parcel| self.free_label(&mut parcel.label));
+        }
     }
 
     /// Gives the preparers and the slow threads what they have room for.
     pub(super) fn dispatch(&mut self, host: &mut impl Host) {
-        let now = self.now;
-        while let Some((_, place)) = self.intake.lapses.pop_front_if(|(at, _)| *at <= now) {
-            if let Some((_, mut admitted, _)) = self.intake.reserved.remove(&place) {
-                self.admission.finish(&mut admitted, false);
+        self.intake.queue.give_up_hints(self.now);
+        for tier in [Tier::Ordinary, Tier::Large] {
+            if !self.intake.again[tier.pool()].is_empty() {
+                host.prepare(tier, take(&mut self.intake.again[tier.pool()]));
             }
-        }
-        for (class, tier) in [Tier::Ordinary, Tier::Large].into_iter().enumerate() {
-            if !self.intake.again[class].is_empty() {
-                host.prepare(tier, take(&mut self.intake.again[class]));
-            }
-            while let Some(batch) = self.next_batch(class) {
+            while let Some(batch) = self.next_batch(tier.pool()) {
                 host.prepare(tier, batch);
             }
         }
@@ -228,57 +182,66 @@ impl Leader {
         }
     }
 
-    fn next_batch(&mut self, class: usize) -> Option<Vec<Task>> {
-        let queue = &mut self.intake.queues[class];
-        if queue.turns.is_empty() || self.intake.pack_bytes > PACK_BYTES_MAX >> class {
+    fn next_batch(&mut self, pool: usize) -> Option<Vec<Task>> {
+        let (waiting, dispatched) =
+            (self.intake.queue.lined_up(pool), self.intake.dispatched[pool]);
+        if waiting == 0 || self.intake.pack_bytes > PACK_BYTES_MAX >> pool {
             return None;
         }
-        let window_max = self.admission.meters[class].capacity() * WINDOW_SECONDS;
-        // A large transaction's pack can be a megabyte.
-        let window_max =
-            if class == 0 { WINDOW_MIN.max(window_max as u64) } else { 4 * WINDOW_MIN };
-        let is_full_batch = queue.turns.len() >= BATCH_MAX && 2 * queue.window < window_max;
-        if queue.window >= window_max || self.now < queue.batch_due && !is_full_batch {
+        let most = DISPATCHED_MIN[pool].max((self.meter.capacity() * DISPATCHED_SECONDS) as u64);
+        let is_full_batch = waiting >= BATCH_MAX && 2 * dispatched < most;
+        if dispatched >= most || self.now < self.intake.batch_due[pool] && !is_full_batch {
             return None;
         }
-        let mut batch = Vec::with_capacity(queue.turns.len().min(BATCH_MAX));
+        let mut batch = Vec::with_capacity(waiting.min(BATCH_MAX));
         while batch.len() < BATCH_MAX
-            && queue.window < window_max
-            && let Some(Reverse((.., slot))) = queue.turns.pop()
+            && self.intake.dispatched[pool] < most
+            && let Some((mut parcel, is_unhinted)) = self.intake.queue.pop(pool)
         {
-            let mut parcel = queue.parcels.remove(slot);
-            let (label, pin) = (&mut parcel.label, self.pending.pin());
-            (label.seen_at, label.pin) = (pin, Some(pin));
-            self.stages[Stage::Queued as usize] += self.now - replace(&mut label.since, self.now);
-            queue.window += u64::from(label.window.insert(label.admitted.offer.weight).0);
+            let label = &mut parcel.label;
+            if self.windows.place(label.seat).is_none() && !planted::has(Bug::QueueWithdrawn) {
+                self.free_label(label);
+                continue;
+            }
+            let pin = self.pending.pin();
+            (label.seen_at, label.pin, label.dispatched) =
+                (pin, Some(pin), Some((pool, label.cost)));
+            self.intake.dispatched[pool] += u64::from(label.cost.0);
+            self.tallies.unhinted += u64::from(is_unhinted);
+            let stage = if is_unhinted { Stage::Unhinted } else { Stage::Queued };
+            self.tallies.end_stage(label, stage, self.now);
             if !parcel.hint.keys.is_empty() {
-                label.charged = self.origins.get(label.node).charge(&mut parcel.hint.keys);
+                label.charged = self.origins.get(label.source.node).charge(&mut parcel.hint.keys);
             }
             batch.push(Task::New(parcel));
         }
-        queue.batch_due = self.now + BATCH_INTERVAL + BATCH_INTERVAL_STEP * batch.len() as u32;
+        self.intake.batch_due[pool] =
+            self.now + BATCH_INTERVAL + BATCH_INTERVAL_STEP * batch.len() as u32;
         Some(batch)
     }
 
     /// Takes what a [`super::Preparer`] has made of a task.
     pub fn prepared(&mut self, prepared: Prepared) {
-        let (mut job, tally, weight) = match prepared {
-            Prepared::Warm(job, tally, weight) => (job, tally, weight),
+        let (mut job, tally) = match prepared {
+            Prepared::Warm(job, tally) => (job, tally),
             Prepared::Spoiled(node) => return self.origins.get(node).spoiled(self.now),
             Prepared::Invalid(mut label, refusal) => {
-                self.refuse(&label, refusal);
-                return self.finish_label(&mut label, false);
+                self.judge(&label, refusal);
+                if label.charged > 0 {
+                    self.origins.get(label.source.node).refund(label.charged);
+                }
+                return self.free_label(&mut label);
             }
         };
-        self.end_stage(&mut job.label, Stage::Preparing);
+        self.tallies.end_stage(&mut job.label, Stage::Preparing, self.now);
         self.intake.hint_bytes -= take(&mut job.label.hint_bytes);
         self.intake.pack_bytes += job.label.pack_bytes;
         let charged = take(&mut job.label.charged);
         if charged + tally.hinted + tally.witnessed + tally.doubted > 0 {
-            self.origins.get(job.label.node).warmed(charged, tally);
+            self.origins.get(job.label.source.node).warmed(charged, tally);
         }
-        if let Some(weight) = weight {
-            self.correct_offer(&mut job, weight);
+        if (job.label.sender, job.label.seat.nonce) != (job.sender, job.transaction.nonce()) {
+            self.reseat(&mut job);
         }
         match (job.warmth, job.tier) {
             (Warmth::OutOfTime, Tier::Ordinary) => self.move_up(job),
@@ -291,44 +254,58 @@ impl Leader {
         }
     }
 
-    /// Books a job under what it really is, since its follower said otherwise.
-    fn correct_offer(&mut self, job: &mut Job, weight: Weight) {
-        let (sender, nonce) = (job.sender, job.transaction.nonce());
-        let offer = Offer { sender, nonce, weight, ..job.label.admitted.offer };
-        self.admission.finish(&mut job.label.admitted, false);
-        job.label.admitted = self.admission.enter(offer, self.now);
+    /// Admits a job under its true sender and nonce, since its follower named others.
+    fn reseat(&mut self, job: &mut Job) {
+        let Label { source, seat, cost, .. } = job.label;
+        if self.windows.remove(seat, |job| self.ready.push_released(job)).is_some() {
+            let seat = self.windows.enter(job.sender, job.transaction.nonce(), source, cost);
+            (job.label.sender, job.label.seat) = (job.sender, seat);
+            self.admit(seat);
+        }
     }
 
     /// Has a job's values read afresh.
     pub(super) fn warm_again(&mut self, mut job: Box<Job>) {
-        self.drop_pack(&mut job);
-        self.intake.leave_window(&mut job.label);
+        job.drop_pack(&mut self.intake, &mut self.origins, &mut self.pending);
+        self.intake.leave_pool(&mut job.label);
         let pin = self.pending.pin();
         (job.label.seen_at, job.label.pin) = (pin, Some(pin));
-        self.intake.again[usize::from(job.tier != Tier::Ordinary)]
-            .push(Task::Again(job, Hint::default()));
+        self.intake.again[job.tier.pool()].push(Task::Again(job, Hint::default()));
     }
 
     /// Moves a job that has used up its tier's time, or its tier's waits, to the next.
     pub(super) fn move_up(&mut self, mut job: Box<Job>) {
         (job.tier, job.stalls) = (job.tier.next(), 0);
-        if job.tier == Tier::Large {
-            job.is_reweighed = true;
-            return match self.admission.reweigh(&mut job.label.admitted, self.now) {
-                true => self.warm_again(job),
-                false => self.shed(job, Cause::Slow),
-            };
-        } else if self.intake.slow.len() >= SLOW_QUEUED_MAX {
-            return self.shed(job, Cause::Slow);
+        if job.tier == Tier::Slow {
+            return self.rehearse(job);
         }
-        // They spare the rehearsal its reads, one after another, and are checked with the rest.
-        if let Some(Pack::Values(values)) = job.pack.take() {
-            let known = &mut job.slow.get_or_insert_default().known;
-            values.into_iter().for_each(|(key, value)| _ = known.entry(key).or_insert(value));
+        job.label.cost = job.label.cost.max(job.tier.cost_min());
+        match self.charge(job.label.seat, job.label.cost) {
+            None => self.free(&mut job),
+            // Only the executor ran out, and the values that it had are still the likeliest.
+            Some(_) if job.warmth != Warmth::OutOfTime => self.ready.push(job),
+            Some(_) => self.warm_again(job),
         }
-        self.drop_pack(&mut job);
-        self.admission.set_aside(&mut job.label.admitted);
-        self.intake.slow.push_back(job);
+    }
+
+    /// Takes a job back from [`Host::rehearse`].
+    pub fn rehearsed(&mut self, mut job: Box<Job>) {
+        self.intake.rehearsing -= 1;
+        job.pack = Some(Default::default());
+        self.ready.push(job);
+    }
+
+    /// Gives back all that a job holds, once it has ended.
+    pub(super) fn free(&mut self, job: &mut Job) {
+        job.refund_hint(&mut self.origins);
+        self.free_label(&mut job.label);
+    }
+
+    fn free_label(&mut self, label: &mut Label) {
+        self.intake.bytes -= label.bytes;
+        self.intake.hint_bytes -= label.hint_bytes;
+        label.release_pack(&mut self.intake, &mut self.pending);
+        self.intake.leave_pool(label);
     }
 
     /// Takes a transaction as from node 0, without the checks that precede execution. Public test
@@ -342,18 +319,10 @@ impl Leader {
     ) {
         let round = crate::protocol::Round { term: self.options.term, boot: 0, number: 1 };
         let epoch = self.origins.receive(0, round, 0).expect("it is the first message");
-        let (nonce, weight) = (transaction.nonce(), Weight::of(&transaction));
-        let offer = Offer { ticket: 0, sender, nonce, weight, patient: false };
-        let label = Label::new(0, epoch, self.admission.enter(offer, self.now));
-        let mut job = Job::new(label, transaction, sender);
+        let (source, cost) = (Source { node: 0, epoch, ticket: 0 }, hint.cost);
+        let seat = self.windows.enter(sender, transaction.nonce(), source, cost);
+        let mut job = Job::new(Label::new(source, sender, seat, cost), transaction, sender);
         job.label.seen_at = self.pending.applied_through();
-        self.intake.again[job.tier as usize].push(Task::Again(job, hint));
-    }
-
-    /// Takes a job back from [`Host::rehearse`].
-    pub fn rehearsed(&mut self, mut job: Box<Job>) {
-        self.intake.rehearsing -= 1;
-        job.pack = Some(Pack::default());
-        self.ready.push(job);
+        self.intake.again[job.tier.pool()].push(Task::Again(job, hint));
     }
 }

@@ -1,5 +1,6 @@
 //! A transaction inside the leader: a [`Parcel`] as it came, and a [`Job`] once it is checked.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,27 +8,34 @@ use alloy_primitives::Address;
 use bytes::Bytes;
 use foldhash::HashMap;
 use forewarn_evm::Rehearsal;
-use forewarn_types::{Key, NodeId, Transaction, Value, prefetch};
+use forewarn_types::{Key, Proof, Transaction, Value, prefetch};
 
-use super::admission::Admitted;
-use crate::protocol::{Hint, Weight};
-use crate::warm::{Pack, Tier, Warmth};
+use super::intake::Intake;
+use super::origins::Origins;
+use super::pending::Pending;
+use super::windows::{Seat, Source};
+use crate::cost::{Cost, Tier};
+use crate::protocol::Hint;
+use crate::warm::{Pack, Warmth};
 
 /// Where a transaction came from, and what it holds of the leader's bounded room.
 #[derive(Debug)]
 pub struct Label {
-    pub(super) node: NodeId,
-    /// Names its gateway's round. See [`super::origins`].
-    pub(super) epoch: u64,
-    pub(super) admitted: Admitted,
+    pub(super) source: Source,
+    /// Its gateway's run, which its block will name.
+    pub(super) gateway: u64,
+    /// Whose window its seat is in: at first, the sender that its follower named.
+    pub(super) sender: Address,
+    pub(super) seat: Seat,
+    pub(super) cost: Cost,
     /// The transaction's memory; its hint's, until it is warm; and its pack's.
     pub(super) bytes: usize,
     pub(super) hint_bytes: usize,
     pub(super) pack_bytes: usize,
     /// Its hint's keys, which count against its follower's allowance while it is being warmed.
     pub(super) charged: u32,
-    /// What it takes of the window between the fair queue and its first attempt.
-    pub(super) window: Option<Weight>,
+    /// The pool that it was given to, and at what cost, until its first attempt.
+    pub(super) dispatched: Option<(usize, Cost)>,
     /// Its pack is as new as this block, or newer.
     pub(super) seen_at: u64,
     /// When its present stage began.
@@ -37,27 +45,36 @@ pub struct Label {
 }
 
 impl Label {
-    pub(super) fn new(node: NodeId, epoch: u64, admitted: Admitted) -> Self {
-        let (bytes, hint_bytes, pack_bytes, window, seen_at, since, pin) = Default::default();
+    pub(super) fn new(source: Source, sender: Address, seat: Seat, cost: Cost) -> Self {
+        let (gateway, bytes, hint_bytes, pack_bytes, charged, dispatched, seen_at, since, pin) =
+            Default::default();
         Self {
-            node,
-            epoch,
-            admitted,
+            source,
+            gateway,
+            sender,
+            seat,
+            cost,
             bytes,
             hint_bytes,
             pack_bytes,
-            charged: 0,
-            window,
+            charged,
+            dispatched,
             seen_at,
             since,
             pin,
         }
+    }
+
+    pub(super) fn release_pack(&mut self, intake: &mut Intake, pending: &mut Pending) {
+        intake.pack_bytes -= take(&mut self.pack_bytes);
+        self.pin.take().into_iter().for_each(|pin| pending.unpin(pin));
     }
 }
 
 pub struct Parcel {
     pub(super) label: Label,
     pub(super) raw: Bytes,
+    pub(super) proof: Option<Proof>,
     pub(super) hint: Hint,
 }
 
@@ -75,19 +92,18 @@ pub struct Job {
     /// Times that it has waited: for reads of its own, and behind others' plans.
     pub(super) stalls: u8,
     pub(super) bounces: u8,
-    /// Its gateway has been told that it is held.
-    pub(super) is_announced: bool,
     /// It has waited for this nonce for as long as it may, so the same gap is now a refusal.
     pub(super) overdue_for: Option<u64>,
-    /// It has outrun the ordinary tier, and weighs more than its gas says.
-    pub(super) is_reweighed: bool,
 }
 
 /// What a job in [`Tier::Slow`] has besides.
 #[derive(Default)]
 pub(super) struct Slow {
     pub rehearsals: u8,
-    pub awaits_lull: bool,
+    /// The CPU time of its longest rehearsal, or of its longest run on the executor.
+    pub took: Duration,
+    /// When its last rehearsal fell.
+    pub stuck_since: Option<Duration>,
     /// The newest values that the leader has seen, for the next rehearsal.
     pub known: HashMap<Key, Value>,
     pub rehearsal: Option<Rehearsal>,
@@ -95,28 +111,41 @@ pub(super) struct Slow {
 
 impl Job {
     pub(super) fn new(label: Label, transaction: Arc<Transaction>, sender: Address) -> Box<Self> {
-        let tier =
-            if label.admitted.offer.weight.is_large() { Tier::Large } else { Tier::Ordinary };
         Box::new(Self {
+            tier: label.cost.tier(),
             label,
             transaction,
             sender,
-            tier,
             pack: Some(Pack::default()),
             warmth: Warmth::Whole,
             hinted: 0,
             slow: None,
             stalls: 0,
             bounces: 0,
-            is_announced: false,
             overdue_for: None,
-            is_reweighed: false,
         })
     }
 
     /// Whether its turn may take the executor milliseconds.
     pub(super) fn is_costly(&self) -> bool {
         self.tier != Tier::Ordinary && !matches!(self.pack, Some(Pack::Run(_)))
+    }
+
+    pub(super) fn drop_pack(
+        &mut self,
+        intake: &mut Intake,
+        origins: &mut Origins,
+        pending: &mut Pending,
+    ) {
+        self.pack = None;
+        self.refund_hint(origins);
+        self.label.release_pack(intake, pending);
+    }
+
+    pub(super) fn refund_hint(&mut self, origins: &mut Origins) {
+        if self.hinted > 0 {
+            origins.get(self.label.source.node).refund(take(&mut self.hinted));
+        }
     }
 
     /// Another core wrote it, so each line of it is a slow miss.

@@ -27,6 +27,14 @@ const WINDOW_SERIAL: usize = 16;
 
 pub(super) type LaneId = usize;
 
+/// A value that a lane's jobs are expected to leave.
+pub(super) struct Planned {
+    pub lane: LaneId,
+    pub value: Value,
+    /// A program knows which values do. Under revm, any may.
+    pub picks_keys: bool,
+}
+
 struct Lane {
     /// The first `planned` have run on the plan. The others only wait.
     jobs: VecDeque<Box<Job>>,
@@ -59,14 +67,14 @@ impl Retrial {
 #[derive(Default)]
 pub(super) struct Lanes {
     lanes: Slab<Lane>,
-    plan: HashMap<Key, (LaneId, Value)>,
+    plan: HashMap<Key, Planned>,
     /// Reads under way, and the lanes that wait for each.
     reads: HashMap<Key, SmallVec<[LaneId; 2]>>,
     due: VecDeque<LaneId>,
 }
 
 impl Lanes {
-    pub fn planned(&self, key: &Key) -> Option<&(LaneId, Value)> {
+    pub fn planned(&self, key: &Key) -> Option<&Planned> {
         if self.plan.is_empty() { None } else { self.plan.get(key) }
     }
 
@@ -102,7 +110,7 @@ impl Lanes {
         &mut self,
         id: LaneId,
         job: Box<Job>,
-        writes: Vec<(Key, Value)>,
+        (writes, picks_keys): (Vec<(Key, Value)>, bool),
         misses: &mut Vec<Key>,
         retrial: Option<&Retrial>,
     ) {
@@ -113,7 +121,7 @@ impl Lanes {
         lane.planned += 1;
         for (key, value) in writes {
             lane.keys.push(key);
-            self.plan.insert(key, (id, value));
+            self.plan.insert(key, Planned { lane: id, value, picks_keys });
         }
         misses.retain(|key| {
             let entry = self.reads.entry(*key);
@@ -161,7 +169,7 @@ impl Lanes {
         let Lane { jobs, window, keys, full_since, .. } = self.lanes.remove(id);
         for key in keys {
             if let Entry::Occupied(entry) = self.plan.entry(key)
-                && entry.get().0 == id
+                && entry.get().lane == id
             {
                 entry.remove();
             }

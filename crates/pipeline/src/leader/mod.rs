@@ -1,10 +1,10 @@
 //! The leader of one term: the one place where order and results are decided.
 //!
 //! ```text
-//! Upward -> admission -> fair queue -> [prepare] -> ready -> execute -> pending -> [seal]
-//!                                          ^                  |  early nonce: holds
-//!                                          '------------------'  cold key:    lanes
-//!                                                                out of time: [rehearse]
+//! Upward -> admission -> queue -> [prepare] -> ready -> execute -> pending -> [seal]
+//!                                     ^                  |  early nonce: holds
+//!                                     '------------------'  cold key:    lanes
+//!                                                           out of time: slow, [rehearse]
 //! ```
 //!
 //! It is a deterministic state machine. Its [`Host`] runs the bracketed steps on other threads and
@@ -12,6 +12,7 @@
 //! dropping it leaves no trace.
 
 mod admission;
+mod backlog;
 mod execute;
 mod holds;
 mod intake;
@@ -21,7 +22,11 @@ mod meter;
 mod origins;
 mod pending;
 mod prepare;
+mod queue;
+mod slow;
+mod tallies;
 mod view;
+mod windows;
 mod written;
 
 use std::collections::VecDeque;
@@ -29,25 +34,27 @@ use std::mem::take;
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use forewarn_evm::{Machine, Programs, Runner};
-use forewarn_types::{ChainSpec, Key, NodeId, Refusal, Value, Warming};
-use metrics::{Counter, Gauge, counter, gauge};
+use forewarn_evm::{Machine, Runner};
+use forewarn_types::{ChainSpec, Key, NodeId, Value, Warming};
 
-use self::admission::{Admission, Cause};
 use self::execute::Ready;
-use self::holds::Holds;
+use self::holds::Reviews;
 use self::intake::Intake;
 pub use self::job::Job;
-use self::job::Label;
 use self::lanes::Lanes;
 pub use self::meter::CAPACITY_ASSUMED;
+use self::meter::Meter;
 use self::origins::Origins;
 pub use self::pending::Cut;
 use self::pending::Pending;
 pub use self::prepare::{Prepared, Preparer, Task, rehearse};
+use self::slow::Stuck;
+use self::tallies::{Stage, Tallies};
+use self::windows::{Source, Windows};
+use crate::cost::{Costs, Tier};
 use crate::planted::{self, Bug};
 use crate::protocol::{Downward, Reply, Wishes};
-use crate::warm::Tier;
+use crate::warm::Lessons;
 
 /// The least time between blocks. Every block costs each node a write, an fsync and several
 /// wake-ups, whatever it holds. After a quiet spell a block is cut at once.
@@ -73,6 +80,10 @@ pub trait Host {
     fn now(&mut self) -> Duration;
     /// Of the calling thread.
     fn cpu_time(&mut self) -> Duration;
+    /// [`Self::now`], as a long run asks for it. A made-up clock must move meanwhile.
+    fn now_in_run(&mut self) -> Duration {
+        self.now()
+    }
     /// The Unix time, if a majority of the members agree with it.
     fn unix_ms(&mut self) -> Option<u64>;
     /// Whether the audit has stopped the chain.
@@ -126,9 +137,7 @@ pub struct Options {
 /// a client "insufficient funds" for a payment that its successor has receipted. So a verdict leaves
 /// only once an entry appended *after* it has committed.
 struct Verdict {
-    node: NodeId,
-    epoch: u64,
-    ticket: u64,
+    source: Source,
     reply: Reply,
 }
 
@@ -140,33 +149,19 @@ struct Unapplied {
     verdicts: Vec<Verdict>,
 }
 
-/// Where a transaction spends its time on the leader.
-#[derive(Clone, Copy)]
-enum Stage {
-    Queued,
-    Preparing,
-    /// Until it is in the open block: this includes holds and lanes.
-    Ready,
-    Committing,
-}
-
-struct Gauges {
-    stages: [Counter; 4],
-    overloads: [Counter; Cause::NAMES.len()],
-    queue_delay: Gauge,
-    commit_delay: Gauge,
-}
-
 pub struct Leader {
     options: Options,
     coinbase: Key,
     now: Duration,
     unix_ms: u64,
     origins: Origins,
-    admission: Admission,
+    windows: Windows,
+    meter: Meter,
+    costs: Costs,
     intake: Intake,
     ready: Ready,
-    holds: Holds,
+    reviews: Reviews,
+    stuck: Stuck,
     lanes: Lanes,
     machine: Machine,
     runner: Runner,
@@ -174,6 +169,8 @@ pub struct Leader {
     /// The open block's jobs, and the verdicts since the last cut.
     spent: Vec<Box<Job>>,
     verdicts: Vec<Verdict>,
+    /// The sum of the times at which those jobs joined it.
+    included_at: Duration,
     /// Verdicts that wait for [`Self::confirmed`].
     confirming: Option<Vec<Verdict>>,
     unapplied: VecDeque<Unapplied>,
@@ -182,13 +179,11 @@ pub struct Leader {
     replied_at: Duration,
     sampled_at: Duration,
     beacon_due: Duration,
-    /// The time spent in each [`Stage`] since the last sample.
-    stages: [Duration; 4],
-    gauges: Gauges,
+    tallies: Tallies,
 }
 
 impl Leader {
-    pub fn new(options: Options, spec: &ChainSpec, programs: &Programs, now: Duration) -> Self {
+    pub fn new(options: Options, spec: &ChainSpec, lessons: &Lessons, now: Duration) -> Self {
         let hints = options.warming == Warming::Hints;
         Self {
             options,
@@ -196,16 +191,20 @@ impl Leader {
             now,
             unix_ms: 0,
             origins: Origins::default(),
-            admission: Admission::new(options.capacity, options.capacity_assumed),
+            windows: Windows::default(),
+            meter: Meter::new(options.capacity, options.capacity_assumed),
+            costs: lessons.costs.clone(),
             intake: Intake::default(),
             ready: Ready::default(),
-            holds: Holds::default(),
+            reviews: Reviews::default(),
+            stuck: Stuck::default(),
             lanes: Lanes::default(),
             machine: Machine::new(spec),
-            runner: Runner::new(programs),
+            runner: Runner::new(&lessons.programs),
             pending: Pending::new(spec.block_gas_limit, &options),
             spent: Vec::new(),
             verdicts: Vec::new(),
+            included_at: Duration::ZERO,
             confirming: None,
             unapplied: VecDeque::new(),
             wishes: Wishes { hints, ..Wishes::default() },
@@ -213,15 +212,7 @@ impl Leader {
             replied_at: now,
             sampled_at: now,
             beacon_due: now,
-            stages: Default::default(),
-            gauges: Gauges {
-                stages: ["queued", "preparing", "ready", "committing"]
-                    .map(|stage| counter!("forewarn_stage_microseconds_total", "stage" => stage)),
-                overloads: Cause::NAMES
-                    .map(|it| counter!("forewarn_overloads_total", "cause" => it)),
-                queue_delay: gauge!("forewarn_queue_delay_seconds"),
-                commit_delay: gauge!("forewarn_commit_delay_seconds"),
-            },
+            tallies: Tallies::default(),
         }
     }
 
@@ -232,17 +223,16 @@ impl Leader {
 
     /// Whether it has no transaction, owes no verdict, and has all its room back.
     pub fn is_empty(&self) -> bool {
-        self.admission.is_empty()
+        self.windows.is_empty()
             && self.verdicts.is_empty()
             && self.pending.open_len() == 0
             && !self.pending.is_pinned()
             && self.intake.is_empty()
-            && self.holds.announced_bytes == 0
     }
 
     /// Whether something will fall due within a millisecond or so, with no further input.
     pub fn is_busy(&self) -> bool {
-        self.admission.meters.iter().any(|meter| !meter.delay().is_zero())
+        self.windows.backlog() > 0
             || self.pending.open_len() > 0
             || !self.verdicts.is_empty()
             || self.origins.has_replies
@@ -252,15 +242,13 @@ impl Leader {
     pub fn turn(&mut self, host: &mut impl Host) -> bool {
         self.now = host.now();
         self.review_holds();
-        self.give_up_lulls();
+        self.give_up_stuck();
         let may_work = self.keep_time(host) && !self.is_paused();
-        let worked = may_work && self.execute(host);
+        let mut worked = may_work && self.execute(host);
+        worked |= may_work && self.run_stuck(!worked, host);
         self.dispatch(host);
-        for (class, meter) in self.admission.meters.iter_mut().enumerate() {
-            if may_work && !worked && !self.intake.has_queued(class) {
-                meter.note_slack();
-            }
-        }
+        let has_slack = may_work && !worked && !self.intake.has_queued_payments();
+        self.meter.note_turn(self.windows.backlog(), has_slack);
         let interval = BLOCK_INTERVAL + BLOCK_INTERVAL_STEP * self.pending.open_len() as u32;
         if self.now >= self.cut_at + interval.min(BLOCK_INTERVAL_MAX) {
             self.end_block(host);
@@ -274,8 +262,8 @@ impl Leader {
         for _ in self.pending.applied_through()..number {
             let block =
                 self.unapplied.pop_front().expect("this term cut every block since its start");
-            self.gauges.commit_delay.set(self.now - block.cut_at);
-            self.stages[Stage::Committing as usize] +=
+            self.tallies.commit_delay.set(self.now - block.cut_at);
+            self.tallies.stages[Stage::Committing as usize] +=
                 (self.now - block.cut_at) * block.transactions;
             self.release(block.verdicts);
         }
@@ -332,6 +320,8 @@ impl Leader {
         let transactions = self.pending.open_len() as u32;
         let (cut, bytes) = self.pending.cut(self.unix_ms);
         self.cut_at = self.now;
+        self.tallies.stages[Stage::Open as usize] +=
+            self.now * transactions - take(&mut self.included_at);
         let verdicts = take(&mut self.verdicts);
         self.unapplied.push_back(Unapplied { cut_at: self.now, transactions, bytes, verdicts });
         let next = Vec::with_capacity(self.spent.len() * 5 / 4);
@@ -339,32 +329,32 @@ impl Leader {
     }
 
     fn release(&mut self, verdicts: Vec<Verdict>) {
-        for Verdict { node, epoch, ticket, reply } in verdicts {
-            self.origins.reply(node, epoch, ticket, reply);
+        for Verdict { source, reply } in verdicts {
+            self.origins.reply(source, reply);
         }
     }
 
     /// Sends the replies, and a beacon to every gateway when its time comes or the wishes change.
     fn write_to_gateways(&mut self, host: &mut impl Host) {
-        let elapsed = self.now - self.sampled_at;
+        let (elapsed, backlog) = (self.now - self.sampled_at, self.windows.backlog());
         if elapsed >= SAMPLE_INTERVAL {
             self.sampled_at = self.now;
-            self.admission.meters.iter_mut().for_each(|meter| meter.sample(elapsed));
+            self.meter.sample(backlog, elapsed);
             self.origins.refill(elapsed);
-            for (counter, spent) in self.gauges.stages.iter().zip(take(&mut self.stages)) {
-                counter.increment(spent.as_micros() as u64);
-            }
-            self.gauges.queue_delay.set(self.admission.meters[0].delay());
+            self.tallies.queue_delay.set(self.meter.time_of(backlog));
+        }
+        if elapsed >= SAMPLE_INTERVAL || self.windows.is_empty() {
+            self.tallies.publish();
         }
         if self.now < self.replied_at + REPLY_INTERVAL && self.now < self.beacon_due {
             return;
         }
         let before = self.wishes;
-        self.wishes.offers_first = self.admission.meters.each_ref().map(|meter| meter.is_wary());
+        self.wishes.is_wary = self.meter.is_wary(backlog);
         let is_beacon = self.now >= self.beacon_due;
         if is_beacon {
             self.beacon_due = self.now + BEACON_INTERVAL;
-            self.wishes.capacity = self.admission.meters[0].calm_capacity() as u32;
+            self.wishes.capacity = self.meter.calm_capacity() as u32;
             self.wishes.witness_bits = host.witness_bits().filter(|_| self.wishes.hints);
         }
         let mut receivers = self.origins.take_owed();
@@ -377,68 +367,5 @@ impl Leader {
             self.replied_at = self.now;
             host.send(node, self.origins.write(node, self.options.term, self.wishes));
         }
-    }
-
-    fn end_stage(&mut self, label: &mut Label, stage: Stage) {
-        self.stages[stage as usize] += self.now - std::mem::replace(&mut label.since, self.now);
-    }
-
-    /// Sends a reply that rests on no state.
-    fn reply(&mut self, label: &Label, reply: Reply) {
-        self.origins.reply(label.node, label.epoch, label.admitted.offer.ticket, reply);
-    }
-
-    /// Gives a verdict on the state as it is now.
-    fn refuse(&mut self, label: &Label, refusal: Refusal) {
-        let (ticket, reply) =
-            (label.admitted.offer.ticket, Reply::Refused(refusal, self.pending.basis()));
-        self.verdicts.push(Verdict { node: label.node, epoch: label.epoch, ticket, reply });
-    }
-
-    /// Refuses a job for load.
-    fn shed(&mut self, mut job: Box<Job>, cause: Cause) {
-        // With its hash given out too, its gateway offers it again.
-        let offer = &job.label.admitted.offer;
-        if matches!(cause, Cause::Lane | Cause::Slow) && self.admission.is_relied_on(offer) {
-            self.reply(&job.label, Reply::Held);
-            job.label.admitted.offer.patient = true;
-        }
-        let Label { node, epoch, ref admitted, .. } = job.label;
-        self.turn_away(node, epoch, &admitted.offer, cause);
-        self.finish(&mut job, false);
-    }
-
-    /// Gives back all that a job holds. `is_served` if it got a verdict on state.
-    fn finish(&mut self, job: &mut Job, is_served: bool) {
-        if job.is_announced {
-            self.holds.announced_bytes -= job.label.bytes;
-        }
-        self.refund_hint(job);
-        self.finish_label(&mut job.label, is_served);
-    }
-
-    fn finish_label(&mut self, label: &mut Label, is_served: bool) {
-        self.intake.bytes -= label.bytes;
-        self.intake.hint_bytes -= label.hint_bytes;
-        self.release_pack(label);
-        self.intake.leave_window(label);
-        self.admission.finish(&mut label.admitted, is_served);
-    }
-
-    fn drop_pack(&mut self, job: &mut Job) {
-        job.pack = None;
-        self.refund_hint(job);
-        self.release_pack(&mut job.label);
-    }
-
-    fn refund_hint(&mut self, job: &mut Job) {
-        if job.hinted > 0 {
-            self.origins.get(job.label.node).refund(take(&mut job.hinted));
-        }
-    }
-
-    fn release_pack(&mut self, label: &mut Label) {
-        self.intake.pack_bytes -= take(&mut label.pack_bytes);
-        label.pin.take().into_iter().for_each(|pin| self.pending.unpin(pin));
     }
 }

@@ -2,7 +2,7 @@
 //! hints may be followed.
 //!
 //! Each round that the leader takes up gets an *epoch*. A transaction whose epoch is no longer its
-//! gateway's is withdrawn: it is dropped wherever it next turns up, and gets no verdict.
+//! gateway's is withdrawn: it loses its place, and gets no verdict.
 
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
@@ -11,7 +11,7 @@ use std::time::Duration;
 use forewarn_types::{Key, NodeId};
 use metrics::{Counter, counter};
 
-use crate::planted::{self, Bug};
+use super::windows::Source;
 use crate::protocol::{Downward, Hint, Reply, Round, Wishes};
 use crate::warm::Tally;
 
@@ -84,7 +84,7 @@ impl Origin {
     }
 
     /// Removes from a hint what this follower has no allowance for, or the leader no room for.
-    pub fn screen(&mut self, hint: &mut Hint, has_room: bool, now: Duration) {
+    pub fn screen(&mut self, hint: &mut Hint, has_room: bool) {
         let (keys, witnesses) = (hint.keys.len(), hint.witnesses.len());
         if keys > 0 && (!has_room || self.keys.left * UNJUDGED_FACTOR < keys as f32) {
             self.counters[0][2].increment(keys as u64);
@@ -97,7 +97,10 @@ impl Origin {
                 hint.witnesses = Default::default();
             }
         }
-        hint.proof.take_if(|_| now < self.proofs_from);
+    }
+
+    pub fn may_prove(&self, now: Duration) -> bool {
+        now >= self.proofs_from
     }
 
     /// Books a hint's keys just before they are read, or else removes them. Returns how many.
@@ -182,12 +185,11 @@ impl Origins {
         origin.epoch
     }
 
-    pub fn is_live(&self, node: NodeId, epoch: u64) -> bool {
-        self.by_node.get(&node).is_some_and(|origin| origin.epoch == Some(epoch))
-            || planted::has(Bug::KeepWithdrawn)
+    pub fn is_live(&self, source: Source) -> bool {
+        self.by_node.get(&source.node).is_some_and(|origin| origin.epoch == Some(source.epoch))
     }
 
-    pub fn reply(&mut self, node: NodeId, epoch: u64, ticket: u64, reply: Reply) {
+    pub fn reply(&mut self, Source { node, epoch, ticket }: Source, reply: Reply) {
         if let Some(origin) = self.by_node.get_mut(&node).filter(|it| it.epoch == Some(epoch)) {
             origin.replies.push((ticket, reply));
             self.has_replies = true;

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::mem::{replace, take};
 
 use alloy_consensus::Transaction as _;
-use forewarn_block::Unsealed;
+use forewarn_block::{Body, Unsealed};
 use forewarn_types::{BlockEnv, Key, Transaction, Value, Write};
 
 use super::Options;
@@ -23,7 +23,15 @@ pub struct Cut {
     pub env: BlockEnv,
     pub timestamp_ms: u64,
     pub transactions: Vec<Unsealed>,
+    pub gateways: Vec<u64>,
     pub writes: Vec<Write>,
+}
+
+impl Cut {
+    /// All of sealing that needs no parent.
+    pub fn into_body(self) -> Body {
+        Body::forwarded(self.env, self.timestamp_ms, self.transactions, self.gateways, self.writes)
+    }
 }
 
 /// The state after one block.
@@ -48,6 +56,7 @@ pub(super) struct Pending {
     number: u64,
     timestamp_ms: u64,
     transactions: Vec<Unsealed>,
+    gateways: Vec<u64>,
     writes: Vec<Write>,
     entries: usize,
     gas_used: u64,
@@ -68,6 +77,7 @@ impl Pending {
             number: head + 1,
             timestamp_ms: head_timestamp_ms,
             transactions: Vec::new(),
+            gateways: Vec::new(),
             writes: Vec::new(),
             entries: 0,
             gas_used: 0,
@@ -116,11 +126,12 @@ impl Pending {
         BlockEnv { number: self.number, timestamp: self.timestamp_ms / 1000 }
     }
 
-    pub fn push(&mut self, included: Unsealed, writes: Vec<Write>) {
+    pub fn push(&mut self, included: Unsealed, gateway: u64, writes: Vec<Write>) {
         let logs = included.outcome.logs.iter().map(|log| 128 + log.data.data.len());
         self.bytes += included.raw.len() + logs.sum::<usize>();
         self.gas_used += included.outcome.gas_used;
         self.transactions.push(included);
+        self.gateways.push(gateway);
         for write in writes {
             let (entry, is_new) = self.ring.entry(&write.key, self.entries);
             self.entries += usize::from(is_new);
@@ -153,6 +164,7 @@ impl Pending {
             env,
             timestamp_ms: self.timestamp_ms,
             transactions: replace(&mut self.transactions, Vec::with_capacity(transactions * 5 / 4)),
+            gateways: replace(&mut self.gateways, Vec::with_capacity(transactions * 5 / 4)),
             writes: replace(&mut self.writes, Vec::with_capacity(writes * 5 / 4)),
         };
         self.remembered.back_mut().expect("the last block stays").entries = take(&mut self.entries);

@@ -1,16 +1,17 @@
 //! The leader's work on a transaction before its turn, which other threads do.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_primitives::Address;
-use bytes::Bytes;
-use forewarn_evm::{Programs, Rehearser, precheck};
+use forewarn_evm::{Rehearser, precheck};
 use forewarn_state::{Backing, State};
 use forewarn_types::{ChainSpec, Key, NodeId, Proof, Refusal, Transaction, Value, Warming};
 
 use super::job::{Job, Label, Parcel};
-use crate::protocol::{Hint, Weight};
-use crate::warm::{Order, Surroundings, Tally, Tier, Warmed, Warmer, Warmth};
+use crate::cost::{Cost, Costs, Function, Tier};
+use crate::protocol::Hint;
+use crate::warm::{Lessons, Order, Surroundings, Tally, Warmed, Warmer, Warmth};
 
 pub enum Task {
     New(Parcel),
@@ -18,8 +19,7 @@ pub enum Task {
 }
 
 pub enum Prepared {
-    /// With its true weight, if its offer was false in any way.
-    Warm(Box<Job>, Tally, Option<Weight>),
+    Warm(Box<Job>, Tally),
     Invalid(Box<Label>, Refusal),
     /// This follower sent a false proof of a signature.
     Spoiled(NodeId),
@@ -37,10 +37,10 @@ impl<B: Backing> Preparer<B> {
         tier: Tier,
         warming: Warming,
         spec: &ChainSpec,
-        programs: &Programs,
+        lessons: &Lessons,
         state: State<B>,
     ) -> Self {
-        Self { spec: spec.clone(), warming, warmer: Warmer::new(tier, spec, programs, state) }
+        Self { spec: spec.clone(), warming, warmer: Warmer::new(tier, spec, lessons, state) }
     }
 
     /// Whether reads are under way, so that it needs another turn soon.
@@ -65,25 +65,24 @@ impl<B: Backing> Preparer<B> {
             job.label.pack_bytes = pack.bytes();
             (job.pack, job.warmth) = (Some(pack), warmth);
             job.hinted = tally.hinted - tally.needless;
-            out.push(finished(job, tally));
+            out.push(Prepared::Warm(job, tally));
         });
         out
     }
 
     fn check(&mut self, parcels: Vec<Parcel>, out: &mut Vec<Prepared>) {
-        // Copied, because a job that waits must not keep a whole message of hints alive.
-        let raws: Vec<_> = parcels.iter().map(|it| Bytes::copy_from_slice(&it.raw)).collect();
+        let raws: Vec<_> = parcels.iter().map(|it| it.raw.clone()).collect();
         let mut valid = Vec::with_capacity(parcels.len());
         let decoded = Transaction::decode_all_submitted(&raws, self.spec.chain_id);
-        for (Parcel { label, hint, .. }, decoded) in parcels.into_iter().zip(decoded) {
+        for (Parcel { label, proof, hint, .. }, decoded) in parcels.into_iter().zip(decoded) {
             match decoded.and_then(|it| precheck(&self.spec, &it).map(|()| it)) {
-                Ok(transaction) => valid.push((label, Arc::new(transaction), hint)),
+                Ok(transaction) => valid.push((label, Arc::new(transaction), proof, hint)),
                 Err(refusal) => out.push(Prepared::Invalid(Box::new(label), refusal)),
             }
         }
-        let signed = valid.iter().map(|(label, it, hint)| (label.node, (&**it, hint.proof)));
+        let signed = valid.iter().map(|(label, it, proof, _)| (label.source.node, (&**it, *proof)));
         let senders = check_senders(signed.collect(), out);
-        for ((label, transaction, hint), sender) in valid.into_iter().zip(senders) {
+        for ((label, transaction, _, hint), sender) in valid.into_iter().zip(senders) {
             match sender {
                 Ok(sender) => self.warm(Job::new(label, transaction, sender), hint, true, out),
                 Err(refusal) => out.push(Prepared::Invalid(Box::new(label), refusal)),
@@ -92,9 +91,12 @@ impl<B: Backing> Preparer<B> {
     }
 
     fn warm(&mut self, mut job: Box<Job>, hint: Hint, heeds_funds: bool, out: &mut Vec<Prepared>) {
-        if self.warming == Warming::Off {
+        // A slow job makes its reads as it is rehearsed.
+        let is_slow = job.tier == Tier::Slow && job.transaction.unrecovered_authorities() == 0;
+        if self.warming == Warming::Off || is_slow {
+            job.transaction.authorities();
             (job.pack, job.warmth) = (Some(Default::default()), Warmth::Whole);
-            return out.push(finished(job, Tally::default()));
+            return out.push(Prepared::Warm(job, Tally::default()));
         }
         let (transaction, sender) = (job.transaction.clone(), job.sender);
         self.warmer.start(Order {
@@ -106,14 +108,6 @@ impl<B: Backing> Preparer<B> {
             testify: None,
         });
     }
-}
-
-fn finished(job: Box<Job>, tally: Tally) -> Prepared {
-    let (offer, weight) = (job.label.admitted.offer, Weight::of(&job.transaction));
-    let is_true =
-        (offer.sender, offer.nonce, offer.weight) == (job.sender, job.transaction.nonce(), weight);
-    let correction = (!is_true && !job.is_reweighed).then_some(weight);
-    Prepared::Warm(job, tally, correction)
 }
 
 type Signed<'a> = (&'a Transaction, Option<Proof>);
@@ -143,11 +137,18 @@ fn check_senders(
 pub fn rehearse(
     job: &mut Job,
     rehearser: &mut Rehearser,
-    timestamp: u64,
+    (timestamp, costs): (u64, &Costs),
+    mut cpu_time: impl FnMut() -> Duration,
     mut load: impl FnMut(&Key) -> Option<Value>,
 ) {
     let slow = job.slow.get_or_insert_default();
     let mut read = |key: &Key| slow.known.get(key).cloned().or_else(|| load(key));
+    let start = cpu_time();
     slow.rehearsal = rehearser.rehearse(&mut read, timestamp, &job.transaction, job.sender);
-    slow.rehearsals += 1;
+    let took = cpu_time() - start;
+    (slow.rehearsals, slow.took) = (slow.rehearsals + 1, slow.took.max(took));
+    if let Some(rehearsal) = &slow.rehearsal {
+        let cost = Cost::measured(&job.transaction, rehearsal.reads().len(), took);
+        costs.learn(Function::of(&job.transaction), cost);
+    }
 }

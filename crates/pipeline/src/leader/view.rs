@@ -7,7 +7,7 @@ use forewarn_evm::{StateView, Unavailable};
 use forewarn_types::{Key, Value};
 
 use super::Host;
-use super::lanes::{LaneId, Lanes};
+use super::lanes::{LaneId, Lanes, Planned};
 use super::pending::Pending;
 use crate::protocol::HINT_KEYS_MAX;
 use crate::warm::{Budget, Pack};
@@ -30,10 +30,25 @@ pub(super) struct Trace {
     pub lane: Option<LaneId>,
     /// Its reads of keys that are in the job's pack.
     pub packed_reads: u32,
+    /// Its reads of other keys.
+    pub stray_reads: u32,
+    /// Whether it read a planned value that is known to pick keys.
+    pub has_picked: bool,
     pub is_out_of_time: bool,
 }
 
 impl Trace {
+    pub fn clear(&mut self) {
+        self.misses.clear();
+        *self = Self { misses: std::mem::take(&mut self.misses), ..Self::default() };
+    }
+
+    /// Whether it read a plan only in passing, as one that adds to a total does: the values picked
+    /// none of its keys, and are not known to pick any other job's.
+    pub fn may_pass_lane(&self) -> bool {
+        self.lane.is_some() && self.misses.is_empty() && self.stray_reads == 0 && !self.has_picked
+    }
+
     /// Whether the attempt saw no guess and no plan, so that its result may stand.
     pub fn is_real(&self) -> bool {
         self.misses.is_empty() && self.lane.is_none()
@@ -49,8 +64,10 @@ pub(super) struct View<'a, H> {
     pub host: &'a mut H,
     pub on_miss: OnMiss,
     pub budget: Budget,
-    /// It ends as soon as another transaction arrives, and begins no step that is longer than this.
+    /// In a lull: it ends as soon as another transaction arrives, and begins no step that is longer
+    /// than this.
     pub yields: Option<Duration>,
+    pub is_stuck: bool,
     pub trace: &'a mut Trace,
 }
 
@@ -58,8 +75,11 @@ impl<'a, H: Host> View<'a, H> {
     /// The key's value, if it is planned or may have changed since the job was warmed.
     #[inline]
     fn newest(&mut self, key: &Key) -> Option<&'a Value> {
-        if let Some((lane, value)) = self.lanes.and_then(|lanes| lanes.planned(key)) {
+        if let Some(Planned { lane, value, picks_keys }) =
+            self.lanes.and_then(|lanes| lanes.planned(key))
+        {
             self.trace.lane.get_or_insert(*lane);
+            self.trace.has_picked |= picks_keys;
             return Some(value);
         }
         self.pending.get(key)
@@ -80,6 +100,7 @@ impl<'a, H: Host> View<'a, H> {
     pub fn get_with(&mut self, pack: Option<&Pack>, key: &Key) -> Result<Value, Unavailable> {
         let packed = pack.and_then(|pack| pack.get(key));
         self.trace.packed_reads += u32::from(packed.is_some());
+        self.trace.stray_reads += u32::from(packed.is_none());
         if let Some(value) = self.newest(key).or(packed.filter(|_| self.is_fresh)) {
             return Ok(value.clone());
         }
@@ -114,7 +135,9 @@ impl<H: Host> StateView for View<'_, H> {
     fn time_left(&mut self) -> Option<Duration> {
         let left = match self.yields {
             Some(_) if self.host.has_arrivals() => Duration::ZERO,
-            Some(step_max) => self.budget.left(self.host.now()).min(step_max),
+            Some(step_max) => self.budget.left(self.host.now_in_run()).min(step_max),
+            // Waiting for the disk holds up other work too.
+            None if self.is_stuck => self.budget.left(self.host.now_in_run()),
             None => self.budget.left(self.host.cpu_time()),
         };
         self.trace.is_out_of_time |= left.is_zero();

@@ -10,16 +10,16 @@ use std::mem::{replace, take};
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_consensus::Transaction as _;
-use alloy_primitives::{Address, B256, U256};
+use alloy_primitives::{Address, B256};
 use foldhash::{HashMap, HashSet};
 use forewarn_disk::Priority;
-use forewarn_evm::{Checks, Machine, Programs, Run, Runner, Stage};
+use forewarn_evm::{Checks, Machine, Programs, Run, Runner, Stage, check_funds};
 use forewarn_state::{Backing, Loaded, Reader, Source, State, Use, Want};
-use forewarn_types::{BlockEnv, ChainSpec, Key, Proof, Transaction, Value, Witness, prefetch};
+use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value, Witness, prefetch};
 use slab::Slab;
 
 use self::scout::Pass;
+use crate::cost::{Cost, Costs, Function, Tier};
 use crate::protocol::{HINT_KEYS_MAX, Hint};
 
 /// Transactions that take a step together: enough to fill the hashes' lanes, and few enough to stay in
@@ -34,33 +34,19 @@ const SAMPLED_KEYS_MAX: usize = 48;
 /// No program is learnt from a transaction with more keys: it is a loop, with a path for each count.
 const TEACHING_KEYS_MAX: usize = 64;
 
-/// How much of a thread a transaction may take at a time, and so which threads run it. One that
-/// runs out moves to the next tier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Tier {
-    Ordinary,
-    Large,
-    /// Run to its end on a thread that no other tier waits for.
-    Slow,
+/// What recovering an EIP-7702 authority takes, at worst.
+const AUTHORITY_TIME: Duration = Duration::from_micros(40);
+
+/// What a node has learnt from the transactions that it has run. It serves it as leader too.
+#[derive(Clone)]
+pub struct Lessons {
+    pub programs: Programs,
+    pub costs: Costs,
 }
 
-impl Tier {
-    pub fn next(self) -> Self {
-        if self == Self::Ordinary { Self::Large } else { Self::Slow }
-    }
-
-    /// For one run under revm, where a payment takes 10 to 100 µs, and 600 cold reads 2 ms.
-    pub(crate) fn time(self) -> Duration {
-        Duration::from_micros([400, 20_000, 0][self as usize])
-    }
-
-    pub(crate) fn budget(self) -> Budget {
-        Budget::new(self.time())
-    }
-
-    /// Runs that may end at a cold key: one for each level of its reads.
-    pub(crate) fn passes_max(self) -> u8 {
-        [16, 24, 24][self as usize]
+impl Lessons {
+    pub fn new(programs: Programs) -> Self {
+        Self { programs, costs: Costs::default() }
     }
 }
 
@@ -77,6 +63,10 @@ impl Budget {
 
     pub fn left(&mut self, cpu_time: Duration) -> Duration {
         self.end.get_or_insert(cpu_time + self.limit).saturating_sub(cpu_time)
+    }
+
+    pub fn spent(&self, cpu_time: Duration) -> Duration {
+        self.end.map_or(Duration::ZERO, |end| cpu_time.saturating_sub(end - self.limit))
     }
 }
 
@@ -168,6 +158,8 @@ pub struct Warmed<T> {
     pub warmth: Warmth,
     pub pack: Pack,
     pub tally: Tally,
+    /// As far as warming showed.
+    pub cost: Cost,
     /// What the last pass read, if it was scouted.
     pub keys: Vec<Key>,
     pub witnesses: Vec<Witness>,
@@ -175,10 +167,10 @@ pub struct Warmed<T> {
 
 impl<T> Warmed<T> {
     /// What a follower tells the leader.
-    pub fn hint(&mut self, proof: Option<Proof>) -> Hint {
+    pub fn hint(&mut self) -> Hint {
         self.keys.truncate(HINT_KEYS_MAX);
         let (unfunded, keys) = (self.warmth == Warmth::Unfunded, take(&mut self.keys));
-        let mut hint = Hint { proof, unfunded, keys, ..Hint::default() };
+        let mut hint = Hint { unfunded, cost: self.cost, keys, ..Hint::default() };
         self.witnesses.drain(..).for_each(|witness| hint.witnesses.push(witness));
         hint
     }
@@ -203,6 +195,8 @@ struct Draft<T> {
     awaited: usize,
     failed: bool,
     passes: u8,
+    /// The time of its last pass, and of recovering its authorities.
+    took: [Duration; 2],
     keys: Vec<Key>,
     /// What was read on the hint's word, if it is scouted as well.
     hinted: Vec<Key>,
@@ -216,6 +210,7 @@ pub struct Warmer<T, B: Backing> {
     state: State<B>,
     reader: Reader<B>,
     runner: Runner,
+    costs: Costs,
     machine: Machine,
     drafts: Slab<Box<Draft<T>>>,
     /// The drafts that wait for no read.
@@ -223,12 +218,13 @@ pub struct Warmer<T, B: Backing> {
 }
 
 impl<T, B: Backing> Warmer<T, B> {
-    pub fn new(tier: Tier, spec: &ChainSpec, programs: &Programs, state: State<B>) -> Self {
+    pub fn new(tier: Tier, spec: &ChainSpec, lessons: &Lessons, state: State<B>) -> Self {
         Self {
             tier,
             reader: state.reader(),
             state,
-            runner: Runner::new(programs),
+            runner: Runner::new(&lessons.programs),
+            costs: lessons.costs.clone(),
             machine: Machine::new(spec),
             drafts: Slab::new(),
             due: Vec::new(),
@@ -249,6 +245,7 @@ impl<T, B: Backing> Warmer<T, B> {
             awaited: 0,
             failed: false,
             passes: 0,
+            took: Default::default(),
             keys: Vec::new(),
             hinted: Vec::new(),
             tally: Tally::default(),
@@ -274,7 +271,7 @@ impl<T, B: Backing> Warmer<T, B> {
                 let mut unfinished = together.to_vec();
                 unfinished.retain(|slot| {
                     let warmth = self.step(*slot, &env, surroundings);
-                    warmth.map(|warmth| done(self.drafts.remove(*slot).finish(warmth))).is_none()
+                    warmth.map(|warmth| done(self.finish(*slot, warmth))).is_none()
                 });
                 self.read_levels(&unfinished, surroundings);
             }
@@ -285,14 +282,38 @@ impl<T, B: Backing> Warmer<T, B> {
     fn begin(&mut self, slot: usize, env: &BlockEnv) {
         let draft = &mut self.drafts[slot];
         let Order { transaction, sender, hint, .. } = &draft.order;
-        if matches!(draft.phase, Phase::New) && hint.unfunded {
+        let authorities = transaction.unrecovered_authorities() as u32;
+        if matches!(draft.phase, Phase::New) && (hint.unfunded || authorities > 0) {
             (draft.phase, draft.level) = (Phase::Funds, vec![Key::Account(*sender)]);
         } else if matches!(draft.phase, Phase::New | Phase::Funds) && !draft.is_unfunded() {
+            draft.took[1] = AUTHORITY_TIME * authorities;
+            if draft.took[1] > self.tier.time() && self.tier == Tier::Ordinary {
+                return draft.failed = true;
+            }
+            transaction.authorities();
             match self.runner.start(transaction, *sender, env) {
                 Some(run) => draft.phase = Phase::Program(run),
                 None => draft.do_without_program(),
             }
         }
+    }
+
+    fn finish(&mut self, slot: usize, warmth: Warmth) -> Warmed<T> {
+        let draft = self.drafts.remove(slot);
+        let keys = match &draft.phase {
+            Phase::Program(run) => run.reads().len(),
+            _ => draft.values.len(),
+        };
+        let transaction = &draft.order.transaction;
+        let mut cost = Cost::measured(transaction, keys, draft.took[0] + draft.took[1]);
+        if warmth == Warmth::OutOfTime {
+            cost = cost.max(self.tier.next().cost_min());
+        }
+        // Running out of the first tier shows only that it costs more, and the next will say how much.
+        if warmth == Warmth::Whole || (warmth, self.tier) == (Warmth::OutOfTime, Tier::Large) {
+            self.costs.learn(Function::of(transaction), cost);
+        }
+        draft.finish(warmth, cost)
     }
 
     fn advance_programs(&mut self, sorted_slots: &[usize]) {
@@ -340,11 +361,12 @@ impl<T, B: Backing> Warmer<T, B> {
             values: &mut draft.values,
             resident: &|key| around.outdated(key).or_else(|| self.state.resident(key, Use::Real)),
             surroundings: around,
-            budget: self.tier.budget(),
+            budget: Budget::new(self.tier.time()),
             reads: Vec::new(),
             misses: HashSet::default(),
         };
         let ran = self.machine.execute(&mut pass, env, transaction, *sender, Checks::Speculative);
+        draft.took[0] = pass.budget.spent(around.cpu_time());
         draft.keys = take(&mut pass.reads);
         if pass.misses.is_empty() {
             if ran == Err(forewarn_evm::Failure::Unavailable) {
@@ -445,11 +467,8 @@ impl<T> Draft<T> {
             }
             _ => self.values.get(&key),
         };
-        account.filter(|_| *heeds_funds).is_some_and(|account| {
-            let envelope = &transaction.envelope;
-            let fee = U256::from(envelope.gas_limit()) * U256::from(envelope.max_fee_per_gas());
-            account.account().balance < fee.saturating_add(envelope.value())
-        })
+        let is_poor = |it: &Value| check_funds(transaction, *sender, it.account().balance).is_err();
+        *heeds_funds && account.is_some_and(is_poor)
     }
 
     /// Goes on with the hint's keys, or else as a scout.
@@ -466,7 +485,7 @@ impl<T> Draft<T> {
         }
     }
 
-    fn finish(self, warmth: Warmth) -> Warmed<T> {
+    fn finish(self, warmth: Warmth, cost: Cost) -> Warmed<T> {
         let Order { tag, transaction, sender, .. } = self.order;
         let pack = match self.phase {
             Phase::Program(run) => Pack::Run(run),
@@ -475,6 +494,6 @@ impl<T> Draft<T> {
         let Self { mut tally, keys, hinted, witnesses, .. } = self;
         let needless = hinted.iter().filter(|key| !keys.contains(key)).count();
         tally.needless = tally.hinted.min(needless as u32);
-        Warmed { tag, transaction, sender, warmth, pack, tally, keys, witnesses }
+        Warmed { tag, transaction, sender, warmth, pack, tally, cost, keys, witnesses }
     }
 }

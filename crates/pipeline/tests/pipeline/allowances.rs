@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use forewarn_disk::Priority;
+use forewarn_pipeline::cost::{Cost, Function};
 use forewarn_pipeline::gateway::Checked;
-use forewarn_pipeline::protocol::{Forward, Hint, Offer, Round, Upward, Weight};
+use forewarn_pipeline::protocol::{Forward, Hint, Hinting, Round, Stranded, Upward};
 use forewarn_state::{State, Use, Want};
 use forewarn_types::{Key, Transaction, Witnesses};
 use proptest::prelude::*;
@@ -21,10 +22,10 @@ fn picked(checked: &Checked) -> Key {
 }
 
 pub fn forward(ticket: u64, checked: &Checked) -> Forward {
-    let Checked { transaction, sender, .. } = checked;
-    let (nonce, weight) = (transaction.nonce(), Weight::of(transaction));
-    let offer = Offer { ticket, sender: *sender, nonce, weight, patient: false };
-    Forward { offer, raw: transaction.raw.clone(), hint: Hint::default() }
+    let Checked { ref transaction, sender, proof } = *checked;
+    let (nonce, function, raw) =
+        (transaction.nonce(), Function::of(transaction), transaction.raw.clone());
+    Forward { ticket, sender, nonce, function, proof, hinting: Hinting::No, raw }
 }
 
 /// Follower 0 names 1,000 new keys for each transaction. The others name the right one.
@@ -160,13 +161,15 @@ fn a_forger_is_soon_down_to_a_few_tries_a_second_and_recovers_when_honest() {
 #[test]
 fn a_false_proof_refuses_nothing_and_costs_only_its_follower() {
     let mut cluster = Cluster::new(&[0], 400);
-    cluster.hint = Box::new(|node, checked| {
-        let (_, mut proof) = Transaction::prove_senders(&[&checked.transaction]).remove(0).unwrap();
-        proof.0[95] ^= u8::from(node == 2);
-        Hint { proof: Some(proof), ..Hint::default() }
-    });
     for (round, spoiled) in [(0, 1), (1, 1), (2, 2)] {
-        (0..400).for_each(|wallet| _ = cluster.send(wallet, pay));
+        for wallet in 0..400 {
+            let (mut payment, node) = (pay(&mut cluster.wallets[wallet]), wallet % GATEWAYS);
+            let (_, mut proof) =
+                Transaction::prove_senders(&[&payment.transaction]).remove(0).unwrap();
+            proof.0[95] ^= u8::from(node == 2);
+            payment.proof = Some(proof);
+            cluster.submit(node, payment);
+        }
         cluster.settle_receipted();
         let batches = |labels| cluster.counters.get("forewarn_spoiled_batches_total", labels);
         assert_eq!(batches(&[]), batches(&["2"]));
@@ -191,20 +194,23 @@ proptest! {
     ) {
         let mut cluster = Cluster::new(CODE, 4);
         let (mut round, mut sequence) = (Round { term: 1, boot: 1, number: 1 }, 0);
-        for ((ticket, wallet, nonce, weight), (boot, number, true_nonce), choices) in lies {
+        for ((ticket, wallet, nonce, cost), (boot, number, true_nonce), choices) in lies {
             let chosen = |bit: u8| choices >> bit & 1 == 1;
             let mut forward = forward(ticket, &pay_at(true_nonce.min(u64::MAX - 1))(&mut cluster.wallets[wallet]));
-            let (sender, weight) = (cluster.wallets[ticket as usize % 3].address, Weight(weight as u16));
-            forward.offer = Offer { ticket, sender, nonce, weight, patient: chosen(0) };
-            forward.hint = Hint { unfunded: chosen(1), keys: vec![slot(nonce); usize::from(choices)], ..Hint::default() };
+            let sender = cluster.wallets[ticket as usize % 3].address;
+            let hinting = if chosen(0) { Hinting::Begun } else { Hinting::IfAdmitted };
+            forward = Forward { sender, nonce, hinting, function: Function(cost), ..forward };
+            let keys = vec![slot(nonce); usize::from(choices)];
+            let hint = Hint { unfunded: chosen(1), cost: Cost(cost as u32), keys, ..Hint::default() };
             if choices < 4 {
                 (round, sequence) = (Round { term: 1, boot, number }, 0);
             } else if choices < 12 {
                 forward.raw.truncate(usize::from(choices) * 8);
             }
-            let offers = vec![forward.offer; usize::from(chosen(2)) * 2];
+            let hints = vec![(ticket, hint); usize::from(chosen(2)) * 2];
+            let stranded = Vec::from_iter(chosen(6).then_some(Stranded { ticket, sender, nonce, missing: cost }));
             let forwards = vec![forward; usize::from(chosen(3)) + usize::from(chosen(4))];
-            cluster.rig.desk.arrivals.push_back((GATEWAYS as u8, Upward { round, sequence, offers, forwards }));
+            cluster.rig.desk.arrivals.push_back((GATEWAYS as u8, Upward { round, sequence, forwards, hints, stranded }));
             sequence += 1;
             cluster.tick_by(ms(if chosen(5) { 20 } else { 0 }));
         }

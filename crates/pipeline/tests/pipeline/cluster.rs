@@ -10,11 +10,14 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256, U256, keccak256};
 use bytes::Bytes;
-use forewarn_block::{Body, Genesis, GenesisHeader, Lattice, Tip};
+use forewarn_block::{Genesis, GenesisHeader, Lattice, Tip};
 use forewarn_disk::Priority;
 use forewarn_evm::{Checks, Machine, MemoryState, StateView};
 use forewarn_ledger::testing::{SPEC, Wallet, contract};
-use forewarn_pipeline::gateway::{Checked, Client, Effects, Gateway, Verdict, Wait};
+use forewarn_pipeline::cost::Cost;
+use forewarn_pipeline::gateway::{
+    Batch, Call, Checked, Client, Committed, Effects, Gateway, SubmitError, Verdict,
+};
 use forewarn_pipeline::leader::Cut;
 use forewarn_pipeline::protocol::{Hint, Upward};
 use forewarn_pipeline::testing::Rig;
@@ -29,9 +32,11 @@ pub const CONTRACT: Address = Address::repeat_byte(0xcc);
 const SLOTS: u64 = 1 << 16;
 pub const BUCKET_BITS: u8 = 18;
 pub const GATEWAYS: usize = 4;
-/// The most that an ordinary transaction may ask for.
+pub const LEADER: NodeId = 9;
 pub const ORDINARY_GAS: u64 = 1_000_000;
 const WALLETS_MAX: u64 = 8000;
+/// Three times what the tests' slow disks allow, as a real leader's is on a poor machine.
+const CAPACITY_ASSUMED: u32 = 13_000 * Cost::PAYMENT.0;
 
 pub const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -40,28 +45,22 @@ pub const fn ms(count: u64) -> Duration {
 /// A transaction's place in the order of submission.
 pub type Id = usize;
 
-pub struct Caller(pub Id, pub Wait);
+pub struct Caller(pub Id);
 
 impl Client for Caller {
-    fn wait(&self) -> Wait {
-        self.1
-    }
-
     fn has_gone(&self) -> bool {
         false
     }
 }
 
-/// A block, or else a refusal with its basis.
-type End = Result<u64, (Refusal, u64)>;
+/// A block's number, or else an error.
+type End = Result<u64, SubmitError>;
 type Hinter = dyn FnMut(NodeId, &Checked) -> Hint;
 
 /// What became of one submission.
 #[derive(Debug)]
 pub struct Fate {
     pub sent_at: Duration,
-    /// It was answered with its hash while it was held.
-    pub has_hash: bool,
     /// A gateway began to make its hint.
     pub was_hinted: bool,
     /// With how long it took.
@@ -74,12 +73,16 @@ impl Fate {
         self.end.as_ref().filter(|(_, end)| end.is_ok()).map(|(took, _)| *took)
     }
 
-    pub fn refusal(&self) -> Option<&(Refusal, u64)> {
+    pub fn error(&self) -> Option<&SubmitError> {
         self.end.as_ref()?.1.as_ref().err()
     }
 
+    pub fn refusal(&self) -> Option<&Refusal> {
+        if let SubmitError::Refused(refusal) = self.error()? { Some(refusal) } else { None }
+    }
+
     pub fn is_shed(&self) -> bool {
-        matches!(self.refusal(), Some((Refusal::Overloaded, _)))
+        self.refusal() == Some(&Refusal::Overloaded)
     }
 }
 
@@ -104,6 +107,7 @@ pub struct Cluster {
     effects: [Effects<Caller>; GATEWAYS],
     /// Each transaction's submissions.
     ids: HashMap<B256, Vec<Id>>,
+    committed: HashMap<B256, Committed>,
     machine: Machine,
     tip: Tip,
     _recording: LocalRecorderGuard<'static>,
@@ -157,12 +161,20 @@ impl Cluster {
         let counters = Box::leak(Box::<Counters>::default());
         let _recording = metrics::set_default_local_recorder(counters);
         let (env, store) = (BlockEnv { number: 1, timestamp: 0 }, state.clone());
-        let mut rig = Rig::new(&SPEC, env, state, move |key| Some(store.store().value(key)));
+        let mut rig = Rig::adjusted(
+            |it| it.capacity_assumed = CAPACITY_ASSUMED,
+            &SPEC,
+            env,
+            state,
+            move |key| Some(store.store().value(key)),
+        );
         rig.desk.members = (0..GATEWAYS as NodeId).collect();
         let (header, lattice) = (GenesisHeader::default(), Lattice::default());
         let mut cluster = Self {
             rig,
-            gateways: std::array::from_fn(|node| Gateway::new(node as u64 + 1)),
+            gateways: std::array::from_fn(|node| {
+                Gateway::new(node as NodeId, node as u64 + 1, 0, ms(0))
+            }),
             wallets,
             fates: Vec::new(),
             included: Vec::new(),
@@ -176,6 +188,7 @@ impl Cluster {
             plain,
             effects: Default::default(),
             ids: HashMap::new(),
+            committed: HashMap::new(),
             machine: Machine::new(&SPEC),
             tip: Genesis { spec: SPEC, header, lattice }.tip(),
             _recording,
@@ -201,13 +214,15 @@ impl Cluster {
     }
 
     pub fn submit(&mut self, node: usize, checked: Checked) -> Id {
+        self.submit_in(None, node, checked)
+    }
+
+    pub fn submit_in(&mut self, batch: Option<Batch>, node: usize, checked: Checked) -> Id {
         let (id, now) = (self.fates.len(), self.now());
-        self.fates.push(Fate { sent_at: now, has_hash: false, was_hinted: false, end: None });
+        self.fates.push(Fate { sent_at: now, was_hinted: false, end: None });
         self.ids.entry(checked.transaction.hash).or_default().push(id);
-        for wait in [Wait::Receipt, Wait::Accepted] {
-            let out = &mut self.effects[node];
-            self.gateways[node].submit(checked.clone(), Caller(id, wait), now, out);
-        }
+        let call = Call { client: Caller(id), at: now, batch };
+        self.gateways[node].submit(checked, call, &mut self.effects[node]);
         id
     }
 
@@ -269,7 +284,7 @@ impl Cluster {
             for (node, message) in take(&mut self.rig.desk.sent) {
                 let node = usize::from(node);
                 if let Some(gateway) = self.gateways.get_mut(node) {
-                    gateway.hear(0, message, now, &mut self.effects[node]);
+                    gateway.hear(LEADER, message, now, &mut self.effects[node]);
                 }
             }
         }
@@ -284,22 +299,16 @@ impl Cluster {
 
     fn note_verdicts(&mut self) {
         let now = self.now();
-        for (Caller(id, wait), verdict) in
-            self.effects.iter_mut().flat_map(|it| it.verdicts.drain(..))
-        {
-            let fate = &mut self.fates[id];
-            let end = match verdict {
-                Verdict::Held => {
-                    fate.has_hash = true;
-                    continue;
+        for (Caller(id), verdict) in self.effects.iter_mut().flat_map(|it| it.verdicts.drain(..)) {
+            let answer = match verdict {
+                Verdict::Answer(answer) => answer,
+                Verdict::Search(search) => {
+                    let found = self.committed.get(&search.hash).cloned();
+                    search.answer(found)
                 }
-                _ if wait == Wait::Accepted => continue,
-                Verdict::Included(block, _) => {
-                    self.included.push(id);
-                    Ok(block.number())
-                }
-                Verdict::Refused(refusal, basis) => Err((refusal, basis)),
             };
+            self.included.extend(answer.is_ok().then_some(id));
+            let (fate, end) = (&mut self.fates[id], answer.map(|(block, _)| block.number()));
             assert!(fate.end.replace((now - fate.sent_at, end)).is_none(), "answered twice");
         }
     }
@@ -310,7 +319,7 @@ impl Cluster {
         for included in &cut.transactions {
             let ids = self.ids.get(&included.hash);
             let is_awaited =
-                ids.is_none_or(|ids| ids.iter().any(|id| self.fates[*id].end.is_none()));
+                ids.is_none_or(|ids| ids.iter().any(|id| self.fates[*id].refusal().is_none()));
             assert!(is_awaited, "a transaction was applied after it was refused");
             let transaction = Transaction::decode(included.raw.clone()).unwrap();
             let plain =
@@ -325,15 +334,16 @@ impl Cluster {
         }
         // A key that is changed back within the block is no part of its write set.
         changed.retain(|_, (old, new)| old != new);
-        let body = Body::new(cut.env, cut.timestamp_ms, cut.transactions, cut.writes);
-        let (block, _) = self.tip.seal(body);
+        let (block, _) = self.tip.seal(cut.into_body());
+        let places = block.transactions.iter().enumerate();
+        self.committed.extend(places.map(|(at, it)| (it.hash, (block.clone(), at))));
         let writes = block.writes.iter().map(|it| (it.key, (it.old.clone(), it.new.clone())));
         assert_eq!(changed, writes.collect());
         let position = Position { index: block.number(), block: block.number() };
         self.rig.desk.state.apply(position, &block.writes, &[]).unwrap();
         self.rig.leader.applied(block.number());
         for (gateway, out) in self.gateways.iter_mut().zip(&mut self.effects) {
-            gateway.applied(&block, out);
+            gateway.committed(&block, self.rig.desk.now, out);
         }
     }
 }

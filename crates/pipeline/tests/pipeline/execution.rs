@@ -6,7 +6,7 @@ use alloy_primitives::{TxKind, U256, hex};
 use forewarn_types::Refusal;
 use proptest::prelude::*;
 
-use crate::cluster::{Cluster, GATEWAYS, call, check, ms, pay};
+use crate::cluster::{CONTRACT, Cluster, GATEWAYS, call, check, ms, pay};
 
 /// `hot = keccak(hot, caller)`, leaving it on the stack.
 const STIR: &[u8] = &hex!("5f54 5f52 33 602052 6040 5f 20 80 5f55");
@@ -88,6 +88,27 @@ fn a_contract_that_really_is_serial_wastes_few_reads_and_holds_up_no_one_else() 
 }
 
 #[test]
+fn a_payment_that_shares_only_a_total_with_a_serial_contract_passes_its_lane() {
+    // Every call adds to a total. One with input goes on to the serial part.
+    const TOTAL: &[u8] = &hex!("5f19 54 6001 01 5f19 55 36 600e 57 00 5b");
+    for start in [&[][..], NO_PROGRAM] {
+        let mut cluster = Cluster::new(&[TOTAL, start, STIR, PICK, FEED_BACK].concat(), 450);
+        for wallet in 0..400 {
+            cluster.send(wallet, |wallet| {
+                let raw = wallet.sign(CONTRACT.into(), U256::ZERO, &[1; 4]);
+                check(wallet, raw)
+            });
+        }
+        cluster.run_for(ms(20));
+        let payments = Vec::from_iter((400..450).map(|wallet| cluster.send(wallet, call)));
+        cluster.run_for(ms(10));
+        assert!(payments.iter().all(|id| cluster.fates[*id].receipt().is_some()));
+        assert!(cluster.included.len() < 150);
+        cluster.settle_receipted();
+    }
+}
+
+#[test]
 fn a_long_chain_of_reads_goes_to_a_thread_that_may_wait_for_them() {
     let mut cluster = Cluster::new(&[&hex!("33")[..], &PICK.repeat(500), KEEP].concat(), 1);
     cluster.wallets[0].gas_limit = 5_000_000;
@@ -150,18 +171,9 @@ fn a_second_copy_is_refused_on_the_strength_of_the_first_ones_block() {
     });
     cluster.settle();
     let [winner] = cluster.included[..] else { panic!("{:?}", cluster.fates) };
-    let block = cluster.fates[winner].end.clone().unwrap().1.unwrap();
     let refusal =
         Refusal::NonceTooLow { sender: cluster.wallets[0].address, nonce: 0, expected: 1 };
-    assert_eq!(cluster.fates[1 - winner].refusal(), Some(&(refusal, block)));
-}
-
-#[test]
-fn copies_through_every_gateway_all_get_the_one_receipt() {
-    let mut cluster = Cluster::new(&[0], 1);
-    let payment = pay(&mut cluster.wallets[0]);
-    (0..GATEWAYS).for_each(|node| _ = cluster.submit(node, payment.clone()));
-    cluster.settle_receipted();
+    assert_eq!(cluster.fates[1 - winner].refusal(), Some(&refusal));
 }
 
 #[test]

@@ -1,18 +1,30 @@
-//! A client is told "refused" only when no copy of its submission can still be applied.
+//! A client is told "refused" only when no copy of its call can still be applied.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use forewarn_ledger::testing::Wallet;
-use forewarn_pipeline::gateway::{Effects, Gateway, Verdict, Wait};
-use forewarn_pipeline::protocol::{Downward, Hint, Offer, Reply, Round, Upward};
+use forewarn_pipeline::SubmitError::{self, Refused, Unknown};
+use forewarn_pipeline::cost::Cost;
+use forewarn_pipeline::gateway::{Call, Client, Effects, Gateway, Verdict};
+use forewarn_pipeline::protocol::{Downward, Hint, Hinting, Reply, Round, Upward, Wishes};
 use forewarn_types::{NodeId, Refusal};
 
-use crate::cluster::{Caller, ms, pay};
+use crate::cluster::{ms, pay};
 
-const OVERLOADED: Reply = Reply::Refused(Refusal::Overloaded, 0);
+const DROPPED: Reply = Reply::Dropped(Refusal::Overloaded);
 
-fn poor(basis: u64) -> Reply {
-    Reply::Refused(Refusal::Invalid("poor".into()), basis)
+fn poor() -> Refusal {
+    Refusal::Invalid("poor".into())
+}
+
+struct Caller(usize, Rc<Cell<bool>>);
+
+impl Client for Caller {
+    fn has_gone(&self) -> bool {
+        self.1.get()
+    }
 }
 
 /// A gateway with one transaction, and a leader that the test plays.
@@ -20,6 +32,7 @@ struct Subject {
     gateway: Gateway<Caller>,
     effects: Effects<Caller>,
     now: Duration,
+    is_wary: bool,
     /// What the leader last heard, and how often it has written in that round.
     round: Round,
     written: u64,
@@ -27,163 +40,150 @@ struct Subject {
 }
 
 impl Subject {
-    /// It has forwarded the transaction to node 3 in term 1.
-    fn forwarded_once(wait: Wait) -> Self {
-        let (gateway, effects, round) = (Gateway::new(9), Effects::default(), Round::default());
-        let mut subject = Self { gateway, effects, now: ms(0), round, written: 0, ticket: 0 };
+    /// It has forwarded the transaction to node 3 in term 1. Also returns whether its client has gone.
+    fn forwarded_once(is_wary: bool) -> (Self, Rc<Cell<bool>>) {
+        let (gateway, effects) = (Gateway::new(0, 9, 0, ms(0)), Effects::default());
+        let (now, round, written, ticket) = Default::default();
+        let mut subject = Self { gateway, effects, now, is_wary, round, written, ticket };
         subject.say(3, 1, None);
-        subject.submit(0, wait);
-        assert!(!subject.sent(3).forwards[0].offer.patient);
-        subject
+        let has_gone = subject.submit(0);
+        let hinting = if is_wary { Hinting::IfAdmitted } else { Hinting::Begun };
+        assert_eq!(subject.forwarded(3), hinting);
+        (subject, has_gone)
     }
 
-    fn submit(&mut self, client: usize, wait: Wait) {
-        let payment = pay(&mut Wallet::new(0));
-        self.gateway.submit(payment, Caller(client, wait), self.now, &mut self.effects);
+    fn submit(&mut self, client: usize) -> Rc<Cell<bool>> {
+        let has_gone = Rc::<Cell<bool>>::default();
+        let call = Call { client: Caller(client, has_gone.clone()), at: self.now, batch: None };
+        self.gateway.submit(pay(&mut Wallet::new(0)), call, &mut self.effects);
+        has_gone
     }
 
     /// The leader writes, a tenth of a second later.
     fn say(&mut self, leader: NodeId, term: u64, reply: Option<Reply>) {
         let replies = Vec::from_iter(reply.map(|reply| (self.ticket, reply)));
         let (round, sequence) = (self.round, self.written);
-        let message = Downward { term, round, sequence, replies, ..Downward::default() };
+        let wishes = Wishes { hints: true, is_wary: self.is_wary, ..Wishes::default() };
         (self.written, self.now) = (sequence + 1, self.now + ms(100));
+        let message = Downward { term, wishes, round, sequence, replies };
         self.gateway.hear(leader, message, self.now, &mut self.effects);
     }
 
     fn sent(&mut self, to: NodeId) -> Upward {
-        for (ticket, _) in self.effects.to_hint.drain(..) {
-            self.gateway.hinted(ticket, Hint::default(), self.now);
-        }
         let (leader, message) = self.gateway.take_upward(self.now).expect("something to send");
         assert_eq!(leader, to);
         if message.round != self.round {
             (self.round, self.written) = (message.round, 0);
         }
-        let mut offers = message.offers.iter().chain(message.forwards.iter().map(|it| &it.offer));
-        self.ticket = offers.next().map_or(self.ticket, |offer| offer.ticket);
+        self.ticket = message.forwards.first().map_or(self.ticket, |forward| forward.ticket);
         message
     }
 
-    fn offered(&mut self, to: NodeId) -> Offer {
+    fn forwarded(&mut self, to: NodeId) -> Hinting {
         let message = self.sent(to);
-        assert_eq!((message.offers.len(), message.forwards.len()), (1, 0));
-        message.offers[0]
+        assert_eq!(message.forwards.len(), 1);
+        message.forwards[0].hinting
     }
 
-    /// Each client that has been answered since the last call, with its refusal unless it is held.
-    fn told(&mut self) -> Vec<(usize, Option<Reply>)> {
+    /// Each client that has been answered since the last call.
+    fn told(&mut self) -> Vec<(usize, SubmitError)> {
         let told = self.effects.verdicts.drain(..).map(|(caller, verdict)| match verdict {
-            Verdict::Refused(refusal, basis) => (caller.0, Some(Reply::Refused(refusal, basis))),
-            _ => (caller.0, None),
+            Verdict::Answer(Err(error)) => (caller.0, error),
+            other => panic!("{other:?}"),
         });
         told.collect()
     }
 }
 
 #[test]
-fn a_first_copy_that_was_never_taken_is_refused() {
-    let mut subject = Subject::forwarded_once(Wait::Receipt);
-    subject.say(3, 1, Some(OVERLOADED));
-    assert_eq!(subject.told(), [(0, Some(OVERLOADED))]);
+fn a_first_copy_that_is_dropped_is_refused() {
+    let (mut subject, _) = Subject::forwarded_once(false);
+    subject.say(3, 1, Some(DROPPED));
+    assert_eq!(subject.told(), [(0, Refused(Refusal::Overloaded))]);
     assert!(subject.gateway.is_empty());
 }
 
 #[test]
-fn after_a_failover_only_the_new_leaders_verdict_on_state_counts() {
-    let mut subject = Subject::forwarded_once(Wait::Receipt);
-    let old = subject.round;
-    subject.say(5, 2, None);
-    assert!(subject.offered(5).patient);
+fn after_a_failover_only_the_new_leaders_verdict_on_state_is_a_refusal() {
+    for (reply, error) in [(DROPPED, Unknown), (Reply::Judged(poor(), 6), Refused(poor()))] {
+        let (mut subject, _) = Subject::forwarded_once(false);
+        let old = subject.round;
+        subject.say(5, 2, None);
+        subject.forwarded(5);
 
-    let replies = vec![(subject.ticket, poor(4))];
-    let stale = Downward { term: 1, round: old, replies, ..Downward::default() };
-    subject.gateway.hear(3, stale, subject.now, &mut subject.effects);
-    subject.say(5, 2, Some(OVERLOADED));
-    assert_eq!(subject.told(), []);
-
-    let new = subject.round;
-    (0..2).for_each(|_| subject.say(5, 2, None));
-    assert!(subject.offered(5).patient && subject.round == new);
-    subject.say(5, 2, Some(Reply::Come));
-    assert_eq!(subject.sent(5).forwards.len(), 1);
-    subject.say(5, 2, Some(poor(6)));
-    assert_eq!(subject.told(), [(0, Some(poor(6)))]);
+        let replies = vec![(subject.ticket, Reply::Judged(poor(), 4))];
+        let stale = Downward { term: 1, round: old, replies, ..Downward::default() };
+        subject.gateway.hear(3, stale, subject.now, &mut subject.effects);
+        assert_eq!(subject.told(), []);
+        subject.say(5, 2, Some(reply));
+        assert_eq!(subject.told(), [(0, error)]);
+    }
 }
 
 #[test]
 fn a_broken_link_or_a_lost_message_starts_a_new_round() {
-    let mut subject = Subject::forwarded_once(Wait::Receipt);
+    let (mut subject, _) = Subject::forwarded_once(false);
     let first = subject.round;
     (0..2).for_each(|_| subject.say(3, 1, None));
     // It writes, so that the leader would notice a loss.
     assert_eq!(subject.sent(3), Upward { round: first, sequence: 1, ..Upward::default() });
 
     subject.gateway.link_broke(3);
-    subject.say(3, 1, Some(poor(1)));
-    assert!(subject.offered(3).patient && subject.round.number == first.number + 1);
+    subject.say(3, 1, Some(Reply::Judged(poor(), 1)));
+    subject.forwarded(3);
+    assert_eq!(subject.round.number, first.number + 1);
 
     subject.written += 1;
-    subject.say(3, 1, Some(poor(2)));
-    assert!(subject.offered(3).patient && subject.round.number == first.number + 2);
-    assert_eq!(subject.told(), []);
+    subject.say(3, 1, Some(Reply::Judged(poor(), 2)));
+    subject.forwarded(3);
+    assert_eq!((subject.round.number, subject.told()), (first.number + 2, vec![]));
 }
 
 #[test]
-fn a_long_queue_or_a_long_hold_is_no_lost_verdict() {
-    let mut subject = Subject::forwarded_once(Wait::Accepted);
+fn a_long_wait_is_no_lost_verdict() {
+    let (mut subject, _) = Subject::forwarded_once(false);
     let first = subject.round;
-    (0..600).for_each(|_| subject.say(3, 1, None));
-    subject.say(3, 1, Some(Reply::Held));
-    assert_eq!(subject.told(), [(0, None)]);
     (0..6000).for_each(|_| subject.say(3, 1, None));
-    assert_eq!(subject.sent(3).round, first);
-    // Its hash is out, so it is not refused for load.
-    subject.say(3, 1, Some(OVERLOADED));
-    (0..2).for_each(|_| subject.say(3, 1, None));
-    assert!(subject.offered(3).patient);
+    assert_eq!((subject.sent(3).round, subject.told()), (first, vec![]));
 }
 
 #[test]
-fn the_verdict_on_a_forgotten_copy_does_not_refuse_a_resubmission() {
-    let mut subject = Subject::forwarded_once(Wait::Receipt);
-    let (round, ticket) = (subject.round, subject.ticket);
-    (0..1300).for_each(|_| subject.say(3, 1, None));
-    assert!(subject.gateway.is_empty());
-    subject.submit(1, Wait::Receipt);
-    assert_ne!(subject.sent(3).round, round, "the leader's copy is withdrawn");
-    let replies = vec![(ticket, OVERLOADED), (subject.ticket, OVERLOADED)];
-    let late = Downward { term: 1, round, replies, ..Downward::default() };
-    subject.gateway.hear(3, late, subject.now, &mut subject.effects);
-    assert_eq!(subject.told(), []);
+fn a_new_round_forwards_nothing_that_nobody_waits_for() {
+    let (mut subject, has_gone) = Subject::forwarded_once(false);
+    has_gone.set(true);
+    subject.say(5, 2, None);
+    assert!(subject.sent(5).forwards.is_empty() && subject.gateway.is_empty());
 }
 
 #[test]
-fn a_latecomer_gets_no_verdict_that_may_be_older_than_its_submission() {
-    let mut subject = Subject::forwarded_once(Wait::Receipt);
-    subject.submit(1, Wait::Receipt);
-    subject.say(3, 1, Some(poor(1)));
-    assert_eq!(subject.told(), [(0, Some(poor(1)))]);
-    subject.offered(3);
-    subject.say(3, 1, Some(Reply::Come));
-    subject.sent(3);
-    subject.say(3, 1, Some(poor(2)));
-    assert_eq!(subject.told(), [(1, Some(poor(2)))]);
+fn a_repeat_gets_no_verdict_that_may_be_older_than_its_call() {
+    let (mut subject, _) = Subject::forwarded_once(false);
+    subject.submit(1);
+    subject.say(3, 1, Some(Reply::Judged(poor(), 1)));
+    assert_eq!(subject.told(), [(0, Refused(poor()))]);
+    subject.forwarded(3);
+    subject.say(3, 1, Some(DROPPED));
+    assert_eq!(subject.told(), [(1, Refused(Refusal::Overloaded))]);
 }
 
 #[test]
-fn a_hash_given_while_a_refusal_is_on_its_way_gets_a_new_copy() {
-    for is_held_first in [false, true] {
-        let mut subject = Subject::forwarded_once(Wait::Accepted);
-        subject.say(3, 1, is_held_first.then_some(Reply::Held));
-        subject.submit(1, Wait::Accepted);
-        subject.say(3, 1, (!is_held_first).then_some(Reply::Held));
-        assert_eq!(subject.told(), [(0, None), (1, None)]);
-        subject.say(3, 1, Some(poor(1)));
-        assert!(subject.offered(3).patient);
-        subject.say(3, 1, Some(Reply::Come));
-        subject.sent(3);
-        subject.say(3, 1, Some(poor(2)));
-        assert!(subject.gateway.is_empty());
+fn near_the_limit_a_hint_waits_for_admission() {
+    let (mut subject, _) = Subject::forwarded_once(true);
+    assert!(subject.effects.to_hint.is_empty());
+    subject.say(3, 1, Some(Reply::Admitted));
+    assert_eq!(subject.effects.to_hint.len(), 1);
+}
+
+#[test]
+fn a_hint_serves_the_next_leader_unless_it_is_old() {
+    for (beacons, hinting) in [(1, Hinting::Begun), (30, Hinting::IfAdmitted)] {
+        let (mut subject, _) = Subject::forwarded_once(false);
+        let hint = Hint { cost: Cost(700), ..Hint::default() };
+        subject.gateway.hinted(subject.ticket, hint.clone(), subject.now);
+        (0..beacons).for_each(|_| subject.say(3, 1, None));
+        assert_eq!(subject.sent(3).hints, [(subject.ticket, hint)]);
+        subject.say(5, 2, None);
+        let Upward { forwards, hints, .. } = subject.sent(5);
+        assert_eq!((forwards[0].hinting, hints.len()), (hinting, usize::from(beacons == 1)));
     }
 }

@@ -1,13 +1,12 @@
-//! Early nonces, and what a hash promises.
+//! Early nonces, and rivals for one nonce.
 
 use alloy_primitives::{U256, hex};
 use forewarn_ledger::testing::{Wallet, contract};
-use forewarn_pipeline::gateway::Checked;
+use forewarn_pipeline::gateway::{Batch, Checked};
 use forewarn_pipeline::protocol::Upward;
 use forewarn_types::{Account, Refusal, Value};
 
-use crate::cluster::{CONTRACT, Cluster, GATEWAYS, call, check, ms, pay};
-use crate::execution::burn;
+use crate::cluster::{CONTRACT, Cluster, GATEWAYS, LEADER, call, check, ms, pay};
 
 pub fn pay_at(nonce: u64) -> impl Fn(&mut Wallet) -> Checked {
     move |wallet| {
@@ -17,39 +16,77 @@ pub fn pay_at(nonce: u64) -> impl Fn(&mut Wallet) -> Checked {
 }
 
 #[test]
-fn a_gap_is_announced_and_in_the_end_refused_and_counted() {
+fn an_early_nonce_waits_and_in_the_end_is_refused() {
     let mut cluster = Cluster::new(&[0], 1);
     cluster.send(0, pay_at(3));
-    cluster.run_for(ms(50));
-    assert!(cluster.fates[0].has_hash);
-    cluster.run_for(ms(4900));
+    cluster.run_for(ms(4950));
     assert!(cluster.fates[0].end.is_none());
     assert!(cluster.settle() < 200);
     let sender = cluster.wallets[0].address;
     let refusal = Refusal::NonceTooHigh { sender, nonce: 3, expected: 0 };
-    assert_eq!(cluster.fates[0].refusal().unwrap().0, refusal);
-    assert_eq!(cluster.counters.get("forewarn_dropped_total", &["gap"]), 1);
+    assert_eq!(cluster.fates[0].refusal(), Some(&refusal));
 }
 
 #[test]
-fn a_held_transaction_counts_as_dropped_only_if_a_rival_took_its_nonce() {
+fn of_rivals_for_a_nonce_the_first_to_come_wins_however_long_it_waits() {
+    // The first waits for an earlier nonce; or for the disk, which the second does not need.
+    for (nonce, pause) in [(1, 2), (1, 1500), (0, 2)] {
+        let mut cluster = Cluster::new(&[0], 1);
+        cluster.reads_per_tick = 0;
+        let first = cluster.send(0, pay_at(nonce));
+        cluster.run_for(ms(pause));
+        cluster.wallets[0].nonce = nonce;
+        let second = cluster.send(0, call);
+        cluster.run_for(ms(pause + 20));
+        cluster.reads_per_tick = 9;
+        (0..nonce).for_each(|nonce| _ = cluster.send(0, pay_at(nonce)));
+        cluster.settle();
+        assert!(cluster.fates[first].receipt().is_some());
+        assert!(matches!(cluster.fates[second].refusal(), Some(Refusal::NonceTooLow { .. })));
+    }
+}
+
+#[test]
+fn a_rival_runs_if_the_first_is_refused() {
     let mut cluster = Cluster::new(&[0], 1);
-    cluster.send(0, pay_at(1));
     cluster.wallets[0].nonce = 1;
-    cluster.send(0, call);
-    cluster.run_for(ms(50));
-    cluster.send(0, pay_at(0));
-    cluster.run_for(ms(1100));
+    let poor = cluster.send(0, |wallet| {
+        let raw = wallet.sign(CONTRACT.into(), U256::from(1u128 << 90), &[]);
+        check(wallet, raw)
+    });
+    cluster.run_for(ms(20));
+    [1, 0].into_iter().for_each(|nonce| _ = cluster.send(0, pay_at(nonce)));
+    assert!(cluster.settle() < 50);
+    assert!(matches!(cluster.fates[poor].refusal(), Some(Refusal::Invalid(_))));
     assert_eq!(cluster.included.len(), 2);
-    assert_eq!(cluster.counters.get("forewarn_dropped_total", &["superseded"]), 1);
 }
 
 #[test]
-fn a_gap_too_wide_to_wait_for_gets_no_hash() {
+fn a_gap_too_wide_to_wait_for_is_refused_at_once() {
     let mut cluster = Cluster::new(&[0], 1);
     cluster.send(0, pay_at(u64::MAX - 1));
-    assert!(cluster.settle() < 100 && !cluster.fates[0].has_hash);
-    assert!(matches!(cluster.fates[0].refusal(), Some((Refusal::NonceTooHigh { .. }, _))));
+    assert!(cluster.settle() < 100);
+    assert!(matches!(cluster.fates[0].refusal(), Some(Refusal::NonceTooHigh { .. })));
+}
+
+#[test]
+fn a_refusal_fails_the_calls_of_its_batch_that_wait_for_its_nonce_and_no_others() {
+    let (mut cluster, batch) = (Cluster::new(&[0], 2), Batch::default());
+    let wallet = &mut cluster.wallets[0];
+    let raw = wallet.sign(CONTRACT.into(), U256::from(1u128 << 90), &[]);
+    let calls = [check(wallet, raw), pay(wallet), pay(wallet), pay_at(1)(&mut cluster.wallets[1])];
+    let [poor, second, third, other] =
+        calls.map(|it| cluster.submit_in(Some(batch.clone()), 0, it));
+    let apart = cluster.send(0, pay_at(3));
+    cluster.run_for(ms(30));
+    assert!(matches!(cluster.fates[poor].refusal(), Some(Refusal::Invalid(_))));
+    assert!(
+        [second, third].iter().all(|id| cluster.fates[*id].refusal() == Some(&Refusal::Stranded))
+    );
+    (0..3).for_each(|nonce| _ = cluster.send(0, pay_at(nonce)));
+    cluster.send(1, pay_at(0));
+    cluster.settle();
+    assert!([other, apart].iter().all(|id| cluster.fates[*id].receipt().is_some()));
 }
 
 #[test]
@@ -61,20 +98,16 @@ fn a_hold_lasts_while_its_sender_makes_progress() {
         (0..180).for_each(|_| cluster.tick_by(ms(25)));
         cluster.send(0, pay_at(nonce));
     }
-    assert!(cluster.fates[0].has_hash);
     cluster.settle_receipted();
 }
 
 #[test]
-fn a_hold_outlives_broken_links_and_a_halt() {
+fn a_hold_outlives_broken_links() {
     let mut cluster = Cluster::new(&[0], 1);
     (1..=20).for_each(|nonce| _ = cluster.send(0, pay_at(nonce)));
     cluster.run_for(ms(100));
-    assert!(cluster.fates.iter().all(|fate| fate.has_hash));
-    cluster.rig.desk.is_halted = true;
-    cluster.gateways.iter_mut().for_each(|gateway| gateway.link_broke(0));
-    cluster.run_for(ms(8000));
-    cluster.rig.desk.is_halted = false;
+    cluster.gateways.iter_mut().for_each(|gateway| gateway.link_broke(LEADER));
+    cluster.run_for(ms(3000));
     cluster.send(0, pay_at(0));
     cluster.settle_receipted();
 }
@@ -89,7 +122,7 @@ fn a_withdrawn_copy_never_runs() {
         let round = forewarn_pipeline::protocol::Round { term: 1, boot: 9, number: 1 };
         let forwards = vec![crate::allowances::forward(0, &early)];
         let (node, arrivals) = (GATEWAYS as u8, &mut cluster.rig.desk.arrivals);
-        arrivals.push_back((node, Upward { round, sequence: 0, offers: vec![], forwards }));
+        arrivals.push_back((node, Upward { round, forwards, ..Upward::default() }));
         cluster.run_for(ms(ticks));
         let round = forewarn_pipeline::protocol::Round { number: 2, ..round };
         cluster.rig.desk.arrivals.push_back((node, Upward { round, ..Upward::default() }));
@@ -115,27 +148,4 @@ fn holds_are_not_refused_when_a_creation_has_closed_their_gap() {
         check(wallet, raw)
     });
     cluster.settle_receipted();
-}
-
-#[test]
-fn a_slow_nonce_that_a_hash_waits_for_is_put_off_and_not_refused() {
-    let mut cluster = Cluster::new(&burn(100_000), 200);
-    (cluster.rig.desk.cpu_tick, cluster.rig.desk.rehearsal_time) = (ms(10), Some(ms(500)));
-    let waiting = cluster.send(0, pay_at(1));
-    // Others keep the slow threads' queue full, for longer than a hold on its own would last.
-    let mut slow = None;
-    for wallet in 1..200 {
-        cluster.send(wallet, call);
-        cluster.run_for(ms(60));
-        if wallet == 60 {
-            cluster.wallets[0].nonce = 0;
-            slow = Some(cluster.send(0, call));
-        }
-    }
-    cluster.settle();
-    assert!(cluster.fates.iter().filter(|fate| fate.is_shed()).count() > 50);
-    assert!(cluster.fates[waiting].has_hash);
-    for id in [slow.unwrap(), waiting] {
-        assert!(cluster.fates[id].receipt().is_some(), "{:?}", cluster.fates[id]);
-    }
 }

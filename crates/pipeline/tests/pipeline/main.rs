@@ -1,6 +1,7 @@
 //! The pipeline's decisions, on one thread and a made-up clock.
 
 mod allowances;
+mod answers;
 mod cluster;
 mod counters;
 mod execution;
@@ -8,3 +9,4 @@ mod gateway;
 mod holds;
 mod overload;
 mod protocol;
+mod slow;

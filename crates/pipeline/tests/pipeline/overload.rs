@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use alloy_primitives::U256;
 use forewarn_pipeline::gateway::Checked;
-use forewarn_pipeline::protocol::{Offer, Round, Upward, Weight};
+use forewarn_pipeline::protocol::{Forward, Hinting, Round, Upward};
 
-use crate::cluster::{CONTRACT, Cluster, Fate, GATEWAYS, Id, ORDINARY_GAS, call, check, ms, pay};
+use crate::allowances::forward;
+use crate::cluster::{
+    CONTRACT, Cluster, Fate, GATEWAYS, Id, LEADER, ORDINARY_GAS, call, check, ms, pay,
+};
 use crate::execution::burn;
 use crate::holds::pay_at;
 
@@ -19,7 +22,7 @@ const CROWD_FIRST: usize = 4000;
 const WALLETS: usize = 8000;
 
 /// Senders with one payment at a time. A refused one is its sender's next.
-struct Crowd {
+pub struct Crowd {
     idle: VecDeque<Checked>,
     busy: VecDeque<(Id, Checked)>,
     wallets: std::collections::HashMap<alloy_primitives::Address, usize>,
@@ -38,14 +41,14 @@ fn start(code: &[u8]) -> (Cluster, Crowd) {
     (cluster, crowd)
 }
 
-fn start_mature(code: &[u8]) -> (Cluster, Crowd) {
+pub fn start_mature(code: &[u8]) -> (Cluster, Crowd) {
     let (cluster, crowd) = start(code);
     (cluster.mature(), crowd)
 }
 
 impl Crowd {
     /// Sends `rate` payments in each of `ticks`, and returns their places in `ids`.
-    fn run(&mut self, cluster: &mut Cluster, rate: usize, ticks: u64) -> Range<usize> {
+    pub fn run(&mut self, cluster: &mut Cluster, rate: usize, ticks: u64) -> Range<usize> {
         let first = self.ids.len();
         for _ in 0..ticks {
             for _ in 0..rate {
@@ -81,19 +84,12 @@ impl Crowd {
 
     /// Requires a receipt for each of these, and returns the longest wait.
     #[track_caller]
-    fn slowest(&self, cluster: &Cluster, places: Range<usize>) -> Duration {
+    pub fn slowest(&self, cluster: &Cluster, places: Range<usize>) -> Duration {
         let fates = self.fates(cluster, places);
         let refused = fates.iter().filter(|fate| fate.receipt().is_none()).count();
         assert_eq!(refused, 0, "refused, of {}", fates.len());
         fates.iter().filter_map(|fate| fate.receipt()).max().unwrap()
     }
-}
-
-#[track_caller]
-fn assert_hashes_have_receipts(cluster: &Cluster) {
-    let stranded = cluster.fates.iter().filter(|fate| fate.has_hash && fate.receipt().is_none());
-    assert_eq!(stranded.count(), 0);
-    assert_eq!(cluster.counters.get("forewarn_dropped_total", &[]), 0);
 }
 
 #[test]
@@ -179,7 +175,7 @@ fn rounds_that_come_again_to_a_standing_queue_bring_no_leniency_and_no_standstil
     crowd.run(&mut cluster, 2 * CAPACITY, 2000);
     let (before, first) = (cluster.included.len(), crowd.ids.len());
     for turn in 0..8 {
-        cluster.gateways[turn % GATEWAYS].link_broke(0);
+        cluster.gateways[turn % GATEWAYS].link_broke(LEADER);
         crowd.run(&mut cluster, 2 * CAPACITY, 250);
     }
     assert!(cluster.included.len() - before >= 2000 * CAPACITY * 8 / 10);
@@ -219,7 +215,6 @@ fn the_busiest_sender_is_shed_and_the_rest_do_not_queue_behind_it() {
     assert!(slowest <= ms(140), "{slowest:?}");
     assert!(cluster.fates.iter().any(Fate::is_shed));
     assert!(cluster.reads >= 3000 * CAPACITY * 3 / 4, "{}", cluster.reads);
-    assert_hashes_have_receipts(&cluster);
 }
 
 #[test]
@@ -258,9 +253,10 @@ fn nothing_is_thrown_away_behind_a_nonce_that_is_only_queued() {
     let mut ids = vec![cluster.send(0, pay)];
     ids.extend((0..100).map(|_| cluster.send(0, call)));
     cluster.run_for(ms(10));
-    let refused = cluster.send(0, pay_at(100_000));
-    cluster.run_for(ms(600));
-    assert!(cluster.fates[refused].is_shed());
+    cluster.wallets[0].nonce = 100_000;
+    let refused = cluster.send(0, call);
+    cluster.run_for(ms(6000));
+    assert!(cluster.fates[refused].refusal().is_some());
     cluster.reads_per_tick = CAPACITY;
     cluster.settle();
     assert!(ids.iter().all(|id| cluster.fates[*id].receipt().is_some()));
@@ -268,37 +264,73 @@ fn nothing_is_thrown_away_behind_a_nonce_that_is_only_queued() {
 }
 
 #[test]
-fn a_sender_that_never_sends_again_gets_a_receipt_for_every_hash() {
+fn a_nonce_that_fills_a_gap_takes_the_place_of_its_senders_highest() {
     let (mut cluster, mut crowd) = start_mature(&[0]);
-    for batch in 0..300 {
-        // Eight senders' batches, each spread over the gateways back to front.
-        let payments = Vec::from_iter((0..40).map(|_| pay(&mut cluster.wallets[batch % 8])));
-        for (node, part) in payments.chunks(10).rev().enumerate() {
-            part.iter().for_each(|payment| _ = cluster.submit(node, payment.clone()));
-            crowd.run(&mut cluster, CAPACITY, 2);
-        }
+    for wallet in 0..20 {
+        (100..200).for_each(|nonce| _ = cluster.send(wallet, pay_at(nonce)));
+        cluster.run_for(ms(50));
     }
-    cluster.settle();
-    assert!(cluster.fates.iter().filter(|fate| fate.is_shed()).count() > 1000);
-    assert_hashes_have_receipts(&cluster);
-}
-
-#[test]
-fn a_nonce_that_accepted_ones_wait_for_is_not_refused_for_load() {
-    let (mut cluster, mut crowd) = start_mature(&[0]);
-    let mut ids = Vec::from_iter((0..20).map(|wallet| cluster.send(wallet, pay_at(100))));
-    cluster.run_for(ms(100));
-    assert!(cluster.fates.iter().all(|fate| fate.has_hash));
+    let (held, mut low) = (cluster.fates.len(), Vec::new());
     crowd.run(&mut cluster, 2 * CAPACITY, 2500);
     let meanwhile = crowd.ids.len();
     for nonce in 0..100 {
-        ids.extend((0..20).map(|wallet| cluster.send(wallet, pay_at(nonce))));
+        low.extend((0..20).map(|wallet| cluster.send(wallet, pay_at(nonce))));
         crowd.run(&mut cluster, 2 * CAPACITY, 5);
     }
     cluster.settle();
     let others = crowd.fates(&cluster, meanwhile..crowd.ids.len());
     assert!(others.iter().filter(|fate| fate.is_shed()).count() > others.len() / 2);
-    assert!(ids.iter().all(|id| cluster.fates[*id].receipt().is_some()));
+    assert!(low.iter().all(|id| cluster.fates[*id].receipt().is_some()));
+    for run in cluster.fates[..held].chunks(100) {
+        assert!(run.is_sorted_by_key(Fate::is_shed) && run[99].is_shed(), "from the top down");
+    }
+}
+
+#[test]
+fn a_bank_that_resends_after_any_delay_is_served_within_a_second_of_the_overloads_end() {
+    for delay in [20, 600, 4000] {
+        let (mut cluster, mut crowd) = start_mature(&[0]);
+        let (mut sent, mut due) = (Vec::<(Id, Checked)>::new(), BTreeMap::new());
+        let mut late = Vec::new();
+        for tick in 0..12_000 {
+            let now = cluster.now();
+            sent.retain(|(id, payment)| {
+                let (fate, place) = (&cluster.fates[*id], (now + ms(delay), *id));
+                due.extend(fate.refusal().map(|_| (place, payment.clone())));
+                fate.end.is_none()
+            });
+            let mut payments =
+                Vec::from_iter(due.extract_if(..(now, 0), |_, _| true).map(|it| it.1));
+            payments.push(pay(&mut cluster.wallets[0]));
+            for payment in payments {
+                sent.push((cluster.submit(tick % GATEWAYS, payment.clone()), payment));
+                late.extend((tick >= 4000).then_some(cluster.fates.len() - 1));
+            }
+            crowd.run(&mut cluster, if tick < 3000 { 2 * CAPACITY } else { 0 }, 1);
+        }
+        assert!(cluster.fates.iter().any(Fate::is_shed));
+        let refused = late.iter().filter(|id| cluster.fates[**id].error().is_some()).count();
+        assert_eq!(refused, 0, "with a delay of {delay} ms");
+        assert!(due.is_empty() && sent.len() < 50, "{} wait", sent.len());
+    }
+}
+
+#[test]
+fn a_generous_gas_limit_costs_a_cheap_payment_nothing() {
+    let (mut cluster, mut crowd) = start_mature(&burn(1_200_000));
+    (cluster.rig.desk.cpu_tick, cluster.rig.desk.rehearsal_time) = (ms(1) / 5, Some(ms(10)));
+    let mut cheap = Vec::new();
+    for wallet in (0..CROWD_FIRST).step_by(2) {
+        (cluster.wallets[wallet].gas_limit, cluster.wallets[wallet + 1].gas_limit) =
+            (1 << 24, 1 << 24);
+        cluster.send(wallet, call);
+        cheap.push(cluster.send(wallet + 1, pay));
+        crowd.run(&mut cluster, 0, 2);
+    }
+    cluster.settle();
+    assert!(cluster.fates.iter().filter(|fate| fate.is_shed()).count() > 500);
+    let slowest = cheap.iter().map(|id| cluster.fates[*id].receipt().unwrap()).max();
+    assert!(slowest <= Some(ms(100)), "{slowest:?}");
 }
 
 #[test]
@@ -312,7 +344,6 @@ fn a_far_nonce_does_not_exempt_its_sender() {
     cluster.settle();
     crowd.slowest(&cluster, others);
     assert!(cluster.fates.iter().any(Fate::is_shed));
-    assert_hashes_have_receipts(&cluster);
 }
 
 #[test]
@@ -357,19 +388,20 @@ fn bulky_transactions_leave_room_for_payments() {
 fn work_that_waits_for_a_follower_does_not_lower_the_capacity() {
     let (mut cluster, mut crowd) = start_mature(&[0]);
     cluster.reads_per_tick = usize::MAX;
-    // A stalled follower's offers are admitted and lapse, beside a trickle of payments.
+    // A stalled follower's hints never come, beside a trickle of payments.
     let round = Round { term: 1, boot: 1, number: 1 };
-    for sequence in 0..500 {
-        let offer = |ticket: u64| {
-            let sender = alloy_primitives::Address::left_padding_from(&ticket.to_be_bytes());
-            Offer { ticket, sender, nonce: 0, weight: Weight(31), patient: false }
+    for sequence in 0..400 {
+        let forward = |wallet: u64| {
+            let payment = pay(&mut cluster.wallets[wallet as usize]);
+            Forward { hinting: Hinting::Begun, ..forward(wallet, &payment) }
         };
-        let offers = (10 * sequence..10 * sequence + 10).map(offer).collect();
-        let message = Upward { round, sequence, offers, forwards: Vec::new() };
+        let forwards = (10 * sequence..10 * sequence + 10).map(forward).collect();
+        let message = Upward { round, sequence, forwards, ..Upward::default() };
         cluster.rig.desk.arrivals.push_back((GATEWAYS as u8, message));
         crowd.run(&mut cluster, 1, 1);
         cluster.run_for(ms(19));
     }
+    assert!(cluster.counters.get("forewarn_hints_late_total", &[]) > 3900);
     crowd.run(&mut cluster, 10, 500);
     cluster.settle_receipted();
 }

@@ -2,8 +2,10 @@
 
 use alloy_primitives::{Address, B256, U256};
 use bytes::Bytes;
+use forewarn_pipeline::cost::{Cost, Function};
 use forewarn_pipeline::protocol::{
-    Downward, Forward, HINT_KEYS_MAX, Hint, Message, Offer, Reply, Round, Upward, Weight, Wishes,
+    Downward, Forward, HINT_KEYS_MAX, Hint, Hinting, Message, Reply, Round, Stranded, Upward,
+    Wishes,
 };
 use forewarn_types::wire::Wire;
 use forewarn_types::{Key, Proof, Refusal, Value, Witness};
@@ -15,28 +17,30 @@ fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 4] 
     let kinds = [Key::Account(sender), Key::Slot(sender, hash), Key::Code(hash)];
     let keys = kinds.into_iter().cycle().take(keys).collect();
     let proof = flag(0).then_some(Proof([hash[0]; 96]));
-    let mut hint = Hint { proof, unfunded: flag(1), keys, ..Hint::default() };
+    let mut hint = Hint { cost: Cost(number as u32), unfunded: flag(1), keys, ..Hint::default() };
     let opened = &mut [(3, &Value::slot(U256::from(number | 1)))];
     hint.witnesses.push(Witness::new(number, 24, opened, &mut [[hash[1]; _]]).unwrap());
-    let weight = Weight(number as u16);
-    let offer = Offer { ticket: !number, sender, nonce: number, weight, patient: flag(2) };
     let replies = [
-        Reply::Come,
-        Reply::Held,
-        Reply::Refused(Refusal::NonceTooHigh { sender, nonce: number, expected: 1 }, number),
-        Reply::Refused(Refusal::Invalid(String::from_utf8_lossy(&raw).into()), 0),
-        Reply::Refused(Refusal::Overloaded, 0),
+        Reply::Admitted,
+        Reply::Judged(Refusal::NonceTooHigh { sender, nonce: number, expected: 1 }, number),
+        Reply::Judged(Refusal::Invalid(String::from_utf8_lossy(&raw).into()), 0),
+        Reply::Dropped(Refusal::Overloaded),
+        Reply::Dropped(Refusal::TooLong),
+        Reply::Dropped(Refusal::Stranded),
     ];
     let wishes = Wishes {
         hints: flag(3),
         witness_bits: flag(4).then_some(24),
-        offers_first: [flag(5), flag(6)],
+        is_wary: flag(5),
         capacity: number as u32,
     };
-    let (forwards, replies) =
-        (vec![Forward { offer, raw: raw.into(), hint }], replies.map(|it| (number, it)).into());
+    let hinting = [Hinting::No, Hinting::Begun, Hinting::IfAdmitted][number as usize % 3];
+    let (ticket, nonce, function, raw) = (!number, number, Function(number / 7), raw.into());
+    let forwards = vec![Forward { ticket, sender, nonce, function, proof, hinting, raw }];
+    let stranded = vec![Stranded { ticket, sender, nonce, missing: number / 2 }];
+    let (hints, replies) = (vec![(ticket, hint)], replies.map(|it| (number, it)).into());
     [
-        Message::Upward(Upward { round, sequence: number / 5, offers: vec![offer], forwards }),
+        Message::Upward(Upward { round, sequence: number / 5, forwards, hints, stranded }),
         Message::Downward(Downward { term: number, wishes, round, sequence: !number, replies }),
         Message::AskHead { term: number, question: !number },
         Message::Head { question: !number, number },

@@ -18,8 +18,6 @@ use alloy_primitives::{Bytes, keccak256};
 pub(crate) use self::filters::Filters;
 pub(crate) use self::submit::SubmitMetrics;
 pub(crate) use self::subscribe::{Feeds, Notice, Subscriber, Subscriptions};
-use crate::args::Plain;
-use crate::claims;
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::protocol::Params;
@@ -36,15 +34,12 @@ pub(crate) async fn dispatch(
     match method {
         // Not held to a read's limits: their errors must not stand in for a payment's outcome.
         "eth_sendRawTransactionSync" => submit::send_and_wait(request, params).await,
-        "eth_sendRawTransaction" => Box::pin(submit::send(request, params)).await,
+        "eth_sendRawTransaction" => submit::send(request, params).await,
         "eth_getTransactionReceipt" => {
             request.admit(Box::pin(blocks::receipt(request, params)).await?)
         }
         filters::CONFIRM if matches!(request.origin, Origin::Peer) => {
             filters::confirm(request, params)
-        }
-        claims::METHOD if matches!(request.origin, Origin::Peer) => {
-            claims::decide(request.api, &params.required::<Plain<Vec<_>>>(0)?.0).map(Json::of)
         }
         _ => {
             let read = Box::pin(read(request, method, params));

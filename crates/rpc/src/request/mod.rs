@@ -4,7 +4,6 @@
 //! is a consistent snapshot.
 
 mod chain;
-mod submissions;
 
 use std::sync::Arc;
 
@@ -15,7 +14,7 @@ use tokio::sync::OnceCell;
 use tokio::task::unconstrained;
 
 use self::chain::Head;
-use self::submissions::Submissions;
+use crate::Batch;
 use crate::api::Api;
 use crate::budget::{Claim, Hold};
 use crate::error::{Error, Result};
@@ -40,7 +39,8 @@ pub(crate) enum Origin<'a> {
 pub(crate) struct Request<'a> {
     pub api: &'a Arc<Api>,
     pub origin: Origin<'a>,
-    pub submissions: Submissions,
+    /// If it has several calls.
+    pub batch: Option<Batch>,
     ledger: Option<Ledger>,
     head: OnceCell<Head>,
     /// Whether the body may name `pending`, in which case `head` must wait for a leader.
@@ -61,7 +61,7 @@ impl<'a> Request<'a> {
     pub fn new(api: &'a Arc<Api>, origin: Origin<'a>, hold: Hold) -> Self {
         let (ledger, head) = (api.backend.ledger(), OnceCell::new());
         let held = Mutex::new(Held { hold, results: 0, aside: None });
-        Self { api, origin, submissions: Submissions::default(), ledger, head, strict: false, held }
+        Self { api, origin, batch: None, ledger, head, strict: false, held }
     }
 
     /// Empty if the body holds only notifications.
@@ -80,6 +80,7 @@ impl<'a> Request<'a> {
             reads().count() > INLINE_READS_MAX || reads().sum::<usize>() > INLINE_READ_BYTES_MAX;
         self.step_aside_if(bulk).await;
         self.api.calls.increment(calls.len() as u64);
+        self.batch = (calls.len() > 1).then(Batch::default);
         self.strict = calls.iter().any(Call::names_pending);
         let writer = match &body {
             Body::Single(call) => {

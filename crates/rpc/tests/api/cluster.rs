@@ -9,7 +9,7 @@ use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_ledger::testing::TestChain;
 use forewarn_ledger::{Ledger, Options};
-use forewarn_rpc::{Backend, Limits, PeerHandler, Role, Status, SubmitError, Submitted, Wait};
+use forewarn_rpc::{Answer, Backend, Batch, Limits, PeerHandler, Role, Status, SubmitError};
 use forewarn_types::NodeId;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -174,9 +174,9 @@ impl Backend for Member {
     fn submit(
         &self,
         raw: Bytes,
-        _: Wait,
+        _: Option<Batch>,
         timeout: Duration,
-    ) -> BoxFuture<'static, Result<Submitted, SubmitError>> {
+    ) -> BoxFuture<'static, Answer> {
         let mut script = self.shared.script.lock();
         script.last_timeout = Some(timeout);
         let (shared, verdict) = (self.shared.clone(), script.verdict.clone());
@@ -184,7 +184,7 @@ impl Backend for Member {
             let hash = keccak256(&raw);
             let original = shared.ledgers[0].recent_transaction(hash);
             let include = || original.unwrap_or_else(|| (shared.commit(vec![raw]), 0));
-            verdict.map_or_else(|| Ok(Submitted { hash, included: Some(include()) }), Err)
+            verdict.map_or_else(|| Ok(include()), Err)
         };
         let decided = match script.gate.clone() {
             Some(gate) => async move { gate.wait().await }.map(|_| decide()).boxed(),

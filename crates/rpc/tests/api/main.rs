@@ -4,7 +4,6 @@
 mod arguments;
 mod chain;
 mod cluster;
-mod duplicates;
 mod execute;
 mod filters;
 mod freshness;

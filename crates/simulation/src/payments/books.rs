@@ -8,10 +8,11 @@ use alloy_primitives::{Address, B256};
 use forewarn_block::Block;
 use forewarn_evm::{Checks, Machine};
 use forewarn_ledger::testing::SPEC;
+use forewarn_pipeline::Committed;
 use forewarn_types::{Entry, Key, LogId, Payload, Refusal, Transaction, Write};
 
 use super::Replica;
-use super::hashes::{self, Standing, Standings};
+use super::gaps::{self, Standing, Standings};
 use super::workload::WORKLOAD;
 use crate::checkers::{Checked, Promise, require};
 
@@ -26,8 +27,9 @@ pub struct Books {
     pub refusals: u64,
     /// Of those, the ones for load.
     pub overloads: u64,
-    /// Hashes that were given out before the commit.
-    pub holds: u64,
+    pub duplicates: u64,
+    /// The transactions for which a call has succeeded that was not a late retry.
+    credited: BTreeSet<B256>,
 }
 
 /// A transaction that a client has sent.
@@ -54,7 +56,8 @@ impl Default for Books {
             decoded: BTreeMap::new(),
             refusals: 0,
             overloads: 0,
-            holds: 0,
+            duplicates: 0,
+            credited: BTreeSet::new(),
             replay,
         }
     }
@@ -79,19 +82,33 @@ impl Books {
         })
     }
 
-    pub fn check_receipt(&self, submission: &Submission, block: &Block, index: usize) -> Checked {
+    /// `is_late` if the call came once its node had known of the commit for long.
+    pub fn check_success(
+        &mut self,
+        submission: &Submission,
+        (block, index): &Committed,
+        is_late: bool,
+    ) -> Checked {
+        if self.unrefused.is_none() {
+            return Ok(());
+        }
+        let hash = submission.transaction.hash;
         let is_true = self.replay.hash(block.number()) == Ok(block.hash)
-            && block.transactions[index].hash == submission.transaction.hash;
-        require(is_true || self.unrefused.is_none(), Promise::ExactReads, || {
+            && block.transactions[*index].hash == hash;
+        require(is_true, Promise::ExactReads, || {
             format!("a receipt in block {} is not as committed", block.number())
+        })?;
+        require(is_late || self.credited.insert(hash), Promise::OneSuccess, || {
+            format!("two calls were told that they made the payment {hash}")
         })
     }
 
-    pub fn check_let_go(&self, submission: &Submission, now_ms: u64) -> Checked {
-        match self.unrefused {
-            Some(_) => hashes::check_let_go(&self.accounts, submission, now_ms),
-            None => Ok(()),
-        }
+    pub fn check_duplicate(&mut self, submission: &Submission, is_late: bool) -> Checked {
+        self.duplicates += 1;
+        let hash = submission.transaction.hash;
+        let is_committed = self.applied.contains(&hash) || self.unrefused.is_none();
+        require(is_committed, Promise::SuccessIsCommitted, || format!("{hash} is no duplicate"))?;
+        require(!is_late, Promise::OneSuccess, || format!("a late retry of {hash} failed"))
     }
 
     pub fn head_hash(&self) -> B256 {
@@ -162,18 +179,28 @@ impl Books {
     }
 
     /// The verdict must be true of some committed state that is no older than the submission.
-    pub fn check_refusal(&mut self, submission: &Submission, refusal: &Refusal) -> Checked {
+    pub fn check_refusal(
+        &mut self,
+        submission: &Submission,
+        refusal: &Refusal,
+        now_ms: u64,
+    ) -> Checked {
         self.refusals += 1;
         self.overloads += u64::from(*refusal == Refusal::Overloaded);
         let transaction = &submission.transaction;
-        // The gateway's driver turns this one into the original receipt.
-        let is_original = matches!(refusal, Refusal::NonceTooLow { .. })
-            && self.applied.contains(&transaction.hash);
-        if let Some(unrefused) = self.unrefused.as_mut().filter(|_| !is_original) {
+        if let Some(unrefused) = &mut self.unrefused {
             *unrefused.get_mut(&transaction.hash).expect("it was submitted") -= 1;
             self.check_unrefused(&transaction.hash)?;
+            let is_own_nonce = matches!(refusal, Refusal::NonceTooLow { .. })
+                && self.applied.contains(&transaction.hash);
+            require(!is_own_nonce, Promise::TrueRefusals, || {
+                format!("{} was refused for the nonce that it had used", transaction.hash)
+            })?;
+            if let Refusal::NonceTooHigh { expected, .. } = refusal {
+                gaps::check_wait(&self.accounts, submission.sender, *expected, now_ms)?;
+            }
         }
-        let since = hashes::since(&self.accounts, submission);
+        let since = gaps::since(&self.accounts, submission);
         let justifies = |Standing { account, .. }: &Standing| match refusal {
             Refusal::NonceTooLow { expected, .. } | Refusal::NonceTooHigh { expected, .. } => {
                 account.nonce == *expected
@@ -182,7 +209,7 @@ impl Books {
                 account.nonce == transaction.nonce()
                     && message.contains(&format!("have {} ", account.balance))
             }
-            Refusal::Overloaded => true,
+            Refusal::Overloaded | Refusal::TooLong | Refusal::Stranded => true,
         };
         require(since.iter().any(justifies), Promise::TrueRefusals, || {
             format!("no committed state since the submission justifies \"{refusal}\"")

@@ -2,7 +2,7 @@
 //! checkers of what clients see.
 
 mod books;
-mod hashes;
+mod gaps;
 mod replica;
 mod station;
 mod term;

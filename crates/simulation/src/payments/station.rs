@@ -1,16 +1,21 @@
 //! One node's gateway, cache and hinter, and the clients that use them.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::mem::take;
+use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_block::Block;
 use forewarn_evm::Programs;
 use forewarn_ledger::testing::SPEC;
-use forewarn_pipeline::gateway::{Checked as Valid, Client, Effects, Gateway, Verdict, Wait};
+use forewarn_pipeline::cost::Tier;
+use forewarn_pipeline::gateway::{
+    Batch, Call, Checked as Valid, Client, Committed, Effects, Gateway, SubmitError, Verdict,
+};
 use forewarn_pipeline::protocol::{Downward, Hint, Upward};
-use forewarn_pipeline::warm::{Order, Surroundings, Tier, Warmer, Warmth};
+use forewarn_pipeline::warm::{Lessons, Order, Surroundings, Warmer, Warmth};
 use forewarn_state::{Simulated, State};
 use forewarn_types::{BlockEnv, NodeId, Position};
 use rand::rngs::SmallRng;
@@ -24,30 +29,31 @@ use crate::checkers::Checked;
 
 /// Small enough that most values are cold.
 const CACHE_BYTES: usize = 4 << 10;
+/// How long after its node learns of a commit a repeat is a duplicate.
+const REPEAT_WINDOW: Duration = Duration::from_secs(2);
 pub(super) const BUCKET_BITS: u8 = 3;
 
 pub struct Station {
     gateway: Gateway<Caller>,
-    warmer: Warmer<(u64, Valid), Simulated>,
+    warmer: Warmer<u64, Simulated>,
     pub(super) state: State<Simulated>,
-    pub(super) programs: Programs,
+    pub(super) lessons: Lessons,
     effects: Effects<Caller>,
-    /// The transactions whose hashes it has given out, and that its gateway still keeps.
-    hashed: Vec<Submission>,
+    /// Each transaction that this node knows to be committed, and since when.
+    known: BTreeMap<B256, (Committed, Duration)>,
+    /// Whether its clients send again what gets no receipt, as long as its nonce is unused.
+    pub insists: bool,
 }
 
 struct Caller {
     submission: Submission,
-    wait: Wait,
+    at: Duration,
+    has_gone: bool,
 }
 
 impl Client for Caller {
-    fn wait(&self) -> Wait {
-        self.wait
-    }
-
     fn has_gone(&self) -> bool {
-        false
+        self.has_gone
     }
 }
 
@@ -81,18 +87,19 @@ impl Surroundings for Chain<'_> {
 }
 
 impl Station {
-    pub fn new(boot: u64) -> Self {
+    pub fn new(id: NodeId, boot: u64, now_ms: u64) -> Self {
         let entries = WORKLOAD.state.0.clone();
         let state = State::simulated(entries, CACHE_BYTES, BUCKET_BITS, boot);
-        let programs = Programs::new(&SPEC);
-        let warmer = Warmer::new(Tier::Ordinary, &SPEC, &programs, state.clone());
+        let lessons = Lessons::new(Programs::new(&SPEC));
+        let warmer = Warmer::new(Tier::Ordinary, &SPEC, &lessons, state.clone());
         Self {
-            gateway: Gateway::new(boot),
+            gateway: Gateway::new(id, boot, 0, pipeline_time(now_ms)),
             warmer,
             state,
-            programs,
+            lessons,
             effects: Effects::default(),
-            hashed: Vec::new(),
+            known: BTreeMap::new(),
+            insists: false,
         }
     }
 
@@ -105,17 +112,27 @@ impl Station {
         let nonce = books.nonce(sender.address).saturating_add_signed(lead).min(NONCES - 1);
         let is_burst = lead >= 0 && rng.random_ratio(1, 8);
         let count = if is_burst { rng.random_range(1..=load.burst_max) } else { 1 };
+        let batch = rng.random::<bool>().then(Batch::default);
         for rivals in sender.transactions[nonce as usize..].iter().take(count as usize) {
             let kind = *[0, 0, 0, 1, 1, 2].choose(rng).expect("there are options");
-            self.send(rivals[kind].clone(), now_ms, books, rng);
+            let mut checked = rivals[kind].clone();
+            if rng.random_ratio(1, 16) {
+                checked.proof.iter_mut().for_each(|proof| proof.0[95] ^= 1);
+            }
+            self.send(checked, (batch.clone(), rng.random_ratio(1, 16)), now_ms, books);
         }
     }
 
-    pub fn send(&mut self, checked: Valid, now_ms: u64, books: &mut Books, rng: &mut SmallRng) {
-        let submission = books.submit(&checked);
-        let wait = if rng.random() { Wait::Accepted } else { Wait::Receipt };
-        let caller = Caller { submission, wait };
-        self.gateway.submit(checked, caller, pipeline_time(now_ms), &mut self.effects);
+    pub fn send(
+        &mut self,
+        checked: Valid,
+        (batch, has_gone): (Option<Batch>, bool),
+        now_ms: u64,
+        books: &mut Books,
+    ) {
+        let (submission, at) = (books.submit(&checked), pipeline_time(now_ms));
+        let call = Call { client: Caller { submission, at, has_gone }, at, batch };
+        self.gateway.submit(checked, call, &mut self.effects);
     }
 
     /// Ends some reads, makes hints, good and bad, and returns the messages that are due.
@@ -134,7 +151,7 @@ impl Station {
             self.warmer.start(Order {
                 transaction: checked.transaction.clone(),
                 sender: checked.sender,
-                tag: (ticket, checked),
+                tag: ticket,
                 hint: Hint::default(),
                 heeds_funds: true,
                 testify: rng.random::<bool>().then_some(BUCKET_BITS),
@@ -143,17 +160,16 @@ impl Station {
         for _ in 0..3 {
             self.state.store().end_reads(|| rng.random_bool(0.8));
             self.warmer.turn(&Chain::new(replica, load, rng), |mut warmed| {
-                let mut proof = warmed.tag.1.proof;
                 match rng.random_range(0..16) {
                     0 | 1 => warmed.keys = WORKLOAD.keys.sample(rng, 8).copied().collect(),
                     2 | 3 => {
                         warmed.witnesses.iter_mut().for_each(|it| *it = it.falsified(rng.random()))
                     }
                     4 => warmed.warmth = Warmth::Unfunded,
-                    5 => proof.iter_mut().for_each(|proof| proof.0[95] ^= 1),
+                    5 if rng.random_ratio(1, 4) => warmed.cost.0 = rng.random_range(0..70_000),
                     _ => {}
                 }
-                self.gateway.hinted(warmed.tag.0, warmed.hint(proof), pipeline_time(now_ms));
+                self.gateway.hinted(warmed.tag, warmed.hint(), pipeline_time(now_ms));
             });
         }
         std::iter::from_fn(|| self.gateway.take_upward(pipeline_time(now_ms))).collect()
@@ -171,26 +187,36 @@ impl Station {
         self.gateway.link_broke(peer);
     }
 
-    pub fn apply(&mut self, index: u64, block: &std::sync::Arc<Block>) {
+    pub fn apply(&mut self, index: u64, block: &Arc<Block>, now_ms: u64) {
         let position = Position { index, block: block.number() };
         self.state.apply(position, &block.writes, &[]).expect("memory does not fail");
-        self.gateway.applied(block, &mut self.effects);
+        let now = pipeline_time(now_ms);
+        let places = block.transactions.iter().enumerate();
+        self.known.extend(places.map(|(at, it)| (it.hash, ((block.clone(), at), now))));
+        self.gateway.committed(block, now, &mut self.effects);
     }
 
     /// Judges what clients have been told since the last call.
     pub fn check_verdicts(&mut self, books: &mut Books, now_ms: u64) -> Checked {
-        self.effects.verdicts.drain(..).try_for_each(|(caller, verdict)| match verdict {
-            Verdict::Refused(refusal, _) => books.check_refusal(&caller.submission, &refusal),
-            Verdict::Included(block, index) => {
-                books.check_receipt(&caller.submission, &block, index)
+        for (Caller { submission, at, .. }, verdict) in take(&mut self.effects.verdicts) {
+            let known = self.known.get(&submission.transaction.hash);
+            let is_late = known.is_some_and(|(_, since)| *since + REPEAT_WINDOW <= at);
+            let answer = match verdict {
+                Verdict::Answer(answer) => answer,
+                Verdict::Search(search) => search.answer(known.map(|(found, _)| found.clone())),
+            };
+            let is_unused = books.nonce(submission.sender) <= submission.transaction.nonce();
+            match answer {
+                Ok(committed) => books.check_success(&submission, &committed, is_late)?,
+                Err(SubmitError::Duplicate) => books.check_duplicate(&submission, is_late)?,
+                Err(SubmitError::Refused(why)) => books.check_refusal(&submission, &why, now_ms)?,
+                Err(SubmitError::Unknown | SubmitError::Unavailable) => {}
             }
-            Verdict::Held => {
-                books.holds += 1;
-                self.hashed.push(caller.submission);
-                Ok(())
+            if self.insists && is_unused {
+                let Submission { transaction, sender, .. } = submission;
+                self.send(Valid { transaction, sender, proof: None }, (None, false), now_ms, books);
             }
-        })?;
-        let let_go = self.hashed.extract_if(.., |it| !self.gateway.keeps(&it.transaction.hash));
-        { let_go }.try_for_each(|submission| books.check_let_go(&submission, now_ms))
+        }
+        Ok(())
     }
 }

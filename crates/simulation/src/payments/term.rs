@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use bytes::Bytes;
-use forewarn_block::{Body, Tip};
+use forewarn_block::Tip;
 use forewarn_evm::Rehearser;
 use forewarn_ledger::testing::SPEC;
+use forewarn_pipeline::cost::{Costs, Tier};
 use forewarn_pipeline::leader::{Cut, Host, Job, Leader, Options, Preparer, Task, rehearse};
 use forewarn_pipeline::protocol::{Downward, Upward};
-use forewarn_pipeline::warm::Tier;
 use forewarn_state::{Simulated, State, Use};
 use forewarn_types::{Key, NodeId, Value, Warming};
 use rand::RngExt;
@@ -25,6 +25,7 @@ pub struct Term {
     pub term: u64,
     leader: Leader,
     preparers: [Preparer<Simulated>; 2],
+    costs: Costs,
     desk: Desk,
     /// The entry that the leader's verdicts wait for.
     confirmation: Option<u64>,
@@ -74,7 +75,7 @@ impl Term {
             head: head.number(),
             head_timestamp_ms: head.timestamp_ms,
         };
-        let preparer = |tier| Preparer::new(tier, warming, &SPEC, &station.programs, state.clone());
+        let preparer = |tier| Preparer::new(tier, warming, &SPEC, &station.lessons, state.clone());
         let desk = Desk {
             bug,
             load,
@@ -90,8 +91,9 @@ impl Term {
         };
         Self {
             term,
-            leader: Leader::new(options, &SPEC, &station.programs, pipeline_time(now_ms)),
+            leader: Leader::new(options, &SPEC, &station.lessons, pipeline_time(now_ms)),
             preparers: [Tier::Ordinary, Tier::Large].map(preparer),
+            costs: station.lessons.costs.clone(),
             desk,
             confirmation: None,
         }
@@ -133,9 +135,17 @@ impl Term {
             }
             if let Some(mut job) = desk.rehearsals.pop_front() {
                 let timestamp = replica.head().env().timestamp;
-                rehearse(&mut job, &mut Rehearser::new(&SPEC), timestamp, |key| {
-                    Some(replica.value(key))
-                });
+                let cpu_time = || {
+                    desk.cpu_time += desk.load.tick(rng);
+                    desk.cpu_time
+                };
+                rehearse(
+                    &mut job,
+                    &mut Rehearser::new(&SPEC),
+                    (timestamp, &self.costs),
+                    cpu_time,
+                    |key| Some(replica.value(key)),
+                );
                 leader.rehearsed(job);
             }
             leader.turn(&mut Machinery { desk, replica, now_ms, rng });
@@ -216,7 +226,7 @@ impl Host for Machinery<'_> {
     }
 
     fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
-        self.desk.tasks[tier as usize].extend(tasks);
+        self.desk.tasks[tier.pool()].extend(tasks);
     }
 
     fn rehearse(&mut self, job: Box<Job>) {
@@ -224,8 +234,7 @@ impl Host for Machinery<'_> {
     }
 
     fn seal(&mut self, cut: Cut, _: Vec<Box<Job>>) {
-        let body = Body::new(cut.env, cut.timestamp_ms, cut.transactions, cut.writes);
-        let (block, bytes) = self.desk.tip.seal(body);
+        let (block, bytes) = self.desk.tip.seal(cut.into_body());
         self.desk.sealed.insert(block.number(), block.hash);
         self.desk.turn.blocks.push((block.number(), bytes));
     }

@@ -58,7 +58,7 @@ fn check_seeds(run: fn(u64, bool) -> Result<Report, Violation>) {
     let sum = |field: fn(&Report) -> u64| reports.iter().map(field).sum::<u64>();
     println!(
         "{} seeds passed: {} faults ({} old or empty disks, {} mended logs), {} terms led, \
-         {} changes of members, {} entries, {} transactions, {} refusals ({} for load), {} holds; \
+         {} changes of members, {} entries, {} transactions, {} refusals ({} for load), {} duplicates; \
          the slowest settled in {} ms, and {} stayed stopped for an entry with no sound copy",
         reports.len(),
         sum(|report| report.faults),
@@ -70,7 +70,7 @@ fn check_seeds(run: fn(u64, bool) -> Result<Report, Violation>) {
         sum(|report| report.transactions),
         sum(|report| report.refusals),
         sum(|report| report.overloads),
-        sum(|report| report.holds),
+        sum(|report| report.duplicates),
         reports.iter().map(|report| report.settle_ms).max().unwrap_or(0),
         sum(|report| report.stayed_stopped.into()),
     );
@@ -235,7 +235,12 @@ fn a_refusal_from_a_deposed_leader_is_caught() {
 
 #[test]
 fn a_hold_that_ends_while_its_sender_progresses_is_caught() {
-    assert_caught(in_pipeline(planted::Bug::IgnoreProgress), Promise::HashImpliesReceipt);
+    assert_caught(in_pipeline(planted::Bug::IgnoreProgress), Promise::GapsAreWaitedFor);
+}
+
+#[test]
+fn a_success_for_another_gateways_copy_is_caught() {
+    assert_caught(in_pipeline(planted::Bug::CreditAnyCopy), Promise::OneSuccess);
 }
 
 /// The standstill in `journal/forwarding.md`: rounds come faster than the queue drains, so a leader
@@ -253,10 +258,11 @@ fn a_queue_that_feeds_on_itself_is_caught() {
         let leader = world.leader().expect("it has settled");
         let follower = (leader + 1) % 5;
         let station = &mut world.nodes[usize::from(follower)].process.as_mut().unwrap().station;
+        station.insists = true;
         for nonce in 0..48 {
             for sender in &WORKLOAD.senders {
                 let large = sender.transactions[nonce][2].clone();
-                station.send(large, world.now_ms, &mut world.books, &mut world.rng);
+                station.send(large, (None, false), world.now_ms, &mut world.books);
             }
         }
         for _ in 0..3 {

@@ -1,0 +1,383 @@
+//! The calls that this node has taken from its clients and the cluster has not decided.
+//!
+//! Each call has a copy of its own, even if another has the same bytes, and ends in one of three ways:
+//!
+//! - Its transaction is in a committed block. The block says which gateway's copy was applied, and
+//!   only that gateway lets a call succeed, and only one.
+//! - The leader judges it against the state. That covers every earlier copy.
+//! - The leader drops it. That is a refusal, unless an earlier round (see [`crate::protocol`]) left
+//!   a copy that may yet be applied.
+//!
+//! Times are from any monotonic clock.
+
+mod answer;
+mod batch;
+mod outbox;
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::{Address, B256};
+use foldhash::HashMap;
+use forewarn_block::Block;
+use forewarn_types::{NodeId, Proof, Refusal, Transaction};
+use metrics::{Counter, counter};
+use smallvec::SmallVec;
+
+use self::answer::Learnt;
+pub use self::answer::{Answer, Committed, REPEAT_WINDOW, Search, SubmitError, Verdict};
+pub use self::batch::Batch;
+use self::batch::Gap;
+use self::outbox::Outbox;
+use crate::cost::Function;
+use crate::planted::{self, Bug};
+use crate::protocol::{Downward, Forward, Hint, Hinting, Reply, Round, Stranded, Upward, Wishes};
+use crate::room::has_room;
+
+/// Several seconds of a burst, so that a failover refuses nothing. Hints may fill only a third.
+const KEPT_BYTES_MAX: usize = 96 << 20;
+/// A kept transaction's memory, besides its encoding and a copy of its input.
+const OVERHEAD_BYTES: usize = 768;
+/// A hint serves the next round too, unless the state that it was made from is older than this.
+const HINT_LIFETIME: Duration = Duration::from_secs(2);
+
+/// Whoever waits for a [`Verdict`].
+pub trait Client {
+    fn has_gone(&self) -> bool;
+}
+
+/// One send call.
+pub struct Call<C> {
+    pub client: C,
+    /// When it reached this node.
+    pub at: Duration,
+    pub batch: Option<Batch>,
+}
+
+/// A well-formed transaction, with its sender.
+#[derive(Clone, Debug)]
+pub struct Checked {
+    pub transaction: Arc<Transaction>,
+    pub sender: Address,
+    pub proof: Option<Proof>,
+}
+
+/// What the caller must do.
+pub struct Effects<C> {
+    /// Make a hint for each, if only an empty one, and call [`Gateway::hinted`] with the ticket.
+    pub to_hint: Vec<(u64, Checked)>,
+    pub verdicts: Vec<(C, Verdict)>,
+}
+
+impl<C> Default for Effects<C> {
+    fn default() -> Self {
+        Self { to_hint: Vec::new(), verdicts: Vec::new() }
+    }
+}
+
+impl<C> Effects<C> {
+    fn fail(&mut self, client: C, error: SubmitError) {
+        self.verdicts.push((client, Verdict::Answer(Err(error))));
+    }
+}
+
+enum HintState {
+    Unbegun,
+    Begun,
+    /// With when this node's state was last known to be current.
+    Made(Hint, Duration),
+}
+
+struct Kept<C> {
+    checked: Checked,
+    call: Call<C>,
+    hint: HintState,
+    /// The rounds that it was forwarded in.
+    copies: u8,
+    behind: Option<Gap>,
+    /// The leader has found its nonce used, by a block that has yet to be seen here.
+    is_outdone: bool,
+}
+
+pub struct Gateway<C> {
+    id: NodeId,
+    kept: HashMap<u64, Box<Kept<C>>>,
+    /// Oldest first.
+    tickets: HashMap<B256, SmallVec<[u64; 1]>>,
+    /// Tickets, each with its refusal and the block that it rests on.
+    outdone: Vec<(u64, Refusal, u64)>,
+    next_ticket: u64,
+    bytes: usize,
+    learnt: Learnt,
+    learnt_at: Duration,
+    round: Round,
+    /// The round's leader, until the link to it breaks.
+    leader: Option<NodeId>,
+    wishes: Wishes,
+    /// Messages received in this round.
+    received: u64,
+    outbox: Outbox,
+    hinting_micros: Counter,
+}
+
+impl<C: Client> Gateway<C> {
+    /// `boot` must differ from that of every other run of any node. `head` is the last block that
+    /// [`Self::committed`] will not be told of.
+    pub fn new(id: NodeId, boot: u64, head: u64, now: Duration) -> Self {
+        Self {
+            id,
+            kept: HashMap::default(),
+            tickets: HashMap::default(),
+            outdone: Vec::new(),
+            next_ticket: 0,
+            bytes: 0,
+            learnt: Learnt::new(head, now),
+            learnt_at: now,
+            round: Round { term: 0, boot, number: 0 },
+            leader: None,
+            wishes: Wishes::default(),
+            received: 0,
+            outbox: Outbox::default(),
+            hinting_micros: counter!("forewarn_stage_microseconds_total", "stage" => "hinting"),
+        }
+    }
+
+    /// The leader and its term.
+    pub fn leader(&self) -> Option<(NodeId, u64)> {
+        self.leader.map(|leader| (leader, self.round.term))
+    }
+
+    /// The last that any leader stated.
+    pub fn wishes(&self) -> Wishes {
+        self.wishes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.kept.is_empty() && self.tickets.is_empty() && self.bytes == 0
+    }
+
+    /// Takes a call whose transaction is valid in some state.
+    pub fn submit(&mut self, checked: Checked, call: Call<C>, out: &mut Effects<C>) {
+        let (bytes, ticket) = (size(&checked.transaction), self.next_ticket);
+        if !has_room(self.bytes, bytes, KEPT_BYTES_MAX) {
+            counter!("forewarn_overloads_total", "cause" => "gateway_full").increment(1);
+            return self.refuse(&checked, call, Refusal::Overloaded, out);
+        }
+        (self.bytes, self.next_ticket) = (self.bytes + bytes, ticket + 1);
+        self.tickets.entry(checked.transaction.hash).or_default().push(ticket);
+        let join = |batch: &Batch| batch.join(checked.sender, checked.transaction.nonce(), ticket);
+        let (behind, hint) = (call.batch.as_ref().and_then(join), HintState::Unbegun);
+        let mut kept = Box::new(Kept { checked, call, hint, copies: 0, behind, is_outdone: false });
+        if self.wants_hints() && !self.wishes.is_wary {
+            kept.begin_hint(ticket, out);
+        }
+        if self.leader.is_some() {
+            kept.forward(ticket, self.wants_hints(), &mut self.outbox);
+        }
+        self.kept.insert(ticket, kept);
+    }
+
+    /// Refuses a call that was never forwarded.
+    pub fn refuse(&mut self, checked: &Checked, call: Call<C>, why: Refusal, out: &mut Effects<C>) {
+        self.strand_batch(checked, &call, &why);
+        out.fail(call.client, SubmitError::Refused(why));
+    }
+
+    /// Takes the hint for a ticket from [`Effects::to_hint`].
+    pub fn hinted(&mut self, ticket: u64, hint: Hint, now: Duration) {
+        let Some(kept) = self.kept.get_mut(&ticket) else { return };
+        self.hinting_micros.increment(now.saturating_sub(kept.call.at).as_micros() as u64);
+        kept.hint = HintState::Unbegun;
+        if self.bytes + hint.bytes() < KEPT_BYTES_MAX / 3 {
+            self.bytes += hint.bytes();
+            kept.hint = HintState::Made(hint.clone(), self.learnt_at);
+        }
+        if self.leader.is_some() {
+            self.outbox.hints.push_back((ticket, hint));
+        }
+    }
+
+    /// Whether a message waits for its time.
+    pub fn has_outbox(&self) -> bool {
+        self.leader.is_some() && !self.outbox.is_empty()
+    }
+
+    /// The next message to send now, and its receiver. They must be sent in this order.
+    pub fn take_upward(&mut self, now: Duration) -> Option<(NodeId, Upward)> {
+        Some((self.leader?, self.outbox.take(self.round, now)?))
+    }
+
+    /// Reports that messages to or from `peer` may have been lost.
+    pub fn link_broke(&mut self, peer: NodeId) {
+        self.leader.take_if(|leader| *leader == peer);
+    }
+
+    pub fn hear(&mut self, from: NodeId, message: Downward, now: Duration, out: &mut Effects<C>) {
+        if message.term < self.round.term {
+            return;
+        }
+        self.wishes = message.wishes;
+        let is_current = message.round == self.round;
+        let has_lost = is_current && message.sequence != self.received;
+        if message.term > self.round.term || self.leader.is_none() || has_lost {
+            return self.start_round(from, message.term, now);
+        }
+        if is_current {
+            self.received += 1;
+            for (ticket, reply) in message.replies {
+                self.take_reply(ticket, reply, out);
+            }
+            self.release_outdone(out);
+        }
+        if !self.kept.is_empty() {
+            self.outbox.break_silence(now);
+        }
+    }
+
+    /// Answers the calls whose transactions are in the next committed block.
+    pub fn committed(&mut self, block: &Arc<Block>, now: Duration, out: &mut Effects<C>) {
+        assert_eq!(block.number(), self.learnt.head() + 1, "it is told of every block, once");
+        self.learnt.push(block.number(), now);
+        self.learnt_at = now;
+        for (index, included) in block.transactions.iter().enumerate() {
+            let Some(tickets) = self.tickets.get(&included.hash).cloned() else { continue };
+            let mut is_owed = block.gateways.get(index) == Some(&self.round.boot)
+                || planted::has(Bug::CreditAnyCopy);
+            for ticket in tickets {
+                let client = self.forget(ticket).call.client;
+                let is_credited = is_owed && !client.has_gone();
+                is_owed &= !is_credited;
+                let answer = is_credited.then(|| (block.clone(), index));
+                out.verdicts.push((client, Verdict::Answer(answer.ok_or(SubmitError::Duplicate))));
+            }
+        }
+        self.release_outdone(out);
+    }
+
+    /// The leader's own gateway would only read everything twice.
+    fn wants_hints(&self) -> bool {
+        self.wishes.hints && self.leader != Some(self.id)
+    }
+
+    /// Forwards afresh whatever somebody still waits for.
+    fn start_round(&mut self, leader: NodeId, term: u64, now: Duration) {
+        self.round = Round { term, boot: self.round.boot, number: self.round.number + 1 };
+        (self.leader, self.received, self.outbox) = (Some(leader), 0, Outbox::for_new_round());
+        let (mut tickets, wants_hints) =
+            (Vec::from_iter(self.kept.keys().copied()), self.wants_hints());
+        tickets.sort_unstable();
+        for ticket in tickets {
+            let kept = self.kept.get_mut(&ticket).expect("it was just listed");
+            if kept.call.client.has_gone() {
+                self.forget(ticket);
+            } else if !kept.is_outdone {
+                if matches!(kept.hint, HintState::Made(_, as_of) if now > as_of + HINT_LIFETIME) {
+                    self.bytes -= kept.hint_bytes();
+                    kept.hint = HintState::Unbegun;
+                }
+                kept.forward(ticket, wants_hints, &mut self.outbox);
+            }
+        }
+    }
+
+    fn take_reply(&mut self, ticket: u64, reply: Reply, out: &mut Effects<C>) {
+        let Some(kept) = self.kept.get_mut(&ticket) else { return };
+        let (refusal, is_certain) = match reply {
+            Reply::Admitted => return kept.begin_hint(ticket, out),
+            // It stays until that block, which may hold its own earlier copy.
+            Reply::Judged(refusal @ Refusal::NonceTooLow { .. }, basis) => {
+                kept.is_outdone = true;
+                return self.outdone.push((ticket, refusal, basis));
+            }
+            Reply::Judged(refusal, _) => (refusal, true),
+            Reply::Dropped(refusal) => {
+                let gap = kept.behind.take().filter(|_| refusal == Refusal::Stranded);
+                let is_only_copy = kept.copies == 1 || planted::has(Bug::ForgetCopies);
+                (gap.map_or(refusal, |gap| gap.refusal), is_only_copy)
+            }
+        };
+        let Kept { checked, call, .. } = *self.forget(ticket);
+        self.strand_batch(&checked, &call, &refusal);
+        let error = if is_certain { SubmitError::Refused(refusal) } else { SubmitError::Unknown };
+        out.fail(call.client, error);
+    }
+
+    /// Tells the leader of the calls that now hold up a refusal's answer by waiting for its nonce.
+    fn strand_batch(&mut self, checked: &Checked, call: &Call<C>, refusal: &Refusal) {
+        let Some(batch) = &call.batch else { return };
+        let is_load = *refusal == Refusal::Overloaded;
+        let refusal = if is_load { Refusal::Overloaded } else { Refusal::Stranded };
+        let gap = Gap { nonce: checked.transaction.nonce(), refusal };
+        for ticket in batch.refuse(checked.sender, &gap) {
+            let Some(kept) = self.kept.get_mut(&ticket) else { continue };
+            kept.behind = Some(gap.clone());
+            self.outbox.stranded.extend(kept.stranded(ticket));
+        }
+    }
+
+    fn release_outdone(&mut self, out: &mut Effects<C>) {
+        let head = self.learnt.head();
+        let due = Vec::from_iter(self.outdone.extract_if(.., |(.., basis)| *basis <= head));
+        for (ticket, refusal, through) in due {
+            if self.kept.contains_key(&ticket) {
+                let Kept { checked, call, .. } = *self.forget(ticket);
+                let (hash, settled) = (checked.transaction.hash, self.learnt.settled_at(call.at));
+                let search = Search { hash, through, refusal, settled };
+                out.verdicts.push((call.client, Verdict::Search(search)));
+            }
+        }
+    }
+
+    fn forget(&mut self, ticket: u64) -> Box<Kept<C>> {
+        let kept = self.kept.remove(&ticket).expect("both maps list each one");
+        if let Entry::Occupied(mut tickets) = self.tickets.entry(kept.checked.transaction.hash) {
+            tickets.get_mut().retain(|other| *other != ticket);
+            if tickets.get().is_empty() {
+                tickets.remove();
+            }
+        }
+        self.bytes -= size(&kept.checked.transaction) + kept.hint_bytes();
+        kept
+    }
+}
+
+impl<C> Kept<C> {
+    fn begin_hint(&mut self, ticket: u64, out: &mut Effects<C>) {
+        if matches!(self.hint, HintState::Unbegun) {
+            self.hint = HintState::Begun;
+            out.to_hint.push((ticket, self.checked.clone()));
+        }
+    }
+
+    fn hint_bytes(&self) -> usize {
+        if let HintState::Made(hint, _) = &self.hint { hint.bytes() } else { 0 }
+    }
+
+    fn forward(&mut self, ticket: u64, wants_hints: bool, outbox: &mut Outbox) {
+        let hinting = match &self.hint {
+            _ if !wants_hints => Hinting::No,
+            HintState::Unbegun => Hinting::IfAdmitted,
+            HintState::Begun => Hinting::Begun,
+            HintState::Made(hint, _) => {
+                outbox.hints.push_back((ticket, hint.clone()));
+                Hinting::Begun
+            }
+        };
+        let Checked { ref transaction, sender, proof } = self.checked;
+        let (nonce, function) = (transaction.nonce(), Function::of(transaction));
+        let raw = transaction.raw.clone();
+        outbox.forwards.push_back(Forward { ticket, sender, nonce, function, proof, hinting, raw });
+        outbox.stranded.extend(self.stranded(ticket));
+        self.copies = self.copies.saturating_add(1);
+    }
+
+    fn stranded(&self, ticket: u64) -> Option<Stranded> {
+        let (sender, nonce) = (self.checked.sender, self.checked.transaction.nonce());
+        self.behind.as_ref().map(|gap| Stranded { ticket, sender, nonce, missing: gap.nonce })
+    }
+}
+
+fn size(transaction: &Transaction) -> usize {
+    2 * transaction.raw.len() + OVERHEAD_BYTES
+}

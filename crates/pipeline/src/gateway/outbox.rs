@@ -1,0 +1,71 @@
+//! What a gateway has yet to send in its round. It holds at most one of each kind for a kept copy.
+
+use std::collections::VecDeque;
+use std::mem::take;
+use std::time::Duration;
+
+use crate::protocol::{Forward, Hint, Round, Stranded, Upward};
+
+/// The least time between messages, each of which costs the leader as much as several payments.
+const INTERVAL: Duration = Duration::from_micros(600);
+/// Each item in a message lengthens the wait for the next, up to a limit, because in a burst the
+/// leader's CPU is scarcer than time.
+const INTERVAL_STEP: Duration = Duration::from_micros(40);
+const INTERVAL_MAX: Duration = Duration::from_micros(2000);
+const MESSAGE_BYTES_MAX: usize = 256 << 10;
+/// A gateway with undecided transactions writes this often, so that the leader notices a loss.
+const SILENCE_MAX: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    pub forwards: VecDeque<Forward>,
+    pub hints: VecDeque<(u64, Hint)>,
+    pub stranded: Vec<Stranded>,
+    sent: u64,
+    due: Duration,
+    /// The leader is owed a message, even an empty one.
+    must_write: bool,
+}
+
+impl Outbox {
+    /// The leader hears of a new round at once, and drops the last one's copies.
+    pub fn for_new_round() -> Self {
+        Self { must_write: true, ..Self::default() }
+    }
+
+    pub fn break_silence(&mut self, now: Duration) {
+        self.must_write |= now >= self.due + SILENCE_MAX;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        let has_items = self.forwards.len() + self.hints.len() + self.stranded.len() > 0;
+        !has_items && !self.must_write
+    }
+
+    /// The next message, if its time has come.
+    pub fn take(&mut self, round: Round, now: Duration) -> Option<Upward> {
+        if self.is_empty() || now < self.due {
+            return None;
+        }
+        let mut message = Upward { round, sequence: self.sent, ..Upward::default() };
+        let mut bytes = 0;
+        let mut fits = |more: usize| {
+            bytes += more;
+            bytes - more < MESSAGE_BYTES_MAX
+        };
+        let count = self.forwards.iter().take_while(|it| fits(it.raw.len())).count();
+        message.forwards.extend(self.forwards.drain(..count));
+        // Nothing may overtake its own forward.
+        if self.forwards.is_empty() {
+            let count = self.hints.iter().take_while(|(_, hint)| fits(hint.bytes())).count();
+            message.hints.extend(self.hints.drain(..count));
+            message.stranded = take(&mut self.stranded);
+        }
+        (self.sent, self.must_write) = (self.sent + 1, false);
+        if self.is_empty() {
+            let count = (message.forwards.len() + message.hints.len()) as u32;
+            self.due = now + (INTERVAL + INTERVAL_STEP * count).min(INTERVAL_MAX);
+        }
+        Some(message)
+    }
+}

@@ -1,0 +1,259 @@
+//! One window for each sender: its next nonce, and a place for each of its jobs, in nonce order.
+//!
+//! A job lives for as long as it has its place. Whatever takes the place away has ended the job,
+//! which is freed wherever it next turns up. Rivals for one nonce keep the order in which they came,
+//! and only the first may run.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use alloy_primitives::Address;
+use foldhash::HashMap;
+use forewarn_types::NodeId;
+use slab::Slab;
+
+use super::backlog::Backlog;
+use super::job::Job;
+use crate::cost::Cost;
+use crate::planted::{self, Bug};
+
+/// How far a nonce may be ahead of its sender's next.
+pub(super) const NONCES_MAX: u64 = 16_384;
+
+/// Where a reply goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Source {
+    pub node: NodeId,
+    /// Names its gateway's round. See [`super::origins`].
+    pub epoch: u64,
+    pub ticket: u64,
+}
+
+/// Names a place, even after it has gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Seat {
+    pub window: usize,
+    pub nonce: u64,
+    /// No two places of a term share one.
+    serial: u64,
+}
+
+pub(super) struct Place {
+    nonce: u64,
+    serial: u64,
+    pub source: Source,
+    pub cost: Cost,
+    /// Whether it counts in the backlog. One that waits for its sender or its contract does not.
+    is_queued: bool,
+    /// The job itself, while it waits for those before it.
+    pub held: Option<Box<Job>>,
+}
+
+pub(super) struct Window {
+    sender: Address,
+    /// As of its last job's turn.
+    next: Option<u64>,
+    places: VecDeque<Place>,
+    /// Of all places, and of the queued ones.
+    cost: u64,
+    queued: u64,
+    /// When `next` last changed, or the first job was held.
+    pub moved_at: Duration,
+    /// When its held jobs are to be looked at.
+    pub review_at: Option<Duration>,
+}
+
+impl Window {
+    fn first_from(&self, nonce: u64) -> usize {
+        self.places.partition_point(|place| place.nonce < nonce)
+    }
+
+    fn find(&self, seat: Seat) -> Option<usize> {
+        self.places
+            .binary_search_by_key(&(seat.nonce, seat.serial), |it| (it.nonce, it.serial))
+            .ok()
+    }
+
+    fn has(&self, nonce: u64) -> bool {
+        self.places.get(self.first_from(nonce)).is_some_and(|place| place.nonce == nonce)
+    }
+
+    /// The next nonce, if the leader has no job with it.
+    pub fn gap(&self) -> Option<u64> {
+        self.next.filter(|next| !self.has(*next))
+    }
+
+    /// The places of its held jobs, up to `count` nonces ahead.
+    pub fn held(&mut self, count: u64) -> impl Iterator<Item = &mut Option<Box<Job>>> {
+        let end = self.next.unwrap_or(0).saturating_add(count);
+        let near = self.places.iter_mut().take_while(move |place| place.nonce < end);
+        near.map(|place| &mut place.held).filter(|held| held.is_some())
+    }
+}
+
+/// What stands between a job and its turn, in units of [`Cost`].
+pub(super) struct Ahead {
+    /// Its sender's earlier nonces that are in the backlog.
+    pub own: u64,
+    /// Its sender's earlier nonces that are not: those that are held, and those that have yet to come.
+    pub absent: u64,
+    /// Other senders' part of the backlog that goes first, if all take turns.
+    pub others: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Windows {
+    windows: Slab<Window>,
+    by_sender: HashMap<Address, usize>,
+    backlog: Backlog,
+    serial: u64,
+}
+
+impl Windows {
+    pub fn backlog(&self) -> u64 {
+        self.backlog.total()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.windows.is_empty() && self.by_sender.is_empty() && self.backlog() == 0
+    }
+
+    pub fn of(&self, sender: &Address) -> Option<usize> {
+        self.by_sender.get(sender).copied()
+    }
+
+    pub fn get(&mut self, window: usize) -> Option<&mut Window> {
+        self.windows.get_mut(window)
+    }
+
+    pub fn enter(&mut self, sender: Address, nonce: u64, source: Source, cost: Cost) -> Seat {
+        let index = *self.by_sender.entry(sender).or_insert_with(|| {
+            let (next, places, cost, queued, moved_at, review_at) = Default::default();
+            self.windows.insert(Window { sender, next, places, cost, queued, moved_at, review_at })
+        });
+        self.serial += 1;
+        let (window, serial) = (&mut self.windows[index], self.serial);
+        let at = window.places.partition_point(|place| place.nonce <= nonce);
+        window
+            .places
+            .insert(at, Place { nonce, serial, source, cost, is_queued: true, held: None });
+        window.cost += u64::from(cost.0);
+        let queued = window.queued + u64::from(cost.0);
+        self.backlog.set(&mut window.queued, queued);
+        Seat { window: index, nonce, serial }
+    }
+
+    /// `None` once the job has ended.
+    pub fn place(&mut self, seat: Seat) -> Option<&mut Place> {
+        let window = self.windows.get_mut(seat.window)?;
+        window.find(seat).map(|at| &mut window.places[at])
+    }
+
+    /// Whether no rival came before it.
+    pub fn is_first(&self, seat: Seat) -> bool {
+        let window = &self.windows[seat.window];
+        window.places[window.first_from(seat.nonce)].serial == seat.serial
+    }
+
+    pub fn ahead_of(&self, seat: Seat) -> Ahead {
+        let window = &self.windows[seat.window];
+        let at = window.find(seat).expect("it has a place");
+        let cost = u64::from(window.places[at].cost.0);
+        let first = window.next.unwrap_or(window.places[0].nonce);
+        // The nonces that are missing are likely to cost what the others do.
+        let count = seat.nonce.saturating_sub(first).max(at as u64);
+        let before = count.min(NONCES_MAX) * (window.cost / window.places.len() as u64);
+        let own = before.min(window.queued.saturating_sub(cost));
+        let all = self.backlog.up_to(before + cost);
+        let others = all.saturating_sub(window.queued.min(before + cost));
+        Ahead { own, absent: before - own, others }
+    }
+
+    pub fn is_overfull(&self, seat: Seat) -> bool {
+        self.windows[seat.window].places.len() > NONCES_MAX as usize
+    }
+
+    /// The seat with the highest nonce in this one's window.
+    pub fn highest(&self, seat: Seat) -> Seat {
+        let last = self.windows[seat.window].places.back().expect("a window is never empty");
+        Seat { window: seat.window, nonce: last.nonce, serial: last.serial }
+    }
+
+    /// The seat of a copy, if it waits for the nonce `missing` and no job has that.
+    pub fn behind(
+        &self,
+        sender: &Address,
+        nonce: u64,
+        source: Source,
+        missing: u64,
+    ) -> Option<Seat> {
+        let index = self.of(sender)?;
+        let window = &self.windows[index];
+        let rivals = window.places.range(window.first_from(nonce)..);
+        let place = rivals.take_while(|it| it.nonce == nonce).find(|it| it.source == source)?;
+        let is_missing = window.next.is_none_or(|next| next <= missing) && !window.has(missing);
+        is_missing.then_some(Seat { window: index, nonce, serial: place.serial })
+    }
+
+    /// Changes what a job is charged, and whether that counts in the backlog.
+    pub fn charge(&mut self, seat: Seat, cost: Option<Cost>, is_queued: bool) {
+        let window = &mut self.windows[seat.window];
+        let at = window.find(seat).expect("it has a place");
+        let place = &mut window.places[at];
+        let (old, new) = (u64::from(place.cost.0), u64::from(cost.unwrap_or(place.cost).0));
+        let queued = window.queued - old * u64::from(place.is_queued) + new * u64::from(is_queued);
+        (place.cost, place.is_queued) = (cost.unwrap_or(place.cost), is_queued);
+        window.cost = window.cost - old + new;
+        self.backlog.set(&mut window.queued, queued);
+    }
+
+    /// Notes a sender's next nonce. Hands over the held jobs that no longer wait.
+    pub fn advance(
+        &mut self,
+        window: usize,
+        next: u64,
+        now: Duration,
+        mut ready: impl FnMut(Box<Job>),
+    ) {
+        let window = &mut self.windows[window];
+        let before = window.next.replace(next);
+        if before != Some(next) && !planted::has(Bug::IgnoreProgress) {
+            window.moved_at = now;
+        }
+        let from = window.first_from(before.unwrap_or(0).min(next));
+        for place in window.places.range_mut(from..).take_while(|place| place.nonce <= next) {
+            place.held.take().into_iter().for_each(&mut ready);
+            if place.nonce == next {
+                break;
+            }
+        }
+    }
+
+    /// Takes a place away, and hands over the rival that waited behind it.
+    pub fn remove(&mut self, seat: Seat, mut ready: impl FnMut(Box<Job>)) -> Option<Place> {
+        let window = self.windows.get_mut(seat.window)?;
+        let at = window.find(seat)?;
+        let place = window.places.remove(at)?;
+        let cost = u64::from(place.cost.0);
+        let queued = window.queued - cost * u64::from(place.is_queued);
+        window.cost -= cost;
+        self.backlog.set(&mut window.queued, queued);
+        if window.places.is_empty() {
+            self.by_sender.remove(&self.windows.remove(seat.window).sender);
+        } else if window.next == Some(seat.nonce) {
+            let first = window.first_from(seat.nonce);
+            let rival = window.places.get_mut(first).filter(|it| it.nonce == seat.nonce);
+            rival.and_then(|rival| rival.held.take()).into_iter().for_each(&mut ready);
+        }
+        Some(place)
+    }
+
+    pub fn seats_where(&self, is_wanted: impl Fn(Source) -> bool) -> Vec<Seat> {
+        let mut seats = Vec::new();
+        for (window, Window { places, .. }) in &self.windows {
+            let wanted = places.iter().filter(|place| is_wanted(place.source));
+            seats.extend(wanted.map(|it| Seat { window, nonce: it.nonce, serial: it.serial }));
+        }
+        seats
+    }
+}

@@ -1,0 +1,47 @@
+//! Transactions that take long, beside ordinary payments.
+
+use alloy_primitives::hex;
+use forewarn_types::Refusal;
+
+use crate::cluster::{call, ms};
+use crate::execution::burn;
+use crate::overload::start_mature;
+
+/// Each 25,000 gas takes a millisecond, and no rehearsal can know the block's number.
+fn beside_payments(millis: u32, calls: usize, apart: u64) -> Vec<(Option<u128>, Option<Refusal>)> {
+    let (mut cluster, mut crowd) =
+        start_mature(&[&burn(25_000 * millis)[..], &hex!("43 33 55")].concat());
+    (cluster.rig.desk.cpu_tick, cluster.rig.desk.rehearsal_time) = (ms(1), Some(ms(millis.into())));
+    cluster.rig.desk.lull_max = Some(ms(5));
+    let (mut slow, mut payments) = (Vec::new(), 0);
+    for wallet in 0..calls {
+        cluster.wallets[wallet].gas_limit = 1 << 24;
+        slow.push(cluster.send(wallet, call));
+        for _ in 0..apart / 10 {
+            payments = crowd.run(&mut cluster, 1, 1).end;
+            cluster.run_for(ms(9));
+        }
+    }
+    cluster.settle();
+    assert!(crowd.slowest(&cluster, 0..payments) <= ms(u64::from(millis.min(250)) + 50));
+    let fates = slow.iter().map(|id| &cluster.fates[*id]);
+    fates.map(|it| (it.receipt().map(|took| took.as_millis()), it.refusal().cloned())).collect()
+}
+
+#[test]
+fn one_of_a_tenth_of_a_second_now_and_then_is_applied_soon() {
+    let fates = beside_payments(100, 3, 30_000);
+    assert!(fates.iter().all(|(took, _)| took.is_some_and(|took| took < 2000)), "{fates:?}");
+}
+
+#[test]
+fn more_of_them_are_refused_for_load() {
+    let fates = beside_payments(100, 20, 1000);
+    let refused = fates.iter().filter(|(_, refusal)| *refusal == Some(Refusal::Overloaded));
+    assert!(fates[0].0.is_some() && refused.count() >= 10, "{fates:?}");
+}
+
+#[test]
+fn a_longer_one_is_told_that_traffic_keeps_it_out() {
+    assert_eq!(beside_payments(600, 1, 10_000), [(None, Some(Refusal::TooLong))]);
+}
