@@ -13,6 +13,7 @@ use crate::cost::{Cost, Costs, Function, Tier};
 use crate::protocol::Hint;
 use crate::warm::{Lessons, Order, Surroundings, Tally, Warmed, Warmer, Warmth};
 
+#[allow(clippy::large_enum_variant, reason = "most are new, and a box would be one more miss")]
 pub enum Task {
     New(Parcel),
     Again(Box<Job>, Hint),
