@@ -68,7 +68,7 @@ const ROWS: &[Row] = {
         (Neighbours, "second-each", CHECKOUT, "--beside passkeys:20 --apart", SERVED),
         (Generous, "transfer-at-cap", TRANSFER, "--gas-limit 16777216", &[UNHARMED, NoErrors]),
         (Generous, "checkout-at-cap", CHECKOUT, "--gas-limit 16777216", &[UNHARMED, NoErrors]),
-        (Generous, "beside-costly", TRICKLE, "--gas-limit 3000000 --beside hashing:300", SERVED),
+        (Generous, "beside-costly", TRICKLE, "--gas-limit 3000000 --beside hashing:600", SERVED),
         (Slow, "hot-state", TILL, "--seconds 61 --beside slow-total:1/30", &[DELAYED, AllWithin(2e3)]),
         (Slow, "block-number", TILL, "--seconds 61 --beside slow-number:1/30", &[DELAYED, AllWithin(2e3)]),
         (Slow, "longer", TILL, "--seconds 31 --beside slowest:1/30", &[Decided, ToldWhy]),
