@@ -2,6 +2,7 @@
 //! and how far the chain was known to have got at each moment.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
@@ -10,6 +11,9 @@ use super::{Promise, Verdict};
 use crate::faults::record::{
     Action, Answer, Block, Event, Item, Log, Opening, Receipt, Sent, Signed, Span, TransactionId,
 };
+
+/// How long after a fault has ended it may still cost a call its answer, in microseconds.
+const AFTERMATH: u64 = 3_000_000;
 
 pub(super) struct History<'a> {
     pub opening: &'a Opening,
@@ -27,6 +31,8 @@ pub(super) struct History<'a> {
     pub receipted: Progress,
     /// For each node, the newest block in any of its answers.
     served: HashMap<usize, Progress>,
+    /// Each fault's time, with its aftermath.
+    troubles: Vec<Range<u64>>,
 }
 
 pub(super) struct Transaction<'a> {
@@ -85,6 +91,7 @@ impl<'a> History<'a> {
             made_after: Vec::new(),
             receipted: Progress::default(),
             served: HashMap::default(),
+            troubles: Vec::new(),
         };
         for event in events {
             if let Event::Signed(signed) = event {
@@ -137,6 +144,10 @@ impl<'a> History<'a> {
             }
             Event::Block(block) => {
                 self.blocks.insert(block.number, block);
+                return Ok(());
+            }
+            Event::Fault { at, held_ms, .. } => {
+                self.troubles.push(*at..at + 1_000 * held_ms + AFTERMATH);
                 return Ok(());
             }
             _ => return Ok(()),
@@ -224,6 +235,21 @@ impl<'a> History<'a> {
 
     pub fn served_before(&self, span: Span) -> u64 {
         self.served.get(&span.node).map_or(0, |served| served.before(span.start))
+    }
+
+    /// When a node first showed that it had `block`.
+    pub fn served_at(&self, node: usize, block: u64) -> Option<u64> {
+        self.served.get(&node)?.reached(block)
+    }
+
+    pub fn is_troubled(&self, span: Span) -> bool {
+        self.troubles.iter().any(|it| it.start <= span.end && span.start <= it.end)
+    }
+
+    /// A time before which `block` cannot have been made.
+    pub fn not_before(&self, block: u64) -> u64 {
+        let earlier = self.made_after.partition_point(|&(made, _)| made <= block);
+        self.made_after[..earlier].last().map_or(0, |&(_, time)| time)
     }
 
     /// The first block that is sure to have been made after `time`.

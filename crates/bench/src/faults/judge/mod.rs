@@ -8,6 +8,7 @@ mod answers;
 mod feeds;
 mod history;
 mod queries;
+mod successes;
 #[cfg(test)]
 mod tests;
 mod time;
@@ -36,6 +37,7 @@ pub(super) enum Promise {
     ExactReads,
     AdvisoryHints,
     CaughtUpFirst,
+    SuccessMeansCommitted,
     TrueTime,
     MoneyConserved,
     RefusalsRestOnCommits,
@@ -123,6 +125,9 @@ pub(super) fn judge(events: &[Event]) -> Result<Verdict> {
             }
             Event::Opening(_) | Event::Block(_) => {}
         }
+    }
+    for transaction in history.transactions.values() {
+        successes::transaction(&history, transaction, &starts, &mut verdict);
     }
     verdict.applied = history.transactions.values().filter(|it| it.place.is_some()).count();
     // A ledger that does nothing breaks no other promise.

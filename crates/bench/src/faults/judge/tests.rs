@@ -11,6 +11,8 @@ use crate::faults::record::{
 
 const WEALTH: u128 = 1_000_000;
 const BEGAN_MS: u64 = 1_800_000_000_000;
+/// Long after every commit, when equal bytes get the original answer.
+const LATER: u64 = 4_000_000;
 const GAS: u128 = 21_000;
 /// Wallet 0's balance at the end.
 const LEFT: u128 = WEALTH - 2 * GAS - 507;
@@ -35,6 +37,10 @@ fn receipt(id: u64, block: u64, logged: &[u128]) -> Answer {
     let (block_hash, logged) = (hash(block), logged.to_vec());
     let (hash, gas) = (hash(100 + id), GAS as u64);
     Answer::Receipt(Receipt { hash, block, block_hash, index: 0, succeeded: true, gas, logged })
+}
+
+fn duplicate(id: u64) -> Answer {
+    Answer::Duplicate(Some(hash(100 + id)))
 }
 
 fn error(code: i64, message: &str) -> Answer {
@@ -118,7 +124,8 @@ fn honest() -> Vec<Event> {
         sent(2, 1, 11, too_low(1)),
         sent(3, 1, 12, too_poor(0)),
         sent(1, 0, 30, receipt(1, 3, &[7, 7])),
-        sent(0, 2, 40, receipt(0, 2, &[])),
+        sent(0, 2, 40, duplicate(0)),
+        sent(0, 2, LATER, receipt(0, 2, &[])),
         // A follower may lag.
         Event::Read(read(1, 50, Some(2), &[(Item::Balance(1), 500), (Item::Locker(4), 0)])),
         Event::LookedUp(LookedUp { id: 1, span: span(1, 60), receipt: None }),
@@ -256,8 +263,64 @@ fn what_was_only_ever_refused_is_not_applied() {
 #[test]
 fn a_resubmission_gets_the_original_answer() {
     assert_eq!(broken_with([sent(0, 1, 80, too_low(2))]), [ResubmissionIsSafe]);
-    assert_eq!(broken_with([sent(0, 1, 80, Answer::Hash(hash(9)))]), [ResubmissionIsSafe]);
-    assert_eq!(broken_with([sent(0, 1, 80, receipt(0, 3, &[]))]), [Durable, ResubmissionIsSafe]);
+    assert_eq!(broken_with([sent(0, 1, LATER, Answer::Hash(hash(9)))]), [ResubmissionIsSafe]);
+    assert_eq!(broken_with([sent(0, 1, 80, Answer::Duplicate(None))]), [ResubmissionIsSafe]);
+    assert_eq!(broken_with([sent(0, 1, LATER, receipt(0, 3, &[]))]), [Durable, ResubmissionIsSafe]);
+}
+
+#[test]
+fn a_hash_or_a_duplicate_is_only_for_what_is_committed() {
+    for answer in [Answer::Hash(hash(102)), duplicate(2)] {
+        assert_eq!(broken_with([sent(2, 3, 11, answer)]), [SuccessMeansCommitted]);
+    }
+    // Transaction 4 is in the chain, behind one that was sent only after 4 had its answer.
+    let answered_at = |start| {
+        let Answer::Receipt(receipt) = receipt(4, 5, &[]) else { unreachable!() };
+        let looked = LookedUp { id: 4, span: span(0, 950), receipt: Some(receipt) };
+        broken_with([
+            signed(4, 0, 3, 1, Action::Pay { to: 1 }),
+            signed(5, 0, 2, 1, Action::Pay { to: 1 }),
+            sent(4, 1, start, Answer::Hash(hash(104))),
+            sent(5, 1, 800, self::receipt(5, 4, &[])),
+            Event::LookedUp(looked),
+            block(4, &[5]),
+            block(5, &[4]),
+        ])
+    };
+    assert_eq!([answered_at(700), answered_at(798)], [vec![SuccessMeansCommitted], vec![]]);
+}
+
+#[test]
+fn of_equal_calls_at_most_one_succeeds_until_two_seconds_have_passed() {
+    for answer in [Answer::Hash(hash(100)), receipt(0, 2, &[])] {
+        let again = |start| broken_with([sent(0, 1, start, answer.clone())]);
+        assert_eq!([again(11), again(1_999_000)], [[SuccessMeansCommitted]; 2]);
+        assert_eq!(again(2_000_100), []);
+    }
+}
+
+#[test]
+fn of_equal_calls_one_succeeds_unless_something_failed() {
+    let all_duplicates_with = |more: Option<Event>| {
+        let Answer::Receipt(receipt) = receipt(4, 4, &[]) else { unreachable!() };
+        let looked = LookedUp { id: 4, span: span(0, 950), receipt: Some(receipt) };
+        let calls = [1, 2].map(|node| sent(4, node, 800, duplicate(4)));
+        let rest =
+            [signed(4, 0, 2, 1, Action::Pay { to: 1 }), block(4, &[4]), Event::LookedUp(looked)];
+        broken_with(rest.into_iter().chain(calls).chain(more))
+    };
+    assert_eq!(all_duplicates_with(None), [SuccessMeansCommitted]);
+    assert_eq!(all_duplicates_with(Some(sent(4, 3, 800, Answer::Silence))), []);
+    let fault = Event::Fault { at: 700, kind: "kill".into(), nodes: vec![0], held_ms: 1 };
+    assert_eq!(all_duplicates_with(Some(fault)), []);
+}
+
+#[test]
+fn a_node_that_has_long_known_of_a_commit_gives_the_original_answer() {
+    let started_at =
+        |at| broken_with([Event::Started { at, node: 0 }, sent(0, 0, 2 * LATER, duplicate(0))]);
+    assert_eq!(started_at(LATER), []);
+    assert_eq!(started_at(0), [ResubmissionIsSafe]);
 }
 
 #[test]
@@ -270,7 +333,7 @@ fn the_pending_nonce_covers_receipts_from_any_node() {
 #[test]
 fn an_outage_fails_and_a_cut_record_gets_no_verdict() {
     assert_eq!(broken_with([Event::Outage { at: 1, what: "node 1 ended".into() }]), [ComesBack]);
-    assert!(judge(&honest()[..14]).is_err());
+    assert!(judge(&honest()[..15]).is_err());
     assert!(judge(&[honest(), vec![block(5, &[])]].concat()).is_err());
 }
 

@@ -1,0 +1,63 @@
+//! Judges which of a transaction's calls succeeded: only once it was committed, and one of those
+//! that came together.
+
+use foldhash::HashMap;
+
+use super::history::{History, Transaction};
+use super::{Promise, Verdict};
+use crate::faults::record::{Answer, Sent};
+
+const SECOND: u64 = 1_000_000;
+/// For this long after a node learns of a commit, equal bytes are a duplicate.
+const WINDOW: u64 = 2 * SECOND;
+/// A call that took longer may have met a failure that the record does not show.
+const UNTROUBLED: u64 = SECOND;
+
+/// `starts` has the times at which each node's processes began, in order.
+pub(super) fn transaction(
+    history: &History,
+    transaction: &Transaction,
+    starts: &HashMap<usize, Vec<u64>>,
+    verdict: &mut Verdict,
+) {
+    let Transaction { signed, sends, place, .. } = transaction;
+    let succeeded = |sent: &Sent| matches!(sent.answer, Answer::Receipt(_) | Answer::Hash(_));
+    let is_duplicate = |sent: &Sent| matches!(sent.answer, Answer::Duplicate(_));
+    // Either tells the client not to send again.
+    let settles = |sent: &Sent| succeeded(sent) || is_duplicate(sent);
+
+    // A receipt names its place, and is judged as durable.
+    for sent in sends.iter().filter(|it| settles(it) && !matches!(it.answer, Answer::Receipt(_))) {
+        let in_time = place.is_some_and(|(block, _)| history.not_before(block) <= sent.span.end);
+        verdict.check(Promise::SuccessMeansCommitted, in_time, || {
+            format!("{sent:?} came before any commit: in the end {signed:?} is at {place:?}")
+        });
+    }
+    let Some((block, _)) = *place else { return };
+
+    // A call reached its node before it was answered, and no node knew of a block before it was made.
+    let window_end = history.not_before(block).saturating_add(WINDOW);
+    let inside: Vec<_> = sends.iter().filter(|sent| sent.span.end < window_end).collect();
+    let successes = inside.iter().filter(|sent| succeeded(sent)).count();
+    let is_calm = |sent: &Sent| {
+        sent.span.end - sent.span.start < UNTROUBLED && !history.is_troubled(sent.span)
+    };
+    let nothing_failed = !inside.is_empty() && sends.iter().all(|it| settles(it) && is_calm(it));
+    // The call that succeeded may be one that cannot be shown to be inside.
+    let unclaimed = nothing_failed && !sends.iter().any(|sent| succeeded(sent));
+    verdict.check(Promise::SuccessMeansCommitted, successes <= 1 && !unclaimed, || {
+        format!("{successes} calls succeeded for {signed:?}, among {inside:?}")
+    });
+
+    // Later ones get the original answer. A new process may learn of the commit anew, so this is
+    // judged only where the record has the node's starts.
+    for sent in sends.iter().filter(|sent| is_duplicate(sent)) {
+        let known = history.served_at(sent.span.node, block).zip(starts.get(&sent.span.node));
+        let Some((known, starts)) = known else { continue };
+        let restarted = starts.iter().any(|&at| (known..sent.span.end).contains(&at));
+        let is_late = sent.span.start > known + WINDOW + SECOND && !restarted;
+        verdict.check(Promise::ResubmissionIsSafe, !is_late, || {
+            format!("{sent:?}, though that node had served its block, {block}, at {known}")
+        });
+    }
+}
