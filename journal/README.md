@@ -75,6 +75,8 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 |---|---|
 | [benchmark](benchmark.md) | Presignatures, a model without an EVM, and how `pay` was calibrated |
 | [realistic-workloads](realistic-workloads.md) | Five workloads frozen before any tuning; what a sender does after a refusal; a model that is saved between runs |
+| [awkward-traffic](awkward-traffic.md) | Scenarios as rows of flags and conditions, what 0.2.0 does under them, and judging a success without a node's clock |
+| [published-workloads](published-workloads.md) | `bundles` and `ticks`: other people's code without running its constructors, their models, and 0.2.0's figures |
 | [fault-testing](fault-testing.md) | Judging real processes by the final chain, and the bugs that it found |
 | [separate-machines](separate-machines.md) | The closing checks on nine machines: power cuts, slow leaders, an upgrade and a restore |
 | [review](review.md) | What models that wrote none of the code found in it |

@@ -108,6 +108,11 @@ mod planted {
     }
 
     #[test]
+    fn two_successes_for_one_payment() {
+        is_caught("credit-any-copy", "--faults 0 --seconds 3", &["success-means-committed"]);
+    }
+
+    #[test]
     fn a_read_of_uncommitted_state() {
         is_caught("uncommitted-read", "--faults 6 --fault-kinds stall", &["exact-reads"]);
     }

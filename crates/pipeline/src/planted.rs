@@ -25,6 +25,7 @@ pub(crate) fn has(bug: Bug) -> bool {
     #[cfg(feature = "planted-bugs")]
     if PLANTED.get() == Some(bug)
         || bug == Bug::RefuseAtOnce && forewarn_types::planted("uncommitted-refusal")
+        || bug == Bug::CreditAnyCopy && forewarn_types::planted("credit-any-copy")
     {
         return true;
     }
