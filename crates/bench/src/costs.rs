@@ -1,6 +1,7 @@
 //! What the payments cost, from samples of each node's `/metrics` and of `/proc`.
 //!
-//! A figure that cannot be had, such as CPU time on another machine, is NaN, and `null` in JSON.
+//! A figure that cannot be had, such as an older release's CPU time on another machine,
+//! is NaN, and `null` in JSON.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -46,12 +47,9 @@ impl Probe {
                 let (name, value) = line.rsplit_once(' ')?;
                 Some((name.to_owned(), value.parse().ok()?))
             });
-            Some(NodeSample {
-                role,
-                term,
-                usage: pid.and_then(system::usage),
-                metrics: metrics.collect(),
-            })
+            let mut node = NodeSample { role, term, usage: None, metrics: metrics.collect() };
+            node.usage = pid.and_then(system::usage).or_else(|| node.stated_usage());
+            Some(node)
         };
         Sample {
             at: Instant::now(),
@@ -66,6 +64,34 @@ impl Probe {
 impl Sample {
     pub fn leader(&self) -> Option<usize> {
         self.nodes.iter().position(|node| node.as_ref().is_some_and(|it| it.role == Role::Leader))
+    }
+
+    /// The places of the nodes that answered.
+    pub fn answering(&self) -> impl Iterator<Item = usize> {
+        (0..self.nodes.len()).filter(|&at| self.nodes[at].is_some())
+    }
+
+    /// How far a node's [`NodeSample::sum`] has moved since `first`, if it answered both times.
+    pub fn moved(&self, first: &Self, at: usize, name: &str, label: &str) -> f64 {
+        let pair = first.nodes[at].as_ref().zip(self.nodes[at].as_ref());
+        pair.map_or(0.0, |(before, after)| after.sum(name, label) - before.sum(name, label))
+    }
+
+    /// Each of a node's counters that has moved since `first`, and how far.
+    pub fn counters(&self, first: &Self, at: usize) -> BTreeMap<String, f64> {
+        let Some((before, after)) = first.nodes[at].as_ref().zip(self.nodes[at].as_ref()) else {
+            return BTreeMap::new();
+        };
+        let counters = after.metrics.iter().filter(|(series, _)| series.contains("_total"));
+        let counters = counters.map(|(series, value)| {
+            (series.clone(), value - before.metrics.get(series).unwrap_or(&0.0))
+        });
+        counters.filter(|&(_, moved)| moved != 0.0).collect()
+    }
+
+    /// The leader's setting.
+    pub fn cache_bytes(&self) -> Option<u64> {
+        Some(self.nodes[self.leader()?].as_ref()?.sum("forewarn_cache_capacity_bytes", "") as u64)
     }
 
     /// The share of the leader's cache setting that is in use.
@@ -89,6 +115,14 @@ impl Sample {
 }
 
 impl NodeSample {
+    fn stated_usage(&self) -> Option<Usage> {
+        Some(Usage {
+            cpu_seconds: self.sum("forewarn_cpu_microseconds_total", "") / 1e6,
+            resident_bytes: *self.metrics.get("forewarn_resident_bytes")? as u64,
+            resident_peak_bytes: *self.metrics.get("forewarn_resident_peak_bytes")? as u64,
+        })
+    }
+
     /// The sum of the series called `name` whose labels contain `label`.
     fn sum(&self, name: &str, label: &str) -> f64 {
         let series = self.metrics.iter().filter(|(series, _)| {
@@ -169,10 +203,6 @@ impl Costs {
                 ["self", "scout"].map(|name| keys(format!(r#""{name}",outcome="{outcome}""#)));
             keys(format!(r#"outcome="{outcome}""#)) - own.iter().sum::<f64>()
         });
-        let counters = after.metrics.iter().filter(|(series, _)| series.contains("_total"));
-        let counters = counters.map(|(series, value)| {
-            (series.clone(), value - before.metrics.get(series).unwrap_or(&0.0))
-        });
         Some(Self {
             first_block: before.sum("forewarn_head", ""),
             cold_reads_per_payment: cold_reads / payments,
@@ -192,7 +222,7 @@ impl Costs {
                 .clamp(0.0, f64::MAX),
             leader_resident_bytes: after.usage.map(|usage| usage.resident_bytes),
             leader_changed: before.role != Role::Leader,
-            leader_counters: counters.filter(|&(_, moved)| moved != 0.0).collect(),
+            leader_counters: last.counters(first, leader),
         })
     }
 }

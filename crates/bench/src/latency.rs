@@ -33,10 +33,14 @@ pub(crate) struct Outcomes {
     pub alone_p99_ms: Option<f64>,
     /// The highest of the p99s of each endpoint's payments.
     pub worst_node_p99_ms: f64,
+    /// Each endpoint's p50 and p99.
+    #[serde(skip)]
+    pub nodes_ms: Vec<(f64, f64)>,
     /// From falling due to being sent. Past a few milliseconds, the generator is part of the result.
     pub send_delay_p99_ms: f64,
     /// Among receipted payments only.
     pub receipted_p99_ms: f64,
+    pub receipted_mean_ms: f64,
     /// From falling due to being refused. With `--alone`, only of the payments that went alone.
     pub refused_p50_ms: f64,
     pub refused_p99_ms: f64,
@@ -77,10 +81,11 @@ impl Outcomes {
             times.extend((record.fate == Fate::Receipted).then(|| record.latency_us()));
         }
         delays.sort_unstable();
-        let node_p99s = by_node.into_iter().map(|(sent, mut times)| {
+        let nodes_ms = by_node.into_iter().map(|(sent, mut times)| {
             times.sort_unstable();
-            quantile_ms(&times, sent, 0.99)
+            (quantile_ms(&times, sent, 0.5), quantile_ms(&times, sent, 0.99))
         });
+        let nodes_ms = Vec::from_iter(nodes_ms);
         let (offered, arrived) = (
             due().count(),
             arrivals(load, span_us.clone()).filter(own).flat_map(by_weight).count(),
@@ -101,7 +106,9 @@ impl Outcomes {
             p999_ms: quantile_ms(&receipted, offered, 0.999),
             max_ms: quantile_ms(&receipted, offered, 1.0),
             alone_p99_ms: (alone > 0).then(|| quantile_ms(&receipted_alone, alone, 0.99)),
-            worst_node_p99_ms: node_p99s.fold(0.0, f64::max),
+            worst_node_p99_ms: nodes_ms.iter().map(|&(_, p99)| p99).fold(0.0, f64::max),
+            nodes_ms,
+            receipted_mean_ms: receipted.iter().sum::<u64>() as f64 / 1e3 / receipted.len() as f64,
             send_delay_p99_ms: quantile_ms(&delays, delays.len(), 0.99),
             receipted_p99_ms: quantile_ms(&receipted, receipted.len(), 0.99),
             refused_p50_ms: quantile_ms(&refused, refused.len(), 0.5),

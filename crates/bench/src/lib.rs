@@ -7,6 +7,7 @@
 //! payments, and [`check::check`] compares what came back with the [`model::Model`].
 
 mod args;
+mod budget;
 pub mod check;
 pub mod client;
 pub mod cluster;

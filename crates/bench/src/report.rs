@@ -6,6 +6,7 @@ use std::fmt;
 use bytesize::ByteSize;
 use serde::Serialize;
 
+use crate::budget::Budget;
 use crate::check::Checked;
 use crate::costs::Costs;
 use crate::latency::{Failover, Outcomes};
@@ -69,6 +70,8 @@ pub(crate) struct Span {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reads: Option<Tally>,
     pub costs: Option<Costs>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub budget: Option<Budget>,
 }
 
 impl fmt::Display for Outcomes {
@@ -115,6 +118,9 @@ impl fmt::Display for Span {
         if let Some(Tally { answered, refused, bytes }) = self.reads {
             let bytes = ByteSize(bytes);
             writeln!(out, "    heavy reads: {answered} answered, {refused} refused, {bytes}")?;
+        }
+        if let Some(budget) = &self.budget {
+            return write!(out, "{budget}");
         }
         let Some(costs) = &self.costs else { return Ok(()) };
         let percent = |share: f64| match share.is_finite() {
@@ -171,8 +177,10 @@ impl fmt::Display for Report {
         for (message, count) in &self.errors {
             writeln!(out, "  {count} errors: {message}")?;
         }
-        if let Some((stored, peak)) = self.stored_bytes_per_payment.zip(self.resident_peak_bytes) {
-            writeln!(out, "  {stored:.0} bytes stored a payment; peak memory {}", ByteSize(peak))?;
+        if let Some(peak) = self.resident_peak_bytes {
+            let stored = self.stored_bytes_per_payment;
+            let stored = stored.map(|bytes| format!("{bytes:.0} bytes stored a payment; "));
+            writeln!(out, "  {}peak memory {}", stored.unwrap_or_default(), ByteSize(peak))?;
         }
         let Checked { receipts, values_read, values_written, nodes_read, block, wrong, .. } =
             &self.checked;

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::args::{Options, Variant};
+use crate::budget::Budget;
 use crate::check::check;
 use crate::client::{Client, Endpoint};
 use crate::cluster::{self, Cluster, Node, Role};
@@ -272,7 +273,7 @@ impl<'a> Run<'a> {
             replayed: false,
             stored_bytes_per_payment: None,
             resident_peak_bytes: last.resident_peak_bytes(),
-            cache_bytes: None,
+            cache_bytes: last.cache_bytes(),
             elections: last.term() - first.term(),
             leader_moved: last.leader() != first.leader(),
         })
@@ -445,16 +446,18 @@ impl<'a> Run<'a> {
                 && self.world.parts[stream.part].kind == kind
         };
         let parts = phase.workload.parts().into_iter().filter(|&kind| kind != phase.workload);
+        let (main, first, last) = (of(&Stream::is_main), &samples[0], &samples[seconds as usize]);
         Span {
             name,
             workload: phase.workload,
             rate: phase.rate,
             seconds,
-            main: of(&Stream::is_main),
+            budget: self.options.budget.then(|| Budget::between(first, last, &main)).flatten(),
+            main,
             parts: parts.map(|kind| (kind, of(&|stream| is_part(stream, kind)))).collect(),
             beside: self.options.beside.map(|_| of(&|stream| !stream.is_main())),
             reads: None,
-            costs: Costs::between(&samples[0], &samples[seconds as usize], receipts, operations),
+            costs: Costs::between(first, last, receipts, operations),
         }
     }
 }

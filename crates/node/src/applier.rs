@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use anyhow::{Context, bail};
 use forewarn_block::Block;
@@ -44,8 +45,9 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
                 if followed.is_some() {
                     replica.ledger.state().hurry_sums(Urgency::Soon);
                 }
+                let learnt = Instant::now();
                 for entry in &entries {
-                    let block = apply(replica, entry)
+                    let block = apply(replica, entry, learnt)
                         .with_context(|| format!("cannot apply entry {}", entry.id.index))?;
                     if let Some(block) = block
                         && followed.is_some()
@@ -87,7 +89,7 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<Option<Arc<Block>>> {
+fn apply(replica: &Replica, entry: &Entry, learnt: Instant) -> anyhow::Result<Option<Arc<Block>>> {
     let leader = replica.router.leader();
     let mut decoded = None;
     if let Payload::Block { number, bytes } = &entry.payload {
@@ -108,7 +110,7 @@ fn apply(replica: &Replica, entry: &Entry) -> anyhow::Result<Option<Arc<Block>>>
         if let Some(leader) = leader {
             leader.applied(block.number());
         }
-        replica.router.gateway().committed(block);
+        replica.router.gateway().committed(block, learnt);
     }
     Ok(applied)
 }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use metrics::{Counter, counter};
 use socket2::SockRef;
 
 use crate::MESSAGE_BYTES_MAX;
@@ -26,6 +27,7 @@ pub struct Connection {
     tls: rustls::Connection,
     socket: Socket,
     reader: BufReader<Socket>,
+    sent_bytes: Counter,
 }
 
 /// A handle with which another thread can end a connection.
@@ -72,7 +74,8 @@ impl Connection {
         socket.0.set_nodelay(true)?;
         tls.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         let reader = BufReader::with_capacity(READ_BUFFER_BYTES, socket.clone());
-        let mut connection = Self { tls, socket, reader };
+        let sent_bytes = counter!("forewarn_peer_sent_bytes_total");
+        let mut connection = Self { tls, socket, reader, sent_bytes };
         connection.set_timeout(timeout)?;
         while connection.tls.is_handshaking() {
             connection.tls.complete_io(&mut &*connection.socket.0)?;
@@ -115,7 +118,8 @@ impl Connection {
         let taken =
             self.tls.writer().write_vectored(&[IoSlice::new(&length), IoSlice::new(message)]);
         assert_eq!(taken.ok(), Some(length.len() + message.len()), "an empty buffer has room");
-        let _ = self.tls.write_tls(&mut Impatient(SockRef::from(&*self.socket.0)));
+        let sent = self.tls.write_tls(&mut Impatient(SockRef::from(&*self.socket.0)));
+        self.sent_bytes.increment(sent.unwrap_or(0) as u64);
     }
 
     /// The next message, however many keepalives come first.
@@ -177,7 +181,8 @@ impl Connection {
             let taken = self.tls.writer().write_vectored(parts)?;
             IoSlice::advance_slices(&mut parts, taken);
             while self.tls.wants_write() {
-                retry(|| self.tls.write_tls(&mut &*self.socket.0))?;
+                let sent = retry(|| self.tls.write_tls(&mut &*self.socket.0))?;
+                self.sent_bytes.increment(sent as u64);
             }
         }
         Ok(())

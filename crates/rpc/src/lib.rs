@@ -30,6 +30,7 @@ mod methods;
 mod objects;
 mod outline;
 mod pool;
+mod process;
 mod prometheus;
 mod protocol;
 mod relay;

@@ -29,6 +29,7 @@ pub fn install_metrics() {
 }
 
 pub(crate) fn render() -> String {
+    crate::process::measure();
     REGISTRY.render()
 }
 

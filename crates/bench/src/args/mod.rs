@@ -243,6 +243,9 @@ pub(crate) struct Options {
     /// Report each second's figures too.
     #[arg(long, help_heading = "Results")]
     pub series: bool,
+    /// Show where each phase's time went, and each kind of thread's CPU time.
+    #[arg(long, help_heading = "Results")]
+    pub budget: bool,
     /// Draw p99 against offered load, as SVG, with a line for each run.
     #[arg(long, value_name = "FILE", help_heading = "Results")]
     pub plot: Option<PathBuf>,

@@ -30,8 +30,11 @@ pub(super) fn turn(shared: &Shared, batch: Vec<Work>) -> bool {
     if !raws.is_empty() {
         let bytes = raws.iter().map(|raw| raw.len() + OVERHEAD_BYTES);
         shared.unchecked_bytes.fetch_sub(bytes.sum(), Relaxed);
+        let begun = shared.now();
+        shared.unchecked.add(calls.iter().map(|call| begun.saturating_sub(call.at)).sum(), 1);
         let checked = check(shared, &raws);
-        shared.with_gateway(|gateway, _, out| {
+        shared.with_gateway(|gateway, now, out| {
+            shared.checking.add(now - begun, calls.len());
             for (checked, call) in checked.into_iter().zip(calls) {
                 match checked {
                     Ok((checked, Ok(()))) => gateway.submit(checked, call, out),

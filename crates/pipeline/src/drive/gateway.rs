@@ -25,6 +25,7 @@ use crate::cost::{Function, Tier};
 use crate::gateway::{Answer, Batch, Call, Client, Effects, Gateway, Search, SubmitError, Verdict};
 use crate::protocol::{Downward, Hint, Message};
 use crate::room::has_room;
+use crate::stage::Stage;
 use crate::warm::Lessons;
 
 /// Calls that wait to be checked. This fills only on a node that cannot even recover their senders.
@@ -44,7 +45,7 @@ pub struct GatewayOptions {
     pub faults: Faults,
 }
 
-pub(super) struct Waiting(oneshot::Sender<Verdict>);
+pub(super) struct Waiting(oneshot::Sender<(Verdict, Instant)>);
 
 impl Client for Waiting {
     fn has_gone(&self) -> bool {
@@ -66,10 +67,14 @@ pub(super) struct Shared {
     /// Held while sending, so that messages leave in the order of their numbers.
     sending: Mutex<()>,
     started: Instant,
+    pub unchecked: Stage,
+    pub checking: Stage,
+    delivering: Stage,
+    waking: Stage,
 }
 
 impl Shared {
-    fn now(&self) -> Duration {
+    pub fn now(&self) -> Duration {
         self.started.elapsed()
     }
 
@@ -79,7 +84,9 @@ impl Shared {
         input: impl FnOnce(&mut Gateway<Waiting>, Duration, &mut Effects<Waiting>),
     ) {
         let (mut effects, mut gateway) = (Effects::default(), self.gateway.lock());
-        input(&mut gateway, self.now(), &mut effects);
+        let now = self.now();
+        gateway.tally(now);
+        input(&mut gateway, now, &mut effects);
         let (since, testify) = (Instant::now(), gateway.wishes().witness_bits);
         let mut wanted = [Vec::new(), Vec::new()];
         for (ticket, checked) in effects.to_hint {
@@ -92,7 +99,10 @@ impl Shared {
         }
         drop(gateway);
         // A client may have stopped waiting.
-        effects.verdicts.into_iter().for_each(|(client, verdict)| _ = client.0.send(verdict));
+        effects
+            .verdicts
+            .into_iter()
+            .for_each(|(client, verdict)| _ = client.0.send((verdict, since)));
         let wanted = self.hinters.iter().zip(wanted).filter(|(_, wanted)| !wanted.is_empty());
         wanted.for_each(|(pool, wanted)| pool.push(wanted));
     }
@@ -154,6 +164,10 @@ impl GatewayDriver {
             link,
             sending: Mutex::default(),
             started: Instant::now(),
+            unchecked: Stage::new("unchecked"),
+            checking: Stage::new("checking"),
+            delivering: Stage::new("delivering"),
+            waking: Stage::new("waking"),
         });
         let for_checkers = shared.clone();
         shared.checkers.start(&checking, move || {
@@ -200,13 +214,16 @@ impl GatewayDriver {
             shared.checkers.push([Work::Check(raw, Call { client: Waiting(sender), at, batch })]);
         } else {
             counter!("forewarn_overloads_total", "cause" => "gateway_full").increment(1);
-            let _ = sender.send(Verdict::Answer(Err(SubmitError::Refused(Refusal::Overloaded))));
+            let refusal = Verdict::Answer(Err(SubmitError::Refused(Refusal::Overloaded)));
+            let _ = sender.send((refusal, Instant::now()));
         }
         let (deadline, shared, searches) =
             (shared.started + at + timeout, shared.clone(), self.searches.clone());
         async move {
             let answer = async {
-                match verdict.await.ok()? {
+                let (verdict, given) = verdict.await.ok()?;
+                shared.waking.add(given.elapsed(), 1);
+                match verdict {
                     Verdict::Answer(answer) => Some(answer),
                     Verdict::Search(search) => {
                         Box::pin(find(shared.ledger.clone(), &searches, search)).await
@@ -218,9 +235,13 @@ impl GatewayDriver {
         }
     }
 
-    /// Answers the calls whose transactions are in the next committed block.
-    pub fn committed(&self, block: &Arc<Block>) {
-        self.shared.with_gateway(|gateway, now, out| gateway.committed(block, now, out));
+    /// Answers the calls whose transactions are in the next committed block, of whose commit this
+    /// node `learnt` at that time.
+    pub fn committed(&self, block: &Arc<Block>, learnt: Instant) {
+        self.shared.with_gateway(|gateway, now, out| {
+            gateway.committed(block, now, out);
+            self.shared.delivering.add(learnt.elapsed(), out.verdicts.len());
+        });
     }
 
     pub fn hear(&self, from: NodeId, message: Downward) {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
+use std::time::Instant;
 
 use alloy_primitives::B256;
 use crossbeam_channel::{Sender, bounded};
@@ -18,6 +19,7 @@ use parking_lot::{Condvar, Mutex};
 
 use super::leader::Cluster;
 use crate::leader::{Cut, Job};
+use crate::stage::Stage;
 
 /// Sealing a payment can cost several times what executing it does.
 const SEALERS: usize = 4;
@@ -28,7 +30,7 @@ const CUTS_QUEUED_MAX: usize = 2;
 type Spent = Vec<Box<Job>>;
 
 struct Sealer {
-    cuts: Sender<(Cut, Spent)>,
+    cuts: Sender<(Cut, Spent, Instant)>,
     /// The cuts that it has been given, and has not finished with.
     load: Arc<AtomicUsize>,
 }
@@ -41,7 +43,7 @@ impl Sealers {
         let sealer = self.0.iter().min_by_key(|it| it.load.load(Relaxed)).expect("there are some");
         sealer.load.fetch_add(1, Relaxed);
         // It fails only if the sealer has panicked.
-        let _ = sealer.cuts.send((cut, spent));
+        let _ = sealer.cuts.send((cut, spent, Instant::now()));
     }
 }
 
@@ -75,13 +77,16 @@ pub(super) fn start(
     let (sealed, cluster) = (sealed.clone(), cluster.clone());
     let chain = Arc::new(Chain { tip: Mutex::new(tip), moved: Condvar::new(), sealed, cluster });
     let sealers = (0..SEALERS).map(|rank| {
-        let (sender, cuts) = bounded::<(Cut, Spent)>(CUTS_QUEUED_MAX);
+        let (sender, cuts) = bounded::<(Cut, Spent, Instant)>(CUTS_QUEUED_MAX);
         let (chain, load) = (chain.clone(), Arc::<AtomicUsize>::default());
         let sealer = Sealer { cuts: sender, load: load.clone() };
         thread::Builder::new().name(format!("sealer-{rank}")).spawn(move || {
             Niceness::Pipeline.set();
-            for (cut, spent) in cuts {
+            let sealing = Stage::new("sealing");
+            for (cut, spent, cut_at) in cuts {
+                let transactions = cut.transactions.len();
                 chain.extend(cut.into_body());
+                sealing.add(cut_at.elapsed(), transactions);
                 free(spent);
                 load.fetch_sub(1, Relaxed);
             }
@@ -104,26 +109,37 @@ fn free(spent: Spent) {
 
 #[derive(Default)]
 struct Blocks {
-    unapplied: BTreeMap<u64, Arc<Block>>,
+    /// Each with when it was proposed.
+    unapplied: BTreeMap<u64, (Arc<Block>, Instant)>,
     applied: u64,
     closed: bool,
 }
 
 /// Blocks that are sealed but not yet in the ledger.
-#[derive(Default)]
 pub(super) struct Sealed {
     blocks: Mutex<Blocks>,
     changed: Condvar,
+    replicating: Stage,
+}
+
+impl Default for Sealed {
+    fn default() -> Self {
+        let (blocks, changed) = Default::default();
+        Self { blocks, changed, replicating: Stage::new("replicating") }
+    }
 }
 
 impl Sealed {
     fn insert(&self, block: Arc<Block>) {
-        self.blocks.lock().unapplied.insert(block.number(), block);
+        self.blocks.lock().unapplied.insert(block.number(), (block, Instant::now()));
         self.changed.notify_all();
     }
 
+    /// Call it once for a block, when it has committed.
     pub fn get(&self, number: u64) -> Option<Arc<Block>> {
-        self.blocks.lock().unapplied.get(&number).cloned()
+        let (block, proposed) = self.blocks.lock().unapplied.get(&number).cloned()?;
+        self.replicating.add(proposed.elapsed(), block.transactions.len());
+        Some(block)
     }
 
     /// Waits for the hash of a block that this term has cut. `None` if the ledger has the block by
@@ -133,7 +149,7 @@ impl Sealed {
         self.changed.wait_while(&mut blocks, |blocks| {
             !blocks.closed && blocks.applied < number && !blocks.unapplied.contains_key(&number)
         });
-        blocks.unapplied.get(&number).map(|block| block.hash)
+        blocks.unapplied.get(&number).map(|(block, _)| block.hash)
     }
 
     pub fn forget_through(&self, number: u64) {

@@ -22,7 +22,7 @@ use alloy_primitives::{Address, B256};
 use foldhash::HashMap;
 use forewarn_block::Block;
 use forewarn_types::{NodeId, Proof, Refusal, Transaction};
-use metrics::{Counter, counter};
+use metrics::counter;
 use smallvec::SmallVec;
 
 use self::answer::Learnt;
@@ -34,6 +34,7 @@ use crate::cost::Function;
 use crate::planted::{self, Bug};
 use crate::protocol::{Downward, Forward, Hint, Hinting, Reply, Round, Stranded, Upward, Wishes};
 use crate::room::has_room;
+use crate::stage::Stage;
 
 /// Several seconds of a burst, so that a failover refuses nothing. Hints may fill only a third.
 const KEPT_BYTES_MAX: usize = 96 << 20;
@@ -118,7 +119,9 @@ pub struct Gateway<C> {
     /// Messages received in this round.
     received: u64,
     outbox: Outbox,
-    hinting_micros: Counter,
+    hinting: Stage,
+    in_outbox: Stage,
+    tallied_at: Duration,
 }
 
 impl<C: Client> Gateway<C> {
@@ -139,7 +142,9 @@ impl<C: Client> Gateway<C> {
             wishes: Wishes::default(),
             received: 0,
             outbox: Outbox::default(),
-            hinting_micros: counter!("forewarn_stage_microseconds_total", "stage" => "hinting"),
+            hinting: Stage::new("hinting"),
+            in_outbox: Stage::new("outbox"),
+            tallied_at: now,
         }
     }
 
@@ -187,7 +192,7 @@ impl<C: Client> Gateway<C> {
     /// Takes the hint for a ticket from [`Effects::to_hint`].
     pub fn hinted(&mut self, ticket: u64, hint: Hint, now: Duration) {
         let Some(kept) = self.kept.get_mut(&ticket) else { return };
-        self.hinting_micros.increment(now.saturating_sub(kept.call.at).as_micros() as u64);
+        self.hinting.add(now.saturating_sub(kept.call.at), 1);
         kept.hint = HintState::Unbegun;
         if self.bytes + hint.bytes() < KEPT_BYTES_MAX / 3 {
             self.bytes += hint.bytes();
@@ -198,6 +203,12 @@ impl<C: Client> Gateway<C> {
         }
     }
 
+    /// Counts the time that transactions have spent in the outbox. Call it before any change to that.
+    pub fn tally(&mut self, now: Duration) {
+        let since = std::mem::replace(&mut self.tallied_at, now);
+        self.in_outbox.add(now.saturating_sub(since), self.outbox.forwards.len());
+    }
+
     /// Whether a message waits for its time.
     pub fn has_outbox(&self) -> bool {
         self.leader.is_some() && !self.outbox.is_empty()
@@ -205,6 +216,7 @@ impl<C: Client> Gateway<C> {
 
     /// The next message to send now, and its receiver. They must be sent in this order.
     pub fn take_upward(&mut self, now: Duration) -> Option<(NodeId, Upward)> {
+        self.tally(now);
         Some((self.leader?, self.outbox.take(self.round, now)?))
     }
 
