@@ -94,3 +94,12 @@ other members starting up to 6 s apart. Its judge excuses only entries that no o
 
 The model check showed one wait that we had not foreseen. A log that holds an uncommitted removal can be the best that is left, and the lost are then half of its
 members. The node asks for stand-ins on empty disks.
+
+Seeds 1,000 to 2,999 pass with either ending: 192,290 faults, 23,817 old or empty disks and over 4,000 changes of members each. One forced ending stays stopped, with
+no copy of even the first entry.
+
+On nine real processes, the case that lost 50 of 50 now loses none, with an empty disk or an old one. The command fails while the three holders are down, and takes
+3.2 s once they are up. Twelve more rounds kept all their receipts with four of the five holders gone, empty, old or damaged, and the fifth 5 s late.
+
+What went wrong: the record was first written through a draft file, as settings are. The node, its admin port and the operator all write it at once, and one lost the race for
+the draft. It is now an empty file.

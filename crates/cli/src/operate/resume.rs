@@ -25,28 +25,14 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let mut cluster = Cluster::open(&args.cluster)?;
+    let cluster = Cluster::open(&args.cluster)?;
     let listed = cluster.roster.members().ids().collect();
     let members = if args.members.is_empty() { listed } else { args.members.clone() };
     for id in &args.lost {
         let is_known = members.contains(id) || cluster.roster.retired.contains(id);
         ensure!(is_known || cluster.host(*id).is_ok(), "the cluster has no node {id}");
     }
-    // One that runs is waited for like any other. The rest would cost a timeout in every round.
-    let survey = cluster.survey();
-    let (running, lost): (Vec<_>, Vec<_>) =
-        args.lost.iter().partition(|id| survey.reports().any(|(host, _)| host.id == **id));
-    cluster.roster.nodes.retain(|host| !lost.contains(&host.id));
-    if survey.leader().is_none() && !running.is_empty() {
-        say(format_args!(
-            "the nodes {running:?} run, so they are waited for, and what they can read is kept; \
-             stop any that must be left out"
-        ));
-    }
-    let request = match args.lost.is_empty() {
-        true => Request::Resume { members: members.clone() },
-        false => Request::Force { members: members.clone(), lost },
-    };
+    let mut has_warned = false;
     let leader = retry("resuming", LEADER_PATIENCE, || {
         let survey = cluster.survey();
         if let Some((leader, _)) = survey.leader() {
@@ -54,6 +40,18 @@ pub fn run(args: &Args) -> Result<()> {
         }
         let running: Vec<_> = survey.reports().map(|(host, _)| host.id).collect();
         let told: Vec<_> = members.iter().copied().filter(|id| running.contains(id)).collect();
+        // One that runs is waited for like any other, even if its peers do not hear it yet.
+        let (kept, lost): (Vec<NodeId>, _) = args.lost.iter().partition(|id| running.contains(id));
+        if !kept.is_empty() && !std::mem::replace(&mut has_warned, true) {
+            say(format_args!(
+                "the nodes {kept:?} run, so they are waited for, and what they can read is kept; \
+                 stop any that must be left out"
+            ));
+        }
+        let request = match args.lost.is_empty() {
+            true => Request::Resume { members: members.clone() },
+            false => Request::Force { members: members.clone(), lost },
+        };
         let refusals = cluster.tell(&told, &request);
         let why = refusals.into_iter().chain(survey.waits()).next();
         Err(Declined::ForNow(why.unwrap_or_else(|| survey.why_leaderless())).into())
