@@ -12,8 +12,8 @@ Each case turned out to be ordinary traffic, a second stream, and one or two hab
 late first nonce, a fixed delay before resending. Those became flags, and a scenario's run became a row of flags and conditions
 (`scenario/neighbours.rs`). Three things needed real code.
 
-- **A client with few connections can deadlock itself.** Its queue was first in, first out, so a refused nonce went behind thousands of later
-  ones, which then held every connection for 5 s. Payments that fill a gap now go first, and `--queue` makes the excess unsent before it takes
+- **A client with few connections can deadlock itself.** In a queue that is first in, first out, a refused nonce would go behind thousands of later
+  ones, which would hold every connection for 5 s. This was reasoned, not seen. Payments that fill a gap go first, and `--queue` makes the excess unsent before it takes
   a nonce. Otherwise the run would time the generator.
 - **A cut is not a pause.** `SIGSTOP` needs no proxies, but a stopped follower takes no payments, and what it has taken is the trouble when it
   returns. So `--outage cut` uses the fault run's proxies, and pays their CPU. The return is found by asking the nodes, not from the

@@ -17,7 +17,7 @@ moving price. Both workloads use their makers' compiled code, installed from npm
 - **The model takes each operation's gas from its log**, as it takes a receipt's. It then works out the cost, the deposits and the bundler's
   balance, and bounds the gas itself. Counting gas would make it an EVM.
 - **The model of a pool is exact**, down to fee growth, observations and what lies outside each tick. Its tick factors are derived from 1.0001, and not copied.
-- **Prices need no steering.** Selling fixed amounts of either token pulls the price back, so it stays within a few hundred ticks.
+- **Prices need no steering.** Selling fixed amounts of either token pulls the price back, so by estimate it stays within a few hundred ticks.
 
 ## 0.2.0
 
