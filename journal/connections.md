@@ -23,6 +23,9 @@ Each reply was a system call, on one thread for each socket. Now both protocols 
 task takes 128 requests and 128 answers a turn, and then yields. Tokio's own budget is switched off meanwhile: once it is spent, every call that is due
 is polled only to be put off, which is quadratic with thousands waiting.
 
+On a swamped machine (`examples/costs.rs`, with the cluster played by a timer) a call over one WebSocket takes 5.1 µs, or 4.8 when half are refused. So one
+socket carries about 200,000 a second. A lone HTTP request took 15.3 µs against a floor of 7.4, where the manual had 14.5 against 8.1.
+
 ## Closing
 
 However a connection ends, its calls run on, and the outbox drops what it cannot write. The closing frame follows the replies, even when the client closed
@@ -35,4 +38,4 @@ nothing, and ethers stops polling after an error.
 ## Fuzzing against hyper
 
 `fuzz/targets/http.rs` gives both servers the same bytes. In its first minute it found two faults of ours. A bare CR before a request was skipped or refused,
-depending on where the packets were cut. And we served targets that are no URI. Neither moved the end of a body.
+depending on where the packets were cut. And we served targets that are no URI. Neither moved the end of a body. Eight million more inputs found nothing.

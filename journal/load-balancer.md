@@ -65,3 +65,11 @@ Only the last was built; the others were reasoned. The same relay lets the statu
 | **The relaying node confirms, and the next poll waits for that; after 5 s without it the filter ends** | No gap and no repeat. One more message for a poll with changes, which the client does not wait for |
 
 Only the last was built.
+
+## The manual's code, through HAProxy
+
+The tests take their code from the manual's pages, so the two cannot drift. We expected error 4 to end the first example's ten receipts for one payment. It does
+not: viem 2.58 takes any error 4 from its sync call for EIP-7966's timeout, and fetches the receipt. So only the nonce manager protects that example, and a test of
+the promise itself must send raw bytes. A code of its own for a duplicate would show through viem, but "after error 4, never sign again" would no longer be the whole rule.
+
+For many payments we sign first and send the stored bytes. A nonce manager was not built on: viem's is reset by any error, while later nonces are still in flight.

@@ -70,17 +70,30 @@ need_python() {
     PATH="$environment/bin:$PATH"
 }
 
-# Puts promtool on the path. Debian's package is only unpacked, since installing it starts a server.
+# Unpacks Debian's package $1 under target/, since installing it would start a server.
+unpack_package() {
+    say "Unpacking $1"
+    mkdir -p "$target/unpacked"
+    (cd "$target/unpacked" && apt-get download -qq "$1" && dpkg --extract ./*.deb . && rm ./*.deb)
+}
+
 need_promtool() {
-    local folder=$target/prometheus
-    PATH="$PATH:$folder/usr/bin"
+    PATH="$PATH:$target/unpacked/usr/bin"
     command -v promtool >/dev/null && return
-    say "Unpacking promtool"
     as_root apt-get update -qq
     local package=prometheus
     [[ -z $(apt-cache search --names-only '^promtool$') ]] || package=promtool
-    mkdir -p "$folder"
-    (cd "$folder" && apt-get download -qq "$package" && dpkg --extract ./*.deb . && rm ./*.deb)
+    unpack_package "$package"
+}
+
+need_haproxy() {
+    PATH="$PATH:/usr/sbin:$target/unpacked/usr/sbin"
+    haproxy -v >/dev/null 2>&1 && return
+    as_root apt-get update -qq
+    local libraries
+    mapfile -t libraries < <(LC_ALL=C apt-cache depends haproxy | awk '$1 == "Depends:" && $2 ~ /^lib/ { print $2 }')
+    need_packages "${libraries[@]}"
+    unpack_package haproxy
 }
 
 build_release() {

@@ -58,10 +58,16 @@ test("a follower that slept through a payment does not answer from before it", a
 test("one sender's payments may reach different followers in reverse order", async () => {
   const { sign } = await newPayer();
   const signed = await Promise.all(Array.from({ length: 12 }, (_, nonce) => sign(nonce)));
-  for (let nonce = signed.length - 1; nonce > 0; nonce--) {
-    assert.equal(await rpc(follower(nonce), "eth_sendRawTransaction", signed[nonce]), keccak256(signed[nonce]));
+  const sent = [];
+  for (let nonce = signed.length - 1; nonce >= 0; nonce--) {
+    sent[nonce] = rpc(follower(nonce), "eth_sendRawTransaction", signed[nonce]);
+    await sleep(20);
   }
-  const receipts = await Promise.all(signed.map((raw, nonce) => rpc(follower(nonce + 1), SYNC, raw)));
+  const hashes = signed.map((raw) => keccak256(raw));
+  assert.deepEqual(await Promise.all(sent), hashes);
+  const receipts = await Promise.all(
+    hashes.map((hash, at) => rpc(follower(at + 1), "eth_getTransactionReceipt", hash)),
+  );
   assert.ok(receipts.every(({ status }) => status === "0x1"));
 });
 
@@ -73,9 +79,10 @@ test("a timeout may still be applied, a refusal never is, and sending again pays
   await assert.rejects(rpc(follower(0), SYNC, second, 50), { code: 4, data: keccak256(second) });
 
   const receipt = await rpc(follower(1), SYNC, first);
-  await rpc(follower(2), SYNC, second);
-  assert.deepEqual(await rpc(follower(3), SYNC, first), receipt);
+  // The call that timed out may have been the first.
+  await rpc(follower(2), SYNC, second).catch((error) => assert.match(error.message, /^duplicate:/));
   await sleep(2_100);
+  assert.deepEqual(await rpc(follower(3), SYNC, first), receipt);
   assert.equal(await rpc(follower(2), "eth_sendRawTransaction", first), receipt.transactionHash);
   assert.equal(await rpc(balancer, "eth_getBalance", to, "pending"), "0x2");
 });

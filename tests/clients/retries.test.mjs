@@ -10,6 +10,7 @@ import { JsonRpcProvider, Wallet } from "ethers";
 import { createWalletClient, fallback, http as transport, keccak256, parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
+import { example } from "./support/manual.mjs";
 import { rpc } from "./support/rpc.mjs";
 import { balancer, chain, connect, newAccount } from "./support/setting.mjs";
 
@@ -106,3 +107,34 @@ for (const method of ["sendTransaction", "sendTransactionSync"]) {
     });
   }
 }
+
+// Not by `sendTransactionSync`, which takes any error 4 as its cue to fetch the receipt.
+test("of ten sync calls with equal bytes, one gets the receipt and nine are told of a duplicate", async () => {
+  const { key, to, paid } = await newPayer();
+  const client = connect(balancer, privateKeyToAccount(key));
+  const serializedTransaction = await client.signTransaction(await client.prepareTransactionRequest({ to, value: 1n }));
+  const send = () => client.sendRawTransactionSync({ serializedTransaction });
+  const outcomes = await Promise.allSettled(Array.from({ length: 10 }, send));
+  const errors = outcomes.flatMap(({ reason }) => reason ?? []);
+  assert.equal(errors.length, 9);
+  for (const { code, data, details } of errors) {
+    assert.deepEqual([code, data], [4, keccak256(serializedTransaction)]);
+    assert.match(details, /^duplicate:/);
+  }
+  assert.equal(await paid(), 1n);
+});
+
+test("the manual's first example, run ten times at once, makes ten payments", async () => {
+  const [{ key, to, paid }, manual] = [await newPayer(), await example("api.md", "pay.mjs")];
+  const pay = manual.connect(balancer, key);
+  const receipts = await Promise.all(Array.from({ length: 10 }, () => pay(to, 1n)));
+  assert.equal(new Set(receipts.map((receipt) => receipt.transactionHash)).size, 10);
+  assert.equal(await paid(), 10n);
+});
+
+test("the manual's first example gets its receipt when a proxy retries at once", async (context) => {
+  const [{ key, to, paid }, { url, seen }] = [await newPayer(), await lossy(context, 0)];
+  const receipt = await (await example("api.md", "pay.mjs")).connect(url, key)(to, 1n);
+  assert.deepEqual([receipt.transactionHash, receipt.status], [keccak256([...seen][0]), "success"]);
+  assert.equal(await paid(), 1n);
+});

@@ -2,13 +2,14 @@
 //
 //   node run.mjs FOREWARN_BINARY [SUITE...]
 //
-// A suite finds the cluster, a funded key and a compiled token in FOREWARN_CLIENTS, as JSON.
+// A suite finds the cluster, a funded key, a compiled token, the program and a scratch folder in
+// FOREWARN_CLIENTS, as JSON.
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { join, resolve } from "node:path";
 
 import { compileToken } from "./support/compile.mjs";
 import { startBalancer, startDevnet } from "./support/devnet.mjs";
@@ -29,6 +30,7 @@ const SUITES = {
   schemas: node("schemas.test.mjs"),
   reports: node("reports.test.mjs"),
   page: node("page.test.mjs"),
+  haproxy: node("haproxy.test.mjs"),
 };
 
 const [binary, ...chosen] = process.argv.slice(2);
@@ -41,7 +43,14 @@ const { nodes, stop } = await startDevnet(binary, join(dir, "devnet"));
 const failed = [];
 try {
   const balancer = await startBalancer(nodes);
-  const setting = JSON.stringify({ balancer: balancer.url, nodes, key: KEY, token });
+  const setting = JSON.stringify({
+    balancer: balancer.url,
+    nodes,
+    key: KEY,
+    token,
+    binary: resolve(binary),
+    scratch: dir,
+  });
   const env = { ...process.env, FOREWARN_CLIENTS: setting, no_proxy: "127.0.0.1" };
   for (const name of chosen.length ? chosen : Object.keys(SUITES)) {
     console.log(`\n-- ${name}`);

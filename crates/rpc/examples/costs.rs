@@ -14,15 +14,17 @@ use bytes::Bytes;
 use forewarn_ledger::testing::{TestChain, Wallet};
 use forewarn_ledger::{Ledger, Options};
 use forewarn_rpc::{Answer, Backend, Batch, Limits, PeerHandler, Role, Status};
-use forewarn_types::NodeId;
-use futures::FutureExt;
+use forewarn_types::{NodeId, Refusal};
 use futures::future::{BoxFuture, join_all, pending};
+use futures::{FutureExt, SinkExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
+use tokio_tungstenite::connect_async;
+use tokio_tungstenite::tungstenite::Message;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -61,6 +63,12 @@ impl Backend for Cluster {
         _: Option<Batch>,
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
+        if !self.submitted.contains_key(raw.last_chunk().unwrap()) {
+            return std::future::ready(Err(forewarn_rpc::SubmitError::Refused(
+                Refusal::Overloaded,
+            )))
+            .boxed();
+        }
         let (sender, verdict) = oneshot::channel();
         self.waiting.lock().push((sender, *raw.last_chunk().unwrap()));
         tokio::time::timeout(timeout, verdict).map(|verdict| verdict.unwrap().unwrap()).boxed()
@@ -129,6 +137,32 @@ fn main() {
         let [api, floor] = measure(addresses, &requests, connections);
         println!("{name:36}{api:6.1}{floor:8.1}");
     }
+    // Every other call is refused at once, as at twice the cluster's capacity.
+    let halves = payments.iter().enumerate().map(|(at, it)| match at % 2 {
+        0 => sync(it),
+        _ => call("eth_sendRawTransactionSync", json!(format!("{}00", it.0))),
+    });
+    for (name, calls) in [
+        ("one WebSocket", payments.iter().map(sync).collect::<Vec<_>>()),
+        ("the same, with half refused", halves.collect()),
+    ] {
+        println!("{name:36}{:6.1}", measure_socket(addresses[0], &calls));
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn measure_socket(address: SocketAddr, calls: &[Value]) -> f64 {
+    let (mut output, mut input) = connect_async(format!("ws://{address}")).await.unwrap().0.split();
+    let messages: Vec<_> = calls.iter().map(|call| Message::text(call.to_string())).collect();
+    let mut best = f64::MAX;
+    for _ in 0..ROUNDS {
+        let (before, mut all) = (cpu_ns(), stream::iter(messages.iter().cloned().map(Ok)));
+        let (sent, replies) =
+            tokio::join!(output.send_all(&mut all), input.by_ref().take(calls.len()).count());
+        assert!(sent.is_ok() && replies == calls.len());
+        best = best.min((cpu_ns() - before) / 1e3 / calls.len() as f64);
+    }
+    best
 }
 
 fn cpu_ns() -> f64 {

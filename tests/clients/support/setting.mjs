@@ -7,7 +7,7 @@ import { roles } from "./rpc.mjs";
 
 if (!process.env.FOREWARN_CLIENTS) throw new Error("run this through scripts/test-clients");
 
-export const { balancer, nodes, key, token } = JSON.parse(process.env.FOREWARN_CLIENTS);
+export const { balancer, nodes, key, token, binary, scratch } = JSON.parse(process.env.FOREWARN_CLIENTS);
 export const { leader, followers } = await roles(nodes);
 export const websocket = (node) => node.rpc.replace("http", "ws");
 export const newAccount = () => privateKeyToAccount(generatePrivateKey());

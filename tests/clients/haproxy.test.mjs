@@ -1,0 +1,155 @@
+// The manual's way to send many payments, through the shipped HAProxy configuration. It has a
+// cluster of its own, whose nodes it kills.
+
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { promisify } from "node:util";
+
+import { keccak256, parseEther } from "viem";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import WebSocket from "ws";
+
+import { startDevnet } from "./support/devnet.mjs";
+import { example } from "./support/manual.mjs";
+import { roles, rpc, until } from "./support/rpc.mjs";
+import { binary, connect, newAccount, scratch } from "./support/setting.mjs";
+
+const ROUND = 1000;
+
+const dir = join(scratch, "haproxy");
+const { nodes, stop } = await startDevnet(binary, dir);
+const children = [];
+after(async () => {
+  const running = children.filter((child) => child.kill());
+  await Promise.all([stop(), ...running.map((child) => once(child, "exit"))]);
+});
+
+function start(command, ...args) {
+  const child = spawn(command, args, { stdio: "ignore" });
+  children.push(child);
+  return child;
+}
+
+async function startHaproxy() {
+  // The last of the devnet's hundred ports, which five nodes leave free.
+  const address = `127.0.0.1:${Math.min(...nodes.map((node) => new URL(node.rpc).port)) + 99}`;
+  const shipped = readFileSync(new URL("../../packaging/haproxy.cfg", import.meta.url), "utf8");
+  const own = shipped
+    .replace("bind :8545", `bind ${address}`)
+    // More would need a higher limit on open files than a test can count on.
+    .replace(/maxconn \d+/, "maxconn 400")
+    .replace(/(server node(\d)) .*/g, (_, server, id) => `${server} ${new URL(nodes[id].rpc).host}`);
+  writeFileSync(join(dir, "haproxy.cfg"), own);
+  await once(start("haproxy", "-db", "-f", join(dir, "haproxy.cfg")), "spawn");
+  await until("HAProxy", () => rpc(`http://${address}`, "eth_chainId").catch(() => null));
+  return `http://${address}`;
+}
+
+const url = await startHaproxy();
+const { sendAll } = await example("payments.md", "send-all.mjs");
+const libraries = {
+  viem: await example("payments.md", "with-viem.mjs"),
+  ethers: await example("payments.md", "with-ethers.mjs"),
+};
+const balance = async (address) => BigInt(await rpc(url, "eth_getBalance", address, "pending"));
+
+async function newBank(name, funds = parseEther("1")) {
+  const key = generatePrivateKey();
+  const { address } = privateKeyToAccount(key);
+  await connect(url).sendTransactionSync({ to: address, value: funds });
+  return { name, address, to: newAccount().address, ...libraries[name].connect(url, key) };
+}
+
+const payments = ({ to }, count) => Array.from({ length: count }, () => ({ to, value: 1n, gas: 21_000n }));
+
+function assertReceipted(receipts, signed) {
+  assert.deepEqual(
+    receipts.map(({ transactionHash, status }) => [transactionHash, status]),
+    signed.map((raw) => [keccak256(raw), "0x1"]),
+  );
+}
+
+test("a subscription works through it", async () => {
+  const socket = new WebSocket(url.replace("http", "ws"));
+  await once(socket, "open");
+  socket.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method: "eth_subscribe", params: ["newHeads"] }));
+  const messages = [];
+  socket.on("message", (message) => messages.push(JSON.parse(message)));
+  await until("a head", () => messages.some((message) => message.params?.result.number));
+  socket.close();
+});
+
+for (const name of Object.keys(libraries)) {
+  test(`${name} pays once when all is sent twice, as after a crash`, async () => {
+    const bank = await newBank(name);
+    const signed = await bank.sign(payments(bank, 100));
+    for (const receipts of await Promise.all([0, 1].map(() => sendAll(bank.call, signed)))) {
+      assertReceipted(receipts, signed);
+    }
+    assert.equal(await balance(bank.to), 100n);
+  });
+
+  test(`${name} stops at a payment without funds, and goes on once it has them`, async () => {
+    const bank = await newBank(name);
+    const list = payments(bank, 20).with(10, { to: bank.to, value: parseEther("2"), gas: 21_000n });
+    const signed = await bank.sign(list);
+    await assert.rejects(sendAll(bank.call, signed), /payment 10 is invalid/);
+    assert.equal(await balance(bank.to), 10n);
+    await connect(url).sendTransactionSync({ to: bank.address, value: parseEther("2") });
+    assertReceipted(await sendAll(bank.call, signed), signed);
+    assert.equal(await balance(bank.to), parseEther("2") + 19n);
+  });
+}
+
+test("each payment is made once, during kills and a rolling restart", { timeout: 600_000 }, async (context) => {
+  const banks = [await newBank("viem"), await newBank("ethers")];
+  let isOver = false;
+  const run = async (bank) => {
+    Object.assign(bank, { paid: 0, inFlight: 0, errors: {} });
+    const call = async (...args) => {
+      bank.inFlight++;
+      try {
+        return await bank.call(...args);
+      } catch (error) {
+        const cause = (error.error ?? error).code ?? error.name;
+        bank.errors[cause] = (bank.errors[cause] ?? 0) + 1;
+        throw error;
+      } finally {
+        bank.inFlight--;
+      }
+    };
+    while (!isOver) {
+      // Until something is sent, a failure costs nothing.
+      const signed = await until("a nonce", () => bank.sign(payments(bank, ROUND)).catch(() => null));
+      assertReceipted(await sendAll(call, signed), signed);
+      bank.paid += ROUND;
+    }
+  };
+  const whole = () => until("every node", () => roles(nodes).catch(() => null));
+  const busy = () => until("calls in flight", () => banks.every(({ inFlight }) => inFlight >= 32));
+  const faults = async () => {
+    for (const pick of [({ followers }) => followers[0], ({ leader }) => leader]) {
+      const node = pick(await whole());
+      await busy();
+      process.kill(node.pid, "SIGKILL");
+      const paid = banks.map((bank) => bank.paid);
+      await until("payments without it", () => banks.every((bank, at) => bank.paid > paid[at]));
+      node.pid = start(binary, "node", "--dir", join(dir, `node${node.id}`)).pid;
+    }
+    await whole();
+    await busy();
+    await promisify(execFile)(binary, ["restart", "--dir", dir]);
+  };
+  await Promise.all([...banks.map(run), faults().finally(() => (isOver = true))]);
+
+  await whole();
+  for (const { name, address, to, paid, errors } of banks) {
+    context.diagnostic(`${name}: ${paid} payments; errors by code: ${JSON.stringify(errors)}`);
+    assert.equal(await balance(to), BigInt(paid));
+    assert.equal(Number(await rpc(url, "eth_getTransactionCount", address, "pending")), paid);
+  }
+});
