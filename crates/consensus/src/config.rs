@@ -53,6 +53,7 @@ pub enum Bug {
     /// In the driver: it starts the core on a log that is cut at its damage.
     VoteWithCutLog,
     ConfirmWithoutRoll,
+    DecideUnmatched,
 }
 
 impl Default for Config {

@@ -28,6 +28,8 @@ pub struct Core {
     pub(crate) log: LogShape,
     pub(crate) writes: Writes,
     pub(crate) commit: u64,
+    /// Announced as committed. It is past `commit` while a follower's disk is behind its leader's word.
+    pub(crate) decided: u64,
     /// Committed by the boot's mark, or by a peer's answer. Nothing is announced for that: until a
     /// leader confirms them, those entries may belong to a history that the cluster has lost.
     pub(crate) marked: u64,
@@ -85,6 +87,7 @@ impl Core {
             writes: Writes::new(Stored { term, index: log.last_index }),
             log,
             commit,
+            decided: commit,
             marked,
             standing: Standing::Recovering,
             seat: Seat::Follower,
@@ -332,6 +335,11 @@ impl Core {
         // A deposed leader learns of that before it is handed its successor's blocks.
         if matches!(role, Event::Following { .. }) {
             self.announce_role(role.clone());
+        }
+        let decided = committed.max(self.heard_decided());
+        if decided > self.decided {
+            self.decided = decided;
+            self.outputs.push_back(Output::Event(Event::Decided(decided)));
         }
         if committed > self.announced_commit {
             if self.applied >= self.announced_commit {

@@ -44,7 +44,7 @@ impl Core {
         entries.drain(..held);
         match entries.first().map(|entry| entry.id.index) {
             None => self.following.ack_due_to = Some(leader),
-            Some(index) if index <= self.known_commit() => {
+            Some(index) if index <= self.known_commit().max(self.decided) => {
                 return self.halt(Alarm { index, leader, term: self.term });
             }
             Some(index) => {
@@ -102,6 +102,13 @@ impl Core {
             };
             self.send(leader, Body::Ack(ack));
         }
+    }
+
+    /// How much of this log its leader has called committed.
+    pub(crate) fn heard_decided(&self) -> u64 {
+        let is_careless = planted!(self.config, DecideUnmatched);
+        let matched = if is_careless { self.log.last_index } else { self.following.matched };
+        self.following.leader_commit.min(matched)
     }
 
     fn hear_leader(&mut self, leader: NodeId, commit: u64) {

@@ -59,6 +59,8 @@ pub enum LogWrite {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
+    /// Entries up to this index are committed, though perhaps not yet durable here.
+    Decided(u64),
     /// Entries up to this index are committed, and durable here.
     Committed(u64),
     /// This node leads, and its term's first entry is committed. It takes proposals from now on.

@@ -1,16 +1,17 @@
-//! The one thread that changes the ledger and the node's role. It takes replication's events in
-//! order, so a leader is gone before any block of its successor is applied.
+//! The threads that run the [`Applier`] and the [`Herald`] on this node's ledger, gateway and leader.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_pipeline::drive::{LeaderDriver, LeaderOptions};
-use forewarn_replication::Event;
+use forewarn_replication::apply::{Applier, Audience, Event, Herald, Host};
 use forewarn_state::Urgency;
-use forewarn_types::{Entry, Niceness, Payload};
+use forewarn_types::{Entry, LogId, Niceness, NodeId};
 
 use crate::removal::REMOVED;
 use crate::replica::Replica;
@@ -20,7 +21,7 @@ use crate::standby::Standby;
 use crate::{Node, workers};
 
 /// Opens the node's data, and follows the cluster until replication stops.
-pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
+pub(crate) fn run(node: &Node) -> Result<()> {
     if node.is_removed() {
         tracing::error!("{REMOVED}");
         return Ok(());
@@ -32,90 +33,119 @@ pub(crate) fn run(node: &Node) -> anyhow::Result<()> {
     }
     #[cfg(feature = "planted-bugs")]
     replica.caught_up.store(forewarn_types::planted("serve-while-recovering"), Ordering::Release);
-    // The term that this node leads, and the block that it must start after.
-    let mut opening = None;
     let standby = Standby::start(replica.ledger.state().clone())?;
+    let herald = Arc::new(Herald::new(replica.ledger.position().index));
+    let (news, early, listener) = (events.news(), herald.clone(), replica.clone());
+    thread::Builder::new().name("herald".into()).spawn(move || {
+        Niceness::Pipeline.set();
+        news.for_each(|news| {
+            early.take(news, &mut Wiring { replica: &listener, learnt: Instant::now(), rest: () })
+        });
+    })?;
     Niceness::Pipeline.set();
-    let mut followed = None;
+    let (mut applier, mut host) =
+        (Applier::default(), Wiring { replica, learnt: Instant::now(), rest: (node, standby) });
     for event in events {
+        host.learnt = Instant::now();
         match event {
-            Event::Committed(entries) => {
-                let is_heir = followed
-                    .is_some_and(|leader| node.peers.members().turn(node.peers.id(), leader) == 0);
-                if followed.is_some() {
-                    replica.ledger.state().hurry_sums(Urgency::Soon);
-                }
-                let learnt = Instant::now();
-                for entry in &entries {
-                    let block = apply(replica, entry, learnt)
-                        .with_context(|| format!("cannot apply entry {}", entry.id.index))?;
-                    if let Some(block) = block
-                        && followed.is_some()
-                        && replica.caught_up.load(Ordering::Relaxed)
-                    {
-                        standby.follow(block, is_heir);
-                    }
-                }
-            }
-            Event::Leading { term } => {
-                followed = None;
-                opening = Some((term, 0));
-                if let Some((number, block)) = replica.due_correction() {
-                    tracing::warn!(block = number, "correcting the state root");
-                    replica.replication.propose(term, number, block);
-                    opening = Some((term, number));
-                }
-            }
-            Event::Following { term, leader } => {
-                opening = None;
-                replica.router.step_down();
-                followed = leader;
-                tracing::info!(term, leader, "following");
-            }
-            Event::CaughtUp => {
-                node.site.caught_up();
-                replica.caught_up.store(true, Ordering::Release);
-                tracing::info!(head = replica.ledger.head_number(), "caught up");
-            }
             Event::Halted(alarm) => bail!("{alarm}"),
             Event::Removed => node.retire().unwrap_or_else(|error| tracing::error!("{error:#}")),
-        }
-        let head = || replica.ledger.head_number();
-        if let Some((term, _)) = opening.take_if(|(_, after)| *after <= head()) {
-            lead(node, replica, term).context("cannot start leading")?;
-            tracing::info!(term, head = head(), "leading");
+            event => applier.take(event, &herald, &mut host)?,
         }
     }
     Ok(())
 }
 
-fn apply(replica: &Replica, entry: &Entry, learnt: Instant) -> anyhow::Result<Option<Arc<Block>>> {
-    let leader = replica.router.leader();
-    let mut decoded = None;
-    if let Payload::Block { number, bytes } = &entry.payload {
-        let sealed = leader.as_ref().and_then(|leader| leader.sealed(*number));
-        let block = sealed.map_or_else(|| replica.ledger.decode(*number, bytes), Ok)?;
-        // Blocks from before this node caught up had their turn, or missed it, long ago.
-        if replica.caught_up.load(Ordering::Relaxed) {
-            replica.auditor.before_apply(&block);
-        }
-        decoded = Some(block);
-    }
-    let applied = patiently(replica, || replica.ledger.apply(entry, decoded.clone()))?;
-    if let Some(block) = &applied {
-        if block.correction().is_some() {
-            // Until its next flush, the store on disk would rest on a wrong root and fail `verify`.
-            patiently(replica, || Ok(replica.ledger.store().flush()?))?;
-        }
-        if let Some(leader) = leader {
-            leader.applied(block.number());
-        }
-        replica.router.gateway().committed(block, learnt);
-    }
-    Ok(applied)
+/// `rest` is what only the applier needs.
+struct Wiring<'a, Rest> {
+    replica: &'a Replica,
+    /// When the thread took up its present work.
+    learnt: Instant,
+    rest: Rest,
 }
 
-fn lead(node: &Node, replica: &Replica, term: u64) -> anyhow::Result<()> {
+impl<Rest> Audience for Wiring<'_, Rest> {
+    type Block = Arc<Block>;
+    type Error = anyhow::Error;
+
+    fn decode(&mut self, id: LogId, number: u64, bytes: &Bytes) -> Result<Arc<Block>> {
+        self.replica.ledger.decode(number, bytes).with_context(|| cannot_apply(id))
+    }
+
+    fn memory_bytes(block: &Arc<Block>) -> usize {
+        block.memory_bytes()
+    }
+
+    fn tell_gateway(&mut self, block: &Arc<Block>) {
+        self.replica.router.gateway().committed(block, self.learnt);
+    }
+}
+
+impl Host for Wiring<'_, (&Node, Standby)> {
+    fn head(&self) -> u64 {
+        self.replica.ledger.head_number()
+    }
+
+    fn sealed(&self, number: u64) -> Option<Arc<Block>> {
+        self.replica.router.leader()?.sealed(number)
+    }
+
+    fn apply(&mut self, entry: &Entry, block: Option<&Arc<Block>>) -> Result<()> {
+        let replica @ Replica { ledger, auditor, caught_up, .. } = self.replica;
+        // Blocks from before this node caught up had their turn, or missed it, long ago.
+        if let Some(block) = block.filter(|_| caught_up.load(Ordering::Relaxed)) {
+            auditor.before_apply(block);
+        }
+        patiently(replica, || ledger.apply(entry, block.cloned()))
+            .with_context(|| cannot_apply(entry.id))?;
+        if block.is_some_and(|block| block.correction().is_some()) {
+            // Until its next flush, the store on disk would rest on a wrong root and fail `verify`.
+            patiently(replica, || Ok(ledger.store().flush()?))
+                .with_context(|| cannot_apply(entry.id))?;
+        }
+        Ok(())
+    }
+
+    fn tell_leader(&mut self, number: u64) {
+        self.replica.router.leader().inspect(|leader| leader.applied(number));
+    }
+
+    fn stand_by(&mut self, block: Arc<Block>, leader: NodeId) {
+        let (Node { peers, .. }, standby) = &self.rest;
+        self.replica.ledger.state().hurry_sums(Urgency::Soon);
+        standby.follow(block, peers.members().turn(peers.id(), leader) == 0);
+    }
+
+    fn propose_opening(&mut self, term: u64) -> Option<u64> {
+        let (number, block) = self.replica.due_correction()?;
+        tracing::warn!(block = number, "correcting the state root");
+        self.replica.replication.propose(term, number, block);
+        Some(number)
+    }
+
+    fn lead(&mut self, term: u64) -> Result<()> {
+        lead(self.rest.0, self.replica, term).context("cannot start leading")?;
+        tracing::info!(term, head = self.head(), "leading");
+        Ok(())
+    }
+
+    fn follow(&mut self, term: u64, leader: Option<NodeId>) {
+        self.replica.router.step_down();
+        tracing::info!(term, leader, "following");
+    }
+
+    fn serve(&mut self) {
+        self.rest.0.site.caught_up();
+        self.replica.caught_up.store(true, Ordering::Release);
+        tracing::info!(head = self.head(), "caught up");
+    }
+}
+
+fn cannot_apply(id: LogId) -> String {
+    format!("cannot apply entry {}", id.index)
+}
+
+fn lead(node: &Node, replica: &Replica, term: u64) -> Result<()> {
     let Replica { ledger, replication, router, .. } = replica;
     let options = LeaderOptions {
         term,

@@ -90,6 +90,10 @@ impl Backend for Node {
         }
     }
 
+    fn answered(&self) -> u64 {
+        self.replica.get().map_or(0, |replica| replica.router.gateway().answered())
+    }
+
     fn leader_head(&self) -> BoxFuture<'static, Option<u64>> {
         match self.serving() {
             Some(replica) => replica.router.gateway().leader_head().boxed(),

@@ -17,7 +17,8 @@ use forewarn_types::wire::Wire;
 use forewarn_types::{Members, NodeId};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::events::{Event, Mailbox};
+use crate::apply::Mailbox;
+use crate::events::Done;
 use crate::ordered::Ordered;
 use crate::tail::Tail;
 use crate::writer::WriteQueue;
@@ -39,6 +40,7 @@ pub struct Wakers {
     pub writer: Condvar,
     pub loader: Condvar,
     pub applier: Condvar,
+    pub herald: Condvar,
     /// Those who wait for leadership to move.
     pub role: Condvar,
 }
@@ -50,7 +52,7 @@ pub struct State {
     pub writes: WriteQueue,
     /// Reads that the tail could not answer: at most one for each follower.
     loads: VecDeque<Load>,
-    pub mailbox: Mailbox,
+    pub mailbox: Mailbox<Done>,
     /// Waits for the end of the membership change under way.
     pub changer: Option<SyncSender<Result<(), ChangeError>>>,
     /// When the timer thread will next wake by itself.
@@ -72,14 +74,14 @@ struct Load {
 
 impl Driver {
     /// `core` must have been made at time 0.
-    pub fn new(core: Core, peers: Peers, log: LogReader) -> Self {
+    pub fn new(core: Core, peers: Peers, log: LogReader, applied: u64) -> Self {
         let state = State {
             core,
             ordered: Ordered::new(peers.id()),
             tail: Tail::default(),
             writes: WriteQueue::default(),
             loads: VecDeque::new(),
-            mailbox: Mailbox::default(),
+            mailbox: Mailbox::new(applied),
             changer: None,
             alarm_ms: 0,
             stopped: false,
@@ -129,6 +131,7 @@ impl Driver {
                         LogWrite::TruncateAfter(index) => state.tail.truncate_after(*index),
                         LogWrite::Term(_) => {}
                     }
+                    state.mailbox.note_write(&write);
                     state.writes.push(ticket, write);
                     self.wake.writer.notify_one();
                 }
@@ -145,6 +148,12 @@ impl Driver {
                 Output::Peers(members) => self.peers.set_members(Members(members)),
                 Output::Event(event) => self.announce(state, event),
             }
+        }
+        if state.mailbox.has_news() {
+            self.wake.herald.notify_one();
+        }
+        if state.mailbox.has_due() {
+            self.wake.applier.notify_one();
         }
         if state.deadline_ms() < state.alarm_ms {
             self.wake.timer.notify_one();
@@ -244,33 +253,24 @@ impl Driver {
     pub fn stop(&self) {
         let mut state = self.state.lock();
         (state.stopped, state.changer) = (true, None);
-        let Wakers { timer, writer, loader, applier, role } = &self.wake;
-        for waker in [timer, writer, loader, applier, role] {
+        let Wakers { timer, writer, loader, applier, herald, role } = &self.wake;
+        for waker in [timer, writer, loader, applier, herald, role] {
             waker.notify_all();
         }
     }
 
     fn announce(&self, state: &mut State, event: consensus::Event) {
+        state.mailbox.hear(&event);
         match event {
-            consensus::Event::Committed(index) => state.mailbox.commit(index),
-            consensus::Event::Leading { term } => {
-                state.mailbox.post(Event::Leading { term });
+            consensus::Event::Leading { .. } | consensus::Event::Following { .. } => {
                 self.wake.role.notify_all();
             }
-            consensus::Event::Following { term, leader } => {
-                state.mailbox.post(Event::Following { term, leader });
-                self.wake.role.notify_all();
-            }
-            consensus::Event::Confirmed => state.mailbox.answer(),
-            consensus::Event::CaughtUp => state.mailbox.post(Event::CaughtUp),
-            consensus::Event::Halted(alarm) => state.mailbox.post(Event::Halted(alarm)),
-            consensus::Event::Removed => state.mailbox.post(Event::Removed),
             consensus::Event::MembersChanged(result) => {
                 if let Some(changer) = state.changer.take() {
                     let _ = changer.try_send(result);
                 }
             }
+            _ => {}
         }
-        self.wake.applier.notify_one();
     }
 }

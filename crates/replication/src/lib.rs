@@ -4,7 +4,7 @@
 //! links ----+                 +--> links
 //! proposer -+--> core, under -+--> writer thread --> log
 //! timer ----+    one lock     +--> loader thread <-- log     (for followers that lag)
-//!                             +--> Events <-- the node's applier
+//!                             +--> Events <-- the node's applier and herald
 //! ```
 //!
 //! The rules are all in `forewarn-consensus`. This crate carries them out, and gets the leader's
@@ -12,6 +12,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod apply;
 mod driver;
 mod events;
 mod ordered;
@@ -27,7 +28,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use driver::Driver;
-pub use events::{Event, Events};
+pub use events::Events;
 #[cfg(feature = "planted-bugs")]
 pub use forewarn_consensus::Bug;
 pub use forewarn_consensus::{
@@ -84,8 +85,8 @@ impl Replication {
             just_made: reader.cluster_age() < FIRST_START_WITHIN,
         };
         let core = Core::new(options.config, boot, 0);
-        let driver = Arc::new(Driver::new(core, peers, reader.with_priority(Priority::Needed)));
-        driver.state.lock().mailbox.commit(applied.index);
+        let log = reader.with_priority(Priority::Needed);
+        let driver = Arc::new(Driver::new(core, peers, log, applied.index));
         for channel in [Channel::Control, Channel::Entries] {
             let handler = driver.clone();
             driver.peers.on(channel, move |from, event| handler.on_incoming(channel, from, event));
@@ -95,7 +96,7 @@ impl Replication {
             spawn("log-loader", &driver, Driver::run_loader),
             spawn("log-writer", &driver, move |driver| driver.run_writer(writer)),
         ];
-        let events = Events { driver: driver.clone(), delivered: applied.index };
+        let events = Events(driver.clone());
         (Self { driver, threads: Arc::new(Mutex::new(threads)) }, events)
     }
 
@@ -207,7 +208,7 @@ impl Replication {
         core.check_none_outgrown(core.status().members.0.len())
     }
 
-    /// Ends this node's part, because it has been removed. [`Event::Removed`] follows.
+    /// Ends this node's part, because it has been removed. [`apply::Event::Removed`] follows.
     pub fn retire(&self) {
         self.driver.step(&mut self.driver.state.lock(), |state, _| state.core.retire());
     }

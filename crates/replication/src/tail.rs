@@ -35,6 +35,10 @@ impl Tail {
         }
     }
 
+    pub fn get(&self, index: u64) -> Option<&Entry> {
+        self.entries.get(index.checked_sub(self.entries.front()?.id.index)? as usize)
+    }
+
     /// Entries from `first` to at most `last`, and no more once they reach `bytes_max`. `None` if
     /// `first` is only on disk.
     pub fn read(&self, first: u64, last: u64, bytes_max: usize) -> Option<Vec<Entry>> {

@@ -74,6 +74,10 @@ impl Backend for Cluster {
         tokio::time::timeout(timeout, verdict).map(|verdict| verdict.unwrap().unwrap()).boxed()
     }
 
+    fn answered(&self) -> u64 {
+        0
+    }
+
     fn leader_head(&self) -> BoxFuture<'static, Option<u64>> {
         std::future::ready(Some(self.ledger.head_number())).boxed()
     }

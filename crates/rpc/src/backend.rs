@@ -27,6 +27,10 @@ pub trait Backend: Send + Sync + 'static {
         timeout: Duration,
     ) -> BoxFuture<'static, Answer>;
 
+    /// A block number that covers every answer that [`Self::submit`] has given. The ledger may not
+    /// have it yet.
+    fn answered(&self) -> u64;
+
     /// A block number that covers everything receipted anywhere so far; `None` if this node
     /// cannot ask. It waits for as long as there is no leader. One call is made at a time.
     fn leader_head(&self) -> BoxFuture<'static, Option<u64>>;

@@ -20,6 +20,8 @@ pub enum Promise {
     AtMostOnce,
     /// A node serves only committed blocks, and their exact state.
     ExactReads,
+    /// A read on a node covers every receipt that the node has given.
+    ReadsCoverAnswers,
     /// A refusal rests on committed state that is no older than the submission.
     TrueRefusals,
     /// Nothing is applied that was refused every time it was sent.

@@ -3,6 +3,7 @@
 //! | The product's own code | Simulated |
 //! |---|---|
 //! | The consensus core, its codec, and the choice of how to mend a log | Clocks, disks, the network, and the threads of the driver |
+//! | The applier and the herald | Their threads |
 //! | Gateways, warming, the leader, and their codec | Clients, and the threads of their drivers |
 //! | The EVM, sealing, the block codec, the cache, and the sums that check witnesses | The state store: a map in memory |
 //!
@@ -18,9 +19,9 @@
 #![forbid(unsafe_code)]
 #![cfg(test)]
 
-mod applier;
 mod checkers;
 mod disk;
+mod host;
 mod mending;
 mod model;
 mod network;
@@ -28,6 +29,7 @@ mod node;
 mod payments;
 mod storm;
 mod tests;
+mod traffic;
 mod world;
 
 /// Threads for a long run. More would crowd out the other tests.

@@ -1,15 +1,18 @@
 //! One simulated machine, and the driver of its consensus core.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use forewarn_block::Block;
 use forewarn_consensus::{Alarm, Core, Event, LogWrite, Message, Output, StandIn, Wait};
+use forewarn_replication::apply::{Applier, Herald, Mailbox};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, NodeId, Payload};
 use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
 use crate::disk::Disk;
+use crate::host::Waiter;
 use crate::payments::{Replica, Station, Term, WiringBug};
 use crate::world::{Crash, World};
 
@@ -32,9 +35,13 @@ pub struct Process {
     pub flushing: bool,
     pub announced: u64,
     pub committed_at_boot: u64,
-    pub applied: u64,
-    /// For each question to the core, how much any node had committed by then.
-    pub questions: VecDeque<u64>,
+    pub mailbox: Mailbox<Waiter>,
+    pub applier: Applier,
+    pub herald: Arc<Herald<Arc<Block>>>,
+    /// Whether each of the two has a turn coming.
+    pub is_applying: bool,
+    pub is_heralding: bool,
+    pub is_serving: bool,
     pub replica: Replica,
     pub station: Box<Station>,
     pub leading: Option<Box<Term>>,
@@ -60,7 +67,8 @@ pub enum Input {
         to: NodeId,
         entries: Vec<Entry>,
     },
-    Applied(u64),
+    Apply,
+    Herald,
     Turn {
         term: u64,
     },
@@ -124,18 +132,18 @@ impl World {
                 process.flushing = false;
                 core.flushed(now_ms, ticket);
                 if self.setup.wiring_bug == Some(WiringBug::ReadUncommitted) {
-                    let index = disk.durable.log.len() as u64;
-                    self.schedule(now_ms + 1, id, Input::Applied(index));
+                    process.mailbox.hear(&Event::Committed(disk.durable.log.len() as u64));
                 }
             }
             Input::WriteFailed if process.flushing => core.write_failed(now_ms),
             Input::WriteFailed => {}
             Input::Loaded { to, entries } => core.loaded(to, entries),
-            Input::Applied(_) if now_ms < process.applier_stalled_until_ms => {
+            Input::Apply if now_ms < process.applier_stalled_until_ms => {
                 let at_ms = process.applier_stalled_until_ms;
                 self.schedule(at_ms, id, input);
             }
-            Input::Applied(index) => self.apply_through(id, index)?,
+            Input::Apply => self.run_applier(id)?,
+            Input::Herald => self.run_herald(id)?,
             Input::Turn { term } => self.take_turn(id, term)?,
             Input::Clients => self.serve_clients(id)?,
             Input::Payments { from, bytes } => self.deliver(id, from, &bytes)?,
@@ -172,6 +180,7 @@ impl World {
             let at_ms = now_ms + self.rng.random_range(1..=self.weather.flush_ms_max);
             self.schedule(at_ms, id, Input::Flush { ticket });
         }
+        self.wake_applier_and_herald(id);
         Ok(())
     }
 
@@ -193,6 +202,7 @@ impl World {
         {
             self.history.authored((id, process.nonce), &entries[0], &disk.written.log)?;
         }
+        process.mailbox.note_write(&write);
         disk.write(ticket, write);
         Ok(())
     }
@@ -227,6 +237,7 @@ impl World {
         }
         let node = &mut self.nodes[usize::from(id)];
         let Some(process) = &mut node.process else { return Ok(()) };
+        process.mailbox.hear(&event);
         match event {
             Event::Committed(index) => {
                 let Disk { written, durable, .. } = &node.disk;
@@ -241,30 +252,15 @@ impl World {
                 if self.rng.random_bool(0.2) {
                     node.disk.durable.commit_mark = Some(written.log[index as usize - 1].id);
                 }
-                let at_ms = self.now_ms + self.rng.random_range(0..=self.weather.flush_ms_max);
-                self.schedule(at_ms, id, Input::Applied(index));
             }
-            Event::Leading { term } => {
-                self.force = None;
-                self.start_leading(id, term)?;
-            }
+            Event::Leading { .. } => self.force = None,
             Event::Removed => {
                 node.removed = true;
                 self.crash(id, Crash::Kill);
                 let is_true = !self.history.members.contains(id) || self.overridden;
                 require(is_true, Promise::TrueRemoval, || format!("node {id} is a member"))?;
             }
-            Event::Following { .. } => {
-                process.leading = None;
-                process.questions.clear();
-            }
-            Event::Confirmed => {
-                let needs = process.questions.pop_front().expect("the core was questioned");
-                let has = process.announced;
-                require(has >= needs, Promise::CurrentHead, || {
-                    format!("node {id} is confirmed at entry {has}, but {needs} was committed")
-                })?;
-            }
+            Event::Decided(_) | Event::Following { .. } | Event::Confirmed => {}
             Event::CaughtUp => {
                 let (has, needs) = (process.announced, process.committed_at_boot);
                 require(has >= needs, Promise::CaughtUpFirst, || {

@@ -1,9 +1,11 @@
 //! The simulated cluster: its clock, its queue of things to happen, and what can be done to it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use forewarn_consensus::{Alarm, Boot, Config, Core, Force, LogWrite, StandIn, Status};
+use forewarn_consensus::{Alarm, Boot, Config, Core, Event, Force, LogWrite, StandIn, Status};
 use forewarn_pipeline::planted::PLANTED;
+use forewarn_replication::apply::{Applier, Herald, Mailbox};
 use forewarn_types::{Entry, LogId, Member, Members, NodeId, Payload};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -224,6 +226,9 @@ impl World {
             copied: image.copied,
             just_made: self.history.terms_led() == 0,
         };
+        // Its replica is in memory, so it applies from the first entry.
+        let mut mailbox = Mailbox::new(0);
+        mailbox.hear(&Event::Committed(applied));
         node.process = Some(Process {
             core: Core::new(self.setup.consensus.clone(), boot, self.now_ms),
             nonce,
@@ -237,8 +242,12 @@ impl World {
             } else {
                 0
             },
-            applied: 0,
-            questions: Default::default(),
+            mailbox,
+            applier: Applier::default(),
+            herald: Arc::new(Herald::new(0)),
+            is_applying: false,
+            is_heralding: false,
+            is_serving: false,
             replica: Replica::default(),
             station: Box::new(Station::new(id, nonce, self.now_ms)),
             leading: None,

@@ -3,7 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -132,6 +132,7 @@ pub struct GatewayDriver {
     shared: Arc<Shared>,
     searches: Arc<Semaphore>,
     head: Mutex<HeadQuestion>,
+    answered: AtomicU64,
 }
 
 impl GatewayDriver {
@@ -182,7 +183,7 @@ impl GatewayDriver {
             })?;
         }
         let searches = Arc::new(Semaphore::new(SEARCHES_MAX));
-        Ok(Self { shared, searches, head: Mutex::default() })
+        Ok(Self { shared, searches, head: Mutex::default(), answered: 0.into() })
     }
 
     pub fn lessons(&self) -> &Lessons {
@@ -241,7 +242,14 @@ impl GatewayDriver {
         self.shared.with_gateway(|gateway, now, out| {
             gateway.committed(block, now, out);
             self.shared.delivering.add(learnt.elapsed(), out.verdicts.len());
+            // Sending the verdicts publishes it.
+            self.answered.store(gateway.answered(), Relaxed);
         });
+    }
+
+    /// See [`Gateway::answered`].
+    pub fn answered(&self) -> u64 {
+        self.answered.load(Relaxed)
     }
 
     pub fn hear(&self, from: NodeId, message: Downward) {

@@ -112,6 +112,7 @@ pub struct Gateway<C> {
     bytes: usize,
     learnt: Learnt,
     learnt_at: Duration,
+    answered: u64,
     round: Round,
     /// The round's leader, until the link to it breaks.
     leader: Option<NodeId>,
@@ -137,6 +138,7 @@ impl<C: Client> Gateway<C> {
             bytes: 0,
             learnt: Learnt::new(head, now),
             learnt_at: now,
+            answered: 0,
             round: Round { term: 0, boot, number: 0 },
             leader: None,
             wishes: Wishes::default(),
@@ -156,6 +158,11 @@ impl<C: Client> Gateway<C> {
     /// The last that any leader stated.
     pub fn wishes(&self) -> Wishes {
         self.wishes
+    }
+
+    /// The newest block that a call was answered from. This node's reads must wait until it is applied.
+    pub fn answered(&self) -> u64 {
+        self.answered
     }
 
     pub fn is_empty(&self) -> bool {
@@ -254,6 +261,7 @@ impl<C: Client> Gateway<C> {
         self.learnt_at = now;
         for (index, included) in block.transactions.iter().enumerate() {
             let Some(tickets) = self.tickets.get(&included.hash).cloned() else { continue };
+            self.answered = block.number();
             let mut is_owed = block.gateways.get(index) == Some(&self.round.boot)
                 || planted::has(Bug::CreditAnyCopy);
             for ticket in tickets {

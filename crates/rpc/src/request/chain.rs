@@ -30,6 +30,7 @@ impl Request<'_> {
     async fn head(&self) -> Result<Head> {
         let ledger = self.ledger()?;
         let head = self.head.get_or_init(|| async {
+            reach_answered(ledger, self.api.backend.answered()).await.ok()?;
             let leader = &self.api.leader_head;
             let wait = match () {
                 _ if self.strict => PENDING_WAIT,
@@ -38,9 +39,9 @@ impl Request<'_> {
             };
             let catch_up = async { Some(reach(ledger, leader.get().await?).await) };
             let current = !wait.is_zero() && timeout(wait, catch_up).await == Ok(Some(true));
-            Head { number: ledger.head_number(), current }
+            Some(Head { number: ledger.head_number(), current })
         });
-        Ok(*head.await)
+        head.await.ok_or_else(behind_answers)
     }
 
     /// The newest block, after a bounded attempt to catch up with the leader. Without that, a
@@ -70,6 +71,9 @@ impl Request<'_> {
         let ledger = self.ledger()?;
         Ok(match number.saturating_sub(ledger.head_number()) {
             0 => true,
+            _ if number <= self.api.backend.answered() => {
+                reach_answered(ledger, number).await.map(|()| true)?
+            }
             1..=BLOCK_WAIT_DISTANCE_MAX => {
                 timeout(BLOCK_WAIT, reach(ledger, number)).await == Ok(true)
             }
@@ -132,6 +136,18 @@ impl Request<'_> {
         };
         self.api.pools.lookups.run(find).await
     }
+}
+
+/// A call is answered at the commit, before this node applies the block. To read from before that
+/// would deny the node's own receipt.
+async fn reach_answered(ledger: &Ledger, number: u64) -> Result<()> {
+    let has_it = ledger.head_number() >= number
+        || timeout(PENDING_WAIT, reach(ledger, number)).await == Ok(true);
+    has_it.then_some(()).ok_or_else(behind_answers)
+}
+
+fn behind_answers() -> Error {
+    Error::unavailable("the node cannot apply a block that it has given a receipt for; try another")
 }
 
 /// Waits until `ledger` has block `number`. False if it never will.

@@ -42,7 +42,7 @@ pub(crate) struct Request<'a> {
     /// If it has several calls.
     pub batch: Option<Batch>,
     ledger: Option<Ledger>,
-    head: OnceCell<Head>,
+    head: OnceCell<Option<Head>>,
     /// Whether the body may name `pending`, in which case `head` must wait for a leader.
     strict: bool,
     held: Mutex<Held>,

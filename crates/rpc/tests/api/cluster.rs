@@ -60,6 +60,8 @@ pub struct Script {
     /// What this node sends to others is lost on the way, unknown to it.
     pub muted: Option<NodeId>,
     pub lag: u64,
+    /// The newest block that any node has answered from.
+    pub answered: u64,
     pub alarm: Option<String>,
 }
 
@@ -198,6 +200,10 @@ impl Backend for Member {
             }
             result
         })
+    }
+
+    fn answered(&self) -> u64 {
+        self.shared.script.lock().answered
     }
 
     fn leader_head(&self) -> BoxFuture<'static, Option<u64>> {

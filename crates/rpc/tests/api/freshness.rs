@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use forewarn_ledger::testing::{BALANCE, Wallet};
 use forewarn_rpc::Limits;
+use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -41,6 +42,37 @@ async fn a_lagging_node_catches_up_before_it_answers() {
         assert_eq!(answer, expected, "{method}");
         assert!(!answer.is_null());
     }
+}
+
+#[tokio::test]
+async fn a_node_that_never_asks_the_leader_still_reads_its_own_receipts() {
+    let cluster =
+        Cluster::with(2, Limits { latest_wait: Duration::ZERO, ..Limits::default() }).await;
+    let (node, mut wallet) = (&cluster.nodes[1], Wallet::new(0));
+    cluster.hold(1, true);
+    let block = cluster.commit([wallet.register(1, 1)]);
+    cluster.script().answered = block.number();
+    let questions = [
+        ("eth_getTransactionReceipt", json!([block.transactions[0].hash])),
+        ("eth_getBlockByNumber", json!([quantity(block.number()), false])),
+        ("eth_getBlockByHash", json!([block.hash, false])),
+        ("eth_getTransactionCount", json!([wallet.address, "latest"])),
+    ];
+    // While it cannot apply the block it says so, and does not answer from before it.
+    let refusals = questions.iter().map(|(method, params)| node.error(method, params.clone()));
+    join_all(refusals).await.iter().for_each(|it| assert_error(it, -32002, "cannot apply"));
+    assert_eq!(node.ask("eth_getTransactionCount", json!([wallet.address, "0x0"])).await, "0x0");
+
+    let ask = |node: usize| {
+        join_all(Vec::from_iter(
+            questions.iter().map(|it| cluster.nodes[node].ask(it.0, it.1.clone())),
+        ))
+    };
+    let release = async {
+        sleep(Duration::from_millis(50)).await;
+        cluster.hold(1, false);
+    };
+    assert_eq!(tokio::join!(ask(1), release).0, ask(0).await);
 }
 
 #[tokio::test]

@@ -124,10 +124,23 @@ impl Books {
     }
 
     /// The block in an entry, decoded once for all nodes.
-    pub fn block(&mut self, entry: &Entry) -> Option<Arc<Block>> {
+    fn block(&mut self, entry: &Entry) -> Option<Arc<Block>> {
         let Payload::Block { bytes, .. } = &entry.payload else { return None };
+        Some(self.decode(entry.id, bytes))
+    }
+
+    pub fn decode(&mut self, id: LogId, bytes: &[u8]) -> Arc<Block> {
         let decode = || Arc::new(Block::decode(&SPEC, bytes).expect("a leader sealed it"));
-        Some(self.decoded.entry(entry.id).or_insert_with(decode).clone())
+        self.decoded.entry(id).or_insert_with(decode).clone()
+    }
+
+    /// A gateway now answers its calls from `block`.
+    pub fn check_told(&self, block: &Block) -> Checked {
+        let is_true =
+            self.unrefused.is_none() || self.replay.hash(block.number()) == Ok(block.hash);
+        require(is_true, Promise::SuccessIsCommitted, || {
+            format!("a gateway was told of a block {} that is not committed", block.number())
+        })
     }
 
     /// Takes the next committed entry.

@@ -25,7 +25,7 @@ use rand::{RngExt, SeedableRng};
 use super::books::Submission;
 use super::workload::{NONCES, WORKLOAD};
 use super::{Books, Load, Replica, pipeline_time};
-use crate::checkers::Checked;
+use crate::checkers::{Checked, Promise, require};
 
 /// Small enough that most values are cold.
 const CACHE_BYTES: usize = 4 << 10;
@@ -187,9 +187,12 @@ impl Station {
         self.gateway.link_broke(peer);
     }
 
-    pub fn apply(&mut self, index: u64, block: &Arc<Block>, now_ms: u64) {
+    pub fn apply(&mut self, index: u64, block: &Block) {
         let position = Position { index, block: block.number() };
         self.state.apply(position, &block.writes, &[]).expect("memory does not fail");
+    }
+
+    pub fn committed(&mut self, block: &Arc<Block>, now_ms: u64) {
         let now = pipeline_time(now_ms);
         let places = block.transactions.iter().enumerate();
         self.known.extend(places.map(|(at, it)| (it.hash, ((block.clone(), at), now))));
@@ -201,11 +204,21 @@ impl Station {
         for (Caller { submission, at, .. }, verdict) in take(&mut self.effects.verdicts) {
             let known = self.known.get(&submission.transaction.hash);
             let is_late = known.is_some_and(|(_, since)| *since + REPEAT_WINDOW <= at);
-            let answer = match verdict {
-                Verdict::Answer(answer) => answer,
-                Verdict::Search(search) => search.answer(known.map(|(found, _)| found.clone())),
+            // The block that this node's next read waits for. A search waits for its own.
+            let (read_at, answer) = match verdict {
+                Verdict::Answer(answer) => (self.gateway.answered(), answer),
+                Verdict::Search(search) => {
+                    let found = known.map(|(found, _)| found.clone());
+                    let found = found.filter(|(block, _)| block.number() <= search.through);
+                    (search.through, search.answer(found))
+                }
             };
             let is_unused = books.nonce(submission.sender) <= submission.transaction.nonce();
+            let is_read = known.is_some_and(|((block, _), _)| block.number() <= read_at);
+            let is_told = matches!(answer, Ok(_) | Err(SubmitError::Duplicate));
+            require(is_read || !is_told, Promise::ReadsCoverAnswers, || {
+                format!("a read at block {read_at} would miss {}", submission.transaction.hash)
+            })?;
             match answer {
                 Ok(committed) => books.check_success(&submission, &committed, is_late)?,
                 Err(SubmitError::Duplicate) => books.check_duplicate(&submission, is_late)?,

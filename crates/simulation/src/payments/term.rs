@@ -3,11 +3,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
+use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::B256;
 use bytes::Bytes;
-use forewarn_block::Tip;
+use forewarn_block::{Block, Tip};
 use forewarn_evm::Rehearser;
 use forewarn_ledger::testing::SPEC;
 use forewarn_pipeline::cost::{Costs, Tier};
@@ -27,8 +28,6 @@ pub struct Term {
     preparers: [Preparer<Simulated>; 2],
     costs: Costs,
     desk: Desk,
-    /// The entry that the leader's verdicts wait for.
-    confirmation: Option<u64>,
 }
 
 /// What a turn asks of the node.
@@ -36,7 +35,7 @@ pub struct Term {
 pub struct Turn {
     pub blocks: Vec<(u64, Bytes)>,
     pub messages: Vec<(NodeId, Downward)>,
-    /// It wants [`Term::confirming`].
+    /// It wants [`Term::confirmed`].
     pub confirms: bool,
 }
 
@@ -47,7 +46,7 @@ struct Desk {
     members: Vec<NodeId>,
     state: State<Simulated>,
     tip: Tip,
-    sealed: BTreeMap<u64, B256>,
+    sealed: BTreeMap<u64, Arc<Block>>,
     tasks: [Vec<Task>; 2],
     rehearsals: VecDeque<Box<Job>>,
     /// The lanes' reads, each with the value that it had at its start.
@@ -95,7 +94,6 @@ impl Term {
             preparers: [Tier::Ordinary, Tier::Large].map(preparer),
             costs: station.lessons.costs.clone(),
             desk,
-            confirmation: None,
         }
     }
 
@@ -157,21 +155,17 @@ impl Term {
         self.leader.is_empty()
     }
 
-    /// The node has appended the entry at `index`, after a turn that asked for one.
-    pub fn confirming(&mut self, index: u64) {
-        match self.desk.bug {
-            Some(WiringBug::RefuseUnconfirmed) => self.leader.confirmed(),
-            _ => self.confirmation = Some(index),
-        }
+    pub fn confirmed(&mut self) {
+        self.leader.confirmed();
     }
 
-    /// The replica has applied the entry at `index`.
-    pub fn applied(&mut self, index: u64, replica: &Replica) {
+    pub fn sealed(&self, number: u64) -> Option<Arc<Block>> {
+        self.desk.sealed.get(&number).cloned()
+    }
+
+    pub fn applied(&mut self, number: u64) {
         if self.desk.bug != Some(WiringBug::ForgetWritesEarly) {
-            self.leader.applied(replica.head().number());
-        }
-        if self.confirmation.take_if(|at| *at <= index).is_some() {
-            self.leader.confirmed();
+            self.leader.applied(number);
         }
     }
 }
@@ -218,7 +212,11 @@ impl Host for Machinery<'_> {
     }
 
     fn block_hash(&mut self, number: u64) -> Option<B256> {
-        self.desk.sealed.get(&number).copied().or_else(|| self.replica.hash(number).ok())
+        self.desk
+            .sealed
+            .get(&number)
+            .map(|block| block.hash)
+            .or_else(|| self.replica.hash(number).ok())
     }
 
     fn witness_bits(&mut self) -> Option<u8> {
@@ -235,7 +233,7 @@ impl Host for Machinery<'_> {
 
     fn seal(&mut self, cut: Cut, _: Vec<Box<Job>>) {
         let (block, bytes) = self.desk.tip.seal(cut.into_body());
-        self.desk.sealed.insert(block.number(), block.hash);
+        self.desk.sealed.insert(block.number(), block.clone());
         self.desk.turn.blocks.push((block.number(), bytes));
     }
 

@@ -189,6 +189,11 @@ fn a_read_of_uncommitted_state_is_caught() {
 }
 
 #[test]
+fn an_answer_from_a_block_that_the_leader_lacks_is_caught() {
+    assert_caught(in_core(Bug::DecideUnmatched), Promise::SuccessIsCommitted);
+}
+
+#[test]
 fn a_refusal_from_uncommitted_state_is_caught() {
     assert_caught(in_pipeline(planted::Bug::RefuseAtOnce), Promise::TrueRefusals);
 }

@@ -1,5 +1,4 @@
-//! What a simulated node does above consensus: it applies committed entries, serves its
-//! clients, and makes blocks while it leads.
+//! A simulated node serves its clients, and makes blocks while it leads.
 
 use bytes::Bytes;
 use forewarn_pipeline::protocol::Message;
@@ -8,47 +7,12 @@ use forewarn_types::wire::Wire;
 use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
-use crate::node::{Input, Node};
-use crate::payments::Term;
+use crate::host::Waiter;
+use crate::node::Input;
+use crate::payments::WiringBug;
 use crate::world::World;
 
 impl World {
-    pub fn apply_through(&mut self, id: NodeId, index: u64) -> Checked {
-        let Node { disk, process: Some(process), .. } = &mut self.nodes[usize::from(id)] else {
-            return Ok(());
-        };
-        for entry in disk.written.log.iter().take(index as usize).skip(process.applied as usize) {
-            let block = self.books.block(entry);
-            if let Some(block) = block {
-                process.replica.apply(block.clone());
-                process.station.apply(entry.id.index, &block, self.now_ms);
-            }
-            if let Some(leading) = &mut process.leading {
-                leading.applied(entry.id.index, &process.replica);
-            }
-        }
-        process.applied = process.applied.max(index);
-        process.core.applied(process.applied);
-        if self.rng.random_bool(0.2) {
-            disk.durable.applied = process.applied.min(process.announced);
-        }
-        self.books.check_served(&process.replica)?;
-        process.station.check_verdicts(&mut self.books, self.now_ms)
-    }
-
-    pub fn start_leading(&mut self, id: NodeId, term: u64) -> Checked {
-        let announced = self.process(id).map_or(0, |process| process.announced);
-        self.apply_through(id, announced)?;
-        let (members, now_ms) = (self.ids().collect(), self.now_ms);
-        let conditions = (self.setup.load, self.setup.wiring_bug);
-        if let Some(process) = self.process(id) {
-            let node = (&*process.station, &process.replica);
-            process.leading = Some(Box::new(Term::new(term, members, now_ms, node, conditions)));
-        }
-        self.schedule(self.now_ms, id, Input::Turn { term });
-        Ok(())
-    }
-
     /// Every turn appends something, so that the log moves for as long as anyone leads.
     pub fn take_turn(&mut self, id: NodeId, term: u64) -> Checked {
         let Some(process) = &mut self.nodes[usize::from(id)].process else { return Ok(()) };
@@ -64,11 +28,14 @@ impl World {
             && let Some(index) = process.core.confirm(self.now_ms, term)
             && turn.confirms
         {
-            leading.confirming(index);
+            match self.setup.wiring_bug {
+                Some(WiringBug::RefuseUnconfirmed) => leading.confirmed(),
+                _ => process.mailbox.confirm(index, Waiter::Verdicts { term }),
+            }
         }
         // After the turn's entries, whose commit would otherwise spare the leader every roll call.
         if process.core.question(self.now_ms, term) {
-            process.questions.push_back(self.history.last_index());
+            process.mailbox.question(Waiter::Head { needs: self.history.last_index() });
         }
         for (to, message) in turn.messages {
             self.post(id, to, &Message::Downward(message));
@@ -81,7 +48,7 @@ impl World {
     pub fn serve_clients(&mut self, id: NodeId) -> Checked {
         let Some(process) = &mut self.nodes[usize::from(id)].process else { return Ok(()) };
         let load = self.setup.load;
-        if load.burst_max > 0 && self.recovered.contains(&id) && self.rng.random_bool(0.4) {
+        if load.burst_max > 0 && process.is_serving && self.rng.random_bool(0.4) {
             process.station.submit(self.now_ms, load, &mut self.books, &mut self.rng);
         }
         let messages = process.station.tick(self.now_ms, &process.replica, load, &mut self.rng);
