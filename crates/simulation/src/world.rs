@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use forewarn_consensus::{Alarm, Boot, Config, Core, Event, Force, LogWrite, StandIn, Status};
+use forewarn_consensus::{
+    Alarm, Boot, Config, Core, Event, Force, LogWrite, Role, StandIn, Status,
+};
 use forewarn_pipeline::planted::PLANTED;
 use forewarn_replication::apply::{Applier, Herald, Mailbox};
 use forewarn_types::{Entry, LogId, Member, Members, NodeId, Payload};
@@ -397,7 +399,10 @@ impl World {
                 && !world.copying.contains_key(&id)
                 && node.process.as_ref().is_none_or(|process| {
                     let announced = node.disk.written.log[..process.announced as usize].last();
-                    world.is_recovered(id) && announced.map(|entry| entry.id) > newest
+                    let leads = process.core.status().role == Role::Leader;
+                    process.is_serving
+                        && leads == process.leading.is_some()
+                        && announced.map(|entry| entry.id) > newest
                 })
         };
         let all_settled = |world: &Self| world.history.members.ids().all(|id| settled(world, id));
