@@ -33,7 +33,7 @@ const BOUNCES_MAX: u8 = 4;
 const SERIAL_DELAY_MAX: Duration = Duration::from_millis(250);
 const LANE_JOBS_MAX: usize = 16_384;
 /// A job that has founded this many lanes may be undone by those that pass them, so none may.
-const STALLS_PASSED_MAX: u8 = 4;
+const FOUNDED_PASSED_MAX: u8 = 4;
 /// A precompile cannot make way for a payment. So a long one is begun only after this much quiet.
 const QUIET_FOR: Duration = Duration::from_secs(1);
 
@@ -319,7 +319,7 @@ impl Leader {
                 let writes = result.map(|executed| executed.writes).unwrap_or_default();
                 let writes = writes.into_iter().filter(|write| is_planned(&write.key));
                 let writes = writes.map(|write| (write.key, write.new)).collect();
-                Attempt::Stalled(writes, job.stalls >= STALLS_PASSED_MAX)
+                Attempt::Stalled(writes, job.founded >= FOUNDED_PASSED_MAX)
             }
         }
     }
@@ -404,7 +404,7 @@ impl Leader {
                 return self.run_out(job);
             }
             None => {
-                job.stalls += 1;
+                (job.stalls, job.founded) = (job.stalls + 1, job.founded.saturating_add(1));
                 self.lanes.found(retrial.as_mut())
             }
         };

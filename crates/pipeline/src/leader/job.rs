@@ -92,6 +92,8 @@ pub struct Job {
     /// Times that it has waited: for reads of its own, and behind others' plans.
     pub(super) stalls: u8,
     pub(super) bounces: u8,
+    /// The lanes that it has founded.
+    pub(super) founded: u8,
     /// It has waited for this nonce for as long as it may, so the same gap is now a refusal.
     pub(super) overdue_for: Option<u64>,
 }
@@ -122,6 +124,7 @@ impl Job {
             slow: None,
             stalls: 0,
             bounces: 0,
+            founded: 0,
             overdue_for: None,
         })
     }
