@@ -116,8 +116,10 @@ impl Channel {
     }
 
     fn set_thread_priority(self) {
-        if matches!(self, Self::Control | Self::Entries | Self::Clock) {
-            Niceness::Urgent.set();
+        match self {
+            Self::Control | Self::Entries | Self::Clock => Niceness::Urgent.set(),
+            Self::Gateway => Niceness::Pipeline.set(),
+            Self::Rpc | Self::Audit => {}
         }
     }
 }

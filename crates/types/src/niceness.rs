@@ -8,10 +8,13 @@ pub enum Niceness {
     Executor = -20,
     /// Links and the log, so that a saturated node still sends heartbeats and acknowledges blocks.
     Urgent = -15,
-    /// Sealers and the applier: the later a stage, the sooner it runs, so that work drains.
+    /// Sealers and the applier: the later a stage, the sooner it runs, so that work drains. Also
+    /// checkers and the gateways' links, so that a busy node still forwards and refuses at once.
     Pipeline = -10,
     /// The API, a gateway's hinters and a leader's preparers.
     Ordinary = 0,
+    /// Hinters and preparers of large transactions, which may be as many as the others.
+    Costly = 4,
     /// The audit, the standby and checking a copy: a third of a busy thread's share. Any lower, and the
     /// locks that they take for an instant would be held for long while they wait for a core.
     Upkeep = 5,

@@ -145,11 +145,11 @@ impl GatewayDriver {
             batch_max,
             wake_at,
         };
-        let (many, few) = (options.workers.div_ceil(2), options.workers.div_ceil(4));
+        let (many, few) = ((3 * options.workers).div_ceil(4), options.workers.div_ceil(4));
         let checking = shape("checker", few, Niceness::Pipeline, 128, 48);
         let hinting = [
-            shape("hinter", many, Niceness::Ordinary, 128, 48),
-            shape("large-hinter", many, Niceness::Ordinary, 4, 1),
+            shape("hinter", many, Niceness::Ordinary, 32, 12),
+            shape("large-hinter", many, Niceness::Costly, 4, 1),
         ];
         let programs = if options.faults.no_programs { Programs::never } else { Programs::new };
         let gateway =
@@ -173,7 +173,7 @@ impl GatewayDriver {
         let for_checkers = shared.clone();
         shared.checkers.start(&checking, move || {
             let shared = for_checkers.clone();
-            move |batch| checker::turn(&shared, batch)
+            move |batch| usize::from(checker::turn(&shared, batch))
         })?;
         for tier in [Tier::Ordinary, Tier::Large] {
             let for_hinters = shared.clone();

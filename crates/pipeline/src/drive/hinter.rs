@@ -50,8 +50,8 @@ impl Hinter {
         Self { shared, tier, warmer, took, hints, late, skipped }
     }
 
-    /// Returns whether it needs another turn soon.
-    pub fn turn(&mut self, batch: Vec<Wanted>) -> bool {
+    /// Returns how many it has in hand.
+    pub fn turn(&mut self, batch: Vec<Wanted>) -> usize {
         let (shared, now) = (self.shared.clone(), Instant::now());
         let fault = shared.spoiler.fault(now);
         batch.into_iter().for_each(|wanted| self.start(wanted, fault, now));
@@ -76,7 +76,7 @@ impl Hinter {
         if has_outbox {
             shared.flush_later();
         }
-        self.warmer.in_hand() > 0 || !self.late.is_empty()
+        self.warmer.in_hand() + self.late.len()
     }
 
     fn start(&mut self, wanted: Wanted, fault: Option<HintFault>, now: Instant) {

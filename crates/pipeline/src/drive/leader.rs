@@ -118,7 +118,7 @@ impl LeaderDriver {
         let preparers = workers.saturating_sub(3).max(workers.div_ceil(2));
         let preparers = [
             start_preparers(Tier::Ordinary, preparers, warming, &shared, &lessons)?,
-            start_preparers(Tier::Large, workers.div_ceil(4), warming, &shared, &lessons)?,
+            start_preparers(Tier::Large, preparers, warming, &shared, &lessons)?,
         ];
         let rehearsals_max = workers.div_ceil(2).clamp(2, 4);
         let rehearsers = start_rehearsers(rehearsals_max, &shared, &lessons.costs)?;
@@ -207,14 +207,14 @@ fn start_preparers(
             name: "preparer",
             threads,
             niceness: Niceness::Ordinary,
-            batch_max: 256,
+            batch_max: 128,
             wake_at: 32,
         },
         _ => Shape {
             name: "large-prep",
             threads,
-            niceness: Niceness::Ordinary,
-            batch_max: 32,
+            niceness: Niceness::Costly,
+            batch_max: 4,
             wake_at: 1,
         },
     };
@@ -228,7 +228,7 @@ fn start_preparers(
             if !prepared.is_empty() {
                 shared.tell(Input::Prepared(prepared));
             }
-            preparer.is_busy()
+            preparer.in_hand()
         }
     })?;
     Ok(pool)
@@ -260,7 +260,7 @@ fn start_fetcher(shared: &Arc<Shared>) -> io::Result<Pool<Fetch>> {
             if !loaded.is_empty() {
                 shared.tell(Input::Loaded(loaded));
             }
-            reader.in_flight() > 0
+            reader.in_flight()
         }
     })?;
     Ok(pool)
@@ -286,7 +286,7 @@ fn start_rehearsers(
                 rehearse(&mut job, rehearser, (timestamp, &costs), thread_cpu_time, load);
                 shared.tell(Input::Rehearsed(job));
             }
-            false
+            0
         }
     })?;
     Ok(pool)

@@ -1,6 +1,7 @@
 //! A few threads that take batches from one queue. Under load they nap and poll, so that nobody pays
 //! to wake them and batches grow. With nothing in hand they sleep. Work goes to the first thread that
-//! is awake, so no more stay awake than it needs.
+//! is awake and has room, so no more stay awake than it needs, and none has so much in hand that its
+//! turns grow long.
 //!
 //! The queue has no bound of its own: whoever fills it counts what it has out.
 
@@ -30,9 +31,10 @@ struct Queue<T> {
     items: VecDeque<T>,
     /// When the first of them came, or was left over.
     since: Instant,
-    /// A bit for each thread that is not asleep, and how many of those are napping.
-    awake: u64,
+    /// A bit for each thread that is awake and has room, and how many of those are napping.
+    open: u64,
     napping: usize,
+    asleep: usize,
     is_closed: bool,
 }
 
@@ -51,7 +53,7 @@ pub(super) struct Shape {
     pub niceness: Niceness,
     /// The most that a thread takes at once.
     pub batch_max: usize,
-    /// A backlog that is worth another thread, beside those that are awake.
+    /// So many items, waiting or in one thread's hands, are worth another thread.
     pub wake_at: usize,
 }
 
@@ -60,15 +62,17 @@ impl<T: Send + 'static> Pool<T> {
         let queue = Queue {
             items: VecDeque::new(),
             since: Instant::now(),
-            awake: 0,
+            open: 0,
             napping: 0,
+            asleep: 0,
             is_closed: false,
         };
         Self(Arc::new(Shared { queue: queue.into(), wake: Condvar::new(), wake_at: shape.wake_at }))
     }
 
-    /// Each thread makes a worker, and calls it with batches, or with none while it returns true.
-    pub fn start<W: FnMut(Vec<T>) -> bool>(
+    /// Each thread makes a worker, and calls it with batches, or with none while it has items in hand.
+    /// It returns how many.
+    pub fn start<W: FnMut(Vec<T>) -> usize>(
         &self,
         shape: &Shape,
         worker: impl Fn() -> W + Clone + Send + 'static,
@@ -78,9 +82,9 @@ impl<T: Send + 'static> Pool<T> {
             let (shared, worker) = (self.0.clone(), worker.clone());
             thread::Builder::new().name(format!("{name}-{rank}")).spawn(move || {
                 niceness.set();
-                let (mut worker, mut is_busy) = (worker(), false);
-                while let Some(batch) = shared.take(rank, batch_max, is_busy) {
-                    is_busy = worker(batch);
+                let (mut worker, mut in_hand) = (worker(), 0);
+                while let Some(batch) = shared.take(rank, batch_max, in_hand) {
+                    in_hand = worker(batch);
                 }
             })?;
         }
@@ -97,11 +101,17 @@ impl<T: Send + 'static> Pool<T> {
     }
 }
 
+impl<T> Queue<T> {
+    fn is_overdue(&self) -> bool {
+        self.since.elapsed() > OVERDUE
+    }
+}
+
 impl<T> Shared<T> {
     /// Whether the items are for any thread, and not only for the first that is awake.
     fn is_pressing(&self, queue: &Queue<T>) -> bool {
         let count = queue.items.len();
-        count >= self.wake_at || count > 0 && (queue.awake == 0 || queue.since.elapsed() > OVERDUE)
+        count >= self.wake_at || count > 0 && (queue.open == 0 || queue.is_overdue())
     }
 
     fn wake_if_needed(&self, queue: &Queue<T>) {
@@ -110,22 +120,30 @@ impl<T> Shared<T> {
         }
     }
 
-    fn take(&self, rank: usize, count_max: usize, is_busy: bool) -> Option<Vec<T>> {
-        let (mut queue, bit) = (self.queue.lock(), 1 << rank);
-        let is_mine = |queue: &Queue<T>| {
-            !queue.items.is_empty() && queue.awake & (bit - 1) == 0 || self.is_pressing(queue)
+    fn take(&self, rank: usize, count_max: usize, in_hand: usize) -> Option<Vec<T>> {
+        let (mut queue, bit, has_room) = (self.queue.lock(), 1 << rank, in_hand < self.wake_at);
+        let is_mine = |queue: &Queue<T>| match has_room {
+            _ if queue.items.is_empty() => false,
+            true => queue.open & (bit - 1) == 0 || self.is_pressing(queue),
+            false => queue.open == 0 && queue.asleep == 0 || queue.is_overdue(),
         };
-        if !is_busy {
-            queue.awake &= !bit;
+        queue.open &= !bit;
+        if in_hand == 0 {
+            queue.asleep += 1;
             self.wake.wait_while(&mut queue, |queue| !is_mine(queue) && !queue.is_closed);
-            queue.awake |= bit;
-        } else if queue.items.len() < self.wake_at {
-            queue.napping += 1;
+            queue.asleep -= 1;
+        } else if !is_mine(&queue) {
+            queue.open |= if has_room { bit } else { 0 };
+            queue.napping += usize::from(has_room);
+            self.wake_if_needed(&queue);
             MutexGuard::unlocked(&mut queue, || thread::sleep(NAP));
-            queue.napping -= 1;
+            queue.napping -= usize::from(has_room);
+            queue.open &= !bit;
         }
-        let count = if is_busy && !is_mine(&queue) { 0 } else { queue.items.len().min(count_max) };
+        let count =
+            if in_hand > 0 && !is_mine(&queue) { 0 } else { queue.items.len().min(count_max) };
         let batch = queue.items.drain(..count).collect();
+        queue.open |= if in_hand + count < self.wake_at { bit } else { 0 };
         self.wake_if_needed(&queue);
         (!queue.is_closed).then_some(batch)
     }

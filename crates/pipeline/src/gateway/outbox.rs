@@ -7,11 +7,11 @@ use std::time::Duration;
 use crate::protocol::{Forward, Hint, Round, Stranded, Upward};
 
 /// The least time between messages, each of which costs the leader as much as several payments.
-const INTERVAL: Duration = Duration::from_micros(600);
+const INTERVAL: Duration = Duration::from_micros(700);
 /// Each item in a message lengthens the wait for the next, up to a limit, because in a burst the
 /// leader's CPU is scarcer than time.
-const INTERVAL_STEP: Duration = Duration::from_micros(40);
-const INTERVAL_MAX: Duration = Duration::from_micros(2000);
+const INTERVAL_STEP: Duration = Duration::from_micros(80);
+const INTERVAL_MAX: Duration = Duration::from_micros(4000);
 const MESSAGE_BYTES_MAX: usize = 256 << 10;
 /// A gateway with undecided transactions writes this often, so that the leader notices a loss.
 const SILENCE_MAX: Duration = Duration::from_millis(100);

@@ -130,7 +130,9 @@ impl Leader {
     }
 
     fn take_hint(&mut self, source: Source, mut hint: Hint) {
-        let Some(slot) = self.intake.queue.claim(source.epoch, source.ticket) else { return };
+        let Some(slot) = self.intake.queue.claim(source.epoch, source.ticket, self.now) else {
+            return;
+        };
         let has_room = self.intake.hint_bytes + hint.bytes() <= HINT_BYTES_MAX;
         self.origins.get(source.node).screen(&mut hint, has_room);
         self.intake.hint_bytes += hint.bytes();

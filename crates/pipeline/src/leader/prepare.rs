@@ -44,9 +44,9 @@ impl<B: Backing> Preparer<B> {
         Self { spec: spec.clone(), warming, warmer: Warmer::new(tier, spec, lessons, state) }
     }
 
-    /// Whether reads are under way, so that it needs another turn soon.
-    pub fn is_busy(&self) -> bool {
-        self.warmer.in_hand() > 0
+    /// The jobs whose reads are under way, for which it needs another turn soon.
+    pub fn in_hand(&self) -> usize {
+        self.warmer.in_hand()
     }
 
     /// Starts `tasks`, and takes everything as far as it can go without waiting for the disk.

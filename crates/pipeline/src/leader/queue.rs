@@ -11,14 +11,14 @@ use slab::Slab;
 
 use super::job::Parcel;
 
-/// How long a hint is waited for: at least, and at most. Without it the leader makes the reads
-/// itself, which triples its work. So in between it gives up on only a share of them, the oldest
-/// first. That covers one or two slow followers, and cannot flood the leader when all are slow.
-const HINT_WAIT: [Duration; 2] = [Duration::from_millis(12), Duration::from_millis(100)];
-/// That share: of all transactions; and so many more a second, which an idle leader does not feel.
-const UNHINTED_SHARE: f32 = 0.2;
-const UNHINTED_PER_SECOND: f32 = 2000.0;
-const UNHINTED_SAVED_MAX: f32 = 512.0;
+/// Without its hint the leader makes a transaction's reads itself, which doubles its work. So it waits
+/// this many times as long as most hints take, within limits. That gives up on a slow follower's
+/// hints, and does not flood the leader when all followers are slow.
+const WAIT_FACTOR: u32 = 3;
+const WAIT_MIN: Duration = Duration::from_millis(12);
+const WAIT_MAX: Duration = Duration::from_millis(100);
+/// How far each hint moves the estimate of their median time, as a part of it.
+const MEDIAN_STEP_PART: u32 = 64;
 
 /// An epoch and a ticket.
 type Name = (u64, u64);
@@ -29,15 +29,33 @@ struct Waiting {
     is_lined_up: bool,
 }
 
+/// The hints of one pool's transactions.
+struct Awaited {
+    /// Oldest first, with some whose hints have come.
+    names: VecDeque<(Duration, Name)>,
+    median: Duration,
+}
+
+impl Default for Awaited {
+    fn default() -> Self {
+        Self { names: VecDeque::new(), median: WAIT_MIN }
+    }
+}
+
+impl Awaited {
+    fn note(&mut self, is_above_median: bool) {
+        let step = self.median / MEDIAN_STEP_PART;
+        let median = if is_above_median { self.median + step } else { self.median - step };
+        self.median = median.clamp(WAIT_MIN / WAIT_FACTOR, WAIT_MAX / WAIT_FACTOR);
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Queue {
     waiting: Slab<Waiting>,
     /// Those whose hints have yet to come. One that comes late is still of use before its turn.
     unhinted: HashMap<Name, usize>,
-    /// Oldest first, with some whose hints have come.
-    awaited: VecDeque<(Duration, Name)>,
-    /// How many may go on without their hints, and as of when.
-    spare: (f32, Duration),
+    awaited: [Awaited; 2],
     /// By pool: each one's turn, a serial number and its slot.
     lines: [BinaryHeap<Reverse<(Duration, u64, usize)>>; 2],
     serial: u64,
@@ -45,6 +63,10 @@ pub(super) struct Queue {
 
 fn name(parcel: &Parcel) -> Name {
     (parcel.label.source.epoch, parcel.label.source.ticket)
+}
+
+fn pool(parcel: &Parcel) -> usize {
+    parcel.label.cost.tier().pool()
 }
 
 impl Queue {
@@ -58,13 +80,12 @@ impl Queue {
     }
 
     pub fn push(&mut self, parcel: Parcel, turn: Duration, expects_hint: bool) {
-        let (name, since) = (name(&parcel), parcel.label.since);
+        let (name, since, pool) = (name(&parcel), parcel.label.since, pool(&parcel));
         let slot = self.waiting.insert(Waiting { parcel, turn, is_lined_up: false });
-        self.spare.0 += UNHINTED_SHARE;
         if !expects_hint {
             return self.line_up(slot);
         }
-        self.awaited.push_back((since, name));
+        self.awaited[pool].names.push_back((since, name));
         // Only a faulty gateway repeats a ticket.
         if let Some(other) = self.unhinted.insert(name, slot) {
             self.line_up(other);
@@ -72,8 +93,14 @@ impl Queue {
     }
 
     /// The slot of the parcel that a hint is for. The caller must then call [`Self::line_up`].
-    pub fn claim(&mut self, epoch: u64, ticket: u64) -> Option<usize> {
-        self.unhinted.remove(&(epoch, ticket))
+    pub fn claim(&mut self, epoch: u64, ticket: u64, now: Duration) -> Option<usize> {
+        let slot = self.unhinted.remove(&(epoch, ticket))?;
+        let Waiting { parcel, is_lined_up, .. } = &self.waiting[slot];
+        if !is_lined_up {
+            let awaited = &mut self.awaited[pool(parcel)];
+            awaited.note(now - parcel.label.since > awaited.median);
+        }
+        Some(slot)
     }
 
     /// A parcel, and its turn.
@@ -86,24 +113,22 @@ impl Queue {
         let Waiting { parcel, turn, is_lined_up } = &mut self.waiting[slot];
         if !replace(is_lined_up, true) {
             self.serial += 1;
-            self.lines[parcel.label.cost.tier().pool()].push(Reverse((*turn, self.serial, slot)));
+            self.lines[pool(parcel)].push(Reverse((*turn, self.serial, slot)));
         }
     }
 
     /// Lines up those whose hints are no longer worth waiting for.
     pub fn give_up_hints(&mut self, now: Duration) {
-        let earned = UNHINTED_PER_SECOND * (now - self.spare.1).as_secs_f32();
-        self.spare = ((self.spare.0 + earned).min(UNHINTED_SAVED_MAX), now);
-        while let Some((since, name)) = self.awaited.front().filter(|it| now >= it.0 + HINT_WAIT[0])
-        {
-            if let Some(&slot) = self.unhinted.get(name) {
-                if self.spare.0 < 1.0 && now < *since + HINT_WAIT[1] {
-                    return;
+        for pool in 0..self.awaited.len() {
+            let wait = WAIT_FACTOR * self.awaited[pool].median;
+            while let Some((_, name)) =
+                self.awaited[pool].names.pop_front_if(|it| now >= it.0 + wait)
+            {
+                if let Some(&slot) = self.unhinted.get(&name) {
+                    self.awaited[pool].note(true);
+                    self.line_up(slot);
                 }
-                self.spare.0 = (self.spare.0 - 1.0).max(0.0);
-                self.line_up(slot);
             }
-            self.awaited.pop_front();
         }
     }
 

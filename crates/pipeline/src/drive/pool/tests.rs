@@ -22,7 +22,7 @@ fn no_wake_up_is_lost() {
                     let (odd, even): (Vec<_>, _) = batch.into_iter().partition(|it| it % 2 == 1);
                     let ready = std::mem::replace(&mut in_hand, odd).into_iter().chain(even);
                     ready.for_each(|item| done.send(item).unwrap());
-                    !in_hand.is_empty()
+                    in_hand.len()
                 }
             };
             pool.start(&shape, worker).unwrap();
