@@ -21,6 +21,9 @@ fn hosts(devnet: &Devnet, count: u8) -> String {
 
 fn start_nodes(devnet: &mut Devnet, count: u8) {
     (0..count).for_each(|id| devnet.start_node(id));
+    if count == 4 {
+        succeeds(&mut devnet.command(&["resume"]));
+    }
     (0..count).for_each(|id| devnet.wait_until_serving(id));
 }
 

@@ -4,14 +4,15 @@ mod harness;
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::Command;
-use std::time::{Duration, SystemTime};
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use alloy_primitives::Address;
-use forewarn_config::NodeFolder;
+use forewarn_config::{NodeFolder, OperatorFolder};
 use forewarn_disk::Disk;
 use forewarn_log::Log;
-use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
+use forewarn_types::{Entry, LogId, Members, Payload};
+use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds, write_genesis};
 use serde_json::{Value, json};
 
 /// Its nodes run as they do in production, with no devnet to stand in for the operator.
@@ -33,6 +34,17 @@ impl Cluster {
         }
         cluster.check();
         cluster
+    }
+
+    /// The folders as set-up leaves them.
+    fn create(size: u8) -> Self {
+        let nodes = Devnet::unstarted();
+        let (port, genesis) = (nodes.ports.base(), nodes.scratch().join("genesis.json"));
+        write_genesis(&genesis);
+        let mut create = nodes.command(&["devnet", "--create-only", "--cache=64MiB"]);
+        create.args([format!("--nodes={size}"), format!("--base-port={port}")]);
+        succeeds(create.args(["--worker-threads=2", "--genesis"]).arg(genesis));
+        Self { nodes, wallet: Wallet::new(0), receipts: Vec::new() }
     }
 
     fn run(&mut self, ids: impl IntoIterator<Item = u8>) {
@@ -171,28 +183,25 @@ fn forced_old_founders_give_way_to_a_newer_node_that_runs() {
 }
 
 #[test]
-fn four_folders_that_are_deployed_long_after_they_were_made_wait_for_the_operator() {
-    let mut nodes = Devnet::unstarted();
-    let port = nodes.ports.base().to_string();
-    succeeds(&mut nodes.command(&[
-        "devnet",
-        "--nodes",
-        "4",
-        "--cache",
-        "64MiB",
-        "--create-only",
-        "--base-port",
-        &port,
-    ]));
+fn four_first_folders_wait_for_the_operator_and_are_no_cluster_once_it_has_grown() {
+    let mut cluster = Cluster::create(4);
     for id in 0..4 {
-        let made = SystemTime::now() - Duration::from_secs(2 * 3600);
-        Log::note_made(&nodes.node_dir(id).join("data/log"), made).unwrap();
-        nodes.start_node(id);
+        succeeds(Command::new("cp").arg("-a").args([cluster.data(id), cluster.saved(id)]));
     }
-    let cluster = Cluster { nodes, wallet: Wallet::new(0), receipts: Vec::new() };
+    cluster.run(0..4);
     cluster.await_alarm(0, "forewarn resume");
     cluster.assert_stopped();
     succeeds(&mut cluster.nodes.command(&["resume"]));
+    cluster.check();
+
+    (4..9).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
+    cluster.pay(10);
+    cluster.kill(0..9);
+    (0..4).for_each(|id| cluster.roll_back(id));
+    cluster.run(0..4);
+    (0..4).for_each(|id| cluster.await_alarm(id, "forewarn resume"));
+    cluster.assert_stopped();
+    cluster.run(4..9);
     cluster.check();
 }
 
@@ -457,14 +466,87 @@ fn a_last_write_that_is_unreadable_on_a_majority_stops_the_cluster() {
     assert!(!Log::garbled_mark(&cluster.data(0).join("log")).exists());
 }
 
+/// No command makes such a log now, so the changes are written into it.
 #[test]
-fn the_operators_copies_of_four_founders_are_no_first_start_once_the_cluster_has_grown() {
-    let mut cluster = Cluster::start(4);
-    let age = |cluster: &Cluster| {
-        let log = || Log::read_only(&cluster.data(0).join("log"), Disk::cached().unwrap()).ok();
-        eventually("the log is read", log).cluster_age()
+fn five_that_an_earlier_release_let_grow_to_eleven_are_reported_until_one_is_silenced() {
+    let mut cluster = Cluster::create(12);
+    let all = OperatorFolder::new(cluster.nodes.dir()).load_roster().unwrap().members();
+    let first = |size| Members(all.0[..size].to_vec());
+    let changes = [Payload::Blank].into_iter().chain((6..=12).map(first).map(Payload::Members));
+    let entry = |(index, payload)| Entry { id: LogId { term: 1, index }, payload };
+    let entries: Vec<_> = (2..).zip(changes).map(entry).collect();
+    for id in 0..12 {
+        let dir = cluster.data(id).join("log");
+        fs::remove_dir_all(&dir).unwrap();
+        Log::create(&dir, &first(5)).unwrap();
+        let (mut writer, _) = Log::open(&dir, Disk::cached().unwrap()).unwrap();
+        writer.set_term(1).unwrap();
+        writer.append(&entries).unwrap();
+    }
+    cluster.run(0..12);
+    cluster.check();
+    let await_problem = |cluster: &Cluster, words| {
+        eventually(words, || cluster.nodes.problems().contains(words).then_some(()))
     };
-    assert!(age(&cluster) < Duration::from_secs(3600));
-    succeeds(&mut cluster.invite(4));
-    assert!(age(&cluster) > Duration::from_secs(3600));
+    await_problem(&cluster, "5 nodes were once the whole cluster");
+
+    cluster.kill([4]);
+    succeeds(&mut cluster.nodes.command(&["remove-node", "4"]));
+    await_problem(&cluster, "Node 4 is removed, but may not know it");
+    succeeds(&mut cluster.nodes.command(&["remove-node", "4", "--destroyed"]));
+    eventually("all is well", || cluster.nodes.problems().is_empty().then_some(()));
+}
+
+/// Runs `command` until every node is killed, `after_ms` into it.
+fn interrupt(cluster: &mut Cluster, command: &[&str], after_ms: u64) {
+    let mut command = cluster.nodes.command(command);
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    std::thread::sleep(Duration::from_millis(after_ms));
+    child.kill().unwrap();
+    cluster.nodes.ids().into_iter().for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+    cluster.kill(cluster.nodes.ids());
+    child.wait().unwrap();
+}
+
+#[test]
+fn a_removal_that_a_power_cut_interrupts_stops_nothing_and_can_be_finished() {
+    let mut cluster = Cluster::start(9);
+    for (id, after_ms) in [(8, 15), (7, 30), (6, 50), (5, 80)] {
+        cluster.pay(2);
+        let name = id.to_string();
+        interrupt(&mut cluster, &["remove-node", &name], after_ms);
+        fs::remove_dir_all(cluster.data(id - 5)).unwrap();
+        cluster.run(0..=id);
+        (0..id).for_each(|id| cluster.nodes.wait_until_serving(id));
+        let roster = OperatorFolder::new(cluster.nodes.dir()).load_roster().unwrap();
+        if !roster.retired.contains(&id) {
+            succeeds(&mut cluster.nodes.command(&["remove-node", &name]));
+        }
+        cluster.await_alarm(id, "has been removed");
+        cluster.kill([id]);
+        cluster.check();
+    }
+}
+
+/// Of the five holders one is lost, one empty, one old and one damaged.
+#[test]
+fn a_forced_start_that_power_cuts_interrupt_keeps_what_one_sound_disk_holds() {
+    let mut cluster = Cluster::start(9);
+    cluster.save(2);
+    cluster.kill(5..9);
+    cluster.pay(10);
+    cluster.kill(0..5);
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    cluster.roll_back(2);
+    cluster.damage([3], |_| 4);
+    // First without the sound one, and then around the end of the 3 s that a forced start listens.
+    for (absent, after_ms) in [(4, 4_500), (0, 1_000), (0, 3_300), (0, 3_600), (0, 4_000)] {
+        cluster.run((1..9).filter(|id| *id != absent));
+        interrupt(&mut cluster, &["resume", "--lost", "0"], after_ms);
+    }
+    cluster.run(1..9);
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", "0"]));
+    cluster.check();
+    cluster.run([0]);
+    cluster.check();
 }

@@ -18,7 +18,6 @@ pub struct Core {
     pub(crate) id: NodeId,
     pub(crate) nonce: u64,
     pub(crate) copied: bool,
-    pub(crate) just_made: bool,
     /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
     pub(crate) clock_agreed: bool,
     pub(crate) now_ms: u64,
@@ -70,7 +69,7 @@ pub(crate) enum Seat {
 impl Core {
     /// `now_ms` is any monotonic clock, the same one in every call.
     pub fn new(config: Config, boot: Boot, now_ms: u64) -> Self {
-        let Boot { id, nonce, term, log, applied, commit_mark, copied, just_made } = boot;
+        let Boot { id, nonce, term, log, applied, commit_mark, copied } = boot;
         let term = term.max(log.last().term);
         let commit = applied.min(log.last_index);
         let marked = commit_mark.filter(|id| log.contains(*id)).map_or(0, |id| id.index);
@@ -80,7 +79,6 @@ impl Core {
             id,
             nonce,
             copied,
-            just_made,
             clock_agreed: true,
             now_ms,
             term,

@@ -22,8 +22,6 @@ pub struct Boot {
     /// It may lack what this node once promised, so a muster counts the disk as empty until the node
     /// is trusted again.
     pub copied: bool,
-    /// The cluster was made so lately that a log with nothing but its members is not an old disk.
-    pub just_made: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -184,7 +182,7 @@ pub enum Wait {
     EmptyDisks(Vec<NodeId>),
     #[error(
         "so few members could all be old disks of a cluster that has since grown; if they are \
-         not, run `forewarn resume`"
+         not, as at a first start, run `forewarn resume`"
     )]
     Word,
     #[error(

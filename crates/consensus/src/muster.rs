@@ -123,15 +123,13 @@ impl Core {
             if empty.len() > minority {
                 return Err(Wait::EmptyDisks(empty));
             }
-            // Whoever just made the folders has vouched for their first start. And so many trusted nodes
-            // cannot all have missed a change of members.
-            let is_new = self.just_made && self.log.is_new();
             // An addition that is in doubt may have failed, and left a list that is one shorter.
             let former = self.log.members_before_unsettled(self.known_commit());
             let former = former.filter(|_| !planted!(self.config, MusterOfFoundersAndJoiner));
             let fewest = former.map_or(usize::MAX, |it| it.0.len()).min(voters.0.len());
-            let evident = is_new && those(|answer| answer.emptied).is_empty()
-                || trusted > minority
+            // So many trusted nodes cannot all have missed a change of members. A first start is no
+            // exception, since the same folders may be deployed again once the cluster has grown.
+            let evident = trusted > minority
                 || fewest >= UNVOUCHED_MEMBERS_MIN
                 || planted!(self.config, MusterOfFounders);
             let word = self.campaign.word.as_ref();

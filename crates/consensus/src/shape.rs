@@ -56,11 +56,6 @@ impl LogShape {
         self.members.last().map_or(0, |(at, _)| *at)
     }
 
-    /// Whether no leader has added to the log since the cluster was made.
-    pub(crate) fn is_new(&self) -> bool {
-        self.rosters().first().is_some_and(|(at, _)| *at == self.last_index)
-    }
-
     pub(crate) fn ends_in_removal(&self) -> bool {
         matches!(self.rosters(), [.., (_, former), (_, last)] if last.0.len() < former.0.len())
     }

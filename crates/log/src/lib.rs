@@ -4,7 +4,6 @@
 //! log/0000000000000001-0000000000000001.log   a segment, named for its first entry and block
 //! log/term                                    the highest term seen; absent until there is one
 //! log/committed                               a recent committed entry; see `mark.rs`
-//! log/made                                    when the cluster was made; see `made.rs`
 //! log/garbled                                 see [`Log::garbled_mark`]
 //! log/remains/                                damaged segments, until they are rebuilt; see `remains.rs`
 //! ```
@@ -22,7 +21,6 @@ mod catalog;
 mod format;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
-mod made;
 mod mark;
 mod reader;
 mod remains;
@@ -33,12 +31,10 @@ mod writer;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use catalog::{Catalog, Found, Shared};
 use forewarn_disk::Disk;
 use forewarn_types::{Entry, LogId, Members, Payload, Position};
-use made::MADE_FILE;
 pub use reader::LogReader;
 pub use remains::Remains;
 pub use writer::LogWriter;
@@ -70,8 +66,7 @@ impl Log {
     pub fn create(dir: &Path, members: &Members) -> Result<()> {
         let id = LogId { term: 0, index: 1 };
         let entry = Entry { id, payload: Payload::Members(members.clone()) };
-        Self::create_with(dir, Some(&entry))?;
-        Ok(Self::note_made(dir, SystemTime::now())?)
+        Self::create_with(dir, Some(&entry))
     }
 
     /// Starts a log with no entries, to be filled from a peer's.
@@ -103,11 +98,9 @@ impl Log {
             tracing::warn!("the log's last write is unreadable, and may or may not have finished");
             disk.replace(Self::garbled_mark(dir), b"")?;
         }
-        for file in [TERM_FILE, MADE_FILE] {
-            if let Err(damage @ Error::Damaged { .. }) = read_number(dir, file) {
-                tracing::error!("{damage}; the node does without it");
-                fs::remove_file(dir.join(file.0))?;
-            }
+        if let Err(damage @ Error::Damaged { .. }) = read_number(dir, TERM_FILE) {
+            tracing::error!("{damage}; the node does without it");
+            fs::remove_file(dir.join(TERM_FILE.0))?;
         }
         Self::start(dir, disk, found, read_number(dir, TERM_FILE)?)
     }
@@ -134,9 +127,7 @@ impl Log {
         }
         match found.damage.take() {
             Some(damage) => Err(damage),
-            None => read_number(dir, MADE_FILE)
-                .and(read_number(dir, TERM_FILE))
-                .map(|term| (found, term)),
+            None => read_number(dir, TERM_FILE).map(|term| (found, term)),
         }
     }
 

@@ -8,7 +8,6 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use forewarn_block::Genesis;
@@ -84,7 +83,6 @@ pub fn restore(backup: &Path, head: u64, targets: &[PathBuf], members: &Members)
     writer.set_term(id.term)?;
     writer.append(&[Entry { id, payload: Payload::Members(members.clone()) }])?;
     drop(writer);
-    Log::note_made(&Folders::new(first).log, SystemTime::now())?;
     others.iter().try_for_each(|other| copy_data(first, other, true))
 }
 

@@ -44,9 +44,6 @@ use parking_lot::Mutex;
 pub use relay::Frame;
 pub use stand_in::StandIn;
 
-/// Time enough to deploy most clusters, and too little to grow one and then forget that. A cluster of
-/// four that first starts later needs the operator's word.
-const FIRST_START_WITHIN: Duration = Duration::from_secs(3600);
 /// How long a leader that has handed over waits to hear its successor.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -82,7 +79,6 @@ impl Replication {
             applied: applied.index,
             commit_mark: reader.commit_mark(),
             copied: options.copied,
-            just_made: reader.cluster_age() < FIRST_START_WITHIN,
         };
         let core = Core::new(options.config, boot, 0);
         let log = reader.with_priority(Priority::Needed);

@@ -108,6 +108,7 @@ impl Cluster {
         for id in 0..size {
             Log::create(&cluster.log_dir(id), &members).unwrap();
             cluster.boot(id);
+            cluster.node(id).replication.vouch(members.ids().collect());
         }
         cluster.await_agreement();
         cluster

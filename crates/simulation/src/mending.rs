@@ -42,7 +42,7 @@ impl Image {
         !self.is_whole() && damaged.iter().any(|&lost| lost.index == next && !has_copy(lost))
     }
 
-    fn copy_of(&self, id: LogId) -> Option<&Entry> {
+    pub fn copy_of(&self, id: LogId) -> Option<&Entry> {
         self.sound().find_map(|it| it.get(it.binary_search_by_key(&id, |it| it.id).ok()?))
     }
 

@@ -151,7 +151,6 @@ impl Cluster {
             applied: 0,
             commit_mark: None,
             copied: false,
-            just_made: state.committed.is_empty(),
         };
         let core = Core::new(self.config.clone(), boot, 0);
         Node {

@@ -267,6 +267,11 @@ impl Storm {
         let mut late = lost.split_off(world.rng.random_range(0..=(lost.len() - 2) / 2));
         late.extend(world.ids().filter(|&id| !world.history.members.contains(id)));
         lost.extend(world.ids().filter(|&id| world.nodes[usize::from(id)].removed));
+        // With no copy of even the first entry, there is no cluster to start. That is settled before
+        // any node runs, so that one which throws its log away earns no excuse.
+        let first = world.history.entries().next().expect("set-up made it").id;
+        let is_bare = |id| lost.contains(&id) || world.backup(id).copy_of(first).is_none();
+        let is_hopeless = world.history.members.ids().all(is_bare);
         world.force_without(&lost);
         for id in late {
             world.start(id);
@@ -275,11 +280,10 @@ impl Storm {
             world.run_for(if world.leader().is_none() { gap_ms } else { 0 })?;
         }
         let settled = world.settle(world.setup.consensus.forced_patience_ms + SETTLE_MS_MAX);
-        // With no copy of even the first entry, there is no cluster to start.
-        let is_bare = |id| lost.contains(&id) || world.backup(id).log.is_empty();
-        self.report.stayed_stopped = world.history.members.ids().all(is_bare);
         match settled {
-            Err(Violation { promise: Promise::Live, .. }) if self.report.stayed_stopped => {}
+            Err(Violation { promise: Promise::Live, .. }) if is_hopeless => {
+                self.report.stayed_stopped = true
+            }
             settled => self.report.settle_ms = settled?,
         }
         let alarm = world.history.members.ids().find_map(|id| world.alarm(id));

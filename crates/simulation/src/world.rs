@@ -226,13 +226,17 @@ impl World {
             applied,
             commit_mark: image.commit_mark,
             copied: image.copied,
-            just_made: self.history.terms_led() == 0,
         };
         // Its replica is in memory, so it applies from the first entry.
         let mut mailbox = Mailbox::new(0);
         mailbox.hear(&Event::Committed(applied));
+        let mut core = Core::new(self.setup.consensus.clone(), boot, self.now_ms);
+        // Whoever deploys the cluster is there to give the word.
+        if self.history.terms_led() == 0 {
+            core.vouch(self.history.members.ids().collect());
+        }
         node.process = Some(Process {
-            core: Core::new(self.setup.consensus.clone(), boot, self.now_ms),
+            core,
             nonce,
             paused_until_ms: 0,
             applier_stalled_until_ms: 0,

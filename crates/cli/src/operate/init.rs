@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
 use forewarn_config::{Host, OperatorFolder, Roster};
-use forewarn_types::NodeId;
+use forewarn_types::{Members, NodeId};
 
 use crate::process::{StopSignals, print};
 use crate::setup::{
@@ -60,6 +60,9 @@ impl NewCluster {
              Keep {} safe and private: it is the right to administer the cluster.",
             cluster.keys().display()
         ));
+        if nodes.len() == Members::VOTERS_MIN {
+            print("Once all four nodes are up, start the cluster with `forewarn resume`.");
+        }
         Ok(())
     }
 }

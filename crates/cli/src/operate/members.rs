@@ -8,8 +8,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use forewarn_admin::Request;
 use forewarn_config::{Host, Roster};
-use forewarn_ledger::Folders;
-use forewarn_log::Log;
 use forewarn_types::{Members, NodeId};
 
 use super::init::parse_host;
@@ -100,11 +98,6 @@ fn join(cluster: &mut Cluster, args: &AddArgs, replaced: Option<NodeId>) -> Resu
         true => Err("it is copying the chain".into()),
         false => Ok(()),
     })?;
-    // Deployed again, the founders' folders that are kept here would pass for a first start.
-    for founder in cluster.roster.members().ids() {
-        let log = Folders::new(&cluster.folder.node(founder).data()).log;
-        Log::forget_made(&log).with_context(|| format!("cannot change {}", log.display()))?;
-    }
     let doing = format!("adding node {id}");
     retry(&doing, LEADER_PATIENCE, || {
         let (leader, _) = cluster.find_leader()?;

@@ -1,4 +1,4 @@
-//! `forewarn resume`: the operator's word, without which a stopped cluster does not go on if it has
+//! `forewarn resume`: the operator's word, without which a cluster does not start if it has
 //! four members, or has lost any.
 
 use std::path::Path;

@@ -58,3 +58,18 @@ fn a_repeat_is_a_duplicate_for_two_seconds_and_then_gets_the_original_answer() {
     let block = |id: usize| cluster.fates[id].end.clone().unwrap().1;
     assert_eq!(late.map(block), [block(0), block(0)]);
 }
+
+#[test]
+fn a_call_after_an_equal_one_that_failed_succeeds() {
+    for node in [0, 1] {
+        let mut cluster = Cluster::new(&[0], 1);
+        let early = pay_at(1)(&mut cluster.wallets[0]);
+        let failed = cluster.submit(0, early.clone());
+        cluster.settle();
+        assert!(cluster.fates[failed].refusal().is_some());
+        cluster.send(0, pay_at(0));
+        let again = cluster.submit(node, early);
+        cluster.settle();
+        assert!(cluster.fates[again].receipt().is_some(), "{:?}", cluster.fates[again]);
+    }
+}

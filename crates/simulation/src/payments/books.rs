@@ -111,6 +111,11 @@ impl Books {
         require(!is_late, Promise::OneSuccess, || format!("a late retry of {hash} failed"))
     }
 
+    /// How many transactions some call has been told that it made.
+    pub fn successes(&self) -> usize {
+        self.credited.len()
+    }
+
     pub fn head_hash(&self) -> B256 {
         self.replay.head().hash
     }

@@ -11,7 +11,7 @@ use forewarn_pipeline::planted;
 use crate::checkers::{Checked, Promise, Violation, require};
 use crate::payments::{Load, WORKLOAD, WiringBug};
 use crate::storm::{Report, run, run_forced};
-use crate::world::{Setup, World};
+use crate::world::{Crash, Setup, World};
 
 #[test]
 fn storms_break_no_promise() {
@@ -301,4 +301,32 @@ fn a_witness_taken_on_trust_is_caught() {
 #[test]
 fn a_stale_fill_is_caught() {
     assert_caught(in_wiring(WiringBug::StaleFill), Promise::Replayable);
+}
+
+/// The storms only see that no two succeed.
+#[test]
+fn of_equal_calls_that_outlast_their_leaders_exactly_one_succeeds() -> Checked {
+    for seed in 0..40 {
+        let load = Load { burst_max: 0, halts: 0.0, ..Load::LIGHT };
+        let mut world = World::new(Setup { load, ..Setup::nine(seed) });
+        world.ids().for_each(|id| world.start(id));
+        world.settle(5_000)?;
+        world.run_for(200)?;
+        let send = |world: &mut World, id: usize| {
+            let station = &mut world.nodes[id].process.as_mut().unwrap().station;
+            let payment = WORKLOAD.senders[0].transactions[0][0].clone();
+            station.send(payment, (None, false), world.now_ms, &mut world.books);
+        };
+        [7, 8].into_iter().for_each(|id| send(&mut world, id));
+        for _ in 0..=seed % 2 {
+            world.run_for(seed)?;
+            let leader = world.leader().filter(|id| *id < 7).expect("ids take turns");
+            world.crash(leader, Crash::Kill);
+            world.run_until(2_000, |world| world.leader().is_some())?.expect("another leads");
+        }
+        send(&mut world, 8);
+        world.run_for(3_000)?;
+        assert_eq!((world.books.successes(), world.books.duplicates), (1, 2), "seed {seed}");
+    }
+    Ok(())
 }

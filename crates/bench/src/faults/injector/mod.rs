@@ -113,6 +113,11 @@ impl Injector {
     ) -> Result<Self> {
         let founders = nodes.iter().filter(|node| !node.vacant.load(Relaxed)).count();
         nodes[..founders].iter_mut().try_for_each(Node::resume)?;
+        // Four nodes wait for the operator's word. Whether they start is judged below.
+        let word = (founders == 4).then(|| nodes[0].operate(&["resume".into()])).transpose()?;
+        if let Some(mut word) = word {
+            tokio::task::spawn_blocking(move || word.wait()).await??;
+        }
         let health = |at| if at < founders { Health::Returning } else { Health::Vacant };
         let health = (0..nodes.len()).map(health).collect();
         let random = SmallRng::seed_from_u64(!seed);
