@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use forewarn_rpc::{Backend, Fuzzed, PeerHandler, Status, SubmitError, Submitted, Wait};
+use forewarn_rpc::{Answer, Backend, Batch, Fuzzed, PeerHandler, Status, SubmitError};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use http_body_util::{BodyExt, Empty};
@@ -37,13 +37,12 @@ impl Backend for Recovering {
         None
     }
 
-    fn submit(
-        &self,
-        _: Bytes,
-        _: Wait,
-        _: Duration,
-    ) -> BoxFuture<'static, Result<Submitted, SubmitError>> {
+    fn submit(&self, _: Bytes, _: Option<Batch>, _: Duration) -> BoxFuture<'static, Answer> {
         ready(Err(SubmitError::Unavailable)).boxed()
+    }
+
+    fn answered(&self) -> u64 {
+        0
     }
 
     fn leader_head(&self) -> BoxFuture<'static, Option<u64>> {
