@@ -104,7 +104,6 @@ impl Core {
         };
         let previous = self.log.id_at(progress.next - 1);
         progress.sent(last.id.index, entries.iter().map(|entry| entry.weight_bytes() as u64).sum());
-        progress.commit_sent = self.commit;
         self.send(to, Body::Append { previous, commit: self.commit, entries });
     }
 
@@ -176,22 +175,23 @@ impl Core {
         heard.count() + 1 >= of.majority()
     }
 
-    /// Asks for the entries that followers have room for, and tells the others of new commits.
+    /// Tells followers of new commits, and asks for the entries that they have room for. Entries carry
+    /// the commit too, but are slow to arrive.
     pub(crate) fn replicate(&mut self) {
         let Seat::Leading(leadership) = &mut self.seat else { return };
-        for (&to, progress) in &mut leadership.followers {
-            if progress.reading || progress.probing {
-                continue;
-            }
-            if progress.next <= self.log.last_index && progress.has_room(self.config.window_bytes) {
-                progress.reading = true;
-                let bytes_max = self.config.message_bytes;
-                self.outputs.push_back(Output::Read { to, first: progress.next, bytes_max });
-            } else if progress.commit_sent < self.commit.min(progress.next - 1) {
+        for (&to, progress) in leadership.followers.iter_mut().filter(|(_, it)| !it.probing) {
+            // One that is still being sent committed entries learns it from them.
+            if progress.commit_sent < self.commit && self.commit < progress.next {
                 progress.commit_sent = self.commit;
                 let body = Body::Commit { commit: self.commit };
                 self.outputs
                     .push_back(Output::Send { to, message: Message { term: self.term, body } });
+            }
+            let wants_more = progress.next <= self.log.last_index && !progress.reading;
+            if wants_more && progress.has_room(self.config.window_bytes) {
+                progress.reading = true;
+                let bytes_max = self.config.message_bytes;
+                self.outputs.push_back(Output::Read { to, first: progress.next, bytes_max });
             }
         }
     }

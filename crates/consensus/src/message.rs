@@ -27,7 +27,7 @@ pub(crate) enum Body {
         commit: u64,
         entries: Vec<Entry>,
     },
-    /// A commit notice, when no entries are going that way. It is not answered.
+    /// A commit notice. It may overtake the entries that it covers, and is not answered.
     Commit {
         commit: u64,
     },
@@ -117,7 +117,7 @@ impl Message {
     /// Whether the message belongs to the stream of entries. The others are small, and may take a
     /// connection of their own so that entries never delay them.
     pub fn is_ordered(&self) -> bool {
-        matches!(self.body, Body::Append { .. } | Body::Commit { .. })
+        matches!(self.body, Body::Append { .. })
     }
 }
 
