@@ -131,6 +131,13 @@ impl Connection {
         }
     }
 
+    /// Has the kernel acknowledge every second small message. On a connection that only receives it
+    /// would answer each with a packet, which costs the sender about as much as the message did.
+    /// The kernel forgets this whenever the connection falls quiet.
+    pub(crate) fn delay_acknowledgements(&self) {
+        let _ = SockRef::from(&*self.socket.0).set_tcp_quickack(false);
+    }
+
     /// Tells the other side that this one is alive, though it has nothing to say yet.
     pub fn send_keepalive(&mut self) -> io::Result<()> {
         self.write(&mut [IoSlice::new(&KEEPALIVE.to_le_bytes())])

@@ -150,6 +150,7 @@ impl Link {
             result = connection.receive().map(|message| {
                 (self.handler)(self.peer, Incoming::Message(message));
             });
+            connection.delay_acknowledgements();
         }
         {
             let mut state = self.state.lock();
