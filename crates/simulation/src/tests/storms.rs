@@ -7,6 +7,7 @@ use std::{env, thread};
 
 use forewarn_consensus::Bug;
 use forewarn_pipeline::planted;
+use forewarn_types::NodeId;
 
 use crate::checkers::{Checked, Promise, Violation, require};
 use crate::payments::{Load, WORKLOAD, WiringBug};
@@ -203,19 +204,40 @@ fn a_refusal_while_an_earlier_leader_has_a_copy_is_caught() {
     assert_caught(in_pipeline(planted::Bug::ForgetCopies), Promise::RefusedIsNotApplied);
 }
 
-/// Storms seldom leave an old copy waiting while the new one is refused. Here rounds end all the time,
-/// jobs wait for a slow preparer, and refusals are common. About one seed in seventy finds it.
+/// The new copy must be refused while the old one is still being prepared, and only the end of a wait
+/// for a gap does that. So early nonces come, and rounds end, just as such waits run out. Then the gaps
+/// are filled.
 #[test]
 fn a_copy_that_outlives_its_round_is_caught() {
-    let lossy = |seed, wiring_bug| {
-        let load = Load { burst_max: 4, tasks_max: 1, halts: 0.3, ..Load::LIGHT };
+    const NONCES: usize = 10;
+    let story = |seed, wiring_bug| {
+        let load = Load { burst_max: 0, tasks_max: 4, slowness: 0.3, halts: 0.0, ..Load::LIGHT };
         let mut world = World::new(Setup { members: 5, load, wiring_bug, ..Setup::nine(seed) });
         world.ids().for_each(|id| world.start(id));
-        world.weather.loss = 0.05;
-        world.run_for(10_000)
+        world.settle(5_000)?;
+        world.run_for(200)?;
+        let leader = world.leader().expect("it has settled");
+        let follower = (leader + 1) % 5;
+        let send = |world: &mut World, via: NodeId, nonce: usize, kind: usize| {
+            let process = world.nodes[usize::from(via)].process.as_mut().expect("it runs");
+            for sender in &WORKLOAD.senders {
+                let checked = sender.transactions[nonce][kind].clone();
+                process.station.send(checked, (None, false), world.now_ms, &mut world.books);
+            }
+        };
+        send(&mut world, leader, 1, 2);
+        world.run_for(850)?;
+        (2..NONCES).for_each(|nonce| send(&mut world, follower, nonce, 2));
+        world.run_for(50)?;
+        world.reset_link(follower, leader);
+        world.run_until(2_000, |world| world.books.refusals > 0)?;
+        world.run_for(30)?;
+        (0..NONCES).for_each(|nonce| send(&mut world, leader, nonce, 1));
+        world.run_for(1_000)
     };
     let bug = Some(WiringBug::Pipeline(planted::Bug::KeepWithdrawn));
-    assert_story_catches(lossy, bug, Promise::RefusedIsNotApplied);
+    assert_story_catches(story, bug, Promise::RefusedIsNotApplied);
+    (0..20).for_each(|seed| story(seed, None).unwrap());
 }
 
 #[test]
