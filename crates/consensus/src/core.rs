@@ -20,6 +20,7 @@ pub struct Core {
     pub(crate) copied: bool,
     /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
     pub(crate) clock_agreed: bool,
+    pub(crate) heir: Option<NodeId>,
     pub(crate) now_ms: u64,
     /// When a leader next sends heartbeats, or any other node next campaigns.
     pub(crate) deadline_ms: u64,
@@ -80,6 +81,7 @@ impl Core {
             nonce,
             copied,
             clock_agreed: true,
+            heir: None,
             now_ms,
             term,
             writes: Writes::new(Stored { term, index: log.last_index }),
@@ -215,6 +217,11 @@ impl Core {
     /// It only steers the choice of leader.
     pub fn set_clock_agreed(&mut self, agreed: bool) {
         self.clock_agreed = agreed;
+    }
+
+    /// Who stands first, and is the first choice in a handover. It only steers the choice of leader.
+    pub fn set_heir(&mut self, heir: Option<NodeId>) {
+        self.heir = heir;
     }
 
     pub fn status(&self) -> Status {

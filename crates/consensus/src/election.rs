@@ -72,10 +72,10 @@ impl Core {
         self.deadline_ms = self.now_ms + delay_ms + self.turn_ms(leader) + self.handicap_ms();
     }
 
-    /// Nodes that start a timer at about the same moment take turns, in the order of their ids from
+    /// Nodes that start a timer at about the same moment take turns: the heir, and then by id from
     /// `after` on. Random waits would collide, and with four nodes dead any split vote fails.
     fn turn_ms(&self, after: NodeId) -> u64 {
-        let ahead = self.log.voters().turn(self.id, after);
+        let ahead = self.log.voters().turn_after_heir(self.id, after, self.heir);
         self.config.turn_ms / 3 + self.config.turn_ms * ahead as u64
     }
 

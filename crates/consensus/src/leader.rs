@@ -297,7 +297,7 @@ impl Core {
         let best = leadership.followers.iter().filter(eligible).min_by_key(|(id, progress)| {
             let silent = !progress.is_heard(self.now_ms, 2 * self.config.heartbeat_ms);
             let lag = self.commit.saturating_sub(progress.matched + SUCCESSOR_SLACK_ENTRIES);
-            (silent, lag, self.log.voters().turn(**id, self.id))
+            (silent, lag, self.log.voters().turn_after_heir(**id, self.id, self.heir))
         });
         best.map(|(id, _)| *id)
     }

@@ -113,7 +113,8 @@ impl Host for Wiring<'_, (&Node, Standby)> {
     fn stand_by(&mut self, block: Arc<Block>, leader: NodeId) {
         let (Node { peers, .. }, standby) = &self.rest;
         self.replica.ledger.state().hurry_sums(Urgency::Soon);
-        standby.follow(block, peers.members().turn(peers.id(), leader) == 0);
+        let turn = peers.members().turn_after_heir(peers.id(), leader, self.replica.vitals.heir());
+        standby.follow(block, turn == 0);
     }
 
     fn propose_opening(&mut self, term: u64) -> Option<u64> {

@@ -1,7 +1,7 @@
 //! The node, as its API sees it.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use forewarn_ledger::Ledger;
@@ -69,6 +69,7 @@ impl Backend for Node {
             leader: consensus.leader,
             lag: consensus.heard_committed.saturating_sub(position.index),
             is_halted: alarm.is_some(),
+            is_starved: replica.vitals.is_relieved(),
             alarm: alarm.or(waiting).or(warning),
             nodes,
         }
@@ -85,7 +86,15 @@ impl Backend for Node {
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
         match self.serving().filter(|replica| replica.alarm().is_none()) {
-            Some(replica) => replica.router.gateway().submit(raw, batch, timeout).boxed(),
+            Some(replica) => {
+                let (vitals, arrived) = (replica.vitals.clone(), Instant::now());
+                let tally = move |answer: &Answer| {
+                    answer
+                        .iter()
+                        .for_each(|(block, _)| vitals.call_answered(block.number(), arrived));
+                };
+                replica.router.gateway().submit(raw, batch, timeout).inspect(tally).boxed()
+            }
             None => ready(Err(SubmitError::Unavailable)).boxed(),
         }
     }

@@ -23,6 +23,7 @@ pub(crate) struct Replica {
     pub router: Arc<Router>,
     pub auditor: Arc<Auditor>,
     pub timekeeper: Arc<Timekeeper>,
+    pub vitals: Arc<Vitals>,
     pub donor: Arc<Server>,
     /// Until this is set the ledger may be old, and no client sees it.
     pub caught_up: AtomicBool,
@@ -68,9 +69,9 @@ impl Replica {
         let (replication, events) =
             Replication::start(writer, &reader, peers.clone(), ledger.position(), options);
         let store = forewarn_ledger::Folders::new(&node.folder.data()).store;
-        let vitals = Vitals::start(config.id, replication.clone(), store)?;
+        let vitals = Vitals::start(config.id, replication.clone(), ledger.state().clone(), store)?;
         let timekeeper =
-            Timekeeper::start(peers.clone(), replication.clone(), ledger.clone(), vitals)?;
+            Timekeeper::start(peers.clone(), replication.clone(), ledger.clone(), vitals.clone())?;
         let consensus = replication.clone();
         let donor = site.serve(ledger.clone(), &reader, move || {
             let status = consensus.status();
@@ -89,6 +90,7 @@ impl Replica {
                 router,
                 auditor,
                 timekeeper,
+                vitals,
                 donor,
                 caught_up: false.into(),
                 stuck: false.into(),

@@ -148,6 +148,11 @@ impl Replication {
         self.driver.state.lock().core.set_clock_agreed(agreed);
     }
 
+    /// Names the member that stands first when the leader goes. All should name the same.
+    pub fn set_heir(&self, heir: Option<NodeId>) {
+        self.driver.state.lock().core.set_heir(heir);
+    }
+
     /// Starts handing over to `to`, without blocking. False unless this node still leads in `term`,
     /// and `to` is keeping up.
     pub fn start_handover(&self, term: u64, to: NodeId) -> bool {

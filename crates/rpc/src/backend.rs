@@ -61,6 +61,9 @@ pub struct Status {
     /// Whether the alarm keeps the node from taking transactions. One about a clock does not.
     #[serde(skip)]
     pub is_halted: bool,
+    /// Its machine makes its clients late, and the cluster can spare it.
+    #[serde(skip)]
+    pub is_starved: bool,
     /// Every member, as the leader sees it. Empty on other nodes.
     pub nodes: Vec<NodeStatus>,
 }

@@ -86,6 +86,16 @@ impl Members {
         self.ids().filter(|&other| distance(other) < distance(id)).count()
     }
 
+    /// The same, but the `heir` that was named, if it is another member, comes before all.
+    pub fn turn_after_heir(&self, id: NodeId, leader: NodeId, heir: Option<NodeId>) -> usize {
+        let turn = self.turn(id, leader);
+        match heir.filter(|&heir| heir != leader && self.contains(heir)) {
+            Some(heir) if heir == id => 0,
+            Some(heir) => turn + usize::from(turn < self.turn(heir, leader)),
+            None => turn,
+        }
+    }
+
     pub fn majority(&self) -> usize {
         self.0.len() / 2 + 1
     }

@@ -6,7 +6,7 @@
 //! The same messages carry every member's vitals to every other.
 //!
 //! ```text
-//! 0 question   varint the asker's steady clock, and the report of its vitals once it has one
+//! 0 question   varint the asker's steady clock, its standing, and the report of its vitals once it has one
 //! 1 answer     varint that again, varint the Unix time, both in milliseconds
 //! ```
 
@@ -26,7 +26,7 @@ use metrics::gauge;
 use parking_lot::Mutex;
 
 use self::survey::{Survey, TOLERANCE_MS, Verdict};
-use crate::vitals::{Report, Vitals};
+use crate::vitals::{Report, Standing, Vitals};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Two clocks that each agree with a majority can be twice the tolerance apart.
@@ -85,8 +85,8 @@ impl Timekeeper {
     }
 
     fn ask(&self, peer: NodeId) {
-        let report = self.vitals.report();
-        self.send(peer, Message::Question { asked_ms: Moment::now().steady_ms, report });
+        let (standing, report) = (self.vitals.standing(), self.vitals.report());
+        self.send(peer, Message::Question { asked_ms: Moment::now().steady_ms, standing, report });
     }
 
     fn send(&self, to: NodeId, message: Message) {
@@ -100,9 +100,9 @@ impl Timekeeper {
         };
         let now = Moment::now();
         match Message::from_bytes(&bytes) {
-            Ok(Message::Question { asked_ms, report }) => {
+            Ok(Message::Question { asked_ms, standing, report }) => {
                 self.send(from, Message::Answer { asked_ms, wall_ms: now.wall_ms });
-                report.into_iter().for_each(|report| self.vitals.hear(from, report));
+                self.vitals.hear(from, standing, report);
             }
             Ok(Message::Answer { asked_ms, wall_ms }) => {
                 self.vitals.answered(from, asked_ms);
@@ -164,16 +164,17 @@ impl Timekeeper {
 }
 
 enum Message {
-    Question { asked_ms: u64, report: Option<Report> },
+    Question { asked_ms: u64, standing: Standing, report: Option<Report> },
     Answer { asked_ms: u64, wall_ms: u64 },
 }
 
 impl Wire for Message {
     fn encode(&self, out: &mut Vec<u8>) {
         match *self {
-            Self::Question { asked_ms, report } => {
+            Self::Question { asked_ms, ref standing, report } => {
                 out.push(0);
                 put_varint(out, asked_ms);
+                standing.encode(out);
                 report.iter().for_each(|report| report.encode(out));
             }
             Self::Answer { asked_ms, wall_ms } => {
@@ -187,10 +188,10 @@ impl Wire for Message {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         match reader.byte()? {
             0 => {
-                let asked_ms = reader.varint()?;
+                let (asked_ms, standing) = (reader.varint()?, Standing::decode(reader)?);
                 let report =
                     (reader.remaining() > 0).then(|| Report::decode(reader)).transpose()?;
-                Ok(Self::Question { asked_ms, report })
+                Ok(Self::Question { asked_ms, standing, report })
             }
             1 => Ok(Self::Answer { asked_ms: reader.varint()?, wall_ms: reader.varint()? }),
             _ => Err(DecodeError("unknown kind of clock message")),

@@ -1,31 +1,40 @@
-//! Moves leadership off a machine that is slow, though not dead.
+//! Moves leadership, and clients, off a machine that is slow, though not dead.
 //!
-//! Every node takes the same [`Vital`]s of its own machine four times a second, and its
-//! [`Report`] travels with the clock's questions. The leader applies the [`rule`].
+//! Every node measures its own machine in the same way four times a second, and the results travel
+//! with the clock's questions. A leader that is ill in one [`Vital`] leaves within seconds, by the
+//! [`rule`]. Lesser differences take longer to be sure of, and are for the [`ranking`].
 
 mod disk;
+mod power;
+mod ranking;
 mod report;
 mod rule;
+mod standing;
+mod strain;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
-use std::hint::black_box;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use forewarn_replication::{Replication, Role};
+use forewarn_replication::{Replication, Role, Status};
+use forewarn_state::State;
 use forewarn_types::{Members, Moment, Niceness, NodeId, process_cpu_time};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 
 use self::disk::{DiskProbe, Pages};
+use self::power::{Probe, time_sum};
+use self::ranking::{Period, Ranking};
 pub(crate) use self::report::Report;
 use self::report::{Levels, Vital};
 use self::rule::{Finding, Reading, Rule};
+pub(crate) use self::standing::Standing;
+use self::strain::Tally;
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// Out of step with the 100 ms slices in which kernels ration disks and cores.
@@ -34,12 +43,17 @@ const TICK: Duration = Duration::from_millis(31);
 const BUSY_SHARE: f64 = 0.75;
 /// A member that has not answered for this long has no round trip.
 const ROUND_TRIP_LIFE_MS: u64 = 2000;
-/// Of four cycles each.
-const SUM_STEPS: u64 = 20_000;
+/// What metrics call a machine's [`power`], beside the vitals.
+const WORK: &str = "work";
 
 pub(crate) struct Vitals {
+    id: NodeId,
+    started: Instant,
     replication: Replication,
+    state: State,
     rule: Mutex<Rule>,
+    ranking: Mutex<Ranking>,
+    tally: Mutex<Tally>,
     /// For each member: when it last answered, and how long that took, in milliseconds.
     round_trips: Mutex<BTreeMap<NodeId, (u64, u64)>>,
     disk: DiskProbe,
@@ -47,9 +61,25 @@ pub(crate) struct Vitals {
 
 impl Vitals {
     /// It runs for the life of the process.
-    pub fn start(id: NodeId, replication: Replication, store: PathBuf) -> io::Result<Arc<Self>> {
-        let (rule, (round_trips, disk)) = (Mutex::new(Rule::new(id)), Default::default());
-        let vitals = Arc::new(Self { replication, rule, round_trips, disk });
+    pub fn start(
+        id: NodeId,
+        replication: Replication,
+        state: State,
+        store: PathBuf,
+    ) -> io::Result<Arc<Self>> {
+        let (rule, ranking) = (Mutex::new(Rule::new(id)), Mutex::new(Ranking::new(id)));
+        let (started, (tally, round_trips, disk)) = (Instant::now(), Default::default());
+        let vitals = Arc::new(Self {
+            id,
+            started,
+            replication,
+            state,
+            rule,
+            ranking,
+            tally,
+            round_trips,
+            disk,
+        });
         let (taker, reader) = (vitals.clone(), vitals.clone());
         thread::Builder::new().name("vitals".into()).spawn(move || {
             Niceness::Urgent.set();
@@ -66,8 +96,30 @@ impl Vitals {
         self.rule.lock().report(Moment::now().steady_ms)
     }
 
-    pub fn hear(&self, from: NodeId, report: Report) {
-        self.rule.lock().hear(Moment::now().steady_ms, from, report);
+    pub fn standing(&self) -> Standing {
+        self.ranking.lock().standing().clone()
+    }
+
+    pub fn hear(&self, from: NodeId, standing: Standing, report: Option<Report>) {
+        let now_ms = Moment::now().steady_ms;
+        self.ranking.lock().hear(now_ms, from, standing);
+        report.into_iter().for_each(|report| self.rule.lock().hear(now_ms, from, report));
+    }
+
+    /// The member that the last leader named to stand first.
+    pub fn heir(&self) -> Option<NodeId> {
+        self.ranking.lock().standing().orders.heir
+    }
+
+    /// Whether a load balancer should send this node's clients elsewhere.
+    pub fn is_relieved(&self) -> bool {
+        self.ranking.lock().is_relieved(Moment::now().steady_ms)
+    }
+
+    /// A send call that `arrived` then has just succeeded, in that block.
+    pub fn call_answered(&self, block: u64, arrived: Instant) {
+        let now = self.started.elapsed();
+        self.tally.lock().answered(block, arrived - self.started, now);
     }
 
     /// `peer` has just answered a question that left at `asked_ms` on the steady clock.
@@ -78,12 +130,13 @@ impl Vitals {
 
     fn run(&self) {
         let gauges = Vital::ALL.map(|it| gauge!("forewarn_vital_seconds", "vital" => it.name()));
-        let handovers =
-            Vital::ALL.map(|it| counter!("forewarn_unfit_handovers_total", "vital" => it.name()));
+        let handovers = |vital| counter!("forewarn_unfit_handovers_total", "vital" => vital);
+        Vital::ALL.map(Vital::name).into_iter().chain([WORK]).for_each(|it| drop(handovers(it)));
         // A handover takes a moment, and must be counted once.
         let mut ceded_term = None;
+        let mut probe = Probe::new();
         loop {
-            let mut reading = self.watch();
+            let mut reading = self.watch(&mut probe);
             let (status, now_ms) = (self.replication.status(), Moment::now().steady_ms);
             reading.levels[Vital::Network] = self.round_trip_ms(now_ms, &status.members) * 1000;
             let leads = status.role == Role::Leader && ceded_term != Some(status.term);
@@ -91,33 +144,82 @@ impl Vitals {
             let finding = rule.step(now_ms, reading, &status.members, leads);
             self.disk.pages_wanted.store(rule.pages_wanted(now_ms), Relaxed);
             let levels = rule.report(now_ms).map_or(reading.levels, |report| report.levels);
+            let ill = rule.ill(now_ms);
             drop(rule);
             gauges.iter().zip(levels.0).for_each(|(gauge, us)| gauge.set(us as f64 / 1e6));
+            let fitter = self.rank(&mut probe, &reading, &status, &ill).filter(|_| leads);
 
-            let Some(Finding { vital, own_us, others_us, successors }) = finding else { continue };
             let accepts = |to: &NodeId| self.replication.start_handover(status.term, *to);
-            if let Some(to) = successors.into_iter().find(accepts) {
+            if let Some(Finding { vital, own_us, others_us, mut successors }) = finding {
+                // The heir keeps its cache warm.
+                successors.sort_by_key(|id| Some(*id) != self.heir());
+                let Some(to) = successors.into_iter().find(accepts) else { continue };
                 ceded_term = Some(status.term);
                 self.rule.lock().handed_over(now_ms, vital);
-                handovers[vital as usize].increment(1);
+                handovers(vital.name()).increment(1);
                 let (own, others) = (vital.describe(own_us), vital.describe(others_us));
                 tracing::warn!(
                     "handing over to node {to}, since this machine is unfit to lead: {own}; on the \
                      others, {others}"
                 );
+            } else if let Some((to, times)) = fitter.filter(|(to, _)| accepts(to)) {
+                ceded_term = Some(status.term);
+                self.ranking.lock().handed_over(now_ms);
+                handovers(WORK).increment(1);
+                tracing::warn!(
+                    "handing over to node {to}, whose machine is {times:.1} times as fast"
+                );
             }
         }
     }
 
+    /// Ends the period for the [`ranking`], and returns its choice of a fitter leader.
+    fn rank(
+        &self,
+        probe: &mut Probe,
+        reading: &Reading,
+        status: &Status,
+        ill: &[NodeId],
+    ) -> Option<(NodeId, f64)> {
+        let own = status.members.0.iter().find(|member| member.id == self.id);
+        let host = own.and_then(|it| it.address.rsplit_once(':')).map_or("", |(host, _)| host);
+        let sum = Duration::from_micros(reading.levels[Vital::Speed]);
+        let cores = (1_000_000 / reading.levels[Vital::Cores]) as u32;
+        let period = Period {
+            now_ms: Moment::now().steady_ms,
+            spell: probe.take(sum, cores),
+            place: probe.place(host, cores),
+            calls: std::mem::take(&mut self.tally.lock().calls),
+            members: &status.members,
+            leader: status.leader,
+            has_caught_up: matches!(status.role, Role::Leader | Role::Follower),
+            has_sums: self.state.bucket_bits().is_some(),
+            ill,
+        };
+        let mut ranking = self.ranking.lock();
+        let fitter = ranking.step(&period);
+        let Standing { power, is_strained, orders, .. } = ranking.standing().clone();
+        drop(ranking);
+        self.replication.set_heir(orders.heir);
+        gauge!("forewarn_vital_seconds", "vital" => WORK).set(power.work_ns() / 1e9);
+        gauge!("forewarn_strained").set(u8::from(is_strained));
+        gauge!("forewarn_is_heir").set(u8::from(orders.heir == Some(self.id)));
+        fitter
+    }
+
     /// Takes a period, and measures all but the network.
-    fn watch(&self) -> Reading {
+    fn watch(&self, probe: &mut Probe) -> Reading {
         let (began, used, pages) = (Instant::now(), process_cpu_time(), Pages::moved());
         let (mut pause, mut writing, mut ticks) = (Duration::ZERO, Duration::ZERO, 0);
         let mut woke = began;
         while woke + TICK / 2 < began + PERIOD {
-            thread::sleep(TICK);
-            let slept = std::mem::replace(&mut woke, Instant::now());
-            pause = pause.max((woke - slept).saturating_sub(TICK));
+            // Timed from the last waking, the ticks would fall into step with a pause that repeats.
+            let into_tick = (woke - self.started).as_nanos() % TICK.as_nanos();
+            let due = woke + TICK - Duration::from_nanos(into_tick as u64);
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            woke = Instant::now();
+            probe.woke(woke - due, TICK);
+            pause = pause.max(woke - due);
             writing += self.replication.writing_for();
             ticks += 1;
         }
@@ -154,13 +256,8 @@ impl Vitals {
     }
 }
 
-/// Each step waits for the one before and touches no memory, so a busy sibling thread or a cold
-/// cache hardly slows it.
-fn time_sum() -> Duration {
-    let (began, mut sum) = (Instant::now(), black_box(3u64));
-    for step in 0..SUM_STEPS {
-        sum = sum.wrapping_mul(sum) ^ step;
-    }
-    black_box(sum);
-    began.elapsed()
+fn median(values: impl Iterator<Item = u64>) -> u64 {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or(0)
 }

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use forewarn_types::{Members, NodeId};
 
+use super::median;
 use super::report::{Levels, Report, Vital};
 
 /// Of a quarter of a second each.
@@ -29,14 +30,14 @@ const TIMES_WORSE: u64 = 3;
 const PERIODS_OF_PAGES: usize = 7;
 /// After this many in which its disk waited, a leader asks the others to load theirs.
 const PERIODS_SUSPECT: usize = 3;
-const REPORT_LIFE_MS: u64 = 1500;
+pub(super) const REPORT_LIFE_MS: u64 = 1500;
 /// In the whole cluster, in any [`HANDOVERS_SPAN_MS`].
 const HANDOVERS_MAX: usize = 4;
-const HANDOVERS_SPAN_MS: u64 = 30 * 60_000;
+pub(super) const HANDOVERS_SPAN_MS: u64 = 30 * 60_000;
 /// A successor that falls ill this soon, as its predecessor did, has caught it from the work.
 const CONTAGION_MS: u64 = 10_000;
 /// It is judged on that vital again once it has been well for this long.
-const EXCUSE_MS: u64 = 60_000;
+pub(super) const EXCUSE_MS: u64 = 60_000;
 
 /// One period's measurements.
 #[derive(Clone, Copy, Debug, Default)]
@@ -150,6 +151,15 @@ impl Rule {
         self.fresh(now_ms).map(|(_, report)| report.pages_wanted).max().unwrap_or(0)
     }
 
+    /// The others that are bad in some vital, and far worse in it than is usual.
+    pub fn ill(&self, now_ms: u64) -> Vec<NodeId> {
+        let usual = |vital| median(self.fresh(now_ms).map(|(_, report)| report.levels[vital]));
+        let limits = Vital::ALL.map(|it| it.bad_us().max(usual(it).saturating_mul(TIMES_WORSE)));
+        let is_ill =
+            |report: &Report| report.levels.0.iter().zip(limits).any(|(us, max)| *us >= max);
+        self.fresh(now_ms).filter(|(_, report)| is_ill(report)).map(|(id, _)| id).collect()
+    }
+
     fn pages(&self, periods: usize, count: impl Fn(&Reading) -> u64) -> u64 {
         median(self.readings.iter().take(periods).map(count))
     }
@@ -194,20 +204,10 @@ impl Rule {
         }
         let others_us = median(fitter.iter().map(|(_, report)| report.levels[vital]));
         // One that is ill in another way would only hand over in its turn.
-        let usual = |vital| median(self.fresh(now_ms).map(|(_, report)| report.levels[vital]));
-        let is_ill = |report: &Report, vital: Vital| {
-            report.levels[vital] >= vital.bad_us().max(usual(vital).saturating_mul(TIMES_WORSE))
-        };
-        fitter.retain(|(_, report)| !Vital::ALL.into_iter().any(|vital| is_ill(report, vital)));
-        // The first in the succession keeps its cache warm.
+        let ill = self.ill(now_ms);
+        fitter.retain(|(id, _)| !ill.contains(id));
         fitter.sort_by_key(|(id, report)| (report.handovers, members.turn(*id, self.id)));
         let successors: Vec<_> = fitter.into_iter().map(|(id, _)| id).collect();
         (!successors.is_empty()).then_some(Finding { vital, own_us, others_us, successors })
     }
-}
-
-fn median(values: impl Iterator<Item = u64>) -> u64 {
-    let mut values: Vec<_> = values.collect();
-    values.sort_unstable();
-    values.get(values.len() / 2).copied().unwrap_or(0)
 }

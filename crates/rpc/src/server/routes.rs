@@ -92,6 +92,7 @@ impl Server {
             Status { role: Role::Recovering, .. } => "recovering".into(),
             Status { leader: None, .. } => "no leader is known".into(),
             Status { lag, .. } if *lag > HEALTHY_LAG_MAX => format!("{lag} entries behind"),
+            Status { is_starved: true, .. } => "too slow: this machine lacks CPU time".into(),
             _ => return None,
         })
     }

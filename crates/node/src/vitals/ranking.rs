@@ -1,0 +1,214 @@
+//! Compares the members' [`Power`]. The leader names its heir, hands over to it if that is much
+//! fitter, and says which followers may shed their clients. It does no I/O and reads no clock.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use forewarn_types::{Members, NodeId};
+
+use super::power::{Power, Spell};
+use super::rule::{EXCUSE_MS, HANDOVERS_SPAN_MS, REPORT_LIFE_MS};
+use super::standing::{Orders, Standing};
+use super::strain::{Calls, Strain};
+
+/// Of a quarter of a second each.
+const PERIODS: usize = 40;
+const PERIODS_LATELY: usize = 3;
+/// A leader hands over if it is this much slower than [`FITTER_MIN`] others.
+const TIMES_SLOWER: f64 = 1.5;
+/// After a handover, more than the two fifths of its time that a shared host may take for a minute.
+const TIMES_SLOWER_AGAIN: f64 = 1.8;
+/// One would too often be only the luckiest.
+const FITTER_MIN: usize = 2;
+/// For how long it must be so.
+const WEAK_MS: u64 = 10_000;
+/// An heir has had the leader's hot keys after this long.
+const HEIR_MS_MIN: u64 = 5_000;
+/// An heir is replaced once another is this much fitter.
+const HEIR_TIMES_SLOWER: f64 = 1.3;
+/// In the whole cluster, in any [`HANDOVERS_SPAN_MS`]. Those for an illness are counted apart.
+const HANDOVERS_MAX: usize = 3;
+/// A successor that seems weak this soon has caught it from the work.
+const CONTAGION_MS: u64 = 15_000;
+const RELIEVED_MAX: usize = 2;
+
+/// What a node knows at the end of a period.
+pub(super) struct Period<'a> {
+    pub now_ms: u64,
+    pub spell: Spell,
+    pub place: u64,
+    pub calls: Calls,
+    pub members: &'a Members,
+    pub leader: Option<NodeId>,
+    pub has_caught_up: bool,
+    pub has_sums: bool,
+    /// The members that would hand over at once if they led.
+    pub ill: &'a [NodeId],
+}
+
+pub(super) struct Ranking {
+    id: NodeId,
+    /// The newest first.
+    spells: VecDeque<Spell>,
+    /// Its orders are the last leader's, unless this node leads.
+    own: Standing,
+    /// Each with the time that it came.
+    others: BTreeMap<NodeId, (u64, Standing)>,
+    leader: Option<NodeId>,
+    relieved_max: usize,
+    strain: Strain,
+    handovers_ms: VecDeque<u64>,
+    weak_since_ms: Option<u64>,
+    heir_since_ms: u64,
+    excused_until_ms: u64,
+}
+
+impl Ranking {
+    pub fn new(id: NodeId) -> Self {
+        let (spells, own, others, strain, handovers_ms) = Default::default();
+        let (leader, relieved_max, weak_since_ms, heir_since_ms, excused_until_ms) =
+            Default::default();
+        Self {
+            id,
+            spells,
+            own,
+            others,
+            leader,
+            relieved_max,
+            strain,
+            handovers_ms,
+            weak_since_ms,
+            heir_since_ms,
+            excused_until_ms,
+        }
+    }
+
+    pub fn standing(&self) -> &Standing {
+        &self.own
+    }
+
+    pub fn hear(&mut self, now_ms: u64, from: NodeId, standing: Standing) {
+        if self.leader == Some(from) {
+            self.own.orders = standing.orders.clone();
+        }
+        self.others.insert(from, (now_ms, standing));
+        self.relieve(now_ms);
+    }
+
+    /// Whether this node should fail `/health`. A leader that does not hear it gives its place away.
+    pub fn is_relieved(&self, now_ms: u64) -> bool {
+        let leader = self.fresh(now_ms).find(|(id, _)| Some(*id) == self.leader);
+        self.own.is_strained && leader.is_some_and(|(_, it)| it.orders.relieved.contains(&self.id))
+    }
+
+    /// Returns the member to hand over to, and how many times slower this one is.
+    pub fn step(&mut self, period: &Period) -> Option<(NodeId, f64)> {
+        let Period { now_ms, members, leader, .. } = *period;
+        (self.leader, self.relieved_max) = (leader, RELIEVED_MAX.min(members.majority() - 1));
+        // The standing of a member that has gone quiet is kept for the handovers that it counts.
+        self.others
+            .retain(|id, (at_ms, _)| members.contains(*id) && now_ms < *at_ms + HANDOVERS_SPAN_MS);
+        self.measure(period);
+        self.relieve(now_ms);
+        if !self.leads() {
+            (self.weak_since_ms, self.excused_until_ms, self.heir_since_ms) = (None, 0, now_ms);
+            return None;
+        }
+        let candidates = self.candidates(period);
+        let theirs = self.others.values().map(|(_, it)| usize::from(it.handovers));
+        let handovers = self.handovers_ms.len() + theirs.sum::<usize>();
+        let margin = if handovers == 0 { TIMES_SLOWER } else { TIMES_SLOWER_AGAIN };
+        let fitter = &candidates[..candidates.partition_point(|(_, times)| *times >= margin)];
+        let is_weak = self.own.is_ready && fitter.len() >= FITTER_MIN && !self.excuse(now_ms);
+        if !is_weak || handovers >= HANDOVERS_MAX {
+            self.weak_since_ms = None;
+            let best = candidates.first().map_or(0.0, |(_, times)| *times);
+            let mut fit = candidates.clone();
+            fit.retain(|(_, times)| times * HEIR_TIMES_SLOWER > best);
+            // Among equals, the one that would be heir if none were named.
+            fit.sort_by_key(|(id, _)| members.turn(*id, self.id));
+            self.keep_heir_among(&fit, now_ms);
+            return None;
+        }
+        // The fittest, which then has the whole wait in which to warm its cache.
+        let choice = if self.weak_since_ms.is_none() { &fitter[..1] } else { fitter };
+        let heir = self.keep_heir_among(choice, now_ms);
+        let since_ms = *self.weak_since_ms.get_or_insert(now_ms);
+        heir.filter(|_| now_ms >= (since_ms + WEAK_MS).max(self.heir_since_ms + HEIR_MS_MIN))
+    }
+
+    pub fn handed_over(&mut self, now_ms: u64) {
+        self.handovers_ms.push_front(now_ms);
+    }
+
+    fn leads(&self) -> bool {
+        self.leader == Some(self.id)
+    }
+
+    fn measure(&mut self, period: &Period) {
+        let Period { now_ms, place, has_sums, .. } = *period;
+        self.spells.push_front(period.spell);
+        self.spells.truncate(PERIODS);
+        self.handovers_ms.retain(|at_ms| now_ms < at_ms + HANDOVERS_SPAN_MS);
+        let lately = Power::of(place, self.spells.iter().take(PERIODS_LATELY));
+        let others = self.fresh(now_ms).map(|(_, it)| lately.times_slower(&it.lately));
+        let mut others = Vec::from_iter(others);
+        others.sort_by(f64::total_cmp);
+        let times_slower = others.get(others.len() / 2).filter(|_| !self.leads());
+        self.own = Standing {
+            power: Power::of(place, self.spells.iter()),
+            lately,
+            is_ready: period.has_caught_up && self.spells.len() == PERIODS,
+            has_sums,
+            handovers: self.handovers_ms.len() as u8,
+            has_just_left: self.handovers_ms.front().is_some_and(|at| now_ms < at + CONTAGION_MS),
+            is_strained: self.strain.step(now_ms, period.calls, *times_slower.unwrap_or(&1.0)),
+            orders: std::mem::take(&mut self.own.orders),
+        };
+    }
+
+    /// A place is freed only by its holder, or by its silence, so that no more ever fail at once.
+    fn relieve(&mut self, now_ms: u64) {
+        if self.leads() {
+            let strained = self.fresh(now_ms).filter(|(_, it)| it.is_strained).map(|(id, _)| id);
+            let mut strained = Vec::from_iter(strained);
+            let Orders { relieved, .. } = &mut self.own.orders;
+            strained.sort_by_key(|id| !relieved.contains(id));
+            strained.truncate(self.relieved_max);
+            *relieved = strained;
+        }
+    }
+
+    /// Those that could lead at once, the fittest first, with how many times slower this node is.
+    fn candidates(&self, period: &Period) -> Vec<(NodeId, f64)> {
+        let able = self.fresh(period.now_ms).filter(|(id, it)| {
+            it.is_ready && it.has_sums >= self.own.has_sums && !period.ill.contains(id)
+        });
+        let mut able =
+            Vec::from_iter(able.map(|(id, it)| (id, self.own.power.times_slower(&it.power))));
+        able.sort_by(|a, b| b.1.total_cmp(&a.1));
+        able
+    }
+
+    /// Keeps the heir if it is one of `choice`, and otherwise names the first.
+    fn keep_heir_among(&mut self, choice: &[(NodeId, f64)], now_ms: u64) -> Option<(NodeId, f64)> {
+        let heir = &mut self.own.orders.heir;
+        let kept = choice.iter().find(|(id, _)| Some(*id) == *heir);
+        if kept.is_none() {
+            (*heir, self.heir_since_ms) = (choice.first().map(|(id, _)| *id), now_ms);
+        }
+        kept.or(choice.first()).copied()
+    }
+
+    /// Whether this weakness came with the office.
+    fn excuse(&mut self, now_ms: u64) -> bool {
+        if now_ms < self.excused_until_ms || self.fresh(now_ms).any(|(_, it)| it.has_just_left) {
+            self.excused_until_ms = now_ms + EXCUSE_MS;
+        }
+        now_ms < self.excused_until_ms
+    }
+
+    fn fresh(&self, now_ms: u64) -> impl Iterator<Item = (NodeId, &Standing)> {
+        let fresh = self.others.iter().filter(move |(_, (at, _))| now_ms < at + REPORT_LIFE_MS);
+        fresh.map(|(id, (_, standing))| (*id, standing))
+    }
+}
