@@ -28,6 +28,7 @@ pub(crate) struct Sample {
 struct NodeSample {
     role: Role,
     term: Option<u64>,
+    is_healthy: bool,
     usage: Option<Usage>,
     /// By name and labels, as Prometheus writes them.
     metrics: BTreeMap<String, f64>,
@@ -47,7 +48,9 @@ impl Probe {
                 let (name, value) = line.rsplit_once(' ')?;
                 Some((name.to_owned(), value.parse().ok()?))
             });
-            let mut node = NodeSample { role, term, usage: None, metrics: metrics.collect() };
+            let is_healthy = client.get("/health").is_ok_and(|it| it.contains(r#""healthy":true"#));
+            let mut node =
+                NodeSample { role, term, is_healthy, usage: None, metrics: metrics.collect() };
             node.usage = pid.and_then(system::usage).or_else(|| node.stated_usage());
             Some(node)
         };
@@ -64,6 +67,11 @@ impl Probe {
 impl Sample {
     pub fn leader(&self) -> Option<usize> {
         self.nodes.iter().position(|node| node.as_ref().is_some_and(|it| it.role == Role::Leader))
+    }
+
+    /// Of the nodes that answered.
+    pub fn unhealthy(&self) -> usize {
+        self.nodes.iter().flatten().filter(|node| !node.is_healthy).count()
     }
 
     /// The places of the nodes that answered.

@@ -33,6 +33,8 @@ pub(crate) struct Outcomes {
     pub alone_p99_ms: Option<f64>,
     /// The highest of the p99s of each endpoint's payments.
     pub worst_node_p99_ms: f64,
+    /// Of all the other endpoints' payments together.
+    pub others_p99_ms: f64,
     /// Each endpoint's p50 and p99.
     #[serde(skip)]
     pub nodes_ms: Vec<(f64, f64)>,
@@ -81,11 +83,15 @@ impl Outcomes {
             times.extend((record.fate == Fate::Receipted).then(|| record.latency_us()));
         }
         delays.sort_unstable();
-        let nodes_ms = by_node.into_iter().map(|(sent, mut times)| {
+        let nodes_ms = by_node.iter_mut().map(|(sent, times)| {
             times.sort_unstable();
-            (quantile_ms(&times, sent, 0.5), quantile_ms(&times, sent, 0.99))
+            (quantile_ms(times, *sent, 0.5), quantile_ms(times, *sent, 0.99))
         });
         let nodes_ms = Vec::from_iter(nodes_ms);
+        let worst = (0..nodes_ms.len()).max_by(|&a, &b| nodes_ms[a].1.total_cmp(&nodes_ms[b].1));
+        worst.into_iter().for_each(|at| drop(by_node.remove(at)));
+        let mut others = Vec::from_iter(by_node.iter().flat_map(|(_, times)| times).copied());
+        others.sort();
         let (offered, arrived) = (
             due().count(),
             arrivals(load, span_us.clone()).filter(own).flat_map(by_weight).count(),
@@ -107,6 +113,7 @@ impl Outcomes {
             max_ms: quantile_ms(&receipted, offered, 1.0),
             alone_p99_ms: (alone > 0).then(|| quantile_ms(&receipted_alone, alone, 0.99)),
             worst_node_p99_ms: nodes_ms.iter().map(|&(_, p99)| p99).fold(0.0, f64::max),
+            others_p99_ms: quantile_ms(&others, by_node.iter().map(|(sent, _)| sent).sum(), 0.99),
             nodes_ms,
             receipted_mean_ms: receipted.iter().sum::<u64>() as f64 / 1e3 / receipted.len() as f64,
             send_delay_p99_ms: quantile_ms(&delays, delays.len(), 0.99),

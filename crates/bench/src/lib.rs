@@ -14,6 +14,7 @@ pub mod cluster;
 mod costs;
 mod faults;
 pub mod genesis;
+mod hardship;
 mod latency;
 pub mod load;
 pub mod model;

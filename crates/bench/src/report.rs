@@ -9,6 +9,7 @@ use serde::Serialize;
 use crate::budget::Budget;
 use crate::check::Checked;
 use crate::costs::Costs;
+use crate::hardship::Response;
 use crate::latency::{Failover, Outcomes};
 use crate::reads::Tally;
 use crate::workload::Kind;
@@ -42,8 +43,10 @@ pub(crate) struct Report {
     /// The highest of any node.
     pub resident_peak_bytes: Option<u64>,
     pub cache_bytes: Option<u64>,
-    /// How far the term rose, and whether another node led at the end than at the start.
+    /// How far the term rose, apart from handovers to a fitter machine.
     pub elections: f64,
+    pub fitter_handovers: f64,
+    /// Whether another node led at the end than at the start.
     pub leader_moved: bool,
     /// The highest rate offered that kept p99 within 100 ms.
     pub highest_rate: Option<f64>,
@@ -70,6 +73,8 @@ pub(crate) struct Span {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reads: Option<Tally>,
     pub costs: Option<Costs>,
+    #[serde(flatten)]
+    pub response: Response,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub budget: Option<Budget>,
 }
@@ -118,6 +123,18 @@ impl fmt::Display for Span {
         if let Some(Tally { answered, refused, bytes }) = self.reads {
             let bytes = ByteSize(bytes);
             writeln!(out, "    heavy reads: {answered} answered, {refused} refused, {bytes}")?;
+        }
+        if let Some(second) = self.response.new_leader_second {
+            writeln!(out, "    another node led from second {second}")?;
+        }
+        if let Some(second) = self.response.unhealthy_second() {
+            let (count, Outcomes { worst_node_p99_ms, others_p99_ms, .. }) =
+                (self.response.unhealthy_max(), main);
+            writeln!(
+                out,
+                "    up to {count} failed /health, from second {second}; p99 \
+                 {worst_node_p99_ms:.1} on the worst follower, {others_p99_ms:.1} on the others"
+            )?;
         }
         if let Some(budget) = &self.budget {
             return write!(out, "{budget}");
@@ -170,6 +187,9 @@ impl fmt::Display for Report {
         }
         if let Some(rate) = self.highest_rate {
             writeln!(out, "  highest rate offered with p99 within 100 ms: {rate:.0}/s")?;
+        }
+        if self.fitter_handovers > 0.0 {
+            writeln!(out, "  {} handovers to a fitter machine", self.fitter_handovers)?;
         }
         if self.elections > 0.0 {
             writeln!(out, "  {} elections", self.elections)?;

@@ -12,6 +12,7 @@ use crate::check::check;
 use crate::client::{Client, Endpoint};
 use crate::cluster::{self, Cluster, Node, Role};
 use crate::costs::{Costs, Probe, Sample};
+use crate::hardship::{Hardship, Response};
 use crate::latency::{Failover, Outcomes, P99_LIMIT_MS, arrivals};
 use crate::load::{Load, Pace, Phase, SECOND_US, Stream};
 use crate::model::Saved;
@@ -34,6 +35,8 @@ const SEARCH_STEPS_MAX: usize = 20;
 const SEARCH_RATE_MIN: f64 = 50.0;
 /// After an outage: time to start, to elect a leader, and to work off what has piled up.
 const RETURN_SECONDS: u64 = 8;
+/// After a follower was starved.
+const FED_SECONDS: u64 = 5;
 const SWEEP_P99_MAX_MS: f64 = 1_000.0;
 
 /// The chain gets a folder in `home`, and starts from a state in `states`.
@@ -126,7 +129,9 @@ fn give_leader_cores(cluster: &Cluster, count: usize) -> Result<()> {
     ensure!(count < cores.len(), "--leader-cores must be below the {} cores here", cores.len());
     let (own, rest) = cores.split_at(count);
     for (at, node) in cluster.nodes.iter().enumerate() {
-        system::pin(node.pid, if at == leader { own } else { rest })?;
+        let share = rest.iter().cycle().skip(at * count).take(count.min(rest.len()));
+        let share = Vec::from_iter(share.copied());
+        system::pin(node.pid, if at == leader { own } else { &share })?;
     }
     Ok(system::pin(std::process::id(), rest)?)
 }
@@ -201,6 +206,8 @@ impl<'a> Run<'a> {
             std::thread::sleep(wait.context("--start-at passed before the generator was ready")?);
         }
         let first = self.probe.sample();
+        let halved = self.cluster.as_deref().zip(options.halve_leader);
+        let halved = halved.map(|(it, half)| Hardship::halve_leader(it, half)).transpose()?;
         if options.fill_cache > 0 {
             self.fill_cache()?;
         }
@@ -216,6 +223,10 @@ impl<'a> Run<'a> {
             let (away, back) =
                 (phase("outage", options.outage_seconds), phase("return", RETURN_SECONDS));
             self.offer(rate, [away, back, phase("recovered", options.seconds)])?;
+        } else if options.starve {
+            let (workload, rate) = (options.workload, options.rate.into());
+            let phase = |name, seconds| Phase { name, workload, rate, seconds };
+            self.offer(rate, [phase("starved", options.seconds), phase("fed", FED_SECONDS)])?;
         } else if !options.search && options.sweep.is_empty() {
             let burst = options.burst.map(|rate| Phase {
                 name: "burst",
@@ -236,6 +247,7 @@ impl<'a> Run<'a> {
                 break;
             }
         }
+        drop(halved);
 
         let nodes = match &self.cluster {
             Some(cluster) => follower_and_leader(cluster)?.map(|node| node.endpoint).into(),
@@ -250,6 +262,8 @@ impl<'a> Run<'a> {
             self.saved.as_ref(),
         )?;
         let last = self.probe.sample();
+        let handovers = |at| last.moved(&first, at, "forewarn_unfit_handovers_total", "\"work\"");
+        let fitter_handovers = last.answering().map(handovers).sum::<f64>().max(0.0);
         let within = self.phases.iter().filter(|phase| phase.main.p99_ms <= P99_LIMIT_MS);
         let stepped = options.search || !options.sweep.is_empty();
         let best = within.max_by(|a, b| a.rate.total_cmp(&b.rate)).filter(|_| stepped);
@@ -274,7 +288,8 @@ impl<'a> Run<'a> {
             stored_bytes_per_payment: None,
             resident_peak_bytes: last.resident_peak_bytes(),
             cache_bytes: last.cache_bytes(),
-            elections: last.term() - first.term(),
+            elections: last.term() - first.term() - fitter_handovers,
+            fitter_handovers,
             leader_moved: last.leader() != first.leader(),
         })
     }
@@ -357,7 +372,7 @@ impl<'a> Run<'a> {
 
         let (mut samples, mut killed) = (Vec::new(), Ok(()));
         let slow_second = options.slow_at.map(|second| options.warm_up.saturating_add(second));
-        let mut stutter = None;
+        let (mut stutter, mut starved) = (None, None);
         let watch = options.outage.map(|_| Watch::start(&self.nodes));
         let start_us = self.load.run(&phases, |second| {
             if let Some((outage, cluster)) = self.outage.as_ref().zip(self.cluster.as_mut()) {
@@ -369,8 +384,16 @@ impl<'a> Run<'a> {
             }
             if let Some(cluster) = self.cluster.as_ref().filter(|_| Some(second) == slow_second) {
                 killed = cluster.leader().map(|leader| {
-                    stutter = Some(Stutter::start(cluster.nodes[leader].pid));
+                    let [running, frozen] = [60, 140].map(Duration::from_millis);
+                    stutter = Some(Stutter::start(cluster.nodes[leader].pid, running, frozen));
                 });
+            }
+            if let Some(cluster) = self.cluster.as_ref().filter(|_| options.starve) {
+                if second == steady_end {
+                    killed = Hardship::starve_follower(cluster).map(|it| starved = Some(it));
+                } else if second == steady_end + options.seconds {
+                    starved = None;
+                }
             }
             if let Some(cluster) = self.cluster.as_mut().filter(|_| Some(second) == kill_second) {
                 killed = kill(cluster, options.kill_followers);
@@ -457,6 +480,7 @@ impl<'a> Run<'a> {
             parts: parts.map(|kind| (kind, of(&|stream| is_part(stream, kind)))).collect(),
             beside: self.options.beside.map(|_| of(&|stream| !stream.is_main())),
             reads: None,
+            response: Response::of(samples),
             costs: Costs::between(first, last, receipts, operations),
         }
     }

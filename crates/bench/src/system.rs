@@ -18,20 +18,19 @@ pub(crate) fn signal(pid: u32, signal: i32) {
     unsafe { libc::kill(pid as i32, signal) };
 }
 
-/// Stops a process for 140 ms in every 200, as an overcommitted host would, until it is dropped.
+/// Stops a process by turns, as an overcommitted host would, until it is dropped.
 pub(crate) struct Stutter {
     stop: Option<mpsc::Sender<()>>,
     thread: Option<JoinHandle<()>>,
 }
 
 impl Stutter {
-    pub fn start(pid: u32) -> Self {
+    pub fn start(pid: u32, running: Duration, frozen: Duration) -> Self {
         let (stop, stopped) = mpsc::channel();
         let thread = thread::spawn(move || {
-            while stopped.recv_timeout(Duration::from_millis(60)) == Err(RecvTimeoutError::Timeout)
-            {
+            while stopped.recv_timeout(running) == Err(RecvTimeoutError::Timeout) {
                 signal(pid, libc::SIGSTOP);
-                thread::sleep(Duration::from_millis(140));
+                thread::sleep(frozen);
                 signal(pid, libc::SIGCONT);
             }
         });

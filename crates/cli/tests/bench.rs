@@ -37,6 +37,21 @@ fn pay_is_right_in_every_mode_and_replays() {
 }
 
 #[test]
+fn a_budget_times_every_stage_of_a_hinted_payment_and_names_the_threads() {
+    let report = report("--budget --starve");
+    assert_checked(&report);
+    let budget = &report["phases"][2]["budget"];
+    let stages = budget["stages_ms"].as_array().unwrap();
+    for stage in ["checking", "preparing", "sealing", "replicating", "delivering", "waking"] {
+        let ms = stages.iter().find(|it| it[0] == stage).unwrap()[1].as_f64();
+        assert!(ms > Some(0.0), "{stage} in {budget}");
+    }
+    assert!(budget["leader_sent_bytes"].as_f64() > Some(100.0), "{budget}");
+    let counters = report["phases"][2]["costs"]["leader_counters"].as_object().unwrap();
+    assert!(counters.contains_key(r#"forewarn_cpu_microseconds_total{thread="executor"}"#));
+}
+
+#[test]
 fn the_other_workloads_agree_with_their_models() {
     for flags in [
         "--workload transfer --beside heavy:100 --confirm poll",

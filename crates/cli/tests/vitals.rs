@@ -16,17 +16,46 @@ const HANDOVERS: &str = r#"forewarn_unfit_handovers_total{vital="pause"}"#;
 /// Runs `watch` while the nodes `ids` are stopped for 140 ms in every 200, which is too short for
 /// an election.
 fn while_stuttering<T>(devnet: &Devnet, ids: &[u8], watch: impl FnOnce() -> T) -> T {
+    while_frozen_by_turns(devnet, ids, [60, 140], watch)
+}
+
+fn while_frozen_by_turns<T>(
+    devnet: &Devnet,
+    ids: &[u8],
+    turns_ms: [u64; 2],
+    watch: impl FnOnce() -> T,
+) -> T {
+    let [running, frozen] = turns_ms.map(Duration::from_millis);
     let pids: Vec<_> = ids.iter().map(|id| devnet.pid(*id)).collect();
     let signal = |signal| pids.iter().for_each(|pid| kill_process(*pid, signal).unwrap());
     thread::scope(|scope| {
         let (_watching, ended) = channel::<()>();
         scope.spawn(move || {
-            while ended.recv_timeout(Duration::from_millis(60)) == Err(RecvTimeoutError::Timeout) {
+            while ended.recv_timeout(running) == Err(RecvTimeoutError::Timeout) {
                 signal(Signal::STOP);
-                thread::sleep(Duration::from_millis(140));
+                thread::sleep(frozen);
                 signal(Signal::CONT);
             }
         });
+        watch()
+    })
+}
+
+/// Runs `watch` while four wallets each pay through each of `ids`. None may be refused.
+fn while_paying<T>(devnet: &Devnet, ids: &[u8], watch: impl FnOnce() -> T) -> T {
+    thread::scope(|scope| {
+        let pay = |(number, id): (usize, &u8)| {
+            let (client, mut wallet) = (devnet.client(*id), Wallet::new(number as _));
+            let (paying, ended) = channel::<()>();
+            scope.spawn(move || {
+                while ended.recv_timeout(Duration::from_millis(5)) == Err(RecvTimeoutError::Timeout)
+                {
+                    client.send_unrefused(&wallet.pay(Address::repeat_byte(7), 1));
+                }
+            });
+            paying
+        };
+        let _paying = Vec::from_iter(ids.iter().flat_map(|id| [id; 4]).enumerate().map(pay));
         watch()
     })
 }
@@ -60,4 +89,57 @@ fn a_leader_that_is_frozen_by_turns_hands_over_unless_every_node_is() {
     assert_eq!(handovers(), 1.0);
     let log = std::fs::read_to_string(devnet.node_dir(slow).join("node.log")).unwrap();
     assert!(log.contains("unfit to lead: the node is paused for"), "{log}");
+}
+
+#[test]
+fn a_leader_that_loses_most_of_its_time_in_short_pauses_hands_over_and_nothing_is_refused() {
+    let devnet = Devnet::start(5, &[]);
+    let handovers = r#"forewarn_unfit_handovers_total{vital="work"}"#;
+    // On a busy machine an election may come first, and then its winner is tried.
+    while_paying(&devnet, &[devnet.follower()], || {
+        eventually("a leader hands over", || {
+            let slow = devnet.leader();
+            let has_left = || devnet.client(slow).role().filter(|role| role != "leader");
+            while_frozen_by_turns(&devnet, &[slow], [8, 22], || eventually("it leaves", has_left));
+            (devnet.client(slow).metric(handovers) == 1.0).then_some(())
+        });
+    });
+}
+
+#[test]
+fn the_heir_is_not_a_slow_machine_and_leads_after_a_crash() {
+    let mut devnet = Devnet::start(5, &[]);
+    let (leader, next) = (devnet.leader(), (devnet.leader() + 1) % 5);
+    let is_heir = |id: &u8| devnet.client(*id).metric("forewarn_is_heir") == 1.0;
+    let heir = while_frozen_by_turns(&devnet, &[next], [8, 22], || {
+        let heir = || devnet.ids().into_iter().find(is_heir);
+        assert_ne!(eventually("an heir is named", heir), next);
+        // All have then heard of it.
+        thread::sleep(Duration::from_secs(1));
+        eventually("there is an heir", heir)
+    });
+    devnet.end_node(leader, Signal::KILL);
+    let leads = |id: &u8| devnet.client(*id).role().is_some_and(|role| role == "leader");
+    assert_eq!(eventually("one leads", || devnet.ids().into_iter().find(leads)), heir);
+}
+
+#[test]
+fn two_of_three_starved_followers_fail_their_health_check_until_they_are_fed() {
+    let devnet = Devnet::start(7, &[]);
+    let starved = [1, 2, 3].map(|step| (devnet.leader() + step) % 7);
+    let is_too_slow =
+        |id: &u8| devnet.client(*id).health_problem().is_some_and(|it| it.starts_with("too slow"));
+    let failing = || Vec::from_iter(devnet.ids().into_iter().filter(is_too_slow));
+    while_paying(&devnet, &starved, || {
+        while_stuttering(&devnet, &starved, || {
+            for id in starved {
+                let is_strained = || devnet.client(id).metric("forewarn_strained") == 1.0;
+                eventually("it feels the strain", || is_strained().then_some(()));
+            }
+            let first = eventually("two fail", || Some(failing()).filter(|ids| ids.len() >= 2));
+            assert!(first.len() == 2 && first.iter().all(|id| starved.contains(id)), "{first:?}");
+            (0..5).for_each(|_| assert!(failing().len() <= 2));
+        });
+        eventually("they pass again", || failing().is_empty().then_some(()));
+    });
 }

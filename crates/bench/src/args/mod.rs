@@ -16,6 +16,7 @@ use self::manner::Manner;
 pub use self::presets::Args;
 pub(crate) use self::presets::Variant;
 use crate::client::Endpoint;
+use crate::hardship::Half;
 use crate::load::{AfterRefusal, Confirm, Shard};
 use crate::outage::Fault;
 use crate::reads::{Read, Target};
@@ -176,7 +177,8 @@ pub(crate) struct Options {
     /// More flags for `forewarn devnet`, in one quoted string. May be repeated.
     #[arg(long, allow_hyphen_values = true, value_name = "FLAGS", help_heading = "Cluster")]
     pub devnet: Vec<String>,
-    /// Hold the leader to this many cores, and everything else to the others.
+    /// Hold the leader to this many cores, and everything else to the others. No follower gets more,
+    /// or it would take the lead.
     #[arg(long, value_parser = value_parser!(u16).range(1..), value_name = "CORES", help_heading = "Cluster")]
     pub leader_cores: Option<u16>,
     /// Kill the leader this many seconds after the steady phase begins.
@@ -188,6 +190,13 @@ pub(crate) struct Options {
     /// From this second of the steady phase on, stop the leader's process for 140 ms in every 200.
     #[arg(long, conflicts_with_all = ["kill_at", "rejoin_at", "endpoints", "search", "sweep", "overload"], value_name = "SECOND", help_heading = "Cluster")]
     pub slow_at: Option<u64>,
+    /// Give the first leader half the speed of the others. With --endpoints, do that yourself.
+    #[arg(long, conflicts_with_all = ["leader_cores", "search", "sweep"], value_name = "HALF", help_heading = "Cluster")]
+    pub halve_leader: Option<Half>,
+    /// After the steady phase, starve one follower for as long, with three busy loops for each of
+    /// its cores. With --endpoints, do that yourself.
+    #[arg(long, conflicts_with_all = ["leader_cores", "halve_leader", "outage", "kill_at", "rejoin_at", "search", "sweep", "overload", "burst", "then", "reads"], help_heading = "Cluster")]
+    pub starve: bool,
     /// Empty one follower's data and restart it, this many seconds after the steady phase begins.
     /// It gets no load, as behind a load balancer, and is one of the two nodes checked.
     #[arg(long, conflicts_with_all = ["kill_at", "endpoints", "search", "sweep"], value_name = "SECOND", help_heading = "Cluster")]

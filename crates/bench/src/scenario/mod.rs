@@ -1,6 +1,7 @@
 //! Named sets of runs, and the conditions that their results must meet.
 
 mod hints;
+mod machines;
 mod neighbours;
 mod traffic;
 
@@ -47,6 +48,10 @@ pub(crate) enum Scenario {
     Leadership,
     /// Followers that were cut off return, or every node restarts, under 40,000 a second.
     Outage,
+    /// One follower lacks CPU, under checkout, bulk or banks. The others must not feel it.
+    Starved,
+    /// The first leader has half the cores of the others, or half the time. A fitter one must lead.
+    Fittest,
     /// Thousands of nonces arrive out of order, over few connections.
     Disorder,
     /// A bank sends again what an overload refused, after a short or a long delay.
@@ -78,6 +83,10 @@ impl Scenario {
         self < Self::Realistic
     }
 
+    fn is_about_machines(self) -> bool {
+        matches!(self, Self::Starved | Self::Fittest)
+    }
+
     fn is_about_neighbours(self) -> bool {
         self >= Self::Disorder
     }
@@ -97,6 +106,7 @@ impl Scenario {
         match self.is_about_hints() {
             true => hints::add_runs(self, &mut runs),
             false if self.is_about_neighbours() => neighbours::add_runs(self, &mut runs),
+            false if self.is_about_machines() => machines::add_runs(self, &mut runs),
             false => traffic::add_runs(self, &mut runs),
         }
         runs.0
@@ -110,6 +120,7 @@ impl Scenario {
             match self.is_about_hints() {
                 true => hints::judge(self, report, reports, &mut judge),
                 false if self.is_about_neighbours() => neighbours::judge(report, &mut judge),
+                false if self.is_about_machines() => machines::judge(self, report, &mut judge),
                 false => traffic::judge(self, report, &mut judge),
             }
             let unkept = report.checked.successes_not_applied as f64;

@@ -383,6 +383,13 @@ impl Client {
         response.body_mut().read_to_string().unwrap()
     }
 
+    /// Why `/health` fails, if it does.
+    pub fn health_problem(&self) -> Option<String> {
+        let mut response = self.agent.get(format!("{}/health", self.url)).call().unwrap();
+        let body = response.body_mut().read_json::<Value>().unwrap();
+        (response.status() == 503).then(|| body["problem"].as_str().unwrap().into())
+    }
+
     /// The value of a metric, named with its labels.
     pub fn metric(&self, name: &str) -> f64 {
         self.metrics()

@@ -24,7 +24,7 @@ const STRIDE_WORDS: usize = (4096 + 64) / size_of::<usize>();
 /// A leader has no use for more.
 const CORES_MAX: f64 = 32.0;
 /// Of the cores. Proxies and tunnels use more as traffic grows, so this much is not held against it.
-const CROWD_FREE: f64 = 0.25;
+const CROWD_FREE: f64 = 1.0 / 3.0;
 /// Other programs take all that the node leaves, so its use understates what it could have.
 const ROOM_MIN: f64 = 0.25;
 /// In cores. What a host takes from a nearly idle machine is only the cost of waking it.
@@ -70,7 +70,8 @@ impl Power {
         let wanted = sum(|it| it.used + it.stolen).max(WANTED_MIN * length);
         let kept = (1.0 - sum(|it| it.stolen) / wanted).max(SHARE_MIN);
         let crowd = sum(|it| it.used - it.own) / (core_time - sum(|it| it.stolen)).max(length);
-        let room = (1.0 - 2.0 * (crowd - CROWD_FREE)).max(1.0 - crowd).clamp(ROOM_MIN, 1.0);
+        // Steeper at first, so that a crowd of a half leaves a half.
+        let room = (1.0 - 3.0 * (crowd - CROWD_FREE)).max(1.0 - crowd).clamp(ROOM_MIN, 1.0);
         let cores = (room * core_time).min(sum(|it| it.length * it.allowed)) / length;
         let awake = ((1.0 - sum(|it| it.frozen) / length) / kept).clamp(SHARE_MIN, 1.0);
         let task_ns = median(spells.map(|it| it.task_ns)) as f64 / (cores.min(CORES_MAX) * kept);

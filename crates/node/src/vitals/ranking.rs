@@ -16,7 +16,7 @@ const PERIODS_LATELY: usize = 3;
 /// A leader hands over if it is this much slower than [`FITTER_MIN`] others.
 const TIMES_SLOWER: f64 = 1.5;
 /// After a handover, more than the two fifths of its time that a shared host may take for a minute.
-const TIMES_SLOWER_AGAIN: f64 = 1.8;
+const TIMES_SLOWER_AGAIN: f64 = 1.7;
 /// One would too often be only the luckiest.
 const FITTER_MIN: usize = 2;
 /// For how long it must be so.

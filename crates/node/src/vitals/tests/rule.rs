@@ -4,8 +4,8 @@ use forewarn_types::wire::Wire;
 use forewarn_types::{Member, Members, NodeId};
 use proptest::prelude::*;
 
-use super::report::{Levels, Report, Vital};
-use super::rule::{Reading, Rule};
+use crate::vitals::report::{Levels, Report, Vital};
+use crate::vitals::rule::{Reading, Rule};
 
 const PERIOD_MS: u64 = 250;
 const HOUR_MS: u64 = 3_600_000;

@@ -1,0 +1,4 @@
+mod power;
+mod ranking;
+mod rule;
+mod strain;

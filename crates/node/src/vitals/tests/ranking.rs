@@ -1,0 +1,223 @@
+//! The ranking on nine simulated machines, whose standings go through their wire form.
+
+use forewarn_types::wire::Wire;
+use forewarn_types::{Member, Members, NodeId};
+use proptest::prelude::*;
+
+use super::power::{robbed, spell};
+use crate::vitals::Standing;
+use crate::vitals::power::Spell;
+use crate::vitals::ranking::{Period, Ranking};
+use crate::vitals::strain::Calls;
+
+const PERIOD_MS: u64 = 250;
+const MINUTE_MS: u64 = 60_000;
+const LATE: Calls = Calls { all: 1000, late: 500 };
+
+/// What a machine's period may depend on.
+#[derive(Clone, Copy)]
+struct Seen {
+    id: NodeId,
+    now_ms: u64,
+    leads: bool,
+}
+
+impl Seen {
+    fn slower(self, times: f64) -> Spell {
+        let well = if self.leads { spell(4.0, 1.5) } else { spell(1.5, 0.5) };
+        Spell { task_ns: (well.task_ns as f64 * times) as u64, ..well }
+    }
+
+    fn slower_if(self, is_slower: bool, times: f64) -> Spell {
+        self.slower(if is_slower { times } else { 1.0 })
+    }
+}
+
+#[derive(Default)]
+struct Cluster {
+    nodes: Vec<Ranking>,
+    leader: NodeId,
+    now_ms: u64,
+    calls: Calls,
+    silent: Vec<NodeId>,
+    ill: Vec<NodeId>,
+    without_sums: Vec<NodeId>,
+    /// The most that have failed `/health` at once.
+    relieved_max: usize,
+}
+
+impl Cluster {
+    /// Node 0 leads, and all have just started.
+    fn new() -> Self {
+        Self { nodes: (0..9).map(Ranking::new).collect(), ..Self::default() }
+    }
+
+    fn relieved(&self) -> Vec<NodeId> {
+        (0..9).filter(|&id| self.nodes[usize::from(id)].is_relieved(self.now_ms)).collect()
+    }
+
+    /// All must name the same.
+    fn heir(&self) -> Option<NodeId> {
+        let heir = self.nodes[0].standing().orders.heir;
+        assert!(self.nodes.iter().all(|node| node.standing().orders.heir == heir));
+        heir
+    }
+
+    /// Returns each handover: how long after this call, and to whom.
+    fn run(&mut self, ms: u64, mut take: impl FnMut(Seen) -> Spell) -> Vec<(u64, NodeId)> {
+        let members = Members((0..9).map(|id| Member { id, address: "".into() }).collect());
+        let (began_ms, mut moves) = (self.now_ms, Vec::new());
+        while self.now_ms < began_ms + ms {
+            self.now_ms += PERIOD_MS;
+            let (now_ms, leader, mut said) = (self.now_ms, self.leader, Vec::new());
+            for (id, node) in (0..).zip(&mut self.nodes) {
+                // A standing is a period old when it is used.
+                said.push((id, node.standing().to_bytes()));
+                let period = Period {
+                    now_ms,
+                    spell: take(Seen { id, now_ms, leads: id == leader }),
+                    place: id.into(),
+                    calls: self.calls,
+                    members: &members,
+                    leader: Some(leader),
+                    has_caught_up: true,
+                    has_sums: !self.without_sums.contains(&id),
+                    ill: &self.ill,
+                };
+                if let Some((to, _)) = node.step(&period) {
+                    node.handed_over(now_ms);
+                    self.leader = to;
+                    moves.push((now_ms - began_ms, to));
+                }
+            }
+            for (from, bytes) in said.iter().filter(|(id, _)| !self.silent.contains(id)) {
+                let standing = Standing::from_bytes(bytes).unwrap();
+                let others = (0..).zip(&mut self.nodes).filter(|(id, _)| id != from);
+                others.for_each(|(_, node)| node.hear(now_ms, *from, standing.clone()));
+            }
+            self.relieved_max = self.relieved_max.max(self.relieved().len());
+        }
+        moves
+    }
+}
+
+#[test]
+fn a_first_leader_of_half_the_speed_hands_over_to_the_fittest_once_within_thirty_seconds() {
+    let times = [2.0, 1.1, 1.0, 1.0, 1.0, 0.9, 1.0, 1.0, 1.0];
+    let moves = Cluster::new().run(10 * MINUTE_MS, |it| it.slower(times[usize::from(it.id)]));
+    assert!(matches!(moves[..], [(..=21_000, 5)]), "{moves:?}");
+}
+
+#[test]
+fn so_does_one_that_is_robbed_later_but_not_for_a_moment() {
+    let robbed_for = |ms: u64| {
+        let mut cluster = Cluster::new();
+        cluster.run(MINUTE_MS, |it| it.slower(1.0));
+        let is_robbed = |it: Seen| it.id == 0 && it.now_ms <= MINUTE_MS + ms;
+        cluster.run(MINUTE_MS, |it| robbed(it.slower(1.0), if is_robbed(it) { 0.5 } else { 0.0 }))
+    };
+    assert!(matches!(robbed_for(MINUTE_MS)[..], [(..=20_000, _)]));
+    assert_eq!(robbed_for(5000), []);
+}
+
+#[test]
+fn no_traffic_moves_it_nor_a_slowness_that_all_share() {
+    let moves = Cluster::new().run(30 * MINUTE_MS, |it| {
+        let load = [0.02, 1.0, 0.3, 0.0][(it.now_ms / 40_000 % 4) as usize];
+        let own = load * if it.leads { 5.4 } else { 1.5 };
+        let task_ns = if it.now_ms / 25_000 % 2 == 0 { 60_000 } else { 180_000 };
+        robbed(Spell { task_ns, ..spell(own, own * 0.45) }, 0.2)
+    });
+    assert_eq!(moves, []);
+}
+
+#[test]
+fn one_lucky_machine_does_not_take_it_but_is_the_heir() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.run(MINUTE_MS, |it| it.slower_if(it.id == 6, 0.5)), []);
+    assert_eq!(cluster.heir(), Some(6));
+}
+
+#[test]
+fn the_heir_is_the_next_by_id_that_is_fit_and_stays_while_it_is() {
+    let mut cluster = Cluster::new();
+    (cluster.ill, cluster.without_sums) = (vec![2], vec![3]);
+    cluster.run(MINUTE_MS, |it| it.slower_if(it.id == 1, 1.4));
+    assert_eq!(cluster.heir(), Some(4));
+    cluster.run(MINUTE_MS, |it| it.slower_if(it.id == 4, 1.2));
+    assert_eq!(cluster.heir(), Some(4));
+    cluster.silent = vec![4];
+    cluster.run(2500, |it| it.slower(1.0));
+    assert_eq!(cluster.heir(), Some(1));
+}
+
+#[test]
+fn a_weakness_that_comes_with_the_office_moves_it_once() {
+    let moves = Cluster::new().run(60 * MINUTE_MS, |it| it.slower_if(it.leads, 2.0));
+    assert_eq!(moves.len(), 1);
+}
+
+#[test]
+fn it_moves_at_most_three_times_in_half_an_hour() {
+    let mut cluster = Cluster::new();
+    let is_slow = |it: Seen| it.leads && it.now_ms % (2 * MINUTE_MS) < 25_000;
+    let moves = cluster.run(90 * MINUTE_MS, |it| it.slower_if(is_slow(it), 2.0));
+    assert!(moves.len() > 6, "{moves:?}");
+    assert!(moves.windows(4).all(|four| four[3].0 - four[0].0 >= 30 * MINUTE_MS), "{moves:?}");
+}
+
+#[test]
+fn hosts_that_take_up_to_two_fifths_by_turns_move_it_once_in_half_an_hour() {
+    let moves = Cluster::new().run(30 * MINUTE_MS, |it| {
+        let turn = (it.now_ms / MINUTE_MS * 7 + u64::from(it.id) * 3) % 5;
+        robbed(it.slower(1.0), turn as f64 / 10.0)
+    });
+    assert_eq!(moves.len(), 1, "{moves:?}");
+}
+
+#[test]
+fn a_starved_follower_with_late_calls_is_relieved_within_two_seconds_until_it_is_fed() {
+    let starved = |it: Seen| if it.id == 4 { spell(2.0, 6.0) } else { it.slower(1.0) };
+    let mut cluster = Cluster::new();
+    cluster.calls = Calls { all: 1000, late: 0 };
+    cluster.run(MINUTE_MS, starved);
+    cluster.run(5000, |it| it.slower(1.0));
+    cluster.calls = LATE;
+    cluster.run(MINUTE_MS, |it| it.slower_if(it.leads, 1.4));
+    assert_eq!(cluster.relieved_max, 0, "neither sign is enough alone");
+    cluster.run(1500, starved);
+    assert_eq!(cluster.relieved(), [4]);
+    cluster.calls = Calls::default();
+    cluster.run(30_000, starved);
+    assert_eq!(cluster.relieved(), [4]);
+    cluster.run(1000, |it| it.slower(1.0));
+    assert!(cluster.relieved().is_empty());
+}
+
+#[test]
+fn at_most_two_are_relieved_and_they_keep_their_places_under_a_new_leader() {
+    let mut cluster = Cluster::new();
+    cluster.calls = LATE;
+    let mut starve = |ids: &[NodeId], leader| {
+        cluster.leader = leader;
+        cluster.run(3000, |it| it.slower_if(ids.contains(&it.id), 4.0));
+        (cluster.relieved(), cluster.relieved_max)
+    };
+    assert_eq!(starve(&[7, 8], 0), (vec![7, 8], 2));
+    assert_eq!(starve(&[1, 2, 7, 8], 0), (vec![7, 8], 2));
+    assert_eq!(starve(&[1, 2, 7, 8], 3), (vec![7, 8], 2));
+    assert_eq!(starve(&[1, 2, 8], 3), (vec![1, 8], 2));
+}
+
+proptest! {
+    #[test]
+    fn no_standing_panics_the_ranking(bytes in prop::collection::vec(prop_oneof![0..3u8, any::<u8>()], 0..40)) {
+        let mut cluster = Cluster::new();
+        if let Ok(standing) = Standing::decode(&mut forewarn_types::wire::Reader::new(&bytes)) {
+            cluster.silent = (1..9).collect();
+            cluster.run(10_000, |it| it.slower(1.0));
+            (1..9).for_each(|from| cluster.nodes[0].hear(cluster.now_ms, from, standing.clone()));
+            cluster.run(1000, |it| it.slower(1.0));
+        }
+    }
+}
