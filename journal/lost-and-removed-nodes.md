@@ -64,7 +64,7 @@ question is whether the good world may be made to stop.
 | A majority of old disks | Excused by the design. The good world is any power cut |
 | A removed node that runs | Closed, above |
 | A node whose addition failed | Closed. Its log listed five, and so let four old founders muster without the operator's word. The shorter of the two lists now decides |
-| Five that an earlier release let grow to eleven, all on disks of that time | The good world is the upgrade of any cluster of 5 to 15, so no rule that lets those start by themselves can tell. The bad one is visible beforehand, in the leader's log: `status` reports it until a node of that time is silenced. Still open. Each node could note beside its keys the newest list that it has seen commit, and refuse a muster on an older one. That would close it after one upgraded run, for disks that go back without `keys/`; it is not built |
+| Five that an earlier release let grow to eleven, all on disks of that time | The good world is the upgrade of any cluster of 5 to 15, so no rule that lets those start by themselves can tell. The bad one is visible beforehand, in the leader's log: `status` reports it until a node of that time is silenced. Closed from the first upgraded run on: a node that catches up among eleven or more notes in `keys/grown` which entry names them, and a log that ends before it counts as empty. That needs no new message. It leaves folders that go back whole, keys and all, which is why the warning stays |
 | Four founders get their first folders again within the hour | Closed. The good world is a first start of four, which now needs `resume` like any other start of four, and the `made` file is gone. Spoiling the operator's copies in `add-node` came first, and missed copies taken elsewhere. Refusing growth to nine in the first hour would rest on the clocks of the four old nodes, which may be wrong |
 | A last write that is damaged before the commit mark is synced | Closed for a majority of damaged or empty disks: a write that is unreadable, and not just short, makes its disk count as empty. Four old disks and one such write are the same bytes as a power cut that tore the leader's write. Telling them apart takes a second fsync before each acknowledgement, or an operator after any torn write. Five faults alone are no excuse, since past a minority the design allows a stop and not a loss. The excuse is that no disk shows a *committed* entry to be missing, so all five count as old, as do four old disks and an empty one. A narrower rule is possible and not built: stop when no log reaches past the unreadable write. It would make some real power cuts wait for an operator |
 

@@ -468,7 +468,7 @@ fn a_last_write_that_is_unreadable_on_a_majority_stops_the_cluster() {
 
 /// No command makes such a log now, so the changes are written into it.
 #[test]
-fn five_that_an_earlier_release_let_grow_to_eleven_are_reported_until_one_is_silenced() {
+fn five_that_an_earlier_release_let_grow_to_eleven_do_not_start_on_old_disks_and_are_reported() {
     let mut cluster = Cluster::create(12);
     let all = OperatorFolder::new(cluster.nodes.dir()).load_roster().unwrap().members();
     let first = |size| Members(all.0[..size].to_vec());
@@ -479,11 +479,21 @@ fn five_that_an_earlier_release_let_grow_to_eleven_are_reported_until_one_is_sil
         let dir = cluster.data(id).join("log");
         fs::remove_dir_all(&dir).unwrap();
         Log::create(&dir, &first(5)).unwrap();
+        succeeds(Command::new("cp").arg("-a").args([cluster.data(id), cluster.saved(id)]));
         let (mut writer, _) = Log::open(&dir, Disk::cached().unwrap()).unwrap();
         writer.set_term(1).unwrap();
         writer.append(&entries).unwrap();
     }
     cluster.run(0..12);
+    cluster.check();
+    cluster.pay(5);
+
+    cluster.kill(0..12);
+    (0..5).for_each(|id| cluster.roll_back(id));
+    cluster.run(0..5);
+    cluster.await_alarm(0, "the members [0, 1, 2, 3, 4] have lost their disks");
+    cluster.assert_stopped();
+    cluster.run(5..12);
     cluster.check();
     let await_problem = |cluster: &Cluster, words| {
         eventually(words, || cluster.nodes.problems().contains(words).then_some(()))

@@ -4,6 +4,7 @@
 //! forewarn.toml     the configuration
 //! keys/             the node's certificate and key; keys/for-testing allows fault switches
 //! keys/removed      the node has been removed, and never votes again
+//! keys/grown        in a cluster of eleven or more, the index of an entry that names its members
 //! lock              held with flock by the process that has the folder open
 //! data/             everything else; empty it and the node fetches it again from its peers
 //! ```
@@ -95,6 +96,21 @@ impl NodeFolder {
 
     pub fn is_removed(&self) -> Result<bool, ConfigError> {
         self.removal_mark().try_exists().map_err(failed(&self.removal_mark()))
+    }
+
+    /// 0 if there is no readable record.
+    pub fn grown_at(&self) -> u64 {
+        let text = fs::read_to_string(self.growth_mark()).unwrap_or_default();
+        text.trim().parse().unwrap_or(0)
+    }
+
+    pub fn note_grown_at(&self, index: u64) -> Result<(), ConfigError> {
+        replace_file(&self.growth_mark(), &format!("{index}\n"))?;
+        File::open(self.keys()).and_then(|dir| dir.sync_all()).map_err(failed(&self.keys()))
+    }
+
+    fn growth_mark(&self) -> PathBuf {
+        self.keys().join("grown")
     }
 
     fn removal_mark(&self) -> PathBuf {

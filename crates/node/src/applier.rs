@@ -136,7 +136,9 @@ impl Host for Wiring<'_, (&Node, Standby)> {
     }
 
     fn serve(&mut self) {
-        self.rest.0.site.caught_up();
+        let (node, Replica { log, ledger, .. }) = (self.rest.0, self.replica);
+        node.site.caught_up();
+        crate::growth::note(&node.folder, log, ledger.position().index);
         self.replica.caught_up.store(true, Ordering::Release);
         tracing::info!(head = self.head(), "caught up");
     }

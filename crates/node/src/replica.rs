@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use forewarn_audit::Auditor;
 use forewarn_block::Lattice;
 use forewarn_ledger::Ledger;
+use forewarn_log::LogReader;
 use forewarn_pipeline::drive::{GatewayDriver, GatewayOptions};
 use forewarn_rejoin::{Opened, Server, Standing};
 use forewarn_replication::{Events, Replication, Role, StandIn};
@@ -15,10 +16,11 @@ use crate::clock::Timekeeper;
 use crate::removal::REMOVED;
 use crate::router::Router;
 use crate::vitals::Vitals;
-use crate::{Node, audit, workers};
+use crate::{Node, audit, growth, workers};
 
 pub(crate) struct Replica {
     pub ledger: Ledger,
+    pub log: LogReader,
     pub replication: Replication,
     pub router: Arc<Router>,
     pub auditor: Arc<Auditor>,
@@ -48,6 +50,7 @@ impl Replica {
         let Opened { writer, reader, ledger, copied } =
             site.open(&options, || stand_in = Some(StandIn::start(peers, may_vote)))?;
         drop(stand_in);
+        let copied = copied || growth::is_outgrown(&node.folder, &reader);
         let damaged = node.damaged.clone();
         site.keep_up(&ledger, &reader, move || {
             damaged.send_replace(true);
@@ -86,6 +89,7 @@ impl Replica {
         Ok((
             Self {
                 ledger,
+                log: reader,
                 replication,
                 router,
                 auditor,
