@@ -263,7 +263,8 @@ impl Recorder for ForwardedBytes {
 /// Relaying needs the core to send equal messages one after another, which nothing else checks.
 #[test]
 fn large_blocks_are_relayed_to_all_and_outlive_their_relays() {
-    const BLOCK_BYTES: usize = 50_000;
+    // Eight copies of one are more than the leader allows itself at once.
+    const BLOCK_BYTES: usize = 260_000;
     let forwarded = ForwardedBytes::default();
     let mut cluster = metrics::with_local_recorder(&forwarded, || Cluster::start(9, 4 << 20));
     eventually("a block to be forwarded to seven followers", || {

@@ -17,11 +17,12 @@ const LIST_MAX: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Frame {
     Direct(Bytes),
-    /// Of the message's pieces, those that are not `carried` come as copies.
+    /// `sources` has the node that each of the message's pieces comes from, the spare included.
     Notice {
         id: u64,
         sent_us: u64,
-        pieces: u8,
+        bytes: u64,
+        sources: Vec<NodeId>,
         carried: Vec<Piece>,
     },
     /// A piece from a relay, or from `origin` itself when it was asked.
@@ -36,7 +37,7 @@ pub enum Frame {
         id: u64,
         place: u8,
     },
-    /// Since the last report: the least that a notice queued, and the latest that each relay was.
+    /// Since the last report: the least that a notice queued, and how late each relay usually was.
     Report {
         backlog_us: u64,
         delays_us: Vec<(NodeId, u64)>,
@@ -58,11 +59,12 @@ impl Wire for Frame {
                 out.push(0);
                 put_bytes(out, message);
             }
-            Self::Notice { id, sent_us, pieces, carried } => {
+            Self::Notice { id, sent_us, bytes, sources, carried } => {
                 out.push(1);
                 put_varint(out, *id);
                 put_varint(out, *sent_us);
-                out.push(*pieces);
+                put_varint(out, *bytes);
+                put_bytes(out, sources);
                 carried.encode(out);
             }
             Self::Copy { origin, id, place, bytes } => {
@@ -92,12 +94,13 @@ impl Wire for Frame {
         Ok(match reader.byte()? {
             0 => Self::Direct(reader.shared_bytes()?),
             1 => {
-                let (id, sent_us, pieces) = (reader.varint()?, reader.varint()?, reader.byte()?);
+                let (id, sent_us, bytes) = (reader.varint()?, reader.varint()?, reader.varint()?);
+                let sources = list(reader, |reader| reader.byte())?;
                 let carried: Vec<Piece> = reader.list(LIST_MAX)?;
-                if carried.iter().any(|piece| piece.place >= pieces) {
+                if carried.iter().any(|piece| usize::from(piece.place) >= sources.len()) {
                     return Err(DecodeError("a piece has no place in its message"));
                 }
-                Self::Notice { id, sent_us, pieces, carried }
+                Self::Notice { id, sent_us, bytes, sources, carried }
             }
             2 => Self::Copy {
                 origin: reader.byte()?,

@@ -1,23 +1,26 @@
-//! Carries the leader's ordered messages, and sends only about one copy of a large one.
+//! Carries the leader's ordered messages. While it can afford to, it sends every follower a copy. In a
+//! burst it sends little more than one in all:
 //!
 //! ```text
-//!           +-- the message --> one follower, in turn
-//! leader ---+                        | copies
-//!           +-- a notice -----> every other follower
+//!           +-- each piece, and a spare --> a follower of its own, in turn
+//! leader ---+                                   | copies
+//!           +-- a notice -----------------> every other follower
 //! ```
 //!
-//! The notice keeps the message's place on the direct link, and starts a clock. A follower that has
-//! no copy after [`PATIENCE_US`] asks the leader for one, and that route is then avoided. A long
-//! message is cut into pieces, each with a relay of its own, so that no relay sends a long burst.
+//! Any one piece can be done without, so no follower waits for one slow relay. The notice keeps the
+//! message's place on the direct link, and starts a clock. A follower that still has too few pieces
+//! after [`PATIENCE_US`] asks the leader for them.
 //!
 //! Consensus sees what a link would give it: each sender's messages unchanged, in order and at most
 //! once. Some are lost only if a link with the sender itself breaks, fills, or stalls for a second.
 //!
 //! This is a state machine with no clock, thread or I/O. journal/relaying.md has the alternatives.
 
+mod allowance;
 mod backlog;
 mod frame;
 mod inbox;
+mod pieces;
 mod recent;
 mod routes;
 
@@ -27,18 +30,21 @@ use bytes::Bytes;
 use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
 
+use self::allowance::Allowance;
 pub use self::frame::Frame;
 use self::frame::Piece;
-use self::inbox::Inbox;
+use self::inbox::{Announcement, Inbox};
 use self::recent::Recent;
 use self::routes::{Plan, Routes};
 
 /// A smaller message costs the sender little more than a notice does, so it goes directly.
 const RELAYED_BYTES_MIN: usize = 8 << 10;
-/// The most that a relay should forward for one piece: 4 ms at 1 Gbit/s, and pieces of 64 KiB for nine
+/// The most that a relay should forward for one piece: 3 ms at 1 Gbit/s, and pieces of 56 KiB for nine
 /// members. Smaller pieces would cost every follower more wake-ups.
-const BURST_BYTES: usize = 448 << 10;
-/// This, and a round trip, is what a relay that dies can add to a block.
+const BURST_BYTES: usize = 392 << 10;
+/// With fewer, the spare would be a whole second copy.
+const PIECES_MIN: usize = 2;
+/// This, and a round trip, is what relays that die can add to a block.
 const PATIENCE_US: u64 = 15_000;
 /// For each list of messages: twice the window that consensus allows a follower.
 const KEPT_BYTES_MAX: usize = 32 << 20;
@@ -62,8 +68,9 @@ pub struct Relay {
     id: NodeId,
     next_message_id: u64,
     routes: Routes,
-    /// With each follower's relay, for each piece.
-    sent: Recent<Vec<BTreeMap<NodeId, NodeId>>>,
+    allowance: Allowance,
+    /// With its pieces.
+    sent: Recent<Vec<Bytes>>,
     inboxes: BTreeMap<NodeId, Inbox>,
     /// Only a tick moves it later, so that a timer need not be set for each message.
     deadline_us: u64,
@@ -77,6 +84,7 @@ impl Relay {
             id,
             next_message_id: nonce,
             routes: Routes::default(),
+            allowance: Allowance::default(),
             sent: Recent::default(),
             inboxes: BTreeMap::new(),
             deadline_us: u64::MAX,
@@ -91,55 +99,64 @@ impl Relay {
         }
         let id = self.next_message_id;
         self.next_message_id = id.wrapping_add(1);
-        let forwarded_bytes = message.len() * (followers.len() - 1);
-        let pieces = forwarded_bytes.div_ceil(BURST_BYTES).min(followers.len()) as u8;
-        let mut loads: BTreeMap<NodeId, Vec<Piece>> = BTreeMap::new();
-        let plan = |place| {
-            let Plan { carriers, relayed } = self.routes.plan(now_us, followers);
-            for (carrier, onward) in carriers {
-                let bytes = cut(&message, pieces, place);
-                loads.entry(carrier).or_default().push(Piece { place, onward, bytes });
-            }
-            relayed
-        };
-        let relays = (0..pieces).map(plan).collect();
-        let others = Vec::from_iter(followers.iter().copied().filter(|to| !loads.contains_key(to)));
-        let notice = |carried| Frame::Notice { id, sent_us: now_us, pieces, carried };
-        for (to, carried) in loads {
-            self.emit([to], notice(carried), Purpose::Own);
+        let (origin, bytes) = (self.id, message.len() as u64);
+        let notice =
+            |sources, carried| Frame::Notice { id, sent_us: now_us, bytes, sources, carried };
+        let is_strained = self.routes.is_strained(now_us, followers);
+        if self.allowance.covers(now_us, message.len() * followers.len(), is_strained) {
+            let whole = Piece { place: 0, onward: Vec::new(), bytes: message };
+            let frame = notice(vec![origin], vec![whole]);
+            return self.emit(followers.iter().copied(), frame, Purpose::Own);
         }
-        self.emit(others, notice(Vec::new()), Purpose::Own);
-        self.sent.push(now_us, id, relays, message);
+        let others = followers.len() - 1;
+        let count = (message.len() * others).div_ceil(BURST_BYTES).max(PIECES_MIN).min(others);
+        let (pieces, plans) =
+            (pieces::cut(&message, count), self.routes.plan(now_us, followers, count));
+        // Relays first, since their pieces have further to go.
+        let mut in_order = followers.to_vec();
+        in_order.sort_by_key(|to| !plans.iter().any(|plan| plan.carriers.contains_key(to)));
+        for to in in_order {
+            let source = |plan: &Plan| plan.relayed.get(&to).copied().unwrap_or(origin);
+            let carried =
+                plans.iter().zip(&pieces).zip(0..).filter_map(|((plan, bytes), place)| {
+                    Some(Piece {
+                        place,
+                        onward: plan.carriers.get(&to)?.clone(),
+                        bytes: bytes.clone(),
+                    })
+                });
+            let frame = notice(plans.iter().map(source).collect(), carried.collect());
+            self.emit([to], frame, Purpose::Own);
+        }
+        self.sent.push(now_us, id, pieces, message);
         self.deadline_us = self.deadline_us.min(self.sent.deadline_us());
     }
 
     pub fn receive(&mut self, now_us: u64, from: NodeId, frame: Frame) {
         match frame {
             Frame::Direct(message) => self.with_inbox(from, |inbox| inbox.push(now_us, message)),
-            Frame::Notice { id, sent_us, pieces, carried } => {
-                let mut here = vec![None; pieces.into()];
+            Frame::Notice { id, sent_us, bytes, sources, carried } => {
+                let mut pieces = vec![None; sources.len()];
                 for Piece { place, onward, bytes } in carried {
-                    here[usize::from(place)] = Some(bytes.clone());
+                    pieces[usize::from(place)] = Some(bytes.clone());
                     self.emit(
                         onward,
                         Frame::Copy { origin: from, id, place, bytes },
                         Purpose::Forward,
                     );
                 }
-                self.with_inbox(from, |inbox| inbox.announce(now_us, sent_us, id, here));
+                let relays =
+                    (0..=u8::MAX).zip(sources).filter(|(_, source)| *source != from).collect();
+                let notice = Announcement { id, sent_us, bytes: bytes as usize, pieces, relays };
+                self.with_inbox(from, |inbox| inbox.announce(now_us, notice));
             }
             Frame::Copy { origin, id, place, bytes } => {
-                let relay = (from != origin).then_some(from);
-                self.with_inbox(origin, |inbox| inbox.copy(now_us, relay, id, place, bytes));
+                let is_repair = from == origin;
+                self.with_inbox(origin, |inbox| inbox.copy(now_us, is_repair, id, place, bytes));
             }
             Frame::Missing { id, place } => {
-                let Some((relays, message)) = self.sent.get(id) else { return };
-                let Some(relay) = relays.get(usize::from(place)).and_then(|it| it.get(&from))
-                else {
-                    return;
-                };
-                self.routes.miss(*relay, from);
-                let bytes = cut(message, relays.len() as u8, place);
+                let piece = self.sent.get(id).and_then(|pieces| pieces.get(usize::from(place)));
+                let Some(bytes) = piece.cloned() else { return };
                 self.emit(
                     [from],
                     Frame::Copy { origin: self.id, id, place, bytes },
@@ -192,11 +209,6 @@ impl Relay {
             self.outputs.push_back(Output::Send { to, frame, purpose });
         }
     }
-}
-
-fn cut(message: &Bytes, pieces: u8, place: u8) -> Bytes {
-    let edge = |place: usize| message.len() * place / usize::from(pieces);
-    message.slice(edge(place.into())..edge(usize::from(place) + 1))
 }
 
 #[cfg(test)]

@@ -33,8 +33,8 @@ impl<T> Recent<T> {
         self.kept.push_back(Kept { at_us: now_us, id, note, message });
     }
 
-    pub fn get(&self, id: u64) -> Option<(&T, &Bytes)> {
-        self.kept.iter().rfind(|kept| kept.id == id).map(|kept| (&kept.note, &kept.message))
+    pub fn get(&self, id: u64) -> Option<&T> {
+        self.kept.iter().rfind(|kept| kept.id == id).map(|kept| &kept.note)
     }
 
     pub fn take(&mut self, id: u64) -> Option<(T, Bytes)> {

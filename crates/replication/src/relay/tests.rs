@@ -10,6 +10,7 @@ use super::*;
 
 const MS: u64 = 1_000;
 const SECOND: u64 = 1_000 * MS;
+const STALL_US: u64 = 30 * MS;
 
 enum Event {
     Arrive { from: NodeId, to: NodeId, frame: Bytes },
@@ -34,6 +35,10 @@ struct Network {
     silent: Vec<NodeId>,
     /// A node, the share of its frames that are late, and by how much.
     slow: Option<(NodeId, f64, u64)>,
+    /// Nodes that get their frames late, and by how much.
+    congested: (Vec<NodeId>, u64),
+    /// Every node stands still for this share of its time, in spells of [`STALL_US`].
+    stolen: f64,
     /// The share of frames that a link refuses.
     refusals: f64,
     /// When each link's last frame arrives. The next cannot pass it.
@@ -59,9 +64,11 @@ impl Network {
             apart_us: 0,
             uplink: usize::MAX,
             sending_until_us: vec![0; members.into()],
-            block_bytes: RELAYED_BYTES_MIN..150_000,
+            block_bytes: 100_000..300_000,
             silent: Vec::new(),
             slow: None,
+            congested: (Vec::new(), 0),
+            stolen: 0.0,
             refusals: 0.0,
             busy_until_us: BTreeMap::new(),
             sent: Vec::new(),
@@ -123,10 +130,18 @@ impl Network {
         }
         let late = self.slow.filter(|slow| slow.0 == from && self.random.random_bool(slow.1));
         let delay_us = self.distance_us(from, to) + self.random.random_range(50..400);
+        let queued_us = if self.congested.0.contains(&to) { self.congested.1 } else { 0 };
+        let delay_us = delay_us + self.random.random_range(queued_us / 2..=queued_us);
         let sent_us = &mut self.sending_until_us[usize::from(from)];
         *sent_us = self.now_us.max(*sent_us) + (frame.len() / self.uplink) as u64;
         let busy_until_us = self.busy_until_us.entry((from, to)).or_default();
         let at_us = (*sent_us + delay_us + late.map_or(0, |slow| slow.2)).max(*busy_until_us);
+        let stalls = |node: NodeId| {
+            let spell = (self.seed << 40) + ((at_us / STALL_US) << 8) + u64::from(node);
+            self.stolen > 0.0 && StdRng::seed_from_u64(spell).random_bool(self.stolen)
+        };
+        let at_us =
+            if stalls(from) || stalls(to) { (at_us + 1).next_multiple_of(STALL_US) } else { at_us };
         *busy_until_us = at_us;
         self.schedule(at_us, Event::Arrive { from, to, frame });
     }
@@ -191,6 +206,16 @@ impl Network {
         self.bytes_sent[usize::from(node)] as f64 / bytes as f64
     }
 
+    /// Blocks that are more than the leader may copy to everyone.
+    fn burst(&self) -> Range<usize> {
+        if self.nodes.len() < 9 { 600_000..900_000 } else { 100_000..300_000 }
+    }
+
+    /// The spare is one piece more, and a small cluster has few pieces.
+    fn copies_max(&self) -> f64 {
+        if self.nodes.len() < 9 { 1.6 } else { 1.3 }
+    }
+
     /// What relaying added to each delivery, sorted. Every follower that hears must have every message.
     fn added_us(&self, messages: &Range<usize>) -> Vec<u64> {
         let mut added = Vec::new();
@@ -219,6 +244,9 @@ fn settled(seeds: u64) -> impl Iterator<Item = Network> {
         (0..seeds).map(move |seed| {
             let seed = seed * 100_000 + u64::from(members) + apart_us;
             let mut network = Network::new(seed, members).in_three_sites(apart_us);
+            // As in a burst, but with less to copy.
+            network.nodes[0].allowance = Allowance::none();
+            network.block_bytes = RELAYED_BYTES_MIN..100_000;
             let first = network.run(SECOND);
             assert!(network.worst_us(&first) < PATIENCE_US + 2 * apart_us + 2 * MS, "seed {seed}");
             network
@@ -227,10 +255,11 @@ fn settled(seeds: u64) -> impl Iterator<Item = Network> {
 }
 
 #[test]
-fn the_leader_sends_about_one_copy_and_distance_adds_no_delay() {
+fn in_a_burst_the_leader_sends_little_over_one_copy_and_distance_adds_no_delay() {
     for mut network in settled(1) {
+        (network.nodes[0].allowance, network.block_bytes) = (Allowance::default(), network.burst());
         let messages = network.run(3 * SECOND);
-        assert!(network.copies(0, &messages) < 1.15, "seed {}", network.seed);
+        assert!(network.copies(0, &messages) < network.copies_max(), "seed {}", network.seed);
         assert!(network.worst_us(&messages) < MS, "seed {}", network.seed);
     }
 }
@@ -240,7 +269,7 @@ fn followers_share_the_work() {
     let mut network = Network::new(1, 9);
     network.run(SECOND);
     let messages = network.run(3 * SECOND);
-    assert!(network.followers().all(|node| (0.8..1.0).contains(&network.copies(node, &messages))));
+    assert!(network.followers().all(|node| (1.0..1.2).contains(&network.copies(node, &messages))));
 }
 
 #[test]
@@ -249,7 +278,7 @@ fn a_leader_far_from_everyone_sends_a_copy_to_each_site() {
     (network.sites, network.apart_us) = (vec![0, 1, 1, 1, 1, 2, 2, 2, 2], 20 * MS);
     network.run(SECOND);
     let messages = network.run(3 * SECOND);
-    assert!((2.0..2.15).contains(&network.copies(0, &messages)));
+    assert!((2.0..2.6).contains(&network.copies(0, &messages)));
     assert!(network.worst_us(&messages) < MS);
 }
 
@@ -262,14 +291,17 @@ fn a_thin_uplink_carries_large_blocks_and_recovers_from_a_jam() {
         let flows_after = |network: &mut Network, duration_us| {
             network.run(duration_us);
             let messages = network.run(SECOND);
-            assert!(network.copies(0, &messages) < 1.2, "{members} members, seed {seed}");
+            let copies_max = network.copies_max();
+            assert!(network.copies(0, &messages) < copies_max, "{members} members, seed {seed}");
             assert!(network.worst_us(&messages) < 40 * MS, "{members} members, seed {seed}");
         };
         flows_after(&mut network, 0);
         (0..40).for_each(|_| network.send(400_000));
         flows_after(&mut network, 2 * SECOND);
         for relay in network.followers() {
-            network.followers().for_each(|to| network.nodes[0].routes.miss(relay, to));
+            for to in network.followers() {
+                network.nodes[0].routes.report(network.now_us, to, 0, &[(relay, SECOND)]);
+            }
         }
         flows_after(&mut network, 2 * SECOND);
         // With 32 members, a link this thin jams again now and then, once the strain is forgotten.
@@ -302,28 +334,81 @@ fn any_minority_can_fall_silent_and_come_back() {
         let after = network.run(2 * SECOND);
         // With no relay left in the leader's site, a distant one may be used.
         assert!(network.worst_us(&after) < MS + 2 * network.apart_us.min(5 * MS), "seed {seed}");
-        assert!(network.copies(0, &after) < 3.2, "seed {seed}");
+        assert!(network.copies(0, &after) < 3.2 * 1.5, "seed {seed}");
 
         network.silent.clear();
         network.run(4 * SECOND);
         let healed = network.run(SECOND);
         assert!(network.worst_us(&healed) < 11 * MS, "seed {seed}");
-        assert!(network.copies(0, &healed) < 3.2, "seed {seed}");
+        assert!(network.copies(0, &healed) < 3.2 * 1.5, "seed {seed}");
     }
 }
 
 #[test]
-fn a_slow_relay_does_not_raise_p99() {
+fn a_slow_relay_delays_nothing() {
     for (share, late_us) in [(1.0, 4 * MS), (1.0, 12 * MS), (1.0, 300 * MS), (0.1, 30 * MS)] {
         for seed in 0..4 {
             let mut network = Network::new(seed, 9);
             network.run(SECOND);
             network.slow = Some((network.pick_followers(1)[0], share, late_us));
-            let messages = network.run(20 * SECOND);
-            let added = network.added_us(&messages);
-            assert!(added[added.len() * 99 / 100] < MS, "seed {seed}: {share} by {late_us}");
-            assert!(added[added.len() - 1] < PATIENCE_US + 2 * MS);
-            assert!(network.copies(0, &messages) < 1.15);
+            let messages = network.run(10 * SECOND);
+            assert!(network.worst_us(&messages) < MS, "seed {seed}: {share} by {late_us}");
+            assert!(network.copies(0, &messages) < 1.3);
+        }
+    }
+}
+
+#[test]
+fn four_congested_followers_delay_no_other() {
+    for (seed, block_bytes) in (0..4).zip([20_000..60_000, 100_000..300_000].into_iter().cycle()) {
+        let mut network = Network::new(seed, 9);
+        network.block_bytes = block_bytes;
+        network.run(SECOND);
+        network.congested = (network.pick_followers(4), 300 * MS);
+        network.run(SECOND);
+        let messages = network.run(3 * SECOND);
+        network.silent = network.congested.0.clone();
+        assert!(network.worst_us(&messages) < MS, "seed {seed}");
+    }
+}
+
+#[test]
+fn stolen_time_does_not_turn_relaying_off() {
+    for seed in 0..4 {
+        let mut network = Network::new(seed, 9);
+        network.stolen = 0.03;
+        network.run(SECOND);
+        let messages = network.run(10 * SECOND);
+        assert!(network.copies(0, &messages) < 1.3, "seed {seed}");
+    }
+}
+
+#[test]
+fn under_an_easy_load_everyone_gets_a_copy_unless_the_link_is_too_thin() {
+    let mut network = Network::new(1, 9);
+    network.block_bytes = 40_000..100_000;
+    let messages = network.run(SECOND);
+    assert!(network.worst_us(&messages) < 400);
+    assert!(network.followers().all(|node| network.copies(node, &messages) < 0.001));
+
+    network.uplink = 40;
+    network.run(30 * SECOND);
+    let messages = network.run(30 * SECOND);
+    assert!(network.copies(0, &messages) < 1.55);
+    assert!(network.worst_us(&messages) < 40 * MS);
+}
+
+#[test]
+fn any_one_piece_can_be_done_without() {
+    for (bytes, count) in [(0, 2), (5, 7), (1000, 1), (1001, 2), (1006, 7)] {
+        let message = Bytes::from_iter((0..bytes).map(|at: usize| (at * at + 1) as u8));
+        for lost in 0..=count {
+            let mut pieces = Vec::from_iter(pieces::cut(&message, count).into_iter().map(Some));
+            pieces[lost] = None;
+            assert_eq!(
+                (pieces::lacking(&pieces), pieces::join(&pieces, bytes)),
+                (0, message.clone())
+            );
         }
     }
 }
@@ -359,7 +444,7 @@ fn no_fault_reorders_a_message_or_stops_later_ones() {
 }
 
 fn notice(id: u64) -> Frame {
-    Frame::Notice { id, sent_us: 0, pieces: 1, carried: Vec::new() }
+    Frame::Notice { id, sent_us: 0, bytes: 0, sources: vec![2], carried: Vec::new() }
 }
 
 #[test]
