@@ -40,16 +40,22 @@ pub(crate) struct Contents {
 }
 
 impl Contents {
-    pub fn encode(&self, out: &mut Vec<u8>) {
-        let mut addresses = AddressEncoder::with_capacity(2 * self.transactions.len());
-        put_varint(out, self.env.number);
-        put_varint(out, self.env.timestamp);
-        put_varint(out, self.timestamp_ms);
-        out.extend_from_slice(self.roots.transactions.as_slice());
-        out.extend_from_slice(self.roots.receipts.as_slice());
-        out.extend_from_slice(self.roots.bloom.as_slice());
-        put_varint(out, self.transactions.len() as u64);
-        for Included { raw, sender, outcome, .. } in &self.transactions {
+    /// All that comes before the transactions.
+    pub fn encode_head(env: BlockEnv, timestamp_ms: u64, roots: &Roots) -> Vec<u8> {
+        let mut out = Vec::new();
+        put_varint(&mut out, env.number);
+        put_varint(&mut out, env.timestamp);
+        put_varint(&mut out, timestamp_ms);
+        out.extend_from_slice(roots.transactions.as_slice());
+        out.extend_from_slice(roots.receipts.as_slice());
+        out.extend_from_slice(roots.bloom.as_slice());
+        out
+    }
+
+    pub fn encode_rest(out: &mut Vec<u8>, transactions: &[Included], writes: &[Write]) {
+        let mut addresses = AddressEncoder::with_capacity(2 * transactions.len());
+        put_varint(out, transactions.len() as u64);
+        for Included { raw, sender, outcome, .. } in transactions {
             put_bytes(out, raw);
             addresses.put(out, *sender);
             out.push(outcome.success.into());
@@ -57,7 +63,7 @@ impl Contents {
             put_varint(out, outcome.logs.len() as u64);
             outcome.logs.iter().for_each(|log| put_log(out, &mut addresses, log));
         }
-        writes::encode(out, &mut addresses, &self.writes);
+        writes::encode(out, &mut addresses, writes);
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {

@@ -59,14 +59,13 @@ pub(crate) struct Packed {
 }
 
 impl Packed {
-    /// `encode` writes the contents.
-    pub fn new(encode: impl FnOnce(&mut Vec<u8>), gateways: &[u64], is_idle: bool) -> Self {
+    /// `plain` is the encoded contents.
+    pub fn new(plain: &[u8], gateways: &[u64], is_idle: bool) -> Self {
         const PREAMBLE_BYTES_MAX: usize = 24;
-        let (mut plain, mut packed) = (Scratch::empty(), Scratch::empty());
-        encode(&mut plain);
+        let mut packed = Scratch::empty();
         assert!(plain.len() <= CONTENTS_BYTES_MAX, "no node could decode this block");
         packed.reserve(compress_bound(plain.len()));
-        let compress = |zstd: &mut Compressor| zstd.compress_to_buffer(&plain, &mut *packed);
+        let compress = |zstd: &mut Compressor| zstd.compress_to_buffer(plain, &mut *packed);
         COMPRESSOR.with_borrow_mut(compress).expect("zstd compresses anything");
         let gateways = gateways::encode(gateways);
         let size = PREAMBLE_BYTES_MAX + packed.len() + gateways.len() + TRAILER_BYTES;

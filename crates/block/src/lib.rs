@@ -8,6 +8,7 @@ mod contents;
 mod frame;
 mod gateways;
 mod genesis;
+mod hands;
 mod header;
 mod included;
 mod lattice;
@@ -21,6 +22,7 @@ mod writes;
 
 pub use block::{Block, Preceding};
 pub use genesis::{Genesis, GenesisHeader};
+pub use hands::{Alone, Hands};
 pub use included::{Included, LogRef, Logs, Unsealed};
 pub use lattice::Lattice;
 pub use roots::Roots;

@@ -8,7 +8,7 @@ use forewarn_types::Outcome;
 use crate::trie::ordered_root;
 use crate::{Block, Included, LogRef};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Roots {
     pub transactions: B256,
     pub receipts: B256,
@@ -17,19 +17,26 @@ pub struct Roots {
 
 impl Roots {
     pub fn compute(transactions: &[Included]) -> Self {
+        let (receipts, bloom) = Self::of_receipts(transactions);
+        Self { transactions: Self::of_transactions(transactions), receipts, bloom }
+    }
+
+    pub(crate) fn of_receipts(transactions: &[Included]) -> (B256, Bloom) {
         let (hashes, places) = hash_bloom_inputs(transactions);
         let mut hashes = places.into_iter().map(|place| hashes[place as usize]);
         let (mut bloom, mut gas_used) = (Bloom::ZERO, 0);
-        let receipts = ordered_root(transactions, |included, out| {
+        let root = ordered_root(transactions, |included, out| {
             let count = included.outcome.logs.iter().map(|log| 1 + log.topics.len()).sum();
             let own = bloom_of_hashes(hashes.by_ref().take(count));
             bloom.accrue_bloom(&own);
             gas_used += included.outcome.gas_used;
             put_receipt(out, included, gas_used, &own);
         });
-        let transactions =
-            ordered_root(transactions, |included, out| out.extend_from_slice(&included.raw));
-        Self { transactions, receipts, bloom }
+        (root, bloom)
+    }
+
+    pub(crate) fn of_transactions(transactions: &[Included]) -> B256 {
+        ordered_root(transactions, |included, out| out.extend_from_slice(&included.raw))
     }
 
     /// What `block`'s header says they are.

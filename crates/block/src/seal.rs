@@ -11,7 +11,8 @@ use crate::contents::Contents;
 use crate::frame::{Link, Packed};
 use crate::included::Gatherer;
 use crate::order::sort_changes;
-use crate::{Block, Lattice, Roots, Unsealed, header};
+use crate::scratch::Scratch;
+use crate::{Alone, Block, Hands, Included, Lattice, Roots, Unsealed, header};
 
 /// Followers keep no lattice, so a new leader rebuilds it from the last block that carried one. A
 /// block carries it once this many writes, or blocks, have passed: about 8 ms of hashing.
@@ -34,7 +35,7 @@ impl Body {
         transactions: Vec<Unsealed>,
         writes: Vec<Write>,
     ) -> Self {
-        Self::forwarded(env, timestamp_ms, transactions, Vec::new(), writes)
+        Self::forwarded(env, timestamp_ms, transactions, Vec::new(), writes, &Alone)
     }
 
     /// The same, with [`Block::gateways`].
@@ -44,10 +45,11 @@ impl Body {
         transactions: Vec<Unsealed>,
         gateways: Vec<u64>,
         writes: Vec<Write>,
+        hands: &impl Hands,
     ) -> Self {
         assert!(gateways.is_empty() || gateways.len() == transactions.len());
         let is_idle = transactions.is_empty() && writes.is_empty();
-        Self::build(env, timestamp_ms, transactions, gateways, writes, is_idle)
+        Self::build(env, timestamp_ms, transactions, gateways, writes, is_idle, hands)
     }
 
     fn build(
@@ -57,20 +59,50 @@ impl Body {
         gateways: Vec<u64>,
         mut writes: Vec<Write>,
         is_idle: bool,
+        hands: &impl Hands,
     ) -> Self {
         sort_changes(&mut writes);
-        let mut change = Box::<Lattice>::default();
-        change.apply(&writes);
-        let (transactions, held_bytes) = Gatherer::of(&transactions).finish();
-        let roots = Roots::compute(&transactions);
+        let hash_writes = || {
+            let mut change = Box::<Lattice>::default();
+            change.apply(&writes);
+            change
+        };
+        let pack = || {
+            let (transactions, held_bytes) = Gatherer::of(&transactions).finish();
+            let (roots, plain) = encode(env, timestamp_ms, &transactions, &writes, hands);
+            (transactions, held_bytes, roots, Packed::new(&plain, &gateways, is_idle))
+        };
+        let (change, (transactions, held_bytes, roots, packed)) = hands.both(hash_writes, pack);
         let contents = Contents { env, timestamp_ms, roots, transactions, writes, held_bytes };
-        let packed = Packed::new(|out| contents.encode(out), &gateways, is_idle);
         Self { contents, gateways, packed, change }
     }
 
     pub fn number(&self) -> u64 {
         self.contents.env.number
     }
+}
+
+/// The roots come first in the contents, but are filled in last, so that encoding need not wait.
+fn encode(
+    env: BlockEnv,
+    timestamp_ms: u64,
+    transactions: &[Included],
+    writes: &[Write],
+    hands: &impl Hands,
+) -> (Roots, Scratch) {
+    let mut plain = Scratch::empty();
+    let ((receipts, bloom), root) = hands.both(
+        || Roots::of_receipts(transactions),
+        || {
+            plain.extend(Contents::encode_head(env, timestamp_ms, &Roots::default()));
+            Contents::encode_rest(&mut plain, transactions, writes);
+            Roots::of_transactions(transactions)
+        },
+    );
+    let roots = Roots { transactions: root, receipts, bloom };
+    let head = Contents::encode_head(env, timestamp_ms, &roots);
+    plain[..head.len()].copy_from_slice(&head);
+    (roots, plain)
 }
 
 /// The newest block of a chain that is being extended.
@@ -140,5 +172,14 @@ impl Tip {
 pub fn seal_correction(spec: &ChainSpec, parent: &Block, lattice: Lattice) -> Bytes {
     let env = BlockEnv { number: parent.number() + 1, ..parent.env() };
     let mut tip = Tip { gap_blocks: LATTICE_GAP_BLOCKS, ..Tip::after(spec, parent, lattice) };
-    tip.seal(Body::build(env, parent.timestamp_ms, Vec::new(), Vec::new(), Vec::new(), false)).1
+    tip.seal(Body::build(
+        env,
+        parent.timestamp_ms,
+        Vec::new(),
+        Vec::new(),
+        Vec::new(),
+        false,
+        &Alone,
+    ))
+    .1
 }

@@ -1,7 +1,7 @@
 //! Turns cuts into blocks, off the executor's thread.
 //!
 //! A cut goes to the first sealer that is free, so under an easy load one does all the work, and its
-//! buffers stay in its core's cache. Each works out its block's roots and commitment alone, and then
+//! buffers stay in its core's cache. It gives the lattice and the receipts' root to helpers, and then
 //! waits for its turn at the chain's tip, which keeps the proposals in order.
 
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use alloy_primitives::B256;
 use crossbeam_channel::{Sender, bounded};
-use forewarn_block::{Block, Body, Tip};
+use forewarn_block::{Alone, Block, Body, Hands, Tip};
 use forewarn_types::{Niceness, prefetch};
 use parking_lot::{Condvar, Mutex};
 
@@ -23,6 +23,9 @@ use crate::stage::Stage;
 
 /// Sealing a payment can cost several times what executing it does.
 const SEALERS: usize = 4;
+const HELPERS: usize = 2;
+/// For fewer transactions, waking a helper takes about as long as its work.
+const HELPED_TRANSACTIONS_MIN: usize = 24;
 /// Cuts that wait for each sealer before the executor does.
 const CUTS_QUEUED_MAX: usize = 2;
 
@@ -44,6 +47,23 @@ impl Sealers {
         sealer.load.fetch_add(1, Relaxed);
         // It fails only if the sealer has panicked.
         let _ = sealer.cuts.send((cut, spent, Instant::now()));
+    }
+}
+
+struct Helpers(rayon::ThreadPool);
+
+impl Hands for Helpers {
+    fn both<A: Send, B>(
+        &self,
+        first: impl FnOnce() -> A + Send,
+        second: impl FnOnce() -> B,
+    ) -> (A, B) {
+        let mut result = None;
+        let second = self.0.in_place_scope(|scope| {
+            scope.spawn(|_| result = Some(first()));
+            second()
+        });
+        (result.expect("a scope waits for its jobs"), second)
     }
 }
 
@@ -76,16 +96,28 @@ pub(super) fn start(
 ) -> std::io::Result<Sealers> {
     let (sealed, cluster) = (sealed.clone(), cluster.clone());
     let chain = Arc::new(Chain { tip: Mutex::new(tip), moved: Condvar::new(), sealed, cluster });
+    let helpers = rayon::ThreadPoolBuilder::new()
+        .num_threads(HELPERS)
+        .thread_name(|rank| format!("sealer-{}", SEALERS + rank))
+        .start_handler(|_| Niceness::Pipeline.set());
+    let helpers = Arc::new(Helpers(helpers.build().map_err(std::io::Error::other)?));
     let sealers = (0..SEALERS).map(|rank| {
         let (sender, cuts) = bounded::<(Cut, Spent, Instant)>(CUTS_QUEUED_MAX);
         let (chain, load) = (chain.clone(), Arc::<AtomicUsize>::default());
+        let helpers = helpers.clone();
         let sealer = Sealer { cuts: sender, load: load.clone() };
         thread::Builder::new().name(format!("sealer-{rank}")).spawn(move || {
             Niceness::Pipeline.set();
             let sealing = Stage::new("sealing");
             for (cut, spent, cut_at) in cuts {
                 let transactions = cut.transactions.len();
-                chain.extend(cut.into_body());
+                // Only the first has help. If the others have work, there are no cores to spare.
+                let is_helped = rank == 0 && transactions >= HELPED_TRANSACTIONS_MIN;
+                chain.extend(if is_helped {
+                    cut.into_body(&*helpers)
+                } else {
+                    cut.into_body(&Alone)
+                });
                 sealing.add(cut_at.elapsed(), transactions);
                 free(spent);
                 load.fetch_sub(1, Relaxed);

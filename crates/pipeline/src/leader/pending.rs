@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::mem::{replace, take};
 
 use alloy_consensus::Transaction as _;
-use forewarn_block::{Body, Unsealed};
+use forewarn_block::{Body, Hands, Unsealed};
 use forewarn_types::{BlockEnv, Key, Transaction, Value, Write};
 
 use super::Options;
@@ -29,8 +29,15 @@ pub struct Cut {
 
 impl Cut {
     /// All of sealing that needs no parent.
-    pub fn into_body(self) -> Body {
-        Body::forwarded(self.env, self.timestamp_ms, self.transactions, self.gateways, self.writes)
+    pub fn into_body(self, hands: &impl Hands) -> Body {
+        Body::forwarded(
+            self.env,
+            self.timestamp_ms,
+            self.transactions,
+            self.gateways,
+            self.writes,
+            hands,
+        )
     }
 }
 

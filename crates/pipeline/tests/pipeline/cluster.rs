@@ -334,7 +334,7 @@ impl Cluster {
         }
         // A key that is changed back within the block is no part of its write set.
         changed.retain(|_, (old, new)| old != new);
-        let (block, _) = self.tip.seal(cut.into_body());
+        let (block, _) = self.tip.seal(cut.into_body(&forewarn_block::Alone));
         let places = block.transactions.iter().enumerate();
         self.committed.extend(places.map(|(at, it)| (it.hash, (block.clone(), at))));
         let writes = block.writes.iter().map(|it| (it.key, (it.old.clone(), it.new.clone())));

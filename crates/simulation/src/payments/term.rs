@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use bytes::Bytes;
-use forewarn_block::{Block, Tip};
+use forewarn_block::{Alone, Block, Tip};
 use forewarn_evm::Rehearser;
 use forewarn_ledger::testing::SPEC;
 use forewarn_pipeline::cost::{Costs, Tier};
@@ -232,7 +232,7 @@ impl Host for Machinery<'_> {
     }
 
     fn seal(&mut self, cut: Cut, _: Vec<Box<Job>>) {
-        let (block, bytes) = self.desk.tip.seal(cut.into_body());
+        let (block, bytes) = self.desk.tip.seal(cut.into_body(&Alone));
         self.desk.sealed.insert(block.number(), block.clone());
         self.desk.turn.blocks.push((block.number(), bytes));
     }
