@@ -175,10 +175,12 @@ impl Link {
         self.channel.set_thread_priority();
         let mut delay = REDIAL_DELAY_MIN;
         loop {
+            let mut dialled = Instant::now();
             let error = match shared.dial(self.peer, Some(self.channel)) {
                 Ok(connection) => {
                     delay = REDIAL_DELAY_MIN;
                     let Err(error) = self.pump(connection);
+                    dialled = Instant::now();
                     *self.writer.lock() = None;
                     let mut state = self.state.lock();
                     (state.outbound, state.queue, state.queued_bytes) = (None, Vec::new(), 0);
@@ -201,7 +203,8 @@ impl Link {
                 self.report(&error);
             }
             if !state.nudged {
-                self.wake.wait_for(&mut state, delay);
+                // An attempt that timed out has waited long enough.
+                self.wake.wait_until(&mut state, dialled + delay);
             }
             state.nudged = false;
             delay = (delay * 2).min(REDIAL_DELAY_MAX);
