@@ -1,9 +1,13 @@
 //! Where the node's applier and herald wait for their [`Mailbox`](crate::apply::Mailbox). Entries come
-//! from memory while they keep up, and the applier's from the log when it lags.
+//! from memory while they keep up, and from the log when they lag.
 
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use forewarn_log::LogReader;
+use forewarn_types::Entry;
 use parking_lot::MutexGuard;
 
 use crate::apply::{Due, Event, News};
@@ -23,18 +27,41 @@ pub struct Events(pub(crate) Arc<Driver>);
 impl Events {
     /// Blocks for each piece of news, and ends likewise. It is for one thread.
     pub fn news(&self) -> impl Iterator<Item = News> + Send + use<> {
-        let driver = self.0.clone();
+        let (driver, mut fetched) = (self.0.clone(), VecDeque::<Entry>::new());
         std::iter::from_fn(move || {
             let mut state = driver.state.lock();
-            loop {
-                let State { mailbox, tail, stopped, .. } = &mut *state;
-                match mailbox.news(|index| tail.get(index).cloned()) {
-                    None if !*stopped => driver.wake.herald.wait(&mut state),
-                    news => return news,
+            while !state.stopped {
+                let State { mailbox, tail, .. } = &mut *state;
+                let news = mailbox.news(|index| {
+                    while fetched.pop_front_if(|entry| entry.id.index < index).is_some() {}
+                    let fetched = fetched.pop_front_if(|entry| entry.id.index == index);
+                    fetched.or_else(|| tail.get(index).cloned())
+                });
+                match mailbox.unproclaimed().map(RangeInclusive::into_inner) {
+                    _ if news.is_some() => return news,
+                    None => driver.wake.herald.wait(&mut state),
+                    Some((first, last)) => {
+                        // The applier reports a failure.
+                        let entries =
+                            MutexGuard::unlocked(&mut state, || fetch(&driver.log, first));
+                        // Later ones may yet be replaced.
+                        fetched
+                            .extend(entries.into_iter().flatten().filter(|it| it.id.index <= last));
+                    }
                 }
             }
+            None
         })
     }
+}
+
+/// Pauses if it finds nothing.
+fn fetch(log: &LogReader, first: u64) -> forewarn_log::Result<Vec<Entry>> {
+    let entries = log.entries(first, BATCH_BYTES_MAX);
+    if !entries.as_ref().is_ok_and(|entries| !entries.is_empty()) {
+        std::thread::sleep(RETRY_DELAY);
+    }
+    entries
 }
 
 impl Iterator for Events {
@@ -68,11 +95,10 @@ impl Iterator for Events {
                 Some(entries) => entries,
                 None if state.stopped => return None,
                 None => MutexGuard::unlocked(&mut state, || {
-                    log.entries(first, BATCH_BYTES_MAX).unwrap_or_else(|error| {
+                    fetch(log, first).unwrap_or_else(|error| {
                         if !std::mem::replace(&mut failing, true) {
                             tracing::error!("cannot apply entry {first} yet: {error}");
                         }
-                        std::thread::sleep(RETRY_DELAY);
                         Vec::new()
                     })
                 }),

@@ -3,6 +3,7 @@
 #[path = "../../peers/tests/support/mod.rs"]
 mod support;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use forewarn_disk::{Disk, DiskModel};
 use forewarn_log::Log;
 use forewarn_peers::{Authority, Peers};
-use forewarn_replication::apply::Event;
+use forewarn_replication::apply::{Event, News};
 use forewarn_replication::{ChangeError, Options, Replication, Role};
 use forewarn_types::{Members, NodeId, Payload, Position};
 use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
@@ -39,6 +40,8 @@ struct Node {
     /// While a test holds it, the applier is stuck.
     gate: Arc<Mutex<()>>,
     applier: Option<JoinHandle<()>>,
+    /// The blocks that its herald was told are committed, by number.
+    proclaimed: Arc<Mutex<BTreeMap<u64, Bytes>>>,
 }
 
 struct Cluster {
@@ -141,6 +144,17 @@ impl Cluster {
             Options::default(),
         );
         let gate = Arc::new(Mutex::new(()));
+        let (news, proclaimed) = (events.news(), Arc::<Mutex<BTreeMap<_, _>>>::default());
+        let shared = proclaimed.clone();
+        std::thread::spawn(move || {
+            for news in news {
+                if let News::Decided(entry) = news
+                    && let Payload::Block { number, bytes } = entry.payload
+                {
+                    shared.lock().insert(number, bytes);
+                }
+            }
+        });
         let (shared, passage) = (applied.clone(), gate.clone());
         let applier = std::thread::spawn(move || {
             for event in events {
@@ -149,7 +163,7 @@ impl Cluster {
             }
         });
         self.nodes[usize::from(id)] =
-            Some(Node { peers, replication, applied, gate, applier: Some(applier) });
+            Some(Node { peers, replication, applied, gate, applier: Some(applier), proclaimed });
     }
 
     fn crash(&mut self, id: NodeId) {
@@ -311,6 +325,24 @@ fn a_stuck_applier_holds_up_nobody_and_then_catches_up_from_its_log() {
     let held = gate.lock();
     (0..50).for_each(|_| cluster.commit(1, 400_000));
     drop(held);
+    cluster.await_agreement();
+}
+
+#[test]
+fn a_herald_runs_ahead_of_a_stuck_applier_even_from_the_log_but_not_far() {
+    let mut cluster = Cluster::start(4, 4 << 20);
+    let Node { gate, proclaimed, .. } = cluster.node(cluster.followers()[0]);
+    let (gate, proclaimed) = (gate.clone(), proclaimed.clone());
+    let (stuck, held) = (gate.lock(), proclaimed.lock());
+    (0..50).for_each(|_| cluster.commit(1, 400_000));
+    cluster.commit(200, 100);
+    drop(held);
+    eventually("the herald to go on", || (proclaimed.lock().len() >= 100).then_some(()));
+    cluster.commit(1, 100);
+    let proclaimed = proclaimed.lock().clone();
+    assert!(proclaimed.len() <= 128);
+    assert!(proclaimed.values().eq(&cluster.committed[..proclaimed.len()]));
+    drop(stuck);
     cluster.await_agreement();
 }
 

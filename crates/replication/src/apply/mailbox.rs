@@ -187,7 +187,12 @@ impl<D> Mailbox<D> {
             && (has_more(self.proclaimed, self.decided) || has_more(self.foreseen, self.appended))
     }
 
-    /// An entry that `read` does not give is left to the applier.
+    /// The committed entries that the herald has yet to have, if it may have the first now.
+    pub fn unproclaimed(&self) -> Option<RangeInclusive<u64>> {
+        Some(self.proclaimed + 1..=self.decided).filter(|it| self.has_news() && !it.is_empty())
+    }
+
+    /// There is none for as long as `read` does not give the entry.
     pub fn news(&mut self, read: impl FnOnce(u64) -> Option<Entry>) -> Option<News> {
         if !self.has_news() {
             None
