@@ -8,11 +8,13 @@
 pub mod differences;
 mod environment;
 mod machine;
+mod planted;
 mod program;
 mod refusal;
 mod rehearsal;
 mod sandbox;
 mod steering;
+mod stretch;
 mod supervision;
 mod view;
 mod writes;

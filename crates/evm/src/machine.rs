@@ -21,6 +21,7 @@ use revm::interpreter::{Host, Instruction, InstructionResult};
 
 use crate::environment::{Context, Evm, new_evm, transaction_env};
 use crate::refusal::refusal;
+use crate::stretch::Stretches;
 use crate::supervision;
 use crate::view::{StateView, Unavailable};
 use crate::writes::net_writes;
@@ -68,9 +69,26 @@ pub struct Machine {
 }
 
 impl Machine {
+    /// revm, and nothing else.
     pub fn new(spec: &ChainSpec) -> Self {
         let evm = new_evm(spec, &BlockEnv::default(), LentView(None), ());
         Self { evm: Box::new(evm), handler: Watchful::default() }
+    }
+
+    /// A machine that gives the same results sooner, once it has run a contract a few times.
+    pub fn quick(spec: &ChainSpec) -> Self {
+        Self::with_stretches(spec, false)
+    }
+
+    /// For tests: a quick machine that takes every short cut from its first transaction on.
+    pub fn eager(spec: &ChainSpec) -> Self {
+        Self::with_stretches(spec, true)
+    }
+
+    fn with_stretches(spec: &ChainSpec, is_eager: bool) -> Self {
+        let mut machine = Self::new(spec);
+        machine.handler.stretches = Some(Box::new(Stretches::new(is_eager)));
+        machine
     }
 
     /// A machine that answers any question about the block's number by asking its view for a block
@@ -174,6 +192,7 @@ impl Machine {
 struct Watchful {
     used_coinbase: Cell<bool>,
     supervised: bool,
+    stretches: Option<Box<Stretches>>,
 }
 
 impl Handler for Watchful {
@@ -186,8 +205,8 @@ impl Handler for Watchful {
         evm: &mut Self::Evm,
         first: FrameInit,
     ) -> Result<FrameResult, Self::Error> {
-        match self.supervised {
-            true => supervision::run(evm, first),
+        match self.supervised || self.stretches.is_some() {
+            true => supervision::run(evm, self.stretches.as_deref_mut(), first),
             false => MainnetHandler::default().run_exec_loop(evm, first),
         }
     }

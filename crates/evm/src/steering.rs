@@ -38,7 +38,7 @@ impl Steering {
 
 /// Whether every way on from `start` reverts. It follows jumps to constants, which includes the
 /// returns of the compiler's own helpers.
-fn is_doomed(code: &[u8], start: usize, steps: &mut u64) -> bool {
+pub(crate) fn is_doomed(code: &[u8], start: usize, steps: &mut u64) -> bool {
     let mut ways = vec![(start, Stack::new())];
     while let Some((at, stack)) = ways.last_mut() {
         *steps += 1;

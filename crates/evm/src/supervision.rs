@@ -1,18 +1,23 @@
-//! revm's run loop, for a view that limits the time that a run may take, or that guesses values.
+//! revm's run loop, for a machine with stretches, or for a view that limits the time that a run may
+//! take, or that guesses values.
 //!
 //! Until the view stops it or guesses, a supervised run is step for step an ordinary one.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
-use revm::bytecode::opcode::{JUMPI, SSTORE};
+use revm::bytecode::opcode::{JUMP, JUMPI, SSTORE};
+use revm::context_interface::cfg::GasParams;
 use revm::handler::{EvmTr, FrameResult, ItemOrResult};
-use revm::interpreter::FrameInput;
+use revm::interpreter::interpreter::EthInterpreter;
 use revm::interpreter::interpreter_action::FrameInit;
 use revm::interpreter::interpreter_types::{Jumps, LoopControl};
+use revm::interpreter::{FrameInput, GasTable, Host, InstructionContext, InstructionTable, Interpreter};
 use revm::precompile::u64_to_address;
 
-use crate::environment::Evm;
+use crate::environment::{Context, Evm};
 use crate::steering::Steering;
+use crate::stretch::{Code, End, Outside, Stretches};
 use crate::view::{StateView, Unavailable};
 
 type Error = revm::context::result::EVMError<Unavailable>;
@@ -27,7 +32,7 @@ const SHORT_PRECOMPILES: [u64; 7] = [1, 2, 3, 4, 6, 7, 0x100];
 const OVERWRITE_GAS: u64 = 2_900;
 
 /// Runs a transaction's frames. Fails with [`Unavailable`] once the view has no time left.
-pub(crate) fn run<V: StateView>(evm: &mut Evm<V>, first: FrameInit) -> Result<FrameResult, Error> {
+pub(crate) fn run<V: StateView>(evm: &mut Evm<V>, mut stretches: Option<&mut Stretches>, first: FrameInit) -> Result<FrameResult, Error> {
     let (mut next, mut unchecked_gas, mut steering) = (Some(first), 0, Steering::default());
     loop {
         let result = match next.take() {
@@ -38,7 +43,7 @@ pub(crate) fn run<V: StateView>(evm: &mut Evm<V>, first: FrameInit) -> Result<Fr
                     ItemOrResult::Result(result) => result,
                 }
             }
-            None => match run_frame(evm, &mut unchecked_gas, &mut steering)? {
+            None => match run_frame(evm, stretches.as_deref_mut(), &mut unchecked_gas, &mut steering)? {
                 ItemOrResult::Item(init) => {
                     next = Some(init);
                     continue;
@@ -56,7 +61,7 @@ pub(crate) fn run<V: StateView>(evm: &mut Evm<V>, first: FrameInit) -> Result<Fr
 }
 
 fn time_left(view: &mut impl StateView) -> Result<Duration, Unavailable> {
-    view.time_left().filter(|left| !left.is_zero()).ok_or(Unavailable)
+    Some(view.time_left().unwrap_or(Duration::MAX)).filter(|left| !left.is_zero()).ok_or(Unavailable)
 }
 
 /// Fails if `init` calls a precompile that could outlast the time left. A precompile checks its
@@ -80,45 +85,111 @@ fn afford_precompile<V: StateView>(evm: &mut Evm<V>, init: &FrameInit) -> Result
 /// `EvmTr::frame_run`, with a look at the clock for every [`CHECK_GAS`].
 fn run_frame<V: StateView>(
     evm: &mut Evm<V>,
+    stretches: Option<&mut Stretches>,
     unchecked_gas: &mut u64,
     steering: &mut Steering,
 ) -> Result<ItemOrResult<FrameInit, FrameResult>, Error> {
-    let (frame, context) = (evm.frame_stack.get(), &mut evm.ctx);
+    let frame = evm.frame_stack.get();
     let (table, prices) = (evm.instruction.instruction_table(), evm.instruction.gas_table());
     let interpreter = &mut frame.interpreter;
-    let mut checked_at = interpreter.gas.remaining().saturating_add(*unchecked_gas);
-    let end = loop {
-        let gas = interpreter.gas.remaining();
-        // Counted before the step, since a call's step also takes the gas that it passes on.
-        *unchecked_gas = checked_at.saturating_sub(gas);
-        if *unchecked_gas >= CHECK_GAS {
-            time_left(&mut context.journaled_state.database.0)?;
-            checked_at = gas;
-        }
-        let opcode = interpreter.bytecode.opcode();
-        let is_guessing = || context.journaled_state.database.0.has_guessed();
-        if opcode == JUMPI && is_guessing() {
-            checked_at += steering.avoid_revert(interpreter);
-        }
-        if let Err(end) = interpreter.step(table, prices, context) {
-            break end;
-        }
-        // A slot that is guessed to be empty costs four times as much to write, and running out of
-        // gas would hide the keys to come.
-        if opcode == SSTORE && context.journaled_state.database.0.has_guessed() {
-            let excess = (gas - interpreter.gas.remaining()).saturating_sub(OVERWRITE_GAS);
-            interpreter.gas.erase_cost(excess);
-        }
-    };
+    let checked_at = interpreter.gas.remaining().saturating_add(*unchecked_gas);
+    let mut supervisor = Supervisor { context: &mut evm.ctx, table, prices, checked_at };
+    // A constructor runs once.
+    let hash = interpreter.bytecode.hash().filter(|_| matches!(frame.input, FrameInput::Call(_)));
+    let stretches = stretches.zip(hash).map(|(all, hash)| (all.code(hash), all));
+    let Err(end) = supervisor.run(interpreter, stretches, unchecked_gas, steering);
+    let End::Frame(end) = end else { return Err(Unavailable.into()) };
     // A frame's last step may have hashed or copied megabytes.
     *unchecked_gas += CHECK_GAS / 8;
     if interpreter.bytecode.action().is_none() {
         interpreter.halt(end);
     }
     let action = interpreter.take_next_action();
-    let next = frame.process_next_action::<_, Error>(context, action)?;
+    let next = frame.process_next_action::<_, Error>(&mut evm.ctx, action)?;
     if next.is_result() {
         frame.set_finished(true);
     }
     Ok(next)
+}
+
+/// What surrounds a frame, until it ends or calls another.
+struct Supervisor<'a, V: StateView> {
+    context: &'a mut Context<V>,
+    table: &'a InstructionTable<EthInterpreter, Context<V>>,
+    prices: &'a GasTable,
+    /// The frame's gas at the last look at the clock.
+    checked_at: u64,
+}
+
+impl<V: StateView> Supervisor<'_, V> {
+    fn run(
+        &mut self,
+        interpreter: &mut Interpreter,
+        mut stretches: Option<(Code, &mut Stretches)>,
+        unchecked_gas: &mut u64,
+        steering: &mut Steering,
+    ) -> Result<Infallible, End> {
+        let mut has_jumped = true;
+        loop {
+            if let Some((code, stretches)) = &mut stretches {
+                match has_jumped {
+                    true => stretches.run(*code, interpreter, self)?,
+                    false => stretches.earn(),
+                }
+            }
+            let (gas, opcode) = (interpreter.gas.remaining(), interpreter.bytecode.opcode());
+            self.watch(gas)?;
+            // Counted before the step, since a call's step also takes the gas that it passes on.
+            *unchecked_gas = self.checked_at.saturating_sub(gas);
+            has_jumped = matches!(opcode, JUMP | JUMPI);
+            if opcode == JUMPI && self.has_guessed() {
+                self.checked_at += steering.avoid_revert(interpreter);
+            }
+            interpreter.step(self.table, self.prices, self.context)?;
+            self.forgive(opcode, gas, interpreter);
+        }
+    }
+
+    /// A slot that is guessed to be empty costs four times as much to write, and running out of
+    /// gas would hide the keys to come.
+    #[inline]
+    fn forgive(&self, opcode: u8, gas_before: u64, interpreter: &mut Interpreter) {
+        if opcode == SSTORE && self.has_guessed() {
+            let excess = (gas_before - interpreter.gas.remaining()).saturating_sub(OVERWRITE_GAS);
+            interpreter.gas.erase_cost(excess);
+        }
+    }
+}
+
+impl<V: StateView> Outside for Supervisor<'_, V> {
+    fn prices(&self) -> &GasTable {
+        self.prices
+    }
+
+    fn gas_params(&self) -> &GasParams {
+        Host::gas_params(self.context)
+    }
+
+    #[inline]
+    fn perform(&mut self, opcode: u8, interpreter: &mut Interpreter) -> Result<(), End> {
+        let gas = interpreter.gas.remaining();
+        self.watch(gas)?;
+        let context = InstructionContext { interpreter, host: self.context };
+        self.table[usize::from(opcode)].execute(context)?;
+        self.forgive(opcode, gas, interpreter);
+        Ok(())
+    }
+
+    #[inline]
+    fn watch(&mut self, gas: u64) -> Result<(), Unavailable> {
+        if self.checked_at.saturating_sub(gas) >= CHECK_GAS {
+            time_left(&mut self.context.journaled_state.database.0)?;
+            self.checked_at = gas;
+        }
+        Ok(())
+    }
+
+    fn has_guessed(&self) -> bool {
+        self.context.journaled_state.database.0.has_guessed()
+    }
 }

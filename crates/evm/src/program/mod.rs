@@ -26,7 +26,7 @@ mod run;
 mod runner;
 mod set;
 mod trace;
-mod word;
+pub(crate) mod word;
 
 pub use id::ProgramId;
 pub use library::{Mismatch, Programs, Totals};
