@@ -7,14 +7,20 @@ use forewarn_types::{BlockEnv, ChainSpec, Fork, Transaction};
 use revm::context::{self, CfgEnv, TxEnv};
 use revm::context_interface::block::BlobExcessGasAndPrice;
 use revm::context_interface::either::Either;
-use revm::handler::MainnetContext;
+use revm::handler::instructions::EthInstructions;
+use revm::handler::{EthFrame, MainnetContext};
+use revm::interpreter::interpreter::EthInterpreter;
 use revm::primitives::hardfork::SpecId;
 use revm::{MainBuilder, MainnetEvm};
 
+use crate::digests::Precompiles;
 use crate::view::{StateView, ViewDatabase};
 
 pub(crate) type Context<V> = MainnetContext<ViewDatabase<V>>;
 pub(crate) type Evm<V, I = ()> = MainnetEvm<Context<V>, I>;
+/// A [`crate::Machine`]'s.
+pub(crate) type MachineEvm<V> =
+    context::Evm<Context<V>, (), EthInstructions<EthInterpreter, Context<V>>, Precompiles, EthFrame>;
 
 pub(crate) fn spec_id(fork: Fork) -> SpecId {
     match fork {

@@ -6,6 +6,7 @@
 //! code, so they can differ only in what they let it read.
 
 pub mod differences;
+mod digests;
 mod environment;
 mod machine;
 mod planted;
@@ -19,6 +20,7 @@ mod supervision;
 mod view;
 mod writes;
 
+pub use digests::{Digests, Inputs};
 pub use machine::{Checks, Executed, Failure, Machine};
 pub use program::{Conclusion, Mismatch, ProgramId, Programs, Run, Runner, Stage, Totals};
 pub use refusal::{check_funds, precheck};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256, U256};
 use forewarn_types::{BlockEnv, ChainSpec, Key, Outcome, Refusal, Transaction, Value, Write};
-use revm::bytecode::opcode::{BLOCKHASH, NUMBER, TIMESTAMP};
+use revm::bytecode::opcode::{BLOCKHASH, KECCAK256, NUMBER, TIMESTAMP};
 use revm::context::result::{EVMError, ExecutionResult, HaltReason};
 use revm::context::{self, JournalTr, Transaction as _};
 use revm::handler::instructions::InstructionProvider;
@@ -19,7 +19,8 @@ use revm::interpreter::interpreter::EthInterpreter;
 use revm::interpreter::interpreter_action::FrameInit;
 use revm::interpreter::{Host, Instruction, InstructionResult};
 
-use crate::environment::{Context, Evm, new_evm, transaction_env};
+use crate::digests::{self, Digests, Precompiles};
+use crate::environment::{Context, MachineEvm as Evm, new_evm, transaction_env};
 use crate::refusal::refusal;
 use crate::stretch::Stretches;
 use crate::supervision;
@@ -71,7 +72,9 @@ pub struct Machine {
 impl Machine {
     /// revm, and nothing else.
     pub fn new(spec: &ChainSpec) -> Self {
-        let evm = new_evm(spec, &BlockEnv::default(), LentView(None), ());
+        let evm = new_evm(spec, &BlockEnv::default(), LentView::default(), ());
+        let precompiles = Precompiles(evm.precompiles.clone());
+        let evm = evm.with_precompiles(precompiles);
         Self { evm: Box::new(evm), handler: Watchful::default() }
     }
 
@@ -88,6 +91,8 @@ impl Machine {
     fn with_stretches(spec: &ChainSpec, is_eager: bool) -> Self {
         let mut machine = Self::new(spec);
         machine.handler.stretches = Some(Box::new(Stretches::new(is_eager)));
+        machine.evm.ctx.journaled_state.database.0.lends_digests = true;
+        machine.replace(KECCAK256, Instruction::new(digests::keccak));
         machine
     }
 
@@ -145,7 +150,9 @@ impl Machine {
         // SAFETY: only the lifetime changes. The pointer is set on every entry before anything is
         // read, and is followed only within this call, during which `view` stays borrowed.
         let view: NonNull<dyn StateView> = unsafe { std::mem::transmute(NonNull::from(view)) };
-        context.journaled_state.database.0 = LentView(Some(view));
+        let lent = &mut context.journaled_state.database.0;
+        lent.view = Some(view);
+        lent.digests().into_iter().for_each(Digests::begin);
 
         let result = self.transact(checks);
 
@@ -162,7 +169,7 @@ impl Machine {
         touched.clear();
         touched.shrink_to(ACCOUNTS_KEPT);
         journal.inner.state = touched;
-        journal.database.0 = LentView(None);
+        journal.database.0.view = None;
         executed
     }
 
@@ -225,13 +232,17 @@ impl Handler for Watchful {
 
 /// The caller's view, for the length of one execution. revm's context owns its database, so a
 /// plain borrow would mean building a new EVM for every transaction.
-struct LentView(Option<NonNull<dyn StateView>>);
+#[derive(Default)]
+struct LentView {
+    view: Option<NonNull<dyn StateView>>,
+    lends_digests: bool,
+}
 
 impl LentView {
     fn view(&mut self) -> &mut dyn StateView {
         // SAFETY: `Machine::execute` sets the pointer from an exclusive borrow that outlives every
         // read.
-        unsafe { self.0.expect("reads happen only during an execution").as_mut() }
+        unsafe { self.view.expect("reads happen only during an execution").as_mut() }
     }
 }
 
@@ -250,6 +261,10 @@ impl StateView for LentView {
 
     fn has_guessed(&self) -> bool {
         // SAFETY: as in `Self::view`.
-        self.0.is_some_and(|view| unsafe { view.as_ref() }.has_guessed())
+        self.view.is_some_and(|view| unsafe { view.as_ref() }.has_guessed())
+    }
+
+    fn digests(&mut self) -> Option<&mut Digests> {
+        if self.lends_digests { self.view().digests() } else { None }
     }
 }

@@ -15,7 +15,7 @@ use revm::interpreter::interpreter_types::{Jumps, LoopControl};
 use revm::interpreter::{FrameInput, GasTable, Host, InstructionContext, InstructionTable, Interpreter};
 use revm::precompile::u64_to_address;
 
-use crate::environment::{Context, Evm};
+use crate::environment::{Context, MachineEvm as Evm};
 use crate::steering::Steering;
 use crate::stretch::{Code, End, Outside, Stretches};
 use crate::view::{StateView, Unavailable};
@@ -68,7 +68,7 @@ fn time_left(view: &mut impl StateView) -> Result<Duration, Unavailable> {
 /// price before it works, so trying it with only the gas that there is time for is safe.
 fn afford_precompile<V: StateView>(evm: &mut Evm<V>, init: &FrameInit) -> Result<(), Unavailable> {
     let FrameInput::Call(call) = &init.frame_input else { return Ok(()) };
-    let Some(precompile) = evm.precompiles.precompiles.get(&call.bytecode_address) else {
+    let Some(precompile) = evm.precompiles.0.precompiles.get(&call.bytecode_address) else {
         return Ok(());
     };
     let left = time_left(&mut evm.ctx.journaled_state.database.0)?;
@@ -77,7 +77,12 @@ fn afford_precompile<V: StateView>(evm: &mut Evm<V>, init: &FrameInit) -> Result
     {
         return Ok(());
     }
-    let tried = precompile.execute(&call.input.as_bytes(&evm.ctx), gas, 0);
+    let input = call.input.as_bytes_local(&evm.ctx.local);
+    let digests = evm.ctx.journaled_state.database.0.digests();
+    if digests.is_some_and(|digests| digests.has(&call.bytecode_address, &input)) {
+        return Ok(());
+    }
+    let tried = precompile.execute(&input, gas, 0);
     let ran_dry = tried.is_ok_and(|output| output.halt_reason().is_some_and(|why| why.is_oog()));
     if ran_dry { Err(Unavailable) } else { Ok(()) }
 }

@@ -10,6 +10,8 @@ use revm::bytecode::Bytecode;
 use revm::database_interface::DBErrorMarker;
 use revm::state::AccountInfo;
 
+use crate::digests::Digests;
+
 /// The view cannot answer now. The view knows which key it was, and why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("state is unavailable")]
@@ -39,6 +41,11 @@ pub trait StateView {
     fn has_guessed(&self) -> bool {
         false
     }
+
+    /// Where a quick machine looks for the transaction's hashes and precompile results, and keeps them.
+    fn digests(&mut self) -> Option<&mut Digests> {
+        None
+    }
 }
 
 impl<V: StateView + ?Sized> StateView for &mut V {
@@ -60,6 +67,10 @@ impl<V: StateView + ?Sized> StateView for &mut V {
 
     fn has_guessed(&self) -> bool {
         (**self).has_guessed()
+    }
+
+    fn digests(&mut self) -> Option<&mut Digests> {
+        (**self).digests()
     }
 }
 

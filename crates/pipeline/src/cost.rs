@@ -70,6 +70,11 @@ impl Tier {
         Duration::from_micros([400, 20_000, 0][self as usize])
     }
 
+    /// The precompiles that a hint may have a preparer compute: a few times [`Self::time`] at worst.
+    pub(crate) fn precompile_gas_max(self) -> u32 {
+        50 * self.time().as_micros() as u32
+    }
+
     /// What a transaction costs that has run out of the tier before.
     pub fn cost_min(self) -> Cost {
         let outrun = [Duration::ZERO, Self::Ordinary.time(), Self::Large.time()][self as usize];

@@ -10,6 +10,7 @@
 
 use alloy_primitives::Address;
 use bytes::Bytes;
+use forewarn_evm::Inputs;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
 use forewarn_types::{Key, Proof, Refusal, Witnesses};
 
@@ -17,6 +18,8 @@ use crate::cost::{Cost, Function};
 
 /// Keys in one hint: all that a transaction's gas can pay for.
 pub const HINT_KEYS_MAX: usize = 8192;
+/// A follower's allowance is in keys, and this much of a precompile's price counts as one.
+pub const GAS_PER_KEY: u32 = 500;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Round {
@@ -59,6 +62,8 @@ pub struct Hint {
     pub cost: Cost,
     /// What it reads, unless a program gives that.
     pub keys: Vec<Key>,
+    /// With the keys: what it hashes, and gives to precompiles.
+    pub inputs: Inputs,
     /// Of the values that the follower read from its disk, if the leader can check them.
     pub witnesses: Witnesses,
 }
@@ -66,7 +71,18 @@ pub struct Hint {
 impl Hint {
     /// Roughly what it takes, in memory and in a message.
     pub fn bytes(&self) -> usize {
-        self.keys.len() * size_of::<Key>() + self.witnesses.bytes()
+        self.keys.len() * size_of::<Key>() + self.inputs.bytes.len() + self.witnesses.bytes()
+    }
+
+    /// The work that it asks of the leader, in keys.
+    pub fn asks(&self) -> u32 {
+        self.keys.len() as u32 + self.inputs.gas / GAS_PER_KEY
+    }
+
+    /// Leaves it with no work to ask. Returns how many keys it had.
+    pub fn strip(&mut self) -> u64 {
+        self.inputs = Inputs::default();
+        std::mem::take(&mut self.keys).len() as u64
     }
 }
 
@@ -193,6 +209,8 @@ impl Wire for Hint {
         out.push(self.unfunded.into());
         out.extend_from_slice(&self.cost.0.to_le_bytes());
         self.keys.encode(out);
+        put_bytes(out, &self.inputs.bytes);
+        put_varint(out, self.inputs.gas.into());
         self.witnesses.encode(out);
     }
 
@@ -201,6 +219,10 @@ impl Wire for Hint {
             unfunded: reader.flag()?,
             cost: Cost(u32::from_le_bytes(reader.array()?)),
             keys: reader.list(HINT_KEYS_MAX)?,
+            inputs: Inputs {
+                bytes: reader.bytes()?.to_vec(),
+                gas: reader.varint()?.try_into().map_err(|_| DecodeError("too much gas"))?,
+            },
             witnesses: reader.read()?,
         })
     }

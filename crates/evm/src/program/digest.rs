@@ -96,7 +96,7 @@ impl Batch {
 }
 
 /// The input of `ecrecover`, if it has the form of a transaction's signature. The rest is revm's.
-fn parse_signed(input: &[u8]) -> Option<Signed> {
+pub fn parse_signed(input: &[u8]) -> Option<Signed> {
     let ([hash, v, r, s], []) = input.as_chunks::<32>() else { return None };
     let [v, r, s] = [v, r, s].map(|word| U256::from_be_bytes(*word));
     let odd = [27, 28].iter().position(|&known| v == U256::from(known))? == 1;

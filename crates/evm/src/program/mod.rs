@@ -15,7 +15,7 @@
 
 mod budget;
 mod call;
-mod digest;
+pub(crate) mod digest;
 mod gas;
 mod id;
 mod library;

@@ -354,7 +354,7 @@ impl Host for Machinery {
     }
 
     fn cpu_time(&mut self) -> Duration {
-        thread_cpu_time()
+        forewarn_types::rough_thread_cpu_time()
     }
 
     fn unix_ms(&mut self) -> Option<u64> {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_ledger::Ledger;
-use forewarn_types::{BlockEnv, Key, Value, thread_cpu_time};
+use forewarn_types::{BlockEnv, Key, Value, rough_thread_cpu_time};
 
 pub use self::gateway::{GatewayDriver, GatewayOptions, Link};
 pub use self::leader::{Cluster, LeaderDriver, LeaderOptions};
@@ -38,7 +38,7 @@ impl Surroundings for Chain<'_> {
     }
 
     fn cpu_time(&self) -> Duration {
-        thread_cpu_time()
+        rough_thread_cpu_time()
     }
 
     fn outdated(&self, key: &Key) -> Option<Value> {

@@ -17,6 +17,7 @@ use super::windows::NONCES_MAX;
 use super::{Host, Leader, Stage};
 use crate::cost::{Cost, Function, Tier};
 use crate::planted::{self, Bug};
+use crate::protocol::GAS_PER_KEY;
 use crate::warm::{Budget, Pack, Warmth};
 
 /// Attempts between looks at the leader's inputs and its open block.
@@ -204,6 +205,7 @@ impl Leader {
             pending: &self.pending,
             is_fresh,
             pack: None,
+            digests: &mut job.digests,
             host,
             on_miss: if blocks { OnMiss::Block } else { OnMiss::Stop },
             budget: Budget::new(match terms {
@@ -360,7 +362,7 @@ impl Leader {
 
     fn settle_hint(&mut self, job: &mut Job) {
         if job.hinted > 0 {
-            let used = self.ready.trace.packed_reads;
+            let used = self.ready.trace.packed_reads + job.digests.used_gas() / GAS_PER_KEY;
             self.origins.get(job.label.source.node).settle(take(&mut job.hinted), used);
         }
     }

@@ -213,7 +213,7 @@ impl Leader {
             let stage = if is_unhinted { Stage::Unhinted } else { Stage::Queued };
             self.tallies.end_stage(label, stage, self.now);
             if !parcel.hint.keys.is_empty() {
-                label.charged = self.origins.get(label.source.node).charge(&mut parcel.hint.keys);
+                label.charged = self.origins.get(label.source.node).charge(&mut parcel.hint);
             }
             batch.push(Task::New(parcel));
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use alloy_primitives::Address;
 use bytes::Bytes;
 use foldhash::HashMap;
-use forewarn_evm::Rehearsal;
+use forewarn_evm::{Digests, Rehearsal};
 use forewarn_types::{Key, Proof, Transaction, Value, prefetch};
 
 use super::intake::Intake;
@@ -86,6 +86,7 @@ pub struct Job {
     /// `None` once it has been dropped to save memory.
     pub(super) pack: Option<Pack>,
     pub(super) warmth: Warmth,
+    pub(super) digests: Digests,
     /// Keys that were read on its follower's word, and have yet to prove useful.
     pub(super) hinted: u32,
     pub(super) slow: Option<Box<Slow>>,
@@ -120,6 +121,7 @@ impl Job {
             sender,
             pack: Some(Pack::default()),
             warmth: Warmth::Whole,
+            digests: Digests::default(),
             hinted: 0,
             slow: None,
             stalls: 0,
@@ -140,7 +142,7 @@ impl Job {
         origins: &mut Origins,
         pending: &mut Pending,
     ) {
-        self.pack = None;
+        (self.pack, self.digests) = Default::default();
         self.refund_hint(origins);
         self.label.release_pack(intake, pending);
     }
@@ -156,6 +158,8 @@ impl Job {
         prefetch(&*self.transaction);
         if let Some(Pack::Run(run)) = &self.pack {
             run.prefetch();
+        } else {
+            self.digests.prefetch();
         }
     }
 }

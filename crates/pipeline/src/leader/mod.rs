@@ -199,7 +199,7 @@ impl Leader {
             reviews: Reviews::default(),
             stuck: Stuck::default(),
             lanes: Lanes::default(),
-            machine: Machine::new(spec),
+            machine: (lessons.machine)(spec),
             runner: Runner::new(&lessons.programs),
             pending: Pending::new(spec.block_gas_limit, &options),
             spent: Vec::new(),

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::mem::{replace, take};
 use std::time::Duration;
 
-use forewarn_types::{Key, NodeId};
+use forewarn_types::NodeId;
 use metrics::{Counter, counter};
 
 use super::windows::Source;
@@ -86,9 +86,10 @@ impl Origin {
     /// Removes from a hint what this follower has no allowance for, or the leader no room for.
     pub fn screen(&mut self, hint: &mut Hint, has_room: bool) {
         let (keys, witnesses) = (hint.keys.len(), hint.witnesses.len());
-        if keys > 0 && (!has_room || self.keys.left * UNJUDGED_FACTOR < keys as f32) {
-            self.counters[0][2].increment(keys as u64);
-            hint.keys = Vec::new();
+        if keys == 0 {
+            hint.strip();
+        } else if !has_room || self.keys.left * UNJUDGED_FACTOR < hint.asks() as f32 {
+            self.counters[0][2].increment(hint.strip());
         }
         if witnesses > 0 {
             self.witness_bytes.increment(hint.witnesses.bytes() as u64);
@@ -103,13 +104,13 @@ impl Origin {
         now >= self.proofs_from
     }
 
-    /// Books a hint's keys just before they are read, or else removes them. Returns how many.
-    pub fn charge(&mut self, keys: &mut Vec<Key>) -> u32 {
-        if self.keys.left * UNJUDGED_FACTOR < (self.unjudged as usize + keys.len()) as f32 {
-            self.counters[0][2].increment(take(keys).len() as u64);
+    /// Books what a hint asks just before it is done, or else removes it. Returns how many keys.
+    pub fn charge(&mut self, hint: &mut Hint) -> u32 {
+        if self.keys.left * UNJUDGED_FACTOR < (self.unjudged + hint.asks()) as f32 {
+            self.counters[0][2].increment(hint.strip());
         }
-        self.unjudged += keys.len() as u32;
-        keys.len() as u32
+        self.unjudged += hint.asks();
+        hint.asks()
     }
 
     pub fn warmed(&mut self, charged: u32, tally: Tally) {

@@ -62,9 +62,9 @@ impl<B: Backing> Preparer<B> {
             self.check(parcels, &mut out);
         }
         self.warmer.turn(surroundings, |warmed| {
-            let Warmed { tag: mut job, warmth, pack, tally, .. } = warmed;
-            job.label.pack_bytes = pack.bytes();
-            (job.pack, job.warmth) = (Some(pack), warmth);
+            let Warmed { tag: mut job, warmth, pack, digests, tally, .. } = warmed;
+            job.label.pack_bytes = pack.bytes() + digests.bytes();
+            (job.pack, job.digests, job.warmth) = (Some(pack), digests, warmth);
             job.hinted = tally.hinted - tally.needless;
             out.push(Prepared::Warm(job, tally));
         });

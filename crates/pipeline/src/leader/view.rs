@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use forewarn_evm::{StateView, Unavailable};
+use forewarn_evm::{Digests, StateView, Unavailable};
 use forewarn_types::{Key, Value};
 
 use super::Host;
@@ -61,6 +61,7 @@ pub(super) struct View<'a, H> {
     /// Whether `pending` has every write that is newer than the job's values.
     pub is_fresh: bool,
     pub pack: Option<&'a Pack>,
+    pub digests: &'a mut Digests,
     pub host: &'a mut H,
     pub on_miss: OnMiss,
     pub budget: Budget,
@@ -146,5 +147,9 @@ impl<H: Host> StateView for View<'_, H> {
 
     fn has_guessed(&self) -> bool {
         !self.trace.misses.is_empty()
+    }
+
+    fn digests(&mut self) -> Option<&mut Digests> {
+        Some(self.digests)
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use alloy_primitives::{Address, B256};
 use foldhash::{HashMap, HashSet};
 use forewarn_disk::Priority;
-use forewarn_evm::{Checks, Machine, Programs, Run, Runner, Stage, check_funds};
+use forewarn_evm::{Checks, Digests, Inputs, Machine, Programs, Run, Runner, Stage, check_funds};
 use forewarn_state::{Backing, Loaded, Reader, Source, State, Use, Want};
 use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value, Witness, prefetch};
 use slab::Slab;
@@ -37,16 +37,23 @@ const TEACHING_KEYS_MAX: usize = 64;
 /// What recovering an EIP-7702 authority takes, at worst.
 const AUTHORITY_TIME: Duration = Duration::from_micros(40);
 
+/// What a hint may ask the leader to hash: about a tenth of what its keys and its transaction cost.
+fn input_bytes_max(transaction: &Transaction, keys: usize) -> usize {
+    256 * keys + 4 * transaction.raw.len()
+}
+
 /// What a node has learnt from the transactions that it has run. It serves it as leader too.
 #[derive(Clone)]
 pub struct Lessons {
     pub programs: Programs,
     pub costs: Costs,
+    /// Makes the machine of each thread that runs transactions.
+    pub machine: fn(&ChainSpec) -> Machine,
 }
 
 impl Lessons {
     pub fn new(programs: Programs) -> Self {
-        Self { programs, costs: Costs::default() }
+        Self { programs, costs: Costs::default(), machine: Machine::quick }
     }
 }
 
@@ -157,6 +164,7 @@ pub struct Warmed<T> {
     pub sender: Address,
     pub warmth: Warmth,
     pub pack: Pack,
+    pub digests: Digests,
     pub tally: Tally,
     /// As far as warming showed.
     pub cost: Cost,
@@ -170,7 +178,8 @@ impl<T> Warmed<T> {
     pub fn hint(&mut self) -> Hint {
         self.keys.truncate(HINT_KEYS_MAX);
         let (unfunded, keys) = (self.warmth == Warmth::Unfunded, take(&mut self.keys));
-        let mut hint = Hint { unfunded, cost: self.cost, keys, ..Hint::default() };
+        let inputs = self.digests.inputs(input_bytes_max(&self.transaction, keys.len()));
+        let mut hint = Hint { unfunded, cost: self.cost, keys, inputs, ..Hint::default() };
         self.witnesses.drain(..).for_each(|witness| hint.witnesses.push(witness));
         hint
     }
@@ -192,6 +201,9 @@ struct Draft<T> {
     /// Unless it is in [`Phase::Program`]: the values so far, and the keys of the level being read.
     values: HashMap<Key, Value>,
     level: Vec<Key>,
+    digests: Digests,
+    /// The hint's, from when its keys are taken up until they are computed.
+    inputs: Inputs,
     awaited: usize,
     failed: bool,
     passes: u8,
@@ -212,6 +224,7 @@ pub struct Warmer<T, B: Backing> {
     runner: Runner,
     costs: Costs,
     machine: Machine,
+    spec: ChainSpec,
     drafts: Slab<Box<Draft<T>>>,
     /// The drafts that wait for no read.
     due: Vec<usize>,
@@ -225,7 +238,8 @@ impl<T, B: Backing> Warmer<T, B> {
             state,
             runner: Runner::new(&lessons.programs),
             costs: lessons.costs.clone(),
-            machine: Machine::new(spec),
+            machine: (lessons.machine)(spec),
+            spec: spec.clone(),
             drafts: Slab::new(),
             due: Vec::new(),
         }
@@ -242,6 +256,8 @@ impl<T, B: Backing> Warmer<T, B> {
             phase: Phase::New,
             values: HashMap::default(),
             level: Vec::new(),
+            digests: Digests::default(),
+            inputs: Inputs::default(),
             awaited: 0,
             failed: false,
             passes: 0,
@@ -274,6 +290,7 @@ impl<T, B: Backing> Warmer<T, B> {
                     warmth.map(|warmth| done(self.finish(*slot, warmth))).is_none()
                 });
                 self.read_levels(&unfinished, surroundings);
+                self.compute_digests(unfinished);
             }
         }
     }
@@ -314,6 +331,18 @@ impl<T, B: Backing> Warmer<T, B> {
             self.costs.learn(Function::of(transaction), cost);
         }
         draft.finish(warmth, cost)
+    }
+
+    fn compute_digests(&mut self, mut slots: Vec<usize>) {
+        slots.retain(|slot| !self.drafts[*slot].inputs.bytes.is_empty());
+        if slots.is_empty() {
+            return;
+        }
+        let mut inputs = Vec::from_iter(slots.iter().map(|it| take(&mut self.drafts[*it].inputs)));
+        inputs.iter_mut().for_each(|it| it.gas = it.gas.min(self.tier.precompile_gas_max()));
+        for (slot, digests) in slots.into_iter().zip(Digests::compute(&self.spec, inputs.iter())) {
+            self.drafts[slot].digests = digests;
+        }
     }
 
     fn advance_programs(&mut self, sorted_slots: &[usize]) {
@@ -359,6 +388,7 @@ impl<T, B: Backing> Warmer<T, B> {
         (draft.phase, draft.passes) = (Phase::Scouting, draft.passes + 1);
         let mut pass = Pass {
             values: &mut draft.values,
+            digests: &mut draft.digests,
             resident: &|key| around.outdated(key).or_else(|| self.state.resident(key, Use::Real)),
             surroundings: around,
             budget: Budget::new(self.tier.time()),
@@ -478,8 +508,10 @@ impl<T> Draft<T> {
         }
         let (keys, draw) = (self.order.hint.keys.len(), self.order.transaction.hash[0]);
         if keys > SAMPLED_KEYS_MAX || keys > 0 && !draw.is_multiple_of(SAMPLED_ONE_IN) {
-            (self.phase, self.level) = (Phase::Hinted, take(&mut self.order.hint.keys));
-            self.tally.hinted = self.level.len() as u32;
+            let Order { transaction, hint, .. } = &mut self.order;
+            (self.phase, self.tally.hinted) = (Phase::Hinted, hint.asks());
+            (self.level, self.inputs) = (take(&mut hint.keys), take(&mut hint.inputs));
+            self.inputs.bytes.truncate(input_bytes_max(transaction, keys));
             self.values.reserve(self.level.len());
             self.level.retain(|key| !self.values.contains_key(key));
         }
@@ -491,9 +523,9 @@ impl<T> Draft<T> {
             Phase::Program(run) => Pack::Run(run),
             _ => Pack::Values(self.values),
         };
-        let Self { mut tally, keys, hinted, witnesses, .. } = self;
+        let Self { mut tally, keys, hinted, digests, witnesses, .. } = self;
         let needless = hinted.iter().filter(|key| !keys.contains(key)).count();
         tally.needless = tally.hinted.min(needless as u32);
-        Warmed { tag, transaction, sender, warmth, pack, tally, cost, keys, witnesses }
+        Warmed { tag, transaction, sender, warmth, pack, digests, tally, cost, keys, witnesses }
     }
 }

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use foldhash::{HashMap, HashSet};
-use forewarn_evm::{StateView, Unavailable};
+use forewarn_evm::{Digests, StateView, Unavailable};
 use forewarn_types::{Key, Value};
 
 use super::{Budget, Surroundings};
 
 pub(super) struct Pass<'a> {
     pub values: &'a mut HashMap<Key, Value>,
+    pub digests: &'a mut Digests,
     pub resident: &'a dyn Fn(&Key) -> Option<Value>,
     pub surroundings: &'a dyn Surroundings,
     pub budget: Budget,
@@ -47,5 +48,9 @@ impl StateView for Pass<'_> {
 
     fn has_guessed(&self) -> bool {
         !self.misses.is_empty()
+    }
+
+    fn digests(&mut self) -> Option<&mut Digests> {
+        Some(self.digests)
     }
 }
