@@ -16,7 +16,7 @@ impl Display for NodeConfig {
         let worker_threads = optional("worker_threads", self.worker_threads, "4");
         let (rpc, peers, admin) = (value(&listen.rpc), value(&listen.peers), value(&listen.admin));
         let (format, level) = (value(logging.format), value(&logging.level));
-        let (upkeep, programs) = (&self.upkeep, self.programs);
+        let (upkeep, programs, stretches) = (&self.upkeep, self.programs, self.stretches);
         let genesis = cluster.genesis;
         let members = cluster.members.0.iter();
         let members: Vec<_> = members
@@ -50,8 +50,12 @@ witness_share = {witness_share:?}
 audit_share = {audit_share:?}
 
 # Whether common calls run as programs, which this node derives and checks against revm. With false,
-# revm runs every transaction, at two to three times the cost. Give every node the same value.
+# the EVM runs every transaction, at up to twice the cost. Give every node the same value.
 programs = {programs}
+
+# Whether the EVM runs hot code in a translated form, and takes hashes and signature checks from this
+# node's other threads. With false it is plain revm, at three to seven times the cost.
+stretches = {stretches}
 
 # Serve state only this many blocks back, and drop its index for the rest, which cannot be undone.
 # Blocks, receipts and logs are kept regardless.
@@ -133,7 +137,7 @@ impl Display for Faults {
 hint_lag_blocks = {hint_lag_blocks}
 # Holds each value between its disk read and its cache fill.
 {fill_delay}
-# Runs every transaction under revm.
+# Uses no programs.
 no_programs = {no_programs}
 "#
         )

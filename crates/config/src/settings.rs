@@ -32,6 +32,10 @@ pub struct NodeConfig {
     /// the cost: for an operator who has cause to distrust them.
     #[serde(default = "default_programs")]
     pub programs: bool,
+    /// Whether other calls run on a quick machine. Plain revm takes the executor three to seven times
+    /// as long (journal/stretches.md): for an operator who has cause to distrust that.
+    #[serde(default = "default_stretches")]
+    pub stretches: bool,
     /// How many blocks back state can be read. `None` is all the way to the genesis.
     pub history_blocks: Option<u64>,
     /// Threads for requests, signatures and warming. `None` lets the node choose.
@@ -127,6 +131,7 @@ impl NodeConfig {
             witness_share: default_witness_share(),
             audit_share: default_audit_share(),
             programs: default_programs(),
+            stretches: default_stretches(),
             history_blocks: None,
             worker_threads: None,
             listen,
@@ -207,6 +212,10 @@ fn default_cache() -> ByteSize {
 /// Leaves room for 128 MiB of sums in a cache of 1 GB, as well as in one of 1 GiB.
 fn default_witness_share() -> f64 {
     0.28
+}
+
+fn default_stretches() -> bool {
+    true
 }
 
 fn default_programs() -> bool {

@@ -73,7 +73,8 @@ fn measure(kind: Kind, batches: u64) -> [f64; 4] {
             let mut pack = Pack::default();
             let lacks = |key: &Key| (pack.0.insert(*key, state.value(key)), false).1;
             let view = &mut Partial { state: &state, lacks, missed: Vec::new() };
-            let truth = machines[0].execute(view, &env, &sent.transaction, sent.sender, Checks::All);
+            let truth =
+                machines[0].execute(view, &env, &sent.transaction, sent.sender, Checks::All);
             state.apply(&truth.as_ref().unwrap().writes);
             (sent, pack, truth.unwrap())
         };
@@ -87,7 +88,9 @@ fn measure(kind: Kind, batches: u64) -> [f64; 4] {
         spent[2] = began.elapsed();
         batch.iter_mut().zip(digests).for_each(|((_, pack, _), digests)| pack.1 = digests);
         spent[3] = time(&mut machines[1], &env, &mut batch);
-        for _ in 0..std::env::var("SPIN").map_or(0,|it|it.parse().unwrap()) { time(&mut machines[1], &env, &mut batch); } // SPIN
+        for _ in 0..std::env::var("SPIN").map_or(0, |it| it.parse().unwrap()) {
+            time(&mut machines[1], &env, &mut batch);
+        } // SPIN
         for (samples, spent) in samples.iter_mut().zip(spent) {
             samples.push(spent.as_secs_f64() * 1e6 / BATCH as f64);
         }

@@ -12,6 +12,8 @@ use forewarn_evm::{
 };
 use forewarn_types::{Account, BlockEnv, ChainSpec, Key, Transaction, Value, Write};
 
+use crate::quick::Quick;
+
 #[derive(Clone, Debug, Default)]
 pub struct State(pub HashMap<Key, Value>);
 
@@ -95,6 +97,8 @@ pub struct Rig {
     pub programs: Programs,
     pub runner: Runner,
     pub machine: Machine,
+    /// Takes every short cut, and must agree with `machine` on every transaction.
+    pub quick: Quick,
     /// Transactions executed, and those of them for which a program was exact.
     pub executed: u64,
     pub exact: u64,
@@ -112,6 +116,7 @@ impl Rig {
             programs,
             runner,
             machine,
+            quick: Quick::new(spec),
             executed: 0,
             exact: 0,
             looking_up: Duration::ZERO,
@@ -159,7 +164,10 @@ impl Rig {
         env: &BlockEnv,
         sent: &Sent,
     ) -> Result<Executed, Failure> {
-        self.machine.execute(&mut state, env, &sent.transaction, sent.sender, Checks::All)
+        let truth =
+            self.machine.execute(&mut state, env, &sent.transaction, sent.sender, Checks::All);
+        self.quick.check(state, env, sent, &truth);
+        truth
     }
 
     pub fn learn(&mut self, mut state: &State, env: &BlockEnv, sent: &Sent) {

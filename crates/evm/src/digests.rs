@@ -80,7 +80,9 @@ impl Inputs {
 
     fn iter(&self) -> impl Iterator<Item = (Function, &[u8])> {
         let mut reader = Reader::new(&self.bytes);
-        std::iter::from_fn(move || Some((reader.varint().ok()?.try_into().ok()?, reader.bytes().ok()?)))
+        std::iter::from_fn(move || {
+            Some((reader.varint().ok()?.try_into().ok()?, reader.bytes().ok()?))
+        })
     }
 }
 
@@ -120,7 +122,9 @@ impl Digests {
         for ((number, entry), signer) in signers.into_iter().zip(recover_all(&signed)) {
             let Self { bytes, entries, .. } = &mut all[number];
             match signer {
-                Some(signer) => bytes[entries[entry].output()].copy_from_slice(&signer.into_word().0),
+                Some(signer) => {
+                    bytes[entries[entry].output()].copy_from_slice(&signer.into_word().0)
+                }
                 None if planted::has("digest-of-no-signer") => {}
                 None => entries[entry].end = entries[entry].input.end,
             }

@@ -19,8 +19,13 @@ use crate::view::{StateView, ViewDatabase};
 pub(crate) type Context<V> = MainnetContext<ViewDatabase<V>>;
 pub(crate) type Evm<V, I = ()> = MainnetEvm<Context<V>, I>;
 /// A [`crate::Machine`]'s.
-pub(crate) type MachineEvm<V> =
-    context::Evm<Context<V>, (), EthInstructions<EthInterpreter, Context<V>>, Precompiles, EthFrame>;
+pub(crate) type MachineEvm<V> = context::Evm<
+    Context<V>,
+    (),
+    EthInstructions<EthInterpreter, Context<V>>,
+    Precompiles,
+    EthFrame,
+>;
 
 pub(crate) fn spec_id(fork: Fork) -> SpecId {
     match fork {

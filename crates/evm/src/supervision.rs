@@ -12,7 +12,9 @@ use revm::handler::{EvmTr, FrameResult, ItemOrResult};
 use revm::interpreter::interpreter::EthInterpreter;
 use revm::interpreter::interpreter_action::FrameInit;
 use revm::interpreter::interpreter_types::{Jumps, LoopControl};
-use revm::interpreter::{FrameInput, GasTable, Host, InstructionContext, InstructionTable, Interpreter};
+use revm::interpreter::{
+    FrameInput, GasTable, Host, InstructionContext, InstructionTable, Interpreter,
+};
 use revm::precompile::u64_to_address;
 
 use crate::environment::{Context, MachineEvm as Evm};
@@ -32,7 +34,11 @@ const SHORT_PRECOMPILES: [u64; 7] = [1, 2, 3, 4, 6, 7, 0x100];
 const OVERWRITE_GAS: u64 = 2_900;
 
 /// Runs a transaction's frames. Fails with [`Unavailable`] once the view has no time left.
-pub(crate) fn run<V: StateView>(evm: &mut Evm<V>, mut stretches: Option<&mut Stretches>, first: FrameInit) -> Result<FrameResult, Error> {
+pub(crate) fn run<V: StateView>(
+    evm: &mut Evm<V>,
+    mut stretches: Option<&mut Stretches>,
+    first: FrameInit,
+) -> Result<FrameResult, Error> {
     let (mut next, mut unchecked_gas, mut steering) = (Some(first), 0, Steering::default());
     loop {
         let result = match next.take() {
@@ -43,13 +49,15 @@ pub(crate) fn run<V: StateView>(evm: &mut Evm<V>, mut stretches: Option<&mut Str
                     ItemOrResult::Result(result) => result,
                 }
             }
-            None => match run_frame(evm, stretches.as_deref_mut(), &mut unchecked_gas, &mut steering)? {
-                ItemOrResult::Item(init) => {
-                    next = Some(init);
-                    continue;
+            None => {
+                match run_frame(evm, stretches.as_deref_mut(), &mut unchecked_gas, &mut steering)? {
+                    ItemOrResult::Item(init) => {
+                        next = Some(init);
+                        continue;
+                    }
+                    ItemOrResult::Result(result) => result,
                 }
-                ItemOrResult::Result(result) => result,
-            },
+            }
         };
         if evm.frame_stack.index().is_none() {
             return Ok(result);
@@ -61,7 +69,9 @@ pub(crate) fn run<V: StateView>(evm: &mut Evm<V>, mut stretches: Option<&mut Str
 }
 
 fn time_left(view: &mut impl StateView) -> Result<Duration, Unavailable> {
-    Some(view.time_left().unwrap_or(Duration::MAX)).filter(|left| !left.is_zero()).ok_or(Unavailable)
+    Some(view.time_left().unwrap_or(Duration::MAX))
+        .filter(|left| !left.is_zero())
+        .ok_or(Unavailable)
 }
 
 /// Fails if `init` calls a precompile that could outlast the time left. A precompile checks its

@@ -58,6 +58,7 @@ impl Replica {
         let options = GatewayOptions {
             id: config.id,
             workers: workers(config),
+            stretches: config.stretches,
             faults: config.gateway_faults(),
         };
         let router = Router::start(peers.clone(), |link| {

@@ -85,7 +85,9 @@ impl<B: Backing> Rig<B> {
         state: State<B>,
         load: impl Fn(&Key) -> Option<Value> + 'static,
     ) -> Self {
-        let (lessons, warming) = (Lessons::new(Programs::new(spec)), Warming::Hints);
+        let lessons =
+            Lessons { machine: forewarn_evm::Machine::eager, ..Lessons::new(Programs::new(spec)) };
+        let warming = Warming::Hints;
         let mut options = Options {
             term: 1,
             warming,

@@ -6,6 +6,7 @@ mod hostile;
 mod leader;
 mod registers;
 mod signatures;
+mod stretches;
 mod workloads;
 
 use forewarn_conformance::random::{Dice, try_contracts};

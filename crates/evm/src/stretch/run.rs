@@ -141,7 +141,9 @@ impl Stretches {
                     continue;
                 }
                 Kind::Receive => interpreter.stack.pop()?,
-                Kind::ExitIfEqual if word::is_equal(&get(a), &get(b)) && may_leave() => break exit(),
+                Kind::ExitIfEqual if word::is_equal(&get(a), &get(b)) && may_leave() => {
+                    break exit();
+                }
                 Kind::ExitUnlessEqual if !word::is_equal(&get(a), &get(b)) && may_leave() => {
                     break exit();
                 }

@@ -100,7 +100,8 @@ pub(super) fn translate(
             Ok(next) => at = next,
             Err(next) => break next,
         }
-        draft.growth_max = draft.growth_max.max(draft.stack.len().saturating_sub(draft.taken.len()));
+        draft.growth_max =
+            draft.growth_max.max(draft.stack.len().saturating_sub(draft.taken.len()));
     };
     draft.exit(Kind::Exit, [0; 2], next, false);
     let work = count + draft.exits.iter().map(|(_, puts)| puts.len()).sum::<usize>() / 4;
@@ -111,7 +112,13 @@ pub(super) fn translate(
 
 impl Draft<'_> {
     /// Returns the place of the next instruction, or else where the stretch ends.
-    fn instruction(&mut self, opcode: u8, at: usize, head: usize, price: u16) -> Result<usize, Next> {
+    fn instruction(
+        &mut self,
+        opcode: u8,
+        at: usize,
+        head: usize,
+        price: u16,
+    ) -> Result<usize, Next> {
         let unpaid = self.gas;
         self.gas += price;
         let mut is_known = true;
@@ -140,14 +147,19 @@ impl Draft<'_> {
                 match self.known(self.stack[top]).map(|target| target.saturating_to()) {
                     Some(target) if self.is_jumpdest(target) => {
                         self.pop();
-                        return Ok(if opcode == JUMP { target } else { self.fork(at, target, head) });
+                        return Ok(if opcode == JUMP {
+                            target
+                        } else {
+                            self.fork(at, target, head)
+                        });
                     }
                     None if opcode == JUMP => return Err(Next::Computed(self.pop())),
                     _ => is_known = false,
                 }
             }
             ISZERO | NOT => {
-                let (opcode, other) = if opcode == NOT { (XOR, U256::MAX) } else { (EQ, U256::ZERO) };
+                let (opcode, other) =
+                    if opcode == NOT { (XOR, U256::MAX) } else { (EQ, U256::ZERO) };
                 let (a, b) = (self.pop(), self.name(Value::Constant(other)));
                 self.push_pure(opcode, a, b);
             }
@@ -160,7 +172,8 @@ impl Draft<'_> {
                 }
             }
             MLOAD | CALLDATALOAD => {
-                let (kind, a) = (if opcode == MLOAD { Kind::Load } else { Kind::Input }, self.pop());
+                let (kind, a) =
+                    (if opcode == MLOAD { Kind::Load } else { Kind::Input }, self.pop());
                 let out = self.result(kind, a);
                 self.stack.push(out);
             }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_config::Faults;
-use forewarn_evm::Programs;
+use forewarn_evm::{Machine, Programs};
 use forewarn_ledger::Ledger;
 use forewarn_types::{Niceness, NodeId, Refusal};
 use metrics::counter;
@@ -42,6 +42,7 @@ pub struct GatewayOptions {
     pub id: NodeId,
     /// The most threads that check transactions and make hints.
     pub workers: usize,
+    pub stretches: bool,
     pub faults: Faults,
 }
 
@@ -152,10 +153,11 @@ impl GatewayDriver {
             shape("large-hinter", many, Niceness::Costly, 4, 1),
         ];
         let programs = if options.faults.no_programs { Programs::never } else { Programs::new };
+        let machine = if options.stretches { Machine::quick } else { Machine::new };
         let gateway =
             Gateway::new(options.id, rand::random(), ledger.head_number(), Duration::ZERO);
         let shared = Arc::new(Shared {
-            lessons: Lessons::new(programs(ledger.spec())),
+            lessons: Lessons { machine, ..Lessons::new(programs(ledger.spec())) },
             ledger,
             spoiler: Spoiler::new(options.faults),
             gateway: Mutex::new(gateway),

@@ -18,6 +18,7 @@ fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 4] 
     let keys = kinds.into_iter().cycle().take(keys).collect();
     let proof = flag(0).then_some(Proof([hash[0]; 96]));
     let mut hint = Hint { cost: Cost(number as u32), unfunded: flag(1), keys, ..Hint::default() };
+    (hint.inputs.bytes, hint.inputs.gas) = (number.to_le_bytes().into(), number as u32);
     let opened = &mut [(3, &Value::slot(U256::from(number | 1)))];
     hint.witnesses.push(Witness::new(number, 24, opened, &mut [[hash[1]; _]]).unwrap());
     let replies = [
