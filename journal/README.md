@@ -14,6 +14,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [pipeline](pipeline.md) | State machines and batches; a witness for every read; what the leader's time goes on |
 | [warming](warming.md) | One warmer, a level at a time; a scout that steers clear of reverts; time limits |
 | [programs](programs.md) | Trace a kind of call once, not every transaction; why the result is exact |
+| [stretches](stretches.md) | Code translated inside revm's frames, and digests from a hint's inputs, for calls without a program; why both are exact |
 | [overload](overload.md) | The leader decides every refusal, by sender and weight |
 | [rpc-server](rpc-server.md) | A server of our own on hyper, not jsonrpsee; reads kept away from payments |
 | [load-balancer](load-balancer.md) | `latest` asks the leader, which proves that it leads, and a filter's id names its node |

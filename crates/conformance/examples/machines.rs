@@ -88,9 +88,6 @@ fn measure(kind: Kind, batches: u64) -> [f64; 4] {
         spent[2] = began.elapsed();
         batch.iter_mut().zip(digests).for_each(|((_, pack, _), digests)| pack.1 = digests);
         spent[3] = time(&mut machines[1], &env, &mut batch);
-        for _ in 0..std::env::var("SPIN").map_or(0, |it| it.parse().unwrap()) {
-            time(&mut machines[1], &env, &mut batch);
-        } // SPIN
         for (samples, spent) in samples.iter_mut().zip(spent) {
             samples.push(spent.as_secs_f64() * 1e6 / BATCH as f64);
         }
