@@ -91,7 +91,8 @@ impl fmt::Display for Threads {
         let total: f64 = self.0.values().sum();
         write!(out, "{total:.1} = ")?;
         shown.iter().try_for_each(|(kind, us)| write!(out, "{kind} {us:.1}, "))?;
-        write!(out, "others {:.1}", total - shown.iter().map(|(_, us)| **us).sum::<f64>())
+        let others = self.0.values().filter(|us| **us < CPU_SHOWN_US_MIN);
+        write!(out, "others {:.1}", others.fold(0.0, |sum, us| sum + us))
     }
 }
 

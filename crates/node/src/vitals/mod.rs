@@ -80,6 +80,8 @@ impl Vitals {
             round_trips,
             disk,
         });
+        // So that the first scrape already has them.
+        show(&Standing::default(), id);
         let (taker, reader) = (vitals.clone(), vitals.clone());
         thread::Builder::new().name("vitals".into()).spawn(move || {
             Niceness::Urgent.set();
@@ -198,12 +200,10 @@ impl Vitals {
         };
         let mut ranking = self.ranking.lock();
         let fitter = ranking.step(&period);
-        let Standing { power, is_strained, orders, .. } = ranking.standing().clone();
+        let standing = ranking.standing().clone();
         drop(ranking);
-        self.replication.set_heir(orders.heir);
-        gauge!("forewarn_vital_seconds", "vital" => WORK).set(power.work_ns() / 1e9);
-        gauge!("forewarn_strained").set(u8::from(is_strained));
-        gauge!("forewarn_is_heir").set(u8::from(orders.heir == Some(self.id)));
+        self.replication.set_heir(standing.orders.heir);
+        show(&standing, self.id);
         fitter
     }
 
@@ -254,6 +254,12 @@ impl Vitals {
         times.sort_unstable();
         times.get(members.majority() - 1).copied().unwrap_or(ROUND_TRIP_LIFE_MS)
     }
+}
+
+fn show(standing: &Standing, id: NodeId) {
+    gauge!("forewarn_vital_seconds", "vital" => WORK).set(standing.power.work_ns() / 1e9);
+    gauge!("forewarn_strained").set(u8::from(standing.is_strained));
+    gauge!("forewarn_is_heir").set(u8::from(standing.orders.heir == Some(id)));
 }
 
 fn median(values: impl Iterator<Item = u64>) -> u64 {
