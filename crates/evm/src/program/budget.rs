@@ -13,8 +13,8 @@ use alloy_primitives::Address;
 use super::call::Shape;
 use super::path::secret_hash;
 
-const NODE: Terms = Terms { earned: 32, saved_max: 4_000_000 };
-const FUNCTION: Terms = Terms { earned: 16, saved_max: 300_000 };
+const NODE: Terms = Terms { earned: 32, saved_max: 32_000_000 };
+const FUNCTION: Terms = Terms { earned: 16, saved_max: 12_000_000 };
 /// What a trace costs besides its steps: compiling, checking and a new shelf.
 const OVERHEAD: i64 = 3_000;
 /// Functions share these by a hash.

@@ -15,6 +15,8 @@ pub const COLD_LOAD: u32 = 2_000;
 pub const COLD_STORE: u32 = 2_100;
 pub const NEW_ACCOUNT: u32 = 25_000;
 pub const STIPEND: u32 = 2_300;
+pub const HASHED_WORD: u32 = 6;
+pub const EXPONENT_BYTE: u32 = 50;
 const STORE_NEW: i64 = 19_900;
 const STORE_OVER: i64 = 2_800;
 const CLEARING_REFUND: i64 = 4_800;
@@ -35,6 +37,8 @@ pub enum Charge<W> {
     Store { words: [W; 3], refunded: bool },
     /// A payment to an account, which costs more if `empty` is not zero.
     Payee { empty: W },
+    /// What the arms that were taken of a joined branch cost, beyond the cheapest.
+    Arms { gas: W },
     /// A frame begins. `None` asks for all the gas that there is.
     Call { asked: Option<W>, stipend: bool },
     /// A frame returns or reverts, and gives back what it has left.
@@ -49,6 +53,7 @@ impl<W: Copy> Event<W> {
             }
             Charge::Store { words, refunded } => Charge::Store { words: words.map(name), refunded },
             Charge::Payee { empty } => Charge::Payee { empty: name(empty) },
+            Charge::Arms { gas } => Charge::Arms { gas: name(gas) },
             Charge::Call { asked, stipend } => Charge::Call { asked: asked.map(name), stipend },
             Charge::Return => Charge::Return,
         };
@@ -71,6 +76,10 @@ pub fn store_price(original: &U256, current: &U256, new: &U256) -> (i64, i64) {
     } else {
         (0, cleared(new) - cleared(current) + if is_equal(original, new) { first } else { 0 })
     }
+}
+
+pub fn memory_price(words: usize) -> u32 {
+    (3 * words + words * words / 512) as u32
 }
 
 pub fn is_listed(list: &[AccessListItem], address: &U256, slot: Option<&U256>) -> bool {
@@ -129,6 +138,7 @@ impl Meter {
                 Charge::Payee { empty } => {
                     left -= if word(empty).is_zero() { 0 } else { NEW_ACCOUNT.into() };
                 }
+                Charge::Arms { gas } => left -= i64::from(word(gas).as_limbs()[0] as u32),
                 // Gas only falls between these two, so it is enough to look at it here.
                 Charge::Call { .. } | Charge::Return if left < 0 => left = RUN_OUT,
                 Charge::Call { asked, stipend } => {

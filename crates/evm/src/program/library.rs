@@ -20,6 +20,10 @@ use super::path::Path;
 /// Sampled hits after which all counts are halved.
 const HITS_HALF_LIFE: u64 = 1 << 16;
 
+/// A program's paths that must have gone new ways before its branches are joined anew. One with fewer
+/// paths runs quickest with a guard for each branch.
+const PATIENCE: usize = 12;
+
 /// One node's programs.
 #[derive(Clone)]
 pub struct Programs(pub(super) Arc<Library>);
@@ -29,6 +33,8 @@ pub struct Programs(pub(super) Arc<Library>);
 pub struct Totals {
     pub paths: usize,
     pub bytes: usize,
+    /// The branches that its paths have joined.
+    pub joins: usize,
     /// Traces, whether or not they gave a path.
     pub traces: u64,
     /// Results of a path, or steps of a trace, that were not revm's. Each is a bug.
@@ -48,17 +54,23 @@ impl Programs {
     pub const RETIRED_MAX: usize = RETIRED_MAX;
 
     pub fn new(spec: &ChainSpec) -> Self {
-        Self::empty(spec, true)
+        Self::empty(spec, true, PATIENCE)
+    }
+
+    /// One that joins a branch as soon as it has gone both ways, so that tests meet many joins.
+    pub fn eager(spec: &ChainSpec) -> Self {
+        Self::empty(spec, true, 1)
     }
 
     /// One that stays empty, so that revm runs everything.
     pub fn never(spec: &ChainSpec) -> Self {
-        Self::empty(spec, false)
+        Self::empty(spec, false, PATIENCE)
     }
 
-    fn empty(spec: &ChainSpec, learns: bool) -> Self {
+    fn empty(spec: &ChainSpec, learns: bool, patience: usize) -> Self {
         Self(Arc::new(Library {
             learns,
+            patience,
             spec: spec.clone(),
             version: Apart(AtomicU64::new(0)),
             served_through: Apart(AtomicU64::new(0)),
@@ -99,6 +111,7 @@ struct Apart<T>(T);
 pub(super) struct Library {
     pub spec: ChainSpec,
     pub learns: bool,
+    pub patience: usize,
     version: Apart<AtomicU64>,
     /// The last block for which a run was concluded. It is written before the executor looks at
     /// `version`, and read after that is changed, so no result of a retired program is past it.
@@ -157,6 +170,11 @@ impl Shelf {
     #[inline]
     pub fn family(&self, shape: Shape) -> Option<&Family> {
         self.families.get(&shape)
+    }
+
+    pub fn paths_of(&self, program: ProgramId) -> Vec<&Path> {
+        let kin = self.family(program.shape).into_iter().flat_map(|family| &family.paths);
+        kin.map(|path| &**path).filter(|path| path.program() == program).collect()
     }
 
     /// The most used path whose first `decisions` have this trail.
@@ -218,6 +236,7 @@ impl Library {
         let mut stock = self.stock.lock();
         stock.totals.traces += 1;
         if let Some(path) = path.filter(|path| stock.admits(path)) {
+            stock.paths.retain(|old| old.program() != path.program() || old.habits == path.habits);
             stock.make_room(&path);
             stock.paths.push(path);
             self.publish(&mut stock);
@@ -258,6 +277,7 @@ impl Library {
         stock.shelf = Arc::new(Shelf::new(stock.shelf.version + 1, &stock.paths));
         stock.totals.paths = stock.paths.len();
         stock.totals.bytes = stock.paths.iter().map(|path| path.bytes()).sum();
+        stock.totals.joins = stock.paths.iter().map(|path| path.joins).sum();
         metrics::gauge!("forewarn_program_paths").set(stock.totals.paths as f64);
         self.version.0.store(stock.shelf.version, SeqCst);
     }
@@ -266,15 +286,19 @@ impl Library {
 impl Stock {
     fn admits(&self, path: &Path) -> bool {
         let decisions = path.trail.len() - 1;
+        let is_new = || self.shelf.likeliest(path.shape, decisions, path.trail[decisions]).is_none();
+        let fits = |kin: &&Path| {
+            kin.habits.generation < path.habits.generation || kin.habits == path.habits && is_new()
+        };
         self.retired.len() < RETIRED_MAX
             && !self.retired.contains(&path.program())
-            && self.shelf.likeliest(path.shape, decisions, path.trail[decisions]).is_none()
+            && self.shelf.paths_of(path.program()).first().is_none_or(fits)
     }
 
     /// Drops the least used, the oldest first. A new path has no hits, so junk replaces junk.
     fn make_room(&mut self, new: &Path) {
-        let mut kin = self.shelf.family(new.shape).map_or(0, |family| family.paths.len());
-        let mut bytes = self.totals.bytes + new.bytes();
+        let mut kin = self.paths.iter().filter(|path| path.shape == new.shape).count();
+        let mut bytes = self.paths.iter().map(|path| path.bytes()).sum::<usize>() + new.bytes();
         while kin >= FAMILY_PATHS_MAX || self.paths.len() >= PATHS_MAX || bytes > LIBRARY_BYTES_MAX
         {
             let (at, _) = (self.paths.iter().enumerate())

@@ -17,6 +17,7 @@ mod budget;
 mod call;
 pub(crate) mod digest;
 mod gas;
+mod habits;
 mod id;
 mod library;
 mod path;
@@ -44,6 +45,13 @@ mod limits {
     /// The memory of one call frame.
     pub const MEMORY_BYTES_MAX: usize = 32 << 10;
     pub const DEPTH_MAX: usize = 24;
+    /// The work of looking for where one branch joins again, and for all of a trace's.
+    pub const JOIN_STEPS_MAX: usize = 6_000;
+    pub const WALKED_MAX: usize = 60_000;
+    /// Branches within the arms of branches.
+    pub const JOIN_DEPTH_MAX: usize = 6;
+    /// The ways of branches that a program remembers.
+    pub const WAYS_MAX: usize = 8 << 10;
     /// A path's reads. Each new key is compared with all the others.
     pub const READS_MAX: usize = 128;
     /// A path's registers, guards and logs together.

@@ -5,7 +5,7 @@
 
 use std::hash::BuildHasher;
 use std::ops::Range;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::sync::atomic::{AtomicU8, AtomicU32};
 
 use alloy_primitives::{B256, U256};
@@ -15,6 +15,7 @@ use revm::bytecode::opcode::{DIV, EXP, MOD, SDIV, SMOD};
 use super::call::{Input, Shape};
 use super::digest::Digest;
 use super::gas::{Charge, Event};
+use super::habits::{Habits, Way};
 use super::id::ProgramId;
 use super::limits::FAMILY_PATHS_MAX;
 use super::set::Set;
@@ -40,6 +41,8 @@ pub enum Operation {
     Masked(i16, [Register; 2]),
     Apply(u8, [Register; 2]),
     Modular(u8, [Register; 3]),
+    /// The second if the first is not zero, and else the third.
+    Select([Register; 3]),
     /// What `GAS` gives after so many events and `fixed` more gas. These come in order of `events`.
     GasLeft {
         events: u16,
@@ -174,6 +177,11 @@ pub struct Path {
     /// A hash of the outcomes of the first `n` decisions, for each `n`. Two paths of one shape that
     /// agree so far face the same next decision, which makes them a tree.
     pub trail: Vec<u64>,
+    /// The branches whose arms it has both.
+    pub joins: usize,
+    /// Those that it was traced under, and the ways that it went which they lack.
+    pub habits: Arc<Habits>,
+    pub news: Vec<Way>,
     /// What revm needs to check it, and nothing else reads.
     pub codes: Vec<(B256, Bytecode)>,
     /// A sample of its uses, halved now and then.
@@ -222,6 +230,8 @@ impl Path {
             + size_of_val(&*self.logs)
             + size_of_val(&*self.events)
             + size_of_val(&*self.trail)
+            + size_of_val(&*self.habits.ways)
+            + size_of_val(&*self.news)
             + self.text_words * size_of::<Register>()
             + self.codes.iter().map(|(_, code)| code.len() * 9 / 8).sum::<usize>()
     }

@@ -8,6 +8,7 @@ use forewarn_types::{BlockEnv, Key, Transaction, Value};
 
 use super::call::{Call, Shape};
 use super::digest::Batch;
+use super::habits::Habits;
 use super::id::ProgramId;
 use super::library::{Library, Programs, Shelf};
 use super::path::{CODE_DECIDED, Path, secret_hash};
@@ -179,7 +180,9 @@ impl Runner {
             return;
         }
         let Some(program) = ProgramId::of(transaction, view) else { return };
-        let (steps, path) = trace(&self.library.spec, view, env, transaction, program, &call);
+        let habits = Habits::next(&self.shelf.paths_of(program), self.library.patience);
+        let spec = &self.library.spec;
+        let (steps, path) = trace(spec, view, env, transaction, program, &call, habits);
         self.library.budget.charge(shape, to, steps);
         match path {
             Err(DIVERGED) => {

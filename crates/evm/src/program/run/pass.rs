@@ -4,6 +4,8 @@
 //! from, and whether digests wait for a batch. A read without a value is unknown. Arithmetic on it
 //! goes on regardless, but no guard, digest or key that needs it is looked at.
 
+use std::hint::select_unpredictable;
+
 use alloy_consensus::Transaction as _;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::U256;
@@ -211,6 +213,9 @@ impl<'a> Pass<'a> {
                 Operation::Apply(opcode, [a, b]) => apply(opcode, word(a), word(b)),
                 Operation::Modular(opcode, [a, b, modulus]) => {
                     halves(&apply_modular(opcode, word(a), word(b), word(modulus)))
+                }
+                Operation::Select([condition, a, b]) => {
+                    halves(word(select_unpredictable(is_equal(word(condition), &U256::ZERO), b, a)))
                 }
                 Operation::Input(input) => {
                     halves(&self.run.call.input(input, self.transaction, &self.env))

@@ -10,6 +10,7 @@ use revm::bytecode::opcode::{ADD, OR, SUB};
 
 use super::graph::{Blob, Decision, Id, Node};
 use super::{DIVERGED, Traced, Tracer};
+use crate::program::gas::Charge;
 use crate::program::id::ProgramId;
 use crate::program::limits::{OPERANDS_MAX, OPERATIONS_MAX, PATH_BYTES_MAX};
 use crate::program::path::{
@@ -49,7 +50,7 @@ impl Tracer<'_> {
         match self.graph.node(id) {
             Node::Constant(_) | Node::Input(_) => Vec::new(),
             Node::Apply(_, operands) | Node::Masked(_, operands) => operands.to_vec(),
-            Node::Modular(_, operands) => operands.to_vec(),
+            Node::Modular(_, operands) | Node::Select(operands) => operands.to_vec(),
             Node::Digest(_, input) => input.words.clone(),
             &(Node::Read(index) | Node::CodeHash(index) | Node::Nonce(index)) => {
                 let place = &self.places[index];
@@ -183,6 +184,7 @@ impl Compiler<'_, '_> {
             Node::Apply(opcode, operands) => Operation::Apply(opcode, operands.map(register)),
             Node::Masked(shift, operands) => Operation::Masked(shift, operands.map(register)),
             Node::Modular(opcode, operands) => Operation::Modular(opcode, operands.map(register)),
+            Node::Select(operands) => Operation::Select(operands.map(register)),
             Node::GasLeft { events, fixed } => Operation::GasLeft { events: events as u16, fixed },
             _ => return None,
         })
@@ -304,6 +306,9 @@ impl Compiler<'_, '_> {
             success,
             work: 0,
             trail,
+            joins: self.tracer.events.iter().filter(|it| matches!(it.charge, Charge::Arms { .. })).count(),
+            habits: self.tracer.habits.clone(),
+            news: self.tracer.news.iter().copied().collect(),
             codes: self.tracer.codes.clone(),
             hits: AtomicU32::new(0),
             agreed: AtomicU32::new(0),

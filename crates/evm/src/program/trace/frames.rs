@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use alloy_primitives::B256;
 use revm::bytecode::opcode::{CALL, DELEGATECALL, SUB};
 use revm::interpreter::{CallInputs, CallOutcome, InstructionResult};
 
@@ -25,6 +26,8 @@ enum Precompile {
 
 #[derive(Default)]
 pub struct Frame {
+    /// Only names the sites of its branches.
+    pub code_hash: B256,
     pub address: Id,
     pub caller: Id,
     pub value: Id,
@@ -137,7 +140,7 @@ impl Tracer<'_> {
             self.fixed = self.fixed.checked_sub(given as u32).ok_or(DIVERGED)?;
             self.charge(Charge::Call { asked: frame.asked, stipend: frame.pays }, 0);
         }
-        self.frames.push(frame);
+        self.frames.push(Frame { code_hash: real.known_bytecode.0, ..frame });
         Ok(())
     }
 

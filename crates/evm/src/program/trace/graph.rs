@@ -16,7 +16,7 @@ pub type Id = u32;
 pub const ZERO: Id = 0;
 
 /// Users choose how long chains of nodes are, so none is followed further than this.
-const CHAIN_MAX: u8 = 8;
+pub const CHAIN_MAX: u8 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Node {
@@ -26,6 +26,8 @@ pub enum Node {
     /// A word and a constant mask, as for [`masked`](crate::program::word::masked).
     Masked(i16, [Id; 2]),
     Modular(u8, [Id; 3]),
+    /// The second if the first is not zero, and else the third.
+    Select([Id; 3]),
     Digest(Digest, Blob),
     /// Of the place with this index, before the transaction: its word or balance, or another field.
     Read(usize),
@@ -164,18 +166,30 @@ impl Graph {
         self.decided.contains(&Decision::Guard(Test::Less, [a, b], false))
     }
 
-    /// Whether `id` is not zero, with a guard that it stays so.
-    pub fn branch(&mut self, id: Id) -> bool {
+    /// A test whose outcome settles whether `id` is zero.
+    fn test_of(&self, id: Id) -> (Test, Id, Id) {
         let mut tested = self.resolve(id);
         for _ in 0..CHAIN_MAX {
             let Node::Apply(EQ, [inner, ZERO]) = *self.node(tested) else { break };
             tested = self.resolve(inner);
         }
         match *self.node(tested) {
-            Node::Apply(EQ | SUB | XOR, [a, b]) => self.guard(Test::Equal, a, b),
-            Node::Apply(LT, [a, b]) => self.guard(Test::Less, a, b),
-            _ => self.guard(Test::Equal, tested, ZERO),
-        };
+            Node::Apply(EQ | SUB | XOR, [a, b]) => (Test::Equal, a, b),
+            Node::Apply(LT, [a, b]) => (Test::Less, a, b),
+            _ => (Test::Equal, tested, ZERO),
+        }
+    }
+
+    /// Whether the guards so far settle whether `id` is zero.
+    pub fn is_decided(&self, id: Id) -> bool {
+        let (test, a, b) = self.test_of(id);
+        self.decision(test, a, b).is_none_or(|decision| self.decided.contains(&decision))
+    }
+
+    /// Whether `id` is not zero, with a guard that it stays so.
+    pub fn branch(&mut self, id: Id) -> bool {
+        let (test, a, b) = self.test_of(id);
+        self.guard(test, a, b);
         !self.value(id).is_zero()
     }
 
@@ -187,18 +201,27 @@ impl Graph {
         value
     }
 
+    fn outcome(&self, test: Test, a: Id, b: Id) -> bool {
+        let (x, y) = (self.value(a), self.value(b));
+        if test == Test::Less { x < y } else { x == y }
+    }
+
+    /// The guard that a test needs, if it needs one. Of two equal words, the one to keep is second.
+    fn decision(&self, test: Test, a: Id, b: Id) -> Option<Decision> {
+        let (a, b) = (self.resolve(a), self.resolve(b));
+        let fixed = |id| self.as_constant(id).is_some();
+        let swaps = test != Test::Less && (!fixed(a), a) < (!fixed(b), b);
+        let operands = if swaps { [b, a] } else { [a, b] };
+        (a != b && !(fixed(a) && fixed(b)))
+            .then(|| Decision::Guard(test, operands, self.outcome(test, a, b)))
+    }
+
     /// The outcome of a test, with a guard that it stays the same.
     pub fn guard(&mut self, test: Test, a: Id, b: Id) -> bool {
-        let (a, b) = (self.resolve(a), self.resolve(b));
-        let (x, y) = (self.value(a), self.value(b));
-        let outcome = if test == Test::Less { x < y } else { x == y };
-        let fixed = |id| self.as_constant(id).is_some();
-        if a == b || (fixed(a) && fixed(b)) {
-            return outcome;
-        }
-        let (kept, dropped) = if (!fixed(a), a) < (!fixed(b), b) { (a, b) } else { (b, a) };
-        let operands = if test == Test::Less { [a, b] } else { [dropped, kept] };
-        let decision = Decision::Guard(test, operands, outcome);
+        let Some(decision @ Decision::Guard(_, [a, b], outcome)) = self.decision(test, a, b) else {
+            return self.outcome(test, a, b);
+        };
+        let (dropped, kept) = (a, b);
         if self.decided.insert(decision) {
             self.decisions.push(decision);
         }

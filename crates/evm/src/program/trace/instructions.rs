@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use alloy_primitives::U256;
 use revm::bytecode::opcode::*;
 use revm::interpreter::Interpreter;
 use revm::interpreter::interpreter_types::Jumps;
@@ -89,36 +88,9 @@ impl Tracer<'_> {
         self.access(view, address)
     }
 
-    /// Shadows the instruction that `real` is about to run.
-    pub(super) fn shadow(&mut self, real: &Interpreter, view: &mut dyn StateView) -> Traced {
-        let opcode = real.bytecode.opcode();
-        let result = match opcode {
-            ADDMOD | MULMOD => {
-                let operands = self.pop()?;
-                self.graph.modular(opcode, operands)
-            }
-            ISZERO | NOT | CLZ => {
-                let [a] = self.pop()?;
-                let (opcode, b) = match opcode {
-                    ISZERO => (EQ, ZERO),
-                    NOT => (XOR, self.graph.constant(U256::MAX)),
-                    _ => (CLZ, ZERO),
-                };
-                self.graph.apply(opcode, a, b)
-            }
-            ADD..=SIGNEXTEND | LT..=SAR => {
-                let [a, b] = self.pop()?;
-                if opcode == EXP {
-                    self.steps += self.graph.fix(b).bit_len();
-                }
-                self.graph.apply(opcode, a, b)
-            }
-            KECCAK256 => {
-                let [offset, bytes] = self.pop()?;
-                let input = self.load(offset, bytes)?;
-                let input = self.blob(&input);
-                self.graph.digest(Digest::Keccak, &input)
-            }
+    /// What an instruction pushes that only tells of the frame, the transaction or the block.
+    pub(super) fn surroundings(&mut self, opcode: u8) -> Option<Id> {
+        Some(match opcode {
             ADDRESS => self.frame().address,
             CALLER => self.frame().caller,
             CALLVALUE => self.frame().value,
@@ -126,6 +98,27 @@ impl Tracer<'_> {
             GASPRICE => self.input(Input::GasPrice, Bits::within(ones(128))),
             TIMESTAMP => self.input(Input::Timestamp, Bits::within(ones(64))),
             NUMBER => self.input(Input::Number, Bits::within(ones(64))),
+            _ => return None,
+        })
+    }
+
+    /// Shadows the instruction that `real` is about to run.
+    pub(super) fn shadow(&mut self, real: &Interpreter, view: &mut dyn StateView) -> Traced {
+        let opcode = real.bytecode.opcode();
+        let result = match opcode {
+            ADD..=SIGNEXTEND | LT..=CLZ => {
+                if let (EXP, &[.., exponent, _]) = (opcode, &self.frame().stack[..]) {
+                    self.steps += self.graph.fix(exponent).bit_len();
+                }
+                let stack = &mut self.frames.last_mut().expect("instructions run in a frame").stack;
+                self.graph.compute(opcode, stack).ok_or(UNDERFLOW)?
+            }
+            KECCAK256 => {
+                let [offset, bytes] = self.pop()?;
+                let input = self.load(offset, bytes)?;
+                let input = self.blob(&input);
+                self.graph.digest(Digest::Keccak, &input)
+            }
             CALLDATALOAD => {
                 let [offset] = self.pop()?;
                 let offset = self.graph.fix(offset).saturating_to();
@@ -177,7 +170,10 @@ impl Tracer<'_> {
                 let depth = usize::from(opcode - DUP1);
                 *self.frame().stack.iter().nth_back(depth).ok_or(UNDERFLOW)?
             }
-            _ => return self.shadow_effect(opcode, real, view),
+            _ => match self.surroundings(opcode) {
+                Some(word) => word,
+                None => return self.shadow_effect(opcode, real, view),
+            },
         };
         self.push(result);
         Ok(())

@@ -9,13 +9,16 @@ mod compile;
 mod frames;
 mod graph;
 mod instructions;
+mod joins;
 mod places;
 mod rewrite;
+
+use std::sync::Arc;
 
 use alloy_consensus::Transaction as _;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::B256;
-use alloy_primitives::map::HashMap;
+use alloy_primitives::map::{HashMap, HashSet};
 use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value};
 use revm::bytecode::Bytecode;
 use revm::interpreter::interpreter_types::LoopControl;
@@ -25,9 +28,11 @@ use revm::{InspectEvm, Inspector};
 
 use self::frames::Frame;
 use self::graph::{Bits, Blob, Graph, Id, Node};
+use self::joins::Ahead;
 use self::places::{Place, Transient};
 use super::call::{Call, Input};
 use super::gas::{self, Charge, Event};
+use super::habits::{Habits, Site, Way};
 use super::id::ProgramId;
 use super::limits::TRACE_STEPS_MAX;
 use super::path::Path;
@@ -48,6 +53,7 @@ pub fn trace(
     transaction: &Transaction,
     program: ProgramId,
     call: &Call,
+    habits: Arc<Habits>,
 ) -> (usize, Traced<Path>) {
     let mut tracer = Tracer {
         spec,
@@ -69,7 +75,12 @@ pub fn trace(
         fixed: 0,
         gas_expected: 0,
         afterwards: Afterwards::Nothing,
+        habits,
+        news: HashSet::default(),
+        unjoined: HashSet::default(),
+        ahead: None,
         steps: 0,
+        walked: 0,
         state: Ok(()),
         success: None,
     };
@@ -80,7 +91,7 @@ pub fn trace(
         result.map_err(|_| "the transaction is invalid, or state is unavailable")?;
         tracer.compile(program)
     });
-    (tracer.steps, path)
+    (tracer.steps + tracer.walked, path)
 }
 
 struct Tracer<'a> {
@@ -110,7 +121,15 @@ struct Tracer<'a> {
     gas_expected: u64,
     afterwards: Afterwards,
 
+    habits: Arc<Habits>,
+    news: HashSet<Way>,
+    /// Where a walk has found no join.
+    unjoined: HashSet<Site>,
+    ahead: Option<Ahead>,
+
     steps: usize,
+    /// The steps of walks, which have a limit of their own.
+    walked: usize,
     state: Traced,
     success: Option<bool>,
 }
@@ -147,18 +166,26 @@ impl Tracer<'_> {
         if self.steps > TRACE_STEPS_MAX {
             return Err("too many steps");
         }
+        let site = self.note_way(real);
+        if self.ahead.is_some() {
+            return Ok(());
+        }
         let stack = &self.frames.last().ok_or(DIVERGED)?.stack;
         let top = stack.last().map(|&id| self.graph.value(id));
         if stack.len() != real.stack.len() || top.as_ref() != real.stack.data().last() {
             return Err(DIVERGED);
         }
         self.gas_expected = real.gas.remaining();
-        self.shadow(real, view)
+        site.into_iter().for_each(|site| self.join_arms(real, site));
+        if self.ahead.is_some() { Ok(()) } else { self.shadow(real, view) }
     }
 
     fn after(&mut self, real: &mut Interpreter) -> Traced {
         if real.bytecode.instruction_result().is_some_and(|result| result.is_halt()) {
             return Err("a frame halts");
+        }
+        if let Some(ahead) = self.ahead.take() {
+            return self.catch_up(ahead, real);
         }
         let fixed = self.gas_expected.checked_sub(real.gas.remaining()).ok_or(DIVERGED)? as u32;
         self.fixed += fixed;

@@ -6,7 +6,8 @@
 use alloy_primitives::U256;
 use revm::bytecode::opcode::*;
 
-use super::graph::{Bits, Graph, Id, Node, ZERO};
+use super::graph::{Bits, Blob, CHAIN_MAX, Graph, Id, Node, ZERO};
+use crate::program::digest::Digest;
 use crate::program::word::{apply, masked, ones, whole};
 
 /// How deep a mask is pushed into words that were put together from fields.
@@ -17,6 +18,56 @@ fn shifted(word: U256, shift: i16) -> U256 {
 }
 
 impl Graph {
+    /// Pops the operands of an arithmetic instruction, and gives its result.
+    pub fn compute(&mut self, opcode: u8, stack: &mut Vec<Id>) -> Option<Id> {
+        let a = self.resolve(stack.pop()?);
+        Some(match opcode {
+            ADDMOD | MULMOD => {
+                let operands = [a, stack.pop()?, stack.pop()?].map(|id| self.resolve(id));
+                self.modular(opcode, operands)
+            }
+            ISZERO => self.apply(EQ, a, ZERO),
+            CLZ => self.apply(CLZ, a, ZERO),
+            NOT => {
+                let all = self.constant(U256::MAX);
+                self.apply(XOR, a, all)
+            }
+            _ => self.apply(opcode, a, stack.pop()?),
+        })
+    }
+
+    /// The first word if `condition` is not zero, and else the second.
+    pub fn select(&mut self, condition: Id, words: [Id; 2]) -> Id {
+        let [a, b] = words.map(|id| self.resolve(id));
+        match (self.node(a), self.node(b)) {
+            // As in a Merkle proof, where only the order of the two halves differs.
+            (Node::Digest(Digest::Keccak, x), Node::Digest(Digest::Keccak, y))
+                if a != b && x.bytes == y.bytes =>
+            {
+                let (pairs, bytes) = (x.words.clone().into_iter().zip(y.words.clone()), x.bytes);
+                self.steps += Digest::Keccak.work(bytes);
+                let words = pairs.map(|(a, b)| self.select_whole(condition, a, b)).collect();
+                self.digest(Digest::Keccak, &Blob { words, bytes })
+            }
+            _ => self.select_whole(condition, a, b),
+        }
+    }
+
+    fn select_whole(&mut self, condition: Id, a: Id, b: Id) -> Id {
+        let [mut condition, mut a, mut b] = [condition, a, b].map(|id| self.resolve(id));
+        for _ in 0..CHAIN_MAX {
+            let Node::Apply(EQ, [inner, ZERO]) = *self.node(condition) else { break };
+            (condition, a, b) = (self.resolve(inner), b, a);
+        }
+        let chosen = if self.value(condition).is_zero() { b } else { a };
+        if a == b || self.as_constant(condition).is_some() {
+            return chosen;
+        }
+        let (x, y) = (self.bits(a), self.bits(b));
+        let bits = Bits { may: x.may | y.may, must: x.must & y.must };
+        self.add_unless_certain(Node::Select([condition, a, b]), self.value(chosen), bits)
+    }
+
     /// `opcode` with `a` on top of the stack.
     pub fn apply(&mut self, opcode: u8, a: Id, b: Id) -> Id {
         let (mut a, mut b) = (self.resolve(a), self.resolve(b));

@@ -1,0 +1,57 @@
+//! Which ways a program's branches have gone, which tells the tracer where to join them.
+//!
+//! All of a program's paths are traced under the same habits, so that they form one tree. When many
+//! have gone ways that the habits lack, new habits begin a new tree. No result depends on them.
+
+use std::sync::Arc;
+
+use alloy_primitives::B256;
+
+use super::limits::WAYS_MAX;
+use super::path::{Path, secret_hash};
+
+/// A `JUMPI`, told from its other uses by the height of the stack. Two may share one.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Site(u32);
+
+/// A site, and whether the jump was taken.
+pub type Way = u32;
+
+impl Site {
+    pub fn new(code_hash: B256, at: usize, height: usize) -> Self {
+        Self((secret_hash((code_hash, at, height)) as u32) << 1)
+    }
+
+    pub fn way(self, jumps: bool) -> Way {
+        self.0 | u32::from(jumps)
+    }
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Habits {
+    pub generation: u32,
+    /// Sorted.
+    pub ways: Vec<Way>,
+}
+
+impl Habits {
+    pub fn has(&self, way: Way) -> bool {
+        self.ways.binary_search(&way).is_ok()
+    }
+
+    /// For the next trace of the program that has these paths. They change once at least `patience`
+    /// of them, and a third, have news. So each path that is dropped costs a bounded number of traces.
+    pub fn next(paths: &[&Path], patience: usize) -> Arc<Self> {
+        let Some(Path { habits, .. }) = paths.first() else { return Arc::default() };
+        let with_news = paths.iter().filter(|path| !path.news.is_empty()).count();
+        if with_news < patience.max(paths.len() / 3) || habits.ways.len() >= WAYS_MAX {
+            return habits.clone();
+        }
+        let news = paths.iter().flat_map(|path| &path.news);
+        let mut ways: Vec<_> = habits.ways.iter().chain(news).copied().collect();
+        ways.sort_unstable();
+        ways.dedup();
+        ways.truncate(WAYS_MAX);
+        Arc::new(Self { generation: habits.generation + 1, ways })
+    }
+}
