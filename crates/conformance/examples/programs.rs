@@ -135,7 +135,6 @@ fn measure(kind: Kind, &Args { batches, evict, .. }: &Args) -> (f64, [f64; 4]) {
         }
     }
     assert_eq!(rig.programs.totals().mismatches, 0);
-    eprintln!("{:?}", rig.programs.totals());
     let median = |mut samples: Vec<f64>| {
         samples.sort_by(f64::total_cmp);
         samples[samples.len() / 2]

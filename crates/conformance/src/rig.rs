@@ -102,6 +102,8 @@ pub struct Rig {
     /// Transactions executed, and those of them for which a program was exact.
     pub executed: u64,
     pub exact: u64,
+    /// Those of the exact ones whose path had joined a branch.
+    pub joined: u64,
     /// The part of warming that went on finding values in the state.
     pub looking_up: Duration,
     /// Memory that [`Self::evict`] walks.
@@ -110,7 +112,15 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(spec: &ChainSpec) -> Self {
-        let programs = Programs::new(spec);
+        Self::with(Programs::new(spec), spec)
+    }
+
+    /// One whose programs join a branch as soon as it has gone both ways.
+    pub fn eager(spec: &ChainSpec) -> Self {
+        Self::with(Programs::eager(spec), spec)
+    }
+
+    fn with(programs: Programs, spec: &ChainSpec) -> Self {
         let (runner, machine) = (Runner::new(&programs), Machine::new(spec));
         Self {
             programs,
@@ -119,6 +129,7 @@ impl Rig {
             quick: Quick::new(spec),
             executed: 0,
             exact: 0,
+            joined: 0,
             looking_up: Duration::ZERO,
             evictor: Vec::new(),
         }
@@ -185,14 +196,15 @@ impl Rig {
     ) -> Result<Executed, Failure> {
         let truth = self.truth(state, env, sent);
         self.executed += 1;
-        match run.map(|run| self.runner.conclude(run, &mut state, env, &sent.transaction)) {
-            Some(Conclusion::Exact(executed)) => {
+        match run.map(|run| (self.runner.conclude(run, &mut state, env, &sent.transaction), run)) {
+            Some((Conclusion::Exact(executed), run)) => {
                 assert_eq!(Ok(executed), truth, "{sent:?}");
                 assert_eq!(self.programs.totals().mismatches, 0, "in concluding {sent:?}");
                 self.exact += 1;
+                self.joined += u64::from(self.runner.joins(run) > 0);
             }
-            Some(Conclusion::Blocked(_)) => panic!("blocked on a whole state: {sent:?}"),
-            Some(Conclusion::Left) | None => self.learn(state, env, sent),
+            Some((Conclusion::Blocked(_), _)) => panic!("blocked on a whole state: {sent:?}"),
+            Some((Conclusion::Left, _)) | None => self.learn(state, env, sent),
         }
         truth
     }

@@ -3,6 +3,7 @@
 //! [`random`](crate::random) writes each expression afresh. Here values are used again, so what a
 //! guard has shown of one reaches later arithmetic, and keys alias across frames that re-enter.
 
+mod arms;
 mod choices;
 mod statements;
 mod writer;
@@ -51,6 +52,16 @@ pub struct World {
 impl World {
     /// A wild one also does what programs do not cover.
     pub fn new(seed: u64, senders: Vec<Address>, is_wild: bool) -> Self {
+        Self::with(seed, senders, is_wild, 0)
+    }
+
+    /// One in which half of the statements are branches that join again.
+    pub fn branching(seed: u64, senders: Vec<Address>) -> Self {
+        Self::with(seed, senders, false, 1)
+    }
+
+    /// It has so many [`Statement::Arms`] for each other statement.
+    fn with(seed: u64, senders: Vec<Address>, is_wild: bool, arms: usize) -> Self {
         let contracts = (0..CONTRACTS as u8).map(|index| {
             let mut address = Address::repeat_byte(0xa0);
             address[19] = index;
@@ -72,7 +83,8 @@ impl World {
                 _ => Address::repeat_byte(STRANGERS[0]),
             },
         };
-        let mix = Statement::draw_mix(&mut dice);
+        let mut mix = Statement::draw_mix(&mut dice);
+        mix.extend(vec![Statement::Arms; arms * mix.len()]);
         let style = Style { mix, slot_mask: dice.pick(&[7, 63, 4095]), is_wild };
         let codes: Vec<_> = (0..CODES).map(|_| statements::contract(&mut dice, &style)).collect();
 

@@ -58,6 +58,7 @@ const CHILDREN: [&[u8]; 4] = [
 pub(super) enum Statement {
     Arithmetic,
     Branch,
+    Arms,
     Load,
     Store,
     Memory,
@@ -159,6 +160,7 @@ impl Writer<'_> {
     fn statement(&mut self, nesting: usize) {
         match self.dice.pick(&self.style.mix) {
             Statement::Branch if nesting > 0 => self.branch(nesting - 1),
+            Statement::Arms => self.arms(3),
             Statement::Load => {
                 self.slot();
                 self.op_among(&[SLOAD, SLOAD, SLOAD, TLOAD]);

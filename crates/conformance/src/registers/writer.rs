@@ -95,7 +95,7 @@ impl Writer<'_> {
         self.code.len() - 3
     }
 
-    fn aim(&mut self, jump: usize, target: usize) {
+    pub fn aim(&mut self, jump: usize, target: usize) {
         self.code[jump..][..2].copy_from_slice(&(target as u16).to_be_bytes());
     }
 

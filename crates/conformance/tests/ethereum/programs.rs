@@ -43,7 +43,7 @@ pub fn run(test: Test, tally: &Tally) {
         let dice =
             &mut Dice::new(u64::from_le_bytes(transaction.hash[..8].try_into().unwrap()), &[]);
         let spec = ChainSpec { fork: dice.pick(&[Fork::Cancun, Fork::Osaka]), ..test.spec() };
-        let (mut rig, env) = (Rig::new(&spec), BlockEnv { number: 1, timestamp: 1_000 });
+        let (mut rig, env) = (Rig::eager(&spec), BlockEnv { number: 1, timestamp: 1_000 });
         let original = fields(&transaction);
         let sent = Sent::new(sender, original.clone());
         tally.cases.fetch_add(1, Relaxed);

@@ -10,8 +10,12 @@ use crate::try_seeds;
 
 const ENV: BlockEnv = BlockEnv { number: 9, timestamp: 1000 };
 
+fn senders() -> Vec<Address> {
+    (0x51..0x55).map(Address::repeat_byte).collect()
+}
+
 fn world(seed: u64, is_wild: bool) -> World {
-    World::new(seed, (0x51..0x55).map(Address::repeat_byte).collect(), is_wild)
+    World::new(seed, senders(), is_wild)
 }
 
 /// A worker's part. It may see another state at each level, and may stop early.
@@ -36,10 +40,9 @@ fn warm(rig: &mut Rig, world: &mut World, env: &BlockEnv, batch: &[Sent]) -> Vec
     runs
 }
 
-/// Returns how many calls were executed, and how many of them by a program.
-fn try_programs(seed: u64) -> (u64, u64) {
-    let mut world = world(seed, false);
-    let (mut rig, mut env, genesis) = (Rig::new(&world.spec), ENV, world.state.clone());
+/// Returns the rig, for its counts.
+fn try_programs(mut rig: Rig, mut world: World) -> Rig {
+    let (mut env, genesis) = (ENV, world.state.clone());
     // Calls that programs have covered, and so whose neighbours are worth trying.
     let mut models = vec![Plan::new(&mut world)];
     let applied_of_two = world.dice.pick(&[0, 1, 1, 2]);
@@ -92,14 +95,29 @@ fn try_programs(seed: u64) -> (u64, u64) {
         }
     }
     assert_eq!(rig.programs.totals().mismatches, 0);
-    (rig.executed, rig.exact)
+    rig
 }
 
 #[test]
 fn programs_agree_with_revm_on_register_machines() {
-    let (executed, exact) = try_seeds(1500, try_programs);
+    let (executed, exact) = try_seeds(1500, |seed| {
+        let world = world(seed, false);
+        let rig = try_programs(Rig::new(&world.spec), world);
+        (rig.executed, rig.exact)
+    });
     eprintln!("{exact} of {executed} were a program's");
     assert!(exact * 3 > executed, "too few reached a program to show anything");
+}
+
+#[test]
+fn joined_branches_agree_with_revm() {
+    let (executed, joined) = try_seeds(1500, |seed| {
+        let world = World::branching(seed, senders());
+        let rig = try_programs(Rig::eager(&world.spec), world);
+        (rig.executed, rig.joined)
+    });
+    eprintln!("{joined} of {executed} were the result of a path with a join");
+    assert!(joined * 8 > executed, "too few reached a join to show anything");
 }
 
 /// Each is made on one state and time, and confirmed on one that may differ a little.

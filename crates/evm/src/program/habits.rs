@@ -10,6 +10,8 @@ use alloy_primitives::B256;
 use super::limits::WAYS_MAX;
 use super::path::{Path, secret_hash};
 
+const DOUBLINGS_MAX: u32 = 3;
+
 /// A `JUMPI`, told from its other uses by the height of the stack. Two may share one.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Site(u32);
@@ -39,12 +41,20 @@ impl Habits {
         self.ways.binary_search(&way).is_ok()
     }
 
-    /// For the next trace of the program that has these paths. They change once at least `patience`
-    /// of them, and a third, have news. So each path that is dropped costs a bounded number of traces.
+    /// For the next trace of the program that has these paths. They change once a third of its forks
+    /// are at branches that they do not know both ways of, and at first `patience` forks. That grows,
+    /// since each change has every path traced again.
     pub fn next(paths: &[&Path], patience: usize) -> Arc<Self> {
         let Some(Path { habits, .. }) = paths.first() else { return Arc::default() };
-        let with_news = paths.iter().filter(|path| !path.news.is_empty()).count();
-        if with_news < patience.max(paths.len() / 3) || habits.ways.len() >= WAYS_MAX {
+        // In this order, each fork of the tree is between two neighbours.
+        let mut sorted = paths.to_vec();
+        sorted.sort_by(|a, b| a.trail.cmp(&b.trail));
+        let is_joinable = |pair: &&[&Path]| {
+            pair[0].parting(pair[1]).is_some_and(|at| pair[0].joinable.contains(&(at as u16)))
+        };
+        let forks = sorted.windows(2).filter(is_joinable).count();
+        let patience = patience << (habits.generation / 2).min(DOUBLINGS_MAX);
+        if forks < patience.max(paths.len() / 3) || habits.ways.len() >= WAYS_MAX {
             return habits.clone();
         }
         let news = paths.iter().flat_map(|path| &path.news);

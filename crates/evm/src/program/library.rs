@@ -3,19 +3,23 @@
 //! Threads read an immutable [`Shelf`], and fetch the next when its version changes.
 
 use std::cmp::Reverse;
+use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock, mpsc};
 
-use alloy_primitives::map::{HashMap, HashSet};
+use alloy_primitives::Address;
+use alloy_primitives::map::HashSet;
 use forewarn_types::ChainSpec;
 use parking_lot::Mutex;
 
 use super::budget::Budget;
 use super::call::Shape;
 use super::id::ProgramId;
+use super::lesson::Lesson;
 use super::limits::{FAMILY_PATHS_MAX, LIBRARY_BYTES_MAX, PATHS_MAX, RETIRED_MAX};
 use super::path::Path;
+use super::shelf::Shelf;
 
 /// Sampled hits after which all counts are halved.
 const HITS_HALF_LIFE: u64 = 1 << 16;
@@ -23,6 +27,9 @@ const HITS_HALF_LIFE: u64 = 1 << 16;
 /// A program's paths that must have gone new ways before its branches are joined anew. One with fewer
 /// paths runs quickest with a guard for each branch.
 const PATIENCE: usize = 12;
+
+/// Lessons that may wait for the tracer. Others are not recorded.
+const LESSONS_MAX: usize = 8;
 
 /// One node's programs.
 #[derive(Clone)]
@@ -33,8 +40,6 @@ pub struct Programs(pub(super) Arc<Library>);
 pub struct Totals {
     pub paths: usize,
     pub bytes: usize,
-    /// The branches that its paths have joined.
-    pub joins: usize,
     /// Traces, whether or not they gave a path.
     pub traces: u64,
     /// Results of a path, or steps of a trace, that were not revm's. Each is a bug.
@@ -53,23 +58,38 @@ impl Programs {
     /// With this many retired, no program is used.
     pub const RETIRED_MAX: usize = RETIRED_MAX;
 
-    pub fn new(spec: &ChainSpec) -> Self {
-        Self::empty(spec, true, PATIENCE)
+    /// One whose traces are made by a thread of its own, which ends with it.
+    pub fn spawn(spec: &ChainSpec) -> io::Result<Self> {
+        let (lessons, due) = mpsc::sync_channel::<Lesson>(LESSONS_MAX);
+        let waiting = Arc::new(AtomicUsize::new(0));
+        let study = Study::Apart { lessons, waiting: waiting.clone() };
+        std::thread::Builder::new().name("tracer".into()).spawn(move || {
+            for lesson in due {
+                waiting.fetch_sub(1, Relaxed);
+                lesson.study();
+            }
+        })?;
+        Ok(Self::empty(spec, study, PATIENCE))
     }
 
-    /// One that joins a branch as soon as it has gone both ways, so that tests meet many joins.
+    /// One whose traces are made at once, by the thread that learns.
+    pub fn new(spec: &ChainSpec) -> Self {
+        Self::empty(spec, Study::AtOnce, PATIENCE)
+    }
+
+    /// As [`Self::new`], but it joins a branch as soon as that has gone both ways, for tests.
     pub fn eager(spec: &ChainSpec) -> Self {
-        Self::empty(spec, true, 1)
+        Self::empty(spec, Study::AtOnce, 1)
     }
 
     /// One that stays empty, so that revm runs everything.
     pub fn never(spec: &ChainSpec) -> Self {
-        Self::empty(spec, false, PATIENCE)
+        Self::empty(spec, Study::Never, PATIENCE)
     }
 
-    fn empty(spec: &ChainSpec, learns: bool, patience: usize) -> Self {
+    fn empty(spec: &ChainSpec, study: Study, patience: usize) -> Self {
         Self(Arc::new(Library {
-            learns,
+            study,
             patience,
             spec: spec.clone(),
             version: Apart(AtomicU64::new(0)),
@@ -108,9 +128,16 @@ impl Programs {
 #[repr(align(128))]
 struct Apart<T>(T);
 
+/// Where lessons go.
+enum Study {
+    Never,
+    AtOnce,
+    Apart { lessons: mpsc::SyncSender<Lesson>, waiting: Arc<AtomicUsize> },
+}
+
 pub(super) struct Library {
     pub spec: ChainSpec,
-    pub learns: bool,
+    study: Study,
     pub patience: usize,
     version: Apart<AtomicU64>,
     /// The last block for which a run was concluded. It is written before the executor looks at
@@ -135,61 +162,34 @@ struct Stock {
     totals: Totals,
 }
 
-#[derive(Default)]
-pub(super) struct Shelf {
-    pub version: u64,
-    paths: HashMap<u64, Arc<Path>>,
-    families: HashMap<Shape, Family>,
-}
-
-/// The paths of one shape, the most used first.
-#[derive(Default)]
-pub(super) struct Family {
-    pub paths: Vec<Arc<Path>>,
-    /// Whether they are for several codes.
-    pub mixed: bool,
-}
-
-impl Shelf {
-    pub fn new(version: u64, paths: &[Arc<Path>]) -> Self {
-        let mut shelf = Self { version, ..Self::default() };
-        for path in paths {
-            shelf.paths.insert(path.serial, path.clone());
-            let family = shelf.families.entry(path.shape).or_default();
-            family.paths.push(path.clone());
-            family.mixed |= family.paths[0].code_trail() != path.code_trail();
-        }
-        shelf
-    }
-
-    #[inline]
-    pub fn path(&self, serial: u64) -> Option<&Path> {
-        self.paths.get(&serial).map(|path| &**path)
-    }
-
-    #[inline]
-    pub fn family(&self, shape: Shape) -> Option<&Family> {
-        self.families.get(&shape)
-    }
-
-    pub fn paths_of(&self, program: ProgramId) -> Vec<&Path> {
-        let kin = self.family(program.shape).into_iter().flat_map(|family| &family.paths);
-        kin.map(|path| &**path).filter(|path| path.program() == program).collect()
-    }
-
-    /// The most used path whose first `decisions` have this trail.
-    pub fn likeliest(&self, shape: Shape, decisions: usize, trail: u64) -> Option<&Path> {
-        let mut paths = self.family(shape)?.paths.iter();
-        paths.find(|path| path.trail.get(decisions) == Some(&trail)).map(|path| &**path)
-    }
-}
-
 impl Library {
+    /// Notes a call that no program covered, and says whether to make a lesson of it.
+    pub fn wants(&self, shape: Shape, to: Address) -> bool {
+        match &self.study {
+            Study::Never => false,
+            Study::AtOnce => self.budget.allows(shape, to),
+            Study::Apart { waiting, .. } => {
+                self.budget.allows(shape, to) && waiting.load(Relaxed) < LESSONS_MAX
+            }
+        }
+    }
+
+    pub fn study(&self, lesson: Lesson) {
+        let Study::Apart { lessons, waiting } = &self.study else { return lesson.study() };
+        waiting.fetch_add(1, Relaxed);
+        if lessons.try_send(lesson).is_err() {
+            waiting.fetch_sub(1, Relaxed);
+        }
+    }
+
+    pub fn shelf(&self) -> Arc<Shelf> {
+        self.stock.lock().shelf.clone()
+    }
+
     #[inline]
     pub fn refresh(&self, shelf: &mut Arc<Shelf>) {
         if self.version.0.load(SeqCst) != shelf.version {
-            let current = self.stock.lock().shelf.clone();
-            *shelf = current;
+            *shelf = self.shelf();
         }
     }
 
@@ -230,17 +230,20 @@ impl Library {
         }
     }
 
-    /// Counts a trace, and keeps its path if it gave one.
-    pub fn traced(&self, path: Option<Arc<Path>>) {
+    /// Counts a trace, and keeps its path if it gave one. Returns whether that was without dropping
+    /// another for room.
+    pub fn traced(&self, path: Option<Arc<Path>>) -> bool {
         metrics::counter!("forewarn_program_traces_total").increment(1);
         let mut stock = self.stock.lock();
         stock.totals.traces += 1;
-        if let Some(path) = path.filter(|path| stock.admits(path)) {
-            stock.paths.retain(|old| old.program() != path.program() || old.habits == path.habits);
-            stock.make_room(&path);
-            stock.paths.push(path);
-            self.publish(&mut stock);
-        }
+        let Some(path) = path.filter(|path| stock.admits(path)) else { return false };
+        stock.paths.retain(|old| old.program() != path.program() || old.habits == path.habits);
+        let kept = stock.paths.len();
+        stock.make_room(&path);
+        let had_room = stock.paths.len() == kept;
+        stock.paths.push(path);
+        self.publish(&mut stock);
+        had_room
     }
 
     /// A path or a trace has disagreed with revm. Its siblings share its beginning, so they all go.
@@ -274,10 +277,9 @@ impl Library {
     fn publish(&self, stock: &mut Stock) {
         // Among equals the older comes first: a common path is likely to be met early.
         stock.paths.sort_by_cached_key(|path| (Reverse(path.hits.load(Relaxed)), path.serial));
-        stock.shelf = Arc::new(Shelf::new(stock.shelf.version + 1, &stock.paths));
+        stock.shelf = Arc::new(stock.shelf.next(&stock.paths));
         stock.totals.paths = stock.paths.len();
-        stock.totals.bytes = stock.paths.iter().map(|path| path.bytes()).sum();
-        stock.totals.joins = stock.paths.iter().map(|path| path.joins).sum();
+        stock.totals.bytes = stock.paths.iter().map(|path| path.bytes).sum();
         metrics::gauge!("forewarn_program_paths").set(stock.totals.paths as f64);
         self.version.0.store(stock.shelf.version, SeqCst);
     }
@@ -286,7 +288,8 @@ impl Library {
 impl Stock {
     fn admits(&self, path: &Path) -> bool {
         let decisions = path.trail.len() - 1;
-        let is_new = || self.shelf.likeliest(path.shape, decisions, path.trail[decisions]).is_none();
+        let is_new =
+            || self.shelf.likeliest(path.shape, decisions, path.trail[decisions]).is_none();
         let fits = |kin: &&Path| {
             kin.habits.generation < path.habits.generation || kin.habits == path.habits && is_new()
         };
@@ -298,7 +301,7 @@ impl Stock {
     /// Drops the least used, the oldest first. A new path has no hits, so junk replaces junk.
     fn make_room(&mut self, new: &Path) {
         let mut kin = self.paths.iter().filter(|path| path.shape == new.shape).count();
-        let mut bytes = self.paths.iter().map(|path| path.bytes()).sum::<usize>() + new.bytes();
+        let mut bytes = self.paths.iter().map(|path| path.bytes).sum::<usize>() + new.bytes;
         while kin >= FAMILY_PATHS_MAX || self.paths.len() >= PATHS_MAX || bytes > LIBRARY_BYTES_MAX
         {
             let (at, _) = (self.paths.iter().enumerate())
@@ -307,7 +310,7 @@ impl Stock {
                 .expect("one path fits in an empty library");
             let dropped = self.paths.swap_remove(at);
             kin -= usize::from(dropped.shape == new.shape);
-            bytes -= dropped.bytes();
+            bytes -= dropped.bytes;
         }
     }
 }

@@ -5,8 +5,8 @@
 
 use std::hash::BuildHasher;
 use std::ops::Range;
-use std::sync::{Arc, LazyLock};
 use std::sync::atomic::{AtomicU8, AtomicU32};
+use std::sync::{Arc, LazyLock};
 
 use alloy_primitives::{B256, U256};
 use revm::bytecode::Bytecode;
@@ -17,13 +17,15 @@ use super::digest::Digest;
 use super::gas::{Charge, Event};
 use super::habits::{Habits, Way};
 use super::id::ProgramId;
-use super::limits::FAMILY_PATHS_MAX;
 use super::set::Set;
 use super::word::halves;
 
 /// The number of a word. Constants come first, then what reads and digests give, and then one for
 /// each operation, in order. Each is written once, before it is used.
 pub type Register = u16;
+
+/// Some of a path's reads, as an index into [`Path::needs`].
+pub type Needs = u16;
 
 /// Every path begins by reading the callee's account and fixing its code. This is the length of
 /// the trail by then.
@@ -67,7 +69,7 @@ pub struct Guard {
     /// Among the decisions of the trail.
     pub position: u16,
     /// Here and below, the reads from which the operands are made.
-    pub needs: Set,
+    pub needs: Needs,
 }
 
 /// The first `bytes` of some words.
@@ -94,7 +96,7 @@ pub struct Digesting {
     pub digest: Digest,
     pub input: Text,
     pub output: Register,
-    pub needs: Set,
+    pub needs: Needs,
 }
 
 #[derive(Debug)]
@@ -102,13 +104,13 @@ pub struct Read {
     pub address: Register,
     /// `None` for the account itself.
     pub slot: Option<Register>,
-    pub needs: Set,
+    pub needs: Needs,
     /// Receives the slot's word or the account's balance.
     pub word: Register,
     pub code_hash: Option<Register>,
     pub nonce: Option<Register>,
     /// The first read that must have the same key, and itself if none may. This is a guard too.
-    pub first: u8,
+    pub first: u16,
     pub position: u16,
     pub picks_keys: bool,
     /// Rises when its key has changed between the worker and the executor, and falls when not.
@@ -118,9 +120,9 @@ pub struct Read {
 /// A read's word or balance at the end of the call.
 #[derive(Debug)]
 pub struct Written {
-    pub read: u8,
+    pub read: u16,
     pub word: Register,
-    pub needs: Set,
+    pub needs: Needs,
 }
 
 #[derive(Debug)]
@@ -138,6 +140,8 @@ pub struct Section {
     pub digests: Range<usize>,
     /// In [`Path::read_order`].
     pub reads: Range<usize>,
+    /// Roughly what a pass over it takes, in plain operations, without computing a digest.
+    pub work: usize,
 }
 
 #[derive(Debug)]
@@ -148,6 +152,10 @@ pub struct Path {
     /// The callee's.
     pub code_hash: B256,
     pub sections: Vec<Section>,
+    /// The first so many use only the transaction, so a run needs them once. The rest of the path
+    /// uses these of their words.
+    pub settled: usize,
+    pub carried: Vec<Register>,
     pub constants: Vec<U256>,
     pub operations: Vec<Operation>,
     /// The register of the first operation.
@@ -156,12 +164,12 @@ pub struct Path {
     pub digests: Vec<Digesting>,
     /// In the order of the trace.
     pub reads: Vec<Read>,
-    pub read_order: Vec<u8>,
+    pub read_order: Vec<u16>,
     /// Whether any read must have an earlier one's key.
     pub shares_keys: bool,
     /// The first reads of these two accounts.
-    pub sender: u8,
-    pub coinbase: u8,
+    pub sender: u16,
+    pub coinbase: u16,
     /// In the order of their keys in the trace. The sender and the coinbase are always here, as
     /// they are before the unused gas and the tip are paid.
     pub writes: Vec<Written>,
@@ -172,16 +180,19 @@ pub struct Path {
     /// The fixed gas after the last event.
     pub last_gas: u32,
     pub success: bool,
-    /// Roughly what finding it and one pass take, in plain operations, without computing a digest.
+    pub needs: Vec<Set>,
+    /// What a pass takes besides its sections, the steps of its trace, and its memory.
     pub work: usize,
+    pub steps: usize,
+    pub bytes: usize,
     /// A hash of the outcomes of the first `n` decisions, for each `n`. Two paths of one shape that
     /// agree so far face the same next decision, which makes them a tree.
     pub trail: Vec<u64>,
-    /// The branches whose arms it has both.
-    pub joins: usize,
     /// Those that it was traced under, and the ways that it went which they lack.
     pub habits: Arc<Habits>,
     pub news: Vec<Way>,
+    /// The positions of the guards that other habits might do without, in order.
+    pub joinable: Vec<u16>,
     /// What revm needs to check it, and nothing else reads.
     pub codes: Vec<(B256, Bytecode)>,
     /// A sample of its uses, halved now and then.
@@ -199,8 +210,25 @@ impl Path {
         self.trail[CODE_DECIDED]
     }
 
-    /// What [`Self::work`] should be.
-    pub fn weigh(&self) -> usize {
+    /// The branches of which it has both arms.
+    pub fn joins(&self) -> usize {
+        self.events.iter().filter(|event| matches!(event.charge, Charge::Arms { .. })).count()
+    }
+
+    /// The position of the first decision that the two make differently.
+    pub fn parting(&self, other: &Self) -> Option<usize> {
+        let common = self.trail.len().min(other.trail.len());
+        let (mut same, mut end) = (0, common);
+        while end - same > 1 {
+            let middle = same.midpoint(end);
+            *(if self.trail[middle] == other.trail[middle] { &mut same } else { &mut end }) =
+                middle;
+        }
+        (end < common).then_some(same)
+    }
+
+    /// Fills in the work and the bytes.
+    pub fn weigh(&mut self) {
         let operation = |operation: &Operation| match operation {
             Operation::Apply(EXP, _) => 400,
             Operation::Modular(..) => 20,
@@ -210,15 +238,21 @@ impl Path {
         // A cold access may search the longest access list.
         let event =
             |event: &Event<_>| if matches!(event.charge, Charge::Cold { .. }) { 25 } else { 2 };
-        FAMILY_PATHS_MAX
-            + self.operations.iter().map(operation).sum::<usize>()
+        for section in &mut self.sections {
+            let digests = self.digests[section.digests.clone()].iter();
+            section.work = self.operations[section.operations.clone()].iter().map(operation).sum();
+            section.work += digests.map(|it| 8 + it.input.words.len()).sum::<usize>()
+                + (8 + self.reads.len() / 16) * section.reads.len()
+                + section.guards.len();
+        }
+        self.work = 256
+            + self.constants.len() / 2
             + self.events.iter().map(event).sum::<usize>()
-            + 8 * (self.reads.len() + self.digests.len() + self.logs.len())
-            + self.guards.len()
-            + self.text_words
+            + self.logs.iter().map(|it| 8 + it.data.words.len()).sum::<usize>();
+        self.bytes = self.measure();
     }
 
-    pub fn bytes(&self) -> usize {
+    fn measure(&self) -> usize {
         size_of::<Self>()
             + size_of_val(&*self.sections)
             + size_of_val(&*self.constants)
@@ -230,8 +264,11 @@ impl Path {
             + size_of_val(&*self.logs)
             + size_of_val(&*self.events)
             + size_of_val(&*self.trail)
+            + size_of_val(&*self.needs)
             + size_of_val(&*self.habits.ways)
             + size_of_val(&*self.news)
+            + size_of_val(&*self.joinable)
+            + size_of_val(&*self.carried)
             + self.text_words * size_of::<Register>()
             + self.codes.iter().map(|(_, code)| code.len() * 9 / 8).sum::<usize>()
     }

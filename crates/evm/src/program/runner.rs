@@ -1,5 +1,6 @@
 //! One thread's use of the library, and the comparisons that keep revm the authority.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -8,12 +9,11 @@ use forewarn_types::{BlockEnv, Key, Transaction, Value};
 
 use super::call::{Call, Shape};
 use super::digest::Batch;
-use super::habits::Habits;
-use super::id::ProgramId;
-use super::library::{Library, Programs, Shelf};
+use super::lesson::Lesson;
+use super::library::{Library, Programs};
 use super::path::{CODE_DECIDED, Path, secret_hash};
 use super::run::{Bench, Conclusion, Run, Stage, advance_together};
-use super::trace::{DIVERGED, Recording, trace};
+use super::shelf::Shelf;
 use crate::differences::{check_outcome, check_writes, name_key};
 use crate::machine::{Checks, Executed, Failure, Machine};
 use crate::view::{StateView, Unavailable};
@@ -22,8 +22,10 @@ use crate::view::{StateView, Unavailable};
 const TOGETHER: usize = 16;
 /// One use in so many is counted.
 const COUNTED: u64 = 32;
-/// The executor compares a path's first results with revm's, and then one in so many.
-const PROBATION: u32 = 8;
+/// The executor compares a path's first results with revm's, and then one in so many. A long path's
+/// probation ends sooner, after so many steps in all: there are many, and every payment waits.
+const PROBATION: RangeInclusive<usize> = 2..=8;
+const PROBATION_STEPS: usize = 240_000;
 const COMPARED: u64 = 512;
 /// Callees whose code a runner remembers, where one shape of call goes to several codes.
 const CALLEES: usize = 1024;
@@ -101,6 +103,7 @@ impl Runner {
         }
         if counted {
             self.library.hit(path);
+            self.library.budget.reward(path.shape, run.callee(), path.steps, COUNTED);
             self.library.tidy();
         }
     }
@@ -128,7 +131,7 @@ impl Runner {
         if counted {
             self.library.hit(path);
         }
-        let on_probation = path.agreed.load(Relaxed) < PROBATION;
+        let on_probation = is_on_probation(path);
         if !on_probation && !draw.is_multiple_of(COMPARED) {
             return conclusion;
         }
@@ -148,14 +151,17 @@ impl Runner {
         conclusion
     }
 
-    /// Whether [`Self::learn`] would look at this transaction, which no program covered.
-    pub fn wants(&mut self, transaction: &Transaction) -> bool {
-        self.library.learns
-            && Shape::of(transaction)
-                .is_some_and(|(shape, to)| self.library.budget.allows(shape, to))
+    /// How many branches are joined in the path that a run is on.
+    pub fn joins(&self, run: &Run) -> usize {
+        self.shelf.path(run.path()).map_or(0, Path::joins)
     }
 
-    /// Derives a path from a transaction that no program covered, if the library wants to. `view`
+    /// Whether [`Self::learn`] would look at this transaction, which no program covered.
+    pub fn wants(&mut self, transaction: &Transaction) -> bool {
+        Shape::of(transaction).is_some_and(|(shape, to)| self.library.wants(shape, to))
+    }
+
+    /// Has a path derived from a transaction that no program covered, if the library wants to. `view`
     /// must hold all that it reads, and revm must have been seen to finish it quickly. The sender's
     /// nonce and balance are ignored.
     pub fn learn(
@@ -168,49 +174,9 @@ impl Runner {
         if !self.wants(transaction) {
             return;
         }
-        let Some((shape, to)) = Shape::of(transaction) else { return };
-        let Some(call) = Call::new(&self.library.spec, transaction, sender) else { return };
-        let view = &mut Recording::new(view, &call, transaction.nonce());
-        // A batch of one new kind of call comes here whole, and only its first needs a trace.
-        if let Some(mut run) = self.start(transaction, sender, env)
-            && run
-                .conclude(&self.shelf, view, env, transaction, &mut self.benches[0], false)
-                .is_exact()
-        {
-            return;
-        }
-        let Some(program) = ProgramId::of(transaction, view) else { return };
-        let habits = Habits::next(&self.shelf.paths_of(program), self.library.patience);
-        let spec = &self.library.spec;
-        let (steps, path) = trace(spec, view, env, transaction, program, &call, habits);
-        self.library.budget.charge(shape, to, steps);
-        match path {
-            Err(DIVERGED) => {
-                let what = format!("transaction {}: {DIVERGED}", transaction.hash);
-                self.library.mismatched(program, what);
-            }
-            Err(why) => tracing::debug!(%to, why, "a call has no program"),
-            Ok(_) => {}
-        }
-        let path = path.ok().map(Arc::new).filter(|path| {
-            let alone = Shelf::new(0, std::slice::from_ref(path));
-            let mut run = Run::new(path, call, *env, false);
-            let conclusion =
-                run.conclude(&alone, view, env, transaction, &mut self.benches[0], false);
-            if self.benches[0].is_abandoned() {
-                return false;
-            }
-            let truth = self.machine.execute(view, env, transaction, sender, Checks::All);
-            let executed = if let Conclusion::Exact(it) = &conclusion { Some(it) } else { None };
-            let agrees = executed.is_some() && truth.as_ref().ok() == executed;
-            // A view that has run out of time says nothing about the path.
-            if !agrees && truth != Err(Failure::Unavailable) {
-                self.library
-                    .mismatched(program, name_mismatch(transaction, executed, &truth, None));
-            }
-            agrees
-        });
-        self.library.traced(path);
+        let Self { library, machine, .. } = self;
+        let lesson = Lesson::record(library, machine, view, env, transaction, sender);
+        lesson.into_iter().for_each(|lesson| library.study(lesson));
     }
 
     /// Xorshift*.
@@ -222,8 +188,15 @@ impl Runner {
     }
 }
 
+#[inline]
+fn is_on_probation(path: &Path) -> bool {
+    let agreed = path.agreed.load(Relaxed) as usize;
+    agreed < *PROBATION.start()
+        || agreed < *PROBATION.end() && agreed * path.steps < PROBATION_STEPS
+}
+
 #[cold]
-fn name_mismatch(
+pub fn name_mismatch(
     transaction: &Transaction,
     claimed: Option<&Executed>,
     truth: &Result<Executed, Failure>,

@@ -2,30 +2,25 @@
 
 use std::ops::BitOr;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Set(u128);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Set([u64; 8]);
 
 impl Set {
-    pub const SIZE: usize = 128;
+    pub const SIZE: usize = 512;
 
     #[inline]
-    pub fn has(self, number: usize) -> bool {
-        self.0 >> number & 1 == 1
+    pub fn has(&self, number: usize) -> bool {
+        self.0[number / 64] >> (number % 64) & 1 == 1
     }
 
     #[inline]
     pub fn put(&mut self, number: usize) {
-        self.0 |= 1 << number;
+        self.0[number / 64] |= 1 << (number % 64);
     }
 
     #[inline]
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    #[inline]
-    pub fn meets(self, other: Self) -> bool {
-        self.0 & other.0 != 0
+    pub fn meets(&self, other: &Self) -> bool {
+        self.0.iter().zip(other.0).fold(0, |common, (a, b)| common | a & b) != 0
     }
 }
 
@@ -33,6 +28,6 @@ impl BitOr for Set {
     type Output = Self;
 
     fn bitor(self, other: Self) -> Self {
-        Self(self.0 | other.0)
+        Self(std::array::from_fn(|at| self.0[at] | other.0[at]))
     }
 }

@@ -152,12 +152,15 @@ impl GatewayDriver {
             shape("hinter", many, Niceness::Ordinary, 32, 12),
             shape("large-hinter", many, Niceness::Costly, 4, 1),
         ];
-        let programs = if options.faults.no_programs { Programs::never } else { Programs::new };
+        let programs = match options.faults.no_programs {
+            true => Programs::never(ledger.spec()),
+            false => Programs::spawn(ledger.spec())?,
+        };
         let machine = if options.stretches { Machine::quick } else { Machine::new };
         let gateway =
             Gateway::new(options.id, rand::random(), ledger.head_number(), Duration::ZERO);
         let shared = Arc::new(Shared {
-            lessons: Lessons { machine, ..Lessons::new(programs(ledger.spec())) },
+            lessons: Lessons { machine, ..Lessons::new(programs) },
             ledger,
             spoiler: Spoiler::new(options.faults),
             gateway: Mutex::new(gateway),

@@ -31,8 +31,8 @@ const TOGETHER: usize = 32;
 const SAMPLED_ONE_IN: u8 = 16;
 const SAMPLED_KEYS_MAX: usize = 48;
 
-/// No program is learnt from a transaction with more keys: it is a loop, with a path for each count.
-const TEACHING_KEYS_MAX: usize = 64;
+/// No program is learnt from a transaction with more keys than a path may read.
+const TEACHING_KEYS_MAX: usize = 512;
 
 /// What recovering an EIP-7702 authority takes, at worst.
 const AUTHORITY_TIME: Duration = Duration::from_micros(40);

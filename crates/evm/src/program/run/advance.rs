@@ -11,8 +11,8 @@ use super::keys::{Keys, Name};
 use super::pass::{Bench, Pass, Source};
 use super::{Foreseen, Run, Stage};
 use crate::program::digest::Batch;
-use crate::program::library::Shelf;
 use crate::program::path::{CODE_DECIDED, Digesting, Path, Read, code_trail};
+use crate::program::shelf::Shelf;
 
 /// How many runs ahead the processor is asked for memory.
 const AHEAD: usize = 2;
@@ -77,7 +77,7 @@ pub fn advance_together(
             // Until a wary run knows the callee's code, it wants only what every path does.
             let is_guess = pass.run.wary && pass.run.supplied() == 0;
             let last_read =
-                if is_guess { pass.path.sender.max(pass.path.coinbase) } else { u8::MAX };
+                if is_guess { pass.path.sender.max(pass.path.coinbase) } else { u16::MAX };
             *moving = pass.go(&mut Supplied { batch, pass: at, last_read: last_read.into() });
             if !*moving {
                 pass.run.stage = pass.stage();

@@ -9,7 +9,7 @@ use crate::program::path::{Digesting, Path};
 use crate::program::word::is_equal;
 
 /// Past this, a digest is computed whenever it is needed.
-const WORDS_MAX: usize = 1024;
+const WORDS_MAX: usize = 8192;
 
 #[derive(Clone, Debug)]
 pub struct Memo {
@@ -39,8 +39,14 @@ impl Memo {
         Self { entries: SmallVec::new(), words: Vec::with_capacity(WORDS_MAX.min(words)) }
     }
 
-    pub fn prefetch(&self) {
-        prefetch(&self.words[..]);
+    /// Where the next digest will be.
+    pub fn end(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn prefetch(&self, first: usize) {
+        let start = self.entries.get(first).map_or(self.words.len(), |it| it.start.into());
+        prefetch(&self.words[start..]);
     }
 
     /// `next` is where to look first. Digests tend to come in the order in which they were added.

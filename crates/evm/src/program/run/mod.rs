@@ -10,8 +10,8 @@ mod keys;
 mod memo;
 mod pass;
 
-use alloy_primitives::Address;
-use forewarn_types::{BlockEnv, Key, Value};
+use alloy_primitives::{Address, U256};
+use forewarn_types::{BlockEnv, Key, Value, prefetch};
 use smallvec::SmallVec;
 
 pub use self::advance::advance_together;
@@ -35,6 +35,16 @@ pub enum Stage {
 /// For each of the path's reads, the print of the key that the worker computed, or zero.
 type Foreseen = SmallVec<[u16; 32]>;
 
+/// What a worker has kept of a path's [settled](Path::settled) sections, whose guards all held.
+#[derive(Clone, Debug, Default)]
+struct Settled {
+    path: Option<u64>,
+    /// One for each of [`Path::carried`].
+    words: Vec<U256>,
+    /// Where the later digests are likely to begin in the memo.
+    next_digest: usize,
+}
+
 /// One transaction's run. It belongs to that transaction, and to the library that started it.
 #[derive(Clone, Debug)]
 pub struct Run {
@@ -46,9 +56,10 @@ pub struct Run {
     env: BlockEnv,
     keys: Keys,
     memo: Memo,
+    settled: Settled,
     foreseen: Foreseen,
     /// The path's writes, in the order that their keys last had.
-    order: SmallVec<[u8; 24]>,
+    order: SmallVec<[u16; 24]>,
     /// Its path is a guess among several codes, so it wants no slot until it knows the callee's.
     wary: bool,
 }
@@ -62,6 +73,7 @@ impl Run {
             env,
             keys: Keys::with_capacity(path.reads.len()),
             memo: Memo::new(path),
+            settled: Settled::default(),
             foreseen: SmallVec::new(),
             order: SmallVec::new(),
             wary,
@@ -73,7 +85,7 @@ impl Run {
     fn take_path(&mut self, path: &Path) {
         self.path = path.serial;
         self.foreseen = SmallVec::from_elem(0, path.reads.len());
-        self.order = (0..path.writes.len() as u8).collect();
+        self.order = (0..path.writes.len() as u16).collect();
     }
 
     pub fn stage(&self) -> Stage {
@@ -107,7 +119,8 @@ impl Run {
     /// Starts bringing what it points to into this core's cache. The run itself should be there.
     pub fn prefetch(&self) {
         self.keys.prefetch();
-        self.memo.prefetch();
+        prefetch(&self.settled.words[..]);
+        self.memo.prefetch(self.settled.next_digest);
     }
 
     pub(super) fn path(&self) -> u64 {

@@ -15,10 +15,10 @@ use revm::bytecode::opcode::{ADD, OR, SUB};
 use super::keys::{Keys, Name, precedes};
 use super::{Foreseen, Run};
 use crate::program::gas::Meter;
-use crate::program::library::Shelf;
-use crate::program::limits::WORK_MAX;
-use crate::program::path::{Digesting, Operation, Path, Read, Section, Test, extend_trail};
+use crate::program::limits::{WORK_MAX, WORK_PER_BYTE};
+use crate::program::path::{Digesting, Needs, Operation, Path, Read, Section, Test, extend_trail};
 use crate::program::set::Set;
+use crate::program::shelf::Shelf;
 use crate::program::word::{apply, apply_modular, halves, is_equal, is_less, masked, whole};
 
 const UNBOUND: u16 = u16::MAX;
@@ -32,7 +32,7 @@ pub struct Bench {
     /// For each read, its index among the run's keys.
     bound: Vec<u16>,
     /// For each key, the first read that is bound to it.
-    firsts: Vec<u8>,
+    firsts: Vec<u16>,
     meter: Meter,
     bytes: Vec<u8>,
     /// It has met something that only revm handles, or run out of work.
@@ -77,7 +77,7 @@ pub struct Pass<'a> {
     env: BlockEnv,
     /// The next section.
     section: usize,
-    pub unknown: Set,
+    pub unknown: Unknown,
     /// The first so far. Nothing is read for what the path does after it.
     pub departure: Option<Departure>,
     /// Whether reads may share keys in another way than the path expects.
@@ -88,6 +88,26 @@ pub struct Pass<'a> {
     has_switched: bool,
     /// So far, on all paths.
     work: usize,
+    work_max: usize,
+}
+
+/// The reads that have no value.
+#[derive(Default)]
+pub struct Unknown(Option<Set>);
+
+impl Unknown {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    pub fn has(&self, read: usize) -> bool {
+        self.0.as_ref().is_some_and(|reads| reads.has(read))
+    }
+
+    #[inline(always)]
+    pub fn meets(&self, path: &Path, needs: Needs) -> bool {
+        self.0.as_ref().is_some_and(|reads| reads.meets(&path.needs[usize::from(needs)]))
+    }
 }
 
 impl<'a> Pass<'a> {
@@ -108,13 +128,14 @@ impl<'a> Pass<'a> {
             shelf,
             env,
             section: 0,
-            unknown: Set::default(),
+            unknown: Unknown::default(),
             departure: None,
             may_clash: false,
             next_key: 0,
             next_digest: 0,
             has_switched: false,
             work: 0,
+            work_max: WORK_MAX + WORK_PER_BYTE * path.shape.data_bytes as usize,
         };
         pass.rewind();
         pass
@@ -131,10 +152,29 @@ impl<'a> Pass<'a> {
         bench.bound.resize(path.reads.len(), UNBOUND);
         bench.meter.reset(self.run.call.gas_at_start);
         self.work += path.work;
-        bench.abandoned = self.work > WORK_MAX;
+        bench.abandoned = false;
         (self.section, self.next_key, self.next_digest) = (0, 0, 0);
         (self.unknown, self.departure) = Default::default();
         self.may_clash = path.shares_keys;
+        let settled = &self.run.settled;
+        if settled.path == Some(path.serial) {
+            for (&register, word) in path.carried.iter().zip(&settled.words) {
+                bench.words[usize::from(register)] = *word;
+            }
+            (self.section, self.next_digest) = (path.settled, settled.next_digest);
+        }
+    }
+
+    /// Keeps the words of the settled sections, which it has just passed.
+    fn settle(&mut self) {
+        let (Run { settled, memo, .. }, words) = (&mut *self.run, &self.bench.words);
+        if settled.path != Some(self.path.serial) && self.departure.is_none() {
+            settled.words.clear();
+            settled.words.extend(self.path.carried.iter().map(|&at| words[usize::from(at)]));
+            // Digests that were recalled have moved the one, and new ones the other.
+            settled.next_digest = if self.next_digest == 0 { memo.end() } else { self.next_digest };
+            settled.path = Some(self.path.serial);
+        }
     }
 
     /// Starts again on another path. Only values and digests carry over, each found by its input.
@@ -147,9 +187,15 @@ impl<'a> Pass<'a> {
 
     /// Returns whether it stopped for digests that were put off, in which case it must go on later.
     pub fn go<S: Source>(&mut self, source: &mut S) -> bool {
-        while let Some(section) = self.path.sections.get(self.section)
-            && self.work <= WORK_MAX
-        {
+        while let Some(section) = self.path.sections.get(self.section) {
+            self.work += section.work;
+            if self.work > self.work_max {
+                self.bench.abandoned = true;
+                break;
+            }
+            if !S::EXACT && self.section == self.path.settled {
+                self.settle();
+            }
             self.section += 1;
             self.compute(section);
             if self.check_guards(section) && self.fork() {
@@ -179,7 +225,7 @@ impl<'a> Pass<'a> {
         let next = self.departure.and_then(|departure| {
             let at = usize::from(departure.position);
             let trail = extend_trail(self.path.trail[at], &departure.outcome);
-            self.shelf.likeliest(self.path.shape, at + 1, trail)
+            self.shelf.after_fork(self.path.shape, trail)
         });
         next.map(|next| self.switch(next)).is_some()
     }
@@ -239,7 +285,7 @@ impl<'a> Pass<'a> {
             let [a, b] = guard.operands;
             let (a, b) = (&words[usize::from(a)], &words[usize::from(b)]);
             let holds = if guard.test == Test::Less { is_less(a, b) } else { is_equal(a, b) };
-            if holds != guard.expected && !guard.needs.meets(self.unknown) {
+            if holds != guard.expected && !self.unknown.meets(path, guard.needs) {
                 let outcome = if guard.test == Test::Fixed { *a } else { U256::from(holds) };
                 return self.depart(guard.position, outcome);
             }
@@ -254,7 +300,7 @@ impl<'a> Pass<'a> {
         let mut put_off = false;
         for index in section.digests.clone() {
             let step = &self.path.digests[index];
-            if step.needs.meets(self.unknown) {
+            if self.unknown.meets(self.path, step.needs) {
                 continue;
             }
             if let Some(output) = memo.recall(step, words, &mut self.next_digest) {
@@ -262,7 +308,7 @@ impl<'a> Pass<'a> {
                 continue;
             }
             self.work += step.digest.work(step.input.bytes.into());
-            if self.work > WORK_MAX {
+            if self.work > self.work_max {
                 *abandoned = true;
                 break;
             } else if source.put_off(index, step, words) {
@@ -290,10 +336,10 @@ impl<'a> Pass<'a> {
         for &at in &path.read_order[section.reads.clone()] {
             let (at, read) = (usize::from(at), &path.reads[usize::from(at)]);
             if read.position >= end
-                || read.needs.meets(self.unknown)
+                || self.unknown.meets(path, read.needs)
                 || self.read_one(at, read, source).is_none()
             {
-                self.unknown.put(at);
+                self.unknown.0.get_or_insert_default().put(at);
             }
         }
     }
@@ -344,7 +390,7 @@ impl<'a> Pass<'a> {
 
     /// The read's index among the run's keys.
     #[inline]
-    pub fn bound(&self, read: u8) -> Option<usize> {
+    pub fn bound(&self, read: u16) -> Option<usize> {
         Some(self.bench.bound[usize::from(read)]).filter(|&index| index != UNBOUND).map(usize::from)
     }
 
@@ -353,7 +399,7 @@ impl<'a> Pass<'a> {
     fn compare_keys(&mut self) -> bool {
         let Bench { bound, firsts, .. } = &mut *self.bench;
         firsts.clear();
-        firsts.resize(self.run.keys.entries.len(), u8::MAX);
+        firsts.resize(self.run.keys.entries.len(), u16::MAX);
         let clash =
             (0..).zip(self.path.reads.iter().zip(&*bound)).find_map(|(at, (read, &index))| {
                 let first = firsts.get_mut(usize::from(index))?;
@@ -376,7 +422,7 @@ impl<'a> Pass<'a> {
     /// Sorts the writes whose keys are known. They are nearly in order already.
     pub fn order_writes(&mut self) {
         let (Run { order, keys, .. }, bound) = (&mut *self.run, &self.bench.bound);
-        let key = |write: u8| {
+        let key = |write: u16| {
             let index = bound[usize::from(self.path.writes[usize::from(write)].read)];
             keys.entries.get(usize::from(index)).map(|(key, _)| key)
         };

@@ -2,19 +2,21 @@
 //! rest in the first section that has its operands.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
 use alloy_primitives::U256;
+use alloy_primitives::map::HashMap;
 use revm::bytecode::opcode::{ADD, OR, SUB};
 
 use super::graph::{Blob, Decision, Id, Node};
 use super::{DIVERGED, Traced, Tracer};
-use crate::program::gas::Charge;
+use crate::program::call::Input;
 use crate::program::id::ProgramId;
 use crate::program::limits::{OPERANDS_MAX, OPERATIONS_MAX, PATH_BYTES_MAX};
 use crate::program::path::{
-    Digesting, Guard, Log, Operation, Path, Read, Register, Section, Test, Text, Written,
+    Digesting, Guard, Log, Needs, Operation, Path, Read, Register, Section, Test, Text, Written,
     extend_trail,
 };
 use crate::program::set::Set;
@@ -24,17 +26,19 @@ const TOO_LARGE: &str = "the path is too large";
 static SERIALS: AtomicU64 = AtomicU64::new(0);
 
 /// Names a section: so many levels of reads have been made, and then so many rounds of digests.
-type Moment = (u16, u16);
+type Moment = (u16, u32);
+/// What is before this uses only the transaction. The block's number and time come here.
+const UNSETTLED: Moment = (0, 1 << 16);
 
 /// What is worked out for each node that is needed.
 #[derive(Clone, Copy, Default)]
 struct Plan {
     /// When its operands are there, and the reads that they need.
     start: Moment,
-    operand_needs: Set,
+    operand_needs: Needs,
     /// The same for its result.
     ready: Moment,
-    needs: Set,
+    needs: Needs,
     register: Register,
 }
 
@@ -43,12 +47,37 @@ struct Compiler<'a, 'b> {
     /// The nodes that are needed, in the order of their registers.
     needed: Vec<Id>,
     plans: Vec<Plan>,
+    sets: Sets,
+}
+
+/// Each set of reads that a node needs, once. The first is empty.
+struct Sets {
+    all: Vec<Set>,
+    indexes: HashMap<Set, Needs>,
+}
+
+impl Sets {
+    fn get(&self, needs: Needs) -> Set {
+        self.all[usize::from(needs)]
+    }
+
+    fn name(&mut self, set: Set) -> Needs {
+        *self.indexes.entry(set).or_insert_with(|| {
+            self.all.push(set);
+            (self.all.len() - 1) as Needs
+        })
+    }
+
+    fn unite(&mut self, a: Needs, b: Needs) -> Needs {
+        if a == b || a.min(b) == 0 { a.max(b) } else { self.name(self.get(a) | self.get(b)) }
+    }
 }
 
 impl Tracer<'_> {
     fn operands(&self, id: Id) -> Vec<Id> {
         match self.graph.node(id) {
-            Node::Constant(_) | Node::Input(_) => Vec::new(),
+            // The events before a reading of the gas are its operands too, but are always needed.
+            Node::Constant(_) | Node::Input(_) | Node::GasLeft { .. } => Vec::new(),
             Node::Apply(_, operands) | Node::Masked(_, operands) => operands.to_vec(),
             Node::Modular(_, operands) | Node::Select(operands) => operands.to_vec(),
             Node::Digest(_, input) => input.words.clone(),
@@ -56,13 +85,12 @@ impl Tracer<'_> {
                 let place = &self.places[index];
                 [place.address].into_iter().chain(place.slot).collect()
             }
-            &Node::GasLeft { events, .. } => self.event_operands(events),
         }
     }
 
-    fn event_operands(&self, events: usize) -> Vec<Id> {
+    fn event_operands(&self, events: Range<usize>) -> Vec<Id> {
         let mut operands = Vec::new();
-        self.events[..events].iter().for_each(|event| _ = event.map(|id| operands.push(id)));
+        self.events[events].iter().for_each(|event| _ = event.map(|id| operands.push(id)));
         operands
     }
 
@@ -80,48 +108,56 @@ impl Tracer<'_> {
         written
     }
 
-    /// In the order in which they were made, so each comes after its operands.
-    fn needed(&self) -> Traced<Vec<Id>> {
-        let mut roots = self.event_operands(self.events.len());
+    /// The words from which the call's result is made.
+    fn results(&self) -> Vec<Id> {
+        let mut roots = self.event_operands(0..self.events.len());
         // Even a read whose value is not used decides, by its key, what is warm.
         roots.extend(self.places.iter().map(|place| place.original));
         roots.extend(self.written().iter().map(|&(_, word)| word));
         for log in &self.logs {
             roots.extend([log.address].iter().chain(&log.topics).chain(&log.data.words));
         }
-        for decision in &self.graph.decisions {
-            if let Decision::Guard(_, operands, _) = decision {
-                roots.extend(operands);
-            }
-        }
-        let (mut needed, mut work) = (BTreeSet::new(), self.events.len());
+        roots
+    }
+
+    /// The operands of each guard.
+    fn guarded(&self) -> impl Iterator<Item = [Id; 2]> {
+        self.graph.decisions.iter().filter_map(|decision| match *decision {
+            Decision::Guard(_, operands, _) => Some(operands),
+            Decision::Place(_) => None,
+        })
+    }
+
+    /// In the order in which they were made, so each comes after its operands.
+    fn needed(&self) -> Traced<Vec<Id>> {
+        let mut roots = self.results();
+        roots.extend(self.guarded().flatten());
+        let (mut is_needed, mut work) = (vec![false; self.graph.len()], 0);
         while let Some(id) = roots.pop() {
-            if needed.insert(id) {
+            if !std::mem::replace(&mut is_needed[id as usize], true) {
                 roots.extend(self.operands(id));
-                // A gas reading's events are walked whether or not they have operands.
-                work += if let Node::GasLeft { events, .. } = self.graph.node(id) {
-                    *events
-                } else {
-                    0
-                };
             }
             work += 1;
             if work > OPERANDS_MAX {
                 return Err(TOO_LARGE);
             }
         }
-        let size = needed.len() + self.logs.len() + self.graph.decisions.len();
-        if size > OPERATIONS_MAX { Err(TOO_LARGE) } else { Ok(needed.into_iter().collect()) }
+        let needed: Vec<_> = (0..).zip(is_needed).filter_map(|(id, is)| is.then_some(id)).collect();
+        let size = needed.len() + self.logs.len() + self.events.len() + self.graph.decisions.len();
+        if size > OPERATIONS_MAX { Err(TOO_LARGE) } else { Ok(needed) }
     }
 
     pub(super) fn compile(&self, program: ProgramId) -> Traced<Path> {
         let success = self.success.ok_or(DIVERGED)?;
         let plans = vec![Plan::default(); self.graph.len()];
-        let mut compiler = Compiler { tracer: self, needed: self.needed()?, plans };
+        let mut sets = Sets { all: Vec::new(), indexes: HashMap::default() };
+        sets.name(Set::default());
+        let mut compiler = Compiler { tracer: self, needed: self.needed()?, plans, sets };
         compiler.plan();
         let mut path = compiler.path(program, success);
-        path.work = path.weigh();
-        if path.bytes() > PATH_BYTES_MAX { Err(TOO_LARGE) } else { Ok(path) }
+        path.weigh();
+        // That also bounds the sets, so that their indexes have not wrapped around.
+        if path.bytes > PATH_BYTES_MAX { Err(TOO_LARGE) } else { Ok(path) }
     }
 }
 
@@ -139,20 +175,33 @@ impl Compiler<'_, '_> {
         Text { words, bytes: blob.bytes as u16 }
     }
 
-    /// When all of these are there, and what they need.
-    fn after(&self, ids: &[Id]) -> (Moment, Set) {
-        let plans = ids.iter().map(|&id| self.plan_of(id));
-        plans.fold(Default::default(), |(at, needs), plan| (plan.ready.max(at), needs | plan.needs))
+    /// When all of these are there as well, and what they need as well.
+    fn after(&mut self, ids: &[Id], earlier: (Moment, Needs)) -> (Moment, Needs) {
+        let plans = ids.iter().map(|&id| &self.plans[id as usize]);
+        plans
+            .fold(earlier, |(at, all), plan| (plan.ready.max(at), self.sets.unite(all, plan.needs)))
     }
 
     fn plan(&mut self) {
-        let graph = &self.tracer.graph;
-        for &id in &self.needed {
-            let (start @ (level, round), operand_needs) = self.after(&self.tracer.operands(id));
+        let (tracer, graph) = (self.tracer, &self.tracer.graph);
+        // The events before the last reading of the gas, and when their operands are there.
+        let (mut passed, mut metered) = (0, Default::default());
+        for id in self.needed.clone() {
+            let (start @ (level, round), operand_needs) = match *graph.node(id) {
+                Node::GasLeft { events, .. } => {
+                    metered = self.after(&tracer.event_operands(passed..events), metered);
+                    passed = events;
+                    metered
+                }
+                Node::Input(Input::Timestamp | Input::Number) => (UNSETTLED, 0),
+                _ => self.after(&tracer.operands(id), Default::default()),
+            };
             let mut needs = operand_needs;
             let ready = match *graph.node(id) {
                 Node::Read(index) | Node::CodeHash(index) | Node::Nonce(index) => {
-                    needs.put(index);
+                    let mut set = self.sets.get(needs);
+                    set.put(index);
+                    needs = self.sets.name(set);
                     (level + 1, 0)
                 }
                 Node::Digest(..) => (level, round + 1),
@@ -174,6 +223,20 @@ impl Compiler<'_, '_> {
         }
     }
 
+    /// The settled words that anything uses which is not settled.
+    fn carried(&self) -> Vec<Register> {
+        let Tracer { graph, .. } = self.tracer;
+        let is_settled = |&id: &Id| self.plan_of(id).ready < UNSETTLED;
+        let mut used = self.tracer.results();
+        for id in self.needed.iter().filter(|id| !is_settled(id)) {
+            used.extend(self.tracer.operands(*id));
+        }
+        used.extend(self.tracer.guarded().filter(|ids| !ids.iter().all(is_settled)).flatten());
+        used.retain(|id| is_settled(id) && !matches!(graph.node(*id), Node::Constant(_)));
+        let registers: BTreeSet<_> = used.into_iter().map(|id| self.register(id)).collect();
+        registers.into_iter().collect()
+    }
+
     fn operation(&self, id: Id) -> Option<Operation> {
         let register = |id| self.register(id);
         Some(match *self.tracer.graph.node(id) {
@@ -193,7 +256,7 @@ impl Compiler<'_, '_> {
     fn reads(&self) -> Vec<Read> {
         let places = &self.tracer.places;
         let keys = places.iter().map(|place| self.plan_of(place.original).operand_needs);
-        let picking = keys.fold(Set::default(), |all, needs| all | needs);
+        let picking = keys.fold(Set::default(), |all, needs| all | self.sets.get(needs));
         let reads = places.iter().enumerate().map(|(index, place)| Read {
             address: self.register(place.address),
             slot: place.slot.map(|slot| self.register(slot)),
@@ -201,7 +264,7 @@ impl Compiler<'_, '_> {
             word: self.register(place.original),
             code_hash: None,
             nonce: None,
-            first: place.first as u8,
+            first: place.first as u16,
             position: 0,
             picks_keys: picking.has(index),
             restless: AtomicU8::new(0),
@@ -218,7 +281,7 @@ impl Compiler<'_, '_> {
     }
 
     /// Gives the reads their positions. Returns the guards, in order, and the trail.
-    fn decisions(&self, reads: &mut [Read]) -> (Vec<(Moment, Guard)>, Vec<u64>) {
+    fn decisions(&mut self, reads: &mut [Read]) -> (Vec<(Moment, Guard)>, Vec<u64>) {
         let (graph, mut guards, mut trail) = (&self.tracer.graph, Vec::new(), vec![0]);
         for (position, decision) in (0..).zip(&graph.decisions) {
             let outcome = match *decision {
@@ -228,7 +291,7 @@ impl Compiler<'_, '_> {
                 }
                 Decision::Guard(test, ids, expected) => {
                     let ((at, needs), operands) =
-                        (self.after(&ids), ids.map(|id| self.register(id)));
+                        (self.after(&ids, Default::default()), ids.map(|id| self.register(id)));
                     guards.push((at, Guard { test, operands, expected, position, needs }));
                     if test == Test::Fixed { graph.value(ids[0]) } else { U256::from(expected) }
                 }
@@ -239,7 +302,7 @@ impl Compiler<'_, '_> {
         (guards, trail)
     }
 
-    fn path(&self, ProgramId { shape, code_hash }: ProgramId, success: bool) -> Path {
+    fn path(mut self, ProgramId { shape, code_hash }: ProgramId, success: bool) -> Path {
         let Tracer { graph, places, .. } = self.tracer;
         let (mut constants, mut operations, mut digests) = (Vec::new(), Vec::new(), Vec::new());
         for &id in &self.needed {
@@ -259,7 +322,8 @@ impl Compiler<'_, '_> {
         let (guards, trail) = self.decisions(&mut reads);
 
         // A level's reads wait for its last section, so that they are all wanted together.
-        let moments: BTreeSet<_> = self.needed.iter().map(|&id| self.plan_of(id).ready).collect();
+        let ready = self.needed.iter().map(|&id| self.plan_of(id).ready);
+        let moments: BTreeSet<_> = ready.chain([UNSETTLED]).collect();
         let last_of =
             |(level, _): Moment| *moments.range(..(level + 1, 0)).last().expect("it has one");
         let starts = places.iter().map(|place| last_of(self.plan_of(place.original).start));
@@ -270,10 +334,11 @@ impl Compiler<'_, '_> {
             guards: span(&guards, at),
             digests: span(&digests, at),
             reads: span(&read_order, at),
+            work: 0,
         });
 
         let written = |&(read, word): &(usize, Id)| Written {
-            read: read as u8,
+            read: read as u16,
             word: self.register(word),
             needs: self.plan_of(word).needs,
         };
@@ -287,6 +352,8 @@ impl Compiler<'_, '_> {
             shape,
             code_hash,
             sections: sections.collect(),
+            settled: moments.range(..UNSETTLED).count(),
+            carried: self.carried(),
             constants,
             text_words: digests.iter().map(|(_, it)| it.input.words.len()).sum::<usize>()
                 + self.tracer.logs.iter().map(|it| it.data.words.len()).sum::<usize>(),
@@ -297,17 +364,20 @@ impl Compiler<'_, '_> {
             shares_keys: (0..).zip(&reads).any(|(at, read)| read.first != at),
             reads,
             read_order: timeless(read_order),
-            sender: self.tracer.sender as u8,
-            coinbase: self.tracer.coinbase as u8,
+            sender: self.tracer.sender as u16,
+            coinbase: self.tracer.coinbase as u16,
             writes: self.tracer.written().iter().map(written).collect(),
             logs: logs.collect(),
             events: self.tracer.events.iter().map(|it| it.map(|id| self.register(id))).collect(),
             last_gas: self.tracer.fixed,
             success,
+            needs: self.sets.all.clone(),
             work: 0,
+            steps: self.tracer.steps + self.tracer.walked,
+            bytes: 0,
             trail,
-            joins: self.tracer.events.iter().filter(|it| matches!(it.charge, Charge::Arms { .. })).count(),
             habits: self.tracer.habits.clone(),
+            joinable: self.tracer.joinable.clone(),
             news: self.tracer.news.iter().copied().collect(),
             codes: self.tracer.codes.clone(),
             hits: AtomicU32::new(0),
@@ -317,7 +387,7 @@ impl Compiler<'_, '_> {
 }
 
 /// The part of a sorted list that belongs to a moment.
-fn span<T>(list: &[(Moment, T)], moment: Moment) -> std::ops::Range<usize> {
+fn span<T>(list: &[(Moment, T)], moment: Moment) -> Range<usize> {
     list.partition_point(|(at, _)| *at < moment)..list.partition_point(|(at, _)| *at <= moment)
 }
 

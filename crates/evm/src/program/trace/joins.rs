@@ -83,11 +83,13 @@ impl Tracer<'_> {
     /// Takes the tracer to where the arms of the `JUMPI` at `site` join, if they do.
     pub(super) fn join_arms(&mut self, real: &Interpreter, site: Site) {
         let [.., condition, _] = self.frame().stack[..] else { return };
-        if ![false, true].into_iter().all(|jumps| self.habits.has(site.way(jumps)))
-            || self.graph.is_decided(condition)
-            || self.unjoined.contains(&site)
-            || self.walked >= WALKED_MAX
-        {
+        if self.graph.is_decided(condition) || self.unjoined.contains(&site) {
+            return;
+        }
+        let position = self.graph.decisions.len();
+        if ![false, true].into_iter().all(|jumps| self.habits.has(site.way(jumps))) {
+            return self.joinable.push(position as u16);
+        } else if self.walked >= WALKED_MAX {
             return;
         }
         let (end, frame) = (self.walked + JOIN_STEPS_MAX, self.frame());
@@ -108,7 +110,9 @@ impl Tracer<'_> {
             self.unjoined.insert(site);
             return;
         };
-        if !self.graph.guard(Test::Equal, arm.astray, ZERO) {
+        let is_usual = self.graph.guard(Test::Equal, arm.astray, ZERO);
+        self.joinable.extend((self.graph.decisions.len() > position).then_some(position as u16));
+        if !is_usual {
             return;
         }
         self.frame().memory.resize(32 * arm.memory_words, Byte::ZERO);
@@ -181,7 +185,8 @@ impl Walk<'_, '_> {
     }
 
     fn merge(&mut self, condition: Id, jumped: &Arm, passed: &Arm) -> Option<Arm> {
-        let mut offsets: Vec<_> = jumped.stores.iter().chain(&passed.stores).map(|it| it.0).collect();
+        let mut offsets: Vec<_> =
+            jumped.stores.iter().chain(&passed.stores).map(|it| it.0).collect();
         offsets.sort_unstable();
         offsets.dedup();
         self.spend(jumped.stack.len() / 4 + 4 * offsets.len())?;
@@ -244,7 +249,8 @@ impl Walk<'_, '_> {
             [jumps, _] => jumps,
         };
         let one = graph.number(1);
-        arm.astray = graph.select(condition, if jumps { [arm.astray, one] } else { [one, arm.astray] });
+        arm.astray =
+            graph.select(condition, if jumps { [arm.astray, one] } else { [one, arm.astray] });
         Ok(jumps)
     }
 
@@ -262,7 +268,8 @@ impl Walk<'_, '_> {
     }
 
     fn target(&self, id: Id) -> Option<usize> {
-        self.constant(id).filter(|&at| self.code.legacy_jump_table().is_some_and(|it| it.is_valid(at)))
+        self.constant(id)
+            .filter(|&at| self.code.legacy_jump_table().is_some_and(|it| it.is_valid(at)))
     }
 
     /// `None` for an instruction that would halt, need a guard, or use more than the frame's own.

@@ -18,8 +18,8 @@ use std::sync::Arc;
 use alloy_consensus::Transaction as _;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::B256;
-use alloy_primitives::map::{HashMap, HashSet};
-use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value};
+use alloy_primitives::map::HashSet;
+use forewarn_types::{BlockEnv, ChainSpec, Transaction};
 use revm::bytecode::Bytecode;
 use revm::interpreter::interpreter_types::LoopControl;
 use revm::interpreter::{CallInputs, CallOutcome, InstructionResult, Interpreter};
@@ -34,11 +34,11 @@ use super::call::{Call, Input};
 use super::gas::{self, Charge, Event};
 use super::habits::{Habits, Site, Way};
 use super::id::ProgramId;
-use super::limits::TRACE_STEPS_MAX;
+use super::limits::{TRACE_STEPS_MAX, WORK_PER_BYTE};
 use super::path::Path;
 use super::word::ones;
 use crate::environment::{Context, new_evm, spec_id, transaction_env};
-use crate::view::{StateView, Unavailable};
+use crate::view::StateView;
 
 /// The error says why there is no path.
 type Traced<T = ()> = Result<T, &'static str>;
@@ -48,7 +48,7 @@ pub const DIVERGED: &str = "a trace disagreed with revm and was dropped";
 /// Returns the steps that it took as well.
 pub fn trace(
     spec: &ChainSpec,
-    view: &mut Recording,
+    view: &mut dyn StateView,
     env: &BlockEnv,
     transaction: &Transaction,
     program: ProgramId,
@@ -77,6 +77,7 @@ pub fn trace(
         afterwards: Afterwards::Nothing,
         habits,
         news: HashSet::default(),
+        joinable: Vec::new(),
         unjoined: HashSet::default(),
         ahead: None,
         steps: 0,
@@ -123,6 +124,7 @@ struct Tracer<'a> {
 
     habits: Arc<Habits>,
     news: HashSet<Way>,
+    joinable: Vec<u16>,
     /// Where a walk has found no join.
     unjoined: HashSet<Site>,
     ahead: Option<Ahead>,
@@ -163,7 +165,7 @@ impl Tracer<'_> {
 
     fn before(&mut self, real: &Interpreter, view: &mut dyn StateView) -> Traced {
         self.steps += 1 + std::mem::take(&mut self.graph.steps);
-        if self.steps > TRACE_STEPS_MAX {
+        if self.steps > TRACE_STEPS_MAX + WORK_PER_BYTE * self.transaction.envelope.input().len() {
             return Err("too many steps");
         }
         let site = self.note_way(real);
@@ -228,42 +230,5 @@ impl<V: StateView> Inspector<Context<V>> for Tracer<'_> {
 
     fn call_end(&mut self, _: &mut Context<V>, _: &CallInputs, real: &mut CallOutcome) {
         self.state = self.state.and_then(|()| self.leave(real));
-    }
-}
-
-/// A view that gives each key one value however often it is asked, and in which the sender has the
-/// transaction's nonce and can pay.
-pub struct Recording<'a> {
-    view: &'a mut dyn StateView,
-    values: HashMap<Key, Value>,
-    call: Call,
-    nonce: u64,
-}
-
-impl<'a> Recording<'a> {
-    pub fn new(view: &'a mut dyn StateView, call: &Call, nonce: u64) -> Self {
-        Self { view, values: HashMap::default(), call: call.clone(), nonce }
-    }
-}
-
-impl StateView for Recording<'_> {
-    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
-        if let Some(value) = self.values.get(key) {
-            return Ok(value.clone());
-        }
-        let mut value = self.view.get(key)?;
-        if *key == Key::Account(self.call.sender) {
-            let mut account = value.account();
-            (account.nonce, account.balance) = (self.nonce, account.balance.max(self.call.upfront));
-            value =
-                if account == Default::default() { Value::Absent } else { Value::Account(account) };
-        }
-        self.values.insert(*key, value.clone());
-        Ok(value)
-    }
-
-    /// No path covers `BLOCKHASH`.
-    fn block_hash(&mut self, _: u64) -> Result<B256, Unavailable> {
-        Err(Unavailable)
     }
 }
