@@ -16,6 +16,7 @@
 
 mod backing;
 mod cache;
+mod errands;
 mod reader;
 mod report;
 mod simulated;
@@ -36,6 +37,7 @@ use metrics::{Gauge, gauge};
 
 pub use crate::backing::Backing;
 use crate::cache::{Cache, GROUP, Lease};
+pub use crate::errands::{Errand, ErrandRunner};
 pub use crate::reader::{Loaded, Reader, Source, Want};
 use crate::report::Totals;
 pub use crate::report::Usage;
@@ -50,8 +52,17 @@ pub use crate::sums::upkeep::{History, Witnessing};
 pub enum Use {
     /// For a transaction that is being executed. Counts towards staying in the cache.
     Real,
+    /// A real use on a follower that makes witnesses. Its cache sees other transactions than the
+    /// leader's does, so only a key in frequent use is likely to be in both. Any other is read again.
+    Witnessed,
     /// For a guess or a query. Leaves no trace.
     Speculative,
+}
+
+impl Use {
+    fn is_real(self) -> bool {
+        self != Self::Speculative
+    }
 }
 
 pub struct State<B = Store>(Arc<Inner<B>>);
@@ -136,8 +147,8 @@ impl<B: Backing> State<B> {
 
     #[inline]
     fn fill(&self, lease: Lease, value: &Value, usage: Use, source: Source, tally: &mut Usage) {
-        tally.misses += u64::from(usage == Use::Real);
-        tally.cold_reads += u64::from(usage == Use::Real && source != Source::Memory);
+        tally.misses += u64::from(usage.is_real());
+        tally.cold_reads += u64::from(usage.is_real() && source != Source::Memory);
         tally.disk_fills += u64::from(source == Source::Disk);
         tally.witness_fills += u64::from(source == Source::Witness);
         self.0.cache.fill(lease, value, usage);

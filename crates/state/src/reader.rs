@@ -7,6 +7,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::cache::{Fetched, GROUP, Lease, Name};
+use crate::errands::{Errand, Errands, WANTS_EACH};
 use crate::witnesses::{Drafts, Hearing, Tokens, Verdict};
 use crate::{Backing, Result, State, Usage, Use};
 
@@ -60,6 +61,7 @@ pub struct Reader<B: Backing = Store> {
     /// What one poll has brought. Drafts know them by their place here.
     arrived: Vec<Arrival>,
     drafts: Drafts,
+    errands: Option<Errands>,
     // The rest is only room to work in.
     names: Vec<Name>,
     misses: Vec<Miss>,
@@ -104,6 +106,7 @@ impl<B: Backing> State<B> {
             pending,
             arrived,
             drafts,
+            errands: None,
             names,
             misses,
             asks,
@@ -113,11 +116,23 @@ impl<B: Backing> State<B> {
 }
 
 impl<B: Backing> Reader<B> {
+    /// From now on it makes only the first few reads of a wide batch that has no witnesses. The rest
+    /// go to `hand_out`, which must bring each errand to an [`crate::ErrandRunner`].
+    pub fn share_reads(&mut self, hand_out: impl FnMut(Vec<Errand>) + Send + 'static) {
+        self.errands = Some(Errands::new(Box::new(hand_out)));
+    }
+
     /// Never blocks. Answers what it can at once, in any order, and leaves the rest to
     /// [`Self::poll`].
     pub fn read(&mut self, wants: &[Want], mut done: impl FnMut(Loaded)) {
         let mut tally = Usage::default();
         self.look_in_cache(wants, &mut tally, &mut done);
+        if let Some(errands) = &mut self.errands
+            && self.misses.len() > 2 * WANTS_EACH
+            && wants.iter().all(|want| want.witnesses.is_empty())
+        {
+            errands.hand_out(self.misses.drain(WANTS_EACH..).map(|miss| wants[miss.at]));
+        }
         if !self.misses.is_empty() {
             let places = self.salt.places(self.misses.iter().map(|miss| &wants[miss.at].key));
             self.hear_witnesses(wants, &places, &mut tally, &mut done);
@@ -223,6 +238,7 @@ impl<B: Backing> Reader<B> {
 
     /// Never blocks. Call it every 100-300 µs while wants are in flight.
     pub fn poll(&mut self, mut done: impl FnMut(Loaded)) {
+        self.errands.iter_mut().for_each(|errands| errands.poll(&mut done));
         let Self { lookups, state, salt, pending, arrived, drafts, names, .. } = self;
         if pending.is_empty() {
             return;
@@ -256,6 +272,6 @@ impl<B: Backing> Reader<B> {
 
     /// The wants not yet answered.
     pub fn in_flight(&self) -> usize {
-        self.pending.len()
+        self.pending.len() + self.errands.as_ref().map_or(0, |errands| errands.in_flight)
     }
 }

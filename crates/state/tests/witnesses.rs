@@ -9,7 +9,9 @@ use std::{fs, io, thread};
 
 use alloy_primitives::{Address, B256, U256, keccak256};
 use forewarn_disk::{Disk, DiskModel, Priority};
-use forewarn_state::{Loaded, Source, State, Use, Want, Witnessing, save_first_sums};
+use forewarn_state::{
+    ErrandRunner, Loaded, Reader, Source, State, Use, Want, Witnessing, save_first_sums,
+};
 use forewarn_store::{Salt, Store};
 use forewarn_types::wire::Wire;
 use forewarn_types::{
@@ -112,6 +114,17 @@ impl Chain {
     }
 }
 
+fn read_all(reader: &mut Reader, wants: &[Want], mut meanwhile: impl FnMut()) -> Vec<Loaded> {
+    let mut answers = Vec::new();
+    reader.read(wants, |loaded| answers.push(loaded));
+    while reader.in_flight() > 0 {
+        thread::sleep(Duration::from_micros(200));
+        meanwhile();
+        reader.poll(|loaded| answers.push(loaded));
+    }
+    answers
+}
+
 struct Node {
     state: State,
     dir: Arc<TempDir>,
@@ -193,15 +206,9 @@ impl Node {
     }
 
     fn read(&self, key: Key, witnesses: &Witnesses, testify: Option<u8>) -> Loaded {
-        let (mut reader, mut answer) = (self.state.reader(), None);
         let (priority, usage) = (Priority::Needed, Use::Speculative);
         let want = Want { key, token: 0, priority, usage, witnesses, testify };
-        reader.read(&[want], |loaded| answer = Some(loaded));
-        while reader.in_flight() > 0 {
-            thread::sleep(Duration::from_micros(200));
-            reader.poll(|loaded| answer = Some(loaded));
-        }
-        answer.unwrap()
+        read_all(&mut self.state.reader(), &[want], || ()).remove(0)
     }
 
     /// Makes the key cold, in the cache and in the store.
@@ -267,6 +274,37 @@ fn wait_until(condition: impl Fn() -> bool) {
     while !condition() {
         assert!(Instant::now() < deadline, "waited in vain");
         thread::sleep(Duration::from_millis(2));
+    }
+}
+
+#[test]
+fn a_follower_witnesses_a_cached_key_until_it_is_in_frequent_use() {
+    let (node, key) = (Node::new(&Chain::new(), 8), key(5));
+    let (priority, usage, witnesses) = (Priority::Needed, Use::Witnessed, Witnesses::NONE);
+    let want = Want { key, token: 0, priority, usage, witnesses, testify: Some(8) };
+    let witnessed =
+        [(); 5].map(|()| read_all(&mut node.state.reader(), &[want], || ())[0].witness.is_some());
+    assert_eq!(witnessed, [true, true, true, false, false]);
+}
+
+#[test]
+fn a_wide_batch_is_read_and_witnessed_by_other_workers_too() {
+    let (chain, (errands, handed)) = (Chain::new(), mpsc::channel());
+    let (follower, leader) = (Node::new(&chain, 8), Node::new(&chain, 8).ready());
+    let (mut reader, mut runner) = (follower.state.reader(), ErrandRunner::new(&follower.state));
+    reader.share_reads(move |some| errands.send(some).unwrap());
+    let (priority, usage, witnesses) = (Priority::Needed, Use::Witnessed, Witnesses::NONE);
+    let want =
+        |token| Want { key: key(token), token, priority, usage, witnesses, testify: Some(8) };
+    let mut count = 0;
+    let mut loaded = read_all(&mut reader, &Vec::from_iter((0..150).map(want)), || {
+        runner.turn(handed.try_iter().flatten().inspect(|_| count += 1).collect());
+    });
+    loaded.sort_by_key(|it| it.token);
+    assert_eq!((count, loaded.len()), (4, 150));
+    for (number, Loaded { value: read, witness, .. }) in (0..).zip(loaded) {
+        assert_eq!(read.unwrap(), value(&key(number), number + 1));
+        assert_eq!(leader.hear(&key(number), &alone(witness.unwrap())), Witnessed::Filled);
     }
 }
 

@@ -11,6 +11,7 @@ use forewarn_block::Block;
 use forewarn_config::Faults;
 use forewarn_evm::{Machine, Programs};
 use forewarn_ledger::Ledger;
+use forewarn_state::{Errand, ErrandRunner};
 use forewarn_types::{Niceness, NodeId, Refusal};
 use metrics::counter;
 use parking_lot::Mutex;
@@ -63,6 +64,8 @@ pub(super) struct Shared {
     checkers: Pool<Work>,
     /// By [`Tier::pool`].
     pub hinters: [Pool<Wanted>; 2],
+    /// Parts of the large hinters' wide levels.
+    pub errands: Pool<Errand>,
     pub unchecked_bytes: AtomicUsize,
     link: Link,
     /// Held while sending, so that messages leave in the order of their numbers.
@@ -95,7 +98,13 @@ impl Shared {
             if cost.tier() == Tier::Slow && !ticket.is_multiple_of(SLOW_HINTED_ONE_IN) {
                 gateway.hinted(ticket, Hint { cost, ..Hint::default() }, self.now());
             } else {
-                wanted[cost.tier().pool()].push(Wanted { ticket, checked, since, testify });
+                wanted[cost.tier().pool()].push(Wanted {
+                    ticket,
+                    checked,
+                    since,
+                    testify,
+                    progress: None,
+                });
             }
         }
         drop(gateway);
@@ -157,6 +166,7 @@ impl GatewayDriver {
             false => Programs::spawn(ledger.spec())?,
         };
         let machine = if options.stretches { Machine::quick } else { Machine::new };
+        let reading = shape("reader", many, Niceness::Costly, 1, 1);
         let gateway =
             Gateway::new(options.id, rand::random(), ledger.head_number(), Duration::ZERO);
         let shared = Arc::new(Shared {
@@ -166,6 +176,7 @@ impl GatewayDriver {
             gateway: Mutex::new(gateway),
             checkers: Pool::new(&checking),
             hinters: hinting.each_ref().map(Pool::new),
+            errands: Pool::new(&reading),
             unchecked_bytes: AtomicUsize::new(0),
             link,
             sending: Mutex::default(),
@@ -187,6 +198,11 @@ impl GatewayDriver {
                 move |batch| hinter.turn(batch)
             })?;
         }
+        let state = shared.ledger.state().clone();
+        shared.errands.start(&reading, move || {
+            let mut runner = ErrandRunner::new(&state);
+            move |errands| runner.turn(errands)
+        })?;
         let searches = Arc::new(Semaphore::new(SEARCHES_MAX));
         Ok(Self { shared, searches, head: Mutex::default(), answered: 0.into() })
     }

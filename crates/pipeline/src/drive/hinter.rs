@@ -13,7 +13,7 @@ use super::gateway::Shared;
 use crate::cost::Tier;
 use crate::gateway::Checked;
 use crate::protocol::Hint;
-use crate::warm::{Order, Warmer, Warmth};
+use crate::warm::{Order, Progress, Warmer, Warmth};
 
 /// A hint that would take longer than this is not begun, since the leader would have gone on without
 /// it. So a follower that is slow or flooded spends its time on forwarding and answering.
@@ -27,6 +27,7 @@ pub(super) struct Wanted {
     pub since: Instant,
     /// The size of the leader's buckets, if it wants witnesses.
     pub testify: Option<u8>,
+    pub progress: Option<Box<Progress>>,
 }
 
 pub(super) struct Hinter {
@@ -44,7 +45,12 @@ pub(super) struct Hinter {
 impl Hinter {
     pub fn new(shared: Arc<Shared>, tier: Tier) -> Self {
         let ledger = &shared.ledger;
-        let warmer = Warmer::new(tier, ledger.spec(), &shared.lessons, ledger.state().clone());
+        let mut warmer = Warmer::new(tier, ledger.spec(), &shared.lessons, ledger.state().clone());
+        // Ordinary hinters spread their work by taking small batches.
+        if tier != Tier::Ordinary {
+            let shared = shared.clone();
+            warmer.reader_mut().share_reads(move |errands| shared.errands.push(errands));
+        }
         let skipped = counter!("forewarn_hints_skipped_total");
         let (took, hints, late) = Default::default();
         Self { shared, tier, warmer, took, hints, late, skipped }
@@ -58,7 +64,9 @@ impl Hinter {
         let old_state = shared.spoiler.old_state(fault, &shared.ledger);
         self.warmer.turn(&Chain { ledger: &shared.ledger, old_state }, |mut warmed| {
             if (warmed.warmth, self.tier) == (Warmth::OutOfTime, Tier::Ordinary) {
-                return shared.hinters[Tier::Large.pool()].push([warmed.tag.0]);
+                let ((wanted, _), progress) = warmed.into_progress();
+                let wanted = Wanted { progress: Some(Box::new(progress)), ..wanted };
+                return shared.hinters[Tier::Large.pool()].push([wanted]);
             }
             self.took = now - warmed.tag.1;
             shared.spoiler.spoil(fault, &mut warmed, &shared.ledger);
@@ -79,7 +87,7 @@ impl Hinter {
         self.warmer.in_hand() + self.late.len()
     }
 
-    fn start(&mut self, wanted: Wanted, fault: Option<HintFault>, now: Instant) {
+    fn start(&mut self, mut wanted: Wanted, fault: Option<HintFault>, now: Instant) {
         let in_hand = self.warmer.in_hand();
         // With nothing in hand, its last hint's time says nothing of the next.
         let expected =
@@ -93,13 +101,15 @@ impl Hinter {
             }
             _ => {}
         }
-        self.warmer.start(Order {
+        let progress = wanted.progress.take().map(|it| *it).unwrap_or_default();
+        let order = Order {
             transaction: wanted.checked.transaction.clone(),
             sender: wanted.checked.sender,
             testify: wanted.testify,
             tag: (wanted, now),
             hint: Hint::default(),
             heeds_funds: true,
-        });
+        };
+        self.warmer.resume(order, progress);
     }
 }

@@ -102,6 +102,12 @@ pub struct Order<T> {
     pub testify: Option<u8>,
 }
 
+impl<T> Order<T> {
+    fn usage(&self) -> Use {
+        if self.testify.is_some() { Use::Witnessed } else { Use::Real }
+    }
+}
+
 /// Committed values that a transaction is likely to read.
 #[allow(clippy::large_enum_variant, reason = "most are runs, and a box would be one more miss")]
 pub enum Pack {
@@ -173,7 +179,21 @@ pub struct Warmed<T> {
     pub witnesses: Vec<Witness>,
 }
 
+/// What has been read and computed for a transaction that needs the next tier.
+#[derive(Default)]
+pub struct Progress {
+    values: HashMap<Key, Value>,
+    digests: Digests,
+    witnesses: Vec<Witness>,
+}
+
 impl<T> Warmed<T> {
+    pub fn into_progress(self) -> (T, Progress) {
+        let Self { tag, pack, digests, witnesses, .. } = self;
+        let values = if let Pack::Values(values) = pack { values } else { HashMap::default() };
+        (tag, Progress { values, digests, witnesses })
+    }
+
     /// What a follower tells the leader.
     pub fn hint(&mut self) -> Hint {
         self.keys.truncate(HINT_KEYS_MAX);
@@ -267,6 +287,17 @@ impl<T, B: Backing> Warmer<T, B> {
             tally: Tally::default(),
             witnesses: Vec::new(),
         })));
+    }
+
+    /// Goes on with a transaction for which a warmer of the tier before had no time.
+    pub fn resume(&mut self, order: Order<T>, Progress { values, digests, witnesses }: Progress) {
+        self.start(order);
+        let draft = &mut self.drafts[*self.due.last().expect("it was just started")];
+        (draft.values, draft.digests, draft.witnesses) = (values, digests, witnesses);
+    }
+
+    pub fn reader_mut(&mut self) -> &mut Reader<B> {
+        &mut self.reader
     }
 
     /// Takes every transaction as far as it can go without waiting for the disk.
@@ -386,10 +417,11 @@ impl<T, B: Backing> Warmer<T, B> {
             draft.hinted.extend(draft.values.keys());
         }
         (draft.phase, draft.passes) = (Phase::Scouting, draft.passes + 1);
+        let usage = draft.order.usage();
         let mut pass = Pass {
             values: &mut draft.values,
             digests: &mut draft.digests,
-            resident: &|key| around.outdated(key).or_else(|| self.state.resident(key, Use::Real)),
+            resident: &|key| around.outdated(key).or_else(|| self.state.resident(key, usage)),
             surroundings: around,
             budget: Budget::new(self.tier.time()),
             reads: Vec::new(),
@@ -431,7 +463,7 @@ impl<T, B: Backing> Warmer<T, B> {
             let Order { hint: Hint { witnesses, .. }, testify, .. } = &draft.order;
             // A key that is only hinted must not earn a place in the cache by being named twice.
             let is_hinted = matches!(draft.phase, Phase::Hinted);
-            let usage = if is_hinted { Use::Speculative } else { Use::Real };
+            let usage = if is_hinted { Use::Speculative } else { draft.order.usage() };
             for index in draft.wanted() {
                 let (key, token) = (*draft.key(index), (slot as u64) << 32 | index as u64);
                 match surroundings.outdated(&key) {

@@ -52,7 +52,7 @@ impl Large {
 
     pub fn get(&self, name: Name, usage: Use) -> Option<Value> {
         let held = self.values.get(&name)?;
-        if usage == Use::Real && !held.used.load(Relaxed) {
+        if usage.is_real() && !held.used.load(Relaxed) {
             held.used.store(true, Relaxed);
         }
         Some(held.value.clone())
@@ -65,7 +65,7 @@ impl Large {
             self.queues[STAGING].bytes += bytes(&Value::Absent);
             Held { value: Value::Absent, used: false.into(), queue: STAGING }
         });
-        *held.used.get_mut() |= usage == Use::Real;
+        *held.used.get_mut() |= usage.is_real();
         let queue = &mut self.queues[held.queue];
         queue.bytes = queue.bytes - bytes(&held.value) + bytes(value);
         held.value = value.clone();

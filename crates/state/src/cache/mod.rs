@@ -114,10 +114,14 @@ impl Cache {
             std::hint::spin_loop();
         };
         let value = match entry.is_large() {
+            // The fill counts this use.
+            false if usage == Use::Witnessed && !set.is_hottest(way) => {
+                return Err(Lease { name, version });
+            }
             false => entry.value(),
             true => self.get_large(name, usage, fetched).ok_or(Lease { name, version })?,
         };
-        match (usage == Use::Real).then(|| set.warm(way)) {
+        match usage.is_real().then(|| set.warm(way)) {
             Some(UNUSED) => tally.misses += 1,
             Some(_) => tally.hits += 1,
             None => {}
@@ -144,11 +148,11 @@ impl Cache {
         let version = if self.skips_lease_check { set.version() } else { version };
         let Some(locked) = set.lock_unwritten(version) else { return };
         let way = if let Some((way, _)) = self.find(set, name) {
-            _ = (usage == Use::Real).then(|| set.warm(way));
+            _ = usage.is_real().then(|| set.warm(way));
             way
         } else {
             let (way, was_empty) =
-                locked.admit(name, usage == Use::Real, |way| self.load(name, way).name());
+                locked.admit(name, usage.is_real(), |way| self.load(name, way).name());
             if was_empty {
                 self.entries.fetch_add(1, Relaxed);
             }

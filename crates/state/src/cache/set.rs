@@ -112,6 +112,11 @@ impl Set {
         self.staging.load(Relaxed).into()
     }
 
+    #[inline]
+    pub fn is_hottest(&self, way: usize) -> bool {
+        heat(self.heats.load(Relaxed), way) == HOTTEST
+    }
+
     /// Counts a real use, and returns the heat before it. The hottest entries cost no write, so
     /// their lines stay in every core's cache. A race may lose a use.
     #[inline]
