@@ -170,7 +170,8 @@ impl Stretches {
     /// The name of the code with this hash. It is good until the next call.
     pub fn code(&mut self, hash: B256) -> Code {
         if self.is_full() {
-            *self = Self { credit: self.credit, ..Self::new(self.is_eager) };
+            (self.constants, self.codes, self.starts, self.doomed) = Default::default();
+            (self.stretches, self.operations, self.exits, self.puts) = Default::default();
         }
         let next = Code(self.codes.len() as u32);
         *self.codes.entry(hash).or_insert(next)

@@ -188,8 +188,10 @@ impl Leader {
         heeds_plans: bool,
         host: &mut impl Host,
     ) -> Attempt {
-        if let Some(Pack::Run(run)) = &job.pack {
-            run.reads().iter().for_each(|(key, _)| self.pending.prefetch(key));
+        match &job.pack {
+            Some(Pack::Run(run)) => run.reads().iter().for_each(|it| self.pending.prefetch(&it.0)),
+            Some(Pack::Values(values)) => values.keys().for_each(|key| self.pending.prefetch(key)),
+            None => {}
         }
         let env = self.pending.env(self.unix_ms);
         let (transaction, sender) = (&*job.transaction, job.sender);

@@ -156,10 +156,16 @@ impl Job {
     /// Another core wrote it, so each line of it is a slow miss.
     pub(crate) fn prefetch(&self) {
         prefetch(&*self.transaction);
-        if let Some(Pack::Run(run)) = &self.pack {
-            run.prefetch();
-        } else {
-            self.digests.prefetch();
+        match &self.pack {
+            Some(Pack::Run(run)) => run.prefetch(),
+            Some(Pack::Values(values)) => {
+                for (key, value) in values {
+                    prefetch(key);
+                    prefetch(value);
+                }
+                self.digests.prefetch();
+            }
+            None => {}
         }
     }
 }
