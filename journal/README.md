@@ -56,6 +56,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [old-and-empty-disks](old-and-empty-disks.md) | No node trusts its disk after a start, nor the members that it names, and a damaged log is mended before it votes |
 | [lost-and-removed-nodes](lost-and-removed-nodes.md) | A forced start names the lost and needs all the rest; a removed node falls silent for good; what no rule can detect |
 | [slow-leader](slow-leader.md) | A leader whose machine measures much worse than the others' hands over, whatever the traffic |
+| [fittest-leader](fittest-leader.md) | The fittest machine leads, by a probe that traffic cannot move, and a starved follower fails `/health` |
 | [block-log](block-log.md) | Plain appends, a footer in each segment, and no thread for the core |
 | [rejoin](rejoin.md) | Copy up to four followers' files, then start as an old disk |
 | [guards](guards.md) | Prove that a node can be spared, and try a program before becoming it |
@@ -74,6 +75,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 
 | Checking | Decision |
 |---|---|
+| [latency-budget](latency-budget.md) | A payment's time by stage, from sums that need no common clock |
 | [benchmark](benchmark.md) | Presignatures, a model without an EVM, and how `pay` was calibrated |
 | [realistic-workloads](realistic-workloads.md) | Five workloads frozen before any tuning; what a sender does after a refusal; a model that is saved between runs |
 | [awkward-traffic](awkward-traffic.md) | Scenarios as rows of flags and conditions, what 0.2.0 does under them, and judging a success without a node's clock |

@@ -61,6 +61,6 @@ the simulated test. They now report their third worst reading in ten, while the 
 - **A full link can move leadership once.** In one run the links went through a relay that could not carry the load. The leader's round
   trip rose to 125 ms against the others' 26, and it handed over. Its successor fell ill in the same way and stayed, as designed, even when
   it was then really delayed. A queue and a long path cannot be told apart without a pause in the traffic.
-- A host that withholds one core of several is seen only if the probe happens to be on it.
+- A host that withholds one core of several is seen only if the probe happens to be on it. [A slower rule](fittest-leader.md) now counts stolen time.
 - Where the kernel keeps no I/O counts, disks are compared by latency alone.
 - The slow machine stays a follower, and its own clients stay slow: it gives a receipt only once its own log has the block.

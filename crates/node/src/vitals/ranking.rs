@@ -25,6 +25,8 @@ const WEAK_MS: u64 = 10_000;
 const HEIR_MS_MIN: u64 = 5_000;
 /// An heir is replaced once another is this much fitter.
 const HEIR_TIMES_SLOWER: f64 = 1.3;
+/// A difference that is not worth a warm cache, even for a successor.
+const AS_FIT: f64 = 1.1;
 /// In the whole cluster, in any [`HANDOVERS_SPAN_MS`]. Those for an illness are counted apart.
 const HANDOVERS_MAX: usize = 3;
 /// A successor that seems weak this soon has caught it from the work.
@@ -130,7 +132,8 @@ impl Ranking {
             return None;
         }
         // The fittest, which then has the whole wait in which to warm its cache.
-        let choice = if self.weak_since_ms.is_none() { &fitter[..1] } else { fitter };
+        let fittest = fitter.partition_point(|(_, times)| times * AS_FIT > fitter[0].1);
+        let choice = if self.weak_since_ms.is_none() { &fitter[..fittest] } else { fitter };
         let heir = self.keep_heir_among(choice, now_ms);
         let since_ms = *self.weak_since_ms.get_or_insert(now_ms);
         heir.filter(|_| now_ms >= (since_ms + WEAK_MS).max(self.heir_since_ms + HEIR_MS_MIN))

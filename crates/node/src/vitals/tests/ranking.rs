@@ -121,6 +121,14 @@ fn so_does_one_that_is_robbed_later_but_not_for_a_moment() {
 }
 
 #[test]
+fn an_heir_that_is_nearly_the_fittest_succeeds() {
+    let mut cluster = Cluster::new();
+    cluster.run(MINUTE_MS, |it| it.slower_if(it.id == 5, 0.95));
+    let times = |it: Seen| [2.0, 1.0, 1.0, 1.0, 1.0, 0.95, 1.0, 1.0, 1.0][usize::from(it.id)];
+    assert!(matches!(cluster.run(MINUTE_MS, |it| it.slower(times(it)))[..], [(_, 1)]));
+}
+
+#[test]
 fn no_traffic_moves_it_nor_a_slowness_that_all_share() {
     let moves = Cluster::new().run(30 * MINUTE_MS, |it| {
         let load = [0.02, 1.0, 0.3, 0.0][(it.now_ms / 40_000 % 4) as usize];
