@@ -130,8 +130,8 @@ BUGS = [
     (
         "an exponent is not fixed",
         "trace/instructions.rs",
-        "self.graph.fix(b).bit_len()",
-        "self.graph.value(b).bit_len()",
+        "self.graph.fix(exponent).bit_len()",
+        "self.graph.value(exponent).bit_len()",
     ),
     (
         "a jump is not fixed",
@@ -185,6 +185,47 @@ BUGS = [
     ),
     ("the precompiles end early", "trace/places.rs", "END: usize = 0x200", "END: usize = 0x100"),
     ("an address is listed once", "gas.rs", "item.address == address)", "item.address == address).take(1)"),
+    ("join: arms cost the same", "gas.rs", "i64::from(word(gas).as_limbs()[0] as u32)", "i64::from(word(gas).as_limbs()[0] as u8)"),
+    (
+        "join: an arm that is not taken may go astray",
+        "trace/joins.rs",
+        "graph.select(condition, [jumped.astray, passed.astray])",
+        "if graph.value(condition).is_zero() { passed.astray } else { jumped.astray }",
+    ),
+    (
+        "join: only the traced arm's stores count",
+        "trace/joins.rs",
+        "jumped.stores.iter().chain(&passed.stores)",
+        "[jumped, passed][usize::from(self.tracer.graph.value(condition).is_zero())].stores.iter()",
+    ),
+    (
+        "join: memories may differ in size",
+        "trace/joins.rs",
+        "(a.at, a.stack.len(), a.memory_words) == (b.at, b.stack.len(), b.memory_words)",
+        "(a.at, a.stack.len()) == (b.at, b.stack.len())",
+    ),
+    ("join: the stack has no end", "trace/joins.rs", " || arm.stack.len() > STACK_LIMIT", ""),
+    ("join: any target will do", "trace/joins.rs", "|it| it.is_valid(at)", "|_| at < 9999"),
+    (
+        "join: an offset is the traced one",
+        "trace/joins.rs",
+        "self.tracer.graph.as_constant(id).map(",
+        "Some(self.tracer.graph.value(id)).map(",
+    ),
+    (
+        "join: an undecided test is decided",
+        "trace/graph.rs",
+        "|decision| self.decided.contains(&decision)",
+        "|decision| self.decided.contains(&decision) || test == Test::Less",
+    ),
+    ("join: a select has the bits of either", "trace/rewrite.rs", "x.may | y.may, must: x.must & y.must", "x.may | y.may, must: if chosen == a { x.must } else { y.must }"),
+    ("join: hashes of two lengths are one", "trace/rewrite.rs", "x.bytes == y.bytes", "x.words.len() == y.words.len()"),
+    ("settled: the time is settled", "trace/compile.rs", "Input::Timestamp | Input::Number", "Input::Number"),
+    ("settled: another path's words are used", "run/pass.rs", "if settled.path == Some(path.serial) {", "if settled.path.is_some() && settled.words.len() == path.carried.len() {"),
+    ("settled: a failed guard is forgotten", "run/pass.rs", " && self.departure.is_none() {", " {"),
+    ("settled: a later guard's word is not kept", "trace/compile.rs", "!ids.iter().all(is_settled)", "!ids.iter().any(is_settled)"),
+    ("long: only the first reads can be unknown", "set.rs", "self.0.iter().zip(other.0)", "self.0.iter().take(2).zip(other.0)"),
+    ("long: a late read may alias", "run/pass.rs", "(*first != read.first &&", "(at < 256 && *first != read.first &&"),
     ("a rehearsal ignores the time", "../rehearsal.rs", "timestamp == env.timestamp", "timestamp <= env.timestamp"),
     ("a rehearsal ignores the coinbase", "../rehearsal.rs", "!self.machine.used_coinbase() &&", ""),
     (
@@ -206,7 +247,7 @@ SUITES = [
     ("random", ["--test", "programs", "random"]),
     ("registers", ["--test", "programs", "registers::"]),
     ("leader", ["--test", "programs", "leader::"]),
-    ("contracts", ["--test", "programs", "contracts::"]),
+    ("contracts", ["--test", "programs", "--", "contracts::", "lists::"]),
     ("state tests", ["--test", "ethereum", "programs"]),
 ]
 

@@ -9,9 +9,9 @@ use forewarn_types::{Account, BlockEnv, Key, Value};
 use secp256k1::ecdsa::RecoverableSignature;
 use secp256k1::{Message, SecretKey};
 
-const ENV: BlockEnv = BlockEnv { number: 9, timestamp: 1_000 };
-const SENDER: Address = Address::repeat_byte(0x5e);
-const CONTRACT: Address = Address::repeat_byte(0xcc);
+pub const ENV: BlockEnv = BlockEnv { number: 9, timestamp: 1_000 };
+pub const SENDER: Address = Address::repeat_byte(0x5e);
+pub const CONTRACT: Address = Address::repeat_byte(0xcc);
 
 /// Adds the first argument to slot 0.
 const ADD: &[u8] = &hex!("6004 35 5f 54 01 5f 55");
@@ -21,14 +21,14 @@ const NEXT: &[u8] = &hex!("5f 54 80 6001 01 5f 55 54 80 6001 14 6015 57 6001 90 
 /// Loads the word of memory that the first argument names, so each argument has a path of its own.
 const FORKING: &[u8] = &hex!("6004 35 51");
 
-fn state_with(code: &[u8]) -> State {
+pub fn state_with(code: &[u8]) -> State {
     let mut state = State::default();
     state.edit(SENDER, |account| account.balance = U256::ONE << 90);
     state.install(CONTRACT, Bytes::copy_from_slice(code));
     state
 }
 
-fn fields(to: Address, selector: u32, arguments: &[U256]) -> TxEip1559 {
+pub fn fields(to: Address, selector: u32, arguments: &[U256]) -> TxEip1559 {
     let arguments = arguments.iter().flat_map(U256::to_be_bytes::<32>);
     TxEip1559 {
         chain_id: SPEC.chain_id,

@@ -4,6 +4,7 @@
 mod contracts;
 mod hostile;
 mod leader;
+mod lists;
 mod registers;
 mod signatures;
 mod stretches;
