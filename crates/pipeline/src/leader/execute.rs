@@ -146,7 +146,11 @@ impl Leader {
         let heeds_plans = job.bounces < BOUNCES_MAX && job.tier != Tier::Slow;
         let mut attempt = self.attempt(&mut job, terms, heeds_plans, host);
         if matches!(attempt, Attempt::Stalled(..)) && self.ready.trace.may_pass_lane() {
-            attempt = self.attempt(&mut job, terms, false, host);
+            let on_plan = take(&mut self.ready.trace);
+            match self.attempt(&mut job, terms, false, host) {
+                done @ Attempt::Done(..) => attempt = done,
+                _ => self.ready.trace = on_plan,
+            }
         }
         match attempt {
             Attempt::Done(executed, means) => {

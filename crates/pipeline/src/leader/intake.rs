@@ -31,8 +31,13 @@ const BATCH_INTERVAL_STEP: Duration = Duration::from_micros(7);
 const BATCH_MAX: usize = 256;
 /// The work that a pool may have been given and the executor has not reached, where no fair turn can
 /// overtake it: seconds of the leader's capacity, and at least this much.
-const DISPATCHED_SECONDS: f32 = 0.04;
+const DISPATCHED_SECONDS: f32 = 0.025;
 const DISPATCHED_MIN: [u64; 2] = [256 * Cost::PAYMENT.0 as u64, 4096 * Cost::PAYMENT.0 as u64];
+
+/// A large transaction's hint takes tens of milliseconds, and a run of nonces waits for the slowest. So
+/// the leader makes such reads itself, at once, while its backlog and that pool have no more than this.
+const IDLE_FULLNESS_MAX: f32 = 0.25;
+const IDLE_DISPATCHED_MAX: u64 = 80 * Cost::PAYMENT.0 as u64;
 
 #[derive(Default)]
 pub(super) struct Intake {
@@ -164,6 +169,13 @@ impl Leader {
     /// Gives the preparers and the slow threads what they have room for.
     pub(super) fn dispatch(&mut self, host: &mut impl Host) {
         self.intake.queue.give_up_hints(self.now);
+        let large = Tier::Large.pool();
+        if self.intake.dispatched[large] < IDLE_DISPATCHED_MAX
+            && self.intake.queue.lined_up(large) == 0
+            && self.meter.fullness(self.windows.backlog()) < IDLE_FULLNESS_MAX
+        {
+            self.intake.queue.give_up_oldest(large);
+        }
         for tier in [Tier::Ordinary, Tier::Large] {
             if !self.intake.again[tier.pool()].is_empty() {
                 host.prepare(tier, take(&mut self.intake.again[tier.pool()]));

@@ -132,6 +132,14 @@ impl Queue {
         }
     }
 
+    /// Lines up the one that has waited longest for its hint.
+    pub fn give_up_oldest(&mut self, pool: usize) {
+        let mut names = std::iter::from_fn(|| self.awaited[pool].names.pop_front());
+        if let Some(&slot) = names.find_map(|(_, name)| self.unhinted.get(&name)) {
+            self.line_up(slot);
+        }
+    }
+
     /// The parcel whose turn is first, and whether its hint has yet to come.
     pub fn pop(&mut self, pool: usize) -> Option<(Parcel, bool)> {
         let Reverse((.., slot)) = self.lines[pool].pop()?;

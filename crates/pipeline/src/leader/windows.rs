@@ -169,8 +169,11 @@ impl Windows {
         Ahead { own, absent: before - own, others }
     }
 
+    /// Whether this one's window has too many places, or too wide a span of nonces.
     pub fn is_overfull(&self, seat: Seat) -> bool {
-        self.windows[seat.window].places.len() > NONCES_MAX as usize
+        let Window { next, places, .. } = &self.windows[seat.window];
+        let span = self.highest(seat).nonce.saturating_sub(next.unwrap_or(places[0].nonce));
+        places.len() > NONCES_MAX as usize || places.len() > 1 && span >= NONCES_MAX
     }
 
     /// The seat with the highest nonce in this one's window.
