@@ -108,3 +108,18 @@ had its own variant, so that they shared the load. Peak MiB:
 Eager purging begins at 960, so the last row holds that line. The first guess, that the look-up threads were all of it, was two thirds right. Objects of 80-512 KiB
 are padded just past 512 KiB, which gives each its own pages. `MI_ENABLE_LARGE_PAGES=0` would do the same without padding, but only for those who build with our
 `CFLAGS`. The cost in CPU was not measured: the machine was too busy. Peaks are `VmHWM`, and no run had a real cap.
+
+## Code that waiting transactions have read
+
+A pack was counted by its keys, and a key may bring 27 KB of code. 6,000 held payouts to twelve such wallets each took the leader to 1,214-1,425 MiB, with a 64 MiB cache.
+
+| Option | Verdict |
+|---|---|
+| Count code in each pack | One hot contract would count thousands of times, and a full budget stops everyone's batches (reasoned) |
+| Share equal code between packs | Passes this test, and not one with more wallets (reasoned) |
+| Packs keep no code, and the state keeps the last 48-96 MiB | 460-490 MiB. But warmers pushed out each other's code before it was run |
+| **That, and a warmer has 128 cold codes under way, and a job is charged for them** | Kept: 565-650 MiB. |
+
+The price is that sender's speed. A held job whose code has gone fetches it at its turn, one job at a time: a few hundred a second, where 0.2.0 ran all 6,000 within 10-15 s.
+Warming the next jobs again together would mend that. Other payments wait for seconds behind this burst, with or without the change: it is admitted at a payment's cost
+before any of it has been measured.

@@ -75,7 +75,7 @@ impl Rehearsal {
         Some(executed)
     }
 
-    /// Each key that it read, with the value that it saw.
+    /// Each key that it read, with the value that it saw, except for code that was there.
     pub fn reads(&self) -> &[(Key, Value)] {
         &self.reads
     }
@@ -100,7 +100,10 @@ struct Recording<'a> {
 impl StateView for Recording<'_> {
     fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
         let value = (self.read)(key).ok_or(Unavailable)?;
-        self.reads.push((*key, value.clone()));
+        // Code never changes, and a rehearsal that waits must not keep megabytes of it.
+        if !matches!(value, Value::Code(_)) {
+            self.reads.push((*key, value.clone()));
+        }
         Ok(value)
     }
 

@@ -19,6 +19,7 @@ mod cache;
 mod errands;
 mod reader;
 mod report;
+mod shelf;
 mod simulated;
 #[cfg(test)]
 mod stale_fill_tests;
@@ -41,6 +42,7 @@ pub use crate::errands::{Errand, ErrandRunner};
 pub use crate::reader::{Loaded, Reader, Source, Want};
 use crate::report::Totals;
 pub use crate::report::Usage;
+use crate::shelf::Shelf;
 pub use crate::simulated::Simulated;
 use crate::sums::Sums;
 pub use crate::sums::pace::Urgency;
@@ -70,6 +72,7 @@ pub struct State<B = Store>(Arc<Inner<B>>);
 struct Inner<B> {
     store: B,
     cache: Cache,
+    shelf: Shelf,
     sums: Option<Arc<Sums>>,
     totals: Totals,
     bytes_gauge: Gauge,
@@ -109,7 +112,8 @@ impl<B: Backing> State<B> {
 
     fn assemble(store: B, cache: Cache, sums: Option<Arc<Sums>>) -> Self {
         let (totals, bytes_gauge) = (Totals::new(), gauge!("forewarn_cache_bytes"));
-        let state = Self(Arc::new(Inner { store, cache, sums, totals, bytes_gauge }));
+        let shelf = Shelf::default();
+        let state = Self(Arc::new(Inner { store, cache, shelf, sums, totals, bytes_gauge }));
         state.report_bytes();
         state
     }
@@ -119,9 +123,9 @@ impl<B: Backing> State<B> {
         &self.0.store
     }
 
-    /// The value, if it is in the cache. Never starts or waits for a read.
+    /// The value, if it is in the cache, or is code that a [`Reader`] gave lately. Never starts or waits for a read.
     pub fn resident(&self, key: &Key, usage: Use) -> Option<Value> {
-        self.look(key, usage).ok()
+        self.look(key, usage).ok().or_else(|| self.0.shelf.get(key))
     }
 
     /// The value, from the disk if need be. It is a real use unless `priority` is that of a query
@@ -145,13 +149,21 @@ impl<B: Backing> State<B> {
         found
     }
 
+    /// False if the value may be out of date.
     #[inline]
-    fn fill(&self, lease: Lease, value: &Value, usage: Use, source: Source, tally: &mut Usage) {
+    fn fill(
+        &self,
+        lease: Lease,
+        value: &Value,
+        usage: Use,
+        source: Source,
+        tally: &mut Usage,
+    ) -> bool {
         tally.misses += u64::from(usage.is_real());
         tally.cold_reads += u64::from(usage.is_real() && source != Source::Memory);
         tally.disk_fills += u64::from(source == Source::Disk);
         tally.witness_fills += u64::from(source == Source::Witness);
-        self.0.cache.fill(lease, value, usage);
+        self.0.cache.fill(lease, value, usage)
     }
 
     /// Applies a committed block. One thread at a time. On an error nothing has changed.
@@ -167,6 +179,7 @@ impl<B: Backing> State<B> {
             cache.prefetch(names, false);
             writes.iter().zip(names).for_each(|(write, name)| cache.write(*name, &write.new));
         }
+        writes.iter().for_each(|write| self.0.shelf.remove(&write.key));
         self.report_bytes();
         Ok(())
     }

@@ -80,6 +80,7 @@ struct Miss {
 
 /// A want that the store is looking for.
 struct Pending {
+    key: Key,
     token: u64,
     usage: Use,
     lease: Lease,
@@ -143,13 +144,19 @@ impl<B: Backing> Reader<B> {
 
     /// Takes a lease for each miss, before anything else is looked at.
     fn look_in_cache(&mut self, wants: &[Want], tally: &mut Usage, done: &mut impl FnMut(Loaded)) {
-        let (cache, mut fetched) = (&self.state.0.cache, Fetched::default());
+        let (cache, shelf) = (&self.state.0.cache, &self.state.0.shelf);
+        let mut fetched = Fetched::default();
         cache.namer.names(wants.iter().map(|want| &want.key), &mut self.names);
         for (first, names) in (0..).step_by(GROUP).zip(self.names.chunks(GROUP)) {
             cache.prefetch(names, false);
             for (at, (want, name)) in (first..).zip(wants[first..].iter().zip(names)) {
                 match cache.get(*name, want.usage, tally, Some(&mut fetched)) {
                     Ok(value) => done(Loaded::new(want.token, Ok(value), Source::Memory)),
+                    Err(lease) if let Some(code) = shelf.get(&want.key) => {
+                        shelf.put(&want.key, &code);
+                        self.state.fill(lease, &code, want.usage, Source::Memory, tally);
+                        done(Loaded::new(want.token, Ok(code), Source::Memory));
+                    }
                     Err(lease) => {
                         self.misses.push(Miss { at, lease, answered: false, doubted: false })
                     }
@@ -224,14 +231,17 @@ impl<B: Backing> Reader<B> {
             let Want { key, token, priority, usage, witnesses, testify: bucket_bits } = wants[at];
             let unmatched = !witnesses.is_empty() && witnesses.find(place).is_none();
             let testifies = bucket_bits.is_some();
-            let tag = pending.insert(Pending { token, usage, lease, doubted, testifies, unmatched })
-                as u32;
+            let tag =
+                pending.insert(Pending { key, token, usage, lease, doubted, testifies, unmatched })
+                    as u32;
             Ask { key, place, priority, bucket_bits, tag }
         }));
         state.store().start(lookups, asks, |tag, value| {
             // A witness of a key that was just written fails honestly, and has cost no read.
-            let Pending { token, usage, lease, .. } = pending.remove(tag as usize);
-            state.fill(lease, &value, usage, Source::Memory, tally);
+            let Pending { key, token, usage, lease, .. } = pending.remove(tag as usize);
+            if state.fill(lease, &value, usage, Source::Memory, tally) {
+                state.0.shelf.put(&key, &value);
+            }
             done(Loaded::new(token, Ok(value), Source::Memory));
         });
     }
@@ -257,10 +267,12 @@ impl<B: Backing> Reader<B> {
         for names in names.chunks(GROUP) {
             state.0.cache.prefetch(names, true);
             for Arrival { tag, value, witness } in arrived.by_ref().take(names.len()) {
-                let Pending { token, usage, lease, doubted, testifies, unmatched } =
+                let Pending { key, token, usage, lease, doubted, testifies, unmatched } =
                     pending.remove(tag);
-                if let Ok(value) = &value {
-                    state.fill(lease, value, usage, Source::Disk, &mut tally);
+                if let Ok(value) = &value
+                    && state.fill(lease, value, usage, Source::Disk, &mut tally)
+                {
+                    state.0.shelf.put(&key, value);
                 }
                 tally.witnesses_missing += u64::from(unmatched);
                 tally.witnesses_withheld += u64::from(testifies && witness.is_none());

@@ -157,7 +157,9 @@ impl Pending {
 
     /// Keeps a committed value that is as new as block `seen_at`, unless there is a newer one.
     pub fn remember(&mut self, key: &Key, value: Value, seen_at: u64) {
-        if seen_at >= self.fresh_from && self.ring.get(key).is_none() {
+        // The state keeps code that was just read. Here it would count as one key.
+        let is_code = matches!(value, Value::Code(_));
+        if !is_code && seen_at >= self.fresh_from && self.ring.get(key).is_none() {
             self.ring.entry(key, self.entries).0.value = value;
             self.entries += 1;
         }

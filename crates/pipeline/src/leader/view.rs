@@ -101,7 +101,8 @@ impl<'a, H: Host> View<'a, H> {
     pub fn get_with(&mut self, pack: Option<&Pack>, key: &Key) -> Result<Value, Unavailable> {
         let packed = pack.and_then(|pack| pack.get(key));
         self.trace.packed_reads += u32::from(packed.is_some());
-        self.trace.stray_reads += u32::from(packed.is_none());
+        // No pack keeps code, and the account that picks it has been counted.
+        self.trace.stray_reads += u32::from(packed.is_none() && !matches!(key, Key::Code(_)));
         if let Some(value) = self.newest(key).or(packed.filter(|_| self.is_fresh)) {
             return Ok(value.clone());
         }

@@ -4,6 +4,7 @@
 //! pick. A program gives them exactly. Without one they come from the hint, or from a [`scout`].
 //! Values may be from different blocks, so what is computed here is a forecast.
 
+mod code;
 mod scout;
 
 use std::mem::{replace, take};
@@ -18,6 +19,7 @@ use forewarn_state::{Backing, Loaded, Reader, Source, State, Use, Want};
 use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value, Witness, prefetch};
 use slab::Slab;
 
+use self::code::{Gate, Permit, note};
 use self::scout::Pass;
 use crate::cost::{Cost, Costs, Function, Tier};
 use crate::protocol::{HINT_KEYS_MAX, Hint};
@@ -108,7 +110,8 @@ impl<T> Order<T> {
     }
 }
 
-/// Committed values that a transaction is likely to read.
+/// Committed values that a transaction is likely to read. It has no code, which would be most of its
+/// memory: [`State::resident`] has that for a while.
 #[allow(clippy::large_enum_variant, reason = "most are runs, and a box would be one more miss")]
 pub enum Pack {
     /// With its program's run on them.
@@ -219,15 +222,17 @@ struct Draft<T> {
     order: Order<T>,
     phase: Phase,
     /// Unless it is in [`Phase::Program`]: the values so far, and the keys of the level being read.
+    /// Code that has been read is listed, but not kept.
     values: HashMap<Key, Value>,
     level: Vec<Key>,
     digests: Digests,
     /// The hint's, from when its keys are taken up until they are computed.
     inputs: Inputs,
     awaited: usize,
+    permits: Vec<Permit>,
     failed: bool,
     passes: u8,
-    /// The time of its last pass, and of recovering its authorities.
+    /// The time of its last pass, and of recovering its authorities and loading its cold code.
     took: [Duration; 2],
     keys: Vec<Key>,
     /// What was read on the hint's word, if it is scouted as well.
@@ -248,6 +253,7 @@ pub struct Warmer<T, B: Backing> {
     drafts: Slab<Box<Draft<T>>>,
     /// The drafts that wait for no read.
     due: Vec<usize>,
+    gate: Gate,
 }
 
 impl<T, B: Backing> Warmer<T, B> {
@@ -262,6 +268,7 @@ impl<T, B: Backing> Warmer<T, B> {
             spec: spec.clone(),
             drafts: Slab::new(),
             due: Vec::new(),
+            gate: Gate::default(),
         }
     }
 
@@ -279,6 +286,7 @@ impl<T, B: Backing> Warmer<T, B> {
             digests: Digests::default(),
             inputs: Inputs::default(),
             awaited: 0,
+            permits: Vec::new(),
             failed: false,
             passes: 0,
             took: Default::default(),
@@ -302,6 +310,10 @@ impl<T, B: Backing> Warmer<T, B> {
 
     /// Takes every transaction as far as it can go without waiting for the disk.
     pub fn turn(&mut self, surroundings: &impl Surroundings, mut done: impl FnMut(Warmed<T>)) {
+        let admitted = self.open_gate();
+        if !admitted.is_empty() {
+            self.read_levels(&admitted, surroundings);
+        }
         let (drafts, due) = (&mut self.drafts, &mut self.due);
         self.reader.poll(|loaded| supply(drafts, due, loaded));
         if self.due.is_empty() {
@@ -320,6 +332,7 @@ impl<T, B: Backing> Warmer<T, B> {
                     let warmth = self.step(*slot, &env, surroundings);
                     warmth.map(|warmth| done(self.finish(*slot, warmth))).is_none()
                 });
+                unfinished.retain(|slot| self.may_read(*slot, false));
                 self.read_levels(&unfinished, surroundings);
                 self.compute_digests(unfinished);
             }
@@ -492,10 +505,11 @@ fn supply<T>(drafts: &mut Slab<Box<Draft<T>>>, due: &mut Vec<usize>, loaded: Loa
     let draft = &mut drafts[slot];
     draft.tally.witnessed += u32::from(loaded.source == Source::Witness);
     draft.tally.doubted += u32::from(loaded.doubted);
+    draft.took[1] += code::loading_time(&loaded);
     draft.witnesses.extend(loaded.witness);
     match (loaded.value, &mut draft.phase) {
         (Ok(value), Phase::Program(run)) => run.supply(index, value),
-        (Ok(value), _) => drop(draft.values.insert(draft.level[index], value)),
+        (Ok(value), _) => note(&mut draft.values, draft.level[index], &value),
         (Err(_), _) => draft.failed = true,
     }
     draft.awaited -= 1;
@@ -549,7 +563,9 @@ impl<T> Draft<T> {
         }
     }
 
-    fn finish(self, warmth: Warmth, cost: Cost) -> Warmed<T> {
+    fn finish(mut self, warmth: Warmth, cost: Cost) -> Warmed<T> {
+        // The executor judges a hint by its reads of the pack, so an account's code counts with it.
+        self.tally.hinted = self.tally.hinted.saturating_sub(code::forget(&mut self.values));
         let Order { tag, transaction, sender, .. } = self.order;
         let pack = match self.phase {
             Phase::Program(run) => Pack::Run(run),

@@ -10,6 +10,7 @@ use foldhash::{HashMap, HashSet};
 use forewarn_evm::{Digests, StateView, Unavailable};
 use forewarn_types::{Key, Value};
 
+use super::code::{is_code, note};
 use super::{Budget, Surroundings};
 
 pub(super) struct Pass<'a> {
@@ -26,12 +27,12 @@ pub(super) struct Pass<'a> {
 impl StateView for Pass<'_> {
     fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
         self.reads.push(*key);
-        if let Some(value) = self.values.get(key) {
+        if let Some(value) = self.values.get(key).filter(|_| !is_code(key)) {
             return Ok(value.clone());
         }
         let value = (self.resident)(key);
         match &value {
-            Some(value) => drop(self.values.insert(*key, value.clone())),
+            Some(value) => note(self.values, *key, value),
             None => drop(self.misses.insert(*key)),
         }
         Ok(value.unwrap_or_default())

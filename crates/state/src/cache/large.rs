@@ -37,7 +37,7 @@ pub(super) struct Large {
     bytes_max: usize,
 }
 
-fn bytes(value: &Value) -> usize {
+pub(crate) fn bytes(value: &Value) -> usize {
     OVERHEAD_BYTES + if let Value::Code(code) = value { code.len() + code.len() / 8 } else { 0 }
 }
 

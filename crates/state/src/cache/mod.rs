@@ -15,6 +15,7 @@ use parking_lot::RwLock;
 
 use self::entry::Entry;
 use self::large::Large;
+pub(crate) use self::large::bytes as large_bytes;
 pub(crate) use self::name::{Name, Namer};
 use self::set::{Locked, Set, UNUSED, Version, WAYS};
 use crate::sync::{LOOKS_MAX, interleave};
@@ -140,13 +141,13 @@ impl Cache {
         kept.as_ref().map(|(.., value)| value.clone())
     }
 
-    /// Offers what was read under `lease`.
+    /// Offers what was read under `lease`. False if that is void.
     #[inline]
-    pub fn fill(&self, Lease { name, version }: Lease, value: &Value, usage: Use) {
+    pub fn fill(&self, Lease { name, version }: Lease, value: &Value, usage: Use) -> bool {
         let set = self.set(name);
         #[cfg(any(test, feature = "planted-bugs"))]
         let version = if self.skips_lease_check { set.version() } else { version };
-        let Some(locked) = set.lock_unwritten(version) else { return };
+        let Some(locked) = set.lock_unwritten(version) else { return false };
         let way = if let Some((way, _)) = self.find(set, name) {
             _ = usage.is_real().then(|| set.warm(way));
             way
@@ -160,6 +161,7 @@ impl Cache {
         };
         self.put(name, way, value, usage);
         self.unlock(locked);
+        true
     }
 
     /// Updates the key's entry, if it has one, and voids its leases. One thread at a time.
