@@ -6,8 +6,6 @@
 //!
 //! [`Meter`]: super::meter::Meter
 
-use std::time::Duration;
-
 use forewarn_types::Refusal;
 
 use super::job::{Job, Label};
@@ -56,12 +54,12 @@ impl Cause {
 
 impl Leader {
     /// Applies the rule to a job that has a place. Returns its turn, unless it has lost the place.
-    pub(super) fn admit(&mut self, seat: Seat) -> Option<Duration> {
+    pub(super) fn admit(&mut self, seat: Seat) -> Option<u64> {
         let Ahead { own, absent, others } = self.windows.ahead_of(seat);
-        // Work for nonces that may never come must not delay other work, but costs an idle leader
-        // nothing. A sender that is sending refused ones again may be far ahead of itself.
-        let wait =
-            own + others + (absent as f32 * self.meter.fullness(self.windows.backlog())) as u64;
+        // A job that is far ahead of its sender costs an idle leader nothing, and a sender that is sending
+        // refused ones again may be far ahead. On a busy one it delays others, and its pack goes stale.
+        let weight = self.meter.fullness(self.windows.backlog()) * (1.0 + self.intake.packedness());
+        let wait = own + others + (absent as f32 * weight) as u64;
         if wait > self.meter.limit() || self.windows.is_overfull(seat) {
             self.meter.note_refusal();
             let highest = self.windows.highest(seat);
@@ -71,11 +69,11 @@ impl Leader {
             }
         }
         // Its sender's part counts twice, which leaves room for senders that have yet to come.
-        Some(self.now + self.meter.time_of(others + 2 * (own + absent)))
+        Some(self.intake.queue.served + others + 2 * (own + absent))
     }
 
     /// Applies the rule again, to a job that has proved to cost more than it was charged.
-    pub(super) fn charge(&mut self, seat: Seat, cost: Cost) -> Option<Duration> {
+    pub(super) fn charge(&mut self, seat: Seat, cost: Cost) -> Option<u64> {
         self.windows.place(seat)?;
         self.windows.charge(seat, Some(cost), true);
         self.admit(seat)

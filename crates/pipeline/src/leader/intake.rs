@@ -22,6 +22,7 @@ use crate::warm::Warmth;
 const BYTES_MAX: usize = 160 << 20;
 const HINT_BYTES_MAX: usize = 96 << 20;
 const PACK_BYTES_MAX: usize = 128 << 20;
+const PACK_BYTES_USUAL: usize = 4 << 20;
 /// A transaction's memory, besides its encoding and a copy of its input.
 const OVERHEAD_BYTES: usize = 1024;
 /// The least time between batches, and what each transaction adds, up to a limit. Signatures cost
@@ -34,14 +35,9 @@ const BATCH_MAX: usize = 256;
 const DISPATCHED_SECONDS: f32 = 0.025;
 const DISPATCHED_MIN: [u64; 2] = [256 * Cost::PAYMENT.0 as u64, 4096 * Cost::PAYMENT.0 as u64];
 
-/// A large transaction's hint takes tens of milliseconds, and a run of nonces waits for the slowest. So
-/// the leader makes such reads itself, at once, while its backlog and that pool have no more than this.
-const IDLE_FULLNESS_MAX: f32 = 0.25;
-const IDLE_DISPATCHED_MAX: u64 = 80 * Cost::PAYMENT.0 as u64;
-
 #[derive(Default)]
 pub(super) struct Intake {
-    queue: Queue,
+    pub queue: Queue,
     /// By pool: its jobs to warm again, the cost that it has been given, and when its next batch is due.
     again: [Vec<Task>; 2],
     dispatched: [u64; 2],
@@ -62,6 +58,11 @@ impl Intake {
 
     pub fn is_crowded(&self) -> bool {
         self.bytes > BYTES_MAX / 2 || self.pack_bytes > PACK_BYTES_MAX / 2
+    }
+
+    /// How much there is in packs, where 1 is what a busy leader has anyway.
+    pub fn packedness(&self) -> f32 {
+        self.pack_bytes as f32 / PACK_BYTES_USUAL as f32
     }
 
     pub fn is_empty(&self) -> bool {
@@ -169,13 +170,6 @@ impl Leader {
     /// Gives the preparers and the slow threads what they have room for.
     pub(super) fn dispatch(&mut self, host: &mut impl Host) {
         self.intake.queue.give_up_hints(self.now);
-        let large = Tier::Large.pool();
-        if self.intake.dispatched[large] < IDLE_DISPATCHED_MAX
-            && self.intake.queue.lined_up(large) == 0
-            && self.meter.fullness(self.windows.backlog()) < IDLE_FULLNESS_MAX
-        {
-            self.intake.queue.give_up_oldest(large);
-        }
         for tier in [Tier::Ordinary, Tier::Large] {
             if !self.intake.again[tier.pool()].is_empty() {
                 host.prepare(tier, take(&mut self.intake.again[tier.pool()]));

@@ -25,7 +25,7 @@ type Name = (u64, u64);
 
 struct Waiting {
     parcel: Parcel,
-    turn: Duration,
+    turn: u64,
     is_lined_up: bool,
 }
 
@@ -57,8 +57,11 @@ pub(super) struct Queue {
     unhinted: HashMap<Name, usize>,
     awaited: [Awaited; 2],
     /// By pool: each one's turn, a serial number and its slot.
-    lines: [BinaryHeap<Reverse<(Duration, u64, usize)>>; 2],
+    lines: [BinaryHeap<Reverse<(u64, u64, usize)>>; 2],
     serial: u64,
+    /// The cost of all that has left. Turns are reckoned in this and not in time, so that jobs which
+    /// take longer than they were charged for do not all fall due at once, ahead of every newcomer.
+    pub served: u64,
 }
 
 fn name(parcel: &Parcel) -> Name {
@@ -79,7 +82,7 @@ impl Queue {
         self.lines[pool].len()
     }
 
-    pub fn push(&mut self, parcel: Parcel, turn: Duration, expects_hint: bool) {
+    pub fn push(&mut self, parcel: Parcel, turn: u64, expects_hint: bool) {
         let (name, since, pool) = (name(&parcel), parcel.label.since, pool(&parcel));
         let slot = self.waiting.insert(Waiting { parcel, turn, is_lined_up: false });
         if !expects_hint {
@@ -104,7 +107,7 @@ impl Queue {
     }
 
     /// A parcel, and its turn.
-    pub fn get(&mut self, slot: usize) -> (&mut Parcel, &mut Duration) {
+    pub fn get(&mut self, slot: usize) -> (&mut Parcel, &mut u64) {
         let Waiting { parcel, turn, .. } = &mut self.waiting[slot];
         (parcel, turn)
     }
@@ -132,18 +135,11 @@ impl Queue {
         }
     }
 
-    /// Lines up the one that has waited longest for its hint.
-    pub fn give_up_oldest(&mut self, pool: usize) {
-        let mut names = std::iter::from_fn(|| self.awaited[pool].names.pop_front());
-        if let Some(&slot) = names.find_map(|(_, name)| self.unhinted.get(&name)) {
-            self.line_up(slot);
-        }
-    }
-
     /// The parcel whose turn is first, and whether its hint has yet to come.
     pub fn pop(&mut self, pool: usize) -> Option<(Parcel, bool)> {
         let Reverse((.., slot)) = self.lines[pool].pop()?;
         let parcel = self.waiting.remove(slot).parcel;
+        self.served += u64::from(parcel.label.cost.0);
         let is_unhinted = self.unhinted.get(&name(&parcel)) == Some(&slot);
         if is_unhinted {
             self.unhinted.remove(&name(&parcel));
