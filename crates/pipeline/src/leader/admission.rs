@@ -1,8 +1,8 @@
 //! The one overload rule, and the ways in which a job ends.
 //!
-//! A job is admitted if, with senders taking turns, its own turn would come within the [`Meter`]'s
-//! limit. Otherwise its sender's highest nonce is refused: the job's own, unless it fills a gap.
-//! Nothing is remembered of a refusal.
+//! A window is opened to a nonce if, with senders taking turns, that job's turn would come within the
+//! [`Meter`]'s limit. Otherwise its sender's highest nonce is refused: the job's own, unless it fills a
+//! gap. Nothing is remembered of a refusal.
 //!
 //! [`Meter`]: super::meter::Meter
 
@@ -60,11 +60,10 @@ impl Leader {
         // refused ones again may be far ahead. On a busy one it delays others, and its pack goes stale.
         let weight = self.meter.fullness(self.windows.backlog()) * (1.0 + self.intake.packedness());
         let wait = own + others + (absent as f32 * weight) as u64;
-        if wait > self.meter.limit() || self.windows.is_overfull(seat) {
-            self.meter.note_refusal();
-            let highest = self.windows.highest(seat);
-            self.end(highest, Outcome::Dropped(Cause::Backlog));
-            if highest == seat {
+        if !self.windows.is_open(seat) {
+            if wait <= self.meter.limit() && !self.windows.is_overfull(seat) {
+                self.windows.open(seat);
+            } else if self.refuse_highest(seat) == seat {
                 return None;
             }
         }
@@ -72,10 +71,18 @@ impl Leader {
         Some(self.intake.queue.served + others + 2 * (own + absent))
     }
 
+    fn refuse_highest(&mut self, seat: Seat) -> Seat {
+        self.meter.note_refusal();
+        let highest = self.windows.highest(seat);
+        self.end(highest, Outcome::Dropped(Cause::Backlog));
+        highest
+    }
+
     /// Applies the rule again, to a job that has proved to cost more than it was charged.
     pub(super) fn charge(&mut self, seat: Seat, cost: Cost) -> Option<u64> {
         self.windows.place(seat)?;
         self.windows.charge(seat, Some(cost), true);
+        self.windows.close_at(seat);
         self.admit(seat)
     }
 

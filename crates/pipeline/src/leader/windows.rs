@@ -1,10 +1,11 @@
-//! One window for each sender: its next nonce, and a place for each of its jobs, in nonce order.
+//! One window for each sender: its next nonce, the nonces that it has room for, and a place for each of its jobs, in nonce order.
 //!
 //! A job lives for as long as it has its place. Whatever takes the place away has ended the job,
 //! which is freed wherever it next turns up. Rivals for one nonce keep the order in which they came,
 //! and only the first may run.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use alloy_primitives::Address;
@@ -19,6 +20,12 @@ use crate::planted::{self, Bug};
 
 /// How far a nonce may be ahead of its sender's next.
 pub(super) const NONCES_MAX: u64 = 16_384;
+
+/// A window grows by this many times its width, and by so many nonces at most. If its edge moved with
+/// every nonce, most of a busy sender's batches would straddle it. A batch is answered whole, so each
+/// refusal would then reach its client only once the nonces before it had run.
+const STRIDE_FACTOR: u64 = 2;
+const STRIDE_MAX: u64 = 384;
 
 /// Where a reply goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +60,8 @@ pub(super) struct Window {
     sender: Address,
     /// As of its last job's turn.
     next: Option<u64>,
+    /// The nonces that the overload rule has found room for.
+    open: Range<u64>,
     places: VecDeque<Place>,
     /// Of all places, and of the queued ones.
     cost: u64,
@@ -64,6 +73,11 @@ pub(super) struct Window {
 }
 
 impl Window {
+    /// The lowest nonce that is known to be undecided.
+    fn first(&self) -> u64 {
+        self.next.unwrap_or(self.places[0].nonce)
+    }
+
     fn first_from(&self, nonce: u64) -> usize {
         self.places.partition_point(|place| place.nonce < nonce)
     }
@@ -128,8 +142,17 @@ impl Windows {
 
     pub fn enter(&mut self, sender: Address, nonce: u64, source: Source, cost: Cost) -> Seat {
         let index = *self.by_sender.entry(sender).or_insert_with(|| {
-            let (next, places, cost, queued, moved_at, review_at) = Default::default();
-            self.windows.insert(Window { sender, next, places, cost, queued, moved_at, review_at })
+            let (next, open, places, cost, queued, moved_at, review_at) = Default::default();
+            self.windows.insert(Window {
+                sender,
+                next,
+                open,
+                places,
+                cost,
+                queued,
+                moved_at,
+                review_at,
+            })
         });
         self.serial += 1;
         let (window, serial) = (&mut self.windows[index], self.serial);
@@ -159,9 +182,8 @@ impl Windows {
         let window = &self.windows[seat.window];
         let at = window.find(seat).expect("it has a place");
         let cost = u64::from(window.places[at].cost.0);
-        let first = window.next.unwrap_or(window.places[0].nonce);
         // The nonces that are missing are likely to cost what the others do.
-        let count = seat.nonce.saturating_sub(first).max(at as u64);
+        let count = seat.nonce.saturating_sub(window.first()).max(at as u64);
         let before = count.min(NONCES_MAX) * (window.cost / window.places.len() as u64);
         let own = before.min(window.queued.saturating_sub(cost));
         let all = self.backlog.up_to(before + cost);
@@ -169,11 +191,36 @@ impl Windows {
         Ahead { own, absent: before - own, others }
     }
 
+    /// Whether its window has room for it already. That allows for one rival or repeat of each nonce.
+    pub fn is_open(&self, seat: Seat) -> bool {
+        let Window { open, places, .. } = &self.windows[seat.window];
+        open.contains(&seat.nonce)
+            && places.len() as u64 <= 2 * (open.end - open.start).min(NONCES_MAX / 2)
+    }
+
+    /// Makes room for the nonces up to this one's, and a stride more.
+    pub fn open(&mut self, seat: Seat) {
+        let window = &mut self.windows[seat.window];
+        let first = window.first().min(seat.nonce);
+        let width = (seat.nonce - first).min(NONCES_MAX);
+        let end = seat.nonce.saturating_add(1 + (STRIDE_FACTOR * width).min(STRIDE_MAX));
+        window.open = first..end.min(first.saturating_add(NONCES_MAX));
+    }
+
     /// Whether this one's window has too many places, or too wide a span of nonces.
     pub fn is_overfull(&self, seat: Seat) -> bool {
-        let Window { next, places, .. } = &self.windows[seat.window];
-        let span = self.highest(seat).nonce.saturating_sub(next.unwrap_or(places[0].nonce));
-        places.len() > NONCES_MAX as usize || places.len() > 1 && span >= NONCES_MAX
+        let window = &self.windows[seat.window];
+        let (count, span) =
+            (window.places.len(), self.highest(seat).nonce.saturating_sub(window.first()));
+        count > NONCES_MAX as usize || count > 1 && span >= NONCES_MAX
+    }
+
+    /// Has the rule look at a job again, unless later nonces rely on it.
+    pub fn close_at(&mut self, seat: Seat) {
+        if self.highest(seat) == seat {
+            let open = &mut self.windows[seat.window].open;
+            *open = open.start.min(seat.nonce)..seat.nonce;
+        }
     }
 
     /// The seat with the highest nonce in this one's window.
