@@ -78,11 +78,11 @@ pub struct Inputs {
 impl Inputs {
     pub const BYTES_MAX: usize = 2 * BYTES_MAX;
 
+    /// A short input costs as much as one of a hundred bytes, so there may not be many.
     fn iter(&self) -> impl Iterator<Item = (Function, &[u8])> {
         let mut reader = Reader::new(&self.bytes);
-        std::iter::from_fn(move || {
-            Some((reader.varint().ok()?.try_into().ok()?, reader.bytes().ok()?))
-        })
+        let next = move || Some((reader.varint().ok()?.try_into().ok()?, reader.bytes().ok()?));
+        std::iter::from_fn(next).take(self.bytes.len() / 32 + 4)
     }
 }
 

@@ -21,10 +21,10 @@ const FORKS_MAX: usize = 6;
 const VALUES_EACH_MAX: usize = 20;
 /// The most that revm's instructions take from the stack, of those that a stretch may have.
 const GIVEN_MAX: usize = 6;
-/// Steps of looking for a revert that take as long as translating an instruction, and the most that
-/// one stretch spends on them.
+/// Steps of looking for a revert that take as long as translating an instruction, and how many end a
+/// stretch as [`INSTRUCTIONS`] do.
 const LOOKS_EACH: u64 = 8;
-const LOOKS_MAX: u64 = 6000;
+const LOOKS: u64 = 6000;
 
 /// An index into [`Draft::values`].
 type Name = Place;
@@ -86,9 +86,10 @@ pub(super) fn translate(
     let (mut at, mut head, mut count) = (start as usize, start as usize, 0);
     let next = loop {
         let opcode = bytecode.original_byte_slice().get(at).copied().unwrap_or(STOP);
-        let is_long = count >= INSTRUCTIONS || draft.forks.len() >= FORKS_MAX;
+        let length = (count / INSTRUCTIONS).max((draft.looks / LOOKS) as usize);
+        let is_long = length > 0 || draft.forks.len() >= FORKS_MAX;
         if opcode == JUMPDEST && (is_long || draft.forks.contains(&at))
-            || count >= 2 * INSTRUCTIONS
+            || length > 1
             || draft.values.len() + VALUES_EACH_MAX > VALUES_MAX
         {
             break Next::At(at as u32);
@@ -242,14 +243,12 @@ impl Draft<'_> {
 
     /// This only picks the way that the stretch follows, and no result depends on it.
     fn is_doomed(&mut self, at: usize) -> bool {
-        let place = (self.code, at as u32);
-        if self.looks < LOOKS_MAX && !self.all.doomed.contains_key(&place) {
+        *self.all.doomed.entry((self.code, at as u32)).or_insert_with(|| {
             let mut looks = 0;
             let is_doomed = is_doomed(self.bytecode.original_byte_slice(), at, &mut looks);
-            self.all.doomed.insert(place, is_doomed);
             self.looks += looks;
-        }
-        self.all.doomed.get(&place) == Some(&true)
+            is_doomed
+        })
     }
 
     fn perform(&mut self, opcode: u8) {

@@ -67,6 +67,26 @@ fn a_loop_of_short_calls_is_stopped_too() {
 }
 
 #[test]
+fn a_quick_machine_is_stopped_and_steered_as_revm_is() {
+    let run = |code: &[u8], cold: &[Key]| {
+        let mut view = Supervisor { cold: cold.into(), ..Supervisor::new(state_with(code), 100) };
+        let transaction = encoded(TxEip1559 { gas_limit: 5_000_000, ..call(CONTRACT) });
+        let result =
+            Machine::eager(&SPEC).execute(&mut view, &ENV, &transaction, SENDER, Checks::All);
+        (result.map(drop), view.guessed)
+    };
+    assert_eq!(run(&hex!("5b 5f 56"), &[]).0, Err(Failure::Unavailable));
+    // Requires each of 60 slots. Showing that the way on from a check does not revert takes long.
+    let check = |index: u8| {
+        let [high, low] = (11 * u16::from(index) + 10).to_be_bytes();
+        [0x60, index, 0x54, 0x61, high, low, 0x57, 0x5f, 0x5f, 0xfd, 0x5b]
+    };
+    let code = Vec::from_iter((0..60).flat_map(check).chain([0x5b; 2000]));
+    let cold = Vec::from_iter((0..60).map(|index| slot(CONTRACT, index)));
+    assert_eq!(run(&code, &cold), (Ok(()), cold));
+}
+
+#[test]
 fn a_precompile_that_would_outlast_the_time_is_not_begun() {
     let blake2 = |rounds: u32| {
         let input = [&rounds.to_be_bytes()[..], &[0; 209]].concat().into();

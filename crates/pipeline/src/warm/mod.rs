@@ -41,7 +41,7 @@ const AUTHORITY_TIME: Duration = Duration::from_micros(40);
 
 /// What a hint may ask the leader to hash: about a tenth of what its keys and its transaction cost.
 fn input_bytes_max(transaction: &Transaction, keys: usize) -> usize {
-    256 * keys + 4 * transaction.raw.len()
+    128 * keys + 4 * transaction.raw.len()
 }
 
 /// What a node has learnt from the transactions that it has run. It serves it as leader too.

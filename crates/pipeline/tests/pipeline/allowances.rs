@@ -76,6 +76,25 @@ fn a_wrong_key_is_wasted_however_much_else_the_transaction_reads() {
 }
 
 #[test]
+fn precompiles_that_a_hint_asks_for_in_vain_use_up_its_allowance() {
+    let mut cluster = Cluster::new(CODE, 1000);
+    cluster.hint = Box::new(|node, checked| {
+        let mut hint = Hint { keys: vec![picked(checked)], ..Hint::default() };
+        hint.inputs.gas = if node == 0 { 60_000 } else { 0 };
+        hint
+    });
+    for wallet in 0..1000 {
+        cluster.send(wallet, call);
+        cluster.tick();
+    }
+    cluster.settle_receipted();
+    let keys = |labels| cluster.counters.get("forewarn_hint_keys_total", labels);
+    let (sent, ignored) = (1000 / GATEWAYS as u64, keys(&["0", "ignored"]));
+    assert!(ignored > 3 * sent / 4, "{ignored} of {sent} hints were ignored");
+    assert_eq!(keys(&["ignored"]), keys(&["0", "ignored"]));
+}
+
+#[test]
 fn a_long_good_record_buys_no_long_flood() {
     let (mut cluster, mut next) = (Cluster::new(CODE, 200), 1 << 20);
     cluster.hint = Box::new(move |_, _| {
