@@ -296,7 +296,7 @@ fn junk_neither_evicts_a_busy_program_nor_gets_unbounded_tracing() {
         rig.programs.totals()
     };
     // First with the busy program's own selector, and then with a new one each time.
-    assert_eq!(flood(&mut rig, 600, |_| 1).paths, 256);
+    assert_eq!(flood(&mut rig, 1_200, |_| 1).paths, 1_024);
     let totals = flood(&mut rig, 300_000, |number| 2 + number as u32);
     assert_eq!((totals.paths, totals.mismatches), (2_048, 0));
     assert!(totals.traces < 6_000, "{totals:?}");

@@ -36,10 +36,12 @@ fn a_long_list_is_covered_whichever_of_its_keys_are_the_same_or_cold() {
         let mut list = list.to_vec();
         let (sent, cold) = (send(&list), Key::Slot(CONTRACT, list[at].into()));
         let mut run = rig.warm(&state, &ENV, std::slice::from_ref(&sent)).remove(0).unwrap();
-        let view = &mut Partial { state: &state, lacks: |it: &Key| *it == cold, missed: vec![] };
+        let named = Key::Slot(CONTRACT, (list[at] + U256::from(1_000)).into());
+        let lacks = |it: &Key| [cold, named].contains(it);
+        let view = &mut Partial { state: &state, lacks, missed: vec![] };
         let conclusion = rig.runner.conclude(&mut run, view, &ENV, &sent.transaction);
         assert!(matches!(conclusion, Conclusion::Blocked(_)));
-        let named = Key::Slot(CONTRACT, (list[at] + U256::from(1_000)).into());
+        assert_eq!(view.missed, [cold]);
         assert!(run.picks_keys(&cold) && !run.picks_keys(&named));
 
         list[at] = list[earlier];

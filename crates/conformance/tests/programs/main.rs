@@ -3,6 +3,7 @@
 
 mod contracts;
 mod hostile;
+mod joins;
 mod leader;
 mod lists;
 mod registers;

@@ -41,6 +41,12 @@ impl Habits {
         self.ways.binary_search(&way).is_ok()
     }
 
+    /// Once joining the branches that have gone both ways has not been enough. Then a price that moves,
+    /// and so sets bits that it never had, needs no new paths.
+    pub fn joins_short_branches(&self) -> bool {
+        self.generation >= 2
+    }
+
     /// For the next trace of the program that has these paths. They change once a third of its forks
     /// are at branches that they do not know both ways of, and at first `patience` forks. That grows,
     /// since each change has every path traced again.

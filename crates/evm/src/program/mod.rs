@@ -48,7 +48,7 @@ mod limits {
     pub const MEMORY_BYTES_MAX: usize = 63 << 10;
     pub const DEPTH_MAX: usize = 24;
     /// The work of looking for where one branch joins again, and for all of a trace's.
-    pub const JOIN_STEPS_MAX: usize = 6_000;
+    pub const JOIN_STEPS_MAX: usize = 12_000;
     pub const WALKED_MAX: usize = 200_000;
     /// Branches within the arms of branches.
     pub const JOIN_DEPTH_MAX: usize = 6;
@@ -72,7 +72,7 @@ mod limits {
     pub const PATHS_MAX: usize = 2048;
     pub const LIBRARY_BYTES_MAX: usize = 192 << 20;
     /// The paths for one selector and length of data.
-    pub const FAMILY_PATHS_MAX: usize = 256;
+    pub const FAMILY_PATHS_MAX: usize = 1024;
     /// One path, with the code that it ran.
     pub const PATH_BYTES_MAX: usize = 1 << 20;
     /// Programs that may disagree with revm before the library gives up on all of them.

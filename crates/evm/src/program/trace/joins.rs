@@ -24,6 +24,8 @@ use crate::program::path::Test;
 const PRICES: GasTable = gas_table();
 /// Instructions that an arm runs at a time.
 const STRETCH_MAX: usize = 1_000;
+/// The same for a branch that has not gone both ways, but is so short that it is joined regardless.
+const SHORT_MAX: usize = 32;
 /// Words of memory that an arm may write, or hash at once.
 const WORDS_MAX: usize = 32;
 
@@ -66,6 +68,8 @@ struct Walk<'a, 'b> {
     code_hash: B256,
     /// The count of walked steps at which it gives up.
     end: usize,
+    /// Whether it joins only a short branch, with none inside.
+    is_short: bool,
 }
 
 impl Tracer<'_> {
@@ -87,9 +91,11 @@ impl Tracer<'_> {
             return;
         }
         let position = self.graph.decisions.len();
-        if ![false, true].into_iter().all(|jumps| self.habits.has(site.way(jumps))) {
-            return self.joinable.push(position as u16);
-        } else if self.walked >= WALKED_MAX {
+        let is_short = ![false, true].into_iter().all(|jumps| self.habits.has(site.way(jumps)));
+        if is_short {
+            self.joinable.push(position as u16);
+        }
+        if self.walked >= WALKED_MAX || is_short && !self.habits.joins_short_branches() {
             return;
         }
         let (end, frame) = (self.walked + JOIN_STEPS_MAX, self.frame());
@@ -104,12 +110,13 @@ impl Tracer<'_> {
             route: 0,
         };
         let (code_hash, steps) = (frame.code_hash, self.steps);
-        let joined = Walk { tracer: self, code: &real.bytecode, code_hash, end }.join(&fork, 0);
+        let code = &real.bytecode;
+        let joined = Walk { tracer: self, code, code_hash, end, is_short }.join(&fork, 0);
         self.walked += std::mem::replace(&mut self.steps, steps) - steps;
         let Some(arm) = joined else {
-            self.unjoined.insert(site);
-            return;
+            return self.unjoined.extend((!is_short).then_some(site));
         };
+        self.joinable.pop_if(|_| is_short);
         let is_usual = self.graph.guard(Test::Equal, arm.astray, ZERO);
         self.joinable.extend((self.graph.decisions.len() > position).then_some(position as u16));
         if !is_usual {
@@ -215,15 +222,15 @@ impl Walk<'_, '_> {
 
     /// Runs an arm as far as it goes one way, and keeps it as it is before each `JUMPDEST`.
     fn stretch(&mut self, arm: &mut Arm, marks: &mut Vec<Arm>) -> Stop {
-        for _ in 0..STRETCH_MAX {
+        for _ in 0..if self.is_short { SHORT_MAX } else { STRETCH_MAX } {
             let Some(&opcode) = self.code.original_byte_slice().get(arm.at) else { break };
             if opcode == JUMPDEST {
                 self.tracer.walked += arm.stack.len() / 32;
                 marks.push(arm.clone());
             }
             let stepped = match opcode {
-                JUMPI => match self.way(arm) {
-                    Ok(jumps) => self.take_branch(arm, jumps),
+                JUMPI => match self.pass_branch(arm) {
+                    Ok(()) => Some(()),
                     Err(stop) => return stop,
                 },
                 _ => self.step(arm, opcode),
@@ -235,23 +242,36 @@ impl Walk<'_, '_> {
         Stop::Stuck
     }
 
-    /// Whether the arm takes its `JUMPI`, as the guards show, or as it always has.
-    fn way(&mut self, arm: &mut Arm) -> Result<bool, Stop> {
-        let Tracer { graph, habits, .. } = &mut *self.tracer;
+    /// Takes an arm past its `JUMPI`: as the guards show, to a join close by, or as it has always gone.
+    fn pass_branch(&mut self, arm: &mut Arm) -> Result<(), Stop> {
+        let Tracer { graph, habits, .. } = &*self.tracer;
         let [.., condition, _] = arm.stack[..] else { return Err(Stop::Stuck) };
         if graph.is_decided(condition) {
-            return Ok(!graph.value(condition).is_zero());
+            return self.take_branch(arm, !graph.value(condition).is_zero()).ok_or(Stop::Stuck);
         }
         let site = Site::new(self.code_hash, arm.at, arm.stack.len());
-        let jumps = match [true, false].map(|jumps| habits.has(site.way(jumps))) {
-            [true, true] => return Err(Stop::Fork),
-            [false, false] => return Err(Stop::Stuck),
-            [jumps, _] => jumps,
-        };
+        let [has_jumped, has_passed] = [true, false].map(|jumps| habits.has(site.way(jumps)));
+        if self.is_short {
+            return Err(Stop::Stuck);
+        } else if has_jumped && has_passed {
+            return Err(Stop::Fork);
+        } else if habits.joins_short_branches() {
+            self.is_short = true;
+            let joined = self.join(arm, JOIN_DEPTH_MAX);
+            self.is_short = false;
+            if let Some(joined) = joined {
+                *arm = joined;
+                return Ok(());
+            }
+        }
+        if !has_jumped && !has_passed {
+            return Err(Stop::Stuck);
+        }
+        let (graph, so_far) = (&mut self.tracer.graph, arm.astray);
         let one = graph.number(1);
         arm.astray =
-            graph.select(condition, if jumps { [arm.astray, one] } else { [one, arm.astray] });
-        Ok(jumps)
+            graph.select(condition, if has_jumped { [so_far, one] } else { [one, so_far] });
+        self.take_branch(arm, has_jumped).ok_or(Stop::Stuck)
     }
 
     fn take_branch(&self, arm: &mut Arm, jumps: bool) -> Option<()> {

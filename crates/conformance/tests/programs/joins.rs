@@ -1,0 +1,54 @@
+//! Short branches that are joined before anyone has taken their other arm.
+
+use alloy_primitives::{U256, hex};
+use forewarn_conformance::rig::{Rig, Sent};
+use forewarn_conformance::traffic::SPEC;
+use forewarn_types::{ChainSpec, Fork};
+use revm::bytecode::opcode::{JUMPDEST, JUMPI, PUSH0, PUSH2};
+
+use crate::contracts::{CONTRACT, ENV, SENDER, fields, state_with};
+
+/// Adds code that runs `arm` if this bit of the first argument is set. It is given its own offset.
+fn if_bit(code: &mut Vec<u8>, bit: u8, arm: impl Fn(u16) -> Vec<u8>) {
+    code.extend([&hex!("6004 35 60")[..], &[1 << bit], &hex!("16 15")].concat());
+    let start = code.len() as u16 + 4;
+    let arm = arm(start);
+    let [high, low] = (start + arm.len() as u16).to_be_bytes();
+    code.extend([PUSH2, high, low, JUMPI].into_iter().chain(arm).chain([JUMPDEST]));
+}
+
+/// Whether a program that has never seen `arm` run covers a call that runs it, on a stack of this
+/// height. Either way the rig compares the result with revm's.
+fn covers_unseen(fork: Fork, height: usize, arm: impl Fn(u16) -> Vec<u8>) -> bool {
+    let mut code = Vec::new();
+    (0..3).for_each(|bit| if_bit(&mut code, bit, |_| hex!("5f 50").into()));
+    code.extend([PUSH0].repeat(height));
+    if_bit(&mut code, 3, arm);
+    let (mut rig, state) = (Rig::eager(&ChainSpec { fork, ..SPEC }), state_with(&code));
+    let mut covers = |bits: u8| {
+        rig.covers(&state, &ENV, &Sent::new(SENDER, fields(CONTRACT, 1, &[U256::from(bits)])))
+    };
+    // Each new way of the first three branches begins new habits.
+    [0, 1, 2, 4, 5, 6, 7].into_iter().for_each(|bits| _ = covers(bits));
+    assert!(covers(0));
+    covers(8)
+}
+
+#[test]
+fn an_arm_that_would_halt_is_not_joined() {
+    let fixed = |code: &'static [u8]| move |_| code.to_vec();
+    let four_deep = fixed(&hex!("5f 5f 5f 5f 50 50 50 50"));
+    assert!(covers_unseen(Fork::Osaka, 1_020, four_deep));
+    assert!(!covers_unseen(Fork::Osaka, 1_021, four_deep));
+    assert!(covers_unseen(Fork::Osaka, 2, fixed(&hex!("90"))));
+    assert!(!covers_unseen(Fork::Osaka, 1, fixed(&hex!("90"))));
+    assert!(!covers_unseen(Fork::Prague, 1, fixed(&hex!("1e"))));
+    // Jumps to a `JUMPDEST`, or to the same byte as the data of a push.
+    for (before, is_valid) in [(JUMPDEST, true), (PUSH0 + 1, false)] {
+        let jump = |start: u16| {
+            let [high, low] = (start + 5).to_be_bytes();
+            vec![PUSH2, high, low, 0x56, before, JUMPDEST]
+        };
+        assert_eq!(covers_unseen(Fork::Osaka, 0, jump), is_valid);
+    }
+}
