@@ -22,7 +22,8 @@ use crate::warm::Warmth;
 const BYTES_MAX: usize = 160 << 20;
 const HINT_BYTES_MAX: usize = 96 << 20;
 const PACK_BYTES_MAX: usize = 128 << 20;
-const PACK_BYTES_USUAL: usize = 4 << 20;
+/// The packs of a few milliseconds of a burst.
+const PACK_BYTES_USUAL: usize = 1 << 20;
 /// A transaction's memory, besides its encoding and a copy of its input.
 const OVERHEAD_BYTES: usize = 1024;
 /// The least time between batches, and what each transaction adds, up to a limit. Signatures cost

@@ -104,16 +104,9 @@ impl Leader {
         true
     }
 
-    /// Refuses the jobs that have waited too long for their first rehearsal, or been stuck for too long.
+    /// Refuses the jobs that have been stuck for too long.
     pub(super) fn give_up_stuck(&mut self) {
         let now = self.now;
-        let is_unbegun = |job: &mut Box<Job>| {
-            now > job.label.since + STUCK_MAX
-                && job.slow.as_ref().is_some_and(|it| it.rehearsals == 0)
-        };
-        while let Some(job) = self.intake.slow.pop_front_if(is_unbegun) {
-            self.shed(job, Cause::Slow);
-        }
         let is_late = |job: &Job| {
             job.slow.as_ref().and_then(|it| it.stuck_since).is_some_and(|at| now > at + STUCK_MAX)
         };
