@@ -52,7 +52,9 @@ fn contract() -> Address {
 fn for_each_sample(check: impl Fn(Devnet, &[Value])) {
     let samples = fs::read_dir(samples_dir()).unwrap().map(|file| file.unwrap().path());
     let samples: Vec<_> = samples.collect();
-    assert!(samples.iter().any(|sample| sample.ends_with("0.1.0.tar.gz")));
+    for release in ["0.1.0.tar.gz", "0.2.0.tar.gz"] {
+        assert!(samples.iter().any(|sample| sample.ends_with(release)));
+    }
     for sample in samples {
         eprintln!("opening {}", sample.display());
         let cluster = Devnet::unstarted();
