@@ -15,11 +15,12 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [warming](warming.md) | One warmer, a level at a time; a scout that steers clear of reverts; time limits |
 | [programs](programs.md) | Trace a kind of call once, not every transaction; why the result is exact |
 | [stretches](stretches.md) | Code translated inside revm's frames, and digests from a hint's inputs, for calls without a program; why both are exact |
-| [overload](overload.md) | The leader decides every refusal, by sender and weight |
+| [windows](windows.md) | One window for each sender, opened a stride at a time; measured costs; forward first, hint after |
+| [overload](overload.md) | Replaced. The leader decides every refusal, by sender and weight |
 | [rpc-server](rpc-server.md) | A server of our own on hyper, not jsonrpsee; reads kept away from payments |
 | [load-balancer](load-balancer.md) | `latest` asks the leader, which proves that it leads, and a filter's id names its node |
 | [api-cost](api-cost.md) | HTTP without hyper; one budget for running calls too; freed memory goes back near the bound |
-| [duplicates](duplicates.md) | A plain send claims its hash with the leader, so that equal bytes succeed once |
+| [duplicates](duplicates.md) | A block names the gateway of each copy, so that equal bytes succeed once; claims did not |
 | [arguments](arguments.md) | Our own readers for arguments, which follow geth, and refuse an unknown field only where ignoring it would mislead |
 | [connections](connections.md) | A waiting payment holds up nothing on its connection, and outlives it |
 | [sender-recovery](sender-recovery.md) | Four or eight signatures at once, with libsecp256k1 as the authority |

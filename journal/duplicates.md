@@ -1,5 +1,7 @@
 # Equal bytes succeed once
 
+The first half is 0.2.0's design. [The second](#the-block-says-whose-copy-it-holds) replaced it.
+
 **Problem.** ethers caches a nonce for 250 ms, and a payment takes ten. So ten equal payments in a row are signed into three or so
 different transactions. We answered each repeat with the old hash, and ethers reported ten success receipts. geth says `already
 known` or `nonce too low`, but libraries turn both into advice to sign again, which pays twice when the repeat was a retry. A node
@@ -31,3 +33,25 @@ pause of 2 ms between batches bounds the messages, but showed no gain there (4.8
 **What remains.** A retry within two seconds gets an error for a payment that was made, though one that names it. Two sync calls
 with equal bytes both get the receipt. The window runs from the block's time, so a commit that stalls for over two seconds uses it up.
 `tests/clients/retries.test.mjs` loses replies under unmodified viem and ethers.
+
+## The block says whose copy it holds
+
+Claims failed in three ways. Sync calls took no part, so the manual's first example, run ten times at once, gave ten receipts for one payment. A claim died with its leader,
+so two plain calls both got the hash across a cut. And the window was measured by block time, so a clock 1.5 s ahead closed it early.
+
+| Option | Verdict |
+|---|---|
+| Claims for both calls, with better records across a failover | Reasoned. A round trip for every payment, and the records are a second log |
+| The leader tells a gateway "yours was applied" | Reasoned. A failover loses the message, so every call in flight would be told "duplicate" about its own payment |
+| **The block names each copy's gateway**, by a random number for that run of the node | Chosen. About a byte a transaction, no message, and exact across any failover |
+
+The names are inside the block's hash, although the plan had them outside. The hash already covers the leader's choice of compressed bytes, so it loses nothing, and every stored
+byte stays checked.
+
+- Each call has a copy of its own, even beside an equal one at the same node. That removed the *latecomers*, who waited for a verdict newer than themselves.
+- A call whose nonce is found used stays in its gateway until that block arrives, since the block may credit it.
+- The 2 s run on each node's own monotonic clock, from when it learnt of the commit. After a restart they run from the start: the node may have learnt of the block just before.
+  So for 2 s a restarted node calls even an old transaction a duplicate. Block times could narrow that, but only by trusting a clock again.
+
+**What remains.** viem 2.58's `sendTransactionSync` fetches the receipt after any error 4. So without a nonce manager, ten equal calls through viem still return ten receipts, though the
+node told nine of them "duplicate". Another code would get through, but a program written for 0.1.0 would take it for "not applied", and sign again.

@@ -21,7 +21,8 @@ Only the chosen ones were built. The rest is reasoned.
 | 1 | The leader drops a copy whose hash is in flight | A verdict already on its way still answers the wrong copy, so it needs attempt numbers too, and a table on the hot path |
 | 1 | Rounds: a gateway numbers each re-forwarding, and a new round withdraws all of the last | Chosen. One atomic flag a transaction, and no table |
 | 2 | Reserve room, and refuse beyond it | The reserve can still run out |
-| 2 | "Overloaded" is never passed on for a transaction that was forwarded before; the gateway tries again | Chosen, with the reserve |
+| 2 | "Overloaded" is never passed on for a transaction that was forwarded before; the gateway tries again | Chosen until 0.2.0. Four cut-off followers' transactions then shut everyone else out for seconds when they returned |
+| 2 | Say "outcome unknown" for such a transaction | Chosen since. The client knows what to do with that, and admission needs no exemption |
 | 3 | Send a refusal once the block that it read has committed | Not enough: that block may be long committed |
 | 3 | Seal an empty block to carry refusals | A flood of bad transactions would grow the chain |
 | 3 | Send it once an entry appended after the verdict has committed: the next block, or a blank entry | Chosen. The simulation plants the weaker rule and catches it |

@@ -1,5 +1,7 @@
 # One overload rule
 
+This is 0.2.0's. [Windows](windows.md) replaced its weights, exemptions and offers, and kept its meter.
+
 ## The problem
 
 Release 0.1.0 counted jobs, in four controllers that fed one another, and knew nothing of senders until the executor. On `banks` at 20,000 a
