@@ -100,6 +100,7 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(workers(&config).div_ceil(WORKERS_PER_API_THREAD))
         .thread_name("api")
+        .on_thread_start(|| forewarn_types::Niceness::Api.set())
         .enable_all()
         .build()?;
     let node = Arc::new(Node::new(folder, config, &start)?);

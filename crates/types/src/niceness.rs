@@ -11,7 +11,9 @@ pub enum Niceness {
     /// Sealers and the applier: the later a stage, the sooner it runs, so that work drains. Also
     /// checkers and the gateways' links, so that a busy node still forwards and refuses at once.
     Pipeline = -10,
-    /// The API, a gateway's hinters and a leader's preparers.
+    /// The API's threads. A payment can do without its hint, but not without them.
+    Api = -5,
+    /// A gateway's hinters and a leader's preparers.
     Ordinary = 0,
     /// Hinters and preparers of large transactions, which may be as many as the others.
     Costly = 4,
