@@ -60,7 +60,8 @@ A transaction leaves its follower before its hint is made, and the leader decide
 | Hints spread over the hinters; three times the median hint's time, for each tier; as many large threads as others; longer pauses between messages (c8fd855) | 58 / 134 | 2.5% | 57 / 118 |
 | An idle leader makes a large transaction's reads at once (4ca2365), with the quick leader | | | 61 / 150, against 52 / 192 and 57 / 121 without |
 
-Spreading alone took a hint from 12-20 ms to 6-8. The fixed wait gave up on nearly every list's hint, and the leader's two large threads then scouted them all. The
+Spreading alone took a hint from 12-20 ms to 6-8, with 12 in each thread's hands. With 4, p50 at 20,000 a second fell from 25.6 to 22.7 ms, for a fifth more of the hinters' CPU; the same run had
+huge pages for the whole heap, which took about 7% off the leader's CPU, no more than these machines vary, and were not kept. The fixed wait gave up on nearly every list's hint, and the leader's two large threads then scouted them all. The
 last row was removed: a run waits for its slowest list, and the leader takes as long over a list as a follower does.
 
 On this network a message costs the leader about 100 µs, in the tunnel and the link, whatever its size. So a gateway's pause between messages grows to 4 ms in a burst.

@@ -5,7 +5,7 @@ use alloy_consensus::{Receipt, ReceiptEnvelope, TxReceipt, TxType};
 use alloy_primitives::{Address, B256, Bloom, KECCAK256_EMPTY, Log, U256, hex, keccak256};
 use alloy_trie::root::ordered_trie_root_encoded;
 use bytes::Bytes;
-use forewarn_block::{Block, Body, Genesis, GenesisHeader, Included, Lattice, Unsealed};
+use forewarn_block::{Alone, Block, Body, Genesis, GenesisHeader, Included, Lattice, Unsealed};
 use forewarn_types::wire::{Reader, Wire, put_bytes, put_varint};
 use forewarn_types::{Account, BlockEnv, ChainSpec, Fork, Key, Outcome, Value, Write};
 use proptest::collection::vec;
@@ -124,6 +124,14 @@ proptest! {
     }
 
     #[test]
+    fn so_do_its_gateways(copies in vec((included(), prop_oneof![0..3u64, any::<u64>()]), 1..300)) {
+        let (transactions, gateways): (_, Vec<_>) = copies.into_iter().unzip();
+        let env = BlockEnv { number: 1, timestamp: 10 };
+        let (_, bytes) = genesis().tip().seal(Body::forwarded(env, 0, transactions, gateways.clone(), vec![], &Alone));
+        prop_assert_eq!(Block::decode(&SPEC, &bytes).unwrap().gateways, gateways);
+    }
+
+    #[test]
     fn roots_and_bloom_are_ethereums(transactions in vec(included(), 0..140)) {
         let (block, _) = genesis().tip().seal(body(1, transactions.clone(), Vec::new()));
         let receipts: Vec<_> = (transactions.iter().enumerate())
@@ -185,7 +193,7 @@ fn values_that_swap_keys_change_the_lattice() {
 }
 
 /// One of each form that the encoding has.
-fn sample_body(number: u64) -> Body {
+fn sample_body(number: u64, gateways: &[u64]) -> Body {
     let (sender, contract) = (Address::repeat_byte(1), Address::repeat_byte(2));
     let topics = vec![B256::repeat_byte(9), sender.into_word(), B256::with_last_byte(4)];
     let logs = vec![Log::new_unchecked(contract, topics, b"data".into())];
@@ -205,13 +213,25 @@ fn sample_body(number: u64) -> Body {
         slot(4, 1001, 1000),
         Write { key: Key::Code(keccak256([0])), old: Value::Absent, new: Value::code([0].into()) },
     ];
-    body(number, vec![Unsealed { hash: keccak256(&raw), raw, sender, outcome }], writes)
+    let transactions = vec![Unsealed { hash: keccak256(&raw), raw, sender, outcome }];
+    Body::forwarded(
+        BlockEnv { number, timestamp: 10 },
+        10_500,
+        transactions,
+        gateways.into(),
+        writes,
+        &Alone,
+    )
 }
 
 #[test]
 fn every_altered_or_missing_byte_is_refused() {
+    [&[][..], &[77]].into_iter().for_each(assert_every_change_is_refused);
+}
+
+fn assert_every_change_is_refused(gateways: &[u64]) {
     let mut tip = genesis().tip();
-    let mut blocks = (1..).map(|number| tip.seal(sample_body(number)));
+    let mut blocks = (1..).map(|number| tip.seal(sample_body(number, gateways)));
     let (_, bytes) = blocks.find(|(block, _)| block.lattice.is_some()).unwrap();
     for at in 0..bytes.len() {
         for bit in 0..8 {
@@ -251,7 +271,7 @@ fn headers_have_their_forks_shape() {
 fn the_stored_formats_are_unchanged() {
     let stored = hex::decode(include_str!("golden/block-v1.hex").replace('\n', "")).unwrap();
     let stored = Block::decode(&SPEC, &stored).unwrap();
-    let (fresh, _) = genesis().tip().seal(sample_body(1));
+    let (fresh, _) = genesis().tip().seal(sample_body(1, &[]));
     assert_eq!((&stored.transactions, &stored.writes), (&fresh.transactions, &fresh.writes));
     assert_eq!(stored.header.state_root, fresh.header.state_root);
     assert_eq!(stored.header.parent_hash, genesis().block().hash);

@@ -158,7 +158,7 @@ impl GatewayDriver {
         let (many, few) = ((3 * options.workers).div_ceil(4), options.workers.div_ceil(4));
         let checking = shape("checker", few, Niceness::Pipeline, 128, 48);
         let hinting = [
-            shape("hinter", many, Niceness::Ordinary, 32, 12),
+            shape("hinter", many, Niceness::Ordinary, 6, 4),
             shape("large-hinter", many, Niceness::Costly, 4, 1),
         ];
         let programs = match options.faults.no_programs {
