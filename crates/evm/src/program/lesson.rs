@@ -120,7 +120,8 @@ impl Lesson {
             Err(why) => tracing::debug!(to = %call.to, why, "a call has no program"),
             Ok(_) => {}
         }
-        let is_fruitful = library.traced(path.ok().map(Arc::new).filter(|path| self.proves(path)));
+        let path = path.ok().map(Arc::new).filter(|path| self.proves(path));
+        let is_fruitful = library.traced(path.and_then(Arc::into_inner));
         library.budget.charge(program.shape, call.to, steps, is_fruitful);
     }
 

@@ -8,17 +8,18 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock, mpsc};
 
-use alloy_primitives::Address;
-use alloy_primitives::map::HashSet;
+use alloy_primitives::map::{HashMap, HashSet};
+use alloy_primitives::{Address, B256};
 use forewarn_types::ChainSpec;
 use parking_lot::Mutex;
+use revm::bytecode::Bytecode;
 
 use super::budget::Budget;
 use super::call::Shape;
 use super::id::ProgramId;
 use super::lesson::Lesson;
 use super::limits::{FAMILY_PATHS_MAX, LIBRARY_BYTES_MAX, PATHS_MAX, RETIRED_MAX};
-use super::path::Path;
+use super::path::{Path, code_bytes};
 use super::shelf::Shelf;
 
 /// Sampled hits after which all counts are halved.
@@ -154,6 +155,8 @@ pub(super) struct Library {
 #[derive(Default)]
 struct Stock {
     paths: Vec<Arc<Path>>,
+    /// The one copy of each code that paths hold, and how many do.
+    codes: HashMap<B256, (Bytecode, usize)>,
     shelf: Arc<Shelf>,
     /// Programs that have disagreed with revm, here or on another node.
     retired: HashSet<ProgramId>,
@@ -232,16 +235,15 @@ impl Library {
 
     /// Counts a trace, and keeps its path if it gave one. Returns whether that was without dropping
     /// another for room.
-    pub fn traced(&self, path: Option<Arc<Path>>) -> bool {
+    pub fn traced(&self, path: Option<Path>) -> bool {
         metrics::counter!("forewarn_program_traces_total").increment(1);
         let mut stock = self.stock.lock();
         stock.totals.traces += 1;
         let Some(path) = path.filter(|path| stock.admits(path)) else { return false };
-        stock.paths.retain(|old| old.program() != path.program() || old.habits == path.habits);
+        stock.retain(|old| old.program() != path.program() || old.habits == path.habits);
         let kept = stock.paths.len();
-        stock.make_room(&path);
-        let had_room = stock.paths.len() == kept;
-        stock.paths.push(path);
+        stock.add(path);
+        let had_room = stock.paths.len() > kept;
         self.publish(&mut stock);
         had_room
     }
@@ -268,7 +270,7 @@ impl Library {
         let is_new = stock.retired.len() < RETIRED_MAX && stock.retired.insert(program);
         if is_new {
             let some_trust = stock.retired.len() < RETIRED_MAX;
-            stock.paths.retain(|path| some_trust && path.program() != program);
+            stock.retain(|path| some_trust && path.program() != program);
             self.publish(stock);
         }
         is_new
@@ -279,7 +281,6 @@ impl Library {
         stock.paths.sort_by_cached_key(|path| (Reverse(path.hits.load(Relaxed)), path.serial));
         stock.shelf = Arc::new(stock.shelf.next(&stock.paths));
         stock.totals.paths = stock.paths.len();
-        stock.totals.bytes = stock.paths.iter().map(|path| path.bytes).sum();
         metrics::gauge!("forewarn_program_paths").set(stock.totals.paths as f64);
         self.version.0.store(stock.shelf.version, SeqCst);
     }
@@ -299,18 +300,41 @@ impl Stock {
     }
 
     /// Drops the least used, the oldest first. A new path has no hits, so junk replaces junk.
-    fn make_room(&mut self, new: &Path) {
-        let mut kin = self.paths.iter().filter(|path| path.shape == new.shape).count();
-        let mut bytes = self.paths.iter().map(|path| path.bytes).sum::<usize>() + new.bytes;
-        while kin >= FAMILY_PATHS_MAX || self.paths.len() >= PATHS_MAX || bytes > LIBRARY_BYTES_MAX
-        {
-            let (at, _) = (self.paths.iter().enumerate())
-                .filter(|(_, path)| kin < FAMILY_PATHS_MAX || path.shape == new.shape)
-                .min_by_key(|(_, path)| (path.hits.load(Relaxed), path.serial))
+    fn add(&mut self, mut new: Path) {
+        for (hash, code) in &mut new.codes {
+            let (shared, holders) = self.codes.entry(*hash).or_insert_with(|| {
+                self.totals.bytes += code_bytes(code);
+                (code.clone(), 0)
+            });
+            (*code, *holders) = (shared.clone(), *holders + 1);
+        }
+        self.totals.bytes += new.bytes;
+        loop {
+            let is_kin = |path: &Path| path.shape == new.shape;
+            let is_crowded = self.paths.iter().filter(|it| is_kin(it)).count() >= FAMILY_PATHS_MAX;
+            if !is_crowded && self.paths.len() < PATHS_MAX && self.totals.bytes <= LIBRARY_BYTES_MAX
+            {
+                return self.paths.push(Arc::new(new));
+            }
+            let (_, serial) = (self.paths.iter().filter(|path| !is_crowded || is_kin(path)))
+                .map(|path| (path.hits.load(Relaxed), path.serial))
+                .min()
                 .expect("one path fits in an empty library");
-            let dropped = self.paths.swap_remove(at);
-            kin -= usize::from(dropped.shape == new.shape);
-            bytes -= dropped.bytes;
+            self.retain(|path| path.serial != serial);
+        }
+    }
+
+    fn retain(&mut self, keeps: impl Fn(&Path) -> bool) {
+        for path in self.paths.extract_if(.., |path| !keeps(path)) {
+            self.totals.bytes -= path.bytes;
+            for (hash, code) in &path.codes {
+                let (_, holders) = self.codes.get_mut(hash).expect("the path holds it");
+                *holders -= 1;
+                if *holders == 0 {
+                    self.codes.remove(hash);
+                    self.totals.bytes -= code_bytes(code);
+                }
+            }
         }
     }
 }

@@ -70,7 +70,7 @@ mod limits {
 
     /// The library. When it is full, a new path replaces those that are least used.
     pub const PATHS_MAX: usize = 2048;
-    pub const LIBRARY_BYTES_MAX: usize = 192 << 20;
+    pub const LIBRARY_BYTES_MAX: usize = 128 << 20;
     /// The paths for one selector and length of data.
     pub const FAMILY_PATHS_MAX: usize = 1024;
     /// One path, with the code that it ran.

@@ -181,7 +181,7 @@ pub struct Path {
     pub last_gas: u32,
     pub success: bool,
     pub needs: Vec<Set>,
-    /// What a pass takes besides its sections, the steps of its trace, and its memory.
+    /// What a pass takes besides its sections, the steps of its trace, and its memory without code.
     pub work: usize,
     pub steps: usize,
     pub bytes: usize,
@@ -270,8 +270,12 @@ impl Path {
             + size_of_val(&*self.joinable)
             + size_of_val(&*self.carried)
             + self.text_words * size_of::<Register>()
-            + self.codes.iter().map(|(_, code)| code.len() * 9 / 8).sum::<usize>()
     }
+}
+
+/// With its table of jumps.
+pub fn code_bytes(code: &Bytecode) -> usize {
+    code.len() * 9 / 8
 }
 
 /// Keyed, so that nobody can make a path that is taken for another's.

@@ -17,7 +17,7 @@ use crate::program::id::ProgramId;
 use crate::program::limits::{OPERANDS_MAX, OPERATIONS_MAX, PATH_BYTES_MAX};
 use crate::program::path::{
     Digesting, Guard, Log, Needs, Operation, Path, Read, Register, Section, Test, Text, Written,
-    extend_trail,
+    code_bytes, extend_trail,
 };
 use crate::program::set::Set;
 
@@ -157,7 +157,13 @@ impl Tracer<'_> {
         let mut path = compiler.path(program, success);
         path.weigh();
         // That also bounds the sets, so that their indexes have not wrapped around.
-        if path.bytes > PATH_BYTES_MAX { Err(TOO_LARGE) } else { Ok(path) }
+        if path.bytes + path.codes.iter().map(|(_, code)| code_bytes(code)).sum::<usize>()
+            > PATH_BYTES_MAX
+        {
+            Err(TOO_LARGE)
+        } else {
+            Ok(path)
+        }
     }
 }
 
@@ -299,6 +305,7 @@ impl Compiler<'_, '_> {
             trail.push(extend_trail(trail[usize::from(position)], &outcome));
         }
         guards.sort_by_key(|(at, _)| *at);
+        trail.shrink_to_fit();
         (guards, trail)
     }
 
@@ -318,6 +325,7 @@ impl Compiler<'_, '_> {
                 _ => operations.extend(self.operation(id).map(|operation| (start, operation))),
             }
         }
+        constants.shrink_to_fit();
         let mut reads = self.reads();
         let (guards, trail) = self.decisions(&mut reads);
 
