@@ -13,7 +13,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 |---|---|
 | [pipeline](pipeline.md) | State machines and batches; a witness for every read; what the leader's time goes on |
 | [warming](warming.md) | One warmer, a level at a time; a scout that steers clear of reverts; time limits |
-| [programs](programs.md) | Trace a kind of call once, not every transaction; why the result is exact |
+| [programs](programs.md) | Trace a kind of call once, not every transaction; joined branches and long paths; why the result is exact |
 | [stretches](stretches.md) | Code translated inside revm's frames, and digests from a hint's inputs, for calls without a program; why both are exact |
 | [windows](windows.md) | One window for each sender, opened a stride at a time; measured costs; forward first, hint after |
 | [overload](overload.md) | Replaced. The leader decides every refusal, by sender and weight |

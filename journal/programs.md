@@ -63,6 +63,50 @@ drained. Skipping what earlier passes have checked is reasoned to save a fifth, 
 | The tree is only a hash of the outcomes so far | There is no shared graph to grow or to collect, and dropping a path is dropping it |
 | Tracing is paid for by uncovered calls, not by time | It needs no clock. With one account for the node, `bulk`'s lists would have used it all, so each function has one too |
 
+## The cliff: joined branches and long paths
+
+**The problem.** A path had a guard for each branch, and covered a whole call or nothing. Programs covered 3% of `ticks` and 40% of `bundles`.
+Times are µs on one thread of a machine with a load of 10 to 60, so only those from one run compare.
+
+| Change | Gain by itself |
+|---|---|
+| Join the branches that have gone both ways (`trace/joins.rs`, `habits.rs`) | `ticks`: 95% covered, with 11 on the executor where revm takes 120 |
+| New habits only when forks are at such branches, with patience that doubles, and a budget that use refills | 97% with the start, and about 99.5% later |
+| From the second change of habits on, join every short branch. A family may have 1,024 paths | Swaps through two pools, which were not tuned for: 12% to 99.4%, with 24 against revm's 230. `ticks` 99.8%, with a third of the traces |
+| Limits eight times as large | `bundles`: about 80% of bundles |
+| A length's own account pays only for traces that add no path | 93% after 35,000 bundles, with 900 paths. The 5.4% that create an account cannot be covered |
+| Settle what depends only on the transaction | Four fifths of a bundle's operations leave the executor. `checkout`, as shares of revm's time in two runs each: the executor 0.065 to 0.056, the worker 0.22 to 0.20. `auction` and `transfer` did not change beyond noise |
+| A thread for tracing | Reasoned: a bundle's trace takes about 10 ms, and a thousand are needed |
+| A shorter probation for long paths | Reasoned: eight comparisons of 1 ms for each of 1,400 paths were 11 s of the executor. Such a path now has two to seven |
+
+On four nodes of that machine, at 15,000 operations a second after 20 s, one run each. CPU is µs for a bundle of 5.5:
+
+| Programs | Executor | Leader | Each follower | p50, p99 | Peak memory |
+|---|---|---|---|---|---|
+| Off, with [stretches](stretches.md) | 276 | 906 | 1,200 | 25, 46 ms | 667 MiB |
+| On | 127 | 944 | 833 | 24, 70 ms | 876 MiB |
+
+So programs halve the serial work, but cost tail and memory. 5.3% of hints were late, which matches the bundles that create an account. The likely cause is that
+they share a function's cost with covered ones, so the leader waits for their hints only as long as for those. The library explains only part of the memory.
+
+### What lost
+
+| Option | Why |
+|---|---|
+| Join every branch from the start | With habits that change at once, a `checkout` took 0.23 and 0.065 of revm's time, against 0.20 and 0.059. So a program with under a dozen forks keeps its guards |
+| New habits whenever a third of the paths have gone a new way | `ticks` was traced anew 12 times in 120 batches, ran out of budget, and stayed at 95% |
+| A trace of each transaction on a worker | Not built again. The rival above costs 1.5 times revm, or over four cores for 20,000 operations a second, and cannot follow a hot price through a branch |
+| Paths for a frame or a loop's turn | Not built. Offsets in memory and data differ in each turn, so most of the folding would be lost, and stretches already serve what is left. It is the way to cover batches with more than two kinds, whose orders are too many |
+| `CREATE` and `CREATE2` | Not built. Each place of a creation in each bundle would need its own paths |
+
+A wrong guess: joining only what has gone both ways seemed enough, until prices that drift set bits of a tick that no trace had seen.
+
+### Tests
+
+The argument is in [docs/programs.md](../docs/programs.md#why-results-are-exact). Of 480,000 random calls to contracts full of branches, 264,000 were
+the result of a path with a join, and all equalled revm's. Of 17 planted bugs, three survived at first: a stack that overflows in an arm, a bad jump in
+one, and a late read that is unknown. Each now has a test that catches it. The review below is older than this work.
+
 ## Why a result is exact
 
 The claim: if `conclude` returns `Exact`, that is what `Machine::execute` returns on the same view. Files are in
