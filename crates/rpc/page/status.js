@@ -179,13 +179,15 @@ function show(reports) {
   const payments = rate(front, "forewarn_transactions_applied_total");
   const latency = receiptMs(nodes, 0.99);
   const refused = sum(nodes.map((node) => rate(node, "forewarn_refusals_total")));
-  const { used, wasted, all } = hints(leader, members);
+  // Where programs give the keys, a hint has only witnesses, so keys alone would show nothing.
+  const late = rate(leader, "forewarn_hints_late_total") / rate(leader, "forewarn_jobs_total");
+  const { wasted } = hints(leader, members);
   showTile("payments", format(payments), `${format(refused)} refused a second`);
   showTile("latency", ms(latency), `median ${ms(receiptMs(nodes, 0.5))}`);
   showTile("head", format(front.head), `${format(growth(front, ({ head }) => head))} blocks a second`);
   const cached = format(total(leader, "forewarn_cache_bytes") / 2 ** 20, " MiB");
   showTile("cache", percent(cacheHits(leader), 1), `${cached} cached`);
-  showTile("hints", percent(used / all, 1), `${format(wasted)} wasted a second`);
+  showTile("hints", percent(1 - Math.min(late, 1), 1), `${format(wasted)} keys wasted a second`);
   const operations = format(rate(leader, "forewarn_disk_operations_total"));
   showTile("disk", percent(total(leader, "forewarn_disk_load")), `${operations} IOPS`);
 
