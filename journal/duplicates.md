@@ -52,6 +52,8 @@ byte stays checked.
 - A call whose nonce is found used stays in its gateway until that block arrives, since the block may credit it.
 - The 2 s run on each node's own monotonic clock, from when it learnt of the commit. After a restart they run from the start: the node may have learnt of the block just before.
   So for 2 s a restarted node calls even an old transaction a duplicate. Block times could narrow that, but only by trusting a clock again.
+  A fault run (`bench --faults 60 --rate 4000`, seed 305962276) failed on this, in 1 of 200,320 checks: a node that restarted inside its process, after disk damage, called a
+  payment that it had served 17 s before a duplicate. The judge excuses only a new process. This is not fixed; carrying `Learnt` across such a restart is untried.
 
 **What remains.** viem 2.58's `sendTransactionSync` fetches the receipt after any error 4. So without a nonce manager, ten equal calls through viem still return ten receipts, though the
 node told nine of them "duplicate". Another code would get through, but a program written for 0.1.0 would take it for "not applied", and sign again.
