@@ -54,3 +54,16 @@ declares, which is charged to the follower's allowance, and earned back only if 
 
 The rig that tries programs now runs every transaction on a quick machine too, with the last transaction's inputs as its hint. A second generator writes code that no
 compiler would: any opcode, jumps to anywhere, stacks near 0 and 1,024, and each call again with the gas that it used, one less, and up to 9,000 less. It catches nine planted bugs.
+
+## On a running cluster
+
+Five nodes and the generator on one quiet 32-vCPU machine, thin LTO, programs off, steps of 4 s, one run each. 71fc9d7 is before, and 935bb1e after, with other changes between.
+
+| | Before: receipts a second | Executor's µs | After: receipts a second | p99, ms | Executor's µs |
+|---|---|---|---|---|---|
+| `checkout` at 20,000 | 11,209 | 89 | All | 57 | 42 |
+| At 40,000 | 9,534 | 92 | 17,714 | | 53 |
+| `ticks` at 20,000 | 7,946 | 126 | 18,381 | 324 | 54 |
+| `bundles` at 20,000 | 4,618 | 1,103 | All | 188 | 269 |
+
+So a real executor takes two to four times what one thread does alone. That gap has not been profiled.

@@ -285,3 +285,11 @@ is done about it. A witness that fails for a key which the write buffer has cost
 | Two-byte marks | A byte more for every entry, to spare the leader 4% of its absent keys |
 | Mending a stale witness from a table of recent writes | One more miss of the processor's cache for every write on every node, to spare 2% of the reads |
 | Sums that split as the state grows | Splitting needs a scan, and memory that the cache has by then. Buckets may now grow 12 to 24 times before a restart is due, where it was 3 to 6 |
+
+## A key in the follower's cache
+
+The leader's own reads rose as a chain aged. A follower made no witness for a key that it had cached, but its cache sees other transactions than the leader's, and so fills with other keys.
+It now reads and witnesses a cached key until it has used it three times. Unwitnessed reads for each `checkout`, in four steps of 15 s on five nodes with 64 MiB of cache, were
+0.08, 0.26, 0.38 and 0.44 before, and 0.04 in every step after. The price is that followers go on reading about as much as on a new chain.
+
+A hint that moved up a tier also lost the witnesses that it had made, since those keys were cached by then. It now keeps them.
