@@ -50,10 +50,34 @@ byte stays checked.
 
 - Each call has a copy of its own, even beside an equal one at the same node. That removed the *latecomers*, who waited for a verdict newer than themselves.
 - A call whose nonce is found used stays in its gateway until that block arrives, since the block may credit it.
-- The 2 s run on each node's own monotonic clock, from when it learnt of the commit. After a restart they run from the start: the node may have learnt of the block just before.
-  So for 2 s a restarted node calls even an old transaction a duplicate. Block times could narrow that, but only by trusting a clock again.
-  A fault run (`bench --faults 60 --rate 4000`, seed 305962276) failed on this, in 1 of 200,320 checks: a node that restarted inside its process, after disk damage, called a
-  payment that it had served 17 s before a duplicate. The judge excuses only a new process. This is not fixed; carrying `Learnt` across such a restart is untried.
+- The 2 s run on each node's own monotonic clock, from when it learnt of the commit.
 
-**What remains.** viem 2.58's `sendTransactionSync` fetches the receipt after any error 4. So without a nonce manager, ten equal calls through viem still return ten receipts, though the
-node told nine of them "duplicate". Another code would get through, but a program written for 0.1.0 would take it for "not applied", and sign again.
+## Across a restart
+
+**Problem.** A node counted the 2 s afresh at every start, and meanwhile called even an old transaction a duplicate. A fault run (`bench --faults 60 --rate 4000`, seed 305962276) failed on
+this in 1 of 200,320 checks: a node that had restarted after disk damage called a payment that it had served 17 s before a duplicate. The judge had excused new processes, which the promise does not.
+
+| Option | Verdict |
+|---|---|
+| Carry the times across a restart in place | Misses a process that is killed |
+| Take no calls for 2 s after a start | Delays new payments, for the sake of a few repeats |
+| Hold a repeat until the 2 s have passed, and let it succeed | Two calls that came together could both succeed |
+| Go by block time | Trusts a clock again, and says when the block was made, not when this node learnt of it |
+| Write each block's time of learning, before it is answered from | A write on every block's path to its answers, and a power cut still loses it |
+| **Note the newest block that has been known for 2 s, and give no verdict where that does not decide** | Chosen. No clock, no fsync, and nothing on a payment's path |
+
+Only the last was built. The note (`node/src/settled.rs`) is true however old it is, so losing it or restoring an old one is safe. It has the block's hash, because a restore uses block numbers again.
+A block up to the note gets the original answer. One that came after the node had caught up is new to it, and its own clock decides. Between the two it cannot know, so for 2 s it answers error 4
+with the hash and no `duplicate`. That span is about the last 2.25 s before it stopped, and its absence.
+
+The judge's excuse is gone. The simulation keeps when any run of a node first knew each block, and catches the old behaviour as a planted bug.
+
+The same mistake had a second form, found by reading: the times were kept for 32,768 blocks, so a node that caught up by more than that within 2 s forgot what it had long known. They are now kept by the millisecond.
+
+## viem's `sendTransactionSync`
+
+viem 2.58 fetches the receipt after any error 4. So ten equal calls through it return ten receipts, though the node told nine of them "duplicate". The node cannot prevent that. Another code would get through, but
+a program written for 0.1.0 would take it for "not applied", and sign again. Holding the error until viem's 5 s are over would fail every honest retry.
+
+A nonce manager keeps equal payments apart only within one process. So the manual's first example puts a random mark in each payment's access list. Equal bytes are then always a retry, whose receipt is the right answer, and a
+rival for the nonce gets `nonce too low`, after which signing again is safe. `tests/clients/retries.test.mjs` runs it ten times at once, from one process and from ten.

@@ -1,6 +1,7 @@
 // Equal bytes that are sent twice, by a cached nonce or by a retry. They pay once.
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import http from "node:http";
 import { test } from "node:test";
@@ -10,7 +11,7 @@ import { JsonRpcProvider, Wallet } from "ethers";
 import { createWalletClient, fallback, http as transport, keccak256, parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
-import { example } from "./support/manual.mjs";
+import { example, exampleFile } from "./support/manual.mjs";
 import { rpc } from "./support/rpc.mjs";
 import { balancer, chain, connect, newAccount } from "./support/setting.mjs";
 
@@ -129,6 +130,24 @@ test("the manual's first example, run ten times at once, makes ten payments", as
   const pay = manual.connect(balancer, key);
   const receipts = await Promise.all(Array.from({ length: 10 }, () => pay(to, 1n)));
   assert.equal(new Set(receipts.map((receipt) => receipt.transactionHash)).size, 10);
+  assert.equal(await paid(), 10n);
+});
+
+test("the manual's first example, run by ten processes at once, makes ten payments", async () => {
+  const { key, to, paid } = await newPayer();
+  const program = `
+    const pay = (await import("${exampleFile("api.md", "pay.mjs")}")).connect("${balancer}", "${key}");
+    process.once("message", async () => console.log((await pay("${to}", 1n)).transactionHash)).send("ready");`;
+  const start = () =>
+    spawn(process.execPath, ["--input-type=module", "--eval", program], {
+      stdio: ["ignore", "pipe", "inherit", "ipc"],
+    });
+  const payers = Array.from({ length: 10 }, start);
+  await Promise.all(payers.map((payer) => once(payer, "message")));
+  for (const payer of payers) payer.send("go");
+  const hashes = await Promise.all(payers.map(async (payer) => (await payer.stdout.toArray()).join("").trim()));
+  for (const hash of hashes) assert.match(hash, /^0x[0-9a-f]{64}$/);
+  assert.equal(new Set(hashes).size, 10);
   assert.equal(await paid(), 10n);
 });
 

@@ -5,7 +5,7 @@ mod harness;
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::Address;
 use forewarn_config::{NodeFolder, OperatorFolder};
@@ -559,4 +559,45 @@ fn a_forced_start_that_power_cuts_interrupt_keeps_what_one_sound_disk_holds() {
     cluster.check();
     cluster.run([0]);
     cluster.check();
+}
+
+#[test]
+fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
+    let mut cluster = Cluster::start(5);
+    let (id, raw) = (cluster.nodes.follower(), cluster.wallet.pay(Address::repeat_byte(0x77), 1));
+    let (client, path) = (cluster.nodes.client(id), cluster.nodes.node_dir(id).join("settled"));
+    let receipt = client.send(&raw);
+    let number = u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap();
+    let noted = || fs::read_to_string(&path).ok()?.split_once(' ')?.0.parse::<u64>().ok();
+    eventually("the block is noted", || noted().filter(|noted| *noted >= number));
+    let first_answer = || {
+        let params = json!([alloy_primitives::hex::encode_prefixed(&raw)]);
+        let is_untaken = |error: &Value| error["code"] != 4;
+        eventually("the node answers", || {
+            Some(client.try_call("eth_sendRawTransactionSync", params.clone()))
+                .filter(|answer| !answer.as_ref().is_err_and(is_untaken))
+        })
+    };
+
+    succeeds(&mut cluster.nodes.command(&["restart", &id.to_string()]));
+    assert_eq!(first_answer(), Ok(receipt.clone()));
+    for is_emptied in [false, true] {
+        cluster.kill([id]);
+        if is_emptied {
+            fs::remove_dir_all(cluster.data(id)).unwrap();
+        }
+        cluster.run([id]);
+        assert_eq!(first_answer(), Ok(receipt.clone()));
+    }
+
+    // A note from another chain settles nothing.
+    cluster.kill([id]);
+    fs::write(&path, format!("{number:020} 0x{:064}\n", 0)).unwrap();
+    let started = Instant::now();
+    cluster.run([id]);
+    match first_answer() {
+        Ok(_) => assert!(started.elapsed() >= Duration::from_secs(2)),
+        Err(error) => assert!(error["message"].as_str().unwrap().starts_with("applied as 0x")),
+    }
+    assert_eq!(client.send(&raw), receipt);
 }

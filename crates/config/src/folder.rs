@@ -6,6 +6,7 @@
 //! keys/removed      the node has been removed, and never votes again
 //! keys/grown        in a cluster of eleven or more, the index of an entry that names its members
 //! lock              held with flock by the process that has the folder open
+//! settled           a block that the node has known of for 2 s, and its hash
 //! data/             everything else; empty it and the node fetches it again from its peers
 //! ```
 
@@ -49,6 +50,10 @@ impl NodeFolder {
 
     pub fn data(&self) -> PathBuf {
         self.0.join("data")
+    }
+
+    pub fn settled_file(&self) -> PathBuf {
+        self.0.join("settled")
     }
 
     /// Reads the configuration and takes the lock: the first step of anything that uses `data/`.

@@ -16,6 +16,7 @@ mod removal;
 mod replica;
 mod retry;
 mod router;
+mod settled;
 mod signals;
 mod standby;
 mod strength;

@@ -16,6 +16,8 @@ pub enum Bug {
     IgnoreProgress,
     /// A gateway lets a call succeed although another gateway's copy was applied.
     CreditAnyCopy,
+    /// A gateway takes every block for news, though its node may have known it before a restart.
+    ForgetEarlierRuns,
 }
 
 /// Whether this thread has the bug. Each simulation has a thread to itself, and a node names its

@@ -29,7 +29,7 @@ pub enum Promise {
     /// A call succeeds, or is called a duplicate, only once its transaction is committed.
     SuccessIsCommitted,
     /// Of equal calls that come before their node has known of the commit for long, at most one
-    /// succeeds. Later ones all do.
+    /// succeeds. Later ones all do, unless a restart has left their node unsure. None is then a duplicate.
     OneSuccess,
     /// An early nonce is refused only once its sender has stood still for long.
     GapsAreWaitedFor,

@@ -92,7 +92,7 @@ impl World {
             disk.durable.applied = applied.min(process.announced);
         }
         self.books.check_served(&process.replica).and(checked)?;
-        process.station.check_verdicts(&mut self.books, self.now_ms)
+        self.check_verdicts(id)
     }
 
     pub fn run_herald(&mut self, id: NodeId) -> Checked {
@@ -106,8 +106,7 @@ impl World {
             herald.take(news, &mut host);
         }
         host.checked?;
-        let process = self.nodes[usize::from(id)].process.as_mut().expect("it runs");
-        process.station.check_verdicts(&mut self.books, self.now_ms)
+        self.check_verdicts(id)
     }
 }
 
@@ -137,7 +136,8 @@ impl Audience for Wiring<'_> {
     fn tell_gateway(&mut self, block: &Arc<Block>) {
         let now_ms = self.world.now_ms;
         self.checked = self.checked.clone().and(self.world.books.check_told(block));
-        self.process().station.committed(block, now_ms);
+        let (station, memory) = self.world.station(self.id);
+        station.committed(block, memory, now_ms);
     }
 }
 
@@ -183,6 +183,8 @@ impl Host for Wiring<'_> {
     }
 
     fn serve(&mut self) {
+        let (station, memory) = self.world.station(self.id);
+        station.caught_up(memory);
         self.process().is_serving = true;
     }
 }

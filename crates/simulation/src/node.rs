@@ -13,7 +13,7 @@ use rand::RngExt;
 use crate::checkers::{Checked, Promise, require};
 use crate::disk::Disk;
 use crate::host::Waiter;
-use crate::payments::{Replica, Station, Term, WiringBug};
+use crate::payments::{Memory, Replica, Station, Term, WiringBug};
 use crate::world::{Crash, World};
 
 #[derive(Default)]
@@ -23,6 +23,7 @@ pub struct Node {
     pub alarm: Option<Alarm>,
     /// Recorded with its keys, so no change of disk undoes it.
     pub removed: bool,
+    pub memory: Memory,
 }
 
 /// Everything that a crash loses.

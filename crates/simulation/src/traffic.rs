@@ -8,8 +8,8 @@ use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
 use crate::host::Waiter;
-use crate::node::Input;
-use crate::payments::WiringBug;
+use crate::node::{Input, Node};
+use crate::payments::{Memory, Station, WiringBug};
 use crate::world::World;
 
 impl World {
@@ -52,7 +52,13 @@ impl World {
             process.station.submit(self.now_ms, load, &mut self.books, &mut self.rng);
         }
         let messages = process.station.tick(self.now_ms, &process.replica, load, &mut self.rng);
-        process.station.check_verdicts(&mut self.books, self.now_ms)?;
+        // Now and then, by the clock, so that the note is behind.
+        if process.is_serving && self.now_ms.is_multiple_of(4) {
+            let now_ms = self.now_ms;
+            let (station, memory) = self.station(id);
+            station.note_settled(memory, now_ms);
+        }
+        self.check_verdicts(id)?;
         for (to, message) in messages {
             self.post(id, to, &Message::Upward(message));
         }
@@ -95,6 +101,17 @@ impl World {
             }
             _ => {}
         }
-        process.station.check_verdicts(&mut self.books, self.now_ms)
+        self.check_verdicts(id)
+    }
+
+    pub fn station(&mut self, id: NodeId) -> (&mut Station, &mut Memory) {
+        let Node { process, memory, .. } = &mut self.nodes[usize::from(id)];
+        (&mut process.as_mut().expect("it runs").station, memory)
+    }
+
+    pub fn check_verdicts(&mut self, id: NodeId) -> Checked {
+        let Node { process, memory, .. } = &mut self.nodes[usize::from(id)];
+        let station = &mut process.as_mut().expect("it runs").station;
+        station.check_verdicts(&mut self.books, memory, self.now_ms)
     }
 }

@@ -182,6 +182,8 @@ impl World {
             disk.applied = disk.applied.min(kept);
         }
         self.history.forget_after(kept);
+        // Its hash would show a note to be of a lost block.
+        self.nodes.iter_mut().for_each(|node| node.memory = Default::default());
         self.books = Books::after_override();
         self.history
             .entries()
@@ -271,6 +273,8 @@ impl World {
         }
         if how == Crash::PowerLoss {
             node.disk.cut_power(&mut self.rng);
+            // The note is never synced.
+            node.memory.settled *= self.now_ms % 2;
         }
         while let Some(write) = node.disk.sync_one(u64::MAX) {
             if let LogWrite::Append(entries) = write {

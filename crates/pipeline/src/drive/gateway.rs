@@ -268,6 +268,16 @@ impl GatewayDriver {
         });
     }
 
+    /// See [`Gateway::settled`].
+    pub fn settled(&self) -> u64 {
+        self.shared.gateway.lock().settled(self.shared.now())
+    }
+
+    /// See [`Gateway::caught_up`].
+    pub fn caught_up(&self, recalled: u64) {
+        self.shared.gateway.lock().caught_up(recalled);
+    }
+
     /// See [`Gateway::answered`].
     pub fn answered(&self) -> u64 {
         self.answered.load(Relaxed)

@@ -8,11 +8,13 @@ use alloy_primitives::B256;
 use forewarn_block::Block;
 use forewarn_types::Refusal;
 
+use crate::planted::{self, Bug};
+
 /// A library that caches nonces signs two equal payments into the same bytes, and would take each
 /// success for a payment. So for this long after a node learns of a commit, a repeat is an error.
 pub const REPEAT_WINDOW: Duration = Duration::from_secs(2);
-/// Blocks whose times a gateway remembers: over half a minute's.
-const LEARNT_MAX: usize = 1 << 15;
+/// Milliseconds whose blocks a gateway remembers: more than the longest call and that window together.
+const LEARNT_MAX: usize = 1 << 16;
 
 /// The block, and the transaction's place in it.
 pub type Committed = (Arc<Block>, usize);
@@ -24,6 +26,8 @@ pub enum SubmitError {
     Refused(Refusal),
     /// It is committed, and another call with the same bytes may have been told so.
     Duplicate,
+    /// It is committed, but this node has just started, and cannot tell for how long it has known that.
+    Undated,
     /// It may still be applied.
     Unknown,
     /// The node is recovering, halted or stopping, and did not take the transaction.
@@ -43,43 +47,74 @@ pub struct Search {
     pub hash: B256,
     /// The search must cover the blocks up to this one.
     pub through: u64,
-    pub(super) refusal: Refusal,
+    refusal: Refusal,
     /// The newest block that this node had known of for [`REPEAT_WINDOW`] when the call came.
-    pub(super) settled: u64,
+    settled: u64,
+    /// The newest that it may have known of for longer than this run of it can tell.
+    inherited: u64,
 }
 
 impl Search {
     pub fn answer(self, found: Option<Committed>) -> Answer {
         match found {
-            Some((block, _)) if block.number() > self.settled => Err(SubmitError::Duplicate),
-            found => found.ok_or(SubmitError::Refused(self.refusal)),
+            None => Err(SubmitError::Refused(self.refusal)),
+            Some(found) if found.0.number() <= self.settled => Ok(found),
+            Some(found) if found.0.number() <= self.inherited => Err(SubmitError::Undated),
+            Some(_) => Err(SubmitError::Duplicate),
         }
     }
 }
 
-/// When this node learnt of each recent commit.
-pub(super) struct Learnt(VecDeque<(Duration, u64)>);
+/// When this node learnt of each commit.
+pub(super) struct Learnt {
+    /// The newest block of each millisecond, with that millisecond's end.
+    recent: VecDeque<(Duration, u64)>,
+    /// The newest that had been known for [`REPEAT_WINDOW`] before any of those.
+    settled: u64,
+    /// The newest that an earlier run of the node can have known.
+    inherited: u64,
+}
 
 impl Learnt {
-    /// What an earlier run of the node knew counts from now, since it may have just learnt it.
     pub fn new(head: u64, now: Duration) -> Self {
-        Self([(now, head)].into())
+        Self { recent: [(now, head)].into(), settled: 0, inherited: head }
     }
 
     pub fn head(&self) -> u64 {
-        self.0.back().expect("the newest stays").1
+        self.recent.back().expect("the newest stays").1
     }
 
     pub fn push(&mut self, number: u64, now: Duration) {
-        if self.0.len() == LEARNT_MAX {
-            self.0.pop_front();
+        let at = Duration::from_millis(now.as_nanos().div_ceil(1_000_000) as u64);
+        self.recent.pop_back_if(|(last, _)| *last == at);
+        if self.recent.len() == LEARNT_MAX {
+            self.settled = self.settled.max(self.recent.pop_front().map_or(0, |it| it.1));
         }
-        self.0.push_back((now, number));
+        self.recent.push_back((at, number));
+    }
+
+    /// See [`super::Gateway::caught_up`].
+    pub fn caught_up(&mut self, recalled: u64) {
+        (self.settled, self.inherited) = (self.settled.max(recalled), self.head());
     }
 
     /// See [`Search::settled`].
     pub fn settled_at(&self, at: Duration) -> u64 {
-        let count = self.0.partition_point(|(learnt, _)| *learnt + REPEAT_WINDOW <= at);
-        count.checked_sub(1).map_or(0, |last| self.0[last].1)
+        let count = self.recent.partition_point(|(learnt, _)| *learnt + REPEAT_WINDOW <= at);
+        count.checked_sub(1).map_or(0, |last| self.recent[last].1).max(self.settled)
     }
+
+    /// For a call that came `at` that time.
+    pub fn search(&self, hash: B256, through: u64, refusal: Refusal, at: Duration) -> Search {
+        let inherited = if planted::has(Bug::ForgetEarlierRuns) { 0 } else { self.inherited };
+        Search { hash, through, refusal, settled: self.settled_at(at), inherited }
+    }
+}
+
+#[test]
+fn a_flood_of_blocks_does_not_make_old_ones_new() {
+    let mut learnt = Learnt::new(7, Duration::ZERO);
+    let at = |number| REPEAT_WINDOW + Duration::from_micros(number);
+    (8..4 * LEARNT_MAX as u64).for_each(|number| learnt.push(number, at(number)));
+    assert_eq!(learnt.settled_at(at(1_000_000)), 7);
 }

@@ -165,6 +165,17 @@ impl<C: Client> Gateway<C> {
         self.answered
     }
 
+    /// The newest block that this node has known of for [`REPEAT_WINDOW`].
+    pub fn settled(&self, now: Duration) -> u64 {
+        self.learnt.settled_at(now)
+    }
+
+    /// It has been told of all that was committed before this run began, and calls may now come.
+    /// `recalled` is a block of this chain that an earlier run had [settled](Self::settled), or 0.
+    pub fn caught_up(&mut self, recalled: u64) {
+        self.learnt.caught_up(recalled);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.kept.is_empty() && self.tickets.is_empty() && self.bytes == 0
     }
@@ -342,8 +353,8 @@ impl<C: Client> Gateway<C> {
         for (ticket, refusal, through) in due {
             if self.kept.contains_key(&ticket) {
                 let Kept { checked, call, .. } = *self.forget(ticket);
-                let (hash, settled) = (checked.transaction.hash, self.learnt.settled_at(call.at));
-                let search = Search { hash, through, refusal, settled };
+                let search =
+                    self.learnt.search(checked.transaction.hash, through, refusal, call.at);
                 out.verdicts.push((call.client, Verdict::Search(search)));
             }
         }

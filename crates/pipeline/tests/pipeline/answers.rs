@@ -1,6 +1,8 @@
 //! Equal bytes pay once, and one call is told so.
 
-use forewarn_pipeline::SubmitError::Duplicate;
+use forewarn_pipeline::SubmitError::{Duplicate, Undated};
+use forewarn_pipeline::gateway::{Checked, Gateway};
+use forewarn_types::NodeId;
 
 use crate::cluster::{Cluster, GATEWAYS, LEADER, ms, pay};
 use crate::holds::pay_at;
@@ -71,5 +73,36 @@ fn a_call_after_an_equal_one_that_failed_succeeds() {
         let again = cluster.submit(node, early);
         cluster.settle();
         assert!(cluster.fates[again].receipt().is_some(), "{:?}", cluster.fates[again]);
+    }
+}
+
+#[test]
+fn a_node_that_restarts_says_only_what_it_is_sure_of() {
+    let mut cluster = Cluster::new(&[0], 1);
+    let [old, last, new] = std::array::from_fn(|_| pay(&mut cluster.wallets[0]));
+    for (payment, pause) in [(&old, 2100), (&last, 100)] {
+        cluster.submit(0, payment.clone());
+        cluster.run_for(ms(pause));
+    }
+    // Node 2 has lost its note.
+    let recalled = cluster.gateways[1].settled(cluster.now());
+    for (node, recalled) in [(1, recalled), (2, 0)] {
+        cluster.gateways[node] =
+            Gateway::new(node as NodeId, node as u64 + 100, cluster.head(), cluster.now());
+        cluster.gateways[node].caught_up(recalled);
+    }
+    let answer = |cluster: &mut Cluster, node, payment: &Checked| {
+        let id = cluster.submit(node, payment.clone());
+        cluster.settle();
+        cluster.fates[id].error().cloned()
+    };
+    assert_eq!(answer(&mut cluster, 1, &old), None);
+    assert_eq!(answer(&mut cluster, 1, &last), Some(Undated));
+    assert_eq!(answer(&mut cluster, 2, &old), Some(Undated));
+    assert_eq!(answer(&mut cluster, 2, &new), None);
+    assert_eq!(answer(&mut cluster, 1, &new), Some(Duplicate));
+    cluster.run_for(ms(2000));
+    for (node, payment) in [(1, &last), (2, &old), (1, &new)] {
+        assert_eq!(answer(&mut cluster, node, payment), None);
     }
 }

@@ -207,6 +207,10 @@ impl Cluster {
         self.rig.desk.now
     }
 
+    pub fn head(&self) -> u64 {
+        self.tip.header.number
+    }
+
     /// Signs with a wallet, and sends to the next gateway.
     pub fn send(&mut self, wallet: usize, sign: impl FnOnce(&mut Wallet) -> Checked) -> Id {
         let checked = sign(&mut self.wallets[wallet]);

@@ -124,6 +124,14 @@ fn explain(error: SubmitError, raw: &[u8], method: Method) -> Error {
             );
             Error::new(UNSETTLED, message).with_data(hash)
         }
+        SubmitError::Undated => {
+            let hash = hash();
+            let message = format_args!(
+                "applied as {hash}; do not sign again. This node has just started, and cannot tell \
+                 whether the same bytes came twice within seconds; ask for the receipt"
+            );
+            Error::new(UNSETTLED, message).with_data(hash)
+        }
         SubmitError::Unavailable if method == Method::Plain => Error::unavailable(UNAVAILABLE),
         SubmitError::Unavailable => Error::new(NOT_READY, UNAVAILABLE).with_data(hash()),
         SubmitError::Refused(refusal) => match refusal {
@@ -167,7 +175,7 @@ impl SubmitMetrics {
 
     fn count(&self, error: &SubmitError) {
         let counter = match error {
-            SubmitError::Unknown => &self.unknown,
+            SubmitError::Unknown | SubmitError::Undated => &self.unknown,
             SubmitError::Duplicate => &self.duplicate,
             SubmitError::Unavailable => &self.unavailable,
             SubmitError::Refused(Refusal::Invalid(_)) => &self.invalid,

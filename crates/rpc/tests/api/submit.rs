@@ -8,7 +8,7 @@ use alloy_eips::Encodable2718;
 use alloy_primitives::{Signature, keccak256};
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
-use forewarn_rpc::SubmitError::{Duplicate, Refused, Unavailable, Unknown};
+use forewarn_rpc::SubmitError::{Duplicate, Refused, Unavailable, Undated, Unknown};
 use forewarn_types::Refusal;
 use serde_json::{Value, json};
 use tokio::sync::Barrier;
@@ -50,6 +50,7 @@ async fn each_verdict_has_its_code_wording_and_data() {
     let poor = Refusal::Invalid("insufficient funds".into());
     for (verdict, words, code, sync_code, sync_data) in [
         (Duplicate, "duplicate: applied as 0x", 4, 4, json!(hash)),
+        (Undated, "has just started", 4, 4, json!(hash)),
         (Refused(Refusal::TooLong), "takes too long", -32000, 5, json!(hash)),
         (Refused(Refusal::Stranded), "send that first", -32000, 5, json!(hash)),
         (Unknown, "may still be applied", 4, 4, json!(hash)),

@@ -13,7 +13,7 @@ use std::time::Duration;
 pub use books::Books;
 use forewarn_pipeline::leader::CAPACITY_ASSUMED;
 pub use replica::Replica;
-pub use station::Station;
+pub use station::{Memory, Station};
 pub use term::Term;
 pub use workload::WORKLOAD;
 

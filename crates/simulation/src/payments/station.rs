@@ -41,8 +41,21 @@ pub struct Station {
     effects: Effects<Caller>,
     /// Each transaction that this node knows to be committed, and since when.
     known: BTreeMap<B256, (Committed, Duration)>,
+    /// Its head when it had caught up.
+    caught_up_at: u64,
+    /// Its note at that time.
+    recalled: u64,
     /// Whether its clients send again what gets no receipt, as long as its nonce is unused.
     pub insists: bool,
+}
+
+/// What outlasts a node's runs and its disks.
+#[derive(Default)]
+pub struct Memory {
+    /// The node's note of a block that it has long known. It may be old, or lost.
+    pub settled: u64,
+    /// For the checkers: when any run first knew of each block from 1 on.
+    pub first_knew: Vec<Duration>,
 }
 
 struct Caller {
@@ -99,6 +112,8 @@ impl Station {
             lessons,
             effects: Effects::default(),
             known: BTreeMap::new(),
+            caught_up_at: 0,
+            recalled: 0,
             insists: false,
         }
     }
@@ -192,18 +207,39 @@ impl Station {
         self.state.apply(position, &block.writes, &[]).expect("memory does not fail");
     }
 
-    pub fn committed(&mut self, block: &Arc<Block>, now_ms: u64) {
+    pub fn caught_up(&mut self, memory: &Memory) {
+        self.caught_up_at =
+            self.known.values().map(|((block, _), _)| block.number()).max().unwrap_or(0);
+        self.recalled = memory.settled;
+        self.gateway.caught_up(memory.settled);
+    }
+
+    pub fn note_settled(&self, memory: &mut Memory, now_ms: u64) {
+        memory.settled = self.gateway.settled(pipeline_time(now_ms));
+    }
+
+    pub fn committed(&mut self, block: &Arc<Block>, memory: &mut Memory, now_ms: u64) {
         let now = pipeline_time(now_ms);
+        if memory.first_knew.len() < block.number() as usize {
+            memory.first_knew.push(now);
+        }
         let places = block.transactions.iter().enumerate();
         self.known.extend(places.map(|(at, it)| (it.hash, ((block.clone(), at), now))));
         self.gateway.committed(block, now, &mut self.effects);
     }
 
     /// Judges what clients have been told since the last call.
-    pub fn check_verdicts(&mut self, books: &mut Books, now_ms: u64) -> Checked {
+    pub fn check_verdicts(&mut self, books: &mut Books, memory: &Memory, now_ms: u64) -> Checked {
         for (Caller { submission, at, .. }, verdict) in take(&mut self.effects.verdicts) {
             let known = self.known.get(&submission.transaction.hash);
-            let is_late = known.is_some_and(|(_, since)| *since + REPEAT_WINDOW <= at);
+            let number = known.map(|((block, _), _)| block.number());
+            let is_late = number
+                .is_some_and(|number| memory.first_knew[number as usize - 1] + REPEAT_WINDOW <= at);
+            // Only a block from before it caught up, which neither this run nor its note shows to be old.
+            let is_in_doubt = known.is_some_and(|(_, since)| at < *since + REPEAT_WINDOW)
+                && number.is_some_and(|number| {
+                    (self.recalled + 1..=self.caught_up_at).contains(&number)
+                });
             // The block that this node's next read waits for. A search waits for its own.
             let (read_at, answer) = match verdict {
                 Verdict::Answer(answer) => (self.gateway.answered(), answer),
@@ -215,13 +251,17 @@ impl Station {
             };
             let is_unused = books.nonce(submission.sender) <= submission.transaction.nonce();
             let is_read = known.is_some_and(|((block, _), _)| block.number() <= read_at);
-            let is_told = matches!(answer, Ok(_) | Err(SubmitError::Duplicate));
+            let is_told =
+                matches!(answer, Ok(_) | Err(SubmitError::Duplicate | SubmitError::Undated));
             require(is_read || !is_told, Promise::ReadsCoverAnswers, || {
                 format!("a read at block {read_at} would miss {}", submission.transaction.hash)
             })?;
             match answer {
                 Ok(committed) => books.check_success(&submission, &committed, is_late)?,
                 Err(SubmitError::Duplicate) => books.check_duplicate(&submission, is_late)?,
+                Err(SubmitError::Undated) => require(is_in_doubt, Promise::OneSuccess, || {
+                    format!("a node was unsure of block {number:?} for no reason")
+                })?,
                 Err(SubmitError::Refused(why)) => books.check_refusal(&submission, &why, now_ms)?,
                 Err(SubmitError::Unknown | SubmitError::Unavailable) => {}
             }

@@ -270,6 +270,11 @@ fn a_success_for_another_gateways_copy_is_caught() {
     assert_caught(in_pipeline(planted::Bug::CreditAnyCopy), Promise::OneSuccess);
 }
 
+#[test]
+fn a_duplicate_of_what_an_earlier_run_had_long_known_is_caught() {
+    assert_caught(in_pipeline(planted::Bug::ForgetEarlierRuns), Promise::OneSuccess);
+}
+
 /// The standstill in `journal/forwarding.md`: rounds come faster than the queue drains, so a leader
 /// that warms withdrawn copies never gets to a live one.
 #[test]

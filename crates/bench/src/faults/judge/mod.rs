@@ -127,7 +127,7 @@ pub(super) fn judge(events: &[Event]) -> Result<Verdict> {
         }
     }
     for transaction in history.transactions.values() {
-        successes::transaction(&history, transaction, &starts, &mut verdict);
+        successes::transaction(&history, transaction, &mut verdict);
     }
     verdict.applied = history.transactions.values().filter(|it| it.place.is_some()).count();
     // A ledger that does nothing breaks no other promise.

@@ -1,8 +1,6 @@
 //! Judges which of a transaction's calls succeeded: only once it was committed, and one of those
 //! that came together.
 
-use foldhash::HashMap;
-
 use super::history::{History, Transaction};
 use super::{Promise, Verdict};
 use crate::faults::record::{Answer, Sent};
@@ -13,13 +11,7 @@ const WINDOW: u64 = 2 * SECOND;
 /// A call that took longer may have met a failure that the record does not show.
 const UNTROUBLED: u64 = SECOND;
 
-/// `starts` has the times at which each node's processes began, in order.
-pub(super) fn transaction(
-    history: &History,
-    transaction: &Transaction,
-    starts: &HashMap<usize, Vec<u64>>,
-    verdict: &mut Verdict,
-) {
+pub(super) fn transaction(history: &History, transaction: &Transaction, verdict: &mut Verdict) {
     let Transaction { signed, sends, place, .. } = transaction;
     let succeeded = |sent: &Sent| matches!(sent.answer, Answer::Receipt(_) | Answer::Hash(_));
     let is_duplicate = |sent: &Sent| matches!(sent.answer, Answer::Duplicate(_));
@@ -49,13 +41,10 @@ pub(super) fn transaction(
         format!("{successes} calls succeeded for {signed:?}, among {inside:?}")
     });
 
-    // Later ones get the original answer. A new process may learn of the commit anew, so this is
-    // judged only where the record has the node's starts.
+    // Later ones get the original answer, whatever has become of the node since.
     for sent in sends.iter().filter(|sent| is_duplicate(sent)) {
-        let known = history.served_at(sent.span.node, block).zip(starts.get(&sent.span.node));
-        let Some((known, starts)) = known else { continue };
-        let restarted = starts.iter().any(|&at| (known..sent.span.end).contains(&at));
-        let is_late = sent.span.start > known + WINDOW + SECOND && !restarted;
+        let Some(known) = history.served_at(sent.span.node, block) else { continue };
+        let is_late = sent.span.start > known + WINDOW + SECOND;
         verdict.check(Promise::ResubmissionIsSafe, !is_late, || {
             format!("{sent:?}, though that node had served its block, {block}, at {known}")
         });

@@ -319,8 +319,8 @@ fn of_equal_calls_one_succeeds_unless_something_failed() {
 fn a_node_that_has_long_known_of_a_commit_gives_the_original_answer() {
     let started_at =
         |at| broken_with([Event::Started { at, node: 0 }, sent(0, 0, 2 * LATER, duplicate(0))]);
-    assert_eq!(started_at(LATER), []);
-    assert_eq!(started_at(0), [ResubmissionIsSafe]);
+    assert_eq!([started_at(0), started_at(LATER)], [[ResubmissionIsSafe]; 2]);
+    assert_eq!(broken_with([sent(0, 0, 2 * LATER, duplicate(0))]), [ResubmissionIsSafe]);
 }
 
 #[test]

@@ -1,0 +1,62 @@
+//! What a node has long known, kept for its next run, outside `data/`.
+//!
+//! A repeated call gets the original answer once its node has known of the commit for 2 s. So the node
+//! notes the newest such block. That stays true however old the note is, and needs no clock and no
+//! fsync. Its hash shows a note that is torn, or from a chain that a restore has since replaced.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
+
+use forewarn_ledger::Ledger;
+use forewarn_types::Niceness;
+
+use crate::router::Router;
+
+const INTERVAL: Duration = Duration::from_millis(250);
+
+/// For a node that has just caught up: gives its gateway the last note, and from then on writes new ones.
+pub(crate) fn resume(path: PathBuf, ledger: Ledger, router: Arc<Router>) {
+    let mut noted = recall(&path, &ledger).unwrap_or(0);
+    router.gateway().caught_up(noted);
+    let keep = move || {
+        Niceness::Upkeep.set();
+        let mut has_warned = false;
+        loop {
+            thread::sleep(INTERVAL);
+            let number = router.gateway().settled().min(ledger.head_number());
+            let Some(text) = (number > noted).then(|| note(&ledger, number)).flatten() else {
+                continue;
+            };
+            match overwrite(&path, &text) {
+                Ok(()) => noted = number,
+                Err(_) if std::mem::replace(&mut has_warned, true) => {}
+                Err(error) => tracing::warn!("cannot write {}: {error}", path.display()),
+            }
+        }
+    };
+    if let Err(error) = thread::Builder::new().name("settled".into()).spawn(keep) {
+        tracing::warn!("cannot note the settled blocks: {error}");
+    }
+}
+
+fn recall(path: &Path, ledger: &Ledger) -> Option<u64> {
+    let text = fs::read_to_string(path).ok()?;
+    let number = text.split_once(' ')?.0.parse().ok()?;
+    text.starts_with(&note(ledger, number)?).then_some(number)
+}
+
+/// Always of one length.
+fn note(ledger: &Ledger, number: u64) -> Option<String> {
+    let hash = ledger.block_hash(number).or_else(|| Some(ledger.block(number).ok()??.hash))?;
+    Some(format!("{number:020} {hash}\n"))
+}
+
+/// In place, so that a process that is killed leaves one note or the other.
+fn overwrite(path: &Path, text: &str) -> io::Result<()> {
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all_at(text.as_bytes(), 0)
+}
