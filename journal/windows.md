@@ -76,3 +76,19 @@ on one key, with 257,000 attempts for 10,000 jobs, and a quarter of the ordinary
 
 One that cannot be rehearsed now holds the executor for up to 250 ms, and then none may for a hundred times as long. That is the largest share of time that leaves p99 alone.
 Refusing a slow job that had waited 4 s for a thread was tried (4ca2365). It applied fewer of them, and gained payments nothing.
+
+## Every wait ends
+
+An overload run left 25 payments with no verdict: their calls timed out, with "outcome unknown". Which queue held them was not found. Only two waits had a bound in time, a
+gap's and a stuck job's. The rest were bounded in work, by a guess of the leader's speed, and a job in a lane or in the queue for a slow thread is not even in the backlog.
+
+| Option | Verdict |
+|---|---|
+| A timer for each queue | Reasoned. A job passes through several, so their sum could still outlast its call, and the next new queue would have none |
+| The gateway withdraws a copy before its call times out | Reasoned. It needs a message and an answer, since only the leader can say that a copy will not be applied |
+| **One clock for each window**, swept twice a second (`leader/overdue.rs`) | Chosen. A window has a place for each job wherever that is, so no queue needs to know |
+
+The clock runs from when the front job came, or the last of the nonces before it. So a sender that keeps filling its gaps is not cut off. At 8 s the window's jobs are refused, which is a verdict: none of
+them can be applied. A slow job is spared while no payments flow, because an idle cluster must apply every valid transaction, however slow the machine.
+
+The simulation stops the preparers in the midst of an overload, and requires an answer to every call. It catches the old behaviour as a planted bug.

@@ -597,7 +597,7 @@ fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
     cluster.run([id]);
     match first_answer() {
         Ok(_) => assert!(started.elapsed() >= Duration::from_secs(2)),
-        Err(error) => assert!(error["message"].as_str().unwrap().starts_with("applied as 0x")),
+        Err(error) => assert!(error["message"].as_str().unwrap().starts_with("restarted: applied")),
     }
     assert_eq!(client.send(&raw), receipt);
 }

@@ -18,6 +18,8 @@ pub enum Bug {
     CreditAnyCopy,
     /// A gateway takes every block for news, though its node may have known it before a restart.
     ForgetEarlierRuns,
+    /// A job waits for as long as the thread, the read or the turn that it needs does not come.
+    WaitForEver,
 }
 
 /// Whether this thread has the bug. Each simulation has a thread to itself, and a node names its

@@ -33,8 +33,10 @@ pub enum Promise {
     OneSuccess,
     /// An early nonce is refused only once its sender has stood still for long.
     GapsAreWaitedFor,
-    /// Once the clients stop, every transaction is decided, and the leader has all its room back.
+    /// Once the clients stop, every call is answered, and the leader has all its room back.
     Drains,
+    /// A leader that gets nothing done says so to each call, before that would time out.
+    CallsEnd,
     /// A leader that is confirmed has all that any node had committed when it was questioned.
     CurrentHead,
     /// A node is told that it has been removed only once that has committed.

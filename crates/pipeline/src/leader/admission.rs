@@ -36,12 +36,14 @@ pub(super) enum Cause {
     Slow,
     TooLong,
     Halted,
+    /// See [`super::overdue`].
+    Overdue,
 }
 
 impl Cause {
     /// Their labels in the metrics, in order.
-    pub const NAMES: [&str; 7] =
-        ["backlog", "memory", "earlier_nonce", "lane", "slow", "too_long", "halted"];
+    pub const NAMES: [&str; 8] =
+        ["backlog", "memory", "earlier_nonce", "lane", "slow", "too_long", "halted", "overdue"];
 
     pub fn refusal(self) -> Refusal {
         match self {

@@ -116,7 +116,7 @@ impl Leader {
         let Forward { sender, nonce, function, mut proof, hinting, raw, .. } = forward;
         // A slow one is charged only until its rehearsal, which takes nothing that payments need.
         let cost = self.costs.guess(function).min(Tier::Slow.cost_min());
-        let seat = self.windows.enter(sender, nonce, source, cost);
+        let seat = self.windows.enter(sender, nonce, source, cost, self.now);
         let Some(turn) = self.admit(seat) else { return };
         if hinting == Hinting::IfAdmitted {
             self.origins.reply(source, Reply::Admitted);
@@ -185,6 +185,10 @@ impl Leader {
             && !self.is_paused()
             && let Some(mut job) = self.intake.slow.pop_front()
         {
+            if self.windows.place(job.label.seat).is_none() {
+                self.free(&mut job);
+                continue;
+            }
             self.intake.rehearsing += 1;
             job.label.seen_at = self.pending.applied_through();
             host.rehearse(job);
@@ -267,7 +271,8 @@ impl Leader {
     fn reseat(&mut self, job: &mut Job) {
         let Label { source, seat, cost, .. } = job.label;
         if self.windows.remove(seat, |job| self.ready.push_released(job)).is_some() {
-            let seat = self.windows.enter(job.sender, job.transaction.nonce(), source, cost);
+            let seat =
+                self.windows.enter(job.sender, job.transaction.nonce(), source, cost, self.now);
             (job.label.sender, job.label.seat) = (job.sender, seat);
             self.admit(seat);
         }
@@ -329,7 +334,7 @@ impl Leader {
         let round = crate::protocol::Round { term: self.options.term, boot: 0, number: 1 };
         let epoch = self.origins.receive(0, round, 0).expect("it is the first message");
         let (source, cost) = (Source { node: 0, epoch, ticket: 0 }, hint.cost);
-        let seat = self.windows.enter(sender, transaction.nonce(), source, cost);
+        let seat = self.windows.enter(sender, transaction.nonce(), source, cost, self.now);
         let mut job = Job::new(Label::new(source, sender, seat, cost), transaction, sender);
         job.label.seen_at = self.pending.applied_through();
         self.intake.again[job.tier.pool()].push(Task::Again(job, hint));

@@ -20,6 +20,7 @@ mod job;
 mod lanes;
 mod meter;
 mod origins;
+mod overdue;
 mod pending;
 mod prepare;
 mod queue;
@@ -178,6 +179,7 @@ pub struct Leader {
     cut_at: Duration,
     replied_at: Duration,
     sampled_at: Duration,
+    swept_at: Duration,
     beacon_due: Duration,
     tallies: Tallies,
 }
@@ -211,6 +213,7 @@ impl Leader {
             cut_at: now,
             replied_at: now,
             sampled_at: now,
+            swept_at: now,
             beacon_due: now,
             tallies: Tallies::default(),
         }
@@ -243,6 +246,7 @@ impl Leader {
         self.now = host.now();
         self.review_holds();
         self.give_up_stuck();
+        self.end_overdue();
         let may_work = self.keep_time(host) && !self.is_paused();
         let mut worked = may_work && self.execute(host);
         worked |= may_work && self.run_stuck(!worked, host);

@@ -44,6 +44,11 @@ fn is_too_long(job: &Job) -> bool {
     job.slow.as_ref().is_some_and(|slow| slow.took >= HOLD_UP_MAX)
 }
 
+/// Why a slow job is dropped.
+fn cause(job: &Job) -> Cause {
+    if is_too_long(job) { Cause::TooLong } else { Cause::Slow }
+}
+
 impl Leader {
     /// Has a slow job rehearsed, unless it has been often enough.
     pub(super) fn rehearse(&mut self, mut job: Box<Job>) {
@@ -64,6 +69,7 @@ impl Leader {
         let is_stuck = slow.stuck_since.is_some();
         job.drop_pack(&mut self.intake, &mut self.origins, &mut self.pending);
         self.set_aside(job.label.seat);
+        self.windows.place(job.label.seat).expect("it has just had its turn").cause = cause(&job);
         if is_stuck { &mut self.stuck.jobs } else { &mut self.intake.slow }.push_back(job);
     }
 
@@ -112,7 +118,7 @@ impl Leader {
         };
         while let Some(at) = self.stuck.jobs.iter().position(|job| is_late(job)) {
             let job = self.stuck.jobs.remove(at).expect("it was just found");
-            let cause = if is_too_long(&job) { Cause::TooLong } else { Cause::Slow };
+            let cause = cause(&job);
             self.shed(job, cause);
         }
     }

@@ -13,6 +13,7 @@ use foldhash::HashMap;
 use forewarn_types::NodeId;
 use slab::Slab;
 
+use super::admission::Cause;
 use super::backlog::Backlog;
 use super::job::Job;
 use crate::cost::Cost;
@@ -52,6 +53,9 @@ pub(super) struct Place {
     pub cost: Cost,
     /// Whether it counts in the backlog. One that waits for its sender or its contract does not.
     is_queued: bool,
+    /// Why it would be dropped, if it were overdue.
+    pub cause: Cause,
+    came_at: Duration,
     /// The job itself, while it waits for those before it.
     pub held: Option<Box<Job>>,
 }
@@ -68,6 +72,8 @@ pub(super) struct Window {
     queued: u64,
     /// When `next` last changed, or the first job was held.
     pub moved_at: Duration,
+    /// When its first job came, or the last of the nonces before that, if later.
+    pub waits_since: Duration,
     /// When its held jobs are to be looked at.
     pub review_at: Option<Duration>,
 }
@@ -90,6 +96,11 @@ impl Window {
 
     fn has(&self, nonce: u64) -> bool {
         self.places.get(self.first_from(nonce)).is_some_and(|place| place.nonce == nonce)
+    }
+
+    /// [`Place::cause`] of the job that the others wait for.
+    pub fn front_cause(&self) -> Cause {
+        self.places[0].cause
     }
 
     /// The next nonce, if the leader has no job with it.
@@ -140,7 +151,14 @@ impl Windows {
         self.windows.get_mut(window)
     }
 
-    pub fn enter(&mut self, sender: Address, nonce: u64, source: Source, cost: Cost) -> Seat {
+    pub fn enter(
+        &mut self,
+        sender: Address,
+        nonce: u64,
+        source: Source,
+        cost: Cost,
+        now: Duration,
+    ) -> Seat {
         let index = *self.by_sender.entry(sender).or_insert_with(|| {
             let (next, open, places, cost, queued, moved_at, review_at) = Default::default();
             self.windows.insert(Window {
@@ -151,15 +169,21 @@ impl Windows {
                 cost,
                 queued,
                 moved_at,
+                waits_since: now,
                 review_at,
             })
         });
         self.serial += 1;
         let (window, serial) = (&mut self.windows[index], self.serial);
         let at = window.places.partition_point(|place| place.nonce <= nonce);
-        window
-            .places
-            .insert(at, Place { nonce, serial, source, cost, is_queued: true, held: None });
+        if at == 0 && window.next.is_none_or(|next| next <= nonce) {
+            window.waits_since = now;
+        }
+        let (cause, came_at, held) = (Cause::Overdue, now, None);
+        window.places.insert(
+            at,
+            Place { nonce, serial, source, cost, is_queued: true, cause, came_at, held },
+        );
         window.cost += u64::from(cost.0);
         let queued = window.queued + u64::from(cost.0);
         self.backlog.set(&mut window.queued, queued);
@@ -288,14 +312,31 @@ impl Windows {
         let queued = window.queued - cost * u64::from(place.is_queued);
         window.cost -= cost;
         self.backlog.set(&mut window.queued, queued);
-        if window.places.is_empty() {
+        let Some(first) = window.places.front() else {
             self.by_sender.remove(&self.windows.remove(seat.window).sender);
-        } else if window.next == Some(seat.nonce) {
+            return Some(place);
+        };
+        window.waits_since = window.waits_since.max(first.came_at);
+        if window.next == Some(seat.nonce) {
             let first = window.first_from(seat.nonce);
             let rival = window.places.get_mut(first).filter(|it| it.nonce == seat.nonce);
             rival.and_then(|rival| rival.held.take()).into_iter().for_each(&mut ready);
         }
         Some(place)
+    }
+
+    pub fn waiting_before(&self, time: Duration) -> Vec<usize> {
+        self.windows
+            .iter()
+            .filter(|(_, it)| it.waits_since < time)
+            .map(|(index, _)| index)
+            .collect()
+    }
+
+    /// A window's seats, each with its [`Place::cause`]. In this order, none is released by another's end.
+    pub fn highest_first(&self, window: usize) -> Vec<(Seat, Cause)> {
+        let places = self.windows[window].places.iter().rev();
+        places.map(|it| (Seat { window, nonce: it.nonce, serial: it.serial }, it.cause)).collect()
     }
 
     pub fn seats_where(&self, is_wanted: impl Fn(Source) -> bool) -> Vec<Seat> {

@@ -7,6 +7,7 @@ mod counters;
 mod execution;
 mod gateway;
 mod holds;
+mod overdue;
 mod overload;
 mod protocol;
 mod slow;

@@ -127,8 +127,8 @@ fn explain(error: SubmitError, raw: &[u8], method: Method) -> Error {
         SubmitError::Undated => {
             let hash = hash();
             let message = format_args!(
-                "applied as {hash}; do not sign again. This node has just started, and cannot tell \
-                 whether the same bytes came twice within seconds; ask for the receipt"
+                "restarted: applied as {hash}; do not sign again. This node has just started, and \
+                 cannot tell whether the same bytes came twice within seconds; ask for the receipt"
             );
             Error::new(UNSETTLED, message).with_data(hash)
         }

@@ -41,6 +41,8 @@ pub struct Station {
     effects: Effects<Caller>,
     /// Each transaction that this node knows to be committed, and since when.
     known: BTreeMap<B256, (Committed, Duration)>,
+    /// The calls whose clients wait, and have been told nothing.
+    pub waiting: usize,
     /// Its head when it had caught up.
     caught_up_at: u64,
     /// Its note at that time.
@@ -112,6 +114,7 @@ impl Station {
             lessons,
             effects: Effects::default(),
             known: BTreeMap::new(),
+            waiting: 0,
             caught_up_at: 0,
             recalled: 0,
             insists: false,
@@ -147,6 +150,7 @@ impl Station {
     ) {
         let (submission, at) = (books.submit(&checked), pipeline_time(now_ms));
         let call = Call { client: Caller { submission, at, has_gone }, at, batch };
+        self.waiting += usize::from(!has_gone);
         self.gateway.submit(checked, call, &mut self.effects);
     }
 
@@ -195,7 +199,7 @@ impl Station {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.gateway.is_empty()
+        self.gateway.is_empty() && self.waiting == 0
     }
 
     pub fn link_broke(&mut self, peer: NodeId) {
@@ -230,7 +234,8 @@ impl Station {
 
     /// Judges what clients have been told since the last call.
     pub fn check_verdicts(&mut self, books: &mut Books, memory: &Memory, now_ms: u64) -> Checked {
-        for (Caller { submission, at, .. }, verdict) in take(&mut self.effects.verdicts) {
+        for (Caller { submission, at, has_gone }, verdict) in take(&mut self.effects.verdicts) {
+            self.waiting -= usize::from(!has_gone);
             let known = self.known.get(&submission.transaction.hash);
             let number = known.map(|((block, _), _)| block.number());
             let is_late = number

@@ -155,6 +155,10 @@ impl Term {
         self.leader.is_empty()
     }
 
+    pub fn load_mut(&mut self) -> &mut Load {
+        &mut self.desk.load
+    }
+
     pub fn confirmed(&mut self) {
         self.leader.confirmed();
     }

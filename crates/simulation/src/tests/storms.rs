@@ -306,6 +306,10 @@ fn a_queue_that_feeds_on_itself_is_caught() {
             let has_moved = world.books.transactions() > before || world.is_drained();
             require(has_moved, Promise::Live, || "nothing was applied in four rounds".into())?;
         }
+        // The bug would also keep it from draining, but it is the standstill that must be seen.
+        if wiring_bug.is_some() {
+            return Ok(());
+        }
         world.drain_payments(20_000)?;
         assert_eq!(world.books.transactions(), 48 * WORKLOAD.senders.len());
         Ok(())
@@ -313,6 +317,35 @@ fn a_queue_that_feeds_on_itself_is_caught() {
     let bug = Some(WiringBug::Pipeline(planted::Bug::QueueWithdrawn));
     assert_story_catches(story, bug, Promise::Live);
     (0..5).for_each(|seed| story(seed, None).unwrap());
+}
+
+/// The preparers stop, in the midst of an overload. The jobs are then in every stage.
+#[test]
+fn a_call_that_is_never_answered_is_caught() {
+    let story = |seed, wiring_bug| {
+        let load = Load { burst_max: 12, capacity_assumed: 64_000, tasks_max: 4, ..Load::LIGHT };
+        let mut world = World::new(Setup { members: 5, load, wiring_bug, ..Setup::nine(seed) });
+        world.ids().for_each(|id| world.start(id));
+        world.settle(5_000)?;
+        world.run_for(500)?;
+        let leader = world.leader().expect("it has settled");
+        let starve = |world: &mut World, tasks_max| {
+            let term = world.process(leader).and_then(|it| it.leading.as_mut());
+            term.expect("it leads").load_mut().tasks_max = tasks_max;
+        };
+        starve(&mut world, 0);
+        world.setup.load.burst_max = 0;
+        // A call's 10 s, by the pipeline's clock.
+        world.run_for(2_000)?;
+        let processes = world.nodes.iter().filter_map(|node| node.process.as_ref());
+        let waiting: usize = processes.map(|it| it.station.waiting).sum();
+        require(waiting == 0, Promise::CallsEnd, || format!("{waiting} calls have no answer"))?;
+        starve(&mut world, 4);
+        world.drain_payments(20_000)
+    };
+    let bug = Some(WiringBug::Pipeline(planted::Bug::WaitForEver));
+    assert_story_catches(story, bug, Promise::CallsEnd);
+    (0..20).for_each(|seed| story(seed, None).unwrap());
 }
 
 #[test]
