@@ -466,9 +466,9 @@ fn a_last_write_that_is_unreadable_on_a_majority_stops_the_cluster() {
     assert!(!Log::garbled_mark(&cluster.data(0).join("log")).exists());
 }
 
-/// No command makes such a log now, so the changes are written into it.
-#[test]
-fn five_that_an_earlier_release_let_grow_to_eleven_do_not_start_on_old_disks_and_are_reported() {
+/// Five founders, grown to twelve, with their first disks saved. No command makes such a log now, so
+/// the changes are written into it.
+fn grown_by_an_earlier_release() -> Cluster {
     let mut cluster = Cluster::create(12);
     let all = OperatorFolder::new(cluster.nodes.dir()).load_roster().unwrap().members();
     let first = |size| Members(all.0[..size].to_vec());
@@ -487,7 +487,52 @@ fn five_that_an_earlier_release_let_grow_to_eleven_do_not_start_on_old_disks_and
     cluster.run(0..12);
     cluster.check();
     cluster.pay(5);
+    cluster
+}
 
+#[test]
+fn one_founder_that_remembers_the_growth_stops_five_old_disks() {
+    let mut cluster = grown_by_an_earlier_release();
+    cluster.kill(0..12);
+    (0..5).for_each(|id| cluster.roll_back(id));
+    (0..4).for_each(|id| fs::remove_file(cluster.nodes.node_dir(id).join("keys/grown")).unwrap());
+    let waits = |cluster: &mut Cluster| {
+        cluster.run(0..5);
+        (0..4).for_each(|id| cluster.await_alarm(id, "node 4 once saw entry 9 commit"));
+        cluster.assert_stopped();
+    };
+    waits(&mut cluster);
+
+    // The same by its stand-in: no copy can be finished while this file is in the way.
+    cluster.kill(0..5);
+    fs::remove_dir_all(cluster.data(4)).unwrap();
+    fs::create_dir(cluster.data(4)).unwrap();
+    fs::write(cluster.data(4).join("rejoin"), "").unwrap();
+    waits(&mut cluster);
+    fs::remove_file(cluster.data(4).join("rejoin")).unwrap();
+    cluster.run(5..12);
+    cluster.check();
+}
+
+#[test]
+fn a_remembered_growth_that_no_log_holds_is_given_up_only_by_force() {
+    let mut cluster = grown_by_an_earlier_release();
+    cluster.kill(0..12);
+    (0..5).for_each(|id| cluster.roll_back(id));
+    (0..4).for_each(|id| fs::remove_file(cluster.nodes.node_dir(id).join("keys/grown")).unwrap());
+    cluster.run(0..5);
+    cluster.await_alarm(0, "forewarn resume --lost 4");
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", "4,5,6,7,8,9,10,11"]));
+    cluster.receipts.clear();
+    cluster.check();
+    cluster.kill(0..5);
+    cluster.run(0..5);
+    cluster.check();
+}
+
+#[test]
+fn five_that_an_earlier_release_let_grow_to_eleven_do_not_start_on_old_disks_and_are_reported() {
+    let mut cluster = grown_by_an_earlier_release();
     cluster.kill(0..12);
     (0..5).for_each(|id| cluster.roll_back(id));
     cluster.run(0..5);

@@ -4,7 +4,7 @@
 //! forewarn.toml     the configuration
 //! keys/             the node's certificate and key; keys/for-testing allows fault switches
 //! keys/removed      the node has been removed, and never votes again
-//! keys/grown        in a cluster of eleven or more, the index of an entry that names its members
+//! keys/grown        in a cluster of eleven or more, the term and index of an entry that names its members
 //! lock              held with flock by the process that has the folder open
 //! settled           a block that the node has known of for 2 s, and its hash
 //! data/             everything else; empty it and the node fetches it again from its peers
@@ -14,6 +14,8 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+
+use forewarn_types::LogId;
 
 use crate::{ConfigError, NodeConfig};
 
@@ -103,14 +105,17 @@ impl NodeFolder {
         self.removal_mark().try_exists().map_err(failed(&self.removal_mark()))
     }
 
-    /// 0 if there is no readable record.
-    pub fn grown_at(&self) -> u64 {
+    /// The default if there is no readable record.
+    pub fn grown_at(&self) -> LogId {
         let text = fs::read_to_string(self.growth_mark()).unwrap_or_default();
-        text.trim().parse().unwrap_or(0)
+        let parse = |(term, index): (&str, &str)| {
+            Some(LogId { term: term.parse().ok()?, index: index.parse().ok()? })
+        };
+        text.trim().split_once(' ').and_then(parse).unwrap_or_default()
     }
 
-    pub fn note_grown_at(&self, index: u64) -> Result<(), ConfigError> {
-        replace_file(&self.growth_mark(), &format!("{index}\n"))?;
+    pub fn note_grown_at(&self, LogId { term, index }: LogId) -> Result<(), ConfigError> {
+        replace_file(&self.growth_mark(), &format!("{term} {index}\n"))?;
         File::open(self.keys()).and_then(|dir| dir.sync_all()).map_err(failed(&self.keys()))
     }
 

@@ -18,6 +18,7 @@ pub struct Core {
     pub(crate) id: NodeId,
     pub(crate) nonce: u64,
     pub(crate) copied: bool,
+    pub(crate) remembered: LogId,
     /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
     pub(crate) clock_agreed: bool,
     pub(crate) heir: Option<NodeId>,
@@ -70,7 +71,7 @@ pub(crate) enum Seat {
 impl Core {
     /// `now_ms` is any monotonic clock, the same one in every call.
     pub fn new(config: Config, boot: Boot, now_ms: u64) -> Self {
-        let Boot { id, nonce, term, log, applied, commit_mark, copied } = boot;
+        let Boot { id, nonce, term, log, applied, commit_mark, copied, remembered } = boot;
         let term = term.max(log.last().term);
         let commit = applied.min(log.last_index);
         let marked = commit_mark.filter(|id| log.contains(*id)).map_or(0, |id| id.index);
@@ -79,7 +80,8 @@ impl Core {
             config,
             id,
             nonce,
-            copied,
+            copied: copied || log.last() < remembered,
+            remembered,
             clock_agreed: true,
             heir: None,
             now_ms,

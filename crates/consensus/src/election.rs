@@ -276,6 +276,8 @@ impl Core {
             nonce: self.nonce,
             last: self.log.last(),
             committed: self.log.id_at(self.known_commit()),
+            // A forced start may have given it up before this node recovered.
+            remembered: if self.is_trusted() { LogId::default() } else { self.remembered },
             trusted: self.is_trusted(),
             emptied: self.is_emptied(),
             unused: self.term == 0,

@@ -22,6 +22,9 @@ pub struct Boot {
     /// It may lack what this node once promised, so a muster counts the disk as empty until the node
     /// is trusted again.
     pub copied: bool,
+    /// An entry that an earlier run saw commit, by a record that outlasts the log. A log that is worse
+    /// counts as copied, and only a forced muster goes on if every log is.
+    pub remembered: LogId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -180,6 +183,11 @@ pub enum Wait {
          block. To go on without it, name them in `forewarn resume --lost`"
     )]
     EmptyDisks(Vec<NodeId>),
+    #[error(
+        "node {node} once saw entry {index} commit, and every log that answers is older. Start the \
+         members that joined since. If none has it, give it up with `forewarn resume --lost {node}`"
+    )]
+    Forgotten { node: NodeId, index: u64 },
     #[error(
         "so few members could all be old disks of a cluster that has since grown; if they are \
          not, as at a first start, run `forewarn resume`"

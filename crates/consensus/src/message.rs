@@ -100,6 +100,8 @@ pub(crate) struct Answer {
     pub last: LogId,
     /// The last entry that it knows to be committed.
     pub committed: LogId,
+    /// As [`Boot::remembered`](crate::Boot::remembered).
+    pub remembered: LogId,
     pub trusted: bool,
     /// Its disk shows that it may have lost entries, and cannot say which.
     pub emptied: bool,
@@ -169,6 +171,7 @@ impl Wire for Message {
                 nonce,
                 last,
                 committed,
+                remembered,
                 trusted,
                 emptied,
                 unused,
@@ -180,6 +183,7 @@ impl Wire for Message {
                 out.extend(nonce.to_le_bytes());
                 last.encode(out);
                 committed.encode(out);
+                remembered.encode(out);
                 out.extend([*trusted, *emptied, *unused, *led, *member, *copying].map(u8::from));
             }
             Body::Canvass { candidate, last, muster } => {
@@ -236,6 +240,7 @@ impl Wire for Message {
                 nonce: nonce(reader)?,
                 last: log_id(reader)?,
                 committed: log_id(reader)?,
+                remembered: log_id(reader)?,
                 trusted: reader.flag()?,
                 emptied: reader.flag()?,
                 unused: reader.flag()?,

@@ -123,6 +123,10 @@ impl Core {
             if empty.len() > minority {
                 return Err(Wait::EmptyDisks(empty));
             }
+            let newest = present().map(|(_, answer)| answer.last).max();
+            if let Some((&node, answer)) = present().find(|(_, it)| Some(it.remembered) > newest) {
+                return Err(Wait::Forgotten { node, index: answer.remembered.index });
+            }
             // An addition that is in doubt may have failed, and left a list that is one shorter.
             let former = self.log.members_before_unsettled(self.known_commit());
             let former = former.filter(|_| !planted!(self.config, MusterOfFoundersAndJoiner));

@@ -14,6 +14,8 @@ use crate::message::{Answer, Body};
 pub struct StandIn {
     /// As [`Boot::nonce`](crate::Boot::nonce). The core gets another.
     pub nonce: u64,
+    /// As [`Boot::remembered`](crate::Boot::remembered).
+    pub remembered: LogId,
 }
 
 impl StandIn {
@@ -24,6 +26,7 @@ impl StandIn {
                     nonce: self.nonce,
                     last: LogId::default(),
                     committed: LogId::default(),
+                    remembered: self.remembered,
                     trusted: false,
                     emptied: true,
                     unused: true,

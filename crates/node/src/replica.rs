@@ -16,7 +16,7 @@ use crate::clock::Timekeeper;
 use crate::removal::REMOVED;
 use crate::router::Router;
 use crate::vitals::Vitals;
-use crate::{Node, audit, growth, workers};
+use crate::{Node, audit, workers};
 
 pub(crate) struct Replica {
     pub ledger: Ledger,
@@ -47,10 +47,10 @@ impl Replica {
         };
         let (mut stand_in, removed) = (None, node.removed.clone());
         let may_vote = move || !removed.load(Ordering::SeqCst);
+        let remembered = node.folder.grown_at();
         let Opened { writer, reader, ledger, copied } =
-            site.open(&options, || stand_in = Some(StandIn::start(peers, may_vote)))?;
+            site.open(&options, || stand_in = Some(StandIn::start(peers, remembered, may_vote)))?;
         drop(stand_in);
-        let copied = copied || growth::is_outgrown(&node.folder, &reader);
         let damaged = node.damaged.clone();
         site.keep_up(&ledger, &reader, move || {
             damaged.send_replace(true);
@@ -64,7 +64,7 @@ impl Replica {
         let router = Router::start(peers.clone(), |link| {
             GatewayDriver::start(options, ledger.clone(), link)
         })?;
-        let options = forewarn_replication::Options { copied, ..Default::default() };
+        let options = forewarn_replication::Options { copied, remembered, ..Default::default() };
         #[cfg(feature = "planted-bugs")]
         let (options, writer) = (
             crate::planted::in_consensus(options),

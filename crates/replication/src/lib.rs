@@ -38,7 +38,7 @@ use forewarn_consensus::{Boot, Core};
 use forewarn_disk::Priority;
 use forewarn_log::{LogReader, LogWriter};
 use forewarn_peers::{Channel, Peers};
-use forewarn_types::{Member, Niceness, NodeId, Position};
+use forewarn_types::{LogId, Member, Niceness, NodeId, Position};
 use parking_lot::Mutex;
 #[cfg(feature = "fuzzing")]
 pub use relay::Frame;
@@ -52,6 +52,8 @@ pub struct Options {
     pub config: Config,
     /// The log is a peer's copy, and this node has not caught up since it was made.
     pub copied: bool,
+    /// See [`Boot::remembered`].
+    pub remembered: LogId,
 }
 
 /// One node's part in replication. It runs until [`Self::stop`].
@@ -79,6 +81,7 @@ impl Replication {
             applied: applied.index,
             commit_mark: reader.commit_mark(),
             copied: options.copied,
+            remembered: options.remembered,
         };
         let core = Core::new(options.config, boot, 0);
         let log = reader.with_priority(Priority::Needed);

@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 
 use forewarn_consensus::{self as consensus, Message};
 use forewarn_peers::{Channel, Incoming, Peers};
+use forewarn_types::LogId;
 use forewarn_types::wire::Wire;
 
 /// Holds the channel `Control` until it is dropped, which must be before replication starts.
@@ -11,9 +12,13 @@ pub struct StandIn(Arc<Peers>);
 
 impl StandIn {
     /// It is silent while `may_vote` is false.
-    pub fn start(peers: &Peers, may_vote: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+    pub fn start(
+        peers: &Peers,
+        remembered: LogId,
+        may_vote: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
         let (voter, links) =
-            (consensus::StandIn { nonce: rand::random() }, Arc::new(peers.clone()));
+            (consensus::StandIn { nonce: rand::random(), remembered }, Arc::new(peers.clone()));
         let while_alive: Weak<Peers> = Arc::downgrade(&links);
         peers.on(Channel::Control, move |from, incoming| {
             if let Incoming::Message(bytes) = incoming

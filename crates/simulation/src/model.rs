@@ -151,6 +151,7 @@ impl Cluster {
             applied: 0,
             commit_mark: None,
             copied: false,
+            remembered: LogId::default(),
         };
         let core = Core::new(self.config.clone(), boot, 0);
         Node {
@@ -301,7 +302,8 @@ impl State {
             for (from, to, message) in std::mem::take(&mut wave) {
                 let Node { copying, nonce, .. } = *self.nodes[usize::from(to)];
                 if copying {
-                    wave.extend(StandIn { nonce }.reply(&message).map(|it| (to, from, it)));
+                    let stand_in = StandIn { nonce, remembered: LogId::default() };
+                    wave.extend(stand_in.reply(&message).map(|it| (to, from, it)));
                 } else if self.broken.is_none() {
                     self.feed(to, &mut wave, |core| core.receive(0, from, message));
                 }

@@ -200,7 +200,7 @@ impl World {
         if !is_bare || self.setup.copy_ms_max == 0 || node.process.is_some() || node.removed {
             self.boot(id);
         } else if !self.copying.contains_key(&id) {
-            let stand_in = StandIn { nonce: self.rng.random() };
+            let stand_in = StandIn { nonce: self.rng.random(), remembered: LogId::default() };
             self.copying.insert(id, stand_in);
             let at_ms = self.now_ms + self.rng.random_range(0..=self.setup.copy_ms_max);
             self.schedule(at_ms, id, Input::Copied(stand_in));
@@ -228,6 +228,7 @@ impl World {
             applied,
             commit_mark: image.commit_mark,
             copied: image.copied,
+            remembered: LogId::default(),
         };
         // Its replica is in memory, so it applies from the first entry.
         let mut mailbox = Mailbox::new(0);

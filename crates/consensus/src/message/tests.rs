@@ -46,6 +46,7 @@ fn any_message() -> impl Strategy<Value = Message> {
                 last: id,
                 committed: id,
                 trusted: a,
+                remembered: LogId { index: number, ..id },
                 emptied: b,
                 unused: a != b,
                 led: c,
