@@ -41,6 +41,8 @@ impl Events {
                     _ if news.is_some() => return news,
                     None => driver.wake.herald.wait(&mut state),
                     Some((first, last)) => {
+                        // From there on, the disk may hold entries that it has yet to replace.
+                        let last = tail.first().map_or(last, |kept| last.min(kept - 1));
                         // The applier reports a failure.
                         let entries =
                             MutexGuard::unlocked(&mut state, || fetch(&driver.log, first));

@@ -35,14 +35,19 @@ impl Tail {
         }
     }
 
+    /// Before this index the disk has the same entries as the core.
+    pub fn first(&self) -> Option<u64> {
+        self.entries.front().map(|entry| entry.id.index)
+    }
+
     pub fn get(&self, index: u64) -> Option<&Entry> {
-        self.entries.get(index.checked_sub(self.entries.front()?.id.index)? as usize)
+        self.entries.get(index.checked_sub(self.first()?)? as usize)
     }
 
     /// Entries from `first` to at most `last`, and no more once they reach `bytes_max`. `None` if
     /// `first` is only on disk.
     pub fn read(&self, first: u64, last: u64, bytes_max: usize) -> Option<Vec<Entry>> {
-        let skipped = first.checked_sub(self.entries.front()?.id.index)? as usize;
+        let skipped = first.checked_sub(self.first()?)? as usize;
         let mut bytes = 0;
         let fits = |entry: &&Entry| {
             let room = bytes < bytes_max;

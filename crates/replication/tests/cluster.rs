@@ -16,7 +16,7 @@ use forewarn_log::Log;
 use forewarn_peers::{Authority, Peers};
 use forewarn_replication::apply::{Event, News};
 use forewarn_replication::{ChangeError, Options, Replication, Role};
-use forewarn_types::{Members, NodeId, Payload, Position};
+use forewarn_types::{Entry, LogId, Members, NodeId, Payload, Position};
 use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -40,9 +40,11 @@ struct Node {
     /// While a test holds it, the applier is stuck.
     gate: Arc<Mutex<()>>,
     applier: Option<JoinHandle<()>>,
-    /// The blocks that its herald was told are committed, by number.
-    proclaimed: Arc<Mutex<BTreeMap<u64, Bytes>>>,
+    proclaimed: Proclaimed,
 }
+
+/// The blocks that a herald was told are committed, by number. While a test holds it, the herald is stuck.
+type Proclaimed = Arc<Mutex<BTreeMap<u64, Bytes>>>;
 
 struct Cluster {
     dir: TempDir,
@@ -122,12 +124,19 @@ impl Cluster {
     }
 
     fn boot(&mut self, id: NodeId) {
-        self.boot_with(id, Arc::default());
+        self.boot_with(id, Arc::default(), Arc::default(), || {});
     }
 
-    fn boot_with(&mut self, id: NodeId, applied: Arc<Mutex<Applied>>) {
+    fn boot_with(
+        &mut self,
+        id: NodeId,
+        applied: Arc<Mutex<Applied>>,
+        proclaimed: Proclaimed,
+        once_open: impl FnOnce(),
+    ) {
         let (mut writer, reader) = Log::open(&self.log_dir(id), self.disk.clone()).unwrap();
         writer.set_segment_bytes(self.segment_bytes);
+        once_open();
         let peers = Peers::start(forewarn_peers::Options {
             id,
             listen: self.machines.0[usize::from(id)].address.clone(),
@@ -144,8 +153,7 @@ impl Cluster {
             Options::default(),
         );
         let gate = Arc::new(Mutex::new(()));
-        let (news, proclaimed) = (events.news(), Arc::<Mutex<BTreeMap<_, _>>>::default());
-        let shared = proclaimed.clone();
+        let (news, shared) = (events.news(), proclaimed.clone());
         std::thread::spawn(move || {
             for news in news {
                 if let News::Decided(entry) = news
@@ -232,7 +240,7 @@ fn a_slow_applier_catches_up_only_near_the_head() {
     let (slow, applied) = (cluster.followers()[0], Arc::<Mutex<Applied>>::default());
     cluster.crash(slow);
     let held = applied.lock();
-    cluster.boot_with(slow, applied.clone());
+    cluster.boot_with(slow, applied.clone(), Arc::default(), || {});
     let status = |cluster: &Cluster| cluster.node(slow).replication.status();
     eventually("admission", || (status(&cluster).role == Role::Follower).then_some(()));
     cluster.commit(200, 100);
@@ -343,6 +351,48 @@ fn a_herald_runs_ahead_of_a_stuck_applier_even_from_the_log_but_not_far() {
     assert!(proclaimed.len() <= 128);
     assert!(proclaimed.values().eq(&cluster.committed[..proclaimed.len()]));
     drop(stuck);
+    cluster.await_agreement();
+}
+
+#[test]
+fn a_herald_is_not_given_entries_that_a_slow_disk_has_yet_to_replace() {
+    let mut cluster = Cluster::start(5, 64 << 20);
+    // More than one read of the log gives.
+    cluster.commit(4, 400_000);
+    cluster.await_agreement();
+    let late = cluster.followers()[0];
+    cluster.crash(late);
+    let (dir, away) = (cluster.log_dir(late), cluster.dir.path().join("away"));
+    let (mut writer, reader) = Log::open(&dir, cluster.disk.clone()).unwrap();
+    let (last, end) = (reader.shape().last(), reader.end());
+    let never_committed = |step| Entry {
+        id: LogId { index: last.index + step, ..last },
+        payload: Payload::Block { number: end.block + step, bytes: "never committed".into() },
+    };
+    writer.append(&Vec::from_iter((1..=3).map(never_committed))).unwrap();
+    drop((writer, reader));
+    eventually("another term", || {
+        let (leader, term) = cluster.leader();
+        let _ = cluster.node(leader).replication.transfer_leadership(None);
+        (term > last.term).then_some(())
+    });
+    cluster.commit(5, 100);
+
+    // No write works while its folder is away.
+    let proclaimed = Proclaimed::default();
+    let held = proclaimed.lock();
+    cluster.boot_with(late, Arc::default(), proclaimed.clone(), || {
+        std::fs::rename(&dir, &away).unwrap();
+    });
+    let goal = cluster.node(cluster.leader().0).replication.status().committed;
+    eventually("the leader's entries", || {
+        let status = cluster.node(late).replication.status();
+        (status.last.index >= goal && status.heard_committed >= goal).then_some(())
+    });
+    drop(held);
+    eventually("the herald", || (proclaimed.lock().len() >= cluster.committed.len()).then_some(()));
+    assert!(proclaimed.lock().values().eq(&cluster.committed), "a false block was proclaimed");
+    std::fs::rename(&away, &dir).unwrap();
     cluster.await_agreement();
 }
 
