@@ -79,7 +79,7 @@ Refusing a slow job that had waited 4 s for a thread was tried (4ca2365). It app
 
 ## Every wait ends
 
-An overload run left 25 payments with no verdict: their calls timed out, with "outcome unknown". Which queue held them was not found. Only two waits had a bound in time, a
+A run left 25 payments with no verdict: their calls timed out, with "outcome unknown". Which queue held them was not found. Only two waits had a bound in time, a
 gap's and a stuck job's. The rest were bounded in work, by a guess of the leader's speed, and a job in a lane or in the queue for a slow thread is not even in the backlog.
 
 | Option | Verdict |
@@ -90,5 +90,8 @@ gap's and a stuck job's. The rest were bounded in work, by a guess of the leader
 
 The clock runs from when the front job came, or the last of the nonces before it. So a sender that keeps filling its gaps is not cut off. At 8 s the window's jobs are refused, which is a verdict: none of
 them can be applied. A slow job is spared while no payments flow, because an idle cluster must apply every valid transaction, however slow the machine.
+
+At first that spared its whole window. In `costly`, on nine machines, the payments ended while one sender's thousand `spin` calls were still running in turn, and 17 of those calls timed out. No condition
+counted them, since they were applied later. Now only the front job is spared, and the scenario requires a verdict for every call.
 
 The simulation stops the preparers in the midst of an overload, and requires an answer to every call. It catches the old behaviour as a planted bug.

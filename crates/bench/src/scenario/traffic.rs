@@ -129,6 +129,7 @@ pub(super) fn judge(scenario: Scenario, report: &Report, judge: &mut Judge) {
                 (costly.offered - costly.unsent) as f64,
                 1_000.0,
             );
+            judge.at_most("costly calls with no verdict", costly.lost as f64, 0.0);
             judge.at_most("neither finished nor refused", report.checked.undecided as f64, 0.0);
             if !report.name.contains("unfunded") {
                 judge.at_least("costly ones finished", report.checked.receipts_beside as f64, 1.0);

@@ -23,13 +23,12 @@ impl Leader {
         self.swept_at = self.now;
         let (now, has_payments) = (self.now, self.has_payments());
         for index in self.windows.waiting_before(now.saturating_sub(WAIT_MAX)) {
-            let window = self.windows.get(index).expect("it was just listed");
+            let mut seats = self.windows.highest_first(index);
             // Only payments keep a slow job out. Without them it ends, however slow the machine.
-            if window.front_cause() != Cause::Overdue && !has_payments {
-                window.waits_since = now;
-                continue;
+            if seats.pop_if(|(_, cause)| *cause != Cause::Overdue && !has_payments).is_some() {
+                self.windows.get(index).expect("it was just listed").waits_since = now;
             }
-            for (seat, cause) in self.windows.highest_first(index) {
+            for (seat, cause) in seats {
                 self.end(seat, Outcome::Dropped(cause));
             }
         }

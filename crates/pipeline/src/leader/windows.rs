@@ -98,11 +98,6 @@ impl Window {
         self.places.get(self.first_from(nonce)).is_some_and(|place| place.nonce == nonce)
     }
 
-    /// [`Place::cause`] of the job that the others wait for.
-    pub fn front_cause(&self) -> Cause {
-        self.places[0].cause
-    }
-
     /// The next nonce, if the leader has no job with it.
     pub fn gap(&self) -> Option<u64> {
         self.next.filter(|next| !self.has(*next))

@@ -55,8 +55,19 @@ fn on_an_idle_leader_a_slow_job_takes_as_long_as_it_needs() {
     (cluster.rig.desk.cpu_tick, cluster.rig.desk.rehearsal_time) = (ms(1), Some(ms(30_000)));
     cluster.wallets[0].gas_limit = 1 << 24;
     cluster.send(0, call);
-    cluster.send(0, pay);
     assert!(cluster.settle_receipted() >= 30_000);
+}
+
+#[test]
+fn on_an_idle_leader_a_long_run_of_slow_jobs_is_refused_from_where_its_time_ends() {
+    let mut cluster = Cluster::new(&burn(1_000_000), 1);
+    (cluster.rig.desk.cpu_tick, cluster.rig.desk.rehearsal_time) = (ms(1), Some(ms(300)));
+    cluster.wallets[0].gas_limit = 1 << 24;
+    let calls = Vec::from_iter((0..100).map(|_| cluster.send(0, call)));
+    cluster.settle();
+    let verdicts = verdicts(&cluster, &calls);
+    let (applied, refused) = verdicts.split_at(verdicts.partition_point(Option::is_none));
+    assert!(applied.len() >= 10 && refused.iter().all(|it| *it == Some(Refusal::Overloaded)));
 }
 
 #[test]
