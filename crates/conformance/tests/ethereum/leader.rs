@@ -46,6 +46,7 @@ impl Attempt<'_> {
             sender,
             hint,
             heeds_funds: true,
+            reads_much_code: true,
             testify: None,
         });
         let mut keys = Vec::new();

@@ -204,6 +204,7 @@ fn try_leader(seed: u64) -> (u64, u64) {
                     sender,
                     hint,
                     heeds_funds,
+                    reads_much_code: true,
                     testify,
                 });
             }

@@ -63,7 +63,8 @@ impl Hinter {
         batch.into_iter().for_each(|wanted| self.start(wanted, fault, now));
         let old_state = shared.spoiler.old_state(fault, &shared.ledger);
         self.warmer.turn(&Chain { ledger: &shared.ledger, old_state }, |mut warmed| {
-            if (warmed.warmth, self.tier) == (Warmth::OutOfTime, Tier::Ordinary) {
+            let is_unfinished = matches!(warmed.warmth, Warmth::OutOfTime | Warmth::ColdCode);
+            if is_unfinished && self.tier == Tier::Ordinary {
                 let ((wanted, _), progress) = warmed.into_progress();
                 let wanted = Wanted { progress: Some(Box::new(progress)), ..wanted };
                 return shared.hinters[Tier::Large.pool()].push([wanted]);
@@ -109,6 +110,7 @@ impl Hinter {
             tag: (wanted, now),
             hint: Hint::default(),
             heeds_funds: true,
+            reads_much_code: self.tier != Tier::Ordinary,
         };
         self.warmer.resume(order, progress);
     }

@@ -70,7 +70,8 @@ impl Leader {
             }
         }
         // Its sender's part counts twice, which leaves room for senders that have yet to come.
-        Some(self.intake.queue.served + others + 2 * (own + absent))
+        let cost = self.windows.place(seat)?.cost;
+        Some(self.intake.queue.turn_after(others + 2 * (own + absent), cost))
     }
 
     fn refuse_highest(&mut self, seat: Seat) -> Seat {

@@ -18,7 +18,7 @@ use super::{Host, Leader, Stage};
 use crate::cost::{Cost, Function, Tier};
 use crate::planted::{self, Bug};
 use crate::protocol::GAS_PER_KEY;
-use crate::warm::{Budget, Pack, Warmth};
+use crate::warm::{Budget, Pack, Warmth, are_many_codes, is_code};
 
 /// Attempts between looks at the leader's inputs and its open block.
 const TURN_STEPS: usize = 64;
@@ -321,6 +321,13 @@ impl Leader {
                 Attempt::OutOfTime
             }
             _ if !is_warm && !view.trace.misses.is_empty() => Attempt::Cold,
+            // Nothing that picks its keys has changed: the state has let go of its code.
+            _ if matches!(job.pack, Some(Pack::Values(_)))
+                && view.trace.stray_reads == 0
+                && view.trace.misses.iter().any(is_code) =>
+            {
+                Attempt::Cold
+            }
             result => {
                 // Every transaction pays the coinbase, and planning that would put all in one lane.
                 let is_planned = |key: &Key| ![self.coinbase, Key::Account(sender)].contains(key);
@@ -377,7 +384,14 @@ impl Leader {
     fn cool(&mut self, mut job: Box<Job>) {
         self.tallies.misses += 1;
         self.settle_hint(&mut job);
-        let successors = self.take_cold(job.label.seat.window);
+        let lacks_code =
+            job.warmth == Warmth::ColdCode || self.ready.trace.misses.iter().any(is_code);
+        let mut successors = self.take_cold(job.label.seat.window, lacks_code);
+        for job in successors.iter_mut().chain([&mut job]) {
+            if lacks_code && are_many_codes(job.codes) {
+                job.tier = job.tier.max(Tier::Large);
+            }
+        }
         job.stalls += 1;
         if job.stalls > job.tier.passes_max() {
             self.run_out(job)

@@ -18,6 +18,8 @@ const PATIENCE_CROWDED: [Duration; 2] = [Duration::ZERO, Duration::from_secs(1)]
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// Jobs of one sender that are warmed again together, once its gap has closed.
 const REWARMED_MAX: u64 = 512;
+/// And their codes: 14 MiB of the largest, so that the state still has the first when the last is in.
+const REWARMED_CODES_MAX: u32 = 512;
 
 /// When to look at which window.
 pub(super) type Reviews = BinaryHeap<Reverse<(Duration, usize)>>;
@@ -77,13 +79,24 @@ impl Leader {
         self.reviews.extend(window.review_at.map(|at| Reverse((at, index))));
     }
 
-    /// Takes a window's next jobs that need warming again, so that their reads overlap.
-    pub(super) fn take_cold(&mut self, window: usize) -> Vec<Box<Job>> {
+    /// Takes a window's next jobs that need warming again, so that their reads overlap. If the job
+    /// before them `lacks_code`, theirs is likely to have gone too.
+    pub(super) fn take_cold(&mut self, window: usize, lacks_code: bool) -> Vec<Box<Job>> {
         let fresh_from = self.pending.fresh_from();
         let is_cold = |job: &mut Box<Job>| {
-            job.tier != Tier::Slow && (job.pack.is_none() || job.label.seen_at < fresh_from)
+            let is_stale = job.pack.is_none() || job.label.seen_at < fresh_from;
+            job.tier != Tier::Slow && (is_stale || lacks_code && job.codes > 0)
+        };
+        let mut codes = 0;
+        let is_near = |held: &&mut Option<Box<Job>>| {
+            codes += held.as_ref().map_or(0, |job| job.codes);
+            !lacks_code || codes <= REWARMED_CODES_MAX
         };
         let window = self.windows.get(window).expect("it has just had a turn");
-        window.held(REWARMED_MAX).filter_map(|held| held.take_if(is_cold)).collect()
+        window
+            .held(REWARMED_MAX)
+            .take_while(is_near)
+            .filter_map(|held| held.take_if(is_cold))
+            .collect()
     }
 }

@@ -257,6 +257,7 @@ impl Leader {
             self.reseat(&mut job);
         }
         match (job.warmth, job.tier) {
+            (Warmth::ColdCode, _) => self.put_off(job),
             (Warmth::OutOfTime, Tier::Ordinary) => self.move_up(job),
             (Warmth::OutOfTime, _) => {
                 // The executor still checks its nonce and its funds first.
@@ -285,6 +286,18 @@ impl Leader {
         let pin = self.pending.pin();
         (job.label.seen_at, job.label.pin) = (pin, Some(pin));
         self.intake.again[job.tier.pool()].push(Task::Again(job, Hint::default()));
+    }
+
+    /// Leaves a job's cold code until its turn. Read any sooner, it would be gone by then.
+    fn put_off(&mut self, mut job: Box<Job>) {
+        job.drop_pack(&mut self.intake, &mut self.origins, &mut self.pending);
+        self.intake.leave_pool(&mut job.label);
+        job.tier = job.tier.max(Tier::Large);
+        job.label.cost = job.label.cost.max(Tier::Large.cost_min());
+        match self.charge(job.label.seat, job.label.cost) {
+            None => self.free(&mut job),
+            Some(_) => self.ready.push(job),
+        }
     }
 
     /// Moves a job that has used up its tier's time, or its tier's waits, to the next.

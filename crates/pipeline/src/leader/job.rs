@@ -89,6 +89,8 @@ pub struct Job {
     pub(super) digests: Digests,
     /// Keys that were read on its follower's word, and have yet to prove useful.
     pub(super) hinted: u32,
+    /// The codes that it needs, and does not keep.
+    pub(super) codes: u32,
     pub(super) slow: Option<Box<Slow>>,
     /// Times that it has waited: for reads of its own, and behind others' plans.
     pub(super) stalls: u8,
@@ -123,6 +125,7 @@ impl Job {
             warmth: Warmth::Whole,
             digests: Digests::default(),
             hinted: 0,
+            codes: 0,
             slow: None,
             stalls: 0,
             bounces: 0,

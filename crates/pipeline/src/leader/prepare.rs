@@ -62,10 +62,10 @@ impl<B: Backing> Preparer<B> {
             self.check(parcels, &mut out);
         }
         self.warmer.turn(surroundings, |warmed| {
-            let Warmed { tag: mut job, warmth, pack, digests, tally, .. } = warmed;
+            let Warmed { tag: mut job, warmth, pack, digests, tally, codes, .. } = warmed;
             job.label.pack_bytes = pack.bytes() + digests.bytes();
             (job.pack, job.digests, job.warmth) = (Some(pack), digests, warmth);
-            job.hinted = tally.hinted - tally.needless;
+            (job.hinted, job.codes) = (tally.hinted - tally.needless, codes);
             out.push(Prepared::Warm(job, tally));
         });
         out
@@ -91,7 +91,7 @@ impl<B: Backing> Preparer<B> {
         }
     }
 
-    fn warm(&mut self, mut job: Box<Job>, hint: Hint, heeds_funds: bool, out: &mut Vec<Prepared>) {
+    fn warm(&mut self, mut job: Box<Job>, hint: Hint, is_new: bool, out: &mut Vec<Prepared>) {
         // A slow job makes its reads as it is rehearsed.
         let is_slow = job.tier == Tier::Slow && job.transaction.unrecovered_authorities() == 0;
         if self.warming == Warming::Off || is_slow {
@@ -100,12 +100,14 @@ impl<B: Backing> Preparer<B> {
             return out.push(Prepared::Warm(job, Tally::default()));
         }
         let (transaction, sender) = (job.transaction.clone(), job.sender);
+        let reads_much_code = !is_new && job.tier != Tier::Ordinary;
         self.warmer.start(Order {
             tag: job,
             transaction,
             sender,
             hint,
-            heeds_funds,
+            heeds_funds: is_new,
+            reads_much_code,
             testify: None,
         });
     }

@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use slab::Slab;
 
 use super::job::Parcel;
+use crate::cost::Cost;
 
 /// Without its hint the leader makes a transaction's reads itself, which doubles its work. So it waits
 /// this many times as long as most hints take, within limits. That gives up on a slow follower's
@@ -59,9 +60,9 @@ pub(super) struct Queue {
     /// By pool: each one's turn, a serial number and its slot.
     lines: [BinaryHeap<Reverse<(u64, u64, usize)>>; 2],
     serial: u64,
-    /// The cost of all that has left. Turns are reckoned in this and not in time, so that jobs which
+    /// The cost of all that has left for each pool. Turns are reckoned in this and not in time, so that jobs which
     /// take longer than they were charged for do not all fall due at once, ahead of every newcomer.
-    pub served: u64,
+    served: [u64; 2],
 }
 
 fn name(parcel: &Parcel) -> Name {
@@ -80,6 +81,11 @@ impl Queue {
     /// How many wait only for their turn.
     pub fn lined_up(&self, pool: usize) -> usize {
         self.lines[pool].len()
+    }
+
+    /// The turn of a job of this cost that is to wait for so much.
+    pub fn turn_after(&self, wait: u64, cost: Cost) -> u64 {
+        self.served[cost.tier().pool()] + wait
     }
 
     pub fn push(&mut self, parcel: Parcel, turn: u64, expects_hint: bool) {
@@ -137,9 +143,17 @@ impl Queue {
 
     /// The parcel whose turn is first, and whether its hint has yet to come.
     pub fn pop(&mut self, pool: usize) -> Option<(Parcel, bool)> {
-        let Reverse((.., slot)) = self.lines[pool].pop()?;
+        let slot = loop {
+            let Reverse((_, serial, slot)) = self.lines[pool].pop()?;
+            // A late hint may have shown that it belongs to the other pool.
+            let Waiting { parcel, turn, .. } = &self.waiting[slot];
+            match self::pool(parcel) {
+                own if own == pool => break slot,
+                own => self.lines[own].push(Reverse((*turn, serial, slot))),
+            }
+        };
         let parcel = self.waiting.remove(slot).parcel;
-        self.served += u64::from(parcel.label.cost.0);
+        self.served[pool] += u64::from(parcel.label.cost.0);
         let is_unhinted = self.unhinted.get(&name(&parcel)) == Some(&slot);
         if is_unhinted {
             self.unhinted.remove(&name(&parcel));

@@ -1,6 +1,7 @@
 //! Code is most of the bytes that a transaction reads, so no draft or pack keeps it.
 //! The state has the code that was read last, and warmers read only a little at a time, so
-//! that it is still there when it is run.
+//! that it is still there when it is run. For the same reason a transaction with much cold code
+//! is put off until its turn is near, and then warmed apart from payments.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,12 +12,16 @@ use forewarn_state::{Backing, Loaded, Source, Use};
 use forewarn_types::{Key, Value};
 
 use super::Warmer;
+use crate::cost::Tier;
 
 /// Cold code that one warmer's drafts may have under way: 3 MiB of the largest.
 const UNDER_WAY_MAX: usize = 128;
 
 /// What a byte of cold code takes to read, check and analyse.
 const BYTE_TIME: Duration = Duration::from_nanos(4);
+
+/// The same for a code of the largest size, since its size is not known until it is read.
+const CODE_TIME: Duration = BYTE_TIME.saturating_mul(24 << 10);
 
 /// Shared by the drafts that have begun to read one cold code, until the last is done.
 pub(super) type Permit = Arc<()>;
@@ -34,7 +39,25 @@ impl Gate {
     }
 }
 
+/// Whether loading so many codes could take longer than a payment may.
+pub(crate) fn are_many(codes: u32) -> bool {
+    CODE_TIME * codes > Tier::Ordinary.time()
+}
+
 impl<T, B: Backing> Warmer<T, B> {
+    /// Whether a draft must end here, because its level has more cold code than it may read.
+    pub(super) fn is_put_off(&self, slot: usize) -> bool {
+        let draft = &self.drafts[slot];
+        let is_much = |codes: usize| {
+            codes > 0 && draft.took[1] + CODE_TIME * codes as u32 > Tier::Ordinary.time()
+        };
+        let codes = draft.level.iter().filter(|key| is_code(key));
+        let is_cold = |key: &&Key| self.state.resident(key, Use::Speculative).is_none();
+        !draft.order.reads_much_code
+            && is_much(codes.clone().count())
+            && is_much(codes.filter(is_cold).count())
+    }
+
     /// Whether a draft may read its level now. If not, it waits. One that has begun never does.
     pub(super) fn may_read(&mut self, slot: usize, is_first_in_line: bool) -> bool {
         let (draft, gate) = (&mut self.drafts[slot], &mut self.gate);
@@ -68,7 +91,7 @@ impl<T, B: Backing> Warmer<T, B> {
     }
 }
 
-pub(super) fn is_code(key: &Key) -> bool {
+pub(crate) fn is_code(key: &Key) -> bool {
     matches!(key, Key::Code(_))
 }
 
@@ -104,7 +127,6 @@ mod tests {
     use forewarn_types::{BlockEnv, Transaction};
 
     use super::*;
-    use crate::cost::Tier;
     use crate::protocol::Hint;
     use crate::warm::{Lessons, Order, Surroundings, Warmth};
 
@@ -148,6 +170,7 @@ mod tests {
                 sender,
                 hint,
                 heeds_funds: false,
+                reads_much_code: false,
                 testify: None,
             });
         }

@@ -20,6 +20,7 @@ use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value, Witness, pref
 use slab::Slab;
 
 use self::code::{Gate, Permit, note};
+pub(crate) use self::code::{are_many as are_many_codes, is_code};
 use self::scout::Pass;
 use crate::cost::{Cost, Costs, Function, Tier};
 use crate::protocol::{HINT_KEYS_MAX, Hint};
@@ -100,6 +101,8 @@ pub struct Order<T> {
     pub hint: Hint,
     /// Stop early if the sender cannot pay.
     pub heeds_funds: bool,
+    /// Otherwise it ends with [`Warmth::ColdCode`].
+    pub reads_much_code: bool,
     /// Make a witness for each disk read, for buckets of these bits.
     pub testify: Option<u8>,
 }
@@ -151,6 +154,8 @@ pub enum Warmth {
     /// The hint's keys are read, but nothing has shown them to be the right ones.
     Hinted,
     Unfunded,
+    /// It has more cold code than its order allows for, and that is unread.
+    ColdCode,
     /// It needs the next tier, or a read failed.
     OutOfTime,
 }
@@ -177,6 +182,8 @@ pub struct Warmed<T> {
     pub tally: Tally,
     /// As far as warming showed.
     pub cost: Cost,
+    /// The codes that it is known to need, and that its pack lacks.
+    pub codes: u32,
     /// What the last pass read, if it was scouted.
     pub keys: Vec<Key>,
     pub witnesses: Vec<Witness>,
@@ -231,6 +238,7 @@ struct Draft<T> {
     awaited: usize,
     permits: Vec<Permit>,
     failed: bool,
+    has_met_cold_code: bool,
     passes: u8,
     /// The time of its last pass, and of recovering its authorities and loading its cold code.
     took: [Duration; 2],
@@ -288,6 +296,7 @@ impl<T, B: Backing> Warmer<T, B> {
             awaited: 0,
             permits: Vec::new(),
             failed: false,
+            has_met_cold_code: false,
             passes: 0,
             took: Default::default(),
             keys: Vec::new(),
@@ -330,6 +339,7 @@ impl<T, B: Backing> Warmer<T, B> {
                 let mut unfinished = together.to_vec();
                 unfinished.retain(|slot| {
                     let warmth = self.step(*slot, &env, surroundings);
+                    let warmth = warmth.or(self.is_put_off(*slot).then_some(Warmth::ColdCode));
                     warmth.map(|warmth| done(self.finish(*slot, warmth))).is_none()
                 });
                 unfinished.retain(|slot| self.may_read(*slot, false));
@@ -439,6 +449,7 @@ impl<T, B: Backing> Warmer<T, B> {
             budget: Budget::new(self.tier.time()),
             reads: Vec::new(),
             misses: HashSet::default(),
+            passes_cold_code: draft.has_met_cold_code,
         };
         let ran = self.machine.execute(&mut pass, env, transaction, *sender, Checks::Speculative);
         draft.took[0] = pass.budget.spent(around.cpu_time());
@@ -452,6 +463,9 @@ impl<T, B: Backing> Warmer<T, B> {
                 self.runner.learn(&mut pass, env, transaction, *sender);
             }
             return Some(Warmth::Whole);
+        }
+        if pass.misses.iter().any(is_code) && !replace(&mut draft.has_met_cold_code, true) {
+            return self.step(slot, env, around);
         }
         draft.level = draft.keys.iter().filter(|key| pass.misses.remove(*key)).copied().collect();
         let is_too_wide = draft.values.len() + draft.level.len() > 2 * HINT_KEYS_MAX;
@@ -564,6 +578,8 @@ impl<T> Draft<T> {
     }
 
     fn finish(mut self, warmth: Warmth, cost: Cost) -> Warmed<T> {
+        let unread = self.level.iter().filter(|key| !self.values.contains_key(*key));
+        let codes = self.values.keys().chain(unread).filter(|key| is_code(key)).count() as u32;
         // The executor judges a hint by its reads of the pack, so an account's code counts with it.
         self.tally.hinted = self.tally.hinted.saturating_sub(code::forget(&mut self.values));
         let Order { tag, transaction, sender, .. } = self.order;
@@ -574,6 +590,18 @@ impl<T> Draft<T> {
         let Self { mut tally, keys, hinted, digests, witnesses, .. } = self;
         let needless = hinted.iter().filter(|key| !keys.contains(key)).count();
         tally.needless = tally.hinted.min(needless as u32);
-        Warmed { tag, transaction, sender, warmth, pack, digests, tally, cost, keys, witnesses }
+        Warmed {
+            tag,
+            transaction,
+            sender,
+            warmth,
+            pack,
+            digests,
+            tally,
+            cost,
+            codes,
+            keys,
+            witnesses,
+        }
     }
 }

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, KECCAK256_EMPTY};
 use foldhash::{HashMap, HashSet};
 use forewarn_evm::{Digests, StateView, Unavailable};
-use forewarn_types::{Key, Value};
+use forewarn_types::{Account, Key, Value};
 
 use super::code::{is_code, note};
 use super::{Budget, Surroundings};
@@ -22,20 +22,40 @@ pub(super) struct Pass<'a> {
     /// Every key, in the order of first use.
     pub reads: Vec<Key>,
     pub misses: HashSet<Key>,
+    /// revm stops at an account whose code is absent. With this, an account whose code is cold is
+    /// taken to have none, so the pass goes on, at the price of a look-up for each contract.
+    pub passes_cold_code: bool,
 }
 
-impl StateView for Pass<'_> {
-    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+impl Pass<'_> {
+    fn look(&mut self, key: &Key) -> Value {
         self.reads.push(*key);
         if let Some(value) = self.values.get(key).filter(|_| !is_code(key)) {
-            return Ok(value.clone());
+            return value.clone();
         }
         let value = (self.resident)(key);
         match &value {
             Some(value) => note(self.values, *key, value),
             None => drop(self.misses.insert(*key)),
         }
-        Ok(value.unwrap_or_default())
+        value.unwrap_or_default()
+    }
+}
+
+impl StateView for Pass<'_> {
+    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        let value = self.look(key);
+        if let Value::Account(account) = value
+            && self.passes_cold_code
+            && account.has_code()
+            && let code = Key::Code(account.code_hash)
+            && (self.resident)(&code).is_none()
+        {
+            self.reads.push(code);
+            self.misses.insert(code);
+            return Ok(Value::Account(Account { code_hash: KECCAK256_EMPTY, ..account }));
+        }
+        Ok(value)
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {

@@ -3,6 +3,7 @@
 mod allowances;
 mod answers;
 mod cluster;
+mod code;
 mod counters;
 mod execution;
 mod gateway;

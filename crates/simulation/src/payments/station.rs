@@ -173,6 +173,7 @@ impl Station {
                 tag: ticket,
                 hint: Hint::default(),
                 heeds_funds: true,
+                reads_much_code: true,
                 testify: rng.random::<bool>().then_some(BUCKET_BITS),
             });
         }
