@@ -46,6 +46,8 @@ pub struct Desk<B: Backing> {
     pub wants_confirmation: bool,
     /// The keys that lanes have asked for.
     pub fetched: usize,
+    /// What each pool of preparers has been given.
+    pub tasks_given: [usize; 2],
     /// For [`Leader::hear`], once the executor is free.
     pub arrivals: VecDeque<(NodeId, Upward)>,
     /// If set, something arrives in the middle of any turn that is longer.
@@ -119,6 +121,7 @@ impl<B: Backing> Rig<B> {
                 sent: Vec::new(),
                 wants_confirmation: false,
                 fetched: 0,
+                tasks_given: [0; 2],
                 arrivals: VecDeque::new(),
                 lull_max: None,
                 cpu_tick: Duration::from_micros(20),
@@ -260,6 +263,7 @@ impl<B: Backing> Host for Desk<B> {
     }
 
     fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
+        self.tasks_given[tier.pool()] += tasks.len();
         self.tasks[tier.pool()].extend(tasks);
     }
 

@@ -98,7 +98,8 @@ impl Hinter {
             Some(HintFault::Late) => return self.late.push_back((now + WAIT_MAX, wanted.ticket)),
             _ if expected > WAIT_MAX || in_hand >= IN_HAND_MAX[self.tier.pool()] => {
                 self.skipped.increment(1);
-                return self.hints.push((wanted.ticket, Hint::default()));
+                let cost = self.tier.cost_min();
+                return self.hints.push((wanted.ticket, Hint { cost, ..Hint::default() }));
             }
             _ => {}
         }

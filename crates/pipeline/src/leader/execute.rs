@@ -301,7 +301,8 @@ impl Leader {
             slow.took = slow.took.max(if terms == Terms::HoldUp { HOLD_UP_MAX } else { took });
         } else if result.is_ok() && view.trace.is_real() && !blocks {
             let keys = (view.trace.packed_reads + view.trace.stray_reads) as usize;
-            self.costs.learn(Function::of(transaction), Cost::measured(transaction, keys, took));
+            let cost = Cost::measured(transaction, keys, took + job.set_up);
+            self.costs.learn(Function::of(transaction), cost);
         }
         match result {
             Ok(executed) if view.trace.is_real() => {

@@ -11,7 +11,7 @@ use super::job::{Job, Label, Parcel};
 use super::queue::Queue;
 use super::windows::Source;
 use super::{Host, Leader, Prepared, Stage, Task};
-use crate::cost::{Cost, Tier};
+use crate::cost::{Cost, Function, Tier};
 use crate::planted::{self, Bug};
 use crate::protocol::{Forward, Hint, Hinting, Reply, Stranded, Upward};
 use crate::room::has_room;
@@ -114,8 +114,7 @@ impl Leader {
 
     fn take_forward(&mut self, source: Source, gateway: u64, forward: Forward, bytes: usize) {
         let Forward { sender, nonce, function, mut proof, hinting, raw, .. } = forward;
-        // A slow one is charged only until its rehearsal, which takes nothing that payments need.
-        let cost = self.costs.guess(function).min(Tier::Slow.cost_min());
+        let cost = self.guess(function);
         let seat = self.windows.enter(sender, nonce, source, cost, self.now);
         let Some(turn) = self.admit(seat) else { return };
         if hinting == Hinting::IfAdmitted {
@@ -130,10 +129,15 @@ impl Leader {
             Label { gateway, bytes, since: self.now, ..Label::new(source, sender, seat, cost) };
         let expects_hint = self.wishes.hints && hinting != Hinting::No;
         self.intake.queue.push(
-            Parcel { label, raw, proof, hint: Hint::default() },
+            Parcel { label, function, raw, proof, hint: Hint::default() },
             turn,
             expects_hint,
         );
+    }
+
+    /// A slow job is charged only until its rehearsal, which takes nothing that payments need.
+    fn guess(&self, function: Function) -> Cost {
+        self.costs.guess(function).min(Tier::Slow.cost_min())
     }
 
     fn take_hint(&mut self, source: Source, mut hint: Hint) {
@@ -214,6 +218,16 @@ impl Leader {
             let label = &mut parcel.label;
             if self.windows.place(label.seat).is_none() && !planted::has(Bug::QueueWithdrawn) {
                 self.free_label(label);
+                continue;
+            }
+            // A burst is admitted before any of it has run. Its first jobs may have shown what it costs.
+            let cost = self.guess(parcel.function);
+            if cost.tier().pool() > pool {
+                label.cost = cost;
+                match self.charge(label.seat, cost) {
+                    Some(turn) => self.intake.queue.push(parcel, turn, false),
+                    None => self.free_label(label),
+                }
                 continue;
             }
             let pin = self.pending.pin();

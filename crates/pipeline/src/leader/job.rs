@@ -14,7 +14,7 @@ use super::intake::Intake;
 use super::origins::Origins;
 use super::pending::Pending;
 use super::windows::{Seat, Source};
-use crate::cost::{Cost, Tier};
+use crate::cost::{Cost, Function, Tier};
 use crate::protocol::Hint;
 use crate::warm::{Pack, Warmth};
 
@@ -73,6 +73,7 @@ impl Label {
 
 pub struct Parcel {
     pub(super) label: Label,
+    pub(super) function: Function,
     pub(super) raw: Bytes,
     pub(super) proof: Option<Proof>,
     pub(super) hint: Hint,
@@ -91,6 +92,8 @@ pub struct Job {
     pub(super) hinted: u32,
     /// The codes that it needs, and does not keep.
     pub(super) codes: u32,
+    /// See [`crate::warm::Warmed::set_up`].
+    pub(super) set_up: Duration,
     pub(super) slow: Option<Box<Slow>>,
     /// Times that it has waited: for reads of its own, and behind others' plans.
     pub(super) stalls: u8,
@@ -126,6 +129,7 @@ impl Job {
             digests: Digests::default(),
             hinted: 0,
             codes: 0,
+            set_up: Duration::ZERO,
             slow: None,
             stalls: 0,
             bounces: 0,

@@ -62,10 +62,11 @@ impl<B: Backing> Preparer<B> {
             self.check(parcels, &mut out);
         }
         self.warmer.turn(surroundings, |warmed| {
-            let Warmed { tag: mut job, warmth, pack, digests, tally, codes, .. } = warmed;
+            let Warmed { tag: mut job, warmth, pack, digests, tally, codes, set_up, .. } = warmed;
             job.label.pack_bytes = pack.bytes() + digests.bytes();
             (job.pack, job.digests, job.warmth) = (Some(pack), digests, warmth);
             (job.hinted, job.codes) = (tally.hinted - tally.needless, codes);
+            job.set_up = job.set_up.max(set_up);
             out.push(Prepared::Warm(job, tally));
         });
         out

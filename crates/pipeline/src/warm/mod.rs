@@ -184,6 +184,8 @@ pub struct Warmed<T> {
     pub cost: Cost,
     /// The codes that it is known to need, and that its pack lacks.
     pub codes: u32,
+    /// The part of its cost that no later run shows: recovering its authorities, and loading its cold code.
+    pub set_up: Duration,
     /// What the last pass read, if it was scouted.
     pub keys: Vec<Key>,
     pub witnesses: Vec<Witness>,
@@ -377,11 +379,16 @@ impl<T, B: Backing> Warmer<T, B> {
         };
         let transaction = &draft.order.transaction;
         let mut cost = Cost::measured(transaction, keys, draft.took[0] + draft.took[1]);
-        if warmth == Warmth::OutOfTime {
-            cost = cost.max(self.tier.next().cost_min());
+        match warmth {
+            Warmth::OutOfTime => cost = cost.max(self.tier.next().cost_min()),
+            Warmth::ColdCode => cost = cost.max(Tier::Large.cost_min()),
+            _ => {}
         }
         // Running out of the first tier shows only that it costs more, and the next will say how much.
-        if warmth == Warmth::Whole || (warmth, self.tier) == (Warmth::OutOfTime, Tier::Large) {
+        if matches!(
+            (warmth, self.tier),
+            (Warmth::Whole | Warmth::ColdCode, _) | (Warmth::OutOfTime, Tier::Large)
+        ) {
             self.costs.learn(Function::of(transaction), cost);
         }
         draft.finish(warmth, cost)
@@ -600,6 +607,7 @@ impl<T> Draft<T> {
             tally,
             cost,
             codes,
+            set_up: self.took[1],
             keys,
             witnesses,
         }
