@@ -33,6 +33,8 @@ pub(super) struct History<'a> {
     served: HashMap<usize, Progress>,
     /// Each fault's time, with its aftermath.
     troubles: Vec<Range<u64>>,
+    /// When each node may have begun a new run. A damaged one restarts by itself, at any later time.
+    restarts: Vec<(usize, Range<u64>)>,
 }
 
 pub(super) struct Transaction<'a> {
@@ -92,6 +94,7 @@ impl<'a> History<'a> {
             receipted: Progress::default(),
             served: HashMap::default(),
             troubles: Vec::new(),
+            restarts: Vec::new(),
         };
         for event in events {
             if let Event::Signed(signed) = event {
@@ -146,7 +149,13 @@ impl<'a> History<'a> {
                 self.blocks.insert(block.number, block);
                 return Ok(());
             }
-            Event::Fault { at, held_ms, .. } => {
+            Event::Started { at, node } => {
+                self.restarts.push((*node, *at..*at));
+                return Ok(());
+            }
+            Event::Fault { at, held_ms, kind, nodes } => {
+                let damaged = nodes.iter().filter(|_| kind == "flip");
+                self.restarts.extend(damaged.map(|node| (*node, *at..u64::MAX)));
                 self.troubles.push(*at..at + 1_000 * held_ms + AFTERMATH);
                 return Ok(());
             }
@@ -240,6 +249,11 @@ impl<'a> History<'a> {
     /// When a node first showed that it had `block`.
     pub fn served_at(&self, node: usize, block: u64) -> Option<u64> {
         self.served.get(&node)?.reached(block)
+    }
+
+    pub fn may_have_restarted(&self, node: usize, during: Range<u64>) -> bool {
+        let overlaps = |at: &Range<u64>| at.start <= during.end && during.start <= at.end;
+        self.restarts.iter().any(|(restarted, at)| *restarted == node && overlaps(at))
     }
 
     pub fn is_troubled(&self, span: Span) -> bool {

@@ -10,13 +10,16 @@ const SECOND: u64 = 1_000_000;
 const WINDOW: u64 = 2 * SECOND;
 /// A call that took longer may have met a failure that the record does not show.
 const UNTROUBLED: u64 = SECOND;
+/// The error of a node that has just started, and cannot tell whether a repeat is late.
+const UNDATED: &str = "applied as ";
 
 pub(super) fn transaction(history: &History, transaction: &Transaction, verdict: &mut Verdict) {
     let Transaction { signed, sends, place, .. } = transaction;
     let succeeded = |sent: &Sent| matches!(sent.answer, Answer::Receipt(_) | Answer::Hash(_));
     let is_duplicate = |sent: &Sent| matches!(sent.answer, Answer::Duplicate(_));
-    // Either tells the client not to send again.
-    let settles = |sent: &Sent| succeeded(sent) || is_duplicate(sent);
+    let is_undated = |sent: &Sent| matches!(&sent.answer, Answer::Error { message, .. } if message.starts_with(UNDATED));
+    // Each tells the client not to send again.
+    let settles = |sent: &Sent| succeeded(sent) || is_duplicate(sent) || is_undated(sent);
 
     // A receipt names its place, and is judged as durable.
     for sent in sends.iter().filter(|it| settles(it) && !matches!(it.answer, Answer::Receipt(_))) {
@@ -41,10 +44,12 @@ pub(super) fn transaction(history: &History, transaction: &Transaction, verdict:
         format!("{successes} calls succeeded for {signed:?}, among {inside:?}")
     });
 
-    // Later ones get the original answer, whatever has become of the node since.
-    for sent in sends.iter().filter(|sent| is_duplicate(sent)) {
+    // Later ones get the original answer. A restart may leave a node unsure, but never mistaken.
+    for sent in sends.iter().filter(|sent| is_duplicate(sent) || is_undated(sent)) {
         let Some(known) = history.served_at(sent.span.node, block) else { continue };
-        let is_late = sent.span.start > known + WINDOW + SECOND;
+        let may_be_unsure =
+            is_undated(sent) && history.may_have_restarted(sent.span.node, known..sent.span.end);
+        let is_late = sent.span.start > known + WINDOW + SECOND && !may_be_unsure;
         verdict.check(Promise::ResubmissionIsSafe, !is_late, || {
             format!("{sent:?}, though that node had served its block, {block}, at {known}")
         });

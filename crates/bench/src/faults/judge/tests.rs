@@ -324,6 +324,19 @@ fn a_node_that_has_long_known_of_a_commit_gives_the_original_answer() {
 }
 
 #[test]
+fn a_node_is_unsure_only_of_what_is_committed_and_only_after_a_restart() {
+    let unsure = |id, at| sent(id, 0, at, error(4, "applied as 0x00; do not sign again"));
+    assert_eq!(broken_with([unsure(2, 11)]), [SuccessMeansCommitted]);
+    let after = |event| broken_with([event, unsure(0, 2 * LATER)]);
+    let fault = |kind: &str| Event::Fault { at: 0, kind: kind.into(), nodes: vec![0], held_ms: 1 };
+    assert_eq!([after(Event::Started { at: LATER, node: 0 }), after(fault("flip"))], [[]; 2]);
+    for event in [(0, 0), (LATER, 1)].map(|(at, node)| Event::Started { at, node }) {
+        assert_eq!(after(event), [ResubmissionIsSafe]);
+    }
+    assert_eq!(after(fault("pause")), [ResubmissionIsSafe]);
+}
+
+#[test]
 fn the_pending_nonce_covers_receipts_from_any_node() {
     let pending = |start| Event::Read(read(1, start, None, &[(Item::Nonce(0), 1)]));
     assert_eq!(broken_with([pending(36)]), [PendingCoversReceipts]);
