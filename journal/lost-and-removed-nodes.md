@@ -61,12 +61,37 @@ question is whether the good world may be made to stop.
 
 | Case | Now |
 |---|---|
-| A majority of old disks | Excused by the design. The good world is any power cut |
+| A majority of old disks | Excused by the design. The good world is any power cut. [Narrowed](#a-note-outside-the-data) to folders that go back whole |
 | A removed node that runs | Closed, above |
 | A node whose addition failed | Closed. Its log listed five, and so let four old founders muster without the operator's word. The shorter of the two lists now decides |
-| Five that an earlier release let grow to eleven, all on disks of that time | The good world is the upgrade of any cluster of 5 to 15, so no rule that lets those start by themselves can tell. The bad one is visible beforehand, in the leader's log: `status` reports it until a node of that time is silenced. Closed from the first upgraded run on: a node that catches up among eleven or more notes in `keys/grown` which entry names them, and a log that ends before it counts as empty. That needs no new message. It leaves folders that go back whole, keys and all, which is why the warning stays |
+| Five that an earlier release let grow to eleven, all on disks of that time | The good world is the upgrade of any cluster of 5 to 15, so no rule that lets those start by themselves can tell. The bad one is visible beforehand, in the leader's log: `status` reports it until a node of that time is silenced. Closed from the first upgraded run on by [one founder's note](#a-note-outside-the-data). That leaves five folders that all go back whole, which is why the warning stays |
 | Four founders get their first folders again within the hour | Closed. The good world is a first start of four, which now needs `resume` like any other start of four, and the `made` file is gone. Spoiling the operator's copies in `add-node` came first, and missed copies taken elsewhere. Refusing growth to nine in the first hour would rest on the clocks of the four old nodes, which may be wrong |
-| A last write that is damaged before the commit mark is synced | Closed for a majority of damaged or empty disks: a write that is unreadable, and not just short, makes its disk count as empty. Four old disks and one such write are the same bytes as a power cut that tore the leader's write. Telling them apart takes a second fsync before each acknowledgement, or an operator after any torn write. Five faults alone are no excuse, since past a minority the design allows a stop and not a loss. The excuse is that no disk shows a *committed* entry to be missing, so all five count as old, as do four old disks and an empty one. A narrower rule is possible and not built: stop when no log reaches past the unreadable write. It would make some real power cuts wait for an operator |
+| A last write that is damaged before the commit mark is synced | Closed for a majority of damaged or empty disks: a write that is unreadable, and not just short, makes its disk count as empty. Four old disks and one such write are the same bytes as a power cut that tore the leader's write. Telling them apart takes a second fsync before each acknowledgement, or an operator after any torn write. Five faults alone are no excuse, since past a minority the design allows a stop and not a loss. The excuse is that no disk shows a *committed* entry to be missing, so all five count as old. So do four old disks and an empty one: an empty disk is byte for byte the first disk of a node that was added. A narrower rule is possible and not built: stop when no log reaches past the unreadable write. It would make some real power cuts wait for an operator |
+
+## A note outside the data
+
+The design forbids a start "while a disk shows that committed entries are missing". A node's folder did show that, unheeded: when only `data/` goes back, the file
+`settled` still names a later block. Two old disks and an emptied one, among five, would have lost every receipt since the copies.
+
+| Option | Verdict |
+|---|---|
+| `keys/grown`: in a cluster of eleven or more, note the entry that names the members, and count an older log as empty | Built first. Five old founders, two with the note, lost 50 of 50 receipts, since two empty disks are a minority |
+| The same, and send it in the answer to a poll, so that one note stops the muster | Built next. It closed that case and no other |
+| Go by `settled` | It is 2 s behind, and names a block, which consensus cannot compare with a log |
+| **`remembered`: every node notes its last applied entry, and the rest as before** | Chosen. `keys/grown` was its special case, and is gone |
+
+The note is never needed, so the argument in the docs does not rest on it, and the other tests still blank it when a disk goes back. It can only stop a muster, and only
+if a committed entry is on no log, or a majority of the disks are at fault. A hundred storms in which notes outlast their disks check that. Its checksum covers the
+cluster's certificate, because a restored folder may be copied over a lost one.
+
+## A block that never was
+
+Cold starts under load aborted a node: "it is told of every block, once". It had led, been cut off, and kept a tail of uncommitted blocks on its disk. The new leader's entries replace those
+in memory at once, and on the disk a few fsyncs later. The herald, which runs ahead of the disk, read its way up from the store's last flush in batches, and one batch reached into the old
+tail. It took those blocks for the committed ones. The abort was the lucky outcome: a herald over 16 MiB behind on a serving node could have answered a call from such a block.
+
+It now takes from the disk only what comes before the entries in memory. The other readers were checked: the applier stays within what is durable, and the loader compares each entry's term.
+The simulation could not find this, since its herald reads the log as the core sees it. A test of `replication` holds the disk back instead.
 
 ## A cold start beside empty disks
 
@@ -85,6 +110,7 @@ A stand-in speaks only for a disk that shows nothing. One whose log is gone but 
 |---|---|---|---|
 | A forced start by a bare majority | Yes | Yes | Yes |
 | A forced start by the members of an old log | Yes | Not tried | Yes |
+| A muster past an entry that a node remembers | Not tried | Needs a majority of old disks | Yes |
 | A dismissal before the removal has committed | Yes | Yes | |
 | Growth past a removed node that may not know; a failed addition that makes four founders five | Needs over five nodes | Not tried | Yes, each |
 

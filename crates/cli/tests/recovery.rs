@@ -65,6 +65,8 @@ impl Cluster {
         let end = eventually("the leader's log is read", || log(self.nodes.leader())).end().index;
         for id in self.nodes.ids() {
             eventually("the mark moves", || log(id)?.commit_mark().filter(|it| it.index >= end));
+            let noted = || fs::read_to_string(self.note(id)).ok()?.split(' ').nth(1)?.parse().ok();
+            eventually("the note moves", || noted().filter(|index: &u64| *index >= end));
         }
     }
 
@@ -91,7 +93,17 @@ impl Cluster {
         self.nodes.wait_until_serving(id);
     }
 
+    fn note(&self, id: u8) -> PathBuf {
+        NodeFolder::new(self.nodes.node_dir(id)).remembered_file()
+    }
+
+    /// As if the whole folder went back, so that nothing shows it.
     fn roll_back(&self, id: u8) {
+        self.roll_back_data(id);
+        fs::write(self.note(id), "").unwrap();
+    }
+
+    fn roll_back_data(&self, id: u8) {
         fs::remove_dir_all(self.data(id)).unwrap();
         fs::rename(self.saved(id), self.data(id)).unwrap();
     }
@@ -466,6 +478,25 @@ fn a_last_write_that_is_unreadable_on_a_majority_stops_the_cluster() {
     assert!(!Log::garbled_mark(&cluster.data(0).join("log")).exists());
 }
 
+/// Of the three holders two go back whole, and one loses only its `data/`.
+#[test]
+fn old_disks_and_an_empty_one_that_make_a_majority_wait_for_the_entries_that_it_remembers() {
+    let mut cluster = Cluster::start(5);
+    (0..2).for_each(|id| cluster.save(id));
+    cluster.kill(3..5);
+    cluster.pay(10);
+    cluster.kill(0..3);
+    (0..2).for_each(|id| cluster.roll_back(id));
+    fs::rename(cluster.data(2), cluster.saved(2)).unwrap();
+    cluster.run(0..5);
+    cluster.await_alarm(4, "node 2 once saw entry");
+    cluster.assert_stopped();
+    cluster.kill([2]);
+    cluster.roll_back_data(2);
+    cluster.run([2]);
+    cluster.check();
+}
+
 /// Five founders, grown to twelve, with their first disks saved. No command makes such a log now, so
 /// the changes are written into it.
 fn grown_by_an_earlier_release() -> Cluster {
@@ -494,11 +525,11 @@ fn grown_by_an_earlier_release() -> Cluster {
 fn one_founder_that_remembers_the_growth_stops_five_old_disks() {
     let mut cluster = grown_by_an_earlier_release();
     cluster.kill(0..12);
-    (0..5).for_each(|id| cluster.roll_back(id));
-    (0..4).for_each(|id| fs::remove_file(cluster.nodes.node_dir(id).join("keys/grown")).unwrap());
+    (0..4).for_each(|id| cluster.roll_back(id));
+    cluster.roll_back_data(4);
     let waits = |cluster: &mut Cluster| {
         cluster.run(0..5);
-        (0..4).for_each(|id| cluster.await_alarm(id, "node 4 once saw entry 9 commit"));
+        (0..4).for_each(|id| cluster.await_alarm(id, "node 4 once saw entry"));
         cluster.assert_stopped();
     };
     waits(&mut cluster);
@@ -518,8 +549,8 @@ fn one_founder_that_remembers_the_growth_stops_five_old_disks() {
 fn a_remembered_growth_that_no_log_holds_is_given_up_only_by_force() {
     let mut cluster = grown_by_an_earlier_release();
     cluster.kill(0..12);
-    (0..5).for_each(|id| cluster.roll_back(id));
-    (0..4).for_each(|id| fs::remove_file(cluster.nodes.node_dir(id).join("keys/grown")).unwrap());
+    (0..4).for_each(|id| cluster.roll_back(id));
+    cluster.roll_back_data(4);
     cluster.run(0..5);
     cluster.await_alarm(0, "forewarn resume --lost 4");
     succeeds(&mut cluster.nodes.command(&["resume", "--lost", "4,5,6,7,8,9,10,11"]));
@@ -534,7 +565,7 @@ fn a_remembered_growth_that_no_log_holds_is_given_up_only_by_force() {
 fn five_that_an_earlier_release_let_grow_to_eleven_do_not_start_on_old_disks_and_are_reported() {
     let mut cluster = grown_by_an_earlier_release();
     cluster.kill(0..12);
-    (0..5).for_each(|id| cluster.roll_back(id));
+    (0..5).for_each(|id| cluster.roll_back_data(id));
     cluster.run(0..5);
     cluster.await_alarm(0, "the members [0, 1, 2, 3, 4] have lost their disks");
     cluster.assert_stopped();

@@ -4,8 +4,8 @@
 //! forewarn.toml     the configuration
 //! keys/             the node's certificate and key; keys/for-testing allows fault switches
 //! keys/removed      the node has been removed, and never votes again
-//! keys/grown        in a cluster of eleven or more, the term and index of an entry that names its members
 //! lock              held with flock by the process that has the folder open
+//! remembered        a recent entry that the node has applied, which shows if data/ goes back
 //! settled           a block that the node has known of for 2 s, and its hash
 //! data/             everything else; empty it and the node fetches it again from its peers
 //! ```
@@ -14,8 +14,6 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-
-use forewarn_types::LogId;
 
 use crate::{ConfigError, NodeConfig};
 
@@ -52,6 +50,10 @@ impl NodeFolder {
 
     pub fn data(&self) -> PathBuf {
         self.0.join("data")
+    }
+
+    pub fn remembered_file(&self) -> PathBuf {
+        self.0.join("remembered")
     }
 
     pub fn settled_file(&self) -> PathBuf {
@@ -103,24 +105,6 @@ impl NodeFolder {
 
     pub fn is_removed(&self) -> Result<bool, ConfigError> {
         self.removal_mark().try_exists().map_err(failed(&self.removal_mark()))
-    }
-
-    /// The default if there is no readable record.
-    pub fn grown_at(&self) -> LogId {
-        let text = fs::read_to_string(self.growth_mark()).unwrap_or_default();
-        let parse = |(term, index): (&str, &str)| {
-            Some(LogId { term: term.parse().ok()?, index: index.parse().ok()? })
-        };
-        text.trim().split_once(' ').and_then(parse).unwrap_or_default()
-    }
-
-    pub fn note_grown_at(&self, LogId { term, index }: LogId) -> Result<(), ConfigError> {
-        replace_file(&self.growth_mark(), &format!("{term} {index}\n"))?;
-        File::open(self.keys()).and_then(|dir| dir.sync_all()).map_err(failed(&self.keys()))
-    }
-
-    fn growth_mark(&self) -> PathBuf {
-        self.keys().join("grown")
     }
 
     fn removal_mark(&self) -> PathBuf {

@@ -43,6 +43,7 @@ pub enum Bug {
     MusterWithoutRemovedNode,
     MusterOfFounders,
     MusterOfFoundersAndJoiner,
+    MusterPastRememberedEntry,
     ForceOfMajority,
     ForceOfOldMembers,
     DismissBeforeCommit,

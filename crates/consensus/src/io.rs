@@ -184,8 +184,8 @@ pub enum Wait {
     )]
     EmptyDisks(Vec<NodeId>),
     #[error(
-        "node {node} once saw entry {index} commit, and every log that answers is older. Start the \
-         members that joined since. If none has it, give it up with `forewarn resume --lost {node}`"
+        "node {node} once saw entry {index} commit, and every log that answers is older. Start any \
+         other members. If none has it, give it up with `forewarn resume --lost {node}`"
     )]
     Forgotten { node: NodeId, index: u64 },
     #[error(

@@ -124,7 +124,9 @@ impl Core {
                 return Err(Wait::EmptyDisks(empty));
             }
             let newest = present().map(|(_, answer)| answer.last).max();
-            if let Some((&node, answer)) = present().find(|(_, it)| Some(it.remembered) > newest) {
+            if let Some((&node, answer)) = present().find(|(_, it)| Some(it.remembered) > newest)
+                && !planted!(self.config, MusterPastRememberedEntry)
+            {
                 return Err(Wait::Forgotten { node, index: answer.remembered.index });
             }
             // An addition that is in doubt may have failed, and left a list that is one shorter.

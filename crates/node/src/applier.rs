@@ -138,7 +138,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
     fn serve(&mut self) {
         let (node, Replica { log, ledger, router, .. }) = (self.rest.0, self.replica);
         node.site.caught_up();
-        crate::growth::note(&node.folder, log, ledger.position().index);
+        node.remembered.clone().keep(log.clone(), ledger.clone());
         crate::settled::resume(node.folder.settled_file(), ledger.clone(), router.clone());
         self.replica.caught_up.store(true, Ordering::Release);
         tracing::info!(head = self.head(), "caught up");

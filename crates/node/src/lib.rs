@@ -9,9 +9,9 @@ mod backend;
 mod clock;
 mod correction;
 mod gauges;
-mod growth;
 #[cfg(feature = "planted-bugs")]
 mod planted;
+mod remembered;
 mod removal;
 mod replica;
 mod retry;
@@ -39,6 +39,7 @@ use forewarn_rejoin::Site;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
 
+use crate::remembered::Remembered;
 use crate::replica::Replica;
 pub use crate::signals::StopSignals;
 
@@ -62,6 +63,7 @@ struct Node {
     damaged: watch::Sender<bool>,
     restart_asked: Notify,
     removed: Arc<AtomicBool>,
+    remembered: Remembered,
     program: PathBuf,
     /// Unix time.
     started_ms: u64,
@@ -117,12 +119,14 @@ impl Node {
         if let Some(delay) = config.faults.fill_delay {
             disk.delay_reads(delay);
         }
+        let credentials =
+            Credentials::load(&folder.keys()).context("cannot load the node's keys")?;
+        let remembered = Remembered::new(&folder, &credentials);
         let options = forewarn_peers::Options {
             id: config.id,
             listen: config.listen.peers.clone(),
             members: config.cluster.members.clone(),
-            credentials: Credentials::load(&folder.keys())
-                .context("cannot load the node's keys")?,
+            credentials,
             genesis: config.cluster.genesis,
         };
         let peers = Peers::start(options)
@@ -141,6 +145,7 @@ impl Node {
             damaged,
             restart_asked,
             removed,
+            remembered,
             program: start.program.clone(),
             started_ms,
             replica: OnceLock::new(),

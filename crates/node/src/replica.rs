@@ -47,7 +47,7 @@ impl Replica {
         };
         let (mut stand_in, removed) = (None, node.removed.clone());
         let may_vote = move || !removed.load(Ordering::SeqCst);
-        let remembered = node.folder.grown_at();
+        let remembered = node.remembered.recall();
         let Opened { writer, reader, ledger, copied } =
             site.open(&options, || stand_in = Some(StandIn::start(peers, remembered, may_vote)))?;
         drop(stand_in);

@@ -91,6 +91,11 @@ impl Authority {
 }
 
 impl Credentials {
+    /// See [`Authority::certificate`].
+    pub fn authority(&self) -> &str {
+        &self.authority
+    }
+
     /// Writes `authority.pem`, `node.pem` and `node.key`.
     pub fn save(&self, dir: &Path) -> io::Result<()> {
         write_private(dir, AUTHORITY_CERTIFICATE, &self.authority)?;

@@ -7,7 +7,7 @@ use forewarn_block::Block;
 use forewarn_consensus::{Alarm, Core, Event, LogWrite, Message, Output, StandIn, Wait};
 use forewarn_replication::apply::{Applier, Herald, Mailbox};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, NodeId, Payload};
+use forewarn_types::{Entry, LogId, NodeId, Payload};
 use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
@@ -23,6 +23,8 @@ pub struct Node {
     pub alarm: Option<Alarm>,
     /// Recorded with its keys, so no change of disk undoes it.
     pub removed: bool,
+    /// An entry that it has applied, by a note that likewise outlasts its disk.
+    pub remembered: LogId,
     pub memory: Memory,
 }
 
@@ -251,7 +253,11 @@ impl World {
                 }
                 process.announced = index;
                 if self.rng.random_bool(0.2) {
-                    node.disk.durable.commit_mark = Some(written.log[index as usize - 1].id);
+                    let mark = written.log[index as usize - 1].id;
+                    node.disk.durable.commit_mark = Some(mark);
+                    if self.setup.remembers && process.is_serving {
+                        node.remembered = mark;
+                    }
                 }
             }
             Event::Leading { .. } => self.force = None,

@@ -27,6 +27,8 @@ pub struct Setup {
     pub block_gap_ms_max: u64,
     /// An empty disk copies the chain for up to this long, and has only a stand-in meanwhile.
     pub copy_ms_max: u64,
+    /// Whether nodes keep their notes when their disks go back. Without them the rules have less to go by.
+    pub remembers: bool,
     pub load: Load,
     pub consensus: Config,
     pub wiring_bug: Option<WiringBug>,
@@ -43,6 +45,7 @@ impl Setup {
             spares: 0,
             block_gap_ms_max: 20,
             copy_ms_max: 0,
+            remembers: false,
             load: Load::LIGHT,
             consensus,
             wiring_bug: None,
@@ -200,7 +203,7 @@ impl World {
         if !is_bare || self.setup.copy_ms_max == 0 || node.process.is_some() || node.removed {
             self.boot(id);
         } else if !self.copying.contains_key(&id) {
-            let stand_in = StandIn { nonce: self.rng.random(), remembered: LogId::default() };
+            let stand_in = StandIn { nonce: self.rng.random(), remembered: node.remembered };
             self.copying.insert(id, stand_in);
             let at_ms = self.now_ms + self.rng.random_range(0..=self.setup.copy_ms_max);
             self.schedule(at_ms, id, Input::Copied(stand_in));
@@ -228,7 +231,7 @@ impl World {
             applied,
             commit_mark: image.commit_mark,
             copied: image.copied,
-            remembered: LogId::default(),
+            remembered: node.remembered,
         };
         // Its replica is in memory, so it applies from the first entry.
         let mut mailbox = Mailbox::new(0);

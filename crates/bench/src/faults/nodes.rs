@@ -201,6 +201,8 @@ impl Node {
 
     pub fn roll_back(&mut self) -> Result<()> {
         self.kill();
+        // Otherwise the node could tell that its data is old.
+        fs::write(self.dir.join("remembered"), "")?;
         mirror(&self.dir.join("old-data"), &self.dir.join("data"))
     }
 

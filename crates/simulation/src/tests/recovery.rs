@@ -284,6 +284,28 @@ fn a_forced_start_waits_for_every_member_that_is_not_named() {
     });
 }
 
+/// All five holders go back, and only one of them keeps its note.
+#[test]
+fn one_note_stops_a_majority_of_old_disks() {
+    needs_its_rule(Bug::MusterPastRememberedEntry, 9, |world| {
+        world.setup.remembers = true;
+        let old: Vec<_> = (0..5).map(|id| world.backup(id)).collect();
+        relapse(world, &[], 0, |world| {
+            (5..9).for_each(|id| world.isolate(id));
+            Ok(())
+        })?;
+        let newest = world.backup(0);
+        (0..).zip(old).for_each(|(id, image)| world.restore(id, image));
+        (0..4).for_each(|id| world.nodes[id].remembered = Default::default());
+        world.ids().for_each(|id| world.start(id));
+        world.run_for(60_000)?;
+        let waiting = world.status(8).expect("it runs").waiting;
+        assert!(matches!(waiting, Some(Wait::Forgotten { node: 4, .. })), "{waiting:?}");
+        world.restore(0, newest);
+        Ok(())
+    });
+}
+
 #[test]
 fn an_abandoned_force_lapses() -> Checked {
     let mut world = World::new(Setup::nine(0));

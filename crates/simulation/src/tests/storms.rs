@@ -25,6 +25,14 @@ fn forced_starts_lose_only_what_the_lost_members_held() {
 }
 
 #[test]
+fn notes_that_outlast_their_disks_stop_no_cluster_that_may_go_on() {
+    check_seeds(|seed, trace| {
+        let run = [run, run_forced][seed as usize % 2];
+        run(seed, |setup: &mut Setup| (setup.trace, setup.remembers) = (trace, true))
+    });
+}
+
+#[test]
 fn a_forced_start_by_a_bare_majority_is_caught() {
     let broken = |seed| run_forced(seed, in_core(Bug::ForceOfMajority)).err();
     (0..2_000).filter_map(broken).find(|it| it.promise == Promise::NeverLost).expect("no seed");

@@ -1,0 +1,98 @@
+//! A recent entry that the node has applied, kept outside `data/`.
+//!
+//! An old copy of `data/` looks like a clean restart, and a majority of them like a power cut. Beside
+//! this note such a log shows that it is old, and one note is enough to stop a muster that lacks its
+//! entry. A note that is stale, torn or missing only claims less.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use alloy_primitives::keccak256;
+use forewarn_config::NodeFolder;
+use forewarn_ledger::Ledger;
+use forewarn_log::LogReader;
+use forewarn_peers::Credentials;
+use forewarn_types::{LogId, Niceness};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// Seldom enough that the log's own syncs hardly ever queue behind one.
+const SYNC_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub(crate) struct Remembered {
+    path: PathBuf,
+    /// In the checksum, since a restored cluster's folder may be copied over one of the lost cluster's.
+    cluster: String,
+}
+
+impl Remembered {
+    pub fn new(folder: &NodeFolder, credentials: &Credentials) -> Self {
+        Self { path: folder.remembered_file(), cluster: credentials.authority().into() }
+    }
+
+    /// The default if there is no sound note.
+    pub fn recall(&self) -> LogId {
+        let text = fs::read_to_string(&self.path).unwrap_or_default();
+        let mut numbers = text.split(' ').map(|number| number.parse().ok());
+        let mut next = || numbers.next().flatten().unwrap_or(0);
+        let id = LogId { term: next(), index: next() };
+        if text.starts_with(&self.note(id)) { id } else { LogId::default() }
+    }
+
+    /// For a node that has just caught up. What it remembered until now, the cluster either holds or
+    /// was forced to give up.
+    pub fn keep(self, log: LogReader, ledger: Ledger) {
+        let keep = move || {
+            Niceness::Upkeep.set();
+            let (mut sync_at, mut has_warned) = (Instant::now(), false);
+            loop {
+                let applied = ledger.position().index;
+                let syncs = sync_at <= Instant::now();
+                if syncs {
+                    sync_at = Instant::now() + SYNC_INTERVAL;
+                }
+                if let Err(error) = self.overwrite(log.shape().id_at(applied), syncs)
+                    && !std::mem::replace(&mut has_warned, true)
+                {
+                    tracing::warn!("cannot write {}: {error}", self.path.display());
+                }
+                thread::sleep(INTERVAL);
+            }
+        };
+        if let Err(error) = thread::Builder::new().name("remembered".into()).spawn(keep) {
+            tracing::warn!("cannot note the applied entries: {error}");
+        }
+    }
+
+    /// Always of one length.
+    fn note(&self, LogId { term, index }: LogId) -> String {
+        let id = format!("{term:020} {index:020}");
+        format!("{id} {}\n", keccak256(format!("{id}{}", self.cluster)))
+    }
+
+    /// In place, so that it needs no room, and a process that is killed leaves one note or the other.
+    fn overwrite(&self, id: LogId, syncs: bool) -> io::Result<()> {
+        let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
+        file.write_all_at(self.note(id).as_bytes(), 0)?;
+        if syncs { file.sync_data() } else { Ok(()) }
+    }
+}
+
+#[test]
+fn a_note_that_is_damaged_or_of_another_cluster_claims_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let of = |cluster: &str| Remembered { path: dir.path().join("note"), cluster: cluster.into() };
+    let (own, id) = (of("own"), LogId { term: 3, index: 77 });
+    assert_eq!(own.recall(), LogId::default());
+    own.overwrite(id, true).unwrap();
+    assert_eq!([own.recall(), of("other").recall()], [id, LogId::default()]);
+    for at in 0..own.note(id).len() {
+        let mut bytes = own.note(id).into_bytes();
+        bytes[at] ^= 1;
+        fs::write(&own.path, bytes).unwrap();
+        assert_eq!(own.recall(), LogId::default());
+    }
+}
