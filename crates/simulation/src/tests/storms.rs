@@ -253,19 +253,33 @@ fn a_pack_older_than_the_executors_memory_is_caught() {
     assert_caught(in_pipeline(planted::Bug::TrustOldPacks), Promise::Replayable);
 }
 
-/// Storms seldom depose a leader that has no block in flight, so this does it in a lull.
+/// Storms seldom depose a leader that has no block in flight. Here a wallet spends its money, and is paid
+/// under the next leader. Then it asks the old one to pay again.
 #[test]
 fn a_refusal_from_a_deposed_leader_is_caught() {
     let depose = |seed, wiring_bug| {
-        let mut setup = Setup { wiring_bug, ..Setup::nine(seed) };
+        let load = Load { burst_max: 0, halts: 0.0, ..Load::LIGHT };
+        let mut setup = Setup { load, wiring_bug, ..Setup::nine(seed) };
         setup.consensus.quorum_ms = 3_000;
         let mut world = World::new(setup);
         world.ids().for_each(|id| world.start(id));
-        world.run_for(3_500)?;
-        world.isolate(world.leader().expect("it has settled"));
-        world.run_for(2_500)
+        world.settle(5_000)?;
+        let pay = |world: &mut World, through: NodeId, sender: usize, nonce: usize| {
+            let process = world.nodes[usize::from(through)].process.as_mut().expect("it runs");
+            let payment = WORKLOAD.senders[sender].transactions[nonce][0].clone();
+            process.station.send(payment, (None, false), world.now_ms, &mut world.books);
+        };
+        let leader = world.leader().expect("it has settled");
+        (0..2).for_each(|nonce| pay(&mut world, leader, 0, nonce));
+        world.run_for(1_000 + seed % 10 * 100)?;
+        world.isolate(leader);
+        pay(&mut world, (leader + 1) % 9, WORKLOAD.senders.len() - 1, 0);
+        world.run_until(2_000, |world| world.books.transactions() == 3)?;
+        pay(&mut world, leader, 0, 2);
+        world.run_for(1_000)
     };
     assert_story_catches(depose, Some(WiringBug::RefuseUnconfirmed), Promise::TrueRefusals);
+    (0..20).for_each(|seed| depose(seed, None).unwrap());
 }
 
 #[test]
