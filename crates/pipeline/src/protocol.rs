@@ -137,6 +137,8 @@ pub struct Wishes {
     pub is_wary: bool,
     /// The cost that it can complete in a second, for whichever node leads next.
     pub capacity: u32,
+    /// It would ignore the keys of a hint from this gateway that [asks](Hint::asks) for more.
+    pub asks_max: u32,
 }
 
 /// From the leader to a gateway.
@@ -249,6 +251,7 @@ impl Wire for Wishes {
         out.extend([self.hints, self.is_wary].map(u8::from));
         out.push(self.witness_bits.unwrap_or(u8::MAX));
         out.extend_from_slice(&self.capacity.to_le_bytes());
+        out.extend_from_slice(&self.asks_max.to_le_bytes());
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -261,6 +264,7 @@ impl Wire for Wishes {
                 _ => return Err(DecodeError("a bucket has over 32 bits")),
             },
             capacity: u32::from_le_bytes(reader.array()?),
+            asks_max: u32::from_le_bytes(reader.array()?),
         })
     }
 }

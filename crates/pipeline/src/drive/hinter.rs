@@ -78,7 +78,13 @@ impl Hinter {
         }
         let has_outbox = !self.hints.is_empty() && {
             shared.with_gateway(|gateway, now, _| {
-                self.hints.drain(..).for_each(|(ticket, hint)| gateway.hinted(ticket, hint, now));
+                for (ticket, mut hint) in self.hints.drain(..) {
+                    // Keys that the leader would ignore must not crowd witnesses off the link.
+                    if hint.asks() > gateway.wishes().asks_max {
+                        hint.strip();
+                    }
+                    gateway.hinted(ticket, hint, now);
+                }
             });
             shared.flush()
         };

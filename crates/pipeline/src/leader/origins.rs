@@ -19,6 +19,8 @@ use crate::warm::Tally;
 const PROOFS_IGNORED_FOR: Duration = Duration::from_secs(10);
 /// The keys that wait to be judged may be this many times those that a follower may yet waste.
 const UNJUDGED_FACTOR: f32 = 8.0;
+/// Hints that ask for no more are always sent. They take little of the link, and show what is ignored.
+const ASKS_SHORT: u32 = 48;
 
 /// What a follower may yet cost the leader. Useful hints earn it back, and time does slowly.
 struct Allowance {
@@ -47,6 +49,8 @@ pub(super) struct Origin {
     keys: Allowance,
     /// Keys that are read on its word, and not yet judged.
     unjudged: u32,
+    /// It was last told that it may send long hints.
+    sends_long_hints: bool,
     /// Witnesses that may fail, each a 2^-64 chance at a forgery. Honest ones fail when their bucket
     /// is written on the way, so four that pass earn one.
     witnesses: Allowance,
@@ -72,6 +76,7 @@ impl Origin {
             replies: Vec::new(),
             keys: Allowance { left: 4096.0, min: -256.0, max: 16_384.0, per_second: 250.0 },
             unjudged: 0,
+            sends_long_hints: false,
             witnesses: Allowance { left: 256.0, min: -16.0, max: 256.0, per_second: 16.0 },
             proofs_from: Duration::ZERO,
             counters: [
@@ -98,6 +103,15 @@ impl Origin {
                 hint.witnesses = Default::default();
             }
         }
+    }
+
+    fn asks_max(&self) -> u32 {
+        ((self.keys.left * UNJUDGED_FACTOR) as u32).max(ASKS_SHORT)
+    }
+
+    /// A flood must stop at once. Other changes can wait for a beacon.
+    fn must_be_told(&self) -> bool {
+        self.sends_long_hints && self.asks_max() == ASKS_SHORT
     }
 
     pub fn may_prove(&self, now: Duration) -> bool {
@@ -197,16 +211,19 @@ impl Origins {
         }
     }
 
-    /// The gateways that are owed replies.
+    /// The gateways that are owed a message.
     pub fn take_owed(&mut self) -> Vec<NodeId> {
-        let owed = self.by_node.iter().filter(|(_, origin)| !origin.replies.is_empty());
-        if take(&mut self.has_replies) { owed.map(|(node, _)| *node).collect() } else { Vec::new() }
+        self.has_replies = false;
+        let is_owed = |origin: &Origin| !origin.replies.is_empty() || origin.must_be_told();
+        self.by_node.iter().filter(|(_, origin)| is_owed(origin)).map(|(node, _)| *node).collect()
     }
 
     /// The next message for a gateway, with all that it is owed.
     pub fn write(&mut self, node: NodeId, term: u64, wishes: Wishes) -> Downward {
         let origin = self.get(node);
         origin.sent += 1;
+        let wishes = Wishes { asks_max: origin.asks_max(), ..wishes };
+        origin.sends_long_hints = wishes.asks_max > ASKS_SHORT;
         // The gateway takes a wrong number for a lost message, and starts another round.
         let (round, sequence) = (origin.round, origin.epoch.map_or(u64::MAX, |_| origin.sent - 1));
         Downward { term, wishes, round, sequence, replies: take(&mut origin.replies) }

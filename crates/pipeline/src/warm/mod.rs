@@ -163,9 +163,9 @@ pub enum Warmth {
 /// What came of a transaction's reads.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
-    /// Keys that were read because the hint named them.
+    /// Keys that were read because the hint named them, or that it named far beyond a program's.
     pub hinted: u32,
-    /// Those of them that a scout then did without.
+    /// Those of them that a scout or the program did without.
     pub needless: u32,
     pub witnessed: u32,
     /// Witnesses that were tried and failed.
@@ -589,7 +589,7 @@ impl<T> Draft<T> {
         let codes = self.values.keys().chain(unread).filter(|key| is_code(key)).count() as u32;
         // The executor judges a hint by its reads of the pack, so an account's code counts with it.
         self.tally.hinted = self.tally.hinted.saturating_sub(code::forget(&mut self.values));
-        let Order { tag, transaction, sender, .. } = self.order;
+        let Order { tag, transaction, sender, hint, .. } = self.order;
         let pack = match self.phase {
             Phase::Program(run) => Pack::Run(run),
             _ => Pack::Values(self.values),
@@ -597,6 +597,11 @@ impl<T> Draft<T> {
         let Self { mut tally, keys, hinted, digests, witnesses, .. } = self;
         let needless = hinted.iter().filter(|key| !keys.contains(key)).count();
         tally.needless = tally.hinted.min(needless as u32);
+        // A follower that lacks the program names about the keys that it reads.
+        if let Pack::Run(run) = &pack {
+            tally.hinted = hint.keys.len().saturating_sub(2 * run.reads().len()) as u32;
+            tally.needless = tally.hinted;
+        }
         Warmed {
             tag,
             transaction,

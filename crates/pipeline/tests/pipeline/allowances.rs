@@ -29,8 +29,8 @@ pub fn forward(ticket: u64, checked: &Checked) -> Forward {
 }
 
 /// Follower 0 names 1,000 new keys for each transaction. The others name the right one.
-fn flooded(wallets: usize) -> Cluster {
-    let (mut cluster, mut next) = (Cluster::new(CODE, wallets), 1 << 20);
+fn flooded(code: &[u8], wallets: usize) -> Cluster {
+    let (mut cluster, mut next) = (Cluster::new(code, wallets), 1 << 20);
     cluster.hint = Box::new(move |node, checked| {
         next += 1000;
         let keys =
@@ -44,7 +44,7 @@ fn flooded(wallets: usize) -> Cluster {
 fn a_follower_that_floods_is_soon_ignored_and_the_others_are_not() {
     // All at once, and spread over time.
     for per_tick in [2000, 1] {
-        let mut cluster = flooded(2000);
+        let mut cluster = flooded(CODE, 2000);
         for wallet in 0..2000 {
             cluster.send(wallet, call);
             (0..usize::from(wallet % per_tick == 0)).for_each(|_| cluster.tick());
@@ -55,6 +55,27 @@ fn a_follower_that_floods_is_soon_ignored_and_the_others_are_not() {
         assert!(keys(&["0", "ignored"]) > 450_000);
         assert_eq!(keys(&["ignored"]), keys(&["0", "ignored"]));
         assert_eq!(keys(&["1", "wasted"]), 0);
+    }
+}
+
+#[test]
+fn a_flooder_is_told_at_once_to_send_no_long_hints_even_if_a_program_needs_none() {
+    for code in [CODE, &CODE[2..]] {
+        let mut cluster = flooded(code, 200);
+        // Its first call teaches the program.
+        for wallet in 1..GATEWAYS {
+            cluster.send(wallet, call);
+            cluster.settle_receipted();
+        }
+        let may_flood = |cluster: &Cluster| {
+            cluster.gateways.each_ref().map(|gateway| gateway.wishes().asks_max >= 1000)
+        };
+        assert_eq!(may_flood(&cluster), [true; GATEWAYS]);
+        (GATEWAYS..200).for_each(|wallet| _ = cluster.send(wallet, call));
+        cluster.settle_receipted();
+        assert_eq!(may_flood(&cluster), [false, true, true, true]);
+        cluster.run_for(ms(2000));
+        assert_eq!(may_flood(&cluster), [true; GATEWAYS]);
     }
 }
 
@@ -113,7 +134,7 @@ fn a_long_good_record_buys_no_long_flood() {
 
 #[test]
 fn nor_can_it_flood_through_transactions_that_never_run() {
-    let mut cluster = flooded(1000);
+    let mut cluster = flooded(CODE, 1000);
     for wallet in 0..1000 {
         cluster.wallets[wallet].nonce = 1;
         let early = call(&mut cluster.wallets[wallet]);
