@@ -1,19 +1,22 @@
 //! Decides when freed memory goes back to the system.
 //!
 //! Left alone, mimalloc returns all of it every second, on whichever thread notices, and a busy node
-//! faults most of it in again. So a thread here does that, and seldom while there is room.
+//! faults most of it in again. So a thread here does that. While there is room, it waits the longer
+//! the more it returned last time, which bounds those faults.
 //!
 //! What is kept may be reused for pages that stay nearly empty. That suits payments, but under large
 //! reads it doubles what is resident. So a node that nears its cache plus 1 GiB returns memory at
 //! once, at the price of more page faults, until it is well clear again.
 //!
 //! Nothing can return a page that a thread owns. So no object goes in mimalloc's 4 MiB pages, of which
-//! each of a hundred threads would own one for each of eleven sizes, and the API's pools give up
-//! their empty pages as they go. The figures are in journal/memory.md.
+//! each of a hundred threads would own one for each of eleven sizes. A busy thread gives up its empty
+//! pages after each return, and the API's pools do before they idle. The figures are in journal/memory.md.
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::ffi::{c_int, c_long};
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -27,9 +30,11 @@ const GROWTH_BYTES_PER_MS: u64 = 4 << 20;
 const PAUSE_MIN: Duration = Duration::from_millis(10);
 /// Whatever filled the memory is likely to come again.
 const EAGER_PAUSE: Duration = Duration::from_secs(2);
-/// How often freed memory is returned, below [`LAZY_BELOW_BYTES`] and above it.
-const ROOMY_PERIOD: Duration = Duration::from_secs(30);
-const TIGHT_PERIOD: Duration = Duration::from_secs(1);
+/// Between returns of freed memory. Above [`LAZY_BELOW_BYTES`] it is the least.
+const PERIOD_MIN: Duration = Duration::from_secs(1);
+const PERIOD_MAX: Duration = Duration::from_secs(30);
+/// If all of it is needed again, that is 4,000 page faults a second.
+const RETURNED_BYTES_PER_MS: u64 = 16 << 10;
 /// Told never to purge, mimalloc would not note what is free, and could not be asked to.
 const DELAY_NEVER_REACHED_MS: c_long = 3_600_000;
 /// `mi_option_purge_delay`, in milliseconds.
@@ -37,6 +42,14 @@ const PURGE_DELAY: c_int = 15;
 
 /// The sizes that share 4 MiB pages. A larger object has pages of its own, which any thread can free.
 const SHARING_BYTES: RangeInclusive<usize> = 80 << 10..=512 << 10;
+/// Smaller objects are too many to look at [`RETURNS`] for each.
+const TIDYING_BYTES_MIN: usize = 1024;
+
+static RETURNS: AtomicU32 = AtomicU32::new(0);
+
+thread_local! {
+    static RETURNS_SEEN: Cell<u32> = const { Cell::new(0) };
+}
 
 // SAFETY: these are their declarations in `mimalloc.h`. An option is one aligned word, which the
 // allocator reads afresh for each decision, and either value is right for any of them.
@@ -55,6 +68,15 @@ fn padded(size: usize) -> usize {
     if SHARING_BYTES.contains(&size) { SHARING_BYTES.end() + 1 } else { size }
 }
 
+/// Gives up the calling thread's empty pages, once after each return.
+#[inline]
+fn tidy_if_due() {
+    let returns = RETURNS.load(Relaxed);
+    if RETURNS_SEEN.replace(returns) != returns {
+        mi_collect(false);
+    }
+}
+
 // SAFETY: each block is mimalloc's, and at least as large as was asked. mimalloc knows a block's size
 // by its address, and takes only the alignment from the layout of one that exists. A padded size is
 // far below the limit of a layout.
@@ -63,6 +85,9 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let size = padded(layout.size());
+        if size >= TIDYING_BYTES_MIN {
+            tidy_if_due();
+        }
         unsafe { MiMalloc.alloc(Layout::from_size_align_unchecked(size, layout.align())) }
     }
 
@@ -101,7 +126,7 @@ pub fn watch(cache_bytes: u64) -> io::Result<()> {
             mi_option_set(PURGE_DELAY, DELAY_NEVER_REACHED_MS);
             return_lazily(cache_bytes);
             // First, because with no delay it would not look at what was freed before.
-            mi_collect(true);
+            return_freed();
             mi_option_set(PURGE_DELAY, 0);
             thread::sleep(EAGER_PAUSE);
             while resident_bytes() > cache_bytes + LAZY_BELOW_BYTES {
@@ -114,16 +139,25 @@ pub fn watch(cache_bytes: u64) -> io::Result<()> {
 
 /// Ends when the node nears its bound.
 fn return_lazily(cache_bytes: u64) {
-    let mut returned_at = Instant::now();
+    let (mut returned_at, mut period) = (Instant::now(), PERIOD_MIN);
     while let Some(room) = (cache_bytes + EAGER_ABOVE_BYTES).checked_sub(resident_bytes()) {
         let is_roomy = room > EAGER_ABOVE_BYTES - LAZY_BELOW_BYTES;
-        if returned_at.elapsed() >= if is_roomy { ROOMY_PERIOD } else { TIGHT_PERIOD } {
-            mi_collect(true);
+        if returned_at.elapsed() >= if is_roomy { period } else { PERIOD_MIN } {
+            let paid_in = Duration::from_millis(return_freed() / RETURNED_BYTES_PER_MS);
+            period = paid_in.clamp(PERIOD_MIN, PERIOD_MAX);
             returned_at = Instant::now();
         }
         let pause = Duration::from_millis(room / GROWTH_BYTES_PER_MS);
-        thread::sleep(pause.clamp(PAUSE_MIN, ROOMY_PERIOD));
+        thread::sleep(pause.clamp(PAUSE_MIN, PERIOD_MIN));
     }
+}
+
+/// Returns about how many bytes that was.
+fn return_freed() -> u64 {
+    let before = resident_bytes();
+    mi_collect(true);
+    RETURNS.fetch_add(1, Relaxed);
+    before.saturating_sub(resident_bytes())
 }
 
 /// Zero if it cannot be read just now.
