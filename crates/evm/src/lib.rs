@@ -22,7 +22,9 @@ mod writes;
 
 pub use digests::{Digests, Inputs};
 pub use machine::{Checks, Executed, Failure, Machine};
-pub use program::{Conclusion, Mismatch, ProgramId, Programs, Run, Runner, Stage, Totals};
+pub use program::{
+    Conclusion, Mismatch, ProgramId, Programs, Run, Runner, Stage, TOGETHER, Totals,
+};
 pub use refusal::{check_funds, precheck};
 pub use rehearsal::{Rehearsal, Rehearser};
 pub use sandbox::{CallError, OpcodeOptions, PrestateOptions, Sandbox, Tracer};

@@ -145,7 +145,7 @@ impl<B: Backing> Rig<B> {
                 let count = desk.tasks[tier].len().min(BATCH_MAX[tier]);
                 let tasks = desk.tasks[tier].drain(..count).collect();
                 desk.cpu_time.take();
-                *prepared = preparers[tier].turn(tasks, desk);
+                preparers[tier].turn(tasks, desk, |more| prepared.extend(more));
                 *until = desk.now + desk.spent() / THREADS[tier];
             }
             if desk.now >= *until {

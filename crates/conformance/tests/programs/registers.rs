@@ -3,7 +3,7 @@
 use alloy_primitives::Address;
 use forewarn_conformance::registers::{Plan, World};
 use forewarn_conformance::rig::{Partial, Rig, Sent};
-use forewarn_evm::{Conclusion, Rehearser, Run, Stage};
+use forewarn_evm::{Conclusion, Rehearser, Run, Runner, Stage};
 use forewarn_types::{BlockEnv, Key};
 
 use crate::try_seeds;
@@ -118,6 +118,38 @@ fn joined_branches_agree_with_revm() {
     });
     eprintln!("{joined} of {executed} were the result of a path with a join");
     assert!(joined * 8 > executed, "too few reached a join to show anything");
+}
+
+/// A runner's passes wait on its own benches, so taking turns with another makes each start again.
+#[test]
+fn a_pass_that_goes_on_wants_what_one_that_starts_again_does() {
+    let (runs, deep) = try_seeds(300, |seed| {
+        let mut world = world(seed, false);
+        let (mut rig, model) = (Rig::new(&world.spec), Plan::new(&mut world));
+        let (mut others, mut deep) = ([(); 2].map(|()| Runner::new(&rig.programs)), 0);
+        for _ in 0..20 {
+            let plan = model.varied(&mut world);
+            let sent = plan.send(&world, world.nonce(plan.sender));
+            if let Some(mut run) = rig.runner.start(&sent.transaction, sent.sender, &ENV) {
+                let (mut again, mut level) = (run.clone(), 0);
+                while run.stage() == Stage::Reading {
+                    rig.runner.advance(&mut [(&mut run, &sent.transaction)]);
+                    others[level % 2].advance(&mut [(&mut again, &sent.transaction)]);
+                    assert_eq!((run.stage(), run.reads()), (again.stage(), again.reads()));
+                    for index in run.supplied()..run.reads().len() {
+                        let value = world.state.value(&run.reads()[index].0);
+                        run.supply(index, value.clone());
+                        again.supply(index, value);
+                    }
+                    level += 1;
+                }
+                deep += u64::from(level > 2);
+            }
+            rig.covers(&world.state, &ENV, &sent);
+        }
+        (20, deep)
+    });
+    assert!(deep * 20 > runs, "only {deep} of {runs} had several levels");
 }
 
 /// Each is made on one state and time, and confirmed on one that may differ a little.

@@ -34,7 +34,7 @@ pub(crate) mod word;
 pub use id::ProgramId;
 pub use library::{Mismatch, Programs, Totals};
 pub use run::{Conclusion, Run, Stage};
-pub use runner::Runner;
+pub use runner::{Runner, TOGETHER};
 
 /// What bounds the cost of programs. A transaction past a limit is left to revm.
 mod limits {

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use alloy_primitives::{Address, B256};
@@ -18,8 +19,9 @@ use crate::differences::{check_outcome, check_writes, name_key};
 use crate::machine::{Checks, Executed, Failure, Machine};
 use crate::view::{StateView, Unavailable};
 
-/// Runs that advance together: enough to fill the lanes, and few enough to stay in the cache.
-const TOGETHER: usize = 16;
+/// Runs that advance together: enough to fill the lanes, and few enough to stay in the cache. So many
+/// can also wait for values, and then go on from where they stopped.
+pub const TOGETHER: usize = 16;
 /// One use in so many is counted.
 const COUNTED: u64 = 32;
 /// The executor compares a path's first results with revm's, and then one in so many. A long path's
@@ -30,12 +32,16 @@ const COMPARED: u64 = 512;
 /// Callees whose code a runner remembers, where one shape of call goes to several codes.
 const CALLEES: usize = 1024;
 
+static RUNNERS: AtomicU64 = AtomicU64::new(0);
+
 /// Not `Send`: build it on the thread that uses it.
 pub struct Runner {
     library: Arc<Library>,
     shelf: Arc<Shelf>,
     benches: [Bench; TOGETHER],
     batch: Batch,
+    /// The next that a pass may wait under. Each runner has a range of its own.
+    tickets: u64,
     machine: Machine,
     /// A hash of a shape and a callee, and the code trail that its last run had.
     callees: Box<[(u64, u64)]>,
@@ -50,6 +56,7 @@ impl Runner {
             shelf: Arc::default(),
             benches: Default::default(),
             batch: Batch::default(),
+            tickets: RUNNERS.fetch_add(1, Relaxed) << 40,
             machine: Machine::new(&programs.0.spec),
             callees: vec![(0, 0); CALLEES].into(),
             draws: secret_hash(
@@ -87,7 +94,8 @@ impl Runner {
         let mut reading: Vec<_> =
             runs.iter_mut().filter(|(run, _)| run.stage() == Stage::Reading).collect();
         for runs in reading.chunks_mut(TOGETHER) {
-            advance_together(runs, &self.shelf, &mut self.benches, &mut self.batch);
+            advance_together(runs, &self.shelf, &mut self.benches, &mut self.batch, self.tickets);
+            self.tickets += TOGETHER as u64;
             let ready = runs.iter().filter(|(run, _)| run.stage() == Stage::Ready);
             ready.for_each(|(run, _)| self.note_ready(run));
         }

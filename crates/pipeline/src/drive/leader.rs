@@ -224,10 +224,8 @@ fn start_preparers(
         let mut preparer =
             Preparer::new(tier, warming, ledger.spec(), &lessons, ledger.state().clone());
         move |tasks| {
-            let prepared = preparer.turn(tasks, &Chain { ledger: &shared.ledger, old_state: None });
-            if !prepared.is_empty() {
-                shared.tell(Input::Prepared(prepared));
-            }
+            let chain = Chain { ledger: &shared.ledger, old_state: None };
+            preparer.turn(tasks, &chain, |prepared| shared.tell(Input::Prepared(prepared)));
             preparer.in_hand()
         }
     })?;

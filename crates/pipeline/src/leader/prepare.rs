@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::Address;
-use forewarn_evm::{Rehearser, precheck};
+use forewarn_evm::{Rehearser, TOGETHER, precheck};
 use forewarn_state::{Backing, State};
 use forewarn_types::{ChainSpec, Key, NodeId, Proof, Refusal, Transaction, Value, Warming};
 
@@ -50,7 +50,13 @@ impl<B: Backing> Preparer<B> {
     }
 
     /// Starts `tasks`, and takes everything as far as it can go without waiting for the disk.
-    pub fn turn(&mut self, tasks: Vec<Task>, surroundings: &impl Surroundings) -> Vec<Prepared> {
+    /// `done` gets the results a few at a time, so that the first need not wait for the last.
+    pub fn turn(
+        &mut self,
+        tasks: Vec<Task>,
+        surroundings: &impl Surroundings,
+        mut done: impl FnMut(Vec<Prepared>),
+    ) {
         let (mut parcels, mut out) = (Vec::with_capacity(tasks.len()), Vec::new());
         for task in tasks {
             match task {
@@ -68,8 +74,13 @@ impl<B: Backing> Preparer<B> {
             (job.hinted, job.codes) = (tally.hinted - tally.needless, codes);
             job.set_up = job.set_up.max(set_up);
             out.push(Prepared::Warm(job, tally));
+            if out.len() >= TOGETHER {
+                done(std::mem::take(&mut out));
+            }
         });
-        out
+        if !out.is_empty() {
+            done(out);
+        }
     }
 
     fn check(&mut self, parcels: Vec<Parcel>, out: &mut Vec<Prepared>) {

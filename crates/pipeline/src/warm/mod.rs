@@ -14,7 +14,9 @@ use std::time::Duration;
 use alloy_primitives::{Address, B256};
 use foldhash::{HashMap, HashSet};
 use forewarn_disk::Priority;
-use forewarn_evm::{Checks, Digests, Inputs, Machine, Programs, Run, Runner, Stage, check_funds};
+use forewarn_evm::{
+    Checks, Digests, Inputs, Machine, Programs, Run, Runner, Stage, TOGETHER, check_funds,
+};
 use forewarn_state::{Backing, Loaded, Reader, Source, State, Use, Want};
 use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value, Witness, prefetch};
 use slab::Slab;
@@ -24,10 +26,6 @@ pub(crate) use self::code::{are_many as are_many_codes, is_code};
 use self::scout::Pass;
 use crate::cost::{Cost, Costs, Function, Tier};
 use crate::protocol::{HINT_KEYS_MAX, Hint};
-
-/// Transactions that take a step together: enough to fill the hashes' lanes, and few enough to stay in
-/// the processor's own cache from one part of the step to the next.
-const TOGETHER: usize = 32;
 
 /// Transactions that are scouted though they have a hint, which shows the cache what is in real use.
 /// One with more keys reads mostly cold ones.
@@ -331,22 +329,23 @@ impl<T, B: Backing> Warmer<T, B> {
             return;
         }
         let env = surroundings.env();
-        while !self.due.is_empty() {
-            let mut due = take(&mut self.due);
-            due.sort_unstable();
-            for together in due.chunks(TOGETHER) {
+        for together in take(&mut self.due).chunks(TOGETHER) {
+            self.due.extend(together);
+            // Those whose values are in memory go on at once, while they are in the processor's cache.
+            while !self.due.is_empty() {
+                let mut together = take(&mut self.due);
+                together.sort_unstable();
                 together.iter().for_each(|slot| prefetch(&*self.drafts[*slot]));
                 together.iter().for_each(|slot| self.begin(*slot, &env));
-                self.advance_programs(together);
-                let mut unfinished = together.to_vec();
-                unfinished.retain(|slot| {
+                self.advance_programs(&together);
+                together.retain(|slot| {
                     let warmth = self.step(*slot, &env, surroundings);
                     let warmth = warmth.or(self.is_put_off(*slot).then_some(Warmth::ColdCode));
                     warmth.map(|warmth| done(self.finish(*slot, warmth))).is_none()
                 });
-                unfinished.retain(|slot| self.may_read(*slot, false));
-                self.read_levels(&unfinished, surroundings);
-                self.compute_digests(unfinished);
+                together.retain(|slot| self.may_read(*slot, false));
+                self.read_levels(&together, surroundings);
+                self.compute_digests(together);
             }
         }
     }

@@ -125,8 +125,9 @@ impl Term {
                 let count = desk.tasks[tier].len().min(tasks_left[tier]);
                 tasks_left[tier] -= count;
                 let chain = Chain::new(replica, desk.load, rng);
-                let prepared = preparer.turn(desk.tasks[tier].drain(..count).collect(), &chain);
-                prepared.into_iter().for_each(|prepared| leader.prepared(prepared));
+                preparer.turn(desk.tasks[tier].drain(..count).collect(), &chain, |prepared| {
+                    prepared.into_iter().for_each(|prepared| leader.prepared(prepared));
+                });
             }
             for (key, value, seen_at) in desk.fetches.extract_if(.., |_| rng.random_bool(0.8)) {
                 leader.loaded(&key, Some(value), seen_at);

@@ -23,6 +23,7 @@ struct Supplied<'a> {
     pass: usize,
     /// No later read is wanted.
     last_read: usize,
+    ticket: Option<u64>,
 }
 
 impl Source for Supplied<'_> {
@@ -32,6 +33,11 @@ impl Source for Supplied<'_> {
     fn meet(&mut self, at: usize, read: &Read, name: Name, foreseen: &mut Foreseen) -> bool {
         foreseen[at] = name.print();
         at <= self.last_read && read.restless.load(Relaxed) < RESTLESS
+    }
+
+    #[inline]
+    fn ticket(&self) -> Option<u64> {
+        self.ticket
     }
 
     #[inline]
@@ -47,14 +53,17 @@ impl Source for Supplied<'_> {
 }
 
 /// Takes each run as far as its supplied values allow. There must be a bench for each.
+/// `first_ticket` and the next few must never have been used.
 pub fn advance_together(
     runs: &mut [&mut (&mut Run, &Transaction)],
     shelf: &Shelf,
     benches: &mut [Bench],
     batch: &mut Batch,
+    first_ticket: u64,
 ) {
     runs.iter().for_each(|(_, transaction)| prefetch(&transaction.envelope));
     let mut passes = Vec::with_capacity(runs.len());
+    let benches = seat(runs.iter().map(|(run, _)| run.ticket), benches);
     for (&mut &mut (ref mut run, transaction), bench) in runs.iter_mut().zip(benches) {
         match run.path_to_try(shelf) {
             Some(path) => {
@@ -78,13 +87,28 @@ pub fn advance_together(
             let is_guess = pass.run.wary && pass.run.supplied() == 0;
             let last_read =
                 if is_guess { pass.path.sender.max(pass.path.coinbase) } else { u16::MAX };
-            *moving = pass.go(&mut Supplied { batch, pass: at, last_read: last_read.into() });
+            let ticket = (!is_guess).then_some(first_ticket + at as u64);
+            *moving =
+                pass.go(&mut Supplied { batch, pass: at, last_read: last_read.into(), ticket });
             if !*moving {
                 pass.run.stage = pass.stage();
             }
         }
         batch.finish(|(pass, digest), output| passes[pass].0.deliver(digest, output));
     }
+}
+
+/// A bench for each run: the one where its pass waits, or else a free one, or the one that has waited longest.
+fn seat(tickets: impl Iterator<Item = Option<u64>>, benches: &mut [Bench]) -> Vec<&mut Bench> {
+    let mut left = Vec::from_iter(benches);
+    let own = tickets.map(|ticket| {
+        let at = ticket.and_then(|_| left.iter().position(|bench| bench.waiting() == ticket));
+        at.map(|at| left.remove(at))
+    });
+    let own: Vec<_> = own.collect();
+    left.sort_by_key(|bench| bench.waiting());
+    let mut left = left.into_iter();
+    own.into_iter().filter_map(|own| own.or_else(|| left.next())).collect()
 }
 
 impl Run {

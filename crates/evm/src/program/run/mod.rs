@@ -62,6 +62,8 @@ pub struct Run {
     order: SmallVec<[u16; 24]>,
     /// Its path is a guess among several codes, so it wants no slot until it knows the callee's.
     wary: bool,
+    /// Names its pass, if that waits on a worker's bench.
+    ticket: Option<u64>,
 }
 
 impl Run {
@@ -77,6 +79,7 @@ impl Run {
             foreseen: SmallVec::new(),
             order: SmallVec::new(),
             wary,
+            ticket: None,
         };
         run.take_path(path);
         run

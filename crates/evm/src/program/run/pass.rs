@@ -3,8 +3,12 @@
 //! Workers and the executor make the same passes. They differ in their [`Source`]: where values come
 //! from, and whether digests wait for a batch. A read without a value is unknown. Arithmetic on it
 //! goes on regardless, but no guard, digest or key that needs it is looked at.
+//!
+//! A worker's pass stops for each level of reads. It goes on from there if its bench has not been used
+//! meanwhile, and otherwise starts again.
 
 use std::hint::select_unpredictable;
+use std::mem::take;
 
 use alloy_consensus::Transaction as _;
 use alloy_eips::eip2930::AccessListItem;
@@ -23,7 +27,7 @@ use crate::program::word::{apply, apply_modular, halves, is_equal, is_less, mask
 
 const UNBOUND: u16 = u16::MAX;
 
-/// The memory of a pass. Nothing in it outlives one but the constants, which spares copying them.
+/// The memory of a pass. The next one keeps only the constants, which spares copying them.
 #[derive(Default)]
 pub struct Bench {
     pub(super) words: Vec<U256>,
@@ -38,11 +42,29 @@ pub struct Bench {
     /// It has met something that only revm handles, or run out of work.
     abandoned: bool,
     pub(super) turn: super::conclude::Answers,
+    pause: Option<Pause>,
+}
+
+/// A worker's pass as it was just before the reads that it waits for.
+struct Pause {
+    /// The run has the same, and no other run has.
+    ticket: u64,
+    section: usize,
+    unknown: Unknown,
+    may_clash: bool,
+    next_key: usize,
+    next_digest: usize,
+    work: usize,
 }
 
 impl Bench {
     pub fn is_abandoned(&self) -> bool {
         self.abandoned
+    }
+
+    /// The ticket of the run whose pass waits here.
+    pub fn waiting(&self) -> Option<u64> {
+        self.pause.as_ref().map(|pause| pause.ticket)
     }
 }
 
@@ -53,6 +75,11 @@ pub trait Source {
 
     /// Is shown each key that is computed, and [`Run::foreseen`]. Returns whether to read it.
     fn meet(&mut self, at: usize, read: &Read, name: Name, foreseen: &mut Foreseen) -> bool;
+
+    /// What names the pass if it stops for values, or `None` if it must then start again.
+    fn ticket(&self) -> Option<u64> {
+        None
+    }
 
     /// The value of the run's key at `index`.
     fn value<'a>(&'a mut self, keys: &'a Keys, index: usize) -> Option<&'a Value>;
@@ -77,6 +104,8 @@ pub struct Pass<'a> {
     env: BlockEnv,
     /// The next section.
     section: usize,
+    /// Only its reads are left to do.
+    is_resumed: bool,
     pub unknown: Unknown,
     /// The first so far. Nothing is read for what the path does after it.
     pub departure: Option<Departure>,
@@ -92,7 +121,7 @@ pub struct Pass<'a> {
 }
 
 /// The reads that have no value.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Unknown(Option<Set>);
 
 impl Unknown {
@@ -128,6 +157,7 @@ impl<'a> Pass<'a> {
             shelf,
             env,
             section: 0,
+            is_resumed: false,
             unknown: Unknown::default(),
             departure: None,
             may_clash: false,
@@ -137,8 +167,26 @@ impl<'a> Pass<'a> {
             work: 0,
             work_max: WORK_MAX + WORK_PER_BYTE * path.shape.data_bytes as usize,
         };
-        pass.rewind();
-        pass
+        let ticket = pass.run.ticket.take().filter(|_| pass.bench.holds == Some(path.serial));
+        match pass.bench.pause.take().filter(|pause| Some(pause.ticket) == ticket) {
+            Some(Pause { section, unknown, may_clash, next_key, next_digest, work, .. }) => {
+                let is_resumed = true;
+                Self {
+                    section,
+                    is_resumed,
+                    unknown,
+                    may_clash,
+                    next_key,
+                    next_digest,
+                    work,
+                    ..pass
+                }
+            }
+            None => {
+                pass.rewind();
+                pass
+            }
+        }
     }
 
     fn rewind(&mut self) {
@@ -188,25 +236,28 @@ impl<'a> Pass<'a> {
     /// Returns whether it stopped for digests that were put off, in which case it must go on later.
     pub fn go<S: Source>(&mut self, source: &mut S) -> bool {
         while let Some(section) = self.path.sections.get(self.section) {
-            self.work += section.work;
-            if self.work > self.work_max {
-                self.bench.abandoned = true;
-                break;
-            }
-            if !S::EXACT && self.section == self.path.settled {
-                self.settle();
-            }
             self.section += 1;
-            self.compute(section);
-            if self.check_guards(section) && self.fork() {
-                continue;
-            }
-            if self.digest(section, source) {
-                return true;
+            if S::EXACT || !take(&mut self.is_resumed) {
+                self.work += section.work;
+                if self.work > self.work_max {
+                    self.bench.abandoned = true;
+                    break;
+                }
+                if !S::EXACT && self.section - 1 == self.path.settled {
+                    self.settle();
+                }
+                self.compute(section);
+                if self.check_guards(section) && self.fork() {
+                    continue;
+                }
+                if self.digest(section, source) {
+                    return true;
+                }
             }
             if section.reads.is_empty() {
                 continue;
             }
+            let pause = source.ticket().map(|ticket| self.pause(ticket));
             self.read(section, source);
             if self.may_clash && self.compare_keys() && self.fork() {
                 continue;
@@ -214,10 +265,17 @@ impl<'a> Pass<'a> {
             // The next level needs this one's values, unless another path has supplied some of them.
             let keys = &self.run.keys;
             if !S::EXACT && !self.has_switched && keys.supplied < keys.entries.len() {
+                self.bench.pause = pause.filter(|_| self.departure.is_none());
+                self.run.ticket = self.bench.waiting();
                 break;
             }
         }
         false
+    }
+
+    fn pause(&self, ticket: u64) -> Pause {
+        let Self { section, unknown, may_clash, next_key, next_digest, work, .. } = *self;
+        Pause { ticket, section: section - 1, unknown, may_clash, next_key, next_digest, work }
     }
 
     /// Takes the likeliest path that goes on from the departure, if there is one.
