@@ -67,7 +67,8 @@ pub(super) struct Rule {
     reports: BTreeMap<NodeId, (u64, Report)>,
     handovers: VecDeque<(u64, Vital)>,
     excused_until_ms: [u64; Vital::ALL.len()],
-    leads: bool,
+    /// For how many readings it has led.
+    led: usize,
 }
 
 impl Reading {
@@ -88,7 +89,7 @@ impl Reading {
 impl Rule {
     pub fn new(id: NodeId) -> Self {
         let (readings, reports, handovers, excused_until_ms) = Default::default();
-        Self { id, readings, reports, handovers, excused_until_ms, leads: false }
+        Self { id, readings, reports, handovers, excused_until_ms, led: 0 }
     }
 
     pub fn hear(&mut self, now_ms: u64, from: NodeId, report: Report) {
@@ -103,7 +104,7 @@ impl Rule {
         members: &Members,
         leads: bool,
     ) -> Option<Finding> {
-        self.leads = leads;
+        self.led = if leads { self.led + 1 } else { 0 };
         self.readings.push_front(reading);
         self.readings.truncate(PERIODS);
         self.handovers.retain(|(at_ms, _)| now_ms < at_ms + HANDOVERS_SPAN_MS);
@@ -112,6 +113,9 @@ impl Rule {
             .retain(|id, (at_ms, _)| members.contains(*id) && now_ms < *at_ms + HANDOVERS_SPAN_MS);
         if !leads {
             self.excused_until_ms = Default::default();
+        }
+        // Until then the readings may be of a trouble that has ended, such as being cut off.
+        if self.led < PERIODS_BAD {
             return None;
         }
         let mut finding = None;
@@ -133,7 +137,8 @@ impl Rule {
     pub fn report(&self, now_ms: u64) -> Option<Report> {
         let typical = |vital| self.reached(PERIODS_REPORTED, |it| it.levels[vital]);
         let mut latest = self.readings.iter().take(PERIODS_SUSPECT);
-        let asks = self.leads && latest.all(|it| it.blamed_us(Vital::Disk) >= Vital::Disk.bad_us());
+        let asks =
+            self.led > 0 && latest.all(|it| it.blamed_us(Vital::Disk) >= Vital::Disk.bad_us());
         // Half as much again, so that a follower which does it is not failed by the next reading.
         let pages_wanted = self.pages(PERIODS_SUSPECT, Reading::pages_to_match) * 3 / 2;
         let last = self.handovers.front().filter(|(at_ms, _)| now_ms < at_ms + CONTAGION_MS);

@@ -107,6 +107,20 @@ fn a_stray_good_period_does_not_save_it_and_a_short_illness_does_not_unseat_it()
 }
 
 #[test]
+fn a_new_leader_is_judged_only_by_an_illness_that_goes_on() {
+    let moves = |ill_for_ms: u64| {
+        let mut cluster = Cluster::new();
+        let ends_ms = cluster.now_ms + 4000 + ill_for_ms;
+        let read = |it: Seen| it.ill_if(it.id == 3 && it.now_ms <= ends_ms, Vital::Network);
+        assert_eq!(cluster.run(4000, read), []);
+        cluster.leader = 3;
+        cluster.run(20_000, read)
+    };
+    assert_eq!([moves(0), moves(1000)], [[], []]);
+    assert!(matches!(moves(20_000)[..], [(2000, 4)]));
+}
+
+#[test]
 fn a_slowness_that_all_share_moves_nothing_however_it_comes_and_goes() {
     for vital in Vital::ALL {
         for half_ms in [500, 1250, 2000, 3000, 20_000] {
