@@ -22,9 +22,7 @@ pub(super) struct Head {
 
 impl Request<'_> {
     pub fn ledger(&self) -> Result<&Ledger> {
-        self.ledger.as_ref().ok_or_else(|| {
-            Error::unavailable("the node is recovering and serves nothing yet; try another")
-        })
+        self.ledger.as_ref().map_err(Error::unavailable)
     }
 
     async fn head(&self) -> Result<Head> {

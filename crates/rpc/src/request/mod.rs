@@ -28,6 +28,10 @@ use crate::protocol::{Body, Call};
 use crate::reply::{Reply, ReplyWriter};
 use crate::seat::{Aside, Seat};
 
+const RECOVERING: &str = "the node is recovering and serves nothing yet; try another";
+const CLOSING: &str =
+    "the node is stopping or cut off, and is closing this connection; try another";
+
 #[derive(Clone, Copy)]
 pub(crate) enum Origin<'a> {
     Http(&'a Seat),
@@ -41,7 +45,8 @@ pub(crate) struct Request<'a> {
     pub origin: Origin<'a>,
     /// If it has several calls.
     pub batch: Option<Batch>,
-    ledger: Option<Ledger>,
+    /// Or why the request is not served.
+    ledger: std::result::Result<Ledger, &'static str>,
     head: OnceCell<Option<Head>>,
     /// Whether the body may name `pending`, in which case `head` must wait for a leader.
     strict: bool,
@@ -59,9 +64,14 @@ struct Held {
 impl<'a> Request<'a> {
     /// `hold` counts the body.
     pub fn new(api: &'a Arc<Api>, origin: Origin<'a>, hold: Hold) -> Self {
-        let (ledger, head) = (api.backend.ledger(), OnceCell::new());
+        let (ledger, head) = (api.backend.ledger().ok_or(RECOVERING), OnceCell::new());
         let held = Mutex::new(Held { hold, results: 0, aside: None });
         Self { api, origin, batch: None, ledger, head, strict: false, held }
+    }
+
+    /// Makes it fail at once, and change nothing, as it would at a recovering node.
+    pub fn turn_away(&mut self) {
+        self.ledger = Err(CLOSING);
     }
 
     /// Empty if the body holds only notifications.

@@ -1,7 +1,8 @@
 //! JSON-RPC over WebSocket. Each message is a request of its own, and they run concurrently.
 //!
 //! However a socket ends, the requests that were read run to their end, and their replies come
-//! before the closing frame.
+//! before the closing frame. That may take seconds. So when it is the node that ends the socket, it
+//! reads on and turns each request away: one may be the nonce that the others wait for.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -10,8 +11,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::Stream;
 use futures::stream::{FuturesUnordered, unfold};
+use futures::{FutureExt, Stream};
 use tokio::io;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval_at, sleep, timeout};
@@ -79,17 +80,20 @@ impl Server {
         let mut pings = interval_at(Instant::now() + PING_PERIOD, PING_PERIOD);
         let closing = self.closing.child_token();
         let (mut closing, mut ending) = (pin!(closing.cancelled()), None::<Ending>);
+        // The requests that came before the ending. The socket is read for as long as they last.
+        let (mut awaited, mut has_read_all) = (0, false);
         poll_fn(|context| {
             if ending.is_none() && closing.as_mut().poll(context).is_ready() {
                 ending = Some(Ok((CloseCode::Away, "the node is stopping".into())));
             }
+            has_read_all |= ending.is_some() && awaited == 0;
             // Nothing is taken on while the client is slow to read. But requests run on, so that
             // their results leave the pools and are counted.
-            let is_open = ending.is_none() && outbox.is_empty();
+            let is_open = outbox.is_empty();
             // Whether there may be more to take on, of which nothing will wake this task.
             let (mut has_input, mut has_notices) = (true, true);
             for _ in 0..TURN_REQUESTS {
-                if !is_open || ending.is_some() || !reads.has_room() {
+                if !is_open || has_read_all || !reads.has_room() {
                     break;
                 }
                 let Poll::Ready(Some(next)) = incoming.as_mut().poll_next(context) else {
@@ -100,11 +104,16 @@ impl Server {
                     Ok(Incoming::Message(body, hold)) => {
                         let share = Share::of(&body);
                         reads.add(share);
-                        requests.push(self.answer(body, hold, share, seat, &subscriptions));
+                        let is_late = ending.is_some();
+                        awaited += usize::from(!is_late);
+                        let answer = self.answer(body, hold, is_late, seat, &subscriptions);
+                        requests.push(answer.map(move |answer| (answer, share, is_late)));
                     }
                     Ok(Incoming::Ping(data)) => frames::send_control(outbox, Control::Pong, data),
-                    Ok(Incoming::Close(code, reason)) => ending = Some(Ok((code, reason))),
-                    Err(error) => ending = Some(Err(error)),
+                    Ok(Incoming::Close(code, reason)) => {
+                        (ending, has_read_all) = (Some(Ok((code, reason))), true);
+                    }
+                    Err(error) => (ending, has_read_all) = (Some(Err(error)), true),
                 }
             }
             if is_open && ending.is_none() {
@@ -118,7 +127,8 @@ impl Server {
                     _ => has_notices = false,
                 }
             }
-            flight::run(&mut requests, context, |(reply, subscriber, share)| {
+            flight::run(&mut requests, context, |((reply, subscriber), share, is_late)| {
+                awaited -= usize::from(!is_late);
                 reads.remove(share);
                 frames::send_reply(outbox, reply);
                 // Only now, so that no notification overtakes the reply that gives its id.
@@ -129,9 +139,9 @@ impl Server {
             }
             std::task::ready!(outbox.poll_send(context));
             if outbox.has_stalled() {
-                ending = Some(Err(io::ErrorKind::TimedOut.into()));
+                (ending, has_read_all) = (Some(Err(io::ErrorKind::TimedOut.into())), true);
             }
-            if ending.is_none() && (has_notices || has_input && reads.has_room()) {
+            if ending.is_none() && has_notices || !has_read_all && has_input && reads.has_room() {
                 come_back(context);
             }
             ending.take_if(|_| requests.is_empty()).map_or(Poll::Pending, Poll::Ready)
@@ -143,12 +153,15 @@ impl Server {
         &self,
         body: Vec<u8>,
         hold: Hold,
-        share: Share,
+        is_late: bool,
         seat: &Seat,
         subscriptions: &Arc<Subscriptions>,
-    ) -> (Reply, Subscriber, Share) {
+    ) -> (Reply, Subscriber) {
         let subscriber = Subscriber::new(subscriptions.clone());
-        let request = Request::new(&self.api, Origin::Socket(seat, &subscriber), hold);
-        (request.reply(&body).await, subscriber, share)
+        let mut request = Request::new(&self.api, Origin::Socket(seat, &subscriber), hold);
+        if is_late {
+            request.turn_away();
+        }
+        (request.reply(&body).await, subscriber)
     }
 }

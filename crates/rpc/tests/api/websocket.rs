@@ -16,7 +16,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data, O
 use tokio_tungstenite::tungstenite::protocol::frame::{CloseFrame, Frame};
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async};
 
-use crate::cluster::{Cluster, Node, PATIENT, call, hex};
+use crate::cluster::{Cluster, Node, PATIENT, assert_error, call, eventually, hex};
 
 pub struct Client(pub WebSocketStream<MaybeTlsStream<TcpStream>>);
 
@@ -95,6 +95,35 @@ async fn a_stop_delivers_every_reply_to_a_client_that_keeps_sending() {
     barrier.wait().await;
     sleep(Duration::from_millis(200)).await;
     assert_eq!(client.next().await[1]["result"]["status"], "0x1");
+    assert_eq!(client.close_code().await, CloseCode::Away);
+    drop(client);
+    server.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_socket_that_a_stop_has_yet_to_close_turns_new_calls_away() {
+    let mut cluster = Cluster::start(1).await;
+    let gate = Arc::new(Barrier::new(2));
+    cluster.script().gate = Some(gate.clone());
+    let mut client = Client::connect(&cluster.nodes[0]).await;
+    let waiting =
+        call(7, "eth_sendRawTransactionSync", json!([hex(Wallet::new(0).register(1, 1))]));
+    client.0.send(Message::text(waiting.to_string())).await.unwrap();
+    eventually(async || cluster.script().last_timeout.is_some()).await;
+
+    let server = cluster.nodes[0].stop();
+    let refusal = loop {
+        let answer = timeout(PATIENT, client.ask("eth_blockNumber", json!([]))).await;
+        match answer.expect("the socket is still read") {
+            Value::String(_) => sleep(Duration::from_millis(20)).await,
+            refusal => break refusal,
+        }
+    };
+    assert_error(&refusal, -32002, "closing this connection");
+    let late = json!([hex(Wallet::new(1).register(2, 1))]);
+    assert_error(&client.ask("eth_sendRawTransactionSync", late).await, 5, "did not take");
+    gate.wait().await;
+    assert_eq!(client.next().await["result"]["status"], "0x1");
     assert_eq!(client.close_code().await, CloseCode::Away);
     drop(client);
     server.await.unwrap().unwrap();
