@@ -7,6 +7,7 @@ use forewarn_block::Block;
 use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
 use metrics::{Counter, counter};
+use tokio_util::sync::CancellationToken;
 
 use crate::budget::{Budget, Pinned};
 use crate::error::{Error, Result};
@@ -32,6 +33,8 @@ pub(crate) struct Api {
     lanes: Arc<Lanes>,
     pub leader_head: LeaderHead,
     pub calls: Counter,
+    /// Cancelled when connections must finish what they have and close.
+    pub closing: CancellationToken,
 }
 
 impl Api {
@@ -50,6 +53,7 @@ impl Api {
             budget: Budget::default(),
             lanes: Arc::default(),
             calls: counter!("forewarn_rpc_calls_total"),
+            closing: CancellationToken::new(),
             backend,
         }))
     }

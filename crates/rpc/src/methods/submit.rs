@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{U64, keccak256};
 use bytes::Bytes;
-use forewarn_pipeline::Committed;
+use forewarn_pipeline::{Answer, Committed};
 use forewarn_types::Refusal;
 use metrics::{Counter, Histogram, counter, histogram};
+use tokio::time::sleep;
 
 use crate::SubmitError;
 use crate::args::Count;
@@ -95,9 +96,15 @@ async fn submit(
     timeout: Duration,
 ) -> Result<Committed> {
     let (start, metrics) = (Instant::now(), &request.api.submit_metrics);
-    check_fee(request, &raw).await?;
     let answer = match request.ledger() {
-        Ok(_) => request.api.backend.submit(raw.clone(), request.batch.clone(), timeout).await,
+        Ok(_) => {
+            check_fee(request, &raw).await?;
+            let answer = request.api.backend.submit(raw.clone(), request.batch.clone(), timeout);
+            match timeout > SUBMIT_TIMEOUT {
+                true => Box::pin(unless_stopped(request, answer)).await,
+                false => answer.await,
+            }
+        }
         Err(_) => Err(SubmitError::Unavailable),
     };
     match &answer {
@@ -105,6 +112,20 @@ async fn submit(
         Err(error) => metrics.count(error),
     }
     answer.map_err(|error| explain(error, &raw, method))
+}
+
+/// A stop waits only as long as an ordinary call does. It would then close this one's connection, with
+/// no answer to any call of its batch.
+async fn unless_stopped(request: &Request<'_>, answer: impl Future<Output = Answer>) -> Answer {
+    let stopped = async {
+        sleep(SUBMIT_TIMEOUT).await;
+        request.api.closing.cancelled().await;
+    };
+    tokio::select! {
+        biased;
+        answer = answer => answer,
+        () = stopped => Err(SubmitError::Unknown),
+    }
 }
 
 fn explain(error: SubmitError, raw: &[u8], method: Method) -> Error {

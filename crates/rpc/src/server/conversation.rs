@@ -70,7 +70,7 @@ impl Server {
         seat: &'a Seat,
     ) -> Result<Ending, Broken> {
         // A token of its own, because polling a token takes its lock.
-        let closing = self.closing.child_token();
+        let closing = self.api.closing.child_token();
         let mut closing = pin!(closing.cancelled());
         let mut idle = pin!(sleep(self.api.limits.idle_timeout));
         loop {

@@ -25,7 +25,6 @@ use metrics::gauge;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::files::Share;
@@ -51,8 +50,6 @@ struct Server {
     tasks: TaskTracker,
     /// Set when a stop begins.
     stopping: AtomicBool,
-    /// Cancelled when connections must finish what they have and close.
-    closing: CancellationToken,
 }
 
 impl Server {
@@ -62,7 +59,6 @@ impl Server {
             bulk: Background::start("bulk", BULK_THREADS)?,
             tasks: TaskTracker::new(),
             stopping: AtomicBool::new(false),
-            closing: CancellationToken::new(),
         }))
     }
 }
@@ -120,7 +116,7 @@ pub async fn serve(
     server.stopping.store(true, Relaxed);
     server.tasks.close();
     let _ = timeout(CLOSE_NOTICE, server.tasks.wait()).await;
-    server.closing.cancel();
+    server.api.closing.cancel();
     if timeout(DRAIN_TIMEOUT, server.tasks.wait()).await.is_err() {
         tracing::warn!(connections = server.tasks.len(), "stopping with API calls unanswered");
     }

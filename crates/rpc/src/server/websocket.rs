@@ -55,7 +55,7 @@ impl Server {
         // which discards the replies that the kernel has not sent yet.
         let mut nowhere = io::sink();
         let stopping = async {
-            self.closing.cancelled().await;
+            self.api.closing.cancelled().await;
             sleep(STOP_LINGER).await;
         };
         tokio::select! {
@@ -78,7 +78,7 @@ impl Server {
         let subscriptions = Arc::new(Subscriptions::new(feeds));
         let (mut requests, mut reads) = (FuturesUnordered::new(), Reads::default());
         let mut pings = interval_at(Instant::now() + PING_PERIOD, PING_PERIOD);
-        let closing = self.closing.child_token();
+        let closing = self.api.closing.child_token();
         let (mut closing, mut ending) = (pin!(closing.cancelled()), None::<Ending>);
         // The requests that came before the ending. The socket is read for as long as they last.
         let (mut awaited, mut has_read_all) = (0, false);

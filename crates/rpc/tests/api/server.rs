@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Barrier;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Script, assert_error, call, hex};
 
@@ -150,6 +150,23 @@ async fn metrics_are_served_here_and_reported_through_any_node() {
     assert!(!metrics.contains("forewarn_receipt_seconds_count 0"));
     assert_eq!(node.ask("forewarn_report", json!([1])).await["status"]["id"], 1);
     assert_error(&node.error("forewarn_report", json!([9])).await, -32002, "unreachable");
+}
+
+#[tokio::test]
+async fn a_stop_answers_a_call_whose_timeout_outlasts_it() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.script().gate = Some(Arc::new(Barrier::new(2)));
+    let (node, raw) = (&cluster.nodes[0], hex(Wallet::new(0).register(1, 1)));
+    let body = call(1, "eth_sendRawTransactionSync", json!([raw, 60_000]));
+    let payment = tokio::spawn(node.http.post(node.url("/")).json(&body).send());
+    while cluster.script().last_timeout.is_none() {
+        sleep(Duration::from_millis(5)).await;
+    }
+
+    cluster.nodes[0].stop().await.unwrap().unwrap();
+    let reply = timeout(Duration::from_secs(10), payment).await.expect("the stop has answered it");
+    let reply: Value = reply.unwrap().unwrap().json().await.unwrap();
+    assert_error(&reply["error"], 4, "may still be applied");
 }
 
 #[tokio::test]

@@ -111,4 +111,7 @@ async fn a_fee_over_one_ether_is_refused_unless_the_cap_is_lifted() {
             assert_error(&cluster.nodes[0].error(method, offering(price)).await, -32000, words);
         }
     }
+    // It cannot tell whether a node with a higher cap has taken it.
+    capped.script().recovering = true;
+    assert_error(&capped.nodes[0].error(SYNC, offering(u128::MAX)).await, 5, "did not take");
 }
