@@ -20,7 +20,7 @@ pub struct Folders {
     pub genesis_copy: PathBuf,
     pub store: PathBuf,
     pub log: PathBuf,
-    /// The file of sums that check witnesses. It holds a secret, so it is never copied.
+    /// The file of sums that check witnesses. It and a folder beside it hold a secret, so they are never copied.
     pub sums: PathBuf,
 }
 

@@ -155,7 +155,7 @@ impl Node {
         dir: Arc<TempDir>,
         chain: Arc<Mutex<Chain>>,
         bits: u8,
-        on_read: impl Fn(u64) + Send + 'static,
+        on_read: impl Fn(u64) + Send + Sync + 'static,
     ) -> Self {
         let blocks_read = Arc::<Mutex<Vec<u64>>>::default();
         let (log, read) = (chain.clone(), blocks_read.clone());
@@ -174,7 +174,7 @@ impl Node {
     }
 
     /// Loses the write buffers, as a crash would.
-    fn restart(self, on_read: impl Fn(u64) + Send + 'static) -> Self {
+    fn restart(self, on_read: impl Fn(u64) + Send + Sync + 'static) -> Self {
         drop(self.state);
         Self::open(self.dir, self.chain, self.bits, on_read)
     }
@@ -440,7 +440,8 @@ fn a_restart_serves_from_the_disk_until_the_saved_sums_have_caught_up() {
     node.catch_up();
     node.state.store().flush().unwrap();
     let (release, held) = mpsc::channel::<()>();
-    let node = node.restart(move |block| _ = (block == 5).then(|| held.recv()));
+    let held = Mutex::new(held);
+    let node = node.restart(move |block| _ = (block == 5).then(|| held.lock().recv()));
     chain.lock().churn();
     node.catch_up();
 
@@ -454,6 +455,90 @@ fn a_restart_serves_from_the_disk_until_the_saved_sums_have_caught_up() {
     let node = node.ready();
     node.assert_every_bucket_is_summed();
     assert_eq!(*node.blocks_read.lock(), Vec::from_iter(1..=11));
+}
+
+/// A node whose sums were saved at block 1, with two files of changes since, and some blocks in none.
+fn with_changes(chain: &Arc<Mutex<Chain>>) -> (Node, Vec<PathBuf>) {
+    let node = Node::new(chain, 18).ready().saved();
+    let files = || {
+        let entries = fs::read_dir(node.dir.path().join("sums.changes")).into_iter().flatten();
+        Vec::from_iter(entries.map(|entry| entry.unwrap().path()))
+    };
+    let is_whole = |path: &PathBuf| {
+        let bytes = fs::read(path).unwrap();
+        bytes.split_last_chunk().is_some_and(|(it, sum)| crc32fast::hash(it).to_le_bytes() == *sum)
+    };
+    for count in 1..=2 {
+        (0..820).for_each(|_| chain.lock().churn());
+        node.catch_up();
+        wait_until(|| files().iter().filter(|path| is_whole(path)).count() == count);
+    }
+    (0..10).for_each(|_| chain.lock().churn());
+    node.catch_up();
+    node.state.store().flush().unwrap();
+    let mut files = files();
+    files.sort_by_key(|path| !path.file_name().unwrap().to_str().unwrap().starts_with("2-"));
+    (node, files)
+}
+
+#[test]
+fn a_restart_takes_from_the_log_only_the_blocks_that_no_file_of_changes_has() {
+    let chain = Chain::new();
+    let (node, files) = with_changes(&chain);
+    assert_eq!(fs::metadata(&files[0]).unwrap().permissions().mode() & 0o777, 0o600);
+    // A block that two files have is added once.
+    fs::copy(&files[0], files[0].with_file_name("3-9")).unwrap();
+    let node = node.restart(|_| ()).ready();
+    node.assert_every_bucket_is_summed();
+    assert!(node.blocks_read.lock().len() < 100, "of 1,650");
+}
+
+#[test]
+fn changes_that_are_missing_damaged_or_foreign_come_from_the_log() {
+    let chain = Chain::new();
+    let (mut node, files) = with_changes(&chain);
+    let sound = fs::read(&files[0]).unwrap();
+    // These two also change what is added, behind a checksum that is right.
+    fn forge(bytes: &mut [u8], at: usize) {
+        bytes[60] ^= 1;
+        bytes[at] ^= 1;
+        let (rest, checksum) = bytes.split_last_chunk_mut().unwrap();
+        *checksum = crc32fast::hash(rest).to_le_bytes();
+    }
+    type Spoil = fn(&mut Vec<u8>);
+    let spoilers: [(&str, Spoil); 6] = [
+        ("another secret", |bytes| forge(bytes, 30)),
+        ("another chain", |bytes| {
+            let in_hash = bytes.len() - 10;
+            forge(bytes, in_hash);
+        }),
+        ("a flipped bit", |bytes| bytes[60] ^= 1),
+        ("a hole", |bytes| bytes[4096..8192].fill(0)),
+        ("cut short", |bytes| bytes.truncate(10_000)),
+        ("missing", Vec::clear),
+    ];
+    for (name, spoil) in spoilers {
+        let mut bytes = sound.clone();
+        spoil(&mut bytes);
+        match bytes.is_empty() {
+            true => fs::remove_file(&files[0]).unwrap(),
+            false => fs::write(&files[0], bytes).unwrap(),
+        }
+        node = node.restart(|_| ()).ready();
+        node.assert_every_bucket_is_summed();
+        let read = node.blocks_read.lock().clone();
+        assert!(read.contains(&2) && !read.contains(&1200), "{name}");
+    }
+}
+
+#[test]
+fn a_save_removes_the_changes_that_it_covers() {
+    let chain = Chain::new();
+    let (node, files) = with_changes(&chain);
+    (0..1700).for_each(|_| chain.lock().churn());
+    node.catch_up();
+    wait_until(|| !files.iter().any(|file| file.exists()));
+    node.restart(|_| ()).ready().assert_every_bucket_is_summed();
 }
 
 #[test]

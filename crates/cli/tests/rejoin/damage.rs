@@ -153,6 +153,7 @@ fn whatever_interrupted_work_left_behind_may_be_damaged() {
             "damaged/manifest",
             "store/manifest.tmp",
             "sums.tmp",
+            "sums.changes/1-18446744073709551615",
             "copied",
         ];
         for path in leftovers.map(|path| data.join(path)) {

@@ -7,6 +7,7 @@
 //!
 //! Neither the secret nor a sum may ever leave the node.
 
+mod changes;
 pub(crate) mod pace;
 mod saved;
 pub(crate) mod scan;
@@ -18,6 +19,7 @@ use forewarn_store::Salt;
 use forewarn_types::{Bucket, Key, SipHashes, Token, Value, Write, on_huge_pages, prefetch};
 use parking_lot::Mutex;
 
+use self::changes::Unwritten;
 use self::pace::Urgency;
 use crate::cache::GROUP;
 use crate::sync::AtomicU64;
@@ -38,11 +40,12 @@ pub(crate) struct Sums {
     applied: Mutex<Applied>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Default)]
 struct Applied {
     block: u64,
-    /// Since the opening.
-    writes: u64,
+    /// Of the blocks since the opening: see [`changes::weight`].
+    weight: u64,
+    unwritten: Unwritten,
 }
 
 impl Sums {
@@ -56,7 +59,7 @@ impl Sums {
             complete: AtomicBool::new(false),
             condemned: AtomicBool::new(false),
             urgency: AtomicU8::new(Urgency::Someday as u8),
-            applied: Mutex::new(Applied { block, writes: 0 }),
+            applied: Mutex::new(Applied { block, ..Applied::default() }),
         }
     }
 
@@ -104,12 +107,28 @@ impl Sums {
         // A piece's tokens stay in the processor's cache, and reuse the last piece's memory.
         let changes: Vec<_> = writes.chunks(4 * GROUP).flat_map(|it| self.changes(it)).collect();
         let mut applied = self.applied.lock();
+        self.add_all(&changes, Some);
+        // An entry that is no block repeats the last one's number.
+        if block != applied.block {
+            applied.block = block;
+            applied.weight += changes::weight(changes.len());
+            applied.unwritten.push(block, &changes);
+        }
+    }
+
+    /// Adds what `adjust` makes of each change.
+    #[inline]
+    fn add_all(
+        &self,
+        changes: &[(Bucket, u64)],
+        adjust: impl Fn((Bucket, u64)) -> Option<(Bucket, u64)>,
+    ) {
         // Prefetches overlap only if they come close together.
         for changes in changes.chunks(GROUP) {
             changes.iter().for_each(|(bucket, _)| self.prefetch(*bucket));
-            changes.iter().for_each(|&(bucket, change)| self.add(bucket, change));
+            let changes = changes.iter().copied().filter_map(&adjust);
+            changes.for_each(|(bucket, change)| self.add(bucket, change));
         }
-        *applied = Applied { block, writes: applied.writes + writes.len() as u64 };
     }
 
     pub fn salt(&self) -> &Salt {

@@ -21,8 +21,8 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use forewarn_disk::{Disk, Priority, WriteFile};
 use forewarn_store::Salt;
+use forewarn_types::Bucket;
 use forewarn_types::wire::{DecodeError, Reader};
-use forewarn_types::{Bucket, Write};
 
 use super::Sums;
 
@@ -53,14 +53,14 @@ impl Saved {
 
     /// Adds `block` to the chunks that need it to reach `target`, and takes it out of those that
     /// are past `target` by it.
-    pub fn close_gap(&self, sums: &Sums, target: u64, block: u64, writes: &[Write]) {
-        for (bucket, change) in sums.changes(writes) {
+    pub fn close_gap(&self, sums: &Sums, target: u64, block: u64, changes: &[(Bucket, u64)]) {
+        sums.add_all(changes, |(bucket, change)| {
             match (block <= self.block_of(bucket), block <= target) {
-                (false, true) => sums.add(bucket, change),
-                (true, false) => sums.add(bucket, change.wrapping_neg()),
-                _ => {}
+                (false, true) => Some((bucket, change)),
+                (true, false) => Some((bucket, change.wrapping_neg())),
+                _ => None,
             }
-        }
+        });
     }
 
     fn block_of(&self, bucket: Bucket) -> u64 {
@@ -122,6 +122,18 @@ fn parse_header(
     Ok((bits, reader.array()?))
 }
 
+pub(super) fn header(magic: [u8; 8], sums: &Sums) -> Vec<u8> {
+    [&magic[..], &[sums.bits], &sums.salt.0, &sums.secret].concat()
+}
+
+/// A new file that only its owner can read.
+pub(super) fn create_private(disk: &Disk, path: &Path) -> io::Result<WriteFile> {
+    // One left by a crash may have other permissions, or another writer.
+    let _ = fs::remove_file(path);
+    File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    disk.open_for_write(path, Priority::Background)
+}
+
 /// Keeps a save near 20 MB a second, and out of the way of the log's fsync.
 pub(super) fn slowly(file: &WriteFile) -> io::Result<()> {
     file.sync().map(|()| thread::sleep(PAUSE))
@@ -132,16 +144,13 @@ pub(super) fn save(
     disk: &Disk,
     path: &Path,
     sums: &Sums,
-    pace: fn(&WriteFile) -> io::Result<()>,
+    pace: impl Fn(&WriteFile) -> io::Result<()>,
     hash: impl FnOnce(u64) -> io::Result<B256>,
 ) -> io::Result<()> {
     let draft = path.with_added_extension("tmp");
-    // A draft left by a crash may have other permissions, or another writer.
-    let _ = fs::remove_file(&draft);
-    File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-    let mut file = disk.open_for_write(&draft, Priority::Background)?;
+    let mut file = create_private(disk, &draft)?;
     let mut checksum = crc32fast::Hasher::new();
-    let mut out = [&MAGIC[..], &[sums.bits], &sums.salt.0, &sums.secret].concat();
+    let mut out = header(MAGIC, sums);
     let mut block = 0;
     for (index, chunk) in sums.sums.chunks(1 << CHUNK_BITS).enumerate() {
         if index > 0 && index.is_multiple_of(CHUNKS_PER_WRITE) {
@@ -166,7 +175,7 @@ pub(super) fn save(
 #[cfg(test)]
 mod tests {
     use alloy_primitives::{Address, U256};
-    use forewarn_types::{Key, Value};
+    use forewarn_types::{Key, Value, Write};
 
     use super::*;
 
@@ -204,7 +213,9 @@ mod tests {
                 let span = chunk << CHUNK_BITS..(chunk + 1) << CHUNK_BITS;
                 mixed.sums[span.clone()].swap_with_slice(&mut sums_at(*block).sums[span]);
             }
-            saved.gap(target).for_each(|at| saved.close_gap(&mixed, target, at, &writes(at)));
+            for at in saved.gap(target) {
+                saved.close_gap(&mixed, target, at, &mixed.changes(&writes(at)));
+            }
             assert!(numbers(&mixed) == numbers(&sums_at(target)), "moving to {target}");
         }
     }

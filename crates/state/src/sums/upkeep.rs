@@ -2,6 +2,8 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -9,10 +11,12 @@ use std::time::{Duration, Instant};
 use alloy_primitives::B256;
 use forewarn_disk::Disk;
 use forewarn_store::{Snapshot, Store};
-use forewarn_types::{Niceness, Write};
+use forewarn_types::{Bucket, Niceness, Write};
 use metrics::gauge;
+use parking_lot::Mutex;
 
 use super::Sums;
+use super::changes::{self, Changes};
 use super::saved::{self, Saved};
 use super::scan::scan;
 use crate::Result;
@@ -23,20 +27,19 @@ const BUCKET_BYTES_WANTED: u64 = 256;
 const BUCKET_BYTES_MAX: u64 = 6 << 10;
 /// Leaves a small state room to grow to 1.6 GB, and few of its witnesses are overtaken by writes.
 const BITS_WANTED_MIN: u8 = 18;
-const SCAN_THREADS: usize = 4;
-/// Saved sums that are further than this from the store take longer to move than to build.
+const THREADS: usize = 4;
+/// Saved sums that need more blocks than this from the log take longer to move than to build.
 const GAP_BLOCKS_MAX: u64 = 200_000;
-/// Writes between saves. A save then adds about 2% to what the log has written.
-const WRITES_PER_SUM_SAVED: u64 = 2;
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 /// Gives the hash and the writes of a committed block that the log holds. It may block. It must
 /// fail for a block at which the sums were condemned, so that older saved ones cannot cross it.
-pub type History = Box<dyn Fn(u64) -> io::Result<(B256, Vec<Write>)> + Send>;
+pub type History = Box<dyn Fn(u64) -> io::Result<(B256, Vec<Write>)> + Send + Sync>;
 
 /// What a node needs in order to check witnesses when it leads.
 pub struct Witnessing {
-    /// Holds this node's secret. It must never be copied to another.
+    /// Holds this node's secret, as does a folder beside it. They must never be copied to another.
     pub file: PathBuf,
     /// The most that the sums may take out of the cache.
     pub bytes_max: usize,
@@ -73,13 +76,15 @@ pub(crate) fn start(store: &Store, disk: Disk, options: Witnessing) -> Result<Op
     };
     let bits_max = bits_max(options.bytes_max);
     let Witnessing { file, history, .. } = options;
-    let upkeep = Upkeep { disk, file, history, opened_at: store.position().block };
+    let changes = Changes::beside(&file, disk.clone());
+    let upkeep = Upkeep { disk, changes, file, history, opened_at: store.position().block };
     let (sums, opening) = match upkeep.load(store, bits, bits_max) {
         Ok((sums, saved)) => (sums, Opening::Saved(saved)),
         Err(error) => {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(%error, file = %upkeep.file.display(), "not using the saved sums");
             }
+            upkeep.changes.remove_through(u64::MAX);
             let sums = Sums::new(rand::random(), store.salt(), bits, upkeep.opened_at);
             (sums, Opening::Scan(store.snapshot()?))
         }
@@ -90,9 +95,22 @@ pub(crate) fn start(store: &Store, disk: Disk, options: Witnessing) -> Result<Op
     Ok(Some(sums))
 }
 
+/// One write a bucket. Saves and changes then add about a tenth to what the log writes.
+fn between_saves(sums: &Sums) -> u64 {
+    1 << sums.bits
+}
+
+fn sound(sums: &Sums) -> io::Result<()> {
+    match sums.is_condemned() {
+        true => Err(io::Error::other("a block had a wrong old value")),
+        false => Ok(()),
+    }
+}
+
 struct Upkeep {
     disk: Disk,
     file: PathBuf,
+    changes: Changes,
     history: History,
     opened_at: u64,
 }
@@ -107,7 +125,14 @@ impl Upkeep {
         let (sums, saved) =
             saved::load(&self.disk, &self.file, store.salt(), least..=bits_max, self.opened_at)?;
         let gap = saved.gap(self.opened_at);
-        if gap.end().saturating_sub(*gap.start()) > GAP_BLOCKS_MAX {
+        let mut files = self.changes.list();
+        files.sort_by_key(|(_, blocks)| *blocks.start());
+        let (mut next, mut lacking) = (*gap.start(), 0);
+        for (_, blocks) in files {
+            lacking += (*blocks.start()).min(*gap.end()).saturating_sub(next);
+            next = next.max(blocks.end().saturating_add(1));
+        }
+        if lacking + gap.end().saturating_sub(next) > GAP_BLOCKS_MAX {
             return Err(io::Error::other("they are too old"));
         }
         if (self.history)(*saved.blocks().end())?.0 != saved.last_hash {
@@ -127,7 +152,7 @@ impl Upkeep {
             Opening::Scan(snapshot) => thread::scope(|scope| {
                 let scanner = scope.spawn(|| {
                     Niceness::Spare.set();
-                    let scanned = scan(&[&sums], &snapshot, SCAN_THREADS, |pace| {
+                    let scanned = scan(&[&sums], &snapshot, THREADS, |pace| {
                         // A state that was closed should not be kept waiting for its memory.
                         if Arc::strong_count(&sums) > 1 {
                             pace.rest(sums.urgency());
@@ -139,38 +164,54 @@ impl Upkeep {
             }),
             Opening::Saved(saved) => self.close_gap(&sums, &saved),
         };
-        let unsaved_writes = match completed {
-            Ok(writes) => writes,
+        let unsaved = match completed {
+            Ok(weight) => weight,
             Err(error) => return self.give_up(&error),
         };
         sums.declare_complete();
         ready.set(1);
         tracing::info!(scanned, bits = sums.bits, took = ?started.elapsed(), "ready for witnesses");
-        let period = WRITES_PER_SUM_SAVED << sums.bits;
+        let period = between_saves(&sums);
         let mut due =
-            if scanned || !self.file.exists() { 0 } else { period.saturating_sub(unsaved_writes) };
+            if scanned || !self.file.exists() { 0 } else { period.saturating_sub(unsaved) };
         drop(sums);
         while let Some(sums) = weak.upgrade() {
-            let sound = || match sums.is_condemned() {
-                true => Err(io::Error::other("a block had a wrong old value")),
-                false => Ok(()),
-            };
-            if let Err(error) = sound() {
+            if let Err(error) = sound(&sums) {
                 ready.set(0);
                 return self.give_up(&error);
             }
-            let writes = sums.applied.lock().writes;
-            if writes >= due {
-                due = writes + period;
-                // Asked last, so that no save reaches past the block that condemned the sums.
-                let hash = |block| sound().and_then(|()| Ok((self.history)(block)?.0));
-                if let Err(error) = saved::save(&self.disk, &self.file, &sums, saved::slowly, hash)
-                {
+            self.write_changes(&sums);
+            let applied = sums.applied.lock();
+            let (block, weight) = (applied.block, applied.weight);
+            drop(applied);
+            if weight >= due {
+                due = weight + period;
+                let pace = |file: &_| saved::slowly(file).map(|()| self.write_changes(&sums));
+                let hash = |block| self.hash(&sums, block);
+                if let Err(error) = saved::save(&self.disk, &self.file, &sums, pace, hash) {
                     tracing::warn!(%error, file = %self.file.display(), "cannot save the sums");
                 }
+                // Even if that failed, or they would fill the disk.
+                self.changes.remove_through(block);
             }
             drop(sums);
             thread::sleep(LOOK_EVERY);
+        }
+    }
+
+    /// For a file that ends at `block`. It is asked last, so that no file reaches the block that
+    /// condemned the sums.
+    fn hash(&self, sums: &Sums, block: u64) -> io::Result<B256> {
+        sound(sums).and_then(|()| Ok((self.history)(block)?.0))
+    }
+
+    fn write_changes(&self, sums: &Sums) {
+        let Some(blocks) = sums.applied.lock().unwritten.take_if_full(between_saves(sums)) else {
+            return;
+        };
+        let hash = self.hash(sums, blocks.last());
+        if let Err(error) = hash.and_then(|hash| self.changes.write(sums, &blocks, hash)) {
+            tracing::warn!(%error, "cannot save the changes to the sums");
         }
     }
 
@@ -178,15 +219,34 @@ impl Upkeep {
         tracing::warn!(%error, "witnessed hints are off until a restart");
         // The next start then scans, and does not meet the same block.
         let _ = std::fs::remove_file(&self.file);
+        self.changes.remove_through(u64::MAX);
     }
 
-    /// Returns the number of writes that it took.
+    /// Adds each block of the gap once, from a file of changes or else from the log. Returns their weight.
     fn close_gap(&self, sums: &Arc<Sums>, saved: &Saved) -> io::Result<u64> {
-        saved.gap(self.opened_at).try_fold(0, |count, block| {
-            let writes = self.await_writes(sums, block)?;
-            saved.close_gap(sums, self.opened_at, block, &writes);
-            Ok(count + writes.len() as u64)
-        })
+        let (gap, weight) = (saved.gap(self.opened_at), AtomicU64::new(0));
+        let added = Vec::from_iter(gap.clone().map(|_| AtomicBool::new(false)));
+        let add = |block: u64, changes: &[(Bucket, u64)]| {
+            if gap.contains(&block) && !added[(block - gap.start()) as usize].swap(true, Relaxed) {
+                saved.close_gap(sums, self.opened_at, block, changes);
+                weight.fetch_add(changes::weight(changes.len()), Relaxed);
+            }
+        };
+        let mut files = self.changes.list();
+        files.retain(|(_, blocks)| blocks.start() <= gap.end() && gap.start() <= blocks.end());
+        let files = Mutex::new(files);
+        let work = || {
+            for (path, _) in std::iter::from_fn(|| files.lock().pop()) {
+                if let Err(error) = self.changes.read(&path, sums, |at| self.hash(sums, at), add) {
+                    tracing::warn!(%error, file = %path.display(), "using the log instead");
+                }
+            }
+        };
+        thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(work))));
+        for (block, _) in gap.clone().zip(&added).filter(|(_, added)| !added.load(Relaxed)) {
+            add(block, &sums.changes(&self.await_writes(sums, block)?));
+        }
+        Ok(weight.into_inner())
     }
 
     /// A damaged piece of the log is soon mended from other nodes, so it tries until the state closes.
@@ -197,7 +257,7 @@ impl Upkeep {
             let _ = std::fs::remove_file(&self.file);
         }
         while read.is_err() && Arc::strong_count(sums) > 1 {
-            thread::sleep(LOOK_EVERY);
+            thread::sleep(RETRY_EVERY);
             read = (self.history)(block);
         }
         Ok(read?.1)
