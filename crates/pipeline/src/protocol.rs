@@ -139,6 +139,8 @@ pub struct Wishes {
     pub capacity: u32,
     /// It would ignore the keys of a hint from this gateway that [asks](Hint::asks) for more.
     pub asks_max: u32,
+    /// How long its backlog will take, rounded down. A hint that is later by so much is still in time.
+    pub line_ms: u16,
 }
 
 /// From the leader to a gateway.
@@ -252,6 +254,7 @@ impl Wire for Wishes {
         out.push(self.witness_bits.unwrap_or(u8::MAX));
         out.extend_from_slice(&self.capacity.to_le_bytes());
         out.extend_from_slice(&self.asks_max.to_le_bytes());
+        out.extend_from_slice(&self.line_ms.to_le_bytes());
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -265,6 +268,7 @@ impl Wire for Wishes {
             },
             capacity: u32::from_le_bytes(reader.array()?),
             asks_max: u32::from_le_bytes(reader.array()?),
+            line_ms: u16::from_le_bytes(reader.array()?),
         })
     }
 }

@@ -3,7 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -67,6 +67,8 @@ pub(super) struct Shared {
     /// Parts of the large hinters' wide levels.
     pub errands: Pool<Errand>,
     pub unchecked_bytes: AtomicUsize,
+    /// See [`crate::protocol::Wishes::line_ms`].
+    pub line_ms: AtomicU16,
     link: Link,
     /// Held while sending, so that messages leave in the order of their numbers.
     sending: Mutex<()>,
@@ -92,6 +94,7 @@ impl Shared {
         gateway.tally(now);
         input(&mut gateway, now, &mut effects);
         let (since, testify) = (Instant::now(), gateway.wishes().witness_bits);
+        self.line_ms.store(gateway.wishes().line_ms, Relaxed);
         let mut wanted = [Vec::new(), Vec::new()];
         for (ticket, checked) in effects.to_hint {
             let cost = self.lessons.costs.guess(Function::of(&checked.transaction));
@@ -178,6 +181,7 @@ impl GatewayDriver {
             hinters: hinting.each_ref().map(Pool::new),
             errands: Pool::new(&reading),
             unchecked_bytes: AtomicUsize::new(0),
+            line_ms: AtomicU16::new(0),
             link,
             sending: Mutex::default(),
             started: Instant::now(),

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use forewarn_store::Store;
@@ -15,8 +16,8 @@ use crate::gateway::Checked;
 use crate::protocol::Hint;
 use crate::warm::{Order, Progress, Warmer, Warmth};
 
-/// A hint that would take longer than this is not begun, since the leader would have gone on without
-/// it. So a follower that is slow or flooded spends its time on forwarding and answering.
+/// A hint that would take longer than this, and the leader's line, is not begun, since the leader would have
+/// gone on without it. So a follower that is slow or flooded spends its time on forwarding and answering.
 const WAIT_MAX: Duration = Duration::from_millis(40);
 /// Transactions that one hinter runs at once, by tier. Others go without a hint.
 const IN_HAND_MAX: [usize; 2] = [2048, 64];
@@ -99,10 +100,11 @@ impl Hinter {
         // With nothing in hand, its last hint's time says nothing of the next.
         let expected =
             now.saturating_duration_since(wanted.since) + self.took * in_hand.min(1) as u32;
+        let line = Duration::from_millis(self.shared.line_ms.load(Relaxed).into());
         match fault {
             Some(HintFault::Missing) => return self.hints.push((wanted.ticket, Hint::default())),
             Some(HintFault::Late) => return self.late.push_back((now + WAIT_MAX, wanted.ticket)),
-            _ if expected > WAIT_MAX || in_hand >= IN_HAND_MAX[self.tier.pool()] => {
+            _ if expected > WAIT_MAX + line || in_hand >= IN_HAND_MAX[self.tier.pool()] => {
                 self.skipped.increment(1);
                 let cost = self.tier.cost_min();
                 return self.hints.push((wanted.ticket, Hint { cost, ..Hint::default() }));

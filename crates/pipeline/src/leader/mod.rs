@@ -73,6 +73,8 @@ const REFUSALS_WAITING_MAX: usize = 8192;
 const TIME_JUMP_MS_MAX: u64 = 500;
 const REPLY_INTERVAL: Duration = Duration::from_micros(700);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
+/// Gateways hear of the backlog's length in steps of this, since each change costs a message to each.
+const LINE_STEP_MS: u128 = 64;
 const BEACON_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The leader's surroundings. Only [`Self::load`] and [`Self::block_hash`] may block.
@@ -355,6 +357,8 @@ impl Leader {
         }
         let before = self.wishes;
         self.wishes.is_wary = self.meter.is_wary(backlog);
+        let line_ms = self.meter.time_of(backlog).as_millis() / LINE_STEP_MS * LINE_STEP_MS;
+        self.wishes.line_ms = line_ms.try_into().unwrap_or(u16::MAX);
         let is_beacon = self.now >= self.beacon_due;
         if is_beacon {
             self.beacon_due = self.now + BEACON_INTERVAL;

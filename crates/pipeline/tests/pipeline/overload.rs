@@ -162,6 +162,21 @@ fn a_pause_under_light_load_refuses_nothing() {
 }
 
 #[test]
+fn gateways_hear_how_long_a_backlog_leaves_them_for_hints() {
+    let (mut cluster, mut crowd) = start_mature(&[0]);
+    let line_ms = |cluster: &Cluster| cluster.gateways.each_ref().map(|it| it.wishes().line_ms);
+    crowd.run(&mut cluster, CAPACITY / 2, 500);
+    assert_eq!(line_ms(&cluster), [0; GATEWAYS]);
+    // A quarter of a second's work.
+    crowd.run(&mut cluster, 250 * CAPACITY, 1);
+    cluster.run_for(ms(50));
+    let heard = line_ms(&cluster);
+    assert!(heard.iter().all(|it| (64..=200).contains(it)), "{heard:?}");
+    cluster.settle_receipted();
+    assert_eq!(line_ms(&cluster), [0; GATEWAYS]);
+}
+
+#[test]
 fn the_backlog_of_a_failover_may_drain_slowly() {
     let (mut cluster, mut crowd) = start(&[0]);
     crowd.run(&mut cluster, 400 * CAPACITY, 1);
