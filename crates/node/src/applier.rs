@@ -132,6 +132,9 @@ impl Host for Wiring<'_, (&Node, Standby)> {
 
     fn follow(&mut self, term: u64, leader: Option<NodeId>) {
         self.replica.router.step_down();
+        if leader.is_none() {
+            self.replica.router.gateway().leader_lost();
+        }
         tracing::info!(term, leader, "following");
     }
 

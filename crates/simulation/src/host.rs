@@ -178,8 +178,11 @@ impl Host for Wiring<'_> {
         Ok(())
     }
 
-    fn follow(&mut self, _: u64, _: Option<NodeId>) {
+    fn follow(&mut self, _: u64, leader: Option<NodeId>) {
         self.process().leading = None;
+        if leader.is_none() {
+            self.process().station.leader_lost();
+        }
     }
 
     fn serve(&mut self) {

@@ -303,6 +303,11 @@ impl GatewayDriver {
         self.shared.gateway.lock().link_broke(peer);
     }
 
+    /// See [`Gateway::leader_lost`].
+    pub fn leader_lost(&self) {
+        self.shared.gateway.lock().leader_lost();
+    }
+
     /// A committed block number that covers everything receipted anywhere before this call.
     /// A later call replaces the question, and this one then gives `None`.
     pub fn leader_head(&self) -> impl Future<Output = Option<u64>> + use<> {

@@ -8,6 +8,8 @@
 //! - The leader drops it. That is a refusal, unless an earlier round (see [`crate::protocol`]) left
 //!   a copy that may yet be applied.
 //!
+//! A call that has no copy yet is turned away once the node has gone long without a leader.
+//!
 //! Times are from any monotonic clock.
 
 mod answer;
@@ -15,6 +17,7 @@ mod batch;
 mod outbox;
 
 use std::collections::hash_map::Entry;
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,6 +45,9 @@ const KEPT_BYTES_MAX: usize = 96 << 20;
 const OVERHEAD_BYTES: usize = 768;
 /// A hint serves the next round too, unless the state that it was made from is older than this.
 const HINT_LIFETIME: Duration = Duration::from_secs(2);
+/// Several failovers. A node that kept calls for longer would hold up their senders' later nonces on every
+/// other node, and would bury the leader under them when it came back.
+pub const UNLED_MAX: Duration = Duration::from_millis(1500);
 
 /// Whoever waits for a [`Verdict`].
 pub trait Client {
@@ -116,6 +122,11 @@ pub struct Gateway<C> {
     round: Round,
     /// The round's leader, until the link to it breaks.
     leader: Option<NodeId>,
+    /// Consensus has given that leader up, and it has not been heard from since.
+    is_leader_lost: bool,
+    /// Since a leader was last heard from: when the first call came that found none, and the tickets of all such.
+    unled_since: Option<Duration>,
+    unsent: Vec<u64>,
     wishes: Wishes,
     /// Messages received in this round.
     received: u64,
@@ -141,6 +152,9 @@ impl<C: Client> Gateway<C> {
             answered: 0,
             round: Round { term: 0, boot, number: 0 },
             leader: None,
+            is_leader_lost: false,
+            unled_since: None,
+            unsent: Vec::new(),
             wishes: Wishes::default(),
             received: 0,
             outbox: Outbox::default(),
@@ -182,6 +196,10 @@ impl<C: Client> Gateway<C> {
 
     /// Takes a call whose transaction is valid in some state.
     pub fn submit(&mut self, checked: Checked, call: Call<C>, out: &mut Effects<C>) {
+        let is_led = self.leader.is_some() && !self.is_leader_lost;
+        if !is_led && call.at > *self.unled_since.get_or_insert(call.at) + UNLED_MAX {
+            return self.turn_away(call, out);
+        }
         let (bytes, ticket) = (size(&checked.transaction), self.next_ticket);
         if !has_room(self.bytes, bytes, KEPT_BYTES_MAX) {
             counter!("forewarn_overloads_total", "cause" => "gateway_full").increment(1);
@@ -195,10 +213,23 @@ impl<C: Client> Gateway<C> {
         if self.wants_hints() && !self.wishes.is_wary {
             kept.begin_hint(ticket, out);
         }
-        if self.leader.is_some() {
+        if is_led {
             kept.forward(ticket, self.wants_hints(), &mut self.outbox);
+        } else {
+            self.unsent.push(ticket);
         }
         self.kept.insert(ticket, kept);
+    }
+
+    /// Sends a call to another node, and with it all that wait for their first copy.
+    fn turn_away(&mut self, call: Call<C>, out: &mut Effects<C>) {
+        for ticket in take(&mut self.unsent) {
+            // An equal transaction may have been committed meanwhile.
+            if self.kept.contains_key(&ticket) {
+                out.fail(self.forget(ticket).call.client, SubmitError::Unavailable);
+            }
+        }
+        out.fail(call.client, SubmitError::Unavailable);
     }
 
     /// Refuses a call that was never forwarded.
@@ -216,7 +247,7 @@ impl<C: Client> Gateway<C> {
             self.bytes += hint.bytes();
             kept.hint = HintState::Made(hint.clone(), self.learnt_at);
         }
-        if self.leader.is_some() {
+        if self.leader.is_some() && kept.copies > 0 {
             self.outbox.hints.push_back((ticket, hint));
         }
     }
@@ -243,15 +274,29 @@ impl<C: Client> Gateway<C> {
         self.leader.take_if(|leader| *leader == peer);
     }
 
+    /// Reports that consensus knows of no leader. That is seconds before a silent link breaks, and a call that
+    /// was forwarded meanwhile could not be turned away. The round goes on, in case the leader only paused.
+    pub fn leader_lost(&mut self) {
+        self.is_leader_lost = true;
+    }
+
     pub fn hear(&mut self, from: NodeId, message: Downward, now: Duration, out: &mut Effects<C>) {
         if message.term < self.round.term {
             return;
         }
         self.wishes = message.wishes;
+        (self.is_leader_lost, self.unled_since) = (false, None);
+        let unsent = take(&mut self.unsent);
         let is_current = message.round == self.round;
         let has_lost = is_current && message.sequence != self.received;
         if message.term > self.round.term || self.leader.is_none() || has_lost {
             return self.start_round(from, message.term, now);
+        }
+        let wants_hints = self.wants_hints();
+        for ticket in unsent {
+            if let Some(kept) = self.kept.get_mut(&ticket) {
+                kept.forward(ticket, wants_hints, &mut self.outbox);
+            }
         }
         if is_current {
             self.received += 1;

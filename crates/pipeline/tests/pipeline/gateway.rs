@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use forewarn_ledger::testing::Wallet;
-use forewarn_pipeline::SubmitError::{self, Refused, Unknown};
+use forewarn_pipeline::SubmitError::{self, Refused, Unavailable, Unknown};
 use forewarn_pipeline::cost::Cost;
-use forewarn_pipeline::gateway::{Call, Client, Effects, Gateway, Verdict};
+use forewarn_pipeline::gateway::{Call, Client, Effects, Gateway, UNLED_MAX, Verdict};
 use forewarn_pipeline::protocol::{Downward, Hint, Hinting, Reply, Round, Upward, Wishes};
 use forewarn_types::{NodeId, Refusal};
 
@@ -137,6 +137,50 @@ fn a_broken_link_or_a_lost_message_starts_a_new_round() {
     subject.say(3, 1, Some(Reply::Judged(poor(), 2)));
     subject.forwarded(3);
     assert_eq!((subject.round.number, subject.told()), (first.number + 2, vec![]));
+}
+
+#[test]
+fn a_node_that_is_cut_off_turns_away_the_calls_that_have_no_copy() {
+    let losses: [fn(&mut Gateway<Caller>); 2] = [Gateway::leader_lost, |it| it.link_broke(3)];
+    for lose in losses {
+        let (mut subject, _) = Subject::forwarded_once(false);
+        lose(&mut subject.gateway);
+        // The time runs from the first call that finds no leader.
+        subject.now += 2 * UNLED_MAX;
+        subject.submit(1);
+        subject.now += UNLED_MAX;
+        subject.submit(2);
+        assert_eq!((subject.told(), subject.gateway.take_upward(subject.now)), (vec![], None));
+        subject.now += ms(1);
+        subject.submit(3);
+        subject.submit(4);
+        assert_eq!(subject.told(), [1, 2, 3, 4].map(|client| (client, Unavailable)));
+
+        subject.say(5, 2, None);
+        subject.forwarded(5);
+        subject.submit(5);
+        subject.now += ms(10);
+        subject.forwarded(5);
+        assert_eq!(subject.told(), []);
+    }
+}
+
+#[test]
+fn a_leader_that_only_paused_keeps_its_round_and_gets_each_waiting_call_once() {
+    let (mut subject, _) = Subject::forwarded_once(false);
+    let (round, first) = (subject.round, subject.ticket);
+    subject.gateway.leader_lost();
+    subject.submit(1);
+    (0..2).for_each(|_| subject.say(3, 1, None));
+    subject.forwarded(3);
+    assert_eq!((subject.round, subject.ticket), (round, first + 1));
+
+    // Its wait is not held against the next loss.
+    subject.now += UNLED_MAX;
+    subject.gateway.leader_lost();
+    subject.submit(2);
+    subject.say(3, 1, Some(DROPPED));
+    assert_eq!(subject.told(), [(1, Refused(Refusal::Overloaded))]);
 }
 
 #[test]

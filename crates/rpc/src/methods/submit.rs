@@ -129,8 +129,7 @@ async fn unless_stopped(request: &Request<'_>, answer: impl Future<Output = Answ
 }
 
 fn explain(error: SubmitError, raw: &[u8], method: Method) -> Error {
-    const UNAVAILABLE: &str =
-        "the node is recovering, halted or stopping, and did not take the transaction; try another";
+    const UNAVAILABLE: &str = "the node is recovering, halted, stopping or cut off, and did not take the transaction; try another";
     const UNKNOWN: &str = "timeout: the outcome is not known; the transaction may still be applied, \
                            and sending it again is safe";
     let hash = || keccak256(raw);

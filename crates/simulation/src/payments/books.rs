@@ -196,6 +196,13 @@ impl Books {
         })
     }
 
+    /// No copy of this call may ever be applied.
+    pub fn check_untaken(&mut self, submission: &Submission) -> Checked {
+        let Some(unrefused) = &mut self.unrefused else { return Ok(()) };
+        *unrefused.get_mut(&submission.transaction.hash).expect("it was submitted") -= 1;
+        self.check_unrefused(&submission.transaction.hash)
+    }
+
     /// The verdict must be true of some committed state that is no older than the submission.
     pub fn check_refusal(
         &mut self,
@@ -206,9 +213,8 @@ impl Books {
         self.refusals += 1;
         self.overloads += u64::from(*refusal == Refusal::Overloaded);
         let transaction = &submission.transaction;
-        if let Some(unrefused) = &mut self.unrefused {
-            *unrefused.get_mut(&transaction.hash).expect("it was submitted") -= 1;
-            self.check_unrefused(&transaction.hash)?;
+        self.check_untaken(submission)?;
+        if self.unrefused.is_some() {
             let is_own_nonce = matches!(refusal, Refusal::NonceTooLow { .. })
                 && self.applied.contains(&transaction.hash);
             require(!is_own_nonce, Promise::TrueRefusals, || {

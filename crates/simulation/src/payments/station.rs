@@ -203,6 +203,10 @@ impl Station {
         self.gateway.is_empty() && self.waiting == 0
     }
 
+    pub fn leader_lost(&mut self) {
+        self.gateway.leader_lost();
+    }
+
     pub fn link_broke(&mut self, peer: NodeId) {
         self.gateway.link_broke(peer);
     }
@@ -269,7 +273,8 @@ impl Station {
                     format!("a node was unsure of block {number:?} for no reason")
                 })?,
                 Err(SubmitError::Refused(why)) => books.check_refusal(&submission, &why, now_ms)?,
-                Err(SubmitError::Unknown | SubmitError::Unavailable) => {}
+                Err(SubmitError::Unavailable) => books.check_untaken(&submission)?,
+                Err(SubmitError::Unknown) => {}
             }
             if self.insists && is_unused {
                 let Submission { transaction, sender, .. } = submission;
