@@ -1,9 +1,9 @@
 //! Short branches that are joined before anyone has taken their other arm.
 
 use alloy_primitives::{U256, hex};
-use forewarn_conformance::rig::{Rig, Sent};
+use forewarn_conformance::rig::{Partial, Rig, Sent};
 use forewarn_conformance::traffic::SPEC;
-use forewarn_types::{ChainSpec, Fork};
+use forewarn_types::{ChainSpec, Fork, Key};
 use revm::bytecode::opcode::{JUMPDEST, JUMPI, PUSH0, PUSH2};
 
 use crate::contracts::{CONTRACT, ENV, SENDER, fields, state_with};
@@ -50,5 +50,31 @@ fn an_arm_that_would_halt_is_not_joined() {
             vec![PUSH2, high, low, 0x56, before, JUMPDEST]
         };
         assert_eq!(covers_unseen(Fork::Osaka, 0, jump), is_valid);
+    }
+}
+
+#[test]
+fn looking_for_joins_does_not_shorten_a_paths_probation() {
+    // For each of 100 bits of the first argument that is set, it runs 900 instructions.
+    let arm = hex!("5f 50").repeat(450);
+    let [high, low] = (16 + arm.len() as u16).to_be_bytes();
+    let turn = [&hex!("6004 35 81 1c 6001 16 15")[..], &[PUSH2, high, low, JUMPI], &arm].concat();
+    let code = [&hex!("6064 5b")[..], &turn, &hex!("5b 6001 90 03 80 6002 57")].concat();
+    let (mut rig, state) = (Rig::eager(&SPEC), state_with(&code));
+    let send = |bits: u8| Sent::new(SENDER, fields(CONTRACT, 1, &[U256::from(bits)]));
+    [2, 4, 8].into_iter().for_each(|bits| rig.learn(&state, &ENV, &send(bits)));
+    let sent = send(16);
+    let mut run = rig.warm(&state, &ENV, std::slice::from_ref(&sent)).remove(0).unwrap();
+    assert_eq!(rig.runner.joins(&run), 100);
+    for result in 0..8 {
+        // The path asks once, and revm again.
+        let mut asked = 0;
+        let lacks = |key: &Key| {
+            asked += u32::from(*key == Key::Account(CONTRACT));
+            false
+        };
+        let view = &mut Partial { state: &state, lacks, missed: vec![] };
+        assert!(rig.runner.conclude(&mut run, view, &ENV, &sent.transaction).is_exact());
+        assert!(asked > 1, "result {result} was not compared");
     }
 }

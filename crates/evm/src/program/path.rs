@@ -181,10 +181,12 @@ pub struct Path {
     pub last_gas: u32,
     pub success: bool,
     pub needs: Vec<Set>,
-    /// What a pass takes besides its sections, the steps of its trace, and its memory without code.
+    /// What a pass takes besides its sections, and its memory without code.
     pub work: usize,
-    pub steps: usize,
     pub bytes: usize,
+    /// The steps of its trace: those that followed revm, and those that looked for joins.
+    pub steps: usize,
+    pub walked: usize,
     /// A hash of the outcomes of the first `n` decisions, for each `n`. Two paths of one shape that
     /// agree so far face the same next decision, which makes them a tree.
     pub trail: Vec<u64>,

@@ -111,7 +111,8 @@ impl Runner {
         }
         if counted {
             self.library.hit(path);
-            self.library.budget.reward(path.shape, run.callee(), path.steps, COUNTED);
+            let steps = path.steps + path.walked;
+            self.library.budget.reward(path.shape, run.callee(), steps, COUNTED);
             self.library.tidy();
         }
     }
