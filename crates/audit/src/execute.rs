@@ -70,6 +70,7 @@ fn check_transaction(
     if sender != included.sender {
         return Err(format!("the block names the sender {}, but {sender} signed", included.sender));
     }
+    transaction.recover_authorities_singly();
     let Executed { outcome, writes } =
         machine.execute(state, &block.env(), &transaction, sender, Checks::All).map_err(invalid)?;
     check_outcome("the block", &included.to_unsealed().outcome, &outcome)?;

@@ -177,6 +177,19 @@ impl Transaction {
     /// Who signed each EIP-7702 authorization; `None` where the signature is bad. The first call
     /// recovers them, which may take milliseconds.
     pub fn authorities(&self) -> &[Option<Address>] {
+        self.authorities_by(recover_all)
+    }
+
+    /// Makes the first call of [`Self::authorities`] with libsecp256k1 alone, for a check that must
+    /// not share the leader's batched arithmetic.
+    pub fn recover_authorities_singly(&self) -> &[Option<Address>] {
+        self.authorities_by(|signed| signed.iter().map(recover).collect())
+    }
+
+    fn authorities_by(
+        &self,
+        recover_all: fn(&[Signed]) -> Vec<Option<Address>>,
+    ) -> &[Option<Address>] {
         let Some(list) = self.envelope.authorization_list() else { return &[] };
         self.authorities.get_or_init(|| {
             let signed = list.iter().map(|item| {

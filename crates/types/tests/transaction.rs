@@ -4,7 +4,8 @@ use alloy_consensus::{
     SignableTransaction, TxEip1559, TxEip2930, TxEip7702, TxEnvelope, TxLegacy, TypedTransaction,
 };
 use alloy_eips::eip2718::Encodable2718;
-use alloy_primitives::{Signature, U256, keccak256};
+use alloy_eips::eip7702::Authorization;
+use alloy_primitives::{Address, Signature, U256, keccak256};
 use bytes::Bytes;
 use forewarn_types::Transaction;
 
@@ -30,4 +31,22 @@ fn hashes_and_senders_are_the_same_in_a_batch_for_every_type() {
     let alone: Vec<_> = decoded.iter().map(Transaction::recover_sender).collect();
     assert!(alone.iter().flatten().count() > 20);
     assert_eq!(Transaction::recover_senders(&Vec::from_iter(&decoded)), alone);
+}
+
+#[test]
+fn authorities_are_the_same_when_recovered_singly() {
+    let authorize = |nonce: u64| {
+        let r = U256::from_be_bytes(keccak256(nonce.to_be_bytes()).0);
+        // Some have a high `s`, which EIP-7702 forbids.
+        let signature = Signature::new(r, r >> (nonce % 4), nonce.is_multiple_of(3));
+        Authorization { chain_id: U256::ZERO, address: Address::ZERO, nonce }.into_signed(signature)
+    };
+    let authorization_list = (0..75).map(authorize).collect();
+    let transaction = TxEip7702 { authorization_list, ..Default::default() };
+    let envelope = TxEnvelope::from(transaction.into_signed(Signature::test_signature()));
+    let [together, alone] =
+        [(); 2].map(|()| Transaction::decode(envelope.encoded_2718().into()).unwrap());
+    assert!(alone.recover_authorities_singly().iter().flatten().count() > 20);
+    assert_eq!(alone.unrecovered_authorities(), 0);
+    assert_eq!(together.authorities(), alone.authorities());
 }
