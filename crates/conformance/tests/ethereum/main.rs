@@ -111,9 +111,18 @@ fn state_tests_pass_with_no_right_and_wrong_hints() {
 #[test]
 fn programs_agree_with_revm_on_mutated_state_tests() {
     let tally = programs::Tally::default();
-    if for_each_test("GeneralStateTests", |test| programs::run(test, &tally)).is_some() {
+    let salt = env::var("FOREWARN_SALT").map_or(0, |salt| salt.parse().unwrap());
+    if for_each_test("GeneralStateTests", |test| programs::run(test, salt, &tally)).is_some() {
         tally.judge();
     }
+}
+
+#[test]
+fn quick_machines_agree_with_revm_on_state_tests_on_every_fork() {
+    let Some(counts) = for_each_test("GeneralStateTests", programs::run_quickly) else { return };
+    let valid: usize = counts.iter().map(|(count, _)| count).sum();
+    eprintln!("{valid} cases were valid");
+    assert!(valid > counts.len(), "too few to show anything");
 }
 
 #[test]

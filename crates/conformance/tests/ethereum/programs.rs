@@ -36,12 +36,38 @@ impl Tally {
     }
 }
 
-pub fn run(test: Test, tally: &Tally) {
+/// Every case, whether or not it gets a path, on each fork. The second run has the first one's
+/// inputs as its hint, and the others run out of gas. Returns how many cases were valid.
+pub fn run_quickly(test: Test) -> usize {
+    let (pre, mut valid) = (State(test.pre().into_iter().collect()), 0);
+    let env = BlockEnv { number: 1, timestamp: 1_000 };
+    for fork in [Fork::Cancun, Fork::Prague, Fork::Osaka] {
+        let mut rig = Rig::new(&ChainSpec { fork, ..test.spec() });
+        for transaction in test.transactions() {
+            let Ok(sender) = transaction.recover_sender() else { continue };
+            let original = fields(&transaction);
+            let mut run = |gas_limit| {
+                let sent = Sent::new(sender, TxEip1559 { gas_limit, ..original.clone() });
+                rig.truth(&pre, &env, &sent).map(|executed| executed.outcome.gas_used)
+            };
+            let Ok(used) = run(original.gas_limit) else { continue };
+            valid += 1;
+            // One that burns all its gas has shown what it can.
+            if used < original.gas_limit {
+                [original.gas_limit, used, used - 1].into_iter().for_each(|gas| _ = run(gas));
+            }
+        }
+    }
+    valid
+}
+
+/// Another `salt` gives other mutations.
+pub fn run(test: Test, salt: u64, tally: &Tally) {
     let pre = State(test.pre().into_iter().collect());
     for transaction in test.transactions() {
         let Ok(sender) = transaction.recover_sender() else { continue };
-        let dice =
-            &mut Dice::new(u64::from_le_bytes(transaction.hash[..8].try_into().unwrap()), &[]);
+        let seed = u64::from_le_bytes(transaction.hash[..8].try_into().unwrap());
+        let dice = &mut Dice::new(seed ^ salt, &[]);
         let spec = ChainSpec { fork: dice.pick(&[Fork::Cancun, Fork::Osaka]), ..test.spec() };
         let (mut rig, env) = (Rig::eager(&spec), BlockEnv { number: 1, timestamp: 1_000 });
         let original = fields(&transaction);

@@ -1,10 +1,12 @@
 //! Programs, and the rest of the leader's short cuts, against revm. The public state tests are tried
 //! in `tests/ethereum`.
 
+mod arms;
 mod contracts;
 mod hostile;
 mod joins;
 mod leader;
+mod limits;
 mod lists;
 mod registers;
 mod signatures;
