@@ -33,7 +33,7 @@ fn key(sender: usize) -> SecretKey {
     SecretKey::from_secret_bytes(U256::from(sender + 1).to_be_bytes()).unwrap()
 }
 
-fn address(sender: usize) -> Address {
+pub fn address(sender: usize) -> Address {
     Address::from_raw_public_key(
         &PublicKey::from_secret_key(&key(sender)).serialize_uncompressed()[1..],
     )
@@ -46,7 +46,7 @@ fn sign(sender: usize, hash: B256) -> Signature {
     Signature::from_bytes_and_parity(&bytes, parity.to_u8() == 1)
 }
 
-fn signed<T: SignableTransaction<Signature>>(sender: usize, call: T) -> Transaction
+pub fn signed<T: SignableTransaction<Signature>>(sender: usize, call: T) -> Transaction
 where
     TxEnvelope: From<Signed<T>>,
 {

@@ -9,6 +9,8 @@ mod leader;
 mod limits;
 mod lists;
 mod registers;
+#[cfg(feature = "planted-bugs")]
+mod retired;
 mod signatures;
 mod stretches;
 mod workloads;

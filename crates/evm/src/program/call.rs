@@ -17,8 +17,14 @@ pub struct Shape {
 }
 
 impl Shape {
+    pub fn of(transaction: &Transaction) -> Self {
+        let data = transaction.envelope.input();
+        let selector = std::array::from_fn(|at| data.get(at).copied().unwrap_or(0));
+        Self { selector, data_bytes: data.len() as u32 }
+    }
+
     /// With the callee. `None` for what programs never cover.
-    pub fn of(transaction: &Transaction) -> Option<(Self, Address)> {
+    pub fn of_covered(transaction: &Transaction) -> Option<(Self, Address)> {
         let envelope = &transaction.envelope;
         let (to, data) = (envelope.to()?, envelope.input());
         let listed = envelope
@@ -27,8 +33,7 @@ impl Shape {
         if envelope.is_eip7702() || data.len() > DATA_BYTES_MAX || listed > LISTED_MAX {
             return None;
         }
-        let selector = std::array::from_fn(|at| data.get(at).copied().unwrap_or(0));
-        Some((Self { selector, data_bytes: data.len() as u32 }, to))
+        Some((Self::of(transaction), to))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use alloy_consensus::Transaction as _;
 use alloy_primitives::{B256, hex};
 use forewarn_types::wire::{DecodeError, Reader, Wire};
 use forewarn_types::{Key, Transaction};
@@ -18,14 +19,18 @@ pub struct ProgramId {
 
 impl ProgramId {
     /// The only program that could serve `transaction` on `view`, whether or not a node has it.
+    /// What programs never cover has a name too, so that retiring it can deny it every short cut.
     pub fn of(transaction: &Transaction, view: &mut impl StateView) -> Option<Self> {
-        let (shape, to) = Shape::of(transaction)?;
-        Some(Self { shape, code_hash: view.get(&Key::Account(to)).ok()?.account().code_hash })
+        let code_hash = match transaction.envelope.to() {
+            Some(to) => view.get(&Key::Account(to)).ok()?.account().code_hash,
+            None => B256::ZERO,
+        };
+        Some(Self { shape: Shape::of(transaction), code_hash })
     }
 
     /// False if it could not serve `transaction` on any state.
     pub fn may_serve(&self, transaction: &Transaction) -> bool {
-        Shape::of(transaction).is_some_and(|(shape, _)| shape == self.shape)
+        Shape::of(transaction) == self.shape
     }
 }
 

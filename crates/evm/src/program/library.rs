@@ -141,7 +141,7 @@ pub(super) struct Library {
     study: Study,
     pub patience: usize,
     version: Apart<AtomicU64>,
-    /// The last block for which a run was concluded. It is written before the executor looks at
+    /// The last block for which a short cut was tried. It is written before the executor looks at
     /// `version`, and read after that is changed, so no result of a retired program is past it.
     served_through: Apart<AtomicU64>,
     stock: Mutex<Stock>,
@@ -279,7 +279,8 @@ impl Library {
     fn publish(&self, stock: &mut Stock) {
         // Among equals the older comes first: a common path is likely to be met early.
         stock.paths.sort_by_cached_key(|path| (Reverse(path.hits.load(Relaxed)), path.serial));
-        stock.shelf = Arc::new(stock.shelf.next(&stock.paths));
+        let retired = stock.retired.iter().map(|program| program.shape).collect();
+        stock.shelf = Arc::new(Shelf { retired, ..stock.shelf.next(&stock.paths) });
         stock.totals.paths = stock.paths.len();
         metrics::gauge!("forewarn_program_paths").set(stock.totals.paths as f64);
         self.version.0.store(stock.shelf.version, SeqCst);

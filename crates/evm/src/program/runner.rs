@@ -75,7 +75,7 @@ impl Runner {
         env: &BlockEnv,
     ) -> Option<Run> {
         self.library.refresh(&mut self.shelf);
-        let (shape, to) = Shape::of(transaction)?;
+        let (shape, to) = Shape::of_covered(transaction)?;
         let family = self.shelf.family(shape)?;
         let call = Call::new(&self.library.spec, transaction, sender)?;
         let remembered = family.mixed.then(|| secret_hash((shape, to))).and_then(|callee| {
@@ -160,6 +160,20 @@ impl Runner {
         conclusion
     }
 
+    /// The machine for a transaction to which no program gave a result: `quick`, or plain revm if a
+    /// program of its shape is retired. A quick machine has the same arithmetic and batched digests as
+    /// programs, so it may have the same bug, and the audit cannot tell which of the two made a block.
+    pub fn trusted<'a>(
+        &'a mut self,
+        quick: &'a mut Machine,
+        env: &BlockEnv,
+        transaction: &Transaction,
+    ) -> &'a mut Machine {
+        self.library.will_serve(env.number);
+        self.library.refresh(&mut self.shelf);
+        if self.shelf.is_retired(Shape::of(transaction)) { &mut self.machine } else { quick }
+    }
+
     /// How many branches are joined in the path that a run is on.
     pub fn joins(&self, run: &Run) -> usize {
         self.shelf.path(run.path()).map_or(0, Path::joins)
@@ -167,7 +181,7 @@ impl Runner {
 
     /// Whether [`Self::learn`] would look at this transaction, which no program covered.
     pub fn wants(&mut self, transaction: &Transaction) -> bool {
-        Shape::of(transaction).is_some_and(|(shape, to)| self.library.wants(shape, to))
+        Shape::of_covered(transaction).is_some_and(|(shape, to)| self.library.wants(shape, to))
     }
 
     /// Has a path derived from a transaction that no program covered, if the library wants to. `view`

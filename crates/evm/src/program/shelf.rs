@@ -6,13 +6,16 @@ use alloy_primitives::map::HashMap;
 
 use super::call::Shape;
 use super::id::ProgramId;
+use super::limits::RETIRED_MAX;
 use super::path::Path;
 
 #[derive(Default)]
 pub struct Shelf {
     pub version: u64,
-    paths: HashMap<u64, Arc<Path>>,
+    pub paths: HashMap<u64, Arc<Path>>,
     pub families: HashMap<Shape, Arc<Family>>,
+    /// One for each retired program.
+    pub retired: Vec<Shape>,
 }
 
 /// The paths of one shape, the most used first.
@@ -59,7 +62,13 @@ impl Shelf {
             version: self.version + 1,
             paths: paths.iter().map(|path| (path.serial, path.clone())).collect(),
             families: families.collect(),
+            retired: Vec::new(),
         }
+    }
+
+    #[inline]
+    pub fn is_retired(&self, shape: Shape) -> bool {
+        self.retired.len() >= RETIRED_MAX || self.retired.contains(&shape)
     }
 
     #[inline]

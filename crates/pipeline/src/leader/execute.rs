@@ -294,7 +294,8 @@ impl Leader {
         }
         (view.trace.packed_reads, view.trace.stray_reads) = (0, 0);
         let start = view.host.now();
-        let result = self.machine.execute(&mut view, &env, transaction, sender, Checks::All);
+        let machine = self.runner.trusted(&mut self.machine, &env, transaction);
+        let result = machine.execute(&mut view, &env, transaction, sender, Checks::All);
         let took = view.host.now() - start;
         if let Some(slow) = job.slow.as_mut().filter(|_| is_stuck && view.trace.is_out_of_time) {
             // It stops short of its time rather than begin a long precompile.
