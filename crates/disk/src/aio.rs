@@ -72,6 +72,8 @@ pub(crate) fn request(
     request
 }
 
+/// The default is none: the kernel refuses every call on it.
+#[derive(Default)]
 pub(crate) struct Context(c_ulong);
 
 impl Context {

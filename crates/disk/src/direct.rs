@@ -26,6 +26,8 @@ use crate::ring::Request;
 const PLACES: usize = 256;
 /// A lane may take this many whatever the others hold, for their threads may be busy elsewhere.
 const PLACES_OWN: usize = 32;
+/// Contexts that are kept for later lanes. The kernel takes tens of milliseconds to destroy one.
+const SPARE_MAX: usize = 16;
 /// The gauges fall back to zero this long after the last read.
 const IDLE_LOOK: Duration = Duration::from_millis(250);
 
@@ -38,6 +40,8 @@ struct Shared {
     meter: Mutex<Meter>,
     /// Over all lanes: the places taken.
     taken: AtomicUsize,
+    /// Each has [`PLACES`], and no read.
+    spare: Mutex<Vec<Context>>,
     in_flight_gauge: Gauge,
     load_gauge: Gauge,
 }
@@ -57,6 +61,7 @@ impl Direct {
             inbox: Mutex::default(),
             meter: Mutex::default(),
             taken: 0.into(),
+            spare: Mutex::default(),
             in_flight_gauge: gauge!("forewarn_disk_reads_in_flight"),
             load_gauge: gauge!("forewarn_disk_load"),
         });
@@ -144,8 +149,9 @@ pub(crate) struct Lane<T> {
 impl<T> Lane<T> {
     fn new(shared: Arc<Shared>, places: usize, rings: bool) -> io::Result<Self> {
         let place = |_| Place { span: AlignedSpan::default(), request: None, counted_ns: 0 };
+        let spare = shared.spare.lock().pop();
         Ok(Self {
-            context: Context::new(places)?,
+            context: spare.map_or_else(|| Context::new(places), Ok)?,
             places: (0..places).map(place).collect(),
             free: (0..places).rev().collect(),
             waiting: Queues::new(),
@@ -241,5 +247,9 @@ impl<T> Lane<T> {
 impl<T> Drop for Lane<T> {
     fn drop(&mut self) {
         self.report(0);
+        let mut spare = self.shared.spare.lock();
+        if self.free.len() == PLACES && spare.len() < SPARE_MAX {
+            spare.push(std::mem::take(&mut self.context));
+        }
     }
 }

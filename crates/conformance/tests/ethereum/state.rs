@@ -3,7 +3,7 @@
 //! and a scan of the store must give both the test's Merkle root and the block's own state root.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use alloy_primitives::{Address, B256, Bytes, U64, U256, keccak256};
 use alloy_trie::TrieAccount;
@@ -57,6 +57,9 @@ struct Case {
     expect_exception: Option<String>,
 }
 
+/// One for all tests: the kernel can take a second to close a disk's queue on a busy machine.
+static DISK: LazyLock<Disk> = LazyLock::new(|| Disk::cached().unwrap());
+
 type Entries = BTreeMap<Key, Value>;
 
 impl Test {
@@ -85,7 +88,7 @@ pub fn run(test: Test) -> Vec<Verdict> {
     let dir = tempfile::tempdir().unwrap();
     Store::create(dir.path(), Salt::random()).unwrap();
     let options = Options { memory_bytes: 8 << 20, ..Options::default() };
-    let store = Store::open(dir.path(), Disk::cached().unwrap(), options).unwrap();
+    let store = Store::open(dir.path(), DISK.clone(), options).unwrap();
     let pre = test.pre();
     let create =
         |(key, new): (&Key, &Value)| Write { key: *key, old: Value::Absent, new: new.clone() };
