@@ -56,7 +56,7 @@ impl Router {
     }
 
     pub fn step_down(&self) {
-        *self.leader.write() = None;
+        self.leader.write().take().into_iter().for_each(|leader| leader.stop());
     }
 
     /// Starts leading. Messages wait meanwhile, since a leader announces itself at once.

@@ -94,6 +94,13 @@ impl Shared {
         // It fails only when the term is over.
         let _ = self.inputs.send(input);
     }
+
+    /// Takes a value that has just been read. The executor outlives its term by a turn, while the next
+    /// leader's blocks change the state. A program and revm could then see two values of one key, and
+    /// the program would be retired for it.
+    fn of_this_term(&self, value: Option<Value>) -> Option<Value> {
+        value.filter(|_| !self.is_stopped.load(Relaxed))
+    }
 }
 
 /// Lives for one term. Its threads end when it is dropped.
@@ -185,13 +192,18 @@ impl LeaderDriver {
         self.0.sealed.forget_through(number);
         self.0.tell(Input::Applied(number));
     }
+
+    /// Call before another term's block is applied. It does not wait for the threads to end.
+    pub fn stop(&self) {
+        self.0.is_stopped.store(true, Relaxed);
+        self.0.sealed.close();
+        self.0.tell(Input::Stop);
+    }
 }
 
 impl Drop for LeaderDriver {
     fn drop(&mut self) {
-        self.0.is_stopped.store(true, Relaxed);
-        self.0.sealed.close();
-        self.0.tell(Input::Stop);
+        self.stop();
     }
 }
 
@@ -368,11 +380,12 @@ impl Host for Machinery {
     }
 
     fn resident(&mut self, key: &Key) -> Option<Value> {
-        self.shared.ledger.state().resident(key, Use::Real)
+        self.shared.of_this_term(self.shared.ledger.state().resident(key, Use::Real))
     }
 
     fn load(&mut self, key: &Key) -> Option<Value> {
-        self.shared.ledger.state().load_blocking(*key, Priority::Needed).ok()
+        self.shared
+            .of_this_term(self.shared.ledger.state().load_blocking(*key, Priority::Needed).ok())
     }
 
     fn fetch(&mut self, keys: &[Key], seen_at: u64) {
