@@ -257,6 +257,16 @@ BUGS = [
         "self.0.iter().take(2).zip(other.0)",
     ),
     ("long: a late read may alias", "run/pass.rs", "(*first != read.first &&", "(at < 256 && *first != read.first &&"),
+    ("join: a constant has 64 bits", "trace/joins.rs", "it.saturating_to()", "it.wrapping_to()"),
+    (
+        "join: data has the transaction's length",
+        "trace/joins.rs",
+        "self.tracer.frame().data.len()",
+        "self.tracer.frames[0].data.len()",
+    ),
+    ("stretch: a computed target has 64 bits", "../stretch/run.rs", ".saturating_to();", ".wrapping_to();"),
+    ("stretch: a computed target has 32 bits", "../stretch/run.rs", "jump(target)", "jump(target as u32 as usize)"),
+    ("stretch: constants have no end", "../stretch/mod.rs", "+ 2 * VALUES_MAX >", "+ VALUES_MAX >"),
     ("a rehearsal ignores the time", "../rehearsal.rs", "timestamp == env.timestamp", "timestamp <= env.timestamp"),
     ("a rehearsal ignores the coinbase", "../rehearsal.rs", "!self.machine.used_coinbase() &&", ""),
     (
@@ -268,8 +278,8 @@ BUGS = [
     (
         "the leader keeps a late read",
         LEADER + "pending.rs",
-        "if seen_at >= self.fresh_from &&",
-        "if seen_at < u64::MAX &&",
+        "&& seen_at >= self.fresh_from &&",
+        "&& seen_at < u64::MAX &&",
     ),
     ("the leader skips a rehearsal's old reads", LEADER + "execute.rs", "view.is_fresh = false;", ""),
 ]
@@ -279,6 +289,7 @@ SUITES = [
     ("registers", ["--test", "programs", "registers::"]),
     ("leader", ["--test", "programs", "leader::"]),
     ("contracts", ["--test", "programs", "--", "contracts::", "lists::", "joins::"]),
+    ("arms and stretches", ["--test", "programs", "--", "arms::", "limits::", "stretches::"]),
     ("state tests", ["--test", "ethereum", "programs"]),
 ]
 

@@ -169,10 +169,10 @@ fn try_arms(seed: u64) -> (u64, u64) {
     let fork = dice.pick(&[Fork::Osaka, Fork::Prague, Fork::Cancun]);
     let (mut rig, mut state) =
         (Rig::eager(&ChainSpec { fork, ..SPEC }), state_with(&contract(dice)));
-    // Passes its data on, and logs whether that worked and the gas that is left.
+    // Passes its data on with a byte more, and logs whether that worked and the gas that is left.
     let call = [CALL, DELEGATECALL, STATICCALL][dice.pick(&[0, 0, 0, 1, 1, 2])];
     let value: &[u8] = if call == CALL { &[PUSH0] } else { &[] };
-    let passes = hex!("36 5f 5f 37 5f 5f 36 5f");
+    let passes = hex!("36 5f 5f 37 5f 5f 36 6001 01 5f");
     let logs = hex!("5a 5f 5f a2");
     let caller = [&passes, value, &[PUSH20], CONTRACT.as_slice(), &[GAS, call], &logs].concat();
     state.install(CALLER_CONTRACT, caller.into());

@@ -51,6 +51,14 @@ fn an_arm_that_would_halt_is_not_joined() {
         };
         assert_eq!(covers_unseen(Fork::Osaka, 0, jump), is_valid);
     }
+    // Jumps to a `JUMPDEST`, or to 2^64 bytes past it.
+    for far in [0, 1] {
+        let jump = |start: u16| {
+            let target = u64::from(start + 11).to_be_bytes();
+            [&[PUSH0 + 9, far], &target[..], &[0x56, JUMPDEST]].concat()
+        };
+        assert_eq!(covers_unseen(Fork::Osaka, 0, jump), far == 0);
+    }
 }
 
 #[test]

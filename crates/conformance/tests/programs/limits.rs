@@ -52,6 +52,19 @@ fn every_opcode_is_exact_at_each_end_of_the_stack_and_in_a_long_row() {
 }
 
 #[test]
+fn a_jumps_target_is_the_whole_word() {
+    let mut rig = Rig::new(&SPEC);
+    for bit in [None, Some(16), Some(32), Some(64), Some(128), Some(255)] {
+        let target = U256::from(38) | bit.map_or(U256::ZERO, |bit: usize| U256::ONE << bit);
+        // Adding the call's value, which is zero, hides the constant.
+        for jump in [hex!("5b 5b 56"), hex!("5b 5b 57"), hex!("34 01 56"), hex!("34 01 57")] {
+            let code = [&[PUSH1, 1, PUSH32], &target.to_be_bytes::<32>()[..], &jump, &[JUMPDEST]];
+            assert_eq!(succeeds(&mut rig, &state_with(&code.concat()), 50_000, &[]), bit.is_none());
+        }
+    }
+}
+
+#[test]
 fn a_machine_may_forget_its_stretches_in_the_middle_of_a_call() {
     const CALLEES: u8 = 200;
     // Passes the first argument through the contracts at 0x1000 and up, and stores what comes out.
@@ -68,7 +81,10 @@ fn a_machine_may_forget_its_stretches_in_the_middle_of_a_call() {
             [&[PUSH32], word.as_slice(), &[[ADD, XOR][usize::from(at % 2)]]].concat()
         };
         let steps = Vec::from_iter((0..700).flat_map(step));
-        let code = [&hex!("5f 35")[..], &steps, &hex!("5f 52 6020 5f f3")].concat();
+        // It jumps into its loop and goes round twice, so a constant must outlast a run of its stretch.
+        let (start, end) =
+            (hex!("5f 5f 35 6008 34 01 56 5b"), hex!("90 15 90 81 6008 57 5f 52 6020 5f f3"));
+        let code = [&start[..], &steps, &end].concat();
         state.install(Address::left_padding_from(&[0x10, callee]), code.into());
     }
     for machine in [Machine::eager, Machine::quick] {
