@@ -105,8 +105,8 @@ A wrong guess: joining only what has gone both ways seemed enough, until prices 
 
 The argument is in [docs/programs.md](../docs/programs.md#why-results-are-exact). Of 480,000 random calls to contracts full of branches, 264,000 were
 the result of a path with a join, and all equalled revm's. Of 17 planted bugs, three survived at first: a stack that overflows in an arm, a bad jump in
-one, and a late read that is unknown. Each now has a test that catches it. The review below is older than this work: joins, stretches and digests
-have had no independent review.
+one, and a late read that is unknown. Each now has a test that catches it. The review below is older than this work, which has
+[one of its own](short-cuts-review.md).
 
 ## Why a result is exact
 

@@ -17,6 +17,7 @@ there is one way to halt. The options below were weighed by argument, and only t
 |---|---|---|
 | Where does a retirement live? | In `data/retired`, merged between peers like a halt | In the log. That orders it against blocks for free, but only a leader can append, and followers find mismatches too. It is also a new kind of entry for every reader of the log |
 | What is retired? | One selector, length and code hash | Everything. The bug is in shared code, so that is safer, but one odd contract would then slow every payment for good. The setting leaves that choice to the operator |
+| What runs its calls then? | Plain revm | The quick machine, as at first. It shares its arithmetic and batched digests with programs, so [the bug could come straight back](short-cuts-review.md#fixed) |
 | Does a mismatch halt? | Only if a committed block is wrong | Always. A mismatch on probation has spoiled nothing, and a client who knew of such a bug could stop the cluster with it |
 | Which blocks? | All that have a call of that shape | Those since this leader learnt the program. Earlier leaders had the same bug, and nothing records what they ran. The test moves leadership between the wrong block and the finding |
 | In what order? | Newest first, and on through the halt | Oldest first. That finds the first wrong block first, but on a long chain the cluster would go on for days on wrong balances |
