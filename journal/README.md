@@ -44,6 +44,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [history](history.md) | Old state from postings into write sets, not from versions |
 | [apply-cost](apply-cost.md) | Cutting what every node pays for a block: hashes in lanes, prefetched writes, and wide merges |
 | [sealing-cost](sealing-cost.md) | The same bytes for a third less: a lattice in the vectors' order, flat logs, and fewer page faults |
+| [short-cuts-review](short-cuts-review.md) | An independent review of joins, settled sections, stretches, digests and retirement, and what planted bugs showed of their tests |
 | [wrong-program](wrong-program.md) | Retire it everywhere and check its blocks; restoring to a block; the second generator |
 | [audit](audit.md) | Followers execute a share of the blocks again; correcting a wrong root; replay in parallel |
 | [genesis-import](genesis-import.md) | Streaming a state that does not fit in memory |
@@ -80,7 +81,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [benchmark](benchmark.md) | Presignatures, a model without an EVM, and how `pay` was calibrated |
 | [realistic-workloads](realistic-workloads.md) | Five workloads frozen before any tuning; what a sender does after a refusal; a model that is saved between runs |
 | [awkward-traffic](awkward-traffic.md) | Scenarios as rows of flags and conditions, what 0.2.0 does under them, and judging a success without a node's clock |
-| [published-workloads](published-workloads.md) | `bundles` and `ticks`: other people's code without running its constructors, their models, and 0.2.0's figures |
+| [published-workloads](published-workloads.md) | `bundles` and `ticks`: other people's code without running its constructors, their models, and 0.2.0's figures; `clearing` and `vesting` |
 | [fault-testing](fault-testing.md) | Judging real processes by the final chain, and the bugs that it found |
 | [separate-machines](separate-machines.md) | The closing checks on nine machines: power cuts, slow leaders, an upgrade and a restore |
 | [review](review.md) | What models that wrote none of the code found in it |

@@ -1,9 +1,9 @@
-# `bundles` and `ticks`
+# Workloads on published contracts
 
 ## The problem
 
 Programs were tuned on contracts that we wrote. Customers run loops over signed operations, and arithmetic whose branches follow a
-moving price. Both workloads use their makers' compiled code, installed from npm.
+moving price. `bundles` and `ticks` use their makers' compiled code, installed from npm.
 
 ## Decisions
 
@@ -37,3 +37,23 @@ An operation has 6.1 cold reads, and stores 650 bytes. A swap had 1.3 to 2.8, fa
 
 The generator takes 21 µs for an operation and 18 µs for a swap, with their receipts, which is 1.3 cores at 60,000 operations and 0.7 at 40,000 swaps. Offering those
 rates to 0.2.0, which refused most, it sent every one, on 1.4 and 0.45 cores. No ledger here has yet answered so many.
+
+## `clearing` and `vesting`
+
+Joins and long paths were tuned on `bundles` and `ticks`, so those no longer show whether speed carries over. These two were chosen from what programs are known to
+cover badly, and nothing in the ledger was changed for them. `clearing` has batches with eight kinds of order, in any sequence. In `vesting` every callee has its own code.
+
+- **An order is a function of a seed**, which is also its `appData`. So the slot that records how much is filled is a row of a table, like any other.
+- **Every wallet is an allowed solver**, since each generator picks its own senders.
+- **Schedules run for decades.** State may not depend on when it is made, and a schedule that has ended computes nothing.
+- **A Merkle distributor was rejected.** Each claim can be made once, so a long run would end as reverts.
+
+The share of transactions to which a program gave the result, on four nodes with `--wallets 5000 --slots 1000000 --rate 1500 --seconds 20`, one run each from a cold start.
+The machine was overloaded, so no time is given.
+
+| | 0.2.0 | 0.3.0 | Paths that 0.3.0's leader kept |
+|---|---|---|---|
+| `clearing` | 0.1% | 10% | 200 |
+| `vesting`, of which a fifth is plain transfers | 27% | 32% | 1,025: its family was full |
+
+So both mostly measure [stretches and digests](stretches.md).

@@ -92,11 +92,7 @@ fn each_contract(
     world.contracts().try_for_each(|(contract, code)| visit(contract, code, 0))?;
     let mut made = world.parts.iter().flat_map(|part| part.workload.made_contracts());
     made.try_for_each(|(contract, code)| visit(contract, &code, 0))?;
-    world.published().try_for_each(|published| {
-        let code = published.code()?;
-        (0..published.count)
-            .try_for_each(|number| visit((published.address)(number), &code, published.balance))
-    })
+    world.published().try_for_each(|it| it.each(|contract, code| visit(contract, code, it.balance)))
 }
 
 /// Streams the state as JSON Lines, made on all cores and in no fixed order.

@@ -61,9 +61,10 @@ pub(crate) fn settings(
     // A call in a request of its own costs about three times as much to send.
     let weight = if options.batch == 1 { 3 * (1 + u32::from(options.lookups)) } else { 1 };
     let streams = streams(options, world);
+    let is_of_batches = |kind: &Kind| matches!(kind, Kind::Bundles | Kind::Clearing);
     let rate_per_thread = match streams.iter().all(|stream| stream.senders == Senders::Waiting) {
         true => RATE_PER_THREAD,
-        false if options.main_workloads().contains(&Kind::Bundles) => OPERATIONS_PER_THREAD,
+        false if options.main_workloads().iter().any(is_of_batches) => OPERATIONS_PER_THREAD,
         false => REALISTIC_RATE_PER_THREAD,
     };
     let threads = 1 + options.rate_max().saturating_mul(weight) / rate_per_thread;

@@ -18,19 +18,25 @@ pub(crate) struct Package {
     pub version: &'static str,
 }
 
+pub(crate) const OPENZEPPELIN: Package =
+    Package { name: "@openzeppelin/contracts", version: "4.9.6" };
+
 /// OpenZeppelin's ERC-20. Its balances are at slot 2, its allowances at 3, and its supply at 4.
 pub(crate) fn token(address: Address) -> Published {
-    let package = Package { name: "@openzeppelin/contracts", version: "4.9.6" };
-    package.at("build/contracts/ERC20PresetMinterPauser.json", address)
+    OPENZEPPELIN.at("build/contracts/ERC20PresetMinterPauser.json", address)
 }
+
+/// The places in a code that a constructor writes to, and the value.
+pub(crate) type Immutable = (&'static [usize], B256);
 
 /// Accounts that all have one published contract's code.
 pub struct Published {
     pub(crate) package: Package,
     /// A Hardhat artifact's path within the package.
     pub(crate) artifact: &'static str,
-    /// The values that its constructor would write into its code, each after the places for it.
-    pub(crate) immutables: Vec<(&'static [usize], B256)>,
+    /// Those of all the accounts, and those that differ by an account's number.
+    pub(crate) immutables: Vec<Immutable>,
+    pub(crate) own_immutables: Box<dyn Fn(u64) -> Vec<Immutable> + Send + Sync>,
     /// If the code is one that the artifact's own holds, to deploy: which of its bytes.
     pub(crate) within: Option<Range<usize>>,
     /// In wei.
@@ -41,8 +47,16 @@ pub struct Published {
 
 impl Package {
     pub fn at(self, artifact: &'static str, address: Address) -> Published {
-        let (package, immutables, address) = (self, Vec::new(), Box::new(move |_| address));
-        Published { package, artifact, immutables, within: None, balance: 0, count: 1, address }
+        Published {
+            package: self,
+            artifact,
+            immutables: Vec::new(),
+            own_immutables: Box::new(|_| Vec::new()),
+            within: None,
+            balance: 0,
+            count: 1,
+            address: Box::new(move |_| address),
+        }
     }
 }
 
@@ -52,8 +66,21 @@ impl Published {
         self
     }
 
-    /// The runtime code, in hexadecimal.
-    pub fn code(&self) -> io::Result<String> {
+    /// Visits each account's address and runtime code, in hexadecimal.
+    pub fn each(&self, mut visit: impl FnMut(Address, &str) -> io::Result<()>) -> io::Result<()> {
+        let code = self.code()?;
+        let common = hex::encode(&code);
+        (0..self.count).try_for_each(|number| {
+            let (address, own) = ((self.address)(number), (self.own_immutables)(number));
+            match own.is_empty() {
+                true => visit(address, &common),
+                false => visit(address, &hex::encode(self.fill(code.clone(), &own)?)),
+            }
+        })
+    }
+
+    /// The runtime code, without any account's own immutables.
+    pub fn code(&self) -> io::Result<Vec<u8>> {
         let folder = env::var_os(FOLDER_VARIABLE).map_or(FOLDER_DEFAULT.into(), PathBuf::from);
         let Package { name, version } = self.package;
         self.read(folder.join("node_modules").join(name)).map_err(|error| {
@@ -65,7 +92,7 @@ impl Published {
         })
     }
 
-    fn read(&self, package: PathBuf) -> io::Result<String> {
+    fn read(&self, package: PathBuf) -> io::Result<Vec<u8>> {
         #[derive(Deserialize)]
         struct Manifest {
             version: String,
@@ -81,14 +108,23 @@ impl Published {
             return Err(io::Error::other(format!("it has version {version}")));
         }
         let artifact: Artifact = serde_json::from_slice(&fs::read(package.join(self.artifact))?)?;
-        let mut code = hex::decode(artifact.deployed_bytecode).map_err(io::Error::other)?;
-        let altered = || io::Error::other(format!("{} is not as published", self.artifact));
-        for (places, value) in &self.immutables {
+        let code = hex::decode(artifact.deployed_bytecode).map_err(io::Error::other)?;
+        let code = self.fill(code, &self.immutables)?;
+        let within = code.get(self.within.clone().unwrap_or(0..code.len()));
+        Ok(within.ok_or_else(|| self.altered())?.into())
+    }
+
+    fn fill(&self, mut code: Vec<u8>, immutables: &[Immutable]) -> io::Result<Vec<u8>> {
+        for (places, value) in immutables {
             for &at in *places {
                 let blank = code.get_mut(at..at + 32).filter(|it| **it == B256::ZERO[..]);
-                blank.ok_or_else(altered)?.copy_from_slice(&value[..]);
+                blank.ok_or_else(|| self.altered())?.copy_from_slice(&value[..]);
             }
         }
-        Ok(hex::encode(code.get(self.within.clone().unwrap_or(0..code.len())).ok_or_else(altered)?))
+        Ok(code)
+    }
+
+    fn altered(&self) -> io::Error {
+        io::Error::other(format!("{} is not as published", self.artifact))
     }
 }

@@ -81,7 +81,7 @@ fn remit_agrees_with_its_model() {
     assert!(report["checked"]["reverted"].as_u64() > Some(0), "{report}");
 }
 
-/// scripts/test-clients runs `safe`, `bundles` and `ticks` itself, since they need npm.
+/// scripts/test-clients runs the workloads on published contracts itself, since they need npm.
 #[test]
 fn safe_says_how_to_install_its_packages() {
     let empty = tempfile::tempdir().unwrap();

@@ -42,13 +42,12 @@ impl Traffic {
             state.install(address, hex::decode(code).expect("it is hexadecimal").into());
         }
         for published in world.published() {
-            let code =
-                hex::decode(published.code().expect("it is installed")).expect("hexadecimal");
-            for number in 0..published.count {
-                let address = (published.address)(number);
-                state.install(address, code.clone().into());
+            let install = |address, code: &str| {
+                state.install(address, hex::decode(code).expect("it is hexadecimal").into());
                 state.edit(address, |it| it.balance = U256::from(published.balance));
-            }
+                Ok(())
+            };
+            published.each(install).expect("it is installed");
         }
         for wallet in 0..wallets {
             state.edit(world.wallets.address(wallet), |it| it.balance = U256::from(WALLET_BALANCE));

@@ -13,6 +13,7 @@ mod bulk;
 mod bundles;
 mod burden;
 mod checkout;
+mod clearing;
 mod contended;
 mod escrow;
 mod heavy;
@@ -25,6 +26,7 @@ mod survey;
 mod ticks;
 mod till;
 mod transfer;
+mod vesting;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -122,6 +124,10 @@ pub enum Kind {
     Bundles,
     /// Swaps through Uniswap V3's router on three pools, now and then across a tick. From npm.
     Ticks,
+    /// 12 solvers have CoW Protocol settle 1 to 8 signed orders each, which its rate counts. From npm.
+    Clearing,
+    /// Releases from OpenZeppelin's VestingWallets, which each have code of their own. From npm.
+    Vesting,
 }
 
 /// Who sends a workload's payments, and when.
@@ -404,6 +410,8 @@ impl Kind {
             Self::Safe => Box::new(safe::Safe::new(address, scale)),
             Self::Bundles => Box::new(bundles::Bundles::new(address, scale)),
             Self::Ticks => Box::new(ticks::Ticks::new(address, scale)),
+            Self::Clearing => Box::new(clearing::Clearing::new(address, scale)),
+            Self::Vesting => Box::new(vesting::Vesting::new(address, scale)),
             Self::Remit => Box::new(remit::Remit::new(address, scale)),
             Self::Spin
             | Self::SpinUnfunded

@@ -52,6 +52,8 @@ pub(super) enum Argument<'a> {
     Word(B256),
     Words(&'a [B256]),
     Bytes(&'a [u8]),
+    /// Any other dynamic value, already encoded.
+    Encoded(&'a [u8]),
 }
 
 /// As `abi.encode` does it.
@@ -65,6 +67,7 @@ pub(super) fn encode(arguments: &[Argument]) -> Vec<u8> {
                 out.extend(word(words.len() as u64));
                 words.iter().for_each(|word| out.extend(word.0));
             }
+            Argument::Encoded(bytes) => out.extend(bytes),
             Argument::Bytes(bytes) => {
                 out.extend(word(bytes.len() as u64));
                 out.extend(bytes);

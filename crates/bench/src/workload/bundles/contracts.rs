@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::OnceLock;
 
-use alloy_primitives::{Address, B256, hex};
+use alloy_primitives::{Address, B256};
 
 use crate::published::{self, Package, Published};
 use crate::workload::solidity::{Abi, Argument, encode, word};
@@ -85,9 +85,7 @@ impl Contracts {
     }
 
     pub fn read_proxy_maker(&self) -> io::Result<Vec<u8>> {
-        let code =
-            Published { within: Some(PROXY_MAKER), ..PACKAGE.at(FACTORY, Address::ZERO) }.code();
-        hex::decode(code?).map_err(io::Error::other)
+        Published { within: Some(PROXY_MAKER), ..PACKAGE.at(FACTORY, Address::ZERO) }.code()
     }
 
     pub fn owner(&self, account: u64) -> u32 {
