@@ -2,16 +2,17 @@
 //!
 //! Values go into a ring in the order they come, and are numbered. A table gives the newest number
 //! for each hash, and each entry the one before. So forgetting is only moving the ring's start, and
-//! most look-ups end at one word of the table, which can be fetched ahead.
+//! nearly every look-up of an absent key ends at one word of the table, which can be fetched ahead.
 
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
 use forewarn_types::{Key, Value, prefetch};
 
-const CAPACITY_FIRST: usize = 1 << 10;
-/// Words of the table for each entry that the ring has room for.
-const HEADS_PER_ENTRY: usize = 2;
+const CAPACITY_FIRST: usize = 4 * CHUNK;
+/// Entries are allocated so many at a time, and never move. Copying them all would stop the executor
+/// for tens of milliseconds, just when a backlog makes the ring grow.
+const CHUNK: usize = 256;
 
 pub(super) struct Written {
     pub key: Key,
@@ -28,14 +29,28 @@ struct Link {
     back: u32,
 }
 
-pub(super) struct Ring {
-    hasher: RandomState,
+#[derive(Clone, Copy, Default)]
+struct Head {
     /// The low half of a number. One from 2^32 entries ago may pass for new, and leads to an entry
     /// with another hash or another key: nothing newer has that head, or it would be here instead.
-    heads: Vec<u32>,
-    /// Both by number, modulo their length, which is a power of two.
+    number: u32,
+    /// The [`marks`] of all entries since the chain was last empty.
+    marks: u32,
+}
+
+/// Two bits, from a part of the hash that the table's size leaves alone.
+#[inline]
+fn marks(hash: u32) -> u32 {
+    1 << (hash >> 27) | 1 << (hash >> 22 & 31)
+}
+
+pub(super) struct Ring {
+    hasher: RandomState,
+    heads: Vec<Head>,
+    /// By number, modulo their count, which is a power of two.
     links: Vec<Link>,
-    entries: Vec<Written>,
+    /// The same, in chunks. A chunk's worth is always free, so the ends do not meet in one.
+    entries: Vec<Option<Box<[Written; CHUNK]>>>,
     /// The number of the next entry, and how many before it are live.
     end: u32,
     len: u32,
@@ -49,13 +64,11 @@ impl Default for Ring {
 
 impl Ring {
     fn with_capacity(hasher: RandomState, capacity: usize) -> Self {
-        let blank =
-            || Written { key: Key::Code(Default::default()), write: None, value: Value::Absent };
         Self {
             hasher,
-            heads: vec![0; HEADS_PER_ENTRY * capacity],
+            heads: vec![Head::default(); capacity],
             links: vec![Link::default(); capacity],
-            entries: std::iter::repeat_with(blank).take(capacity).collect(),
+            entries: std::iter::repeat_with(|| None).take(capacity / CHUNK).collect(),
             end: 1,
             len: 0,
         }
@@ -88,10 +101,14 @@ impl Ring {
     /// The place of the key's newest entry, if that is among the newest `recent`.
     #[inline]
     fn find(&self, key: &Key, hash: u32, recent: u32) -> Option<usize> {
-        let mut age = self.end.wrapping_sub(self.heads[self.head(hash)]);
+        let head = self.heads[self.head(hash)];
+        if head.marks & marks(hash) != marks(hash) {
+            return None;
+        }
+        let mut age = self.end.wrapping_sub(head.number);
         while (1..=recent).contains(&age) {
             let (place, link) = (self.place(age), self.links[self.place(age)]);
-            if link.hash == hash && self.entries[place].key == *key {
+            if link.hash == hash && self.at(place).key == *key {
                 return Some(place);
             }
             age = age.saturating_add(link.back);
@@ -101,7 +118,7 @@ impl Ring {
 
     #[inline]
     pub fn get(&self, key: &Key) -> Option<&Value> {
-        Some(&self.entries[self.find(key, self.hash(key), self.len)?].value)
+        Some(&self.at(self.find(key, self.hash(key), self.len)?).value)
     }
 
     /// The key's entry if it is among the newest `recent`, or else a new one, whose value the
@@ -110,31 +127,48 @@ impl Ring {
     pub fn entry(&mut self, key: &Key, recent: usize) -> (&mut Written, bool) {
         let hash = self.hash(key);
         if let Some(place) = self.find(key, hash, recent as u32) {
-            return (&mut self.entries[place], false);
+            return (self.at_mut(place), false);
         }
-        if self.len() == self.links.len() {
-            self.resize(2 * self.len());
+        if self.len() + CHUNK >= self.links.len() {
+            self.resize(2 * self.links.len());
         }
-        (self.push(key, hash), true)
+        let place = self.link(hash, |ring, last| ring.at(last).key == *key);
+        let ahead = (place + 8) & (self.links.len() - 1);
+        self.entries[ahead / CHUNK].iter().for_each(|chunk| prefetch(&chunk[ahead % CHUNK]));
+        let entry = self.at_mut(place);
+        (entry.key, entry.write) = (*key, None);
+        (entry, true)
     }
 
     #[inline]
-    fn push(&mut self, key: &Key, hash: u32) -> &mut Written {
+    fn at(&self, place: usize) -> &Written {
+        &self.entries[place / CHUNK].as_ref().expect("a live entry has a chunk")[place % CHUNK]
+    }
+
+    #[inline]
+    fn at_mut(&mut self, place: usize) -> &mut Written {
+        &mut self.entries[place / CHUNK].get_or_insert_with(new_chunk)[place % CHUNK]
+    }
+
+    /// Gives the next number to `hash`, and returns its place. `replaces` says whether the entry at a
+    /// place has the same key.
+    #[inline]
+    fn link(&mut self, hash: u32, replaces: impl FnOnce(&Self, usize) -> bool) -> usize {
         let (head, place) = (self.head(hash), self.place(0));
-        let mut back = self.end.wrapping_sub(std::mem::replace(&mut self.heads[head], self.end));
+        let head = &mut self.heads[head];
+        let mut back = self.end.wrapping_sub(head.number);
+        let last_marks = if (1..=self.len).contains(&back) { head.marks } else { 0 };
+        *head = Head { number: self.end, marks: last_marks | marks(hash) };
         // A hot key has an entry in every block, which a search for another need not walk through.
-        if (1..=self.len).contains(&back) {
+        if last_marks & marks(hash) == marks(hash) {
             let (last, link) = (self.place(back), self.links[self.place(back)]);
-            if link.hash == hash && self.entries[last].key == *key {
+            if link.hash == hash && replaces(self, last) {
                 back = back.saturating_add(link.back);
             }
         }
         self.links[place] = Link { hash, back: if back == 0 { u32::MAX } else { back } };
         (self.end, self.len) = (self.end.wrapping_add(1), self.len + 1);
-        prefetch(&self.entries[(place + 8) & (self.links.len() - 1)]);
-        let entry = &mut self.entries[place];
-        (entry.key, entry.write) = (*key, None);
-        entry
+        place
     }
 
     /// Forgets the oldest `count` entries.
@@ -153,13 +187,22 @@ impl Ring {
     #[cold]
     fn resize(&mut self, capacity: usize) {
         let mut old = std::mem::replace(self, Self::with_capacity(self.hasher.clone(), capacity));
+        self.end = old.end.wrapping_sub(old.len);
         for age in (1..=old.len).rev() {
-            let place = old.place(age);
-            let Written { key, write, value } = &mut old.entries[place];
-            let entry = self.push(key, old.links[place].hash);
-            (entry.write, entry.value) = (*write, std::mem::take(value));
+            let (from, to) = (old.place(age), self.place(0));
+            if let Some(chunk) = old.entries[from / CHUNK].take() {
+                self.entries[to / CHUNK] = Some(chunk);
+            }
+            self.link(old.links[from].hash, |ring, last| ring.at(last).key == ring.at(to).key);
         }
     }
+}
+
+#[cold]
+fn new_chunk() -> Box<[Written; CHUNK]> {
+    let blank =
+        |_| Written { key: Key::Code(Default::default()), write: None, value: Value::Absent };
+    Box::new(std::array::from_fn(blank))
 }
 
 #[cfg(test)]
