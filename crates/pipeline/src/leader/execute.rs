@@ -13,7 +13,7 @@ use super::job::Job;
 use super::lanes::Retrial;
 use super::slow::{HOLD_UP_MAX, STUCK_MAX, Terms};
 use super::view::{OnMiss, Trace, View};
-use super::windows::NONCES_MAX;
+use super::windows::{NONCES_MAX, Windows};
 use super::{Host, Leader, Stage};
 use crate::cost::{Cost, Function, Tier};
 use crate::planted::{self, Bug};
@@ -68,17 +68,24 @@ impl Ready {
         self.owed[kind] > 0 && self.ordinary.len() + self.released.len() > 0
     }
 
-    fn pop_ordinary(&mut self) -> Option<Box<Job>> {
+    fn pop_ordinary(&mut self, windows: &Windows) -> Option<Box<Job>> {
         self.owed = self.owed.map(|owed| owed.saturating_sub(1));
         self.is_turn_of_released ^= true;
         if !self.released.is_empty() && (self.is_turn_of_released || self.ordinary.is_empty()) {
             return self.released.pop_front();
         }
-        let job = self.ordinary.pop_front()?;
-        self.ordinary.front().into_iter().for_each(|next| next.prefetch());
-        self.ordinary.get(1).into_iter().for_each(|after| prefetch(&**after));
-        Some(job)
+        take_next(&mut self.ordinary, windows)
     }
+}
+
+/// Also fetches what the next few will need, each a level further than the one behind it.
+fn take_next(jobs: &mut VecDeque<Box<Job>>, windows: &Windows) -> Option<Box<Job>> {
+    let job = jobs.pop_front()?;
+    let seat = |at| jobs.get(at).map(|job: &Box<Job>| job.label.seat);
+    windows.prefetch(seat(1), seat(0));
+    jobs.get(1).into_iter().for_each(|job| job.prefetch());
+    jobs.get(2).into_iter().for_each(|job| prefetch(&**job));
+    Some(job)
 }
 
 enum Attempt {
@@ -105,12 +112,13 @@ impl Leader {
                 self.ready.owed[1] = jobs.min(TURN_STEPS).div_ceil(4);
             }
             // No other job runs in the middle of a retrial, when the plan is only half made.
-            let retried = self.ready.retrial.as_mut().and_then(|retrial| retrial.jobs.pop_front());
+            let retried =
+                self.ready.retrial.as_mut().and_then(|it| take_next(&mut it.jobs, &self.windows));
             let job = retried.or_else(|| {
                 let is_resting = self.now < self.ready.costly_from && self.has_payments();
                 let costly =
                     (!self.ready.is_owed(0) && !is_resting).then(|| self.ready.costly.pop_front());
-                costly.flatten().or_else(|| self.ready.pop_ordinary())
+                costly.flatten().or_else(|| self.ready.pop_ordinary(&self.windows))
             });
             let Some(job) = job else { return step > 0 };
             if !job.is_costly() {
@@ -144,6 +152,12 @@ impl Leader {
             self.cut(host);
         }
         let heeds_plans = job.bounces < BOUNCES_MAX && job.tier != Tier::Slow;
+        if heeds_plans
+            && self.ready.retrial.is_none()
+            && let Some(lane) = self.lanes.awaiting(&job)
+        {
+            return self.lanes.join(lane, job);
+        }
         let mut attempt = self.attempt(&mut job, terms, heeds_plans, host);
         if matches!(attempt, Attempt::Stalled(..)) && self.ready.trace.may_pass_lane() {
             let on_plan = take(&mut self.ready.trace);

@@ -5,6 +5,8 @@
 //! cold keys, and waits behind. So the reads behind a hot counter overlap, while jobs that read
 //! nothing planned pass by. Once a lane's reads are in, it is dissolved, and its jobs are tried
 //! again in order. A plan is only a forecast: no result rests on it.
+//!
+//! A newcomer whose program shows that a planned value picks its keys joins the lane untried.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -17,6 +19,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::job::Job;
+use crate::warm::Pack;
 
 /// The jobs that a lane plans for: at first, at least and at most.
 const WINDOW_FIRST: usize = 64;
@@ -36,9 +39,8 @@ pub(super) struct Planned {
 }
 
 struct Lane {
-    /// The first `planned` have run on the plan. The others only wait.
+    /// Those beyond the window have not run on the plan, and only wait.
     jobs: VecDeque<Box<Job>>,
-    planned: usize,
     window: usize,
     keys: Vec<Key>,
     /// The reads that it waits for.
@@ -68,14 +70,45 @@ impl Retrial {
 pub(super) struct Lanes {
     lanes: Slab<Lane>,
     plan: HashMap<Key, Planned>,
+    /// A bit for each planned key's [`mesh`]. While there is a plan, every read of every job looks for one.
+    sieve: u128,
     /// Reads under way, and the lanes that wait for each.
     reads: HashMap<Key, SmallVec<[LaneId; 2]>>,
     due: VecDeque<LaneId>,
 }
 
+#[inline]
+fn mesh(key: &Key) -> u8 {
+    let last = match key {
+        Key::Account(address) => address[19],
+        Key::Slot(address, slot) => address[19].rotate_left(3) ^ slot[31],
+        Key::Code(hash) => hash[31],
+    };
+    last % u128::BITS as u8
+}
+
 impl Lanes {
+    #[inline]
     pub fn planned(&self, key: &Key) -> Option<&Planned> {
-        if self.plan.is_empty() { None } else { self.plan.get(key) }
+        if self.plan.is_empty() || self.sieve >> mesh(key) & 1 == 0 {
+            None
+        } else {
+            self.plan.get(key)
+        }
+    }
+
+    /// A lane with room, whose plan has a value that picks this job's keys.
+    pub fn awaiting(&self, job: &Job) -> Option<LaneId> {
+        let Some(Pack::Run(run)) = job.pack.as_ref().filter(|_| !self.plan.is_empty()) else {
+            return None;
+        };
+        let id = run.picking().find_map(|key| self.planned(key))?.lane;
+        self.has_room(id).then_some(id)
+    }
+
+    /// Has a job wait for the lane's retrial, untried. Its reads could not be in by then anyway.
+    pub fn join(&mut self, id: LaneId, job: Box<Job>) {
+        self.lanes[id].jobs.push_back(job);
     }
 
     pub fn found(&mut self, retrial: Option<&mut Retrial>) -> LaneId {
@@ -85,15 +118,14 @@ impl Lanes {
             (retrial.window * 3 / 4).max(earned).min(WINDOW_MAX)
         });
         let (jobs, keys) = (VecDeque::new(), Vec::new());
-        let lane =
-            Lane { jobs, planned: 0, window, keys, awaited: 0, is_due: false, full_since: None };
+        let lane = Lane { jobs, window, keys, awaited: 0, is_due: false, full_since: None };
         let id = self.lanes.insert(lane);
         retrial.into_iter().for_each(|retrial| retrial.founded.push(id));
         id
     }
 
     pub fn has_room(&self, id: LaneId) -> bool {
-        self.lanes[id].planned < self.lanes[id].window
+        self.len_of(id) < self.lanes[id].window
     }
 
     /// For how long a serial lane has had more jobs than it plans for.
@@ -118,9 +150,9 @@ impl Lanes {
         // Waiting for every newcomer's reads too, a busy lane would never be tried again.
         let waits = lane.jobs.is_empty() || retrial.is_some_and(|it| it.has_founded(id));
         lane.jobs.push_back(job);
-        lane.planned += 1;
         for (key, value) in writes {
             lane.keys.push(key);
+            self.sieve |= 1 << mesh(&key);
             self.plan.insert(key, Planned { lane: id, value, picks_keys });
         }
         misses.retain(|key| {
@@ -173,6 +205,10 @@ impl Lanes {
             {
                 entry.remove();
             }
+        }
+        // A large plan would fill it anyway.
+        if self.plan.len() <= u128::BITS as usize {
+            self.sieve = self.plan.keys().fold(0, |sieve, key| sieve | 1 << mesh(key));
         }
         Some(Retrial { jobs, finished: 0, window, full_since, founded: SmallVec::new() })
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use alloy_primitives::Address;
 use foldhash::HashMap;
-use forewarn_types::NodeId;
+use forewarn_types::{NodeId, prefetch};
 use slab::Slab;
 
 use super::admission::Cause;
@@ -85,13 +85,22 @@ impl Window {
     }
 
     fn first_from(&self, nonce: u64) -> usize {
-        self.places.partition_point(|place| place.nonce < nonce)
+        let is_before = |at: usize| self.places.get(at).is_some_and(|place| place.nonce < nonce);
+        // Each step of a search is a miss, and most windows have one place for each nonce.
+        let first = self.places.front().map_or(nonce, |place| place.nonce);
+        match nonce.saturating_sub(first).min(self.places.len() as u64) as usize {
+            0 => 0,
+            at if is_before(at - 1) && !is_before(at) => at,
+            _ => self.places.partition_point(|place| place.nonce < nonce),
+        }
     }
 
     fn find(&self, seat: Seat) -> Option<usize> {
-        self.places
-            .binary_search_by_key(&(seat.nonce, seat.serial), |it| (it.nonce, it.serial))
-            .ok()
+        let (first, name) = (self.first_from(seat.nonce), (seat.nonce, seat.serial));
+        match self.places.get(first) {
+            Some(place) if (place.nonce, place.serial) == name => Some(first),
+            _ => self.places.binary_search_by_key(&name, |it| (it.nonce, it.serial)).ok(),
+        }
     }
 
     fn has(&self, nonce: u64) -> bool {
@@ -183,6 +192,13 @@ impl Windows {
         let queued = window.queued + u64::from(cost.0);
         self.backlog.set(&mut window.queued, queued);
         Seat { window: index, nonce, serial }
+    }
+
+    /// Fetches a seat's window, and the first place of an `earlier` one's.
+    pub fn prefetch(&self, seat: Option<Seat>, earlier: Option<Seat>) {
+        let window = |seat: Seat| self.windows.get(seat.window);
+        earlier.and_then(|seat| window(seat)?.places.front()).into_iter().for_each(prefetch);
+        seat.and_then(window).into_iter().for_each(prefetch);
     }
 
     /// `None` once the job has ended.

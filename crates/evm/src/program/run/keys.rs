@@ -90,17 +90,27 @@ impl Keys {
     }
 
     pub fn find(&self, key: &Key) -> Option<usize> {
-        self.entries.iter().position(|(known, _)| known == key)
+        let (address, slot) = match key {
+            Key::Account(address) => (address, None),
+            Key::Slot(address, slot) => (address, Some(U256::from_be_bytes(slot.0))),
+            Key::Code(_) => return None,
+        };
+        self.position(Name { address: &address.into_word().into(), slot: slot.as_ref() })
+    }
+
+    #[inline(always)]
+    fn position(&self, name: Name) -> Option<usize> {
+        let (print, marks) = (name.print(), &self.marks[..]);
+        let is_it = |&index: &usize| marks[index].print == print && name.is(&self.entries[index].0);
+        (0..marks.len()).find(is_it)
     }
 
     /// `None` if there is no room.
     #[inline(never)]
     pub fn find_or_add(&mut self, name: Name) -> Option<usize> {
-        let (print, marks) = (name.print(), &self.marks[..]);
-        let is_it = |&index: &usize| marks[index].print == print && name.is(&self.entries[index].0);
-        (0..marks.len()).find(is_it).or_else(|| {
+        self.position(name).or_else(|| {
             (self.entries.len() < RUN_KEYS_MAX).then(|| {
-                self.marks.push(Mark { print, supplied: false, picks_keys: false });
+                self.marks.push(Mark { print: name.print(), supplied: false, picks_keys: false });
                 self.entries.push((name.key(), Value::Absent));
                 self.entries.len() - 1
             })

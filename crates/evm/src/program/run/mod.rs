@@ -116,7 +116,13 @@ impl Run {
     /// Whether this read's value goes into another read's key. It also knows the keys that came up
     /// when it was last concluded.
     pub fn picks_keys(&self, key: &Key) -> bool {
-        self.keys.find(key).is_some_and(|index| self.keys.marks[index].picks_keys)
+        self.picking().any(|it| it == key)
+    }
+
+    /// The keys of which [`Self::picks_keys`] holds.
+    pub fn picking(&self) -> impl Iterator<Item = &Key> {
+        let marked = self.keys.entries.iter().zip(&self.keys.marks);
+        marked.filter(|(_, mark)| mark.picks_keys).map(|((key, _), _)| key)
     }
 
     /// Starts bringing what it points to into this core's cache. The run itself should be there.
