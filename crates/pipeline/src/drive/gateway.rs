@@ -120,6 +120,15 @@ impl Shared {
         wanted.for_each(|(pool, wanted)| pool.push(wanted));
     }
 
+    /// Turns away the calls that have waited too long for a leader. Returns whether any were waiting.
+    pub fn watch_unsent(&self) -> bool {
+        let has_unsent = self.gateway.lock().has_unsent();
+        if has_unsent {
+            self.with_gateway(Gateway::turn_away_unsent);
+        }
+        has_unsent
+    }
+
     /// Has a checker send the outbox when its time comes.
     pub fn flush_later(&self) {
         self.checkers.push([Work::Flush]);

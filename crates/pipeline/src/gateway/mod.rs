@@ -198,7 +198,7 @@ impl<C: Client> Gateway<C> {
     pub fn submit(&mut self, checked: Checked, call: Call<C>, out: &mut Effects<C>) {
         let is_led = self.leader.is_some() && !self.is_leader_lost;
         if !is_led && call.at > *self.unled_since.get_or_insert(call.at) + UNLED_MAX {
-            return self.turn_away(call, out);
+            return out.fail(call.client, SubmitError::Unavailable);
         }
         let (bytes, ticket) = (size(&checked.transaction), self.next_ticket);
         if !has_room(self.bytes, bytes, KEPT_BYTES_MAX) {
@@ -221,15 +221,21 @@ impl<C: Client> Gateway<C> {
         self.kept.insert(ticket, kept);
     }
 
-    /// Sends a call to another node, and with it all that wait for their first copy.
-    fn turn_away(&mut self, call: Call<C>, out: &mut Effects<C>) {
-        for ticket in take(&mut self.unsent) {
-            // An equal transaction may have been committed meanwhile.
-            if self.kept.contains_key(&ticket) {
-                out.fail(self.forget(ticket).call.client, SubmitError::Unavailable);
+    /// Whether calls wait for a leader, and so for [`Self::turn_away_unsent`].
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// Sends the calls that have no copy to another node, once the first has waited for [`UNLED_MAX`].
+    pub fn turn_away_unsent(&mut self, now: Duration, out: &mut Effects<C>) {
+        if self.unled_since.is_some_and(|since| now > since + UNLED_MAX) {
+            for ticket in take(&mut self.unsent) {
+                // An equal transaction may have been committed meanwhile.
+                if self.kept.contains_key(&ticket) {
+                    out.fail(self.forget(ticket).call.client, SubmitError::Unavailable);
+                }
             }
         }
-        out.fail(call.client, SubmitError::Unavailable);
     }
 
     /// Refuses a call that was never forwarded.

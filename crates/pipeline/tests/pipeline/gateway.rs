@@ -150,8 +150,10 @@ fn a_node_that_is_cut_off_turns_away_the_calls_that_have_no_copy() {
         subject.submit(1);
         subject.now += UNLED_MAX;
         subject.submit(2);
+        subject.gateway.turn_away_unsent(subject.now, &mut subject.effects);
         assert_eq!((subject.told(), subject.gateway.take_upward(subject.now)), (vec![], None));
         subject.now += ms(1);
+        subject.gateway.turn_away_unsent(subject.now, &mut subject.effects);
         subject.submit(3);
         subject.submit(4);
         assert_eq!(subject.told(), [1, 2, 3, 4].map(|client| (client, Unavailable)));

@@ -192,6 +192,7 @@ impl Station {
                 self.gateway.hinted(warmed.tag, warmed.hint(), pipeline_time(now_ms));
             });
         }
+        self.gateway.turn_away_unsent(pipeline_time(now_ms), &mut self.effects);
         std::iter::from_fn(|| self.gateway.take_upward(pipeline_time(now_ms))).collect()
     }
 
