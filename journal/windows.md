@@ -77,6 +77,16 @@ on one key, with 257,000 attempts for 10,000 jobs, and a quarter of the ordinary
 One that cannot be rehearsed now holds the executor for up to 250 ms, and then none may for a hundred times as long. That is the largest share of time that leaves p99 alone.
 Refusing a slow job that had waited 4 s for a thread was tried (4ca2365). It applied fewer of them, and gained payments nothing.
 
+**A slow function was learnt too late.** One sender's thousand `spin` calls are all admitted before the first has run. Each then took a large preparer 20 ms, and a payment that had run out of its
+0.4 ms waited behind them all. A large preparer now looks at the function's guess again. That alone gained nothing: the guess doubled to 51,200, and the last step to the slow tier's 60,000 was
+left out as a small change. These are five nodes on a busy machine, with `--workload checkout --rate 3000 --warm-up 0 --seconds 4 --beside spin:1000:1000 --batch 1000 --budget`, a run to each figure.
+
+| | Large preparers' µs a payment | Payments' p99.9, ms |
+|---|---|---|
+| Before | 560, 1,451, 1,501 | 694, 1,397, 474 |
+| Looking again | 1,236, 1,377 | 2,092, 515 |
+| **And learning the last step** | 104, 159 | 195, 110 |
+
 ## Every wait ends
 
 A run left 25 payments with no verdict: their calls timed out, with "outcome unknown". Which queue held them was not found. Only two waits had a bound in time, a

@@ -134,7 +134,8 @@ impl Costs {
     pub fn learn(&self, function: Function, cost: Cost) {
         let guess = self.guess(function).0;
         // Small changes are left out, or every thread would write a busy function's line of memory.
-        if cost.0.abs_diff(guess) > guess / 3 {
+        // But a slow call that a warmer gives up shows no more than the least that its tier costs.
+        if cost.0.abs_diff(guess) > guess / 3 || cost.tier() == Tier::Slow {
             let learnt = cost.0.min(guess.saturating_mul(2));
             self.place(function).store(function.tag() | u64::from(learnt), Relaxed);
         }
@@ -150,4 +151,11 @@ fn a_guess_rises_by_doubling_and_falls_at_once() {
     });
     assert_eq!(guesses, [200, 400, 800, 800, 120]);
     assert_eq!(costs.guess(Function(8 << 32 | 5)), Cost::PAYMENT, "it only shares the place");
+}
+
+#[test]
+fn a_function_whose_calls_all_run_out_of_time_is_learnt_to_be_slow() {
+    let (costs, function) = (Costs::default(), Function(7 << 32 | 5));
+    (0..10).for_each(|_| costs.learn(function, Tier::Slow.cost_min()));
+    assert_eq!(costs.guess(function).tier(), Tier::Slow);
 }

@@ -30,6 +30,7 @@ pub enum Prepared {
 pub struct Preparer<B: Backing> {
     spec: ChainSpec,
     warming: Warming,
+    costs: Costs,
     warmer: Warmer<Box<Job>, B>,
 }
 
@@ -41,7 +42,8 @@ impl<B: Backing> Preparer<B> {
         lessons: &Lessons,
         state: State<B>,
     ) -> Self {
-        Self { spec: spec.clone(), warming, warmer: Warmer::new(tier, spec, lessons, state) }
+        let (costs, warmer) = (lessons.costs.clone(), Warmer::new(tier, spec, lessons, state));
+        Self { spec: spec.clone(), warming, costs, warmer }
     }
 
     /// The jobs whose reads are under way, for which it needs another turn soon.
@@ -104,6 +106,10 @@ impl<B: Backing> Preparer<B> {
     }
 
     fn warm(&mut self, mut job: Box<Job>, hint: Hint, is_new: bool, out: &mut Vec<Prepared>) {
+        // A thousand calls may have been admitted before the first showed that their function is slow.
+        if job.tier == Tier::Large {
+            job.tier = job.tier.max(self.costs.guess(Function::of(&job.transaction)).tier());
+        }
         // A slow job makes its reads as it is rehearsed.
         let is_slow = job.tier == Tier::Slow && job.transaction.unrecovered_authorities() == 0;
         if self.warming == Warming::Off || is_slow {

@@ -45,3 +45,17 @@ fn more_of_them_are_refused_for_load() {
 fn a_longer_one_is_told_that_traffic_keeps_it_out() {
     assert_eq!(beside_payments(600, 1, 10_000), [(None, Some(Refusal::TooLong))]);
 }
+
+#[test]
+fn a_run_of_a_new_slow_function_does_not_keep_the_large_preparers_busy() {
+    // It loops until 30,000 gas are left.
+    let (mut cluster, _) = start_mature(&hex!("5b 617530 5a 11 5f 57"));
+    (cluster.rig.desk.cpu_tick, cluster.rig.desk.rehearsal_time) = (ms(1), Some(ms(40)));
+    (cluster.wallets[0].gas_limit, cluster.wallets[1].gas_limit) = (1_000_000, 200_000);
+    (0..300).for_each(|_| _ = cluster.send(0, call));
+    cluster.run_for(ms(1000));
+    let large = cluster.send(1, call);
+    cluster.settle();
+    let took = cluster.fates[large].receipt();
+    assert!(took.is_some_and(|took| took < ms(200)), "{took:?}");
+}
