@@ -38,7 +38,12 @@ pub fn compare() {
     // What the store and the sums leave, and for Quillmark a tenth of everything.
     let sizes = [
         ("eviction, self", 27_500_000, 100_000, 49, [800_000, 4_000_000]),
-        ("eviction, hints", 23_300_000, 100_000, 49, [800_000, 4_000_000]),
+        ("sums of 2 MiB", 25_400_000, 100_000, 49, [800_000, 4_000_000]),
+        ("sums of 4 MiB", 23_300_000, 100_000, 49, [800_000, 4_000_000]),
+        ("sums of 8 MiB", 19_100_000, 100_000, 49, [800_000, 4_000_000]),
+        // As if an entry took half the room.
+        ("twice, self", 55_000_000, 100_000, 49, [800_000, 4_000_000]),
+        ("twice, 8 MiB", 38_200_000, 100_000, 49, [800_000, 4_000_000]),
         ("Quillmark / 10", 58_200_000, 150_000, 82, [600_000, 4_000_000]),
     ];
     println!("as it is; with an oracle");
