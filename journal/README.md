@@ -31,6 +31,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [recipes](recipes.md) | Replaced. A follower finds most calls' keys by learnt formulas, without the EVM |
 | [forwarding](forwarding.md) | Rounds, so that "refused" stays true across a failover |
 | [hint-budget](hint-budget.md) | Replaced. Trust by follower and by position; when admission refuses |
+| [flood](flood.md) | A follower whose keys are ignored is told to leave them out |
 | [witnessed-hints](witnessed-hints.md) | Using a follower's reads without trusting them, and why that is sound |
 | [execution](execution.md) | One EVM that is built once; coroutines, not retries, for cold keys |
 | [executor-cost](executor-cost.md) | Replaced. Warmers pack values and rehearse for the executor, which runs at a higher priority |

@@ -130,3 +130,27 @@ Run with `checkout`, it plays that workload's keys at a tenth of the nine-machin
 | The same | 29 MB | 7.82 | 7.53 | 7.20 | 7.04 |
 
 So the smaller entries about pay for the larger sums. Either cache goes on learning for a million payments after it is full, which at full size is minutes.
+
+## The gap to `self` is the sums' memory
+
+On nine machines, with `pay` and the scenario's 41 MB, the hit rate was 102.0 for `self`, 97.8 with no hints, and 98.0 under flood. So hints do no harm, and the sums' 8 MiB cost four points.
+`experiments/eviction pay` gives the price of each way out, as misses a payment after 800,000 payments. A point is 0.03 of a miss, though the live workload shows half of these gaps.
+
+| Design | `self` | `hints` | Gap |
+|---|---|---|---|
+| As it is | 2.73 | 2.99 | 0.26 |
+| Sums of 4 MiB, so witnesses of twice the size | 2.73 | 2.85 | 0.12 |
+| Sums of 2 MiB | 2.73 | 2.79 | 0.06 |
+| An oracle that admits every wallet's key at its first use | 2.68 | 2.95 | 0.27 |
+| Entries of half the size | 2.31 | 2.52 | 0.21 |
+| Both of those | 2.25 | 2.46 | 0.21 |
+
+No policy and no size of entry closes the gap, since `self` gains as much from each. Only smaller sums narrow it, and halving them costs the leader about 5 µs a payment in
+[witnesses](witnessed-hints.md#tokens) to save 0.3 µs of misses (calculated). Two more ways were only reasoned:
+
+| Way | Why not |
+|---|---|
+| Take the sums from the filters' room, and leave the write buffers theirs | That room is smaller than the sums, and a follower without whole filters reads every run for each witness |
+| Count the first few MiB of sums against the 1 GiB beyond the cache | It passes this scenario, and changes nothing at a real size |
+
+**So the condition against `self` stays missed.** The sums pay for themselves: at 60,000 a second the leader took 72 µs a payment with witnesses, and 89 without hints.

@@ -87,7 +87,7 @@ that, the leader's memory follows its queues' peaks, and comes down again. Its r
 | `heavy` and `pay` side by side, 108 s; both stalled for up to a second near the 60th | 406; 460 | 553; 727 | 545; 667, both level for the last 40 s |
 | The same on five nodes, 150 s, starved of CPU, accepted p99 3.5-5.6 s | 585; 651 | 795; 1,112 | 712; 982 |
 
-Nothing was changed in the node. The scenario now runs for 60 s.
+The scenario now runs for 60 s. [A slower creep](#a-creep-under-steady-load) was found later.
 
 ## Pages that threads own
 
@@ -120,6 +120,39 @@ A pack was counted by its keys, and a key may bring 27 KB of code. 6,000 held pa
 | Packs keep no code, and the state keeps the last 48-96 MiB | 460-490 MiB. But warmers pushed out each other's code before it was run |
 | **That, and a warmer has 128 cold codes under way, and a job is charged for them** | Kept: 565-650 MiB. |
 
-The price is that sender's speed. A held job whose code has gone fetches it at its turn, one job at a time: a few hundred a second, where 0.2.0 ran all 6,000 within 10-15 s.
-Warming the next jobs again together would mend that. Other payments wait for seconds behind this burst, with or without the change: it is admitted at a payment's cost
-before any of it has been measured.
+That bounded the memory, but other payments waited for 1.7 s. The burst was admitted at a payment's cost, its code was read on the payments' preparers, and it had
+left memory by each job's turn, when it was read again one job at a time. Each row adds to the last. The figure is other payments' p99 in ms beside 6,000 such
+payouts, in one run each on five nodes of a swamped machine:
+
+| Change | p99 | The leader's peak MiB |
+|---|---|---|
+| Before | 1,700 | 565-650 |
+| Five or more cold codes are left unread until the job's nonce is next. They are then read in the large tier, with 512 codes of the sender's next jobs. A scout passes over a contract whose code is cold, and so finds all twelve at once | 617 | 403 |
+| A function's cost includes loading its code, and a queued job is charged again if its function has meanwhile proved costly | 172 | 352 |
+
+The first of those left a spike at the start of *every* burst, where only the first was expected. The executor saw the warm run alone, and lowered the guess to a payment's again.
+
+On nine machines, the `cold-code` run gave `checkout` p99 45 and at most 94 ms. The payouts ran at 1,200 a second, and a fifth were refused once for load.
+
+## A creep under steady load
+
+`saturated` on nine machines grew by 15% in its second half. **It is no leak.** An allocator that counted live bytes by thread and size showed 383-388 MiB on a leader
+from the 16th second to the 48th, while its resident size went from 350 to 488. (About 120 MiB of what is live is buffers that are never wholly touched.) Recent blocks are
+vectors of 4-100 KB, whose sizes drift with the load. The pages that they leave stayed resident for 30 s, or stayed with their thread for good.
+
+One run of five nodes, each follower with its own variant. Resident MiB:
+
+| Variant | At 36 s | At 80 s | Page faults, 32nd to 64th second |
+|---|---|---|---|
+| Freed memory is returned every 30 s | 406 | 472 | 18,000 |
+| And each thread gives up its empty pages every second | 378 | 425 | 23,000 |
+| Returned every second | 349 | 391 | 52,000 |
+| **Both** | 348 | 360 | 65,000 |
+
+Returning every second [costs a burst half a fault a payment](sealing-cost.md#page-faults). So the wait is now a second for each 16 MiB that the last return freed, which
+bounds those faults at 4,000 a second, whatever the load.
+
+## Under a real cap
+
+Each of nine machines ran its node in a memory cgroup of 1,500 MiB, for a cache of 500 MB. The `overload` run and then `cold-code` took the leader to 1,325 MiB, and the followers
+to 1,372-1,374, which is where eager purging begins. None was killed. Every cgroup was at its limit throughout, because a modelled disk reads through the page cache, which counts against it.

@@ -151,6 +151,7 @@ pub(super) fn judge(scenario: Scenario, report: &Report, judge: &mut Judge) {
                 judge.at_least("shouts applied", report.checked.receipts_beside as f64, 1.0);
             } else if report.name.starts_with("cold-code") {
                 judge.at_least("payouts applied", report.checked.receipts_beside as f64, 1.0);
+                judge.at_most("other payments' p99, ms", main.p99_ms, P99_LIMIT_MS);
             }
         }
         Scenario::Leadership if report.name.starts_with("slow") => {
