@@ -307,7 +307,7 @@ impl<C: Client> Gateway<C> {
         if is_current {
             self.received += 1;
             for (ticket, reply) in message.replies {
-                self.take_reply(ticket, reply, out);
+                self.take_reply(ticket, reply, now, out);
             }
             self.release_outdone(out);
         }
@@ -354,19 +354,23 @@ impl<C: Client> Gateway<C> {
             if kept.call.client.has_gone() {
                 self.forget(ticket);
             } else if !kept.is_outdone {
-                if matches!(kept.hint, HintState::Made(_, as_of) if now > as_of + HINT_LIFETIME) {
-                    self.bytes -= kept.hint_bytes();
-                    kept.hint = HintState::Unbegun;
-                }
+                self.bytes -= kept.drop_old_hint(now);
                 kept.forward(ticket, wants_hints, &mut self.outbox);
             }
         }
     }
 
-    fn take_reply(&mut self, ticket: u64, reply: Reply, out: &mut Effects<C>) {
+    fn take_reply(&mut self, ticket: u64, reply: Reply, now: Duration, out: &mut Effects<C>) {
         let Some(kept) = self.kept.get_mut(&ticket) else { return };
         let (refusal, is_certain) = match reply {
-            Reply::Admitted => return kept.begin_hint(ticket, out),
+            // The leader keeps no hint for a transaction that it has parked.
+            Reply::Admitted => {
+                self.bytes -= kept.drop_old_hint(now);
+                if let HintState::Made(hint, _) = &kept.hint {
+                    self.outbox.hints.push_back((ticket, hint.clone()));
+                }
+                return kept.begin_hint(ticket, out);
+            }
             // It stays until that block, which may hold its own earlier copy.
             Reply::Judged(refusal @ Refusal::NonceTooLow { .. }, basis) => {
                 kept.is_outdone = true;
@@ -430,6 +434,15 @@ impl<C> Kept<C> {
             self.hint = HintState::Begun;
             out.to_hint.push((ticket, self.checked.clone()));
         }
+    }
+
+    /// Returns the bytes that this frees.
+    fn drop_old_hint(&mut self, now: Duration) -> usize {
+        let bytes = self.hint_bytes();
+        if matches!(self.hint, HintState::Made(_, as_of) if now > as_of + HINT_LIFETIME) {
+            self.hint = HintState::Unbegun;
+        }
+        bytes - self.hint_bytes()
     }
 
     fn hint_bytes(&self) -> usize {

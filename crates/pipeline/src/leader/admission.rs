@@ -14,6 +14,10 @@ use super::{Leader, Verdict};
 use crate::cost::Cost;
 use crate::protocol::Reply;
 
+/// In overload, windows are kept this much narrower than the limit. A refusal reaches its client only
+/// once the rest of its batch has run, so every job that waits for long keeps other gaps open.
+const ABSENT_WEIGHT_PRESSED: f32 = 3.0;
+
 /// How a job ends. Each has a counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
@@ -57,11 +61,12 @@ impl Cause {
 impl Leader {
     /// Applies the rule to a job that has a place. Returns its turn, unless it has lost the place.
     pub(super) fn admit(&mut self, seat: Seat) -> Option<u64> {
-        let Ahead { own, absent, others } = self.windows.ahead_of(seat);
-        // A job that is far ahead of its sender costs an idle leader nothing, and a sender that is sending
-        // refused ones again may be far ahead. On a busy one it delays others, and its pack goes stale.
-        let weight = self.meter.fullness(self.windows.backlog()) * (1.0 + self.intake.packedness());
-        let wait = own + others + (absent as f32 * weight) as u64;
+        let ahead = self.windows.ahead_of(seat);
+        // A job that is far ahead of its sender costs a leader with time and memory to spare nothing, and
+        // a sender that is sending refused ones again may be far ahead.
+        let fullness = self.meter.fullness(self.windows.backlog()).max(self.intake.fullness());
+        let weight = (fullness * fullness).max(ABSENT_WEIGHT_PRESSED * self.meter.pressure());
+        let wait = ahead.own + ahead.others + (ahead.absent as f32 * weight) as u64;
         if !self.windows.is_open(seat) {
             if wait <= self.meter.limit() && !self.windows.is_overfull(seat) {
                 self.windows.open(seat);
@@ -69,9 +74,13 @@ impl Leader {
                 return None;
             }
         }
-        // Its sender's part counts twice, which leaves room for senders that have yet to come.
         let cost = self.windows.place(seat)?.cost;
-        Some(self.intake.queue.turn_after(others + 2 * (own + absent), cost))
+        Some(self.turn_of(&ahead, cost))
+    }
+
+    /// Its sender's part counts twice, which leaves room for senders that have yet to come.
+    pub(super) fn turn_of(&self, Ahead { own, absent, others }: &Ahead, cost: Cost) -> u64 {
+        self.intake.queue.turn_after(others + 2 * (own + absent), cost)
     }
 
     fn refuse_highest(&mut self, seat: Seat) -> Seat {
@@ -109,6 +118,8 @@ impl Leader {
         }
         if let Some(mut job) = place.held {
             self.free(&mut job);
+        } else if let Some(mut parked) = place.parked {
+            self.free_label(&mut parked.parcel.label);
         }
     }
 

@@ -190,7 +190,7 @@ impl Leader {
         }
     }
 
-    fn advance(&mut self, window: usize, next: u64) {
+    pub(super) fn advance(&mut self, window: usize, next: u64) {
         self.windows.advance(window, next, self.now, |job| self.ready.push_released(job));
     }
 
@@ -250,7 +250,7 @@ impl Leader {
         if nonce < expected {
             return Attempt::Refused(Refusal::NonceTooLow { sender, nonce, expected });
         } else if nonce > expected
-            && (nonce - expected >= NONCES_MAX || job.overdue_for == Some(expected))
+            && (nonce - expected >= NONCES_MAX || job.label.overdue_for == Some(expected))
         {
             return Attempt::Refused(Refusal::NonceTooHigh { sender, nonce, expected });
         } else if nonce > expected || !self.windows.is_first(job.label.seat) {

@@ -27,13 +27,17 @@ pub(super) type Reviews = BinaryHeap<Reverse<(Duration, usize)>>;
 impl Leader {
     pub(super) fn hold(&mut self, job: Box<Job>) {
         let seat = job.label.seat;
-        self.set_aside(seat);
         self.windows.place(seat).expect("it has just had its turn").held = Some(job);
-        let window = self.windows.get(seat.window).expect("it has a place");
+        self.windows.recount(seat);
+        self.plan_review(seat.window);
+    }
+
+    pub(super) fn plan_review(&mut self, index: usize) {
+        let window = self.windows.get(index).expect("it has a place");
         if window.review_at.is_none() {
             let at = self.now + REVIEW_INTERVAL;
             (window.moved_at, window.review_at) = (self.now, Some(at));
-            self.reviews.push(Reverse((at, seat.window)));
+            self.reviews.push(Reverse((at, index)));
         }
     }
 
@@ -49,6 +53,7 @@ impl Leader {
     }
 
     fn review(&mut self, index: usize) {
+        self.windows.recount_held(index);
         let [keeps_packs, waits] =
             if self.intake.is_crowded() { PATIENCE_CROWDED } else { PATIENCE };
         let window = self.windows.get(index).expect("it was just found");
@@ -57,12 +62,18 @@ impl Leader {
         // would only lengthen the queue that it is in.
         let is_overdue = gap.is_some() && stood_for >= waits;
         let drops_packs = keeps_packs.is_zero() || gap.is_some() && stood_for >= keeps_packs;
-        let mut holds_any = false;
+        while is_overdue && let Some(parked) = window.take_parked(u64::MAX) {
+            let mut parcel = parked.parcel;
+            (parcel.label.overdue_for, parcel.label.since) = (gap, self.now);
+            let turn = self.intake.queue.turn_after(0, parcel.label.cost);
+            self.intake.queue.push(parcel, turn, false);
+        }
+        let mut holds_any = window.has_parked();
         for held in window.held(NONCES_MAX) {
             if is_overdue {
                 // Its verdict comes from the state, since a contract can move a nonce unnoticed.
                 let mut job = held.take().expect("it is held");
-                job.overdue_for = gap;
+                job.label.overdue_for = gap;
                 self.ready.push(job);
                 continue;
             }

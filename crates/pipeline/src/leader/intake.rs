@@ -8,6 +8,7 @@ use forewarn_types::NodeId;
 
 use super::admission::{Cause, Outcome};
 use super::job::{Job, Label, Parcel};
+use super::parking::Parked;
 use super::queue::Queue;
 use super::windows::Source;
 use super::{Host, Leader, Prepared, Stage, Task};
@@ -22,8 +23,6 @@ use crate::warm::Warmth;
 const BYTES_MAX: usize = 160 << 20;
 const HINT_BYTES_MAX: usize = 96 << 20;
 const PACK_BYTES_MAX: usize = 128 << 20;
-/// The packs of a few milliseconds of a burst.
-const PACK_BYTES_USUAL: usize = 1 << 20;
 /// A transaction's memory, besides its encoding and a copy of its input.
 const OVERHEAD_BYTES: usize = 1024;
 /// The least time between batches, and what each transaction adds, up to a limit. Signatures cost
@@ -61,9 +60,9 @@ impl Intake {
         self.bytes > BYTES_MAX / 2 || self.pack_bytes > PACK_BYTES_MAX / 2
     }
 
-    /// How much there is in packs, where 1 is what a busy leader has anyway.
-    pub fn packedness(&self) -> f32 {
-        self.pack_bytes as f32 / PACK_BYTES_USUAL as f32
+    /// Its transactions' memory, where 1 is crowded.
+    pub fn fullness(&self) -> f32 {
+        self.bytes as f32 / (BYTES_MAX / 2) as f32
     }
 
     pub fn is_empty(&self) -> bool {
@@ -99,7 +98,7 @@ impl Leader {
             } else if !has_room(self.intake.bytes, bytes, BYTES_MAX) {
                 self.turn_away(source, Cause::Memory);
             } else {
-                self.take_forward(source, message.round.boot, forward, bytes);
+                self.take_forward(source, message.round.boot, forward, bytes, host);
             }
         }
         for (ticket, hint) in message.hints {
@@ -112,14 +111,20 @@ impl Leader {
         }
     }
 
-    fn take_forward(&mut self, source: Source, gateway: u64, forward: Forward, bytes: usize) {
+    fn take_forward(
+        &mut self,
+        source: Source,
+        gateway: u64,
+        forward: Forward,
+        bytes: usize,
+        host: &mut impl Host,
+    ) {
         let Forward { sender, nonce, function, mut proof, hinting, raw, .. } = forward;
         let cost = self.guess(function);
+        self.meter.arrive(cost);
         let seat = self.windows.enter(sender, nonce, source, cost, self.now);
+        self.locate(seat, host);
         let Some(turn) = self.admit(seat) else { return };
-        if hinting == Hinting::IfAdmitted {
-            self.origins.reply(source, Reply::Admitted);
-        }
         if cost.tier() == Tier::Ordinary {
             self.intake.ordinary_at = Some(self.now);
         }
@@ -128,11 +133,13 @@ impl Leader {
         let label =
             Label { gateway, bytes, since: self.now, ..Label::new(source, sender, seat, cost) };
         let expects_hint = self.wishes.hints && hinting != Hinting::No;
-        self.intake.queue.push(
-            Parcel { label, function, raw, proof, hint: Hint::default() },
-            turn,
-            expects_hint,
-        );
+        let parcel = Parcel { label, function, raw, proof, hint: Hint::default() };
+        if self.windows.must_park(seat, self.reach()) {
+            return self.park(Parked { parcel, expects_hint });
+        } else if hinting == Hinting::IfAdmitted {
+            self.origins.reply(source, Reply::Admitted);
+        }
+        self.intake.queue.push(parcel, turn, expects_hint);
     }
 
     /// A slow job is charged only until its rehearsal, which takes nothing that payments need.
@@ -174,6 +181,7 @@ impl Leader {
 
     /// Gives the preparers and the slow threads what they have room for.
     pub(super) fn dispatch(&mut self, host: &mut impl Host) {
+        self.unpark();
         self.intake.queue.give_up_hints(self.now);
         for tier in [Tier::Ordinary, Tier::Large] {
             if !self.intake.again[tier.pool()].is_empty() {
@@ -342,7 +350,7 @@ impl Leader {
         self.free_label(&mut job.label);
     }
 
-    fn free_label(&mut self, label: &mut Label) {
+    pub(super) fn free_label(&mut self, label: &mut Label) {
         self.intake.bytes -= label.bytes;
         self.intake.hint_bytes -= label.hint_bytes;
         label.release_pack(&mut self.intake, &mut self.pending);

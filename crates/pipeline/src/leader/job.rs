@@ -42,6 +42,8 @@ pub struct Label {
     pub(super) since: Duration,
     /// The executor remembers every write after this block for its sake, within a limit.
     pub(super) pin: Option<u64>,
+    /// It has waited for this nonce for as long as it may, so the same gap is now a refusal.
+    pub(super) overdue_for: Option<u64>,
 }
 
 impl Label {
@@ -62,6 +64,7 @@ impl Label {
             seen_at,
             since,
             pin,
+            overdue_for: None,
         }
     }
 
@@ -100,8 +103,6 @@ pub struct Job {
     pub(super) bounces: u8,
     /// The lanes that it has founded.
     pub(super) founded: u8,
-    /// It has waited for this nonce for as long as it may, so the same gap is now a refusal.
-    pub(super) overdue_for: Option<u64>,
 }
 
 /// What a job in [`Tier::Slow`] has besides.
@@ -134,7 +135,6 @@ impl Job {
             stalls: 0,
             bounces: 0,
             founded: 0,
-            overdue_for: None,
         })
     }
 

@@ -1,6 +1,7 @@
 //! How much work may wait: what the leader completes in [`DELAY`], and a credit.
 
 use std::mem::take;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::cost::Cost;
@@ -19,16 +20,21 @@ const CAPACITY_MIN: f32 = 64.0 * Cost::PAYMENT.0 as f32;
 const SMOOTHING: f32 = 0.25;
 /// How long after a refusal the gateways go on waiting for admission before they hint, in seconds.
 const WARY_FOR: f32 = 0.5;
+/// Offered work, over the capacity. Refused payments that come again after an overload stay below this.
+const PRESSED: Range<f32> = 1.5..2.0;
 
 /// All amounts are in units of [`Cost`].
 pub(super) struct Meter {
     // Since the last sample.
     backlog_min: u64,
     had_slack: bool,
+    arrived: u64,
     completed: u64,
+    /// Offered in a second, lately, whether it was admitted or not.
+    offered: f32,
     /// Completed in a second, lately.
     rate: f32,
-    /// What could be completed in a second. Only a standing queue shows that it has fallen.
+    /// What could be completed in a second. Only a standing queue shows it to be less than assumed.
     capacity: f32,
     /// The capacity when the queue was last short, which a stall does not touch.
     calm_capacity: f32,
@@ -45,7 +51,9 @@ impl Meter {
         Self {
             backlog_min: 0,
             had_slack: false,
+            arrived: 0,
             completed: 0,
+            offered: 0.0,
             rate: 0.0,
             capacity,
             calm_capacity: capacity,
@@ -78,6 +86,16 @@ impl Meter {
         self.had_slack |= has_slack;
     }
 
+    /// From zero to one, as what is offered crosses [`PRESSED`].
+    pub fn pressure(&self) -> f32 {
+        let Range { start, end } = PRESSED;
+        ((self.offered / self.capacity - start) / (end - start)).clamp(0.0, 1.0)
+    }
+
+    pub fn arrive(&mut self, cost: Cost) {
+        self.arrived += u64::from(cost.0);
+    }
+
     pub fn complete(&mut self, cost: Cost) {
         self.completed += u64::from(cost.0);
     }
@@ -87,6 +105,7 @@ impl Meter {
         let seconds = elapsed.as_secs_f32();
         let smooth = |average: &mut f32, sample: f32| *average += SMOOTHING * (sample - *average);
         smooth(&mut self.rate, take(&mut self.completed) as f32 / seconds);
+        smooth(&mut self.offered, take(&mut self.arrived) as f32 / seconds);
         // Work that waits for a follower or a sender says nothing of the leader. Taken for a queue,
         // it would lower the limit, and so the rate, and so the limit again.
         if !take(&mut self.had_slack) && self.backlog_min as f32 > self.rate * DELAY / 2.0 {
@@ -94,7 +113,7 @@ impl Meter {
         } else {
             let recovered = (self.capacity + self.calm_capacity * seconds)
                 .min(self.capacity_assumed.max(self.calm_capacity));
-            self.capacity = self.capacity.max(self.rate).max(recovered);
+            self.capacity = self.rate.max(recovered);
         }
         let step = CREDIT_PACE * seconds;
         if self.fullness(backlog) == 1.0 || self.since_refusal == 0.0 {
@@ -102,7 +121,9 @@ impl Meter {
         } else {
             self.credit += (CREDIT_CALM - self.credit).clamp(-step / 8.0, step);
             self.calm_capacity = self.calm_capacity.max(self.capacity);
-            self.calm_capacity += (self.capacity - self.calm_capacity) * seconds.min(1.0) / 2.0;
+            // What other traffic showed long ago says little of the next overload.
+            let shown = self.capacity.min(self.rate.max(self.capacity_assumed));
+            self.calm_capacity += (shown - self.calm_capacity) * seconds.min(1.0) / 2.0;
         }
         (self.since_refusal, self.backlog_min) = (self.since_refusal + seconds, backlog);
     }

@@ -21,6 +21,7 @@ mod lanes;
 mod meter;
 mod origins;
 mod overdue;
+mod parking;
 mod pending;
 mod prepare;
 mod queue;

@@ -99,6 +99,11 @@ impl<B: Backing> Preparer<B> {
         let senders = check_senders(signed.collect(), out);
         for ((label, transaction, _, hint), sender) in valid.into_iter().zip(senders) {
             match sender {
+                // Its verdict needs only its sender's account.
+                Ok(sender) if label.overdue_for.is_some() => {
+                    let job = Job::new(label, transaction, sender);
+                    out.push(Prepared::Warm(job, Tally::default()));
+                }
                 Ok(sender) => self.warm(Job::new(label, transaction, sender), hint, true, out),
                 Err(refusal) => out.push(Prepared::Invalid(Box::new(label), refusal)),
             }

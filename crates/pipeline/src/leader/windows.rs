@@ -16,6 +16,7 @@ use slab::Slab;
 use super::admission::Cause;
 use super::backlog::Backlog;
 use super::job::Job;
+use super::parking::Parked;
 use crate::cost::Cost;
 use crate::planted::{self, Bug};
 
@@ -58,6 +59,8 @@ pub(super) struct Place {
     came_at: Duration,
     /// The job itself, while it waits for those before it.
     pub held: Option<Box<Job>>,
+    /// The same, before it is prepared.
+    pub parked: Option<Box<Parked>>,
 }
 
 pub(super) struct Window {
@@ -67,6 +70,10 @@ pub(super) struct Window {
     /// The nonces that the overload rule has found room for.
     open: Range<u64>,
     places: VecDeque<Place>,
+    /// The nonces from its first that all have places.
+    whole: Range<u64>,
+    /// None before this nonce is parked.
+    parked_from: Option<u64>,
     /// Of all places, and of the queued ones.
     cost: u64,
     queued: u64,
@@ -107,6 +114,33 @@ impl Window {
         self.places.get(self.first_from(nonce)).is_some_and(|place| place.nonce == nonce)
     }
 
+    /// The lowest nonce that has yet to come.
+    fn missing(&mut self) -> u64 {
+        let first = self.first();
+        let is_kept = (self.whole.start..=self.whole.end).contains(&first);
+        let mut end = if is_kept { self.whole.end } else { first };
+        for place in self.places.range(self.first_from(end)..) {
+            if place.nonce > end {
+                break;
+            }
+            end = place.nonce.saturating_add(1);
+        }
+        self.whole = first..end;
+        end
+    }
+
+    pub fn has_parked(&self) -> bool {
+        self.parked_from.is_some()
+    }
+
+    /// Takes the parked one with the lowest nonce, if that is at most `last`.
+    pub fn take_parked(&mut self, last: u64) -> Option<Box<Parked>> {
+        let from = self.first_from(self.parked_from?);
+        let place = self.places.range_mut(from..).find(|place| place.parked.is_some());
+        self.parked_from = place.as_ref().map(|place| place.nonce);
+        place.filter(|place| place.nonce <= last)?.parked.take()
+    }
+
     /// The next nonce, if the leader has no job with it.
     pub fn gap(&self) -> Option<u64> {
         self.next.filter(|next| !self.has(*next))
@@ -124,7 +158,7 @@ impl Window {
 pub(super) struct Ahead {
     /// Its sender's earlier nonces that are in the backlog.
     pub own: u64,
-    /// Its sender's earlier nonces that are not: those that are held, and those that have yet to come.
+    /// Its sender's earlier nonces that are not: those that are parked or wait for a gap, and the gaps.
     pub absent: u64,
     /// Other senders' part of the backlog that goes first, if all take turns.
     pub others: u64,
@@ -135,6 +169,8 @@ pub(super) struct Windows {
     windows: Slab<Window>,
     by_sender: HashMap<Address, usize>,
     backlog: Backlog,
+    /// Those with parked jobs that have changed since they were last looked at.
+    stirred: Vec<usize>,
     serial: u64,
 }
 
@@ -170,6 +206,8 @@ impl Windows {
                 next,
                 open,
                 places,
+                whole: nonce..nonce,
+                parked_from: None,
                 cost,
                 queued,
                 moved_at,
@@ -183,14 +221,15 @@ impl Windows {
         if at == 0 && window.next.is_none_or(|next| next <= nonce) {
             window.waits_since = now;
         }
-        let (cause, came_at, held) = (Cause::Overdue, now, None);
+        let (cause, came_at, held, parked) = (Cause::Overdue, now, None, None);
         window.places.insert(
             at,
-            Place { nonce, serial, source, cost, is_queued: true, cause, came_at, held },
+            Place { nonce, serial, source, cost, is_queued: true, cause, came_at, held, parked },
         );
         window.cost += u64::from(cost.0);
         let queued = window.queued + u64::from(cost.0);
         self.backlog.set(&mut window.queued, queued);
+        self.stirred.extend(window.parked_from.map(|_| index));
         Seat { window: index, nonce, serial }
     }
 
@@ -199,6 +238,55 @@ impl Windows {
         let window = |seat: Seat| self.windows.get(seat.window);
         earlier.and_then(|seat| window(seat)?.places.front()).into_iter().for_each(prefetch);
         seat.and_then(window).into_iter().for_each(prefetch);
+    }
+
+    /// Its sender, if that has other jobs and its next nonce is not known.
+    pub fn unlocated(&self, seat: Seat) -> Option<Address> {
+        let window = &self.windows[seat.window];
+        (window.next.is_none() && window.places.len() > 1).then_some(window.sender)
+    }
+
+    /// Whether it is more than `reach` behind a missing nonce, or behind one that is parked.
+    pub fn must_park(&mut self, seat: Seat, reach: u64) -> bool {
+        let window = &mut self.windows[seat.window];
+        window.parked_from.is_some_and(|from| from < seat.nonce)
+            || seat.nonce > window.missing().saturating_add(reach)
+    }
+
+    /// Counts a held job in the backlog if all that it waits for is there, and otherwise takes it out.
+    pub fn recount(&mut self, seat: Seat) {
+        let window = &mut self.windows[seat.window];
+        let front = &window.places[0];
+        let is_queued = front.is_queued && front.held.is_none() && seat.nonce < window.missing();
+        self.charge(seat, None, is_queued);
+    }
+
+    pub fn recount_held(&mut self, window: usize) {
+        let held = self.windows[window].places.iter().filter(|it| it.held.is_some());
+        let seats =
+            Vec::from_iter(held.map(|it| Seat { window, nonce: it.nonce, serial: it.serial }));
+        seats.into_iter().for_each(|seat| self.recount(seat));
+    }
+
+    pub fn park(&mut self, seat: Seat, parked: Parked) {
+        let from = &mut self.windows[seat.window].parked_from;
+        *from = Some(from.map_or(seat.nonce, |from| from.min(seat.nonce)));
+        self.charge(seat, None, false);
+        self.place(seat).expect("it has a place").parked = Some(Box::new(parked));
+    }
+
+    /// Returns a parked job to the backlog, if it is within reach and its sender has less than `share` there.
+    pub fn unpark(&mut self, reach: u64, share: u64) -> Option<Box<Parked>> {
+        while let Some(index) = self.stirred.pop() {
+            let Some(window) = self.windows.get_mut(index) else { continue };
+            let last = window.missing().saturating_add(reach);
+            let has_room = window.queued < share || window.places[0].parked.is_some();
+            if let Some(parked) = has_room.then(|| window.take_parked(last)).flatten() {
+                self.charge(parked.parcel.label.seat, None, true);
+                return Some(parked);
+            }
+        }
+        None
     }
 
     /// `None` once the job has ended.
@@ -239,7 +327,7 @@ impl Windows {
         let first = window.first().min(seat.nonce);
         let width = (seat.nonce - first).min(NONCES_MAX);
         let end = seat.nonce.saturating_add(1 + (STRIDE_FACTOR * width).min(STRIDE_MAX));
-        window.open = first..end.min(first.saturating_add(NONCES_MAX));
+        window.open = window.places[0].nonce..end.min(first.saturating_add(NONCES_MAX));
     }
 
     /// Whether this one's window has too many places, or too wide a span of nonces.
@@ -289,6 +377,7 @@ impl Windows {
         let queued = window.queued - old * u64::from(place.is_queued) + new * u64::from(is_queued);
         (place.cost, place.is_queued) = (cost.unwrap_or(place.cost), is_queued);
         window.cost = window.cost - old + new;
+        self.stirred.extend(window.parked_from.map(|_| seat.window));
         self.backlog.set(&mut window.queued, queued);
     }
 
@@ -300,8 +389,9 @@ impl Windows {
         now: Duration,
         mut ready: impl FnMut(Box<Job>),
     ) {
-        let window = &mut self.windows[window];
+        let (index, window) = (window, &mut self.windows[window]);
         let before = window.next.replace(next);
+        self.stirred.extend(window.parked_from.map(|_| index));
         if before != Some(next) && !planted::has(Bug::IgnoreProgress) {
             window.moved_at = now;
         }
@@ -328,6 +418,10 @@ impl Windows {
             return Some(place);
         };
         window.waits_since = window.waits_since.max(first.came_at);
+        if (window.first()..window.whole.end).contains(&seat.nonce) && !window.has(seat.nonce) {
+            window.whole.end = seat.nonce;
+        }
+        self.stirred.extend(window.parked_from.map(|_| seat.window));
         if window.next == Some(seat.nonce) {
             let first = window.first_from(seat.nonce);
             let rival = window.places.get_mut(first).filter(|it| it.nonce == seat.nonce);

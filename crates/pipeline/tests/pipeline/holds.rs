@@ -149,3 +149,38 @@ fn holds_are_not_refused_when_a_creation_has_closed_their_gap() {
     });
     cluster.settle_receipted();
 }
+
+/// A sender whose account the leader has, with nonces 1 to 2,000 out and 0 missing.
+fn far_ahead() -> Cluster {
+    let mut cluster = Cluster::new(&[0], 1);
+    (1..=2000).for_each(|nonce| _ = cluster.send(0, pay_at(nonce)));
+    cluster.run_for(ms(3000));
+    assert!((1..100).contains(&cluster.reads), "only the nearest are warmed: {}", cluster.reads);
+    cluster
+}
+
+#[test]
+fn nonces_far_behind_a_gap_are_warmed_once_it_closes_and_then_with_their_hints() {
+    for breaks_links in [false, true] {
+        let mut cluster = far_ahead();
+        if breaks_links {
+            cluster.gateways.iter_mut().for_each(|gateway| gateway.link_broke(LEADER));
+            cluster.run_for(ms(200));
+        }
+        cluster.send(0, pay_at(0));
+        assert!(cluster.settle_receipted() < 200);
+        assert_eq!(cluster.counters.get("forewarn_hints_late_total", &[]), 0);
+        assert!(cluster.reads < 2100, "{}", cluster.reads);
+    }
+}
+
+#[test]
+fn nonces_far_behind_a_gap_that_stays_are_refused_unread() {
+    let mut cluster = far_ahead();
+    assert!((1950..2200).contains(&cluster.settle()));
+    assert!(cluster.reads < 100, "{}", cluster.reads);
+    let sender = cluster.wallets[0].address;
+    for (nonce, fate) in (1..).zip(&cluster.fates) {
+        assert_eq!(fate.refusal(), Some(&Refusal::NonceTooHigh { sender, nonce, expected: 0 }));
+    }
+}

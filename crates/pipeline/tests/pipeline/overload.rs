@@ -331,6 +331,45 @@ fn a_bank_that_resends_after_any_delay_is_served_within_a_second_of_the_overload
 }
 
 #[test]
+fn banks_that_are_far_behind_catch_up_in_one_round_of_resends_beside_other_traffic() {
+    for (banks, delay) in [(1, 600), (1, 3000), (4, 3000)] {
+        let (mut cluster, mut crowd) = start_mature(&[0]);
+        let (mut sent, mut due) = (Vec::<(Id, Checked)>::new(), BTreeMap::new());
+        let (mut refused_at, mut late) = (Duration::ZERO, Vec::new());
+        let (start, end) = (cluster.now(), 6000);
+        for tick in 0..end + delay + 3000 {
+            let now = cluster.now();
+            sent.retain(|(id, payment)| {
+                let fate = &cluster.fates[*id];
+                if fate.refusal().is_some() {
+                    due.insert((now + ms(delay), *id), payment.clone());
+                    refused_at = now - start;
+                }
+                fate.end.is_none()
+            });
+            let resent = Vec::from_iter(due.extract_if(..(now, 0), |_, _| true).map(|it| it.1));
+            let new = pay(&mut cluster.wallets[tick as usize % banks]);
+            for payment in resent.into_iter().chain([new]) {
+                sent.push((cluster.submit(tick as usize % GATEWAYS, payment.clone()), payment));
+            }
+            late.extend((tick >= end + delay + 2000).then_some(cluster.fates.len() - 1));
+            // Afterwards the disk has room, and a few payments are always waiting for it.
+            let rate = match tick {
+                _ if tick < end => 2 * CAPACITY,
+                _ => usize::from(tick % 50 == 0) * 250,
+            };
+            cluster.reads_per_tick = if tick < end { CAPACITY } else { 5 * CAPACITY };
+            crowd.run(&mut cluster, rate, 1);
+        }
+        let run = format!("{banks} banks, {delay} ms");
+        assert!((ms(end - 100)..ms(end + 1000)).contains(&refused_at), "{run}: {refused_at:?}");
+        cluster.settle();
+        let slowest = late.iter().map(|id| cluster.fates[*id].receipt().unwrap()).max();
+        assert!(slowest <= Some(ms(100)), "{run}: {slowest:?}");
+    }
+}
+
+#[test]
 fn a_generous_gas_limit_costs_a_cheap_payment_nothing() {
     let (mut cluster, mut crowd) = start_mature(&burn(1_200_000));
     (cluster.rig.desk.cpu_tick, cluster.rig.desk.rehearsal_time) = (ms(1) / 5, Some(ms(10)));

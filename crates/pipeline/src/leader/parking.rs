@@ -1,0 +1,61 @@
+//! Transactions that are admitted far behind a missing nonce. Nobody knows when that will come, and
+//! their hints and packs would be stale by then. So they are *parked* in their windows as they came, and
+//! cost only memory until the gap is near.
+
+use std::time::Duration;
+
+use forewarn_types::Key;
+
+use super::job::Parcel;
+use super::windows::Seat;
+use super::{Host, Leader};
+use crate::cost::Cost;
+use crate::protocol::Reply;
+
+/// Followers reorder a run by less than this much of what a leader is assumed to carry: 256 nonces.
+const REORDERING: Duration = Duration::from_micros(6400);
+/// A sender's parked jobs return to the backlog so much at a time, in seconds of the leader's capacity.
+/// All at once they would be an overload, and the sender would have a new gap.
+const UNPARKED_SECONDS: f32 = 0.025;
+
+pub(super) struct Parked {
+    pub parcel: Parcel,
+    pub expects_hint: bool,
+}
+
+impl Leader {
+    /// How many nonces behind a missing one are warmed all the same.
+    pub(super) fn reach(&self) -> u64 {
+        let payments = u64::from(self.options.capacity_assumed / Cost::PAYMENT.0);
+        payments * REORDERING.as_micros() as u64 / 1_000_000
+    }
+
+    /// Looks for the next nonce of a sender that signs ahead. Its first job's turn would tell, but only
+    /// after many more had been warmed.
+    pub(super) fn locate(&mut self, seat: Seat, host: &mut impl Host) {
+        let Some(key) = self.windows.unlocated(seat).map(Key::Account) else { return };
+        if let Some(value) = self.pending.get(&key).cloned().or_else(|| host.resident(&key)) {
+            self.advance(seat.window, value.account().nonce);
+        }
+    }
+
+    pub(super) fn park(&mut self, parked: Parked) {
+        let seat = parked.parcel.label.seat;
+        self.windows.park(seat, parked);
+        self.plan_review(seat.window);
+    }
+
+    /// Queues those that their windows have reached, and asks for their hints.
+    pub(super) fn unpark(&mut self) {
+        let share = (self.meter.capacity() * UNPARKED_SECONDS) as u64;
+        while let Some(parked) = self.windows.unpark(self.reach(), share) {
+            let Parked { mut parcel, expects_hint } = *parked;
+            if expects_hint {
+                self.origins.reply(parcel.label.source, Reply::Admitted);
+            }
+            self.tallies.end_stage(&mut parcel.label, super::Stage::Ready, self.now);
+            let turn = self.turn_of(&self.windows.ahead_of(parcel.label.seat), parcel.label.cost);
+            self.intake.queue.push(parcel, turn, expects_hint);
+        }
+    }
+}
