@@ -167,8 +167,9 @@ impl GatewayDriver {
             batch_max,
             wake_at,
         };
-        let (many, few) = ((3 * options.workers).div_ceil(4), options.workers.div_ceil(4));
-        let checking = shape("checker", few, Niceness::Pipeline, 128, 48);
+        let many = (3 * options.workers).div_ceil(4);
+        // As many as the API can keep busy, so that a refusal never waits for a checker.
+        let checking = shape("checker", many, Niceness::Pipeline, 128, 48);
         let hinting = [
             shape("hinter", many, Niceness::Ordinary, 6, 4),
             shape("large-hinter", many, Niceness::Costly, 4, 1),
