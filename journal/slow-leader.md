@@ -68,5 +68,5 @@ the simulated test. They now report their third worst reading in ten, while the 
 ## A trouble that has ended
 
 A node that had been cut off for 4 s was made leader half a second after its return, and handed over 30 ms later: eight of its last ten readings still said that a majority was
-2 s away. That used up one of the cluster's four handovers. Three runs of cutting, healing and `move-leader` each met it within three rounds. A leader is now judged only once it
+2 s away. That used up one of the cluster's four handovers. Three runs of cutting, healing and `move-leader` each met it within half a minute. A leader is now judged only once it
 has led for eight readings, and the same runs passed 120 rounds. Asking only that the newest reading be bad was the other option, but links return one by one, so that one may be stale too.

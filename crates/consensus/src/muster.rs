@@ -101,9 +101,8 @@ impl Core {
         let (lost, absent): (Vec<_>, Vec<_>) =
             summoned.iter().copied().filter(|id| !answers.contains_key(id)).partition(is_lost);
         let (minority, forced) = ((summoned.len() - 1) / 2, force.is_some());
-        let absent_max = if planted!(self.config, MusterOfMajority)
-            || forced && planted!(self.config, ForceOfMajority)
-        {
+        let is_hasty = forced && planted!(self.config, ForceOfMajority);
+        let absent_max = if is_hasty || planted!(self.config, MusterOfMajority) {
             minority
         } else if planted!(self.config, MusterWithoutLateNodes) {
             minority / 2
