@@ -127,5 +127,9 @@ no copy of even the first entry.
 On nine real processes, the case that lost 50 of 50 now loses none, with an empty disk or an old one. The command fails while the three holders are down, and takes
 3.2 s once they are up. Twelve more rounds kept all their receipts with four of the five holders gone, empty, old or damaged, and the fifth 5 s late.
 
+Cold starts under load, on 5 to 10 processes, cut the leader off, cut the power, and then make up to a minority of the disks old, empty, damaged or lost, between additions and removals. The
+abort [above](#a-block-that-never-was) came in the seventh round. With it mended, 92 rounds kept all 686,185 receipts. Two forced starts had to be asked for twice, because mending read each record by itself,
+and took 14 s for 9,440 entries on `gp3`. It now reads a run at once.
+
 What went wrong: the record was first written through a draft file, as settings are. The node, its admin port and the operator all write it at once, and one lost the race for
 the draft. It is now an empty file.

@@ -10,6 +10,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use forewarn_consensus::{Claim, Piece};
 use forewarn_disk::{Priority, ReadFile};
 use forewarn_types::{Entry, LogId, Position};
@@ -93,7 +94,6 @@ impl Remains {
     /// entries before it then show where the true one starts.
     pub fn entries(&self, first: LogId, bytes_max: usize) -> Result<Vec<Entry>> {
         let continues = |index: u64, id: LogId| id == LogId { term: first.term, index };
-        let mut entries = Vec::new();
         for (after, file, records) in self.ends.iter().flat_map(|end| &end.segments) {
             let rest = &records[records.partition_point(|record| record.id < first)..];
             let Some(start) = rest.first().filter(|record| record.id == first) else { continue };
@@ -105,15 +105,19 @@ impl Remains {
             let run = (first.index..).zip(rest).take_while(|(index, record)| {
                 continues(*index, record.id) && record.offset - start.offset <= bytes_max as u64
             });
-            for (_, &Record { offset, bytes, .. }) in run {
-                if offset != std::mem::replace(&mut next_offset, offset + bytes as u64) {
-                    break;
-                }
-                let read =
-                    self.log.shared.disk.read_blocking(file, offset, bytes, Priority::Needed);
-                let Some(entry) = format::parse_record(&read?.into(), offset) else { break };
-                entries.push(entry);
+            let adjoins = |it: &&Record| {
+                it.offset == std::mem::replace(&mut next_offset, it.offset + it.bytes as u64)
+            };
+            let run = Vec::from_iter(run.map(|(_, record)| record).take_while(adjoins));
+            if run.is_empty() {
+                continue;
             }
+            let length = run.iter().map(|record| record.bytes).sum();
+            let disk = &self.log.shared.disk;
+            let mut read =
+                Bytes::from(disk.read_blocking(file, start.offset, length, Priority::Needed)?);
+            let parse = |it: &Record| format::parse_record(&read.split_to(it.bytes), it.offset);
+            let entries = Vec::from_iter(run.into_iter().map_while(parse));
             if !entries.is_empty() {
                 return Ok(entries);
             }
