@@ -129,7 +129,7 @@ On nine real processes, the case that lost 50 of 50 now loses none, with an empt
 
 Cold starts under load, on 5 to 10 processes, cut the leader off, cut the power, and then make up to a minority of the disks old, empty, damaged or lost, between additions and removals. The
 abort [above](#a-block-that-never-was) came in the seventh round. With it mended, 92 rounds kept all 686,185 receipts. Two forced starts had to be asked for twice, because mending read each record by itself,
-and took 14 s for 9,440 entries on `gp3`. It now reads a run at once.
+and took 14 s for 9,440 entries on `gp3`. It now reads a run at once. The logs also showed 15 false reports of damage, each from a read that a truncation had overtaken. Such a read is now made again.
 
 What went wrong: the record was first written through a draft file, as settings are. The node, its admin port and the operator all write it at once, and one lost the race for
 the draft. It is now an empty file.

@@ -142,9 +142,19 @@ impl LogReader {
         record: impl Fn(&Segment) -> Option<usize>,
         bytes_max: usize,
     ) -> Result<Vec<Entry>> {
-        let (after, extent) = self.locate(reached, record, bytes_max);
-        let entries = extent.and_then(|extent| extent.map_or(Ok(Vec::new()), |at| self.load(&at)));
-        self.noting_damage(after, entries)
+        let mut truncations = None;
+        loop {
+            let (after, extent) = self.locate(&reached, &record, bytes_max);
+            let entries = extent.and_then(|it| it.map_or(Ok(Vec::new()), |at| self.load(&at)));
+            // A truncation may have overtaken the read, so only a failure with none between counts.
+            if entries.is_err() {
+                let now = *self.shared.truncations.lock();
+                if truncations.replace(now) != Some(now) {
+                    continue;
+                }
+            }
+            return self.noting_damage(after, entries);
+        }
     }
 
     /// Also gives the segment's `after`.

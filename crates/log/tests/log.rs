@@ -423,3 +423,24 @@ fn another_versions_log_is_left_alone() {
     let salvaged = Log::salvage(subject.dir.path(), subject.disk.clone());
     assert!(matches!(salvaged, Err(Error::Version { version: 5, .. })));
 }
+
+#[test]
+fn a_read_that_a_truncation_overtakes_finds_no_damage() {
+    let mut subject = Subject::new();
+    subject.append(1, &[100, 100]);
+    subject.writer.set_segment_bytes(u64::MAX);
+    let reader = subject.reader.clone();
+    std::thread::scope(|scope| {
+        let writing = scope.spawn(|| {
+            for term in 2..200 {
+                subject.append(term, &[50_000, 50_000]);
+                subject.writer.truncate_after(3).unwrap();
+                subject.expected.truncate(3);
+            }
+        });
+        while !writing.is_finished() {
+            assert!(reader.entries(1, usize::MAX).unwrap().len() >= 3);
+        }
+    });
+    assert_eq!(reader.damage(), None);
+}
