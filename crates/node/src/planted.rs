@@ -11,6 +11,10 @@ const UNSYNCED_ENTRIES: u64 = 8;
 
 pub(crate) fn in_consensus(mut options: Options) -> Options {
     options.config.bug = planted("vote-while-recovering").then_some(Bug::RecoveringNodeVotes);
+    if planted("receipt-before-fsync") {
+        // The note is among the writes that are lost. Otherwise the cluster would stop.
+        options.remembered = Default::default();
+    }
     options
 }
 
