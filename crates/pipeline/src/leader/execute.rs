@@ -235,6 +235,7 @@ impl Leader {
             }),
             yields: (terms == Terms::Lull).then_some(step_max),
             is_stuck,
+            has_cold_code: !job.set_up.is_zero(),
             trace,
         };
         // The nonce comes before every other check: a transaction that was already applied must be

@@ -4,6 +4,7 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -17,6 +18,9 @@ use super::windows::{Seat, Source};
 use crate::cost::{Cost, Function, Tier};
 use crate::protocol::Hint;
 use crate::warm::{Pack, Warmth};
+
+/// Of a call's data, or of a cold code.
+pub(super) const PREFETCHED_BYTES_MAX: usize = 8 << 10;
 
 /// Where a transaction came from, and what it holds of the leader's bounded room.
 #[derive(Debug)]
@@ -171,6 +175,8 @@ impl Job {
                     prefetch(value);
                 }
                 self.digests.prefetch();
+                let input = self.transaction.envelope.input();
+                prefetch(&input[..input.len().min(PREFETCHED_BYTES_MAX)]);
             }
             None => {}
         }

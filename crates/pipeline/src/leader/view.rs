@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_evm::{Digests, StateView, Unavailable};
-use forewarn_types::{Key, Value};
+use forewarn_types::{Key, Value, prefetch};
 
 use super::Host;
+use super::job::PREFETCHED_BYTES_MAX;
 use super::lanes::{LaneId, Lanes, Planned};
 use super::pending::Pending;
 use crate::protocol::HINT_KEYS_MAX;
@@ -69,6 +70,8 @@ pub(super) struct View<'a, H> {
     /// than this.
     pub yields: Option<Duration>,
     pub is_stuck: bool,
+    /// Another core has just read code for it, and each jump there would be a miss.
+    pub has_cold_code: bool,
     pub trace: &'a mut Trace,
 }
 
@@ -91,7 +94,11 @@ impl<'a, H: Host> View<'a, H> {
             self.time_left().filter(|left| !left.is_zero()).ok_or(Unavailable)?;
             return self.host.load(key).ok_or(Unavailable);
         }
-        self.host.resident(key).ok_or_else(|| {
+        let value = self.host.resident(key);
+        if let Some(Value::Code(code)) = value.as_ref().filter(|_| self.has_cold_code) {
+            prefetch(&code.bytes_slice()[..code.len().min(PREFETCHED_BYTES_MAX)]);
+        }
+        value.ok_or_else(|| {
             self.trace.misses.push(*key);
             Unavailable
         })
