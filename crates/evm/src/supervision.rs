@@ -111,7 +111,7 @@ fn run_frame<V: StateView>(
     let mut supervisor = Supervisor { context: &mut evm.ctx, table, prices, checked_at };
     // A constructor runs once.
     let hash = interpreter.bytecode.hash().filter(|_| matches!(frame.input, FrameInput::Call(_)));
-    let stretches = stretches.zip(hash).map(|(all, hash)| (all.code(hash), all));
+    let stretches = stretches.zip(hash).and_then(|(all, hash)| Some((all.code(hash)?, all)));
     let Err(end) = supervisor.run(interpreter, stretches, unchecked_gas, steering);
     let End::Frame(end) = end else { return Err(Unavailable.into()) };
     // A frame's last step may have hashed or copied megabytes.

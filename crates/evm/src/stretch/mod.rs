@@ -29,6 +29,9 @@ const VALUES_MAX: usize = 2048;
 /// A machine forgets all its stretches once they take this much, or it has met so many contracts.
 const BYTES_MAX: usize = 4 << 20;
 const CODES_MAX: usize = 4096;
+/// A code is translated once it has run so many times in a few hundred runs of any. Where each wallet has
+/// its own, trying them all would cost more than running them, and push out those that all share.
+const MEETINGS_MIN: u8 = 16;
 /// Translating an instruction takes about as long as revm takes for 8. So at this price, code that
 /// never runs twice is slowed by half at most.
 const PRICE: isize = 16;
@@ -123,6 +126,8 @@ pub(crate) struct Stretches {
     words: Box<[[u64; 4]; PLACES]>,
     constants: HashMap<U256, Place>,
     codes: B256Map<Code>,
+    /// By a hash's first byte: the end of the last such hash, and how many times in a row it was that.
+    met: [(u32, u8); 256],
     starts: HashMap<(Code, u32), u32>,
     stretches: Vec<Stretch>,
     operations: Vec<Operation>,
@@ -145,6 +150,7 @@ impl Stretches {
             words,
             constants,
             codes,
+            met: [(0, 0); 256],
             starts,
             stretches,
             operations,
@@ -167,14 +173,20 @@ impl Stretches {
             || self.constants.len() + 2 * VALUES_MAX > PLACES
     }
 
-    /// The name of the code with this hash. It is good until the next call.
-    pub fn code(&mut self, hash: B256) -> Code {
+    /// The name of the code with this hash, if it is in frequent use. It is good until the next call.
+    pub fn code(&mut self, hash: B256) -> Option<Code> {
+        let (met, times) = &mut self.met[usize::from(hash[0])];
+        let tag = u32::from_ne_bytes(*hash.last_chunk().expect("a hash is longer"));
+        (*met, *times) = (tag, if *met == tag { times.saturating_add(1) } else { 1 });
+        if *times < MEETINGS_MIN && !self.is_eager {
+            return self.codes.get(&hash).copied();
+        }
         if self.is_full() {
             (self.constants, self.codes, self.starts, self.doomed) = Default::default();
             (self.stretches, self.operations, self.exits, self.puts) = Default::default();
         }
         let next = Code(self.codes.len() as u32);
-        *self.codes.entry(hash).or_insert(next)
+        Some(*self.codes.entry(hash).or_insert(next))
     }
 
     /// Notes that revm has run an instruction.
