@@ -1,4 +1,4 @@
-//! Runs a slow transaction before its turn, on another thread, so that its turn costs only a check.
+//! Runs a transaction before its turn, on another thread, so that its turn costs only a check.
 //!
 //! Execution is a pure function of the transaction, the block's environment and the values read.
 //! So a rehearsal *is* the execution, if those turn out the same. Two of them never would:
@@ -7,8 +7,10 @@
 //! - Every transaction pays the coinbase. If nothing else looked at that account, the payment is
 //!   the same whatever its balance, and is moved onto the balance that it has by then.
 
+use std::time::Duration;
+
 use alloy_primitives::{Address, B256};
-use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value, Write};
+use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value, Write, prefetch};
 
 use crate::machine::{ASKED_TIME, Checks, Executed, Machine};
 use crate::view::{StateView, Unavailable};
@@ -46,7 +48,20 @@ impl Rehearser {
         transaction: &Transaction,
         sender: Address,
     ) -> Option<Rehearsal> {
-        let mut view = Recording { read, reads: Vec::new(), asked_time: false };
+        self.rehearse_within(&mut || None, read, timestamp, transaction, sender)
+    }
+
+    /// The same, and also `None` once there is no [time left](StateView::time_left).
+    pub fn rehearse_within(
+        &mut self,
+        time_left: &mut dyn FnMut() -> Option<Duration>,
+        read: &mut dyn FnMut(&Key) -> Option<Value>,
+        timestamp: u64,
+        transaction: &Transaction,
+        sender: Address,
+    ) -> Option<Rehearsal> {
+        let mut view =
+            Recording { read, time_left, reads: Vec::with_capacity(8), asked_time: false };
         let env = BlockEnv { number: 0, timestamp };
         let executed =
             self.machine.execute(&mut view, &env, transaction, sender, Checks::All).ok()?;
@@ -79,6 +94,27 @@ impl Rehearsal {
     pub fn reads(&self) -> &[(Key, Value)] {
         &self.reads
     }
+
+    /// Its memory, roughly.
+    pub fn bytes(&self) -> usize {
+        let result = self.executed.iter().map(|Executed { outcome, writes }| {
+            let logs = outcome.logs.iter().map(|log| 256 + log.data.data.len());
+            let codes = writes
+                .iter()
+                .map(|it| if let Value::Code(code) = &it.new { code.len() } else { 0 });
+            size_of_val(&**writes) + logs.chain(codes).sum::<usize>()
+        });
+        size_of_val(&*self.reads) + result.sum::<usize>()
+    }
+
+    /// Starts bringing what it points to into this core's cache.
+    pub fn prefetch(&self) {
+        prefetch(&self.reads[..]);
+        if let Some(Executed { outcome, writes }) = &self.executed {
+            prefetch(&writes[..]);
+            prefetch(&outcome.logs[..]);
+        }
+    }
 }
 
 /// Makes `write`, which only adds to a balance, add the same to `now`.
@@ -93,6 +129,7 @@ fn move_payment(write: &mut Write, now: Value) -> Option<()> {
 
 struct Recording<'a> {
     read: &'a mut dyn FnMut(&Key) -> Option<Value>,
+    time_left: &'a mut dyn FnMut() -> Option<Duration>,
     reads: Vec<(Key, Value)>,
     asked_time: bool,
 }
@@ -105,6 +142,10 @@ impl StateView for Recording<'_> {
             self.reads.push((*key, value.clone()));
         }
         Ok(value)
+    }
+
+    fn time_left(&mut self) -> Option<Duration> {
+        (self.time_left)()
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {

@@ -79,6 +79,12 @@ impl<B: Backing> Rig<B> {
         Self::adjusted(|_| {}, spec, env, state, load)
     }
 
+    /// Every machine whose results can stand.
+    pub fn machines(&mut self) -> impl Iterator<Item = &mut forewarn_evm::Machine> {
+        let preparers = self.preparers.iter_mut().map(Preparer::machine_mut);
+        preparers.chain([self.leader.machine_mut(), self.rehearser.machine_mut()])
+    }
+
     /// One whose leader has other options.
     pub fn adjusted(
         adjust: impl FnOnce(&mut Options),

@@ -97,7 +97,7 @@ impl Attempt<'_> {
         let mut rig = Rig::new(self.spec, self.env, state, load);
         // A halted leader makes no idle block, which would take the test's block number.
         rig.desk.is_halted = true;
-        for machine in [rig.leader.machine_mut(), rig.rehearser.machine_mut()] {
+        for machine in rig.machines() {
             machine.block_mut().prevrandao = Some(self.prevrandao);
         }
         rig

@@ -208,6 +208,9 @@ impl Leader {
     ) -> Attempt {
         match &job.pack {
             Some(Pack::Run(run)) => run.reads().iter().for_each(|it| self.pending.prefetch(&it.0)),
+            Some(_) if let Some(ahead) = &job.ahead => {
+                ahead.rehearsal.reads().iter().for_each(|it| self.pending.prefetch(&it.0))
+            }
             Some(Pack::Values(values)) => values.keys().for_each(|key| self.pending.prefetch(key)),
             None => {}
         }
@@ -284,6 +287,10 @@ impl Leader {
             slow.rehearsal = None;
             if let Some(executed) = confirmed.filter(|_| view.trace.is_real()) {
                 return Attempt::Done(executed, 2);
+            }
+        } else if let Some(mut ahead) = job.ahead.take() {
+            if let Some(executed) = ahead.confirm(&mut view, &env, &self.falls) {
+                return Attempt::Done(executed, 3);
             }
         } else if let Some(Pack::Run(run)) = &mut job.pack {
             match self.runner.conclude(run, &mut view, &env, transaction) {

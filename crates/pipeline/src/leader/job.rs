@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use forewarn_evm::{Digests, Rehearsal};
 use forewarn_types::{Key, Proof, Transaction, Value, prefetch};
 
+use super::ahead::Ahead;
 use super::intake::Intake;
 use super::origins::Origins;
 use super::pending::Pending;
@@ -93,6 +94,7 @@ pub struct Job {
     pub(super) tier: Tier,
     /// `None` once it has been dropped to save memory.
     pub(super) pack: Option<Pack>,
+    pub(super) ahead: Option<Box<Ahead>>,
     pub(super) warmth: Warmth,
     pub(super) digests: Digests,
     /// Keys that were read on its follower's word, and have yet to prove useful.
@@ -130,6 +132,7 @@ impl Job {
             transaction,
             sender,
             pack: Some(Pack::default()),
+            ahead: None,
             warmth: Warmth::Whole,
             digests: Digests::default(),
             hinted: 0,
@@ -153,7 +156,7 @@ impl Job {
         origins: &mut Origins,
         pending: &mut Pending,
     ) {
-        (self.pack, self.digests) = Default::default();
+        (self.pack, self.ahead, self.digests) = Default::default();
         self.refund_hint(origins);
         self.label.release_pack(intake, pending);
     }
@@ -169,6 +172,7 @@ impl Job {
         prefetch(&*self.transaction);
         match &self.pack {
             Some(Pack::Run(run)) => run.prefetch(),
+            Some(_) if let Some(ahead) = &self.ahead => ahead.rehearsal.prefetch(),
             Some(Pack::Values(values)) => {
                 for (key, value) in values {
                     prefetch(key);

@@ -12,6 +12,7 @@
 //! dropping it leaves no trace.
 
 mod admission;
+mod ahead;
 mod backlog;
 mod execute;
 mod holds;
@@ -39,6 +40,7 @@ use alloy_primitives::B256;
 use forewarn_evm::{Machine, Runner};
 use forewarn_types::{ChainSpec, Key, NodeId, Value, Warming};
 
+pub use self::ahead::Falls;
 use self::execute::Ready;
 use self::holds::Reviews;
 use self::intake::Intake;
@@ -162,6 +164,7 @@ pub struct Leader {
     windows: Windows,
     meter: Meter,
     costs: Costs,
+    falls: Falls,
     intake: Intake,
     ready: Ready,
     reviews: Reviews,
@@ -199,6 +202,7 @@ impl Leader {
             windows: Windows::default(),
             meter: Meter::new(options.capacity, options.capacity_assumed),
             costs: lessons.costs.clone(),
+            falls: lessons.falls.clone(),
             intake: Intake::default(),
             ready: Ready::default(),
             reviews: Reviews::default(),

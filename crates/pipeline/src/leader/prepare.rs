@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::Address;
-use forewarn_evm::{Rehearser, TOGETHER, precheck};
+use forewarn_evm::{Machine, Rehearser, TOGETHER, precheck};
 use forewarn_state::{Backing, State};
 use forewarn_types::{ChainSpec, Key, NodeId, Proof, Refusal, Transaction, Value, Warming};
 
+use super::ahead::Forerunner;
 use super::job::{Job, Label, Parcel};
 use crate::cost::{Cost, Costs, Function, Tier};
 use crate::protocol::Hint;
@@ -32,6 +33,7 @@ pub struct Preparer<B: Backing> {
     warming: Warming,
     costs: Costs,
     warmer: Warmer<Box<Job>, B>,
+    forerunner: Forerunner<B>,
 }
 
 impl<B: Backing> Preparer<B> {
@@ -42,8 +44,14 @@ impl<B: Backing> Preparer<B> {
         lessons: &Lessons,
         state: State<B>,
     ) -> Self {
+        let forerunner = Forerunner::new(spec, state.clone(), lessons.falls.clone());
         let (costs, warmer) = (lessons.costs.clone(), Warmer::new(tier, spec, lessons, state));
-        Self { spec: spec.clone(), warming, costs, warmer }
+        Self { spec: spec.clone(), warming, costs, warmer, forerunner }
+    }
+
+    /// For test suites that dictate what our chains keep constant.
+    pub fn machine_mut(&mut self) -> &mut Machine {
+        self.forerunner.rehearser.machine_mut()
     }
 
     /// The jobs whose reads are under way, for which it needs another turn soon.
@@ -75,6 +83,8 @@ impl<B: Backing> Preparer<B> {
             (job.pack, job.digests, job.warmth) = (Some(pack), digests, warmth);
             (job.hinted, job.codes) = (tally.hinted - tally.needless, codes);
             job.set_up = job.set_up.max(set_up);
+            job.ahead = self.forerunner.run(&job, surroundings);
+            job.label.pack_bytes += job.ahead.as_ref().map_or(0, |it| it.rehearsal.bytes());
             out.push(Prepared::Warm(job, tally));
             if out.len() >= TOGETHER {
                 done(std::mem::take(&mut out));

@@ -23,7 +23,7 @@ pub(super) enum Stage {
 
 const STAGES: [&str; 6] = ["unhinted", "queued", "preparing", "ready", "open", "committing"];
 const OUTCOMES: [&str; 3] = ["applied", "judged", "withdrawn"];
-const MEANS: [&str; 3] = ["program", "revm", "rehearsal"];
+const MEANS: [&str; 4] = ["program", "revm", "rehearsal", "preparer"];
 
 pub(super) struct Tallies {
     pub stages: [Duration; STAGES.len()],

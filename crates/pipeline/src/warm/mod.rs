@@ -25,6 +25,7 @@ use self::code::{Gate, Permit, note};
 pub(crate) use self::code::{are_many as are_many_codes, is_code};
 use self::scout::Pass;
 use crate::cost::{Cost, Costs, Function, Tier};
+use crate::leader::Falls;
 use crate::protocol::{HINT_KEYS_MAX, Hint};
 
 /// Transactions that are scouted though they have a hint, which shows the cache what is in real use.
@@ -48,13 +49,14 @@ fn input_bytes_max(transaction: &Transaction, keys: usize) -> usize {
 pub struct Lessons {
     pub programs: Programs,
     pub costs: Costs,
+    pub falls: Falls,
     /// Makes the machine of each thread that runs transactions.
     pub machine: fn(&ChainSpec) -> Machine,
 }
 
 impl Lessons {
     pub fn new(programs: Programs) -> Self {
-        Self { programs, costs: Costs::default(), machine: Machine::quick }
+        Self { programs, costs: Costs::default(), falls: Falls::default(), machine: Machine::quick }
     }
 }
 

@@ -118,6 +118,30 @@ fn a_long_chain_of_reads_goes_to_a_thread_that_may_wait_for_them() {
 }
 
 #[test]
+fn a_call_without_a_program_runs_on_its_preparer_unless_others_change_what_it_reads() {
+    // No program covers a creation. Returns how many of 400 the executor only checked.
+    let checked = |code: &[u8]| {
+        let mut cluster = Cluster::new(code, 400);
+        cluster.rig.desk.cpu_tick = ms(0);
+        let calls = [&hex!("5f5f5f5f5f 73")[..], &CONTRACT[..], &hex!("5a f1")].concat();
+        for wallet in 0..400 {
+            cluster.send(wallet, |wallet| {
+                let raw = wallet.sign(TxKind::Create, U256::ZERO, &calls);
+                check(wallet, raw)
+            });
+            if wallet % 40 == 39 {
+                cluster.tick();
+            }
+        }
+        cluster.settle_receipted();
+        cluster.counters.get("forewarn_executions_total", &["preparer"])
+    };
+    assert_eq!(checked(&[&hex!("6001")[..], KEEP].concat()), 400);
+    assert!((1..=20).contains(&checked(&[&hex!("6001")[..], FEED_BACK].concat())));
+    assert_eq!(checked(&[&hex!("43")[..], KEEP].concat()), 0, "it reads the block's number");
+}
+
+#[test]
 fn a_rehearsal_stands_only_if_nothing_that_it_saw_has_changed() {
     // Two are rehearsed side by side, and their first rehearsals are back before any second one.
     let stood = |code: &[u8], has_block_time_stopped| {
