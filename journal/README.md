@@ -61,6 +61,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [slow-leader](slow-leader.md) | A leader whose machine measures much worse than the others' hands over, whatever the traffic |
 | [fittest-leader](fittest-leader.md) | The fittest machine leads, by a probe that traffic cannot move, and a starved follower fails `/health` |
 | [block-log](block-log.md) | Plain appends, a footer in each segment, and no thread for the core |
+| [returns](returns.md) | After an outage: a node that is cut off turns calls away, and a start finds its witness sums ready |
 | [rejoin](rejoin.md) | Copy up to four followers' files, then start as an old disk |
 | [guards](guards.md) | Prove that a node can be spared, and try a program before becoming it |
 | [lost-history](lost-history.md) | Index old state again from the log, and mend a lost archive in place |
