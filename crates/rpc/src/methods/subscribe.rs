@@ -157,7 +157,8 @@ pub(super) fn subscribe(request: &Request, params: &Params) -> Result<Json> {
     let feed = Feed {
         id,
         topic,
-        next: ledger.head_number() + 1,
+        // A block whose receipts this node has given is not new, though it may not be applied yet.
+        next: ledger.head_number().max(request.api.backend.answered()) + 1,
         heads,
         sleepers,
         outbox: subscriber.subscriptions.outbox.clone(),

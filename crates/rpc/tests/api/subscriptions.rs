@@ -39,6 +39,22 @@ async fn heads_and_logs_arrive_in_order_until_unsubscribed() {
 }
 
 #[tokio::test]
+async fn a_subscription_begins_after_a_block_that_was_answered_from_and_not_yet_applied() {
+    let cluster = Cluster::start(2).await;
+    let (node, mut wallet) = (&cluster.nodes[1], Wallet::new(0));
+    cluster.hold(1, true);
+    let answered = cluster.commit([wallet.register(0, 1)]);
+    cluster.script().answered = answered.number();
+    let (mut heads, mut logs) = (Client::connect(node).await, Client::connect(node).await);
+    heads.ask("eth_subscribe", json!(["newHeads"])).await;
+    logs.ask("eth_subscribe", json!(["logs", {"topics": [wallet.address.into_word()]}])).await;
+    cluster.hold(1, false);
+    let next = cluster.commit([wallet.register(0, 2)]);
+    assert_eq!(heads.next().await["params"]["result"]["hash"], json!(next.hash));
+    assert_eq!(logs.next().await["params"]["result"]["blockHash"], json!(next.hash));
+}
+
+#[tokio::test]
 async fn a_subscriber_that_stops_reading_holds_up_no_payment_and_misses_nothing() {
     let cluster = Cluster::start(1).await;
     let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
