@@ -81,3 +81,18 @@ a program written for 0.1.0 would take it for "not applied", and sign again. Hol
 
 A nonce manager keeps equal payments apart only within one process. So the manual's first example puts a random mark in each payment's access list. Equal bytes are then always a retry, whose receipt is the right answer, and a
 rival for the nonce gets `nonce too low`, after which signing again is safe. `tests/clients/retries.test.mjs` runs it ten times at once, from one process and from ten.
+
+## A call that lay unread
+
+An independent check found two successes for equal bytes that were sent in one millisecond. The second lay in its socket for over 2 s, at a starved node, and was dated when it
+was read. Pausing a node for 2.2 s does the same with no load.
+
+| Option | Verdict |
+|---|---|
+| The kernel's time of receipt | It is that of the last bytes read, so a WebSocket's earlier calls look young. It also uses the clock that may be wrong. Reasoned |
+| Count the 2 s only while the node runs | It misses a connection that is full, and calls a late retry a duplicate. Reasoned |
+| **The earliest that the bytes can have come** | Chosen. That is when their socket was last empty, or when it was seen to become readable, or the start of a hold-up of the whole server |
+
+Where the earliest and the latest time give different answers, the call gets neither. A hold-up of under 150 ms is not noticed, and is then like so much delay in the network, which no node can see.
+
+The judge had looked for that answer by its first words, which were then changed. So it checked nothing, and its own test used the old words too.

@@ -242,7 +242,7 @@ The node restarts if the store's alarm has run by the time that the applier fail
 `--faults 60 --rate 4000 --seed 305962276` broke `resubmission-is-safe`, in 1 of 200,320 checks. A node restarted after disk damage, and called a payment that it had served 17 s before a duplicate.
 It kept the times at which it had learnt of commits only in memory, so for 2 s after each start every block was new to it. It now [notes what it has long known](duplicates.md#across-a-restart) (ee672a0).
 
-The same command then held every promise, over 67 faults and 237,720 transactions, with 168,004 checks of that one. 318 repeats were told `restarted`.
+The same command then held every promise, over 67 faults and 237,720 transactions, with 168,004 checks of that one. 318 repeats were told that the node could not date them.
 
 ## Not covered
 

@@ -673,7 +673,38 @@ fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
     cluster.run([id]);
     match first_answer() {
         Ok(_) => assert!(started.elapsed() >= Duration::from_secs(2)),
-        Err(error) => assert!(error["message"].as_str().unwrap().starts_with("restarted: applied")),
+        Err(error) => assert!(error["message"].as_str().unwrap().starts_with("undated: applied")),
     }
     assert_eq!(client.send(&raw), receipt);
+}
+
+#[test]
+fn equal_bytes_do_not_both_succeed_because_their_node_was_paused() {
+    let mut cluster = Cluster::start(5);
+    let (id, mut tried) = (cluster.nodes.follower(), 0);
+    // Once on the first call's connection, and once on a new one.
+    while tried < 2 {
+        let (client, raw) = (cluster.nodes.client(id), cluster.wallet.pay(Address::ZERO, 1));
+        let (began, receipt) = (Instant::now(), client.send(&raw));
+        cluster.nodes.signal(id, Signal::STOP);
+        let client = if tried == 0 { client } else { cluster.nodes.client(id) };
+        let params = json!([alloy_primitives::hex::encode_prefixed(&raw)]);
+        let repeat = || (began.elapsed(), client.try_call("eth_sendRawTransaction", params));
+        let (sent_after, answer) = std::thread::scope(|scope| {
+            let repeat = scope.spawn(repeat);
+            std::thread::sleep(Duration::from_millis(2500));
+            cluster.nodes.signal(id, Signal::CONT);
+            repeat.join().unwrap()
+        });
+        // Only a repeat that left within the 2 s, and that the node took, shows anything.
+        let is_untaken = answer.as_ref().is_err_and(|error| error["code"] != 4);
+        if sent_after < Duration::from_secs(1) && !is_untaken {
+            assert_eq!(answer.unwrap_err()["data"], receipt["transactionHash"]);
+            tried += 1;
+        }
+        eventually("a later one gets the original answer", || {
+            let params = json!([alloy_primitives::hex::encode_prefixed(&raw)]);
+            client.try_call("eth_sendRawTransactionSync", params).ok().filter(|it| *it == receipt)
+        });
+    }
 }

@@ -83,6 +83,7 @@ impl Backend for Node {
         &self,
         raw: Bytes,
         batch: Option<Batch>,
+        earliest: Instant,
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
         match self.serving().filter(|replica| replica.alarm().is_none()) {
@@ -93,7 +94,12 @@ impl Backend for Node {
                         .iter()
                         .for_each(|(block, _)| vitals.call_answered(block.number(), arrived));
                 };
-                replica.router.gateway().submit(raw, batch, timeout).inspect(tally).boxed()
+                replica
+                    .router
+                    .gateway()
+                    .submit(raw, batch, earliest, timeout)
+                    .inspect(tally)
+                    .boxed()
             }
             None => ready(Err(SubmitError::Unavailable)).boxed(),
         }

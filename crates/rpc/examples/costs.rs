@@ -61,6 +61,7 @@ impl Backend for Cluster {
         &self,
         raw: Bytes,
         _: Option<Batch>,
+        _: std::time::Instant,
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
         if !self.submitted.contains_key(raw.last_chunk().unwrap()) {

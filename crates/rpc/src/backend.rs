@@ -1,6 +1,6 @@
 //! What the API needs from the node that it runs in.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use forewarn_ledger::Ledger;
@@ -19,11 +19,13 @@ pub trait Backend: Send + Sync + 'static {
     /// Unix time, unless no majority of the members agrees with this node's clock.
     fn time_ms(&self) -> Option<u64>;
 
-    /// Queues a signed transaction at once, not when the future is first polled.
+    /// Queues a signed transaction at once, not when the future is first polled. `arrived` is
+    /// the earliest that the call can have reached this machine.
     fn submit(
         &self,
         raw: Bytes,
         batch: Option<Batch>,
+        arrived: Instant,
         timeout: Duration,
     ) -> BoxFuture<'static, Answer>;
 

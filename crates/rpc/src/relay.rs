@@ -119,7 +119,9 @@ fn receive(api: Arc<Api>, runtime: &Handle, from: NodeId, mut message: Bytes) {
         runtime.spawn(async move {
             if let Ok(Body::Single(call)) = Body::parse(&message, 1) {
                 let answer =
-                    Request::new(&api, Origin::Peer, api.budget.hold()).answer(&call).await;
+                    Request::new(&api, Origin::Peer, api.budget.hold(), std::time::Instant::now())
+                        .answer(&call)
+                        .await;
                 api.relay.answer(from, ticket, answer);
             }
             drop(permit);

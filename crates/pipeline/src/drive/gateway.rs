@@ -239,6 +239,7 @@ impl GatewayDriver {
         &self,
         raw: Bytes,
         batch: Option<Batch>,
+        earliest: Instant,
         timeout: Duration,
     ) -> impl Future<Output = Answer> + use<> {
         let (sender, verdict) = oneshot::channel();
@@ -247,7 +248,10 @@ impl GatewayDriver {
         let is_taken = has_room(shared.unchecked_bytes.load(Relaxed), bytes, UNCHECKED_BYTES_MAX);
         if is_taken {
             shared.unchecked_bytes.fetch_add(bytes, Relaxed);
-            shared.checkers.push([Work::Check(raw, Call { client: Waiting(sender), at, batch })]);
+            let earliest = earliest.saturating_duration_since(shared.started).min(at);
+            shared
+                .checkers
+                .push([Work::Check(raw, Call { client: Waiting(sender), at, earliest, batch })]);
         } else {
             counter!("forewarn_overloads_total", "cause" => "gateway_full").increment(1);
             let refusal = Verdict::Answer(Err(SubmitError::Refused(Refusal::Overloaded)));

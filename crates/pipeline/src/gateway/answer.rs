@@ -1,6 +1,7 @@
 //! What a call is told. Success always means that its transaction is committed.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +27,8 @@ pub enum SubmitError {
     Refused(Refusal),
     /// It is committed, and another call with the same bytes may have been told so.
     Duplicate,
-    /// It is committed, but this node has just started, and cannot tell for how long it has known that.
+    /// It is committed, but this node has just started or was held up, and cannot tell for how long it
+    /// had known that when the call came.
     Undated,
     /// It may still be applied.
     Unknown,
@@ -50,8 +52,8 @@ pub struct Search {
     refusal: Refusal,
     /// The newest block that this node had known of for [`REPEAT_WINDOW`] when the call came.
     settled: u64,
-    /// The newest that it may have known of for longer than this run of it can tell.
-    inherited: u64,
+    /// The newest that it may have known of for so long.
+    doubtful: u64,
 }
 
 impl Search {
@@ -59,7 +61,7 @@ impl Search {
         match found {
             None => Err(SubmitError::Refused(self.refusal)),
             Some(found) if found.0.number() <= self.settled => Ok(found),
-            Some(found) if found.0.number() <= self.inherited => Err(SubmitError::Undated),
+            Some(found) if found.0.number() <= self.doubtful => Err(SubmitError::Undated),
             Some(_) => Err(SubmitError::Duplicate),
         }
     }
@@ -104,10 +106,17 @@ impl Learnt {
         count.checked_sub(1).map_or(0, |last| self.recent[last].1).max(self.settled)
     }
 
-    /// For a call that came `at` that time.
-    pub fn search(&self, hash: B256, through: u64, refusal: Refusal, at: Duration) -> Search {
+    /// For a call that came at some time in `came`.
+    pub fn search(
+        &self,
+        hash: B256,
+        through: u64,
+        refusal: Refusal,
+        came: RangeInclusive<Duration>,
+    ) -> Search {
         let inherited = if planted::has(Bug::ForgetEarlierRuns) { 0 } else { self.inherited };
-        Search { hash, through, refusal, settled: self.settled_at(at), inherited }
+        let [settled, at_most] = [came.start(), came.end()].map(|at| self.settled_at(*at));
+        Search { hash, through, refusal, settled, doubtful: at_most.max(inherited) }
     }
 }
 

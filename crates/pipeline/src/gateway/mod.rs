@@ -57,8 +57,9 @@ pub trait Client {
 /// One send call.
 pub struct Call<C> {
     pub client: C,
-    /// When it reached this node.
+    /// When this node read it, and the earliest that it can have reached the machine.
     pub at: Duration,
+    pub earliest: Duration,
     pub batch: Option<Batch>,
 }
 
@@ -408,8 +409,12 @@ impl<C: Client> Gateway<C> {
         for (ticket, refusal, through) in due {
             if self.kept.contains_key(&ticket) {
                 let Kept { checked, call, .. } = *self.forget(ticket);
-                let search =
-                    self.learnt.search(checked.transaction.hash, through, refusal, call.at);
+                let search = self.learnt.search(
+                    checked.transaction.hash,
+                    through,
+                    refusal,
+                    call.earliest..=call.at,
+                );
                 out.verdicts.push((call.client, Verdict::Search(search)));
             }
         }

@@ -81,7 +81,7 @@ impl Ready {
 /// Also fetches what the next few will need, each a level further than the one behind it.
 fn take_next(jobs: &mut VecDeque<Box<Job>>, windows: &Windows) -> Option<Box<Job>> {
     let job = jobs.pop_front()?;
-    let seat = |at| jobs.get(at).map(|job: &Box<Job>| job.label.seat);
+    let seat = |at: usize| jobs.get(at).map(|job| job.label.seat);
     windows.prefetch(seat(1), seat(0));
     jobs.get(1).into_iter().for_each(|job| job.prefetch());
     jobs.get(2).into_iter().for_each(|job| prefetch(&**job));

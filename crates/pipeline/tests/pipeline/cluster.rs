@@ -225,7 +225,7 @@ impl Cluster {
         let (id, now) = (self.fates.len(), self.now());
         self.fates.push(Fate { sent_at: now, was_hinted: false, end: None });
         self.ids.entry(checked.transaction.hash).or_default().push(id);
-        let call = Call { client: Caller(id), at: now, batch };
+        let call = Call { client: Caller(id), at: now, earliest: now, batch };
         self.gateways[node].submit(checked, call, &mut self.effects[node]);
         id
     }

@@ -54,7 +54,12 @@ impl Subject {
 
     fn submit(&mut self, client: usize) -> Rc<Cell<bool>> {
         let has_gone = Rc::<Cell<bool>>::default();
-        let call = Call { client: Caller(client, has_gone.clone()), at: self.now, batch: None };
+        let call = Call {
+            client: Caller(client, has_gone.clone()),
+            at: self.now,
+            earliest: self.now,
+            batch: None,
+        };
         self.gateway.submit(pay(&mut Wallet::new(0)), call, &mut self.effects);
         has_gone
     }

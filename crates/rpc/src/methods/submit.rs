@@ -99,7 +99,12 @@ async fn submit(
     let answer = match request.ledger() {
         Ok(_) => {
             check_fee(request, &raw).await?;
-            let answer = request.api.backend.submit(raw.clone(), request.batch.clone(), timeout);
+            let answer = request.api.backend.submit(
+                raw.clone(),
+                request.batch.clone(),
+                request.arrived,
+                timeout,
+            );
             match timeout > SUBMIT_TIMEOUT {
                 true => Box::pin(unless_stopped(request, answer)).await,
                 false => answer.await,
@@ -147,8 +152,8 @@ fn explain(error: SubmitError, raw: &[u8], method: Method) -> Error {
         SubmitError::Undated => {
             let hash = hash();
             let message = format_args!(
-                "restarted: applied as {hash}; do not sign again. This node has just started, and \
-                 cannot tell whether the same bytes came twice within seconds; ask for the receipt"
+                "undated: applied as {hash}; do not sign again. This node has just started or was held up, \
+                 and cannot tell whether the same bytes came twice within seconds; ask for the receipt"
             );
             Error::new(UNSETTLED, message).with_data(hash)
         }

@@ -6,6 +6,7 @@
 mod chain;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use forewarn_ledger::Ledger;
 use futures::future::join_all;
@@ -43,6 +44,8 @@ pub(crate) enum Origin<'a> {
 pub(crate) struct Request<'a> {
     pub api: &'a Arc<Api>,
     pub origin: Origin<'a>,
+    /// The earliest that it can have reached this machine.
+    pub arrived: Instant,
     /// If it has several calls.
     pub batch: Option<Batch>,
     /// Or why the request is not served.
@@ -63,10 +66,10 @@ struct Held {
 
 impl<'a> Request<'a> {
     /// `hold` counts the body.
-    pub fn new(api: &'a Arc<Api>, origin: Origin<'a>, hold: Hold) -> Self {
+    pub fn new(api: &'a Arc<Api>, origin: Origin<'a>, hold: Hold, arrived: Instant) -> Self {
         let (ledger, head) = (api.backend.ledger().ok_or(RECOVERING), OnceCell::new());
         let held = Mutex::new(Held { hold, results: 0, aside: None });
-        Self { api, origin, batch: None, ledger, head, strict: false, held }
+        Self { api, origin, arrived, batch: None, ledger, head, strict: false, held }
     }
 
     /// Makes it fail at once, and change nothing, as it would at a recovering node.

@@ -40,8 +40,7 @@ impl Server {
         // Fails only on a connection that is already dead, which the first read will report.
         let _ = stream.set_nodelay(true);
         let (mut input, mut output) = stream.split();
-        self.talk(Input::new(&mut input, self.api.budget.hold()), Output::new(&mut output), seat)
-            .await;
+        self.talk(Input::new(&mut input, self), Output::new(&mut output), seat).await;
     }
 
     pub(super) async fn talk(&self, mut input: Input<'_>, output: Output<'_>, seat: &Seat) {
@@ -93,7 +92,12 @@ impl Server {
                 }
                 (target, Ok((body, hold))) => {
                     let (share, kept) = (Share::of(&body), target.bytes());
-                    turns.push(self.respond(target, body, hold, seat), Some(manner), share, kept);
+                    turns.push(
+                        self.respond(target, body, hold, input.arrived(), seat),
+                        Some(manner),
+                        share,
+                        kept,
+                    );
                 }
             }
             if !manner.keep_alive {
@@ -164,7 +168,7 @@ impl Server {
     /// Tells a connection over the limit so.
     pub(super) async fn turn_away(&self, mut stream: TcpStream, limit: usize) {
         let (mut input, mut output) = stream.split();
-        let mut input = Input::new(&mut input, self.api.budget.hold());
+        let mut input = Input::new(&mut input, self);
         // Clients discard a reply that comes before their request.
         if let Ok(Ok(())) = timeout(LINGER, input.more()).await {
             let error = Error::limit(format_args!("too many connections: limit {limit}"));

@@ -31,7 +31,7 @@ pub(super) enum Incoming {
 }
 
 pub(super) struct Reader<'a, R> {
-    input: R,
+    pub input: R,
     api: &'a Api,
     seat: &'a Seat,
     /// A ping may interrupt it.

@@ -41,7 +41,7 @@ impl Fuzzed {
     /// The body of each request that it would take from `bytes`, if they came `piece` at a time.
     pub async fn bodies(&self, bytes: &[u8], piece: usize) -> Vec<Vec<u8>> {
         let (api, seat, mut pieces) = (&self.0.api, Seat::default(), Pieces(bytes, piece));
-        let (mut input, mut bodies) = (Input::new(&mut pieces, api.budget.hold()), Vec::new());
+        let (mut input, mut bodies) = (Input::new(&mut pieces, &self.0), Vec::new());
         while let Ok(head) = Head::read(&mut input).await {
             let mut intake = Intake::new(&api.budget, &seat);
             let read = head.read_body(&mut input, &mut intake, api.limits.request_bytes_max).await;
@@ -60,7 +60,7 @@ impl Fuzzed {
         let (own_seat, (done, written)) = (seat.clone(), tokio::sync::oneshot::channel());
         let connection = Box::pin(async move {
             let (mut pieces, mut output) = (Pieces(&bytes, piece), Cursor::new(Vec::new()));
-            let input = Input::new(&mut pieces, server.api.budget.hold());
+            let input = Input::new(&mut pieces, &server);
             server.talk(input, Output::new(&mut output), &own_seat).await;
             let _ = done.send(output.into_inner());
         });

@@ -1,5 +1,6 @@
 //! Accepts connections on the public port, and ends them gracefully.
 
+mod arrival;
 mod conversation;
 mod files;
 mod flight;
@@ -27,6 +28,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
+use self::arrival::Vigil;
 use self::files::Share;
 use crate::api::Api;
 use crate::limits::DRAIN_TIMEOUT;
@@ -48,6 +50,7 @@ struct Server {
     api: Arc<Api>,
     bulk: Background,
     tasks: TaskTracker,
+    vigil: Vigil,
     /// Set when a stop begins.
     stopping: AtomicBool,
 }
@@ -58,6 +61,7 @@ impl Server {
             api: Api::start(backend, limits)?,
             bulk: Background::start("bulk", BULK_THREADS)?,
             tasks: TaskTracker::new(),
+            vigil: Vigil::new(),
             stopping: AtomicBool::new(false),
         }))
     }
@@ -109,6 +113,7 @@ pub async fn serve(
     tokio::select! {
         () = shutdown => {}
         () = accept => {}
+        () = server.vigil.keep() => {}
         () = server.api.filters.expire() => {}
     }
 

@@ -1,6 +1,7 @@
 //! The HTTP routes: `POST` anywhere is JSON-RPC; `GET` serves `/`, `/health` and `/metrics`.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use bytes::Bytes;
 use http::StatusCode;
@@ -28,11 +29,13 @@ impl Server {
         target: Target,
         body: Vec<u8>,
         hold: Hold,
+        arrived: Instant,
         seat: &Seat,
     ) -> Response {
         match target {
             Target::Post => {
-                let reply = Request::new(&self.api, Origin::Http(seat), hold).reply(&body).await;
+                let reply =
+                    Request::new(&self.api, Origin::Http(seat), hold, arrived).reply(&body).await;
                 Response::new(StatusCode::OK, JSON, reply)
             }
             Target::Encoded => {

@@ -6,10 +6,13 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Instant;
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
 
+use super::Server;
+use super::arrival::Arrivals;
 use crate::budget::{Claim, Hold};
 use crate::limits::STALL_TIMEOUT;
 
@@ -24,11 +27,18 @@ pub(super) struct Input<'a> {
     buffer: Vec<u8>,
     consumed: usize,
     hold: Hold,
+    arrivals: Arrivals,
 }
 
 impl<'a> Input<'a> {
-    pub fn new(stream: &'a mut (dyn AsyncRead + Send + Unpin), hold: Hold) -> Self {
-        Self { stream, buffer: Vec::new(), consumed: 0, hold }
+    pub fn new(stream: &'a mut (dyn AsyncRead + Send + Unpin), server: &Server) -> Self {
+        let (hold, arrivals) = (server.api.budget.hold(), Arrivals::new(&server.vigil));
+        Self { stream, buffer: Vec::new(), consumed: 0, hold, arrivals }
+    }
+
+    /// The earliest that a request which has just been read can have come.
+    pub fn arrived(&self) -> Instant {
+        self.arrivals.last
     }
 
     pub fn unread(&self) -> &[u8] {
@@ -46,7 +56,10 @@ impl<'a> Input<'a> {
     fn poll_more(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
         let mut space = [MaybeUninit::uninit(); BUFFER_BYTES_MAX];
         let mut arrived = ReadBuf::uninit(&mut space[self.unread().len()..]);
-        ready!(Pin::new(&mut self.stream).poll_read(context, &mut arrived))?;
+        ready!(self.arrivals.poll(context, |context| {
+            let read = Pin::new(&mut self.stream).poll_read(context, &mut arrived);
+            read.map_ok(|()| arrived.remaining() > 0)
+        }))?;
         (self.buffer, self.consumed) = ([self.unread(), arrived.filled()].concat(), 0);
         let more = self.buffer.len().saturating_sub(UNCOUNTED_BYTES + self.hold.bytes());
         if more > 0 && !self.hold.grow(more, Claim::Input) {

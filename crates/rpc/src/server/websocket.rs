@@ -71,7 +71,7 @@ impl Server {
         seat: &Seat,
     ) -> Ending {
         let mut incoming = pin!(unfold(Reader::new(input, &self.api, seat), |mut reader| async {
-            Some((reader.next().await, reader))
+            Some(((reader.next().await, reader.input.arrived()), reader))
         }));
         // One slot: a feed renders no further than its client has read.
         let (feeds, mut notices) = mpsc::channel(1);
@@ -96,7 +96,8 @@ impl Server {
                 if !is_open || has_read_all || !reads.has_room() {
                     break;
                 }
-                let Poll::Ready(Some(next)) = incoming.as_mut().poll_next(context) else {
+                let Poll::Ready(Some((next, arrived))) = incoming.as_mut().poll_next(context)
+                else {
                     has_input = false;
                     break;
                 };
@@ -106,7 +107,8 @@ impl Server {
                         reads.add(share);
                         let is_late = ending.is_some();
                         awaited += usize::from(!is_late);
-                        let answer = self.answer(body, hold, is_late, seat, &subscriptions);
+                        let answer =
+                            self.answer(body, hold, arrived, is_late, seat, &subscriptions);
                         requests.push(answer.map(move |answer| (answer, share, is_late)));
                     }
                     Ok(Incoming::Ping(data)) => frames::send_control(outbox, Control::Pong, data),
@@ -153,12 +155,13 @@ impl Server {
         &self,
         body: Vec<u8>,
         hold: Hold,
+        arrived: std::time::Instant,
         is_late: bool,
         seat: &Seat,
         subscriptions: &Arc<Subscriptions>,
     ) -> (Reply, Subscriber) {
         let subscriber = Subscriber::new(subscriptions.clone());
-        let mut request = Request::new(&self.api, Origin::Socket(seat, &subscriber), hold);
+        let mut request = Request::new(&self.api, Origin::Socket(seat, &subscriber), hold, arrived);
         if is_late {
             request.turn_away();
         }

@@ -177,6 +177,7 @@ impl Backend for Member {
         &self,
         raw: Bytes,
         _: Option<Batch>,
+        _: std::time::Instant,
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
         let mut script = self.shared.script.lock();

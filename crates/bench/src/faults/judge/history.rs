@@ -35,6 +35,8 @@ pub(super) struct History<'a> {
     troubles: Vec<Range<u64>>,
     /// When each node may have begun a new run. A damaged one restarts by itself, at any later time.
     restarts: Vec<(usize, Range<u64>)>,
+    /// When each node was stopped, with a second to read what came meanwhile.
+    pauses: Vec<(usize, Range<u64>)>,
 }
 
 pub(super) struct Transaction<'a> {
@@ -95,6 +97,7 @@ impl<'a> History<'a> {
             served: HashMap::default(),
             troubles: Vec::new(),
             restarts: Vec::new(),
+            pauses: Vec::new(),
         };
         for event in events {
             if let Event::Signed(signed) = event {
@@ -156,6 +159,8 @@ impl<'a> History<'a> {
             Event::Fault { at, held_ms, kind, nodes } => {
                 let damaged = nodes.iter().filter(|_| kind == "flip");
                 self.restarts.extend(damaged.map(|node| (*node, *at..u64::MAX)));
+                let paused = nodes.iter().filter(|_| ["pause", "stall"].contains(&kind.as_str()));
+                self.pauses.extend(paused.map(|node| (*node, *at..at + 1_000 * (held_ms + 1_000))));
                 self.troubles.push(*at..at + 1_000 * held_ms + AFTERMATH);
                 return Ok(());
             }
@@ -254,6 +259,12 @@ impl<'a> History<'a> {
     pub fn may_have_restarted(&self, node: usize, during: Range<u64>) -> bool {
         let overlaps = |at: &Range<u64>| at.start <= during.end && during.start <= at.end;
         self.restarts.iter().any(|(restarted, at)| *restarted == node && overlaps(at))
+    }
+
+    /// Whether a call may have lain unread at a node that stopped before `by`.
+    pub fn may_have_lain(&self, span: Span, by: u64) -> bool {
+        let covers = |at: &Range<u64>| at.start <= by && at.contains(&span.start);
+        self.pauses.iter().any(|(paused, at)| *paused == span.node && covers(at))
     }
 
     pub fn is_troubled(&self, span: Span) -> bool {

@@ -10,8 +10,8 @@ const SECOND: u64 = 1_000_000;
 const WINDOW: u64 = 2 * SECOND;
 /// A call that took longer may have met a failure that the record does not show.
 const UNTROUBLED: u64 = SECOND;
-/// The error of a node that has just started, and cannot tell whether a repeat is late.
-const UNDATED: &str = "applied as ";
+/// The error of a node that has just started or was held up, and cannot tell whether a repeat is late.
+const UNDATED: &str = "undated: ";
 
 pub(super) fn transaction(history: &History, transaction: &Transaction, verdict: &mut Verdict) {
     let Transaction { signed, sends, place, .. } = transaction;
@@ -44,11 +44,12 @@ pub(super) fn transaction(history: &History, transaction: &Transaction, verdict:
         format!("{successes} calls succeeded for {signed:?}, among {inside:?}")
     });
 
-    // Later ones get the original answer. A restart may leave a node unsure, but never mistaken.
+    // Later ones get the original answer. A restart or a pause may leave a node unsure, but never mistaken.
     for sent in sends.iter().filter(|sent| is_duplicate(sent) || is_undated(sent)) {
         let Some(known) = history.served_at(sent.span.node, block) else { continue };
-        let may_be_unsure =
-            is_undated(sent) && history.may_have_restarted(sent.span.node, known..sent.span.end);
+        let may_be_unsure = is_undated(sent)
+            && (history.may_have_restarted(sent.span.node, known..sent.span.end)
+                || history.may_have_lain(sent.span, known + WINDOW + SECOND));
         let is_late = sent.span.start > known + WINDOW + SECOND && !may_be_unsure;
         verdict.check(Promise::ResubmissionIsSafe, !is_late, || {
             format!("{sent:?}, though that node had served its block, {block}, at {known}")

@@ -324,8 +324,8 @@ fn a_node_that_has_long_known_of_a_commit_gives_the_original_answer() {
 }
 
 #[test]
-fn a_node_is_unsure_only_of_what_is_committed_and_only_after_a_restart() {
-    let unsure = |id, at| sent(id, 0, at, error(4, "applied as 0x00; do not sign again"));
+fn a_node_is_unsure_only_of_what_is_committed_and_only_after_a_restart_or_a_pause() {
+    let unsure = |id, at| sent(id, 0, at, error(4, "undated: applied as 0x00; do not sign again"));
     assert_eq!(broken_with([unsure(2, 11)]), [SuccessMeansCommitted]);
     let after = |event| broken_with([event, unsure(0, 2 * LATER)]);
     let fault = |kind: &str| Event::Fault { at: 0, kind: kind.into(), nodes: vec![0], held_ms: 1 };
@@ -334,6 +334,14 @@ fn a_node_is_unsure_only_of_what_is_committed_and_only_after_a_restart() {
         assert_eq!(after(event), [ResubmissionIsSafe]);
     }
     assert_eq!(after(fault("pause")), [ResubmissionIsSafe]);
+    let pause = |at, node| Event::Fault {
+        at,
+        kind: "pause".into(),
+        nodes: vec![node],
+        held_ms: LATER / 500,
+    };
+    assert_eq!(after(pause(50, 0)), []);
+    assert_eq!([after(pause(50, 1)), after(pause(LATER, 0))], [[ResubmissionIsSafe]; 2]);
 }
 
 #[test]

@@ -1,0 +1,146 @@
+//! The earliest that a request can have reached this machine.
+//!
+//! That decides whether equal bytes are a duplicate or a late retry. The time of reading would not do:
+//! bytes lie in a socket for as long as the node is paused, or the connection has no room for them.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
+
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tokio::task::coop::has_budget_remaining;
+
+const BEAT: Duration = Duration::from_millis(50);
+/// A beat that is later than this shows that the server was held up.
+const LATE: Duration = Duration::from_millis(150);
+/// For so long afterwards, it may still be finding what came meanwhile.
+const CATCHING_UP: Duration = Duration::from_millis(500);
+
+/// Whether the server has been watching its sockets.
+#[derive(Clone)]
+pub(super) struct Vigil(Arc<Mutex<Beats>>);
+
+struct Beats {
+    last: Instant,
+    /// When the last hold-up began, and when the server will have caught up with it.
+    lapse: (Instant, Instant),
+}
+
+impl Beats {
+    fn earliest(&self, now: Instant) -> Instant {
+        match self.lapse {
+            (began, until) if now.min(self.last) < until => began,
+            _ if now > self.last + LATE => self.last,
+            _ => now,
+        }
+    }
+}
+
+impl Vigil {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        Self(Arc::new(Mutex::new(Beats { last: now, lapse: (now, now) })))
+    }
+
+    /// Runs beside the connections, for as long as the server does.
+    pub async fn keep(&self) {
+        loop {
+            tokio::time::sleep(BEAT).await;
+            let (mut beats, now) = (self.0.lock(), Instant::now());
+            if now > beats.last + LATE {
+                beats.lapse = (beats.earliest(now), now + CATCHING_UP);
+            }
+            beats.last = now;
+        }
+    }
+
+    /// Of bytes that the server notices now.
+    fn earliest(&self) -> Instant {
+        self.0.lock().earliest(Instant::now())
+    }
+}
+
+/// Notes when a socket became readable, since its task may run much later.
+struct Bell {
+    vigil: Vigil,
+    rung: Mutex<Option<Instant>>,
+    task: AtomicWaker,
+}
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        let earliest = self.vigil.earliest();
+        self.rung.lock().get_or_insert(earliest);
+        self.task.wake();
+    }
+}
+
+/// One socket's.
+pub(super) struct Arrivals {
+    bell: Arc<Bell>,
+    waker: Waker,
+    /// Of what the socket may hold. `None` while it is empty, and watched.
+    unread: Option<Instant>,
+    /// Of the last bytes that were read.
+    pub last: Instant,
+}
+
+impl Arrivals {
+    pub fn new(vigil: &Vigil) -> Self {
+        let (rung, task) = Default::default();
+        let (bell, last) = (Arc::new(Bell { vigil: vigil.clone(), rung, task }), vigil.earliest());
+        Self { waker: bell.clone().into(), bell, unread: Some(last), last }
+    }
+
+    /// `read` returns whether it has left the socket empty.
+    pub fn poll<E>(
+        &mut self,
+        context: &mut Context,
+        read: impl FnOnce(&mut Context) -> Poll<Result<bool, E>>,
+    ) -> Poll<Result<(), E>> {
+        let rung = self.bell.rung.lock().take();
+        self.bell.task.register(context.waker());
+        // A task that has used up its turn is refused a read, whatever the socket holds.
+        let (may_read, before) = (has_budget_remaining(), Instant::now());
+        let Poll::Ready(is_empty) = read(&mut Context::from_waker(&self.waker))? else {
+            self.unread = self.unread.or(rung).filter(|_| !may_read);
+            return Poll::Pending;
+        };
+        self.last = self.unread.or(rung).unwrap_or_else(|| self.bell.vigil.earliest());
+        self.unread = Some(if is_empty { before } else { self.last });
+        Poll::Ready(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_are_as_old_as_the_hold_up_in_which_they_may_have_come() {
+        let start = Instant::now();
+        let at = |ms| start + Duration::from_millis(ms);
+        let mut beats = Beats { last: at(1000), lapse: (start, start) };
+        assert_eq!([1040, 4000].map(|ms| beats.earliest(at(ms))), [at(1040), at(1000)]);
+        beats = Beats { last: at(4000), lapse: (at(1000), at(4500)) };
+        assert_eq!([4010, 9000].map(|ms| beats.earliest(at(ms))), [at(1000); 2]);
+        beats.last = at(4500);
+        assert_eq!(beats.earliest(at(4510)), at(4510));
+    }
+
+    #[test]
+    fn bytes_that_wait_behind_others_are_as_old_as_those() {
+        let mut arrivals = Arrivals::new(&Vigil::new());
+        let mut read = |result: Poll<bool>| {
+            let context = &mut Context::from_waker(Waker::noop());
+            let _ = arrivals.poll(context, |_| result.map(Ok::<_, ()>));
+            (arrivals.last, Instant::now())
+        };
+        let (first, _) = read(Poll::Ready(false));
+        let (second, emptied) = read(Poll::Ready(true));
+        std::thread::sleep(Duration::from_millis(5));
+        let (third, _) = read(Poll::Ready(true));
+        assert!(first == second && (first..=emptied).contains(&third));
+    }
+}
