@@ -13,6 +13,9 @@ pub(crate) struct Manner {
     /// One wallet sends it all, and signs ahead. This implies --apart.
     #[arg(long, help_heading = "Senders of --beside")]
     lone: bool,
+    /// Send it over WebSockets, so that calls which wait use up no connections. This implies --apart.
+    #[arg(long, help_heading = "Senders of --beside")]
+    streamed: bool,
     /// Its very first nonce is this far ahead. If its senders own nothing, every nonce is.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=1_000_000), value_name = "NONCES", help_heading = "Senders of --beside")]
     ahead: u32,
@@ -27,7 +30,8 @@ pub(crate) struct Manner {
 impl Manner {
     pub fn quirks(&self) -> Quirks {
         Quirks {
-            apart: self.apart || self.lone,
+            apart: self.apart || self.lone || self.streamed,
+            streamed: self.streamed,
             lone: self.lone,
             nonces_ahead: self.ahead,
             withheld_us: 1_000 * u64::from(self.withhold),

@@ -80,10 +80,11 @@ impl Generator {
             blocks: VecDeque::new(),
         };
         let connections_max = settings.connections_max / settings.threads as usize;
-        let pool: Box<dyn Connections<Request> + Send> = match settings.websocket {
-            true => Box::new(Sockets::new(&settings.endpoints)?),
-            false => Box::new(Pool::new(&settings.endpoints, connections_max)?),
-        };
+        let pool: Box<dyn Connections<Request> + Send> =
+            match settings.websocket || settings.is_streamed(thread) {
+                true => Box::new(Sockets::new(&settings.endpoints)?),
+                false => Box::new(Pool::new(&settings.endpoints, connections_max)?),
+            };
         let mut random = SmallRng::seed_from_u64(settings.seed ^ u64::from(lane) << 32);
         let traffic = Traffic::new(shared.clone(), lane, SmallRng::from_rng(&mut random));
         Ok(Self { shared, random, traffic, pool, book, work, raw: Vec::new(), body: Vec::new() })

@@ -79,6 +79,8 @@ pub struct Quirks {
     pub apart: bool,
     /// One wallet sends it all.
     pub lone: bool,
+    /// Its thread sends over WebSockets.
+    pub streamed: bool,
     /// How early the lone sender's first nonce is, or every nonce of senders who own nothing.
     pub nonces_ahead: u32,
     /// How much later than the rest a turn's first nonce is sent.
@@ -151,6 +153,10 @@ impl Settings {
     pub fn is_alone(&self, record: &Record) -> bool {
         self.alone_one_in.is_some_and(|count| (record.ordinal as usize).is_multiple_of(count))
             && self.streams[usize::from(record.stream)].is_main()
+    }
+
+    fn is_streamed(&self, thread: u32) -> bool {
+        self.streams.iter().any(|it| it.quirks.streamed && self.share(it, thread) > 0.0)
     }
 
     /// The share of a stream that a thread sends.

@@ -58,8 +58,8 @@ const ROWS: &[Row] = {
         (Disorder, "refused-gap", TRICKLE, "--beside gapped:400 --batch 1000", &[UNHARMED, AllRefusedAtOnce]),
         (Bank, "after-100ms", OVERLOAD, "--resend-after 100", SERVED_AGAIN),
         (Bank, "after-600ms", OVERLOAD, "--resend-after 600", SERVED_AGAIN),
-        // To catch up, it must have three seconds of calls waiting: about 5,000 requests from its thread.
-        (Bank, "after-3s", OVERLOAD, "--resend-after 3000 --connections 56000", SERVED_AGAIN),
+        // To catch up, it must have three seconds of calls waiting: more requests than it has connections.
+        (Bank, "after-3s", OVERLOAD, "--resend-after 3000 --streamed", SERVED_AGAIN),
         (Flood, "in-order", CHECKOUT, "--beside bulk:80000 --lone --queue 8000", SHED),
         (Flood, "far-nonce", CHECKOUT, "--beside bulk:80000 --lone --queue 8000 --ahead 16000", SHED),
         (Neighbours, "early-nonces", CHECKOUT, "--beside penniless:8000 --ahead 1 --apart", HARMLESS),
