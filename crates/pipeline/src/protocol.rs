@@ -88,6 +88,9 @@ impl Hint {
 
 /// A nonce was refused, in a batch whose answer a copy with a later nonce is holding up. Its client
 /// cannot send the missing one until that answer, so the copy must not wait for it.
+///
+/// After a refusal for load, the batch's other copies name their own nonces as `missing`. They may not
+/// wait long at any gap, since the nonce for that may be hidden in another such batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stranded {
     pub ticket: u64,

@@ -10,7 +10,13 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 #[derive(Clone, Default)]
-pub struct Batch(Arc<Mutex<HashMap<Address, Run>>>);
+pub struct Batch(Arc<Mutex<Runs>>);
+
+#[derive(Default)]
+struct Runs {
+    by_sender: HashMap<Address, Run>,
+    is_shed: bool,
+}
 
 /// One sender's calls.
 #[derive(Default)]
@@ -31,16 +37,28 @@ impl Batch {
     /// Adds a call. Returns the gap that it is behind, if any.
     pub(super) fn join(&self, sender: Address, nonce: u64, ticket: u64) -> Option<Gap> {
         let mut runs = self.0.lock();
-        let run = runs.entry(sender).or_default();
+        let run = runs.by_sender.entry(sender).or_default();
         let gap = run.gap.clone().filter(|gap| gap.nonce < nonce);
         run.calls.extend(gap.is_none().then_some((nonce, ticket)));
         gap
     }
 
+    /// Notes a refusal for load. The first time, returns the tickets that are behind no gap of the batch's.
+    pub(super) fn shed(&self) -> Vec<u64> {
+        let mut runs = self.0.lock();
+        if std::mem::replace(&mut runs.is_shed, true) {
+            return Vec::new();
+        }
+        let calls = runs.by_sender.values().flat_map(|run| &run.calls);
+        let mut tickets = Vec::from_iter(calls.map(|(_, ticket)| *ticket));
+        tickets.sort_unstable();
+        tickets
+    }
+
     /// Notes a refusal that leaves its nonce unused. Returns the tickets that are newly behind it.
     pub(super) fn refuse(&self, sender: Address, gap: &Gap) -> Vec<u64> {
         let mut runs = self.0.lock();
-        let run = runs.entry(sender).or_default();
+        let run = runs.by_sender.entry(sender).or_default();
         if run.gap.as_ref().is_some_and(|lower| lower.nonce <= gap.nonce) {
             return Vec::new();
         }

@@ -401,6 +401,13 @@ impl<C: Client> Gateway<C> {
             kept.behind = Some(gap.clone());
             self.outbox.stranded.extend(kept.stranded(ticket));
         }
+        // One that waits at any other gap would hide this one for as long, and so on in a chain.
+        for ticket in if is_load { batch.shed() } else { Vec::new() } {
+            let Some(kept) = self.kept.get_mut(&ticket) else { continue };
+            let nonce = kept.checked.transaction.nonce();
+            kept.behind = Some(Gap { nonce, refusal: Refusal::Overloaded });
+            self.outbox.stranded.extend(kept.stranded(ticket));
+        }
     }
 
     fn release_outdone(&mut self, out: &mut Effects<C>) {

@@ -7,6 +7,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use super::Leader;
+use super::admission::{Cause, Outcome};
 use super::job::Job;
 use super::windows::NONCES_MAX;
 use crate::cost::Tier;
@@ -53,6 +54,12 @@ impl Leader {
     }
 
     fn review(&mut self, index: usize) {
+        for seat in self.windows.hiding(index) {
+            self.end(seat, Outcome::Dropped(Cause::EarlierNonce));
+        }
+        if self.windows.get(index).is_none() {
+            return;
+        }
         self.windows.recount_held(index);
         let [keeps_packs, waits] =
             if self.intake.is_crowded() { PATIENCE_CROWDED } else { PATIENCE };

@@ -57,6 +57,8 @@ pub(super) struct Place {
     /// Why it would be dropped, if it were overdue.
     pub cause: Cause,
     came_at: Duration,
+    /// Another call of its batch was refused, which its client cannot learn until this has ended.
+    hides_refusal: bool,
     /// The job itself, while it waits for those before it.
     pub held: Option<Box<Job>>,
     /// The same, before it is prepared.
@@ -221,10 +223,22 @@ impl Windows {
         if at == 0 && window.next.is_none_or(|next| next <= nonce) {
             window.waits_since = now;
         }
-        let (cause, came_at, held, parked) = (Cause::Overdue, now, None, None);
+        let (cause, came_at) = (Cause::Overdue, now);
+        let (hides_refusal, held, parked) = Default::default();
         window.places.insert(
             at,
-            Place { nonce, serial, source, cost, is_queued: true, cause, came_at, held, parked },
+            Place {
+                nonce,
+                serial,
+                source,
+                cost,
+                is_queued: true,
+                cause,
+                came_at,
+                hides_refusal,
+                held,
+                parked,
+            },
         );
         window.cost += u64::from(cost.0);
         let queued = window.queued + u64::from(cost.0);
@@ -352,20 +366,32 @@ impl Windows {
         Seat { window: seat.window, nonce: last.nonce, serial: last.serial }
     }
 
-    /// The seat of a copy, if it waits for the nonce `missing` and no job has that.
+    /// Notes that a copy's batch has a refusal for the nonce `missing`. Returns its seat, if it waits for
+    /// that and no job has it, or is parked behind any gap.
     pub fn behind(
-        &self,
+        &mut self,
         sender: &Address,
         nonce: u64,
         source: Source,
         missing: u64,
     ) -> Option<Seat> {
         let index = self.of(sender)?;
-        let window = &self.windows[index];
-        let rivals = window.places.range(window.first_from(nonce)..);
-        let place = rivals.take_while(|it| it.nonce == nonce).find(|it| it.source == source)?;
+        let window = &mut self.windows[index];
         let is_missing = window.next.is_none_or(|next| next <= missing) && !window.has(missing);
-        is_missing.then_some(Seat { window: index, nonce, serial: place.serial })
+        let is_behind_gap = nonce > window.missing();
+        let rivals = window.places.range_mut(window.first_from(nonce)..);
+        let place = rivals.take_while(|it| it.nonce == nonce).find(|it| it.source == source)?;
+        place.hides_refusal = true;
+        let is_stranded = is_missing || is_behind_gap && place.parked.is_some();
+        is_stranded.then_some(Seat { window: index, nonce, serial: place.serial })
+    }
+
+    /// The seats that keep a refusal from their clients while their sender stands at a gap, highest first.
+    pub fn hiding(&self, window: usize) -> Vec<Seat> {
+        let places = self.windows[window].places.iter().rev().filter(|it| it.hides_refusal);
+        let seats = places.map(|it| Seat { window, nonce: it.nonce, serial: it.serial });
+        let gap = self.windows[window].gap();
+        seats.take_while(|it| gap.is_some_and(|gap| gap < it.nonce)).collect()
     }
 
     /// Changes what a job is charged, and whether that counts in the backlog.

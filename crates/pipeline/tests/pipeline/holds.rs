@@ -184,3 +184,20 @@ fn nonces_far_behind_a_gap_that_stays_are_refused_unread() {
         assert_eq!(fate.refusal(), Some(&Refusal::NonceTooHigh { sender, nonce, expected: 0 }));
     }
 }
+
+#[test]
+fn a_refusal_for_load_is_not_hidden_by_calls_of_its_batch_that_wait_at_other_gaps() {
+    let (mut cluster, batch) = (far_ahead(), Batch::default());
+    // One is held, one is parked, and one is beyond any window.
+    let [held, parked, refused] = [5, 2001, 100_000].map(|nonce| {
+        let payment = pay_at(nonce)(&mut cluster.wallets[0]);
+        cluster.submit_in(Some(batch.clone()), 0, payment)
+    });
+    cluster.run_for(ms(30));
+    assert!(cluster.fates[refused].is_shed() && cluster.fates[parked].is_shed());
+    cluster.run_for(ms(500));
+    assert!(cluster.fates[held].is_shed());
+    cluster.send(0, pay_at(0));
+    cluster.settle();
+    assert_eq!(cluster.included.len(), 2001, "those of other requests wait on");
+}
