@@ -16,6 +16,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [programs](programs.md) | Trace a kind of call once, not every transaction; joined branches and long paths; why the result is exact |
 | [stretches](stretches.md) | Code translated inside revm's frames, and digests from a hint's inputs, for calls without a program; why both are exact |
 | [windows](windows.md) | One window for each sender, opened a stride at a time; measured costs; forward first, hint after |
+| [parking](parking.md) | Nonces far behind a gap wait unwarmed; what keeps a bank and a narrow client behind |
 | [overload](overload.md) | Replaced. The leader decides every refusal, by sender and weight |
 | [rpc-server](rpc-server.md) | A server of our own on hyper, not jsonrpsee; reads kept away from payments |
 | [load-balancer](load-balancer.md) | `latest` asks the leader, which proves that it leads, and a filter's id names its node |
