@@ -142,7 +142,8 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         let (node, Replica { log, ledger, router, .. }) = (self.rest.0, self.replica);
         node.site.caught_up();
         node.remembered.clone().keep(log.clone(), ledger.clone());
-        crate::settled::resume(node.folder.settled_file(), ledger.clone(), router.clone());
+        let (path, is_restarting) = (node.folder.settled_file(), node.is_restarting.clone());
+        crate::settled::resume(path, ledger.clone(), router.clone(), is_restarting);
         self.replica.caught_up.store(true, Ordering::Release);
         tracing::info!(head = self.head(), "caught up");
     }

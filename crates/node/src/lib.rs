@@ -26,7 +26,7 @@ mod vitals;
 use std::mem::ManuallyDrop;
 use std::net::{TcpListener, ToSocketAddrs};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
@@ -62,6 +62,8 @@ struct Node {
     /// Set once a part of the store has been found damaged, and unlinked.
     damaged: watch::Sender<bool>,
     restart_asked: Notify,
+    /// Set when a restart begins. New connections then wait for the next run.
+    is_restarting: Arc<AtomicBool>,
     removed: Arc<AtomicBool>,
     remembered: Remembered,
     program: PathBuf,
@@ -144,6 +146,7 @@ impl Node {
             site,
             damaged,
             restart_asked,
+            is_restarting: Arc::default(),
             removed,
             remembered,
             program: start.program.clone(),
@@ -182,6 +185,7 @@ async fn serve(
             _ = damaged.changed() => {}
             () = node.restart_asked.notified() => {}
         }
+        node.is_restarting.store(kept.is_some(), Ordering::Relaxed);
         if kept.is_none() {
             lock.note_stopping();
         }

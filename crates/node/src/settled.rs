@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -19,7 +20,12 @@ use crate::router::Router;
 const INTERVAL: Duration = Duration::from_millis(250);
 
 /// For a node that has just caught up: gives its gateway the last note, and from then on writes new ones.
-pub(crate) fn resume(path: PathBuf, ledger: Ledger, router: Arc<Router>) {
+pub(crate) fn resume(
+    path: PathBuf,
+    ledger: Ledger,
+    router: Arc<Router>,
+    is_restarting: Arc<AtomicBool>,
+) {
     let mut noted = recall(&path, &ledger).unwrap_or(0);
     router.gateway().caught_up(noted);
     let keep = move || {
@@ -28,6 +34,10 @@ pub(crate) fn resume(path: PathBuf, ledger: Ledger, router: Arc<Router>) {
         loop {
             thread::sleep(INTERVAL);
             let number = router.gateway().settled().min(ledger.head_number());
+            // Calls now wait in the socket. The next run would take them for later than they were.
+            if is_restarting.load(Ordering::Relaxed) {
+                return;
+            }
             let Some(text) = (number > noted).then(|| note(&ledger, number)).flatten() else {
                 continue;
             };
