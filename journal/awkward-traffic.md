@@ -55,3 +55,27 @@ within a few milliseconds of the truth.
 A duplicate more than 3 s after its node served the block is wrong too, unless that node had started again.
 
 With no faults, 0.2.0 broke the promise in 324 of 4,837 checks. The new pipeline broke it in none of 12,929, and in none of 13,642 under 13 faults.
+
+## Six scenarios on nine machines
+
+`forewarn bench --endpoints URLS --scenario NAME --seconds S`, on 10 GB of state with a 500 MB cache and `io2`, in a build without LTO. The phases are short and no cache was filled first. Each figure is one run, in ms.
+
+| Scenario | Build, seconds | Result |
+|---|---|---|
+| `disorder` | 50b5f98, 6 | The slowest turn took 173, 331 and 134. Refusals behind a gap had p99 19 |
+| | 25031d4, 4, two machines lost | 185, 447 and 107; 13 |
+| `generous` | 50b5f98, 6 | No error at the cap. p99 61, 60 and 25 |
+| `idle` | 50b5f98, 10 | 27 of 27 |
+| `costly` | 50b5f98, 6 | The worst follower's p99 was 83, 68 and 45 beside `spin`, and 88, 70 and 47 beside `passkeys`. **17 calls had [no verdict](windows.md#every-wait-ends)** |
+| `costly`, `spin` in one request | f5695e0, 6 | Every call had a verdict. **184** while the function was new to the cluster, and 94 once it was known |
+| | 25031d4, 6 | 71 while it was new, since it is now [learnt sooner](windows.md#slow-transactions). This was a fresh chain, and the 184 came on a full cache |
+| `slow` | f5695e0, 31 | `hot-state` was applied within 435, and `block-number` within **2,506**, and 147 in a second run. The other payments' p99 was 34-41 |
+| `leadership`, `changes` | f5695e0, 4 | No election |
+
+The 2,506 most likely came from the short form. That run's first slow transaction came about 7 s after the last of the run before, within the executor's rest, where the promise is for one in 30 s.
+
+**`slow`'s two `longer` runs no longer test what they are named for.** `slowest` checks one signature 2,300 times, and a node now computes that once, so it takes about 60 ms and is applied. A transaction that checks 2,200
+different signatures, and reads the block's number, was tried on a five-node devnet. Among payments it was told `transaction takes too long` after 4.3 s, and afterwards it was applied in 0.6 s.
+
+No `replay` found a difference, but none was left to cover a whole chain. It runs each `passkeys` call on plain revm, and a few seconds of them held it for over a minute. Of the chain with `slow` and `changes`, all 47,680 blocks were
+covered but the 284 around those calls. The other two chains were replayed to block 28,825 of 37,748, and to 14,103 of 15,873. A run with 300 `passkeys` on one machine passed `replay` and `verify` whole.
