@@ -66,6 +66,37 @@ Seeds that the suite does not use (`FOREWARN_SEEDS=100000..`) found no differenc
 | Register machines, with and without joins | 4,000 of each | 2.4 million calls |
 | The real leader under strain | 2,000 | 735,000 transactions in blocks |
 
+## Calls that a preparer runs
+
+A second model reviewed [this later short cut](../docs/stretches.md#on-a-preparer), and found no wrong result.
+
+**Why it is exact.** A result is a function of the transaction, the block and the values read. The preparer guesses nothing: a key outside its pack, cold code,
+`NUMBER` or `BLOCKHASH` ends the run, and a time that was read must be the block's. Each read is recorded, the sender's and each authority's account and absent
+code included. Only present code is left out, which never changes. Every value is committed and as new as the job's pin. If the executor still remembers all
+later writes, a key that is not among them is unchanged; if not, it runs the call itself. A read of a plan voids the check. The coinbase's payment is moved only if
+it is above zero and nothing else loaded that account. Nonces and rivals are checked first, a dropped pack takes its rehearsal with it, and a deposed leader's block never commits.
+
+| Found | Fix |
+|---|---|
+| **A retirement gave no way out.** A retired kind of call still took the preparer's result, and its block was not put in doubt | The executor asks the same question as for a quick machine |
+| **Memory.** A short call can log about a megabyte, and a thousand or more are prepared before any is counted. This was reasoned, not measured | A rehearsal may take 16 KiB and three times its pack |
+| **Honest followers lost their allowance.** Plain revm recalls no digest, so each hinted precompile counted as waste: six keys for a signature | They count as used, up to the gas that the call paid. So a hostile follower can have 20,000 gas of needless precompiles computed for each call that pays as much |
+| A hinted call that stood taught no cost | It does. The preparer's time counts once, not three times |
+| The state tests had all but left the executor's own machine: 28,000 of 33,633 verdicts were a preparer's | Each case runs both ways |
+
+A client can still grind hashes, so that each of its calls is rehearsed in vain for about 0.4 ms, which is what a scout's pass may take. It can also make a function's rehearsals fall, which leaves that function to the executor.
+
+Preparers ran 3% of the transactions of the leader under strain, and 2% in the simulation's plain storms (0.5% in those with forced starts). A new variant without programs reaches 15%. It, the plain storms and the state tests assert a least share.
+
+| Planted bug | The leader under strain | Its new variant | Otherwise |
+|---|---|---|---|
+| An old pack is trusted; the time, absent code, the sender's account or the last slot is not checked | Caught all five | Caught all five | |
+| A payment is moved although the call read the coinbase | Missed | Caught | Also a new case in `execution.rs` |
+| A planned value passes for a real one | Missed | Missed | A new case in `execution.rs` |
+| A payment of zero is moved | Missed | Missed | A new test in `registers.rs` |
+
+The ring of writes, passes that resume, jobs that join a lane untried and the rule for which code is translated were only read. No fault was found.
+
 ## Not checked
 
 revm itself; the arithmetic inside `forewarn-signatures` and `forewarn-keccak`, beyond comparing results; and `restore --to-block`, beyond running its test.

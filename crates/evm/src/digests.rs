@@ -160,6 +160,11 @@ impl Digests {
         inputs
     }
 
+    /// The price of all its precompiles.
+    pub fn gas(&self) -> u32 {
+        self.entries.iter().fold(0, |gas, entry| gas.saturating_add(entry.gas))
+    }
+
     /// The price of the precompiles that the last run used.
     pub fn used_gas(&self) -> u32 {
         let used = self.entries.iter().filter(|entry| entry.is_used);

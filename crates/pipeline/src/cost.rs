@@ -34,6 +34,11 @@ impl Cost {
         Self::of_micros(RUN_FACTOR * run.as_micros() + besides as u128)
     }
 
+    /// With time under revm that was not the executor's, and so counts once.
+    pub fn and_elsewhere(self, run: Duration) -> Self {
+        Self::of_micros(u128::from(self.0) + run.as_micros())
+    }
+
     fn of_micros(micros: u128) -> Self {
         Self(micros.try_into().unwrap_or(u32::MAX)).max(Self::PAYMENT)
     }

@@ -76,7 +76,7 @@ impl<B: Backing> Rig<B> {
         state: State<B>,
         load: impl Fn(&Key) -> Option<Value> + 'static,
     ) -> Self {
-        Self::adjusted(|_| {}, spec, env, state, load)
+        Self::adjusted(|_, _| {}, spec, env, state, load)
     }
 
     /// Every machine whose results can stand.
@@ -85,15 +85,15 @@ impl<B: Backing> Rig<B> {
         preparers.chain([self.leader.machine_mut(), self.rehearser.machine_mut()])
     }
 
-    /// One whose leader has other options.
+    /// One whose leader has other options, or other lessons.
     pub fn adjusted(
-        adjust: impl FnOnce(&mut Options),
+        adjust: impl FnOnce(&mut Options, &mut Lessons),
         spec: &ChainSpec,
         env: BlockEnv,
         state: State<B>,
         load: impl Fn(&Key) -> Option<Value> + 'static,
     ) -> Self {
-        let lessons =
+        let mut lessons =
             Lessons { machine: forewarn_evm::Machine::eager, ..Lessons::new(Programs::new(spec)) };
         let warming = Warming::Hints;
         let mut options = Options {
@@ -106,7 +106,7 @@ impl<B: Backing> Rig<B> {
             head: env.number - 1,
             head_timestamp_ms: 0,
         };
-        adjust(&mut options);
+        adjust(&mut options, &mut lessons);
         let preparer = |tier| Preparer::new(tier, warming, spec, &lessons, state.clone());
         Self {
             leader: Leader::new(options, spec, &lessons, Duration::ZERO),

@@ -52,6 +52,7 @@ pub struct Report {
     pub refusals: u64,
     pub overloads: u64,
     pub duplicates: u64,
+    pub run_ahead: u64,
     pub settle_ms: u64,
     pub head: B256,
 }
@@ -302,6 +303,7 @@ impl Storm {
             refusals: books.refusals,
             overloads: books.overloads,
             duplicates: books.duplicates,
+            run_ahead: books.run_ahead,
             head: books.head_hash(),
             ..self.report
         }

@@ -20,6 +20,7 @@ impl World {
             return Ok(());
         };
         let turn = leading.turn(self.now_ms, &process.replica, &mut self.rng);
+        self.books.run_ahead += turn.run_ahead;
         let wants_blank = turn.blocks.is_empty() || turn.confirms;
         for (number, bytes) in turn.blocks {
             process.core.propose(self.now_ms, term, number, bytes);

@@ -1,6 +1,7 @@
 //! The leader's preparers and executor over a cold cache, for one transaction.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256, keccak256};
@@ -18,6 +19,9 @@ use forewarn_types::{BlockEnv, ChainSpec, Key, Refusal, Transaction};
 const CACHE_BYTES: usize = 16 << 20;
 /// Until a hold ends, the made-up clock moves this much a step.
 const STEP: Duration = Duration::from_millis(20);
+
+/// The verdicts so far: those that came from the executor's own run, and from a preparer's.
+pub static VERDICTS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 
 pub struct Attempt<'a> {
     pub store: &'a Store,
@@ -71,6 +75,8 @@ impl Attempt<'_> {
     /// Runs the leader on a new cache until it decides.
     pub fn execute(&self, hint: &[Key]) -> (State, Result<Cut, Refusal>) {
         let mut rig = self.rig();
+        // So each case is run by a preparer, if it can be, and also by the executor.
+        rig.lessons.falls.reset(hint.is_empty());
         let hint = Hint { keys: hint.to_vec(), ..Hint::default() };
         rig.leader.take_checked(self.transaction.clone(), self.sender, hint);
         loop {
@@ -86,6 +92,7 @@ impl Attempt<'_> {
             });
             drop(replies);
             if let Some(verdict) = rig.desk.cuts.pop_front().map(Ok).or(refusal) {
+                VERDICTS[rig.leader.run_ahead() as usize].fetch_add(1, Relaxed);
                 return (rig.desk.state, verdict);
             }
         }

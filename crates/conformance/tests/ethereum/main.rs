@@ -8,6 +8,7 @@ mod transactions;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::{env, fs};
 
 use rayon::prelude::*;
@@ -106,6 +107,9 @@ fn run_suite<T: DeserializeOwned>(suite: &str, run: impl Fn(T) -> Vec<Verdict> +
 #[test]
 fn state_tests_pass_with_no_right_and_wrong_hints() {
     run_suite("GeneralStateTests", state::run);
+    let [own, ahead] = leader::VERDICTS.each_ref().map(|count| count.load(Relaxed));
+    eprintln!("{own} verdicts were the executor's, and {ahead} a preparer's");
+    assert!(own.min(ahead) * 10 >= own + ahead, "one of them is hardly tried");
 }
 
 #[test]

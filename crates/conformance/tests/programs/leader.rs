@@ -13,7 +13,7 @@ use alloy_primitives::{Address, B256, Signature, TxKind, U256, hex};
 use forewarn_conformance::registers::{Plan, World};
 use forewarn_evm::{Checks, Machine, Programs};
 use forewarn_pipeline::cost::{Function, Tier};
-use forewarn_pipeline::leader::Cut;
+use forewarn_pipeline::leader::{Cut, Options};
 use forewarn_pipeline::protocol::{Forward, Hint, Hinting, Reply, Round, Upward};
 use forewarn_pipeline::testing::{Desk, Rig};
 use forewarn_pipeline::warm::{Lessons, Order, Warmer};
@@ -162,8 +162,9 @@ fn judge(world: &mut World, machine: &mut Machine, cut: Cut) -> Vec<Write> {
     claimed
 }
 
-/// Returns how many calls were sent, and how many of them were in a block.
-fn try_leader(seed: u64) -> (u64, u64) {
+/// Returns how many calls were sent, how many were in a block, and how many of those a preparer ran.
+/// If it `runs_ahead`, it has no programs, and its preparers never give a function up.
+fn try_leader(seed: u64, runs_ahead: bool) -> (u64, u64, u64) {
     let mut world = World::new(seed, (0..SENDERS).map(address).collect(), !seed.is_multiple_of(3));
     let World { dice, spec, state: genesis, .. } = &mut world;
     genesis.0.retain(|_, value| !value.is_absent());
@@ -175,9 +176,17 @@ fn try_leader(seed: u64) -> (u64, u64) {
     let (env, committed) = (BlockEnv { number: 1, timestamp: 1000 }, leaders.clone());
     let load = move |key: &Key| Some(committed.store().value(key));
     let keys_max = dice.pick(&[0, 10, 100, 100_000]);
-    let mut rig =
-        Rig::adjusted(|it| it.remembered_keys_max = keys_max, spec, env, leaders.clone(), load);
+    let adjust = |options: &mut Options, lessons: &mut Lessons| {
+        options.remembered_keys_max = keys_max;
+        if runs_ahead {
+            lessons.programs = Programs::never(spec);
+        }
+    };
+    let mut rig = Rig::adjusted(adjust, spec, env, leaders.clone(), load);
     rig.desk.cpu_tick = Duration::from_micros(dice.pick(&[1, 20, 150, 3000, 9000]));
+    if runs_ahead {
+        rig.desk.cpu_tick /= 200;
+    }
     rig.desk.rehearsal_time = dice.one_in(3).then(|| Duration::from_millis(dice.pick(&[0, 3, 30])));
     // Each happens at one chance in so many.
     let [read, apply, follow] = [[1, 4, 40], [1, 3, 12], [1, 3, 20]].map(|odds| dice.pick(&odds));
@@ -219,6 +228,9 @@ fn try_leader(seed: u64) -> (u64, u64) {
             gateway.send_again();
         }
         gateway.exchange(&mut rig.desk);
+        if runs_ahead {
+            rig.lessons.falls.reset(true);
+        }
 
         let dice = &mut world.dice;
         let millis = if dice.one_in(100) { 400 } else { dice.pick(&[0, 1, 1, 1, 3]) };
@@ -258,12 +270,25 @@ fn try_leader(seed: u64) -> (u64, u64) {
             break;
         }
     }
-    (sent, included)
+    (sent, included, rig.leader.run_ahead())
 }
 
 #[test]
 fn a_leader_under_strain_makes_revms_blocks() {
-    let (sent, included) = try_seeds(600, try_leader);
+    let (sent, included) = try_seeds(600, |seed| {
+        let (sent, included, _) = try_leader(seed, false);
+        (sent, included)
+    });
     eprintln!("{included} of {sent} were in a block");
     assert!(included * 2 > sent, "too few were executed to show anything");
+}
+
+#[test]
+fn so_does_one_whose_preparers_run_all_that_they_can() {
+    let (included, ahead) = try_seeds(300, |seed| {
+        let (_, included, ahead) = try_leader(seed, true);
+        (included, ahead)
+    });
+    eprintln!("{ahead} of {included} were run by a preparer");
+    assert!(ahead * 12 > included, "too few were run by a preparer to show anything");
 }

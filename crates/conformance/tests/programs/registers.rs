@@ -1,11 +1,15 @@
 //! Programs and rehearsals against revm, on contracts that use their values again and re-enter.
 
-use alloy_primitives::Address;
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{Address, U256};
 use forewarn_conformance::registers::{Plan, World};
 use forewarn_conformance::rig::{Partial, Rig, Sent};
+use forewarn_conformance::traffic::SPEC;
 use forewarn_evm::{Conclusion, Rehearser, Run, Runner, Stage};
-use forewarn_types::{BlockEnv, Key};
+use forewarn_types::{Account, BlockEnv, Key, Value};
 
+use crate::contracts::{CONTRACT, fields, state_with};
+use crate::leader::{address, signed};
 use crate::try_seeds;
 
 const ENV: BlockEnv = BlockEnv { number: 9, timestamp: 1000 };
@@ -150,6 +154,24 @@ fn a_pass_that_goes_on_wants_what_one_that_starts_again_does() {
         (20, deep)
     });
     assert!(deep * 20 > runs, "only {deep} of {runs} had several levels");
+}
+
+#[test]
+fn a_rehearsal_that_removed_an_empty_coinbase_falls_once_that_has_a_balance() {
+    let mut state = state_with(&[0]);
+    let coinbase = Key::Account(SPEC.coinbase);
+    state.0.insert(coinbase, Value::Account(Account::default()));
+    state.edit(address(0), |account| account.balance = U256::ONE << 90);
+    let call = signed(0, TxEip1559 { max_priority_fee_per_gas: 0, ..fields(CONTRACT, 1, &[]) });
+    let mut rehearser = Rehearser::new(&SPEC);
+    let [mut early, mut late] = [(); 2].map(|()| {
+        let mut read = |key: &Key| Some(state.value(key));
+        rehearser.rehearse(&mut read, ENV.timestamp, &call, address(0)).unwrap()
+    });
+    let writes = early.confirm(&mut &state, &ENV).unwrap().writes;
+    assert!(writes.iter().any(|write| write.key == coinbase && write.new.is_absent()));
+    state.edit(SPEC.coinbase, |account| account.balance = U256::ONE);
+    assert_eq!(late.confirm(&mut &state, &ENV), None);
 }
 
 /// Each is made on one state and time, and confirmed on one that may differ a little.

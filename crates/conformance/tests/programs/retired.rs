@@ -15,10 +15,18 @@ use forewarn_types::{Key, PLANTED_HERE, Transaction};
 use crate::contracts::{CONTRACT, ENV, fields, state_with};
 use crate::leader::{address, signed};
 
-/// Whether a new leader, which has retired the programs of these calls, gets `call` right.
+/// Logs zero less its own address, which the planted bug takes for the address.
+const CODE: &[u8] = &hex!("30 5f 03 5f 5f a1");
+
 fn is_right(call: &Transaction, retired: &[Transaction]) -> bool {
-    // Logs zero less its own address, which the planted bug takes for the address.
-    let mut genesis = state_with(&hex!("30 5f 03 5f 5f a1"));
+    // No preparer runs a call that reads the block's number.
+    lead(&[&hex!("43 50"), CODE].concat(), call, retired).0
+}
+
+/// Whether a new leader, which has retired the programs of these calls, gets `call` right, and
+/// whether it takes the result from a preparer.
+fn lead(code: &[u8], call: &Transaction, retired: &[Transaction]) -> (bool, bool) {
+    let mut genesis = state_with(code);
     genesis.edit(address(0), |account| account.balance = U256::ONE << 90);
     let state = State::simulated(genesis.0.clone(), 1 << 20, 6, 0);
     let committed = state.clone();
@@ -38,7 +46,17 @@ fn is_right(call: &Transaction, retired: &[Transaction]) -> bool {
     let cut = (0..1000).find_map(turn).expect("it makes a block");
     assert!(retire(call) >= cut.env.number, "revm would not be told to check the block");
     let logged = U256::from_be_bytes(cut.transactions[0].outcome.logs[0].topics()[0].0);
-    logged.wrapping_neg() == U256::from_be_slice(CONTRACT.as_slice())
+    (logged.wrapping_neg() == U256::from_be_slice(CONTRACT.as_slice()), rig.leader.run_ahead() > 0)
+}
+
+#[test]
+fn a_retired_call_is_not_left_to_a_preparer() {
+    let constructor =
+        [&hex!("5f 5f 5f 5f 5f 73")[..], CONTRACT.as_slice(), &hex!("5a f1")].concat();
+    let (to, input) = (TxKind::Create, constructor.into());
+    let call = signed(0, TxEip1559 { to, input, ..fields(CONTRACT, 1, &[]) });
+    assert_eq!(lead(CODE, &call, &[]), (true, true));
+    assert_eq!(lead(CODE, &call, std::slice::from_ref(&call)), (true, false));
 }
 
 #[test]

@@ -169,9 +169,15 @@ impl Runner {
         env: &BlockEnv,
         transaction: &Transaction,
     ) -> &'a mut Machine {
+        if self.may_cut_short(env, transaction) { quick } else { &mut self.machine }
+    }
+
+    /// Whether the executor may take this transaction's result from a short cut. Its block is then
+    /// among those that a retirement puts in doubt.
+    pub fn may_cut_short(&mut self, env: &BlockEnv, transaction: &Transaction) -> bool {
         self.library.will_serve(env.number);
         self.library.refresh(&mut self.shelf);
-        if self.shelf.is_retired(Shape::of(transaction)) { &mut self.machine } else { quick }
+        !self.shelf.is_retired(Shape::of(transaction))
     }
 
     /// How many branches are joined in the path that a run is on.

@@ -13,13 +13,19 @@ use forewarn_types::{BlockEnv, ChainSpec, Key};
 use super::Host;
 use super::job::Job;
 use super::view::View;
-use crate::cost::{Function, Tier};
+use crate::cost::{Cost, Costs, Function, Tier};
 use crate::planted::{self, Bug};
+use crate::protocol::GAS_PER_KEY;
 use crate::warm::{Budget, Pack, Surroundings, Warmth, is_code};
 
 const FUNCTIONS: usize = 4096;
 const FALLS_MAX: u8 = 16;
 const TRIED_ONE_IN: u8 = 64;
+/// A rehearsal may take this, and so many times its pack. Thousands are made before any is counted
+/// against the leader's memory, and a short call can log a megabyte.
+const BYTES_FREE: usize = 16 << 10;
+const BYTES_PER_PACK: usize = 3;
+const GAS_LEAST: u64 = 21_000;
 
 /// By a hash of the function: how many more of its last rehearsals fell than stood.
 #[derive(Clone)]
@@ -32,6 +38,12 @@ impl Default for Falls {
 }
 
 impl Falls {
+    /// Has every function rehearsed again, or given up.
+    #[cfg(feature = "testing")]
+    pub fn reset(&self, is_likely: bool) {
+        self.0.iter().for_each(|falls| falls.store(if is_likely { 0 } else { FALLS_MAX }, Relaxed));
+    }
+
     fn of(&self, function: Function) -> &AtomicU8 {
         &self.0[function.0 as usize % FUNCTIONS]
     }
@@ -51,6 +63,8 @@ pub(super) struct Ahead {
     function: Function,
     /// Its values are as new as this block, or newer.
     seen_at: u64,
+    /// What it cost, if no scout has measured that.
+    cost: Option<Cost>,
 }
 
 /// A preparer's part.
@@ -87,10 +101,16 @@ impl<B: Backing> Forerunner<B> {
             &job.transaction,
             job.sender,
         );
-        if rehearsal.is_none() {
+        let bytes_max = BYTES_FREE + BYTES_PER_PACK * job.label.pack_bytes;
+        let Some(rehearsal) = rehearsal.filter(|it| it.bytes() <= bytes_max) else {
             self.falls.note(function, false);
-        }
-        Some(Box::new(Ahead { rehearsal: rehearsal?, function, seen_at: job.label.seen_at }))
+            return None;
+        };
+        let cost = (job.warmth == Warmth::Hinted).then(|| {
+            Cost::measured(&job.transaction, rehearsal.reads().len(), job.set_up)
+                .and_elsewhere(budget.spent(surroundings.cpu_time()))
+        });
+        Some(Box::new(Ahead { rehearsal, function, seen_at: job.label.seen_at, cost }))
     }
 }
 
@@ -100,7 +120,7 @@ impl Ahead {
         &mut self,
         view: &mut View<impl Host>,
         env: &BlockEnv,
-        falls: &Falls,
+        (falls, costs): (&Falls, &Costs),
     ) -> Option<Executed> {
         let knows_all_writes = view.is_fresh && self.seen_at >= view.pending.fresh_from();
         if !knows_all_writes && !planted::has(Bug::TrustOldPacks) {
@@ -109,7 +129,12 @@ impl Ahead {
         let executed = self.rehearsal.confirm(view, env).filter(|_| view.trace.is_real());
         falls.note(self.function, executed.is_some());
         view.trace.clear();
-        view.trace.packed_reads = self.rehearsal.reads().len() as u32;
-        executed
+        let executed = executed?;
+        self.cost.into_iter().for_each(|cost| costs.learn(self.function, cost));
+        // Plain revm recalls no digest. So the hint's count as used, as far as the call paid for them.
+        let paid = executed.outcome.gas_used.saturating_sub(GAS_LEAST);
+        let gas = u64::from(view.digests.gas()).min(paid) as u32;
+        view.trace.packed_reads = self.rehearsal.reads().len() as u32 + gas / GAS_PER_KEY;
+        Some(executed)
     }
 }

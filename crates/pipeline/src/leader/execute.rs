@@ -289,7 +289,10 @@ impl Leader {
                 return Attempt::Done(executed, 2);
             }
         } else if let Some(mut ahead) = job.ahead.take() {
-            if let Some(executed) = ahead.confirm(&mut view, &env, &self.falls) {
+            if self.runner.may_cut_short(&env, transaction)
+                && let Some(executed) = ahead.confirm(&mut view, &env, (&self.falls, &self.costs))
+            {
+                self.run_ahead += 1;
                 return Attempt::Done(executed, 3);
             }
         } else if let Some(Pack::Run(run)) = &mut job.pack {

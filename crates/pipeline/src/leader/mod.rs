@@ -165,6 +165,7 @@ pub struct Leader {
     meter: Meter,
     costs: Costs,
     falls: Falls,
+    run_ahead: u64,
     intake: Intake,
     ready: Ready,
     reviews: Reviews,
@@ -203,6 +204,7 @@ impl Leader {
             meter: Meter::new(options.capacity, options.capacity_assumed),
             costs: lessons.costs.clone(),
             falls: lessons.falls.clone(),
+            run_ahead: 0,
             intake: Intake::default(),
             ready: Ready::default(),
             reviews: Reviews::default(),
@@ -229,6 +231,11 @@ impl Leader {
     /// For test suites that dictate what our chains keep constant.
     pub fn machine_mut(&mut self) -> &mut Machine {
         &mut self.machine
+    }
+
+    /// How many results it has taken from preparers.
+    pub fn run_ahead(&self) -> u64 {
+        self.run_ahead
     }
 
     /// Whether it has no transaction, owes no verdict, and has all its room back.

@@ -162,7 +162,7 @@ impl Cluster {
         let _recording = metrics::set_default_local_recorder(counters);
         let (env, store) = (BlockEnv { number: 1, timestamp: 0 }, state.clone());
         let mut rig = Rig::adjusted(
-            |it| it.capacity_assumed = CAPACITY_ASSUMED,
+            |it, _| it.capacity_assumed = CAPACITY_ASSUMED,
             &SPEC,
             env,
             state,

@@ -1,8 +1,14 @@
 //! The executor's order, progress and verdicts.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use alloy_primitives::{TxKind, U256, hex};
+use forewarn_evm::Programs;
+use forewarn_ledger::testing::SPEC;
+use forewarn_pipeline::cost::{Cost, Function, Tier};
+use forewarn_pipeline::protocol::Hint;
+use forewarn_pipeline::warm::{Lessons, Order, Warmer};
 use forewarn_types::Refusal;
 use proptest::prelude::*;
 
@@ -139,6 +145,52 @@ fn a_call_without_a_program_runs_on_its_preparer_unless_others_change_what_it_re
     assert_eq!(checked(&[&hex!("6001")[..], KEEP].concat()), 400);
     assert!((1..=20).contains(&checked(&[&hex!("6001")[..], FEED_BACK].concat())));
     assert_eq!(checked(&[&hex!("43")[..], KEEP].concat()), 0, "it reads the block's number");
+    // The cluster compares each block with revm's. This one's last read is the coinbase's balance.
+    assert!((1..=20).contains(&checked(&hex!("33 54 50 41 31 33 55"))));
+    // It flips a value that picks a cold key, so a lane plans the very value that the next one saw.
+    assert!(checked(&[&hex!("5f54 6001 18 80 5f55 33 01")[..], PICK, KEEP].concat()) > 0);
+    assert_eq!(checked(&hex!("610400 5f a0")), 400);
+    assert_eq!(checked(&hex!("618000 5f a0")), 0, "its log is too long to wait in memory");
+}
+
+#[test]
+fn a_call_that_a_preparer_ran_teaches_its_cost_and_does_its_hint_credit() {
+    let mut cluster = Cluster::new(&[], 8);
+    cluster.rig.desk.cpu_tick = Duration::from_micros(80);
+    let (lessons, state) = (Lessons::new(Programs::new(&SPEC)), cluster.rig.desk.state.clone());
+    let mut follower = Warmer::new(Tier::Large, &SPEC, &lessons, state.clone());
+    // A creation that multiplies a point. The leader would scout one whose hash it samples.
+    let code = hex!("6040 5f 6060 5f 6007 5a fa");
+    let signed = cluster.wallets.iter_mut().map(|wallet| {
+        let raw = wallet.sign(TxKind::Create, U256::ZERO, &code);
+        check(wallet, raw)
+    });
+    let call = { signed }.find(|it| it.transaction.hash[0] % 16 != 0).unwrap();
+    follower.start(Order {
+        tag: (),
+        transaction: call.transaction.clone(),
+        sender: call.sender,
+        hint: Hint::default(),
+        heeds_funds: true,
+        reads_much_code: true,
+        testify: None,
+    });
+    let mut hint = Hint::default();
+    while follower.in_hand() > 0 {
+        follower.turn(&cluster.rig.desk, |mut warmed| hint = warmed.hint());
+        state.store().end_reads(|| true);
+    }
+    let (asks, function) = (hint.asks(), Function::of(&call.transaction));
+    assert!(asks as usize > hint.keys.len(), "it names no precompile");
+    // So only the leader's own measure can raise its guess.
+    hint.cost = Cost::PAYMENT;
+    cluster.hint = Box::new(move |_, _| hint.clone());
+    cluster.submit(1, call);
+    cluster.settle_receipted();
+    cluster.run_for(ms(100));
+    assert_eq!(cluster.rig.leader.run_ahead(), 1);
+    assert!(cluster.rig.lessons.costs.guess(function) > Cost::PAYMENT);
+    assert_eq!(cluster.counters.get("forewarn_hint_keys_total", &["used"]), u64::from(asks));
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub struct Books {
     /// Of those, the ones for load.
     pub overloads: u64,
     pub duplicates: u64,
+    /// The results that leaders took from their preparers.
+    pub run_ahead: u64,
     /// The transactions for which a call has succeeded that was not a late retry.
     credited: BTreeSet<B256>,
 }
@@ -57,6 +59,7 @@ impl Default for Books {
             refusals: 0,
             overloads: 0,
             duplicates: 0,
+            run_ahead: 0,
             credited: BTreeSet::new(),
             replay,
         }

@@ -37,6 +37,7 @@ pub struct Turn {
     pub messages: Vec<(NodeId, Downward)>,
     /// It wants [`Term::confirmed`].
     pub confirms: bool,
+    pub run_ahead: u64,
 }
 
 /// All that the leader's host owns.
@@ -115,7 +116,7 @@ impl Term {
     /// Moves every stage on by a few steps, and leaves some work half done.
     pub fn turn(&mut self, now_ms: u64, replica: &Replica, rng: &mut SmallRng) -> Turn {
         let (leader, desk) = (&mut self.leader, &mut self.desk);
-        let mut tasks_left = [desk.load.tasks_max; 2];
+        let (mut tasks_left, run_ahead) = ([desk.load.tasks_max; 2], leader.run_ahead());
         for _ in 0..rng.random_range(1..8) {
             if desk.bug == Some(WiringBug::ForgetWritesEarly) {
                 leader.applied(desk.tip.header.number);
@@ -149,7 +150,7 @@ impl Term {
             }
             leader.turn(&mut Machinery { desk, replica, now_ms, rng });
         }
-        take(&mut desk.turn)
+        Turn { run_ahead: leader.run_ahead() - run_ahead, ..take(&mut desk.turn) }
     }
 
     pub fn is_empty(&self) -> bool {

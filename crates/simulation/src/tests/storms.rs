@@ -16,7 +16,10 @@ use crate::world::{Crash, Setup, World};
 
 #[test]
 fn storms_break_no_promise() {
-    check_seeds(|seed, trace| run(seed, |setup| setup.trace = trace));
+    let reports = check_seeds(|seed, trace| run(seed, |setup| setup.trace = trace));
+    let sum = |field: fn(&Report) -> u64| reports.iter().map(field).sum::<u64>();
+    let is_tried = sum(|report| report.run_ahead) * 200 > sum(|report| report.transactions);
+    assert!(is_tried || reports.len() < 100, "too few were run by a preparer to show anything");
 }
 
 #[test]
@@ -43,7 +46,7 @@ fn a_dismissal_before_its_commit_is_caught() {
     assert_caught(in_core(Bug::DismissBeforeCommit), Promise::TrueRemoval);
 }
 
-fn check_seeds(run: fn(u64, bool) -> Result<Report, Violation>) {
+fn check_seeds(run: fn(u64, bool) -> Result<Report, Violation>) -> Vec<Report> {
     let seeds = env::var("SEEDS").unwrap_or("0..100".into());
     let parse = |(first, end): (&str, &str)| first.parse().ok().zip(end.parse::<u64>().ok());
     let (first, end) = seeds.split_once("..").and_then(parse).expect("SEEDS is FIRST..END");
@@ -67,7 +70,8 @@ fn check_seeds(run: fn(u64, bool) -> Result<Report, Violation>) {
     let sum = |field: fn(&Report) -> u64| reports.iter().map(field).sum::<u64>();
     println!(
         "{} seeds passed: {} faults ({} old or empty disks, {} mended logs), {} terms led, \
-         {} changes of members, {} entries, {} transactions, {} refusals ({} for load), {} duplicates; \
+         {} changes of members, {} entries, {} transactions ({} run by a preparer), \
+         {} refusals ({} for load), {} duplicates; \
          the slowest settled in {} ms, and {} stayed stopped for an entry with no sound copy",
         reports.len(),
         sum(|report| report.faults),
@@ -77,6 +81,7 @@ fn check_seeds(run: fn(u64, bool) -> Result<Report, Violation>) {
         sum(|report| report.member_changes),
         sum(|report| report.committed),
         sum(|report| report.transactions),
+        sum(|report| report.run_ahead),
         sum(|report| report.refusals),
         sum(|report| report.overloads),
         sum(|report| report.duplicates),
@@ -84,6 +89,7 @@ fn check_seeds(run: fn(u64, bool) -> Result<Report, Violation>) {
         sum(|report| report.stayed_stopped.into()),
     );
     assert_eq!(reports.len() as u64, end - first, "some seeds failed");
+    reports
 }
 
 /// In another process too, where every hash map has another seed.
