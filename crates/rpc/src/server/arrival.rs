@@ -16,6 +16,8 @@ const BEAT: Duration = Duration::from_millis(50);
 const LATE: Duration = Duration::from_millis(150);
 /// For so long afterwards, it may still be finding what came meanwhile.
 const CATCHING_UP: Duration = Duration::from_millis(500);
+/// A server begins as after a hold-up this long, since a restart leaves connections waiting in its socket.
+const UNATTENDED: Duration = Duration::from_secs(60);
 
 /// Whether the server has been watching its sockets.
 #[derive(Clone)]
@@ -40,7 +42,8 @@ impl Beats {
 impl Vigil {
     pub fn new() -> Self {
         let now = Instant::now();
-        Self(Arc::new(Mutex::new(Beats { last: now, lapse: (now, now) })))
+        let lapse = (now.checked_sub(UNATTENDED).unwrap_or(now), now + CATCHING_UP);
+        Self(Arc::new(Mutex::new(Beats { last: now, lapse })))
     }
 
     /// Runs beside the connections, for as long as the server does.
@@ -127,6 +130,14 @@ mod tests {
         assert_eq!([4010, 9000].map(|ms| beats.earliest(at(ms))), [at(1000); 2]);
         beats.last = at(4500);
         assert_eq!(beats.earliest(at(4510)), at(4510));
+    }
+
+    #[test]
+    fn a_new_server_takes_its_first_bytes_for_older_than_itself() {
+        let started = Instant::now();
+        let vigil = Vigil::new();
+        let beats = vigil.0.lock();
+        assert!(beats.earliest(beats.last) + Duration::from_secs(10) < started);
     }
 
     #[test]
