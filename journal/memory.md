@@ -150,7 +150,12 @@ One run of five nodes, each follower with its own variant. Resident MiB:
 | **Both** | 348 | 360 | 65,000 |
 
 Returning every second [costs a burst half a fault a payment](sealing-cost.md#page-faults). So the wait is now a second for each 16 MiB that the last return freed, which
-bounds those faults at 4,000 a second, whatever the load.
+bounds those faults at 4,000 a second, whatever the load. As built, a leader of four on a swamped machine grew by just over 10% under `heavy`, and by 9.4% under `checkout`.
+That is at the limit, and was not measured again on nine machines.
+
+`checkout` also misses that scenario's latencies: on nine machines accepted p99 was 320 ms, and refusals took 114. Two causes showed in a local run's seconds. A new leader's credit is
+1.2 s of an assumed 40,000 a second, which is five seconds of this disk, and the queue that it admits lasts beyond the warm-up. After that p99 stays at 245-360, where `heavy` has 125-150 on nine machines.
+Probably that is because `checkout`'s senders sign ahead, so an accepted payment can wait for a refused nonce to be sent again. Neither was changed.
 
 ## Under a real cap
 
