@@ -35,7 +35,9 @@ impl Remembered {
 
     /// The default if there is no sound note.
     pub fn recall(&self) -> LogId {
-        let text = fs::read_to_string(&self.path).unwrap_or_default();
+        // Damage may have left bytes past the note, which no later one overwrites.
+        let bytes = fs::read(&self.path).unwrap_or_default();
+        let text = String::from_utf8_lossy(&bytes);
         let mut numbers = text.split(' ').map(|number| number.parse().ok());
         let mut next = || numbers.next().flatten().unwrap_or(0);
         let id = LogId { term: next(), index: next() };
@@ -95,4 +97,7 @@ fn a_note_that_is_damaged_or_of_another_cluster_claims_nothing() {
         fs::write(&own.path, bytes).unwrap();
         assert_eq!(own.recall(), LogId::default());
     }
+    fs::write(&own.path, [0xff; 4096]).unwrap();
+    own.overwrite(id, true).unwrap();
+    assert_eq!(own.recall(), id);
 }

@@ -54,7 +54,9 @@ pub(crate) fn resume(
 }
 
 fn recall(path: &Path, ledger: &Ledger) -> Option<u64> {
-    let text = fs::read_to_string(path).ok()?;
+    // Damage may have left bytes past the note, which no later one overwrites.
+    let bytes = fs::read(path).ok()?;
+    let text = String::from_utf8_lossy(&bytes);
     let number = text.split_once(' ')?.0.parse().ok()?;
     text.starts_with(&note(ledger, number)?).then_some(number)
 }
