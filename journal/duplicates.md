@@ -93,6 +93,8 @@ was read. Pausing a node for 2.2 s does the same with no load.
 | Count the 2 s only while the node runs | It misses a connection that is full, and calls a late retry a duplicate. Reasoned |
 | **The earliest that the bytes can have come** | Chosen. That is when their socket was last empty, or when it was seen to become readable, or the start of a hold-up of the whole server |
 
+A request is dated by its beginning. Dating it by its last bytes was tried first: a repeat whose end came 2.4 s after its start then succeeded, and a full socket can hold an end back.
+
 Where the earliest and the latest time give different answers, the call gets neither. A hold-up of under 150 ms is not noticed, and is then like so much delay in the network, which no node can see.
 
 The judge had looked for that answer by its first words, which were then changed. So it checked nothing, and its own test used the old words too.

@@ -105,12 +105,13 @@ impl Arrivals {
         let rung = self.bell.rung.lock().take();
         self.bell.task.register(context.waker());
         // A task that has used up its turn is refused a read, whatever the socket holds.
-        let (may_read, before) = (has_budget_remaining(), Instant::now());
+        let (may_read, before) = (has_budget_remaining(), self.bell.vigil.earliest());
         let Poll::Ready(is_empty) = read(&mut Context::from_waker(&self.waker))? else {
             self.unread = self.unread.or(rung).filter(|_| !may_read);
             return Poll::Pending;
         };
         self.last = self.unread.or(rung).unwrap_or_else(|| self.bell.vigil.earliest());
+        // Just after a hold-up, what follows may be what a full socket had kept out.
         self.unread = Some(if is_empty { before } else { self.last });
         Poll::Ready(Ok(()))
     }
@@ -141,8 +142,23 @@ mod tests {
     }
 
     #[test]
+    fn bytes_that_a_full_socket_kept_out_are_as_old_as_the_hold_up() {
+        let vigil = Vigil::new();
+        let began = vigil.earliest();
+        let mut arrivals = Arrivals::new(&vigil);
+        for _ in 0..2 {
+            let context = &mut Context::from_waker(Waker::noop());
+            let _ = arrivals.poll(context, |_| Poll::Ready(Ok::<_, ()>(true)));
+            assert_eq!(arrivals.last, began);
+        }
+    }
+
+    #[test]
     fn bytes_that_wait_behind_others_are_as_old_as_those() {
-        let mut arrivals = Arrivals::new(&Vigil::new());
+        let (vigil, now) = (Vigil::new(), Instant::now());
+        // So that a slow test is no hold-up.
+        *vigil.0.lock() = Beats { last: now + UNATTENDED, lapse: (now, now) };
+        let mut arrivals = Arrivals::new(&vigil);
         let mut read = |result: Poll<bool>| {
             let context = &mut Context::from_waker(Waker::noop());
             let _ = arrivals.poll(context, |_| result.map(Ok::<_, ()>));

@@ -76,6 +76,8 @@ impl Server {
             turns.room().await?;
             let next = self.head(input, turns, closing.as_mut(), idle.as_mut());
             let Some(head) = next.await? else { return Ok(Ending::Quiet) };
+            // Not by its end, which the client may have had no room to send.
+            let arrived = input.arrived();
             let body = self.body(&head, input, turns, seat).await?;
             let Head { target, manner, .. } = head;
             match (target, body) {
@@ -93,7 +95,7 @@ impl Server {
                 (target, Ok((body, hold))) => {
                     let (share, kept) = (Share::of(&body), target.bytes());
                     turns.push(
-                        self.respond(target, body, hold, input.arrived(), seat),
+                        self.respond(target, body, hold, arrived, seat),
                         Some(manner),
                         share,
                         kept,

@@ -6,7 +6,7 @@
 use std::io::{self, Cursor};
 
 use bytes::Bytes;
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt};
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, timeout_at};
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
@@ -14,6 +14,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Control
 
 use super::intake::{Intake, too_large};
 use super::outbox::{Outbox, TURN_BYTES};
+use super::socket::Input;
 use crate::api::Api;
 use crate::budget::Hold;
 use crate::json::Json;
@@ -24,14 +25,15 @@ use crate::seat::Seat;
 const CONTROL_BYTES_MAX: u64 = 125;
 
 pub(super) enum Incoming {
-    Message(Vec<u8>, Hold),
+    /// With the earliest that it can have begun to come.
+    Message(Vec<u8>, Hold, std::time::Instant),
     Ping(Bytes),
     /// The socket must be closed, with this code and reason.
     Close(CloseCode, String),
 }
 
-pub(super) struct Reader<'a, R> {
-    pub input: R,
+pub(super) struct Reader<'a, 'b> {
+    input: &'a mut Input<'b>,
     api: &'a Api,
     seat: &'a Seat,
     /// A ping may interrupt it.
@@ -42,11 +44,12 @@ pub(super) struct Reader<'a, R> {
 struct Partial<'a> {
     intake: Intake<'a>,
     is_text: bool,
+    arrived: std::time::Instant,
     deadline: Instant,
 }
 
-impl<'a, R: AsyncBufRead + Unpin> Reader<'a, R> {
-    pub fn new(input: R, api: &'a Api, seat: &'a Seat) -> Self {
+impl<'a, 'b> Reader<'a, 'b> {
+    pub fn new(input: &'a mut Input<'b>, api: &'a Api, seat: &'a Seat) -> Self {
         Self { input, api, seat, partial: None }
     }
 
@@ -91,7 +94,12 @@ impl<'a, R: AsyncBufRead + Unpin> Reader<'a, R> {
             (OpCode::Data(Data::Continue), Some(partial)) => partial,
             (OpCode::Data(kind @ (Data::Text | Data::Binary)), None) => {
                 let intake = Intake::new(&self.api.budget, self.seat);
-                Partial { intake, is_text: kind == Data::Text, deadline }
+                Partial {
+                    intake,
+                    is_text: kind == Data::Text,
+                    arrived: self.input.arrived(),
+                    deadline,
+                }
             }
             _ => return malformed("a message's fragments are out of order"),
         };
@@ -117,7 +125,7 @@ impl<'a, R: AsyncBufRead + Unpin> Reader<'a, R> {
         }
         Ok(Some(match message.intake.finish() {
             Ok((bytes, _)) if message.is_text && str::from_utf8(&bytes).is_err() => not_utf8(),
-            Ok((bytes, hold)) => Incoming::Message(bytes, hold),
+            Ok((bytes, hold)) => Incoming::Message(bytes, hold, message.arrived),
             // An error could name none of its calls, and the client would wait for ever.
             Err(error) => Incoming::Close(CloseCode::Again, error.message),
         }))

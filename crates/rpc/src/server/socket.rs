@@ -36,7 +36,7 @@ impl<'a> Input<'a> {
         Self { stream, buffer: Vec::new(), consumed: 0, hold, arrivals }
     }
 
-    /// The earliest that a request which has just been read can have come.
+    /// The earliest that the bytes which have just been read can have come.
     pub fn arrived(&self) -> Instant {
         self.arrivals.last
     }

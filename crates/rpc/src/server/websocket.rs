@@ -71,7 +71,7 @@ impl Server {
         seat: &Seat,
     ) -> Ending {
         let mut incoming = pin!(unfold(Reader::new(input, &self.api, seat), |mut reader| async {
-            Some(((reader.next().await, reader.input.arrived()), reader))
+            Some((reader.next().await, reader))
         }));
         // One slot: a feed renders no further than its client has read.
         let (feeds, mut notices) = mpsc::channel(1);
@@ -96,13 +96,12 @@ impl Server {
                 if !is_open || has_read_all || !reads.has_room() {
                     break;
                 }
-                let Poll::Ready(Some((next, arrived))) = incoming.as_mut().poll_next(context)
-                else {
+                let Poll::Ready(Some(next)) = incoming.as_mut().poll_next(context) else {
                     has_input = false;
                     break;
                 };
                 match next {
-                    Ok(Incoming::Message(body, hold)) => {
+                    Ok(Incoming::Message(body, hold, arrived)) => {
                         let share = Share::of(&body);
                         reads.add(share);
                         let is_late = ending.is_some();

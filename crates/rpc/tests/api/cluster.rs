@@ -54,6 +54,7 @@ pub struct Script {
     /// Stops the clocks.
     pub time_ms: Option<u64>,
     pub last_timeout: Option<Duration>,
+    pub last_arrival: Option<std::time::Instant>,
     pub leaderless: bool,
     pub recovering: bool,
     pub partitioned: bool,
@@ -177,11 +178,11 @@ impl Backend for Member {
         &self,
         raw: Bytes,
         _: Option<Batch>,
-        _: std::time::Instant,
+        arrived: std::time::Instant,
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
         let mut script = self.shared.script.lock();
-        script.last_timeout = Some(timeout);
+        (script.last_timeout, script.last_arrival) = (Some(timeout), Some(arrived));
         let (shared, verdict) = (self.shared.clone(), script.verdict.clone());
         let decide = move || {
             let hash = keccak256(&raw);

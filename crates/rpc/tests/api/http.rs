@@ -2,13 +2,14 @@
 
 use std::time::{Duration, Instant};
 
+use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::cluster::{Cluster, Node, PATIENT, call};
+use crate::cluster::{Cluster, Node, PATIENT, call, hex};
 
 const CHAIN_ID: &str = r#""result":"0x539"}"#;
 
@@ -205,4 +206,20 @@ async fn a_request_that_stops_in_its_head_or_its_body_is_told_so() {
         assert_eq!(statuses(&reply), ["408"]);
     };
     tokio::join!(stall(20), stall(request.len() - 1));
+}
+
+#[tokio::test]
+async fn a_payment_is_dated_by_its_head_however_late_its_body_comes() {
+    let cluster = Cluster::start(1).await;
+    let body =
+        call(1, "eth_sendRawTransaction", json!([hex(Wallet::new(0).register(1, 1))])).to_string();
+    let head = post(&format!("expect: 100-continue\r\ncontent-length: {}", body.len()), "");
+    let mut stream = TcpStream::connect(cluster.nodes[0].address).await.unwrap();
+    stream.write_all(head.as_bytes()).await.unwrap();
+    stream.read_u8().await.unwrap();
+    let begun = Instant::now();
+    stream.write_all(body.as_bytes()).await.unwrap();
+    stream.shutdown().await.unwrap();
+    stream.read_to_end(&mut Vec::new()).await.unwrap();
+    assert!(cluster.script().last_arrival.unwrap() < begun);
 }

@@ -221,3 +221,20 @@ async fn a_client_that_reads_no_replies_holds_up_nobody_elses_calls() {
         assert_eq!(stalled.next().await["result"], first["result"]);
     }
 }
+
+#[tokio::test]
+async fn a_payment_is_dated_by_its_first_frame() {
+    let cluster = Cluster::start(1).await;
+    let mut client = Client::connect(&cluster.nodes[0]).await;
+    let body =
+        call(1, "eth_sendRawTransaction", json!([hex(Wallet::new(0).register(1, 1))])).to_string();
+    let frame =
+        |text, kind, is_last| Message::Frame(Frame::message(text, OpCode::Data(kind), is_last));
+    client.0.send(frame(body, Data::Text, false)).await.unwrap();
+    client.0.send(Message::Ping("".into())).await.unwrap();
+    assert!(client.message().await.is_pong());
+    let begun = std::time::Instant::now();
+    client.0.send(frame(" ".into(), Data::Continue, true)).await.unwrap();
+    assert!(client.next().await["result"].is_string());
+    assert!(cluster.script().last_arrival.unwrap() < begun);
+}
