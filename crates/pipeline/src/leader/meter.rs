@@ -22,6 +22,9 @@ const SMOOTHING: f32 = 0.25;
 const WARY_FOR: f32 = 0.5;
 /// Offered work, over the capacity. Refused payments that come again after an overload stay below this.
 const PRESSED: Range<f32> = 1.5..2.0;
+/// The backlog's fullness over so many seconds. It shows an overload of a leader that is slower than assumed.
+const PRESSED_FULL: Range<f32> = 0.4..0.7;
+const FULL_OVER: f32 = 0.3;
 
 /// All amounts are in units of [`Cost`].
 pub(super) struct Meter {
@@ -32,6 +35,7 @@ pub(super) struct Meter {
     completed: u64,
     /// Offered in a second, lately, whether it was admitted or not.
     offered: f32,
+    lately_full: f32,
     /// Completed in a second, lately.
     rate: f32,
     /// What could be completed in a second. Only a standing queue shows it to be less than assumed.
@@ -54,6 +58,7 @@ impl Meter {
             arrived: 0,
             completed: 0,
             offered: 0.0,
+            lately_full: 0.0,
             rate: 0.0,
             capacity,
             calm_capacity: capacity,
@@ -86,10 +91,11 @@ impl Meter {
         self.had_slack |= has_slack;
     }
 
-    /// From zero to one, as what is offered crosses [`PRESSED`].
+    /// From zero to one, as what is offered crosses [`PRESSED`], or the backlog [`PRESSED_FULL`].
     pub fn pressure(&self) -> f32 {
-        let Range { start, end } = PRESSED;
-        ((self.offered / self.capacity - start) / (end - start)).clamp(0.0, 1.0)
+        let across = |value: f32, Range { start, end }| (value - start) / (end - start);
+        let offered: f32 = across(self.offered / self.capacity, PRESSED);
+        offered.max(across(self.lately_full, PRESSED_FULL)).clamp(0.0, 1.0)
     }
 
     pub fn arrive(&mut self, cost: Cost) {
@@ -115,6 +121,8 @@ impl Meter {
                 .min(self.capacity_assumed.max(self.calm_capacity));
             self.capacity = self.rate.max(recovered);
         }
+        self.lately_full +=
+            (self.fullness(backlog) - self.lately_full) * (seconds / FULL_OVER).min(1.0);
         let step = CREDIT_PACE * seconds;
         if self.fullness(backlog) == 1.0 || self.since_refusal == 0.0 {
             self.credit = (self.credit - step).max(0.0);
