@@ -11,20 +11,20 @@ sender's nonce, so the leader warmed 25,000 transactions a second only to find t
 - **A job over 256 nonces behind a gap is parked** as it came. Its hint is asked for once the gap is near. A sender's parked jobs return 25 ms of work at a time:
   all at once they were an overload of their own, and the bank had a new gap.
 - **The leader looks up a sender's nonce** when its window gets a second job.
-- **Missing nonces weigh by what is offered:** nothing on an idle leader, and three times from twice its capacity.
+- **Missing nonces weigh by what is offered:** nothing on an idle leader, and three times from twice its capacity, or while the backlog stays full.
 - **A job that is held behind the leader's own queue stays in the backlog.** When lists were the limit, the payments behind them left it, and 50 MB of packs piled up.
 - **An old estimate of the capacity fades.** Costs differ between workloads, and a limit that `bulk` had left behind let `mix` queue for 2 s.
 - **A refusal for load ends its batch's waits at any gap.** A batch is answered whole, so a refusal hid behind a call that waited for another hidden refusal. Each link cost the client's delay.
 
 ## Figures
 
-Nine machines, whose leader's speed varied between runs. Each is one run. "Before" has LTO, which is worth about 10% of the leader's CPU, and "after" has none. The last point of the
-design was measured only for parked calls.
+Nine machines, whose leader's speed varied between runs. Each is one run. "Before" has LTO, which is worth about 10% of the leader's CPU, and "after" has none. Except for the first
+two rows, a full backlog did not yet count as overload, and only parked calls were refused with their batch.
 
 | Run | Before | After |
 |---|---|---|
-| `bulk`, 100,000 a second for 8 s: receipts a second | 44,100 | **36,700 and 35,100**. An earlier form held 45,900 over 26 s |
-| Reads wasted; p99 of refusals, ms | 22%; 87 | 4% and 8%; 38 and 53 |
+| `bulk`, 100,000 a second for 8 s: receipts a second | 44,100 | 49,400. Before a full backlog counted as overload, 36,700 and 35,100 |
+| Reads wasted; p99 of refusals, ms | 22%; 87 | 7%; 39 |
 | `bulk` over one WebSocket: receipts a second | 14,600 | 21,600, offered half as much |
 | `flood`: the others' p99, ms | 156, on another day | 78, and 72 with a far nonce |
 | `bank`, 100 ms: its slowest payment, ms | | 105 |
@@ -50,5 +50,5 @@ The gateway also has three times as many checkers now. What that gains alone was
   second. Passing hints to other followers was not built.
 - **`bank`'s overload outlasts its phase.** `mix` at 160,000 a second over HTTP uses up the generator's connections, and its other senders then resend 40,000-80,000 a second for 2 s.
   The leader is still pressed, and refuses the bank's far nonces.
-- **`bulk` is slow for the first 2 s of an overload**, at about 20,000 a second, while the credit is spent.
+- **`bulk` on a machine that others keep far beyond busy** used 46% and 94% of its disk in two runs, against 96% twice before. Its clients ran out of connections.
 - A bank on HTTP that resends after 3 s needs about 5,000 connections to catch up, with any ledger. With 2,285 it filled them with calls that waited for its next one.
