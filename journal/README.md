@@ -26,6 +26,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [connections](connections.md) | A waiting payment holds up nothing on its connection, and outlives it |
 | [sender-recovery](sender-recovery.md) | Four or eight signatures at once, with libsecp256k1 as the authority |
 | [batch-signatures](batch-signatures.md) | The leader checks the keys that followers found with one sum, and a forgery passes once in 2^64 |
+| [commit-path](commit-path.md) | Answering at the commit; copies while they are cheap, and a spare piece; what shorter timers buy |
 | [relaying](relaying.md) | Followers take turns to forward a block, so the leader sends one copy |
 | [follower-cost](follower-cost.md) | Replaced. Workers finish their own reads, and look keys up in groups |
 | [stand-ins](stand-ins.md) | Replaced. A follower reads only the values that pick a key |

@@ -106,8 +106,7 @@ had its own variant, so that they shared the load. Peak MiB:
 | **That, and no 4 MiB pages at all** | | 960; 979 | 982; 981 |
 
 Eager purging begins at 960, so the last row holds that line. The first guess, that the look-up threads were all of it, was two thirds right. Objects of 80-512 KiB
-are padded just past 512 KiB, which gives each its own pages. `MI_ENABLE_LARGE_PAGES=0` would do the same without padding, but only for those who build with our
-`CFLAGS`. The cost in CPU was not measured: the machine was too busy. Peaks are `VmHWM`, and no run had a real cap.
+were padded just past 512 KiB, which gives each its own pages. `MI_ENABLE_LARGE_PAGES=0` does the same without padding, and [later replaced it](#padding-is-not-free). The cost in CPU was not measured: the machine was too busy. Peaks are `VmHWM`, and no run had a real cap.
 
 ## Code that waiting transactions have read
 
@@ -161,3 +160,21 @@ Probably that is because `checkout`'s senders sign ahead, so an accepted payment
 
 Each of nine machines ran its node in a memory cgroup of 1,500 MiB, for a cache of 500 MB. The `overload` run and then `cold-code` took the leader to 1,325 MiB, and the followers
 to 1,372-1,374, which is where eager purging begins. None was killed. Every cgroup was at its limit throughout, because a modelled disk reads through the page cache, which counts against it.
+
+## Padding is not free
+
+Padding is never touched, but it is made of freed pages that are still resident. A block's vectors are 80-512 KiB and are kept for seconds, so a leader in a burst stood at the line where purging is eager.
+One took 4.1 million page faults for 5.5 million payments, about a tenth of its CPU. `checkout` at 62,000 for 60 s on nine machines, one run each, with a cache of 477 MiB:
+
+| | The leader's peak MiB | Page faults | p99 |
+|---|---|---|---|
+| Padded | 1,255 | 289,000 | 89 |
+| **Built without large pages** | 1,063 | 226,000 | 87 |
+
+The flag is in `.cargo/config.toml`, so a build must start from the source's folder. A test fails without it.
+
+## The last freed first
+
+Under revm a fifth of the executor's time was one instruction: mimalloc's load of the next free block. A page's blocks are mostly freed by the sealers, and all of those are handed out before one that the thread has just freed.
+Each thread now keeps its last 15 freed objects of each size up to 2 KiB. Together with fetching a call's data and cold code ahead, that took `vesting` from 30.6 µs to 25.8, and left `clearing` at 121. The two were not timed apart.
+Objects that leave the thread, such as logs, still miss. LLVM 22 crashed while it inlined this allocator, so its methods are not inlined.

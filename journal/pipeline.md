@@ -69,7 +69,7 @@ The executor's table of recent writes was a hash table with deletion. It is now 
 back in each entry. Forgetting is free, and a look-up's one miss can be fetched ahead. By the profile that took look-ups and forgetting from 3.3 µs a
 payment to 1.5-2.
 
-## What is left
+## What was left in 0.2.0
 
 The rate tripled, but the rate within p99 100 ms did not: it is 20,000-30,000 `checkout` a second. At 20,000 on a busy host, a follower's 35 ms were
 6 hinting, 4 preparing and waiting on the leader, 14 committing, and the rest trips and batching, on a network whose round trip is 3 ms. With 0.1.0's
@@ -87,3 +87,47 @@ These were not tried:
 | An arena for each batch, and building a program's result off the executor | Cache misses on the preparers and the executor |
 | The lattice hash on followers, with a lagged root | 5 µs of the leader's 105. It needs a new block format |
 | Running a lane's plans off the executor | `auction`, whose executor takes 28 µs |
+
+## Up to the burst
+
+With [forward first](windows.md#forward-first) and the [shorter commit](commit-path.md), `checkout` saturated at 50,000-59,000. Runs are single, of 10-15 s with thin LTO on nine
+machines, under one leader. Its host moves all its threads' times by 15% between runs, so a change is judged against the sealers and the applier, which it did not touch.
+
+**A wrong guess: the scheduler.** Threads waited for a core 20-50% of the time while 1.5 cores idled. Pinning the executor, and then each preparer and sealer, left the preparers' waits as they
+were. The wait is a halted vCPU's waking: about 180 µs, 7,000 times a second for the links alone.
+
+**The test was also unfair.** Leadership had moved to a fitter machine after the generator chose its followers. So the leader served an eighth of the clients, without witnesses: 1.0 reads a payment, not 0.1-0.3.
+
+| Change, each on top of the last; `checkout` at 66,000 | Preparers, µs | Over sealers and applier |
+|---|---|---|
+| Before | 31.3 | 2.05 |
+| Sixteen drafts go through all their levels before the next sixteen, and are handed over at once | 36.0 | 1.93 |
+| **A pass goes on from where it stopped for a level** | 27.8 | 1.75 |
+| A new run's empty vectors are fetched ahead. Dropped | 29.3 | 1.80 |
+
+| Tried beside it | Result |
+|---|---|
+| Blocks of at most 5 ms | p50 46 against 50, p99 86 against 79, and 9% more CPU. Dropped |
+| No helpers for sealing | Sealing took 9.0 ms against 6.2. They stay |
+| The whole heap on huge pages, never purged | 70.8 µs against 76.7, but 1,640 MB resident against 1,230 |
+| Only the small objects of the path's threads there, in 96 MiB | Nothing: 74.9 against 71.4. Dropped |
+
+`auction` and `mix` are bound by the executor instead. Its µs for `auction` at 40,000, each on top of the last:
+
+| Change | Executor | p50 / p99 |
+|---|---|---|
+| The ring's table rules out absent keys, and a window is searched where its nonce should be | 24.3 | 5% refused |
+| Jobs and their windows are fetched three ahead, in a lane's retrial too | 23.0 | 3% refused |
+| **A newcomer joins its lane untried** | 20.3 | 42 / 65 |
+
+A newcomer's first attempt only started reads that its lane would not wait for. At first later jobs still ran on a plan that lacked those who had joined, and wasted a third more reads.
+
+The ring also copied itself whenever it grew, and the profile showed the executor clearing new pages. It now grows by chunks. That was not timed by itself.
+
+`mix` at 60,000 still needs 13-15 µs of the executor, or 85% of it, so any hiccup becomes a queue. A fifth of that is admission, and a seventh is `auction`'s two further attempts. These were reasoned, and not built:
+
+| Idea | What stands in its way |
+|---|---|
+| Admission and the wait for hints on a thread of their own | They share the windows with the executor |
+| A thread that repeats a lane's last call, to read ahead of a hot counter | A call that reverts stops it, and its wasted reads have no bound |
+| The sealer merges a block's writes | It saves only one copy of lines that are in the cache |

@@ -7,6 +7,8 @@ is a tunnel. At 340 bytes a `pay`, 100,000 a second is 2.2 Gbit/s out of one mac
 
 ## The design
 
+[Later](commit-path.md), blocks were copied to everyone while that is cheap, and relayed with a spare piece.
+
 It sits beneath consensus, which sees the same messages in the same order. [Consensus](../docs/consensus.md#sending-blocks) has the rules, and
 `crates/replication/src/relay` the state machine.
 

@@ -67,3 +67,20 @@ Five nodes and the generator on one quiet 32-vCPU machine, thin LTO, programs of
 | `bundles` at 20,000 | 4,618 | 1,103 | All | 188 | 269 |
 
 So a real executor takes two to four times what one thread does alone. That gap has not been profiled.
+
+## A code for each wallet
+
+`vesting` was written after all this, and **was slower than under 0.2.0**, which carried 35,300 a second on the same nine machines. Each wallet has its own code, so no program and no stretch is used twice.
+Single runs of 6 s with thin LTO, each on top of the last:
+
+| Change | The executor's µs | Most, a second |
+|---|---|---|
+| Before | 30.6; 37 under a profiler | 30,100; 23,800 |
+| [Spare objects](memory.md#the-last-freed-first), and a call's data and cold code fetched ahead | 25.8 | 34,900 or more |
+| Only code that is in frequent use is translated | 21.4 | 39,700 |
+| **A preparer runs the call, and the executor checks its reads** | 9-10 | 48,700 |
+
+The last is the rehearsal that 0.1.0 had for every payment, and that [programs](programs.md) replaced because one hot total voids it. It is back only for calls without a program, and only for functions whose
+rehearsals have mostly stood. It takes about 20 µs of a preparer, so the leader spends 4-9% more in all, and is then bound by its cores. It does nothing for `clearing`, whose every batch moves the same balances.
+
+The preparer uses plain revm, so that the result needs no new argument. With stretches and digests it would be quicker on shared code. That was not built.

@@ -11,6 +11,7 @@ mod pay;
 mod process;
 mod progress;
 mod setup;
+mod spares;
 
 use std::path::PathBuf;
 

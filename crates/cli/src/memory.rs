@@ -8,19 +8,18 @@
 //! reads it doubles what is resident. So a node that nears its cache plus 1 GiB returns memory at
 //! once, at the price of more page faults, until it is well clear again.
 //!
-//! Nothing can return a page that a thread owns. So no object goes in mimalloc's 4 MiB pages, of which
+//! Nothing can return a page that a thread owns. So `.cargo/config.toml` builds mimalloc without its 4 MiB pages, of which
 //! each of a hundred threads would own one for each of eleven sizes. A busy thread gives up its empty
 //! pages after each return, and the API's pools do before they idle. The figures are in journal/memory.md.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ffi::{c_int, c_long};
-use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use mimalloc::MiMalloc;
+use crate::spares::{self, Spares};
 
 /// Above the cache. A leader in a burst takes up to 850 MiB, and being eager costs it a tenth of its CPU.
 const EAGER_ABOVE_BYTES: u64 = 896 << 20;
@@ -40,8 +39,6 @@ const DELAY_NEVER_REACHED_MS: c_long = 3_600_000;
 /// `mi_option_purge_delay`, in milliseconds.
 const PURGE_DELAY: c_int = 15;
 
-/// The sizes that share 4 MiB pages. A larger object has pages of its own, which any thread can free.
-const SHARING_BYTES: RangeInclusive<usize> = 80 << 10..=512 << 10;
 /// Smaller objects are too many to look at [`RETURNS`] for each.
 const TIDYING_BYTES_MIN: usize = 1024;
 
@@ -62,65 +59,50 @@ unsafe extern "C" {
 
 pub struct Allocator;
 
-/// The size to ask for. The padding is never touched, so it takes no memory unless it already did.
-#[inline]
-fn padded(size: usize) -> usize {
-    if SHARING_BYTES.contains(&size) { SHARING_BYTES.end() + 1 } else { size }
-}
-
 /// Gives up the calling thread's empty pages, once after each return.
 #[inline]
 fn tidy_if_due() {
     let returns = RETURNS.load(Relaxed);
     if RETURNS_SEEN.replace(returns) != returns {
-        mi_collect(false);
+        tidy();
     }
 }
 
-// SAFETY: each block is mimalloc's, and at least as large as was asked. mimalloc knows a block's size
-// by its address, and takes only the alignment from the layout of one that exists. A padded size is
-// far below the limit of a layout.
+fn tidy() {
+    spares::give_up();
+    mi_collect(false);
+}
+
+// None is inlined, since LLVM 22 then crashes in link-time optimisation.
+// SAFETY: each method is that of `Spares`.
 #[allow(clippy::undocumented_unsafe_blocks, reason = "the comment above is about them all")]
 unsafe impl GlobalAlloc for Allocator {
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let size = padded(layout.size());
-        if size >= TIDYING_BYTES_MIN {
+        if layout.size() >= TIDYING_BYTES_MIN {
             tidy_if_due();
         }
-        unsafe { MiMalloc.alloc(Layout::from_size_align_unchecked(size, layout.align())) }
+        unsafe { Spares.alloc(layout) }
     }
 
-    /// Not padded, since zeroing could touch the padding.
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        unsafe { Spares.alloc_zeroed(layout) }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { MiMalloc.dealloc(block, layout) }
+        unsafe { Spares.dealloc(block, layout) }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        if !SHARING_BYTES.contains(&size) && !SHARING_BYTES.contains(&layout.size()) {
-            return unsafe { MiMalloc.realloc(block, layout, size) };
-        }
-        // mimalloc would copy any padding too, and so touch it.
-        unsafe {
-            let new = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
-            if !new.is_null() {
-                new.copy_from_nonoverlapping(block, layout.size().min(size));
-                self.dealloc(block, layout);
-            }
-            new
-        }
+        unsafe { Spares.realloc(block, layout, size) }
     }
 }
 
 pub fn watch(cache_bytes: u64) -> io::Result<()> {
-    forewarn_rpc::tidy_pools_with(|| mi_collect(false));
+    forewarn_rpc::tidy_pools_with(tidy);
     let watch = move || {
         loop {
             mi_option_set(PURGE_DELAY, DELAY_NEVER_REACHED_MS);
@@ -176,14 +158,11 @@ mod tests {
         assert_eq!(mi_option_get(PURGE_DELAY), 1_000);
     }
 
+    /// Two such objects that shared a page would lie 112 KiB apart.
     #[test]
-    fn a_vector_keeps_its_contents_through_the_padded_sizes() {
-        let mut numbers = Vec::new();
-        (0..400_000u32).for_each(|number| numbers.push(number));
-        for length in [100_000, 30_000, 1_000] {
-            numbers.truncate(length);
-            numbers.shrink_to_fit();
-            assert!(numbers.iter().copied().eq(0..length as u32));
-        }
+    fn a_large_object_has_pages_of_its_own() {
+        let objects = [(); 4].map(|()| Vec::<u8>::with_capacity(100 << 10));
+        let offsets = objects.each_ref().map(|object| object.as_ptr().addr() % (64 << 10));
+        assert_eq!(offsets, [offsets[0]; 4], "build with .cargo/config.toml");
     }
 }
