@@ -37,7 +37,13 @@ impl Backend for Recovering {
         None
     }
 
-    fn submit(&self, _: Bytes, _: Option<Batch>, _: Duration) -> BoxFuture<'static, Answer> {
+    fn submit(
+        &self,
+        _: Bytes,
+        _: Option<Batch>,
+        _: std::time::Instant,
+        _: Duration,
+    ) -> BoxFuture<'static, Answer> {
         ready(Err(SubmitError::Unavailable)).boxed()
     }
 
