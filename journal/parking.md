@@ -18,8 +18,8 @@ sender's nonce, so the leader warmed 25,000 transactions a second only to find t
 
 ## Figures
 
-Nine machines, whose leader's speed varied between runs. Each is one run. "Before" has LTO, which is worth about 10% of the leader's CPU, and "after" has none. Except for the first
-two rows, a full backlog did not yet count as overload, and only parked calls were refused with their batch.
+Nine machines, whose leader's speed varied between runs. Each is one run. "Before" has LTO, which is worth about 10% of the leader's CPU, and "after" has none. For the WebSocket,
+`flood` and the quickest bank, a full backlog did not yet count as overload, and only parked calls were refused with their batch.
 
 | Run | Before | After |
 |---|---|---|
@@ -28,8 +28,8 @@ two rows, a full backlog did not yet count as overload, and only parked calls we
 | `bulk` over one WebSocket: receipts a second | 14,600 | 21,600, offered half as much |
 | `flood`: the others' p99, ms | 156, on another day | 78, and 72 with a far nonce |
 | `bank`, 100 ms: its slowest payment, ms | | 105 |
-| `bank`, 600 ms | 1,535, on another day | **3,400 and 2,100, with 8 and 298 refused** |
-| `bank`, 3 s | Never served | **1,757**, with all traffic over WebSockets |
+| `bank`, 600 ms | 1,535, on another day | **p99 1,440, with 218 of 3,022 refused**. Two earlier forms: 3,400 and 2,100, with 8 and 298 |
+| `bank`, 3 s | Never served | **2,590**, with none refused. An earlier form, with all traffic over WebSockets: 1,757 |
 
 ## What failed
 
