@@ -98,3 +98,6 @@ A request is dated by its beginning. Dating it by its last bytes was tried first
 Where the earliest and the latest time give different answers, the call gets neither. A hold-up of under 150 ms is not noticed, and is then like so much delay in the network, which no node can see.
 
 The judge had looked for that answer by its first words, which were then changed. So it checked nothing, and its own test used the old words too.
+
+**The first version doubted for too long.** For 500 ms after a hold-up it took every call to be as old as that, so as to cover the queue of new connections, and a second hold-up in that time continued the first.
+A fault test then had a late retry told `undated` by a node that had been running for 0.3 s. The queue now keeps its own date, as a socket does, and the general doubt lasts 150 ms.

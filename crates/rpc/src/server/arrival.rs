@@ -3,19 +3,24 @@
 //! That decides whether equal bytes are a duplicate or a late retry. The time of reading would not do:
 //! bytes lie in a socket for as long as the node is paused, or the connection has no room for them.
 
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
 use std::sync::Arc;
-use std::task::{Context, Poll, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::{Duration, Instant};
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::coop::has_budget_remaining;
 
 const BEAT: Duration = Duration::from_millis(50);
 /// A beat that is later than this shows that the server was held up.
 const LATE: Duration = Duration::from_millis(150);
-/// For so long afterwards, it may still be finding what came meanwhile.
-const CATCHING_UP: Duration = Duration::from_millis(500);
+/// After so long with no late beat, it has been told of every socket that became readable meanwhile.
+/// Each of those then keeps its own date, and so does the queue of new connections.
+const CATCHING_UP: Duration = Duration::from_millis(150);
 /// A server begins as after a hold-up this long, since a restart leaves connections waiting in its socket.
 const UNATTENDED: Duration = Duration::from_secs(60);
 
@@ -96,6 +101,24 @@ impl Arrivals {
         Self { waker: bell.clone().into(), bell, unread: Some(last), last }
     }
 
+    /// For a new socket whose bytes have waited with it, since `earliest`.
+    pub fn backdate(&mut self, earliest: Instant) {
+        self.unread = self.unread.min(Some(earliest));
+    }
+
+    /// For a listener: the next connection, and the earliest that it can have come.
+    pub async fn accept(&mut self, listener: &TcpListener) -> io::Result<(TcpStream, Instant)> {
+        let mut accepted = None;
+        let Ok(()) = poll_fn(|context| {
+            self.poll(context, |context| {
+                accepted = Some(ready!(listener.poll_accept(context)));
+                Poll::Ready(Ok::<_, Infallible>(false))
+            })
+        })
+        .await;
+        Ok((accepted.expect("it was ready")?.0, self.last))
+    }
+
     /// `read` returns whether it has left the socket empty.
     pub fn poll<E>(
         &mut self,
@@ -151,6 +174,16 @@ mod tests {
             let _ = arrivals.poll(context, |_| Poll::Ready(Ok::<_, ()>(true)));
             assert_eq!(arrivals.last, began);
         }
+    }
+
+    #[tokio::test]
+    async fn connections_that_queue_are_as_old_as_the_first() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, mut queue) = (listener.local_addr().unwrap(), Arrivals::new(&Vigil::new()));
+        let _clients = [(); 2].map(|()| std::net::TcpStream::connect(address).unwrap());
+        let (_, first) = queue.accept(&listener).await.unwrap();
+        std::thread::sleep(Duration::from_millis(5));
+        assert_eq!(queue.accept(&listener).await.unwrap().1, first);
     }
 
     #[test]

@@ -36,11 +36,23 @@ enum Ending {
 }
 
 impl Server {
-    pub(super) async fn converse(&self, mut stream: TcpStream, seat: &Seat) {
+    pub(super) async fn converse(
+        &self,
+        mut stream: TcpStream,
+        came: std::time::Instant,
+        seat: &Seat,
+    ) {
         // Fails only on a connection that is already dead, which the first read will report.
         let _ = stream.set_nodelay(true);
+        // Until it is known to be readable, a read would find nothing, and take it for empty.
+        let has_waited = rustix::io::ioctl_fionread(&stream).is_ok_and(|bytes| bytes > 0)
+            && stream.readable().await.is_ok();
         let (mut input, mut output) = stream.split();
-        self.talk(Input::new(&mut input, self), Output::new(&mut output), seat).await;
+        let mut input = Input::new(&mut input, self);
+        if has_waited {
+            input.arrivals.backdate(came);
+        }
+        self.talk(input, Output::new(&mut output), seat).await;
     }
 
     pub(super) async fn talk(&self, mut input: Input<'_>, output: Output<'_>, seat: &Seat) {

@@ -28,7 +28,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
-use self::arrival::Vigil;
+use self::arrival::{Arrivals, Vigil};
 use self::files::Share;
 use crate::api::Api;
 use crate::limits::DRAIN_TIMEOUT;
@@ -82,9 +82,10 @@ pub async fn serve(
     let refusals = Arc::new(Semaphore::new(share.refusals));
     let open = gauge!("forewarn_rpc_connections");
     let accept = async {
+        let mut queue = Arrivals::new(&server.vigil);
         loop {
-            let stream = match listener.accept().await {
-                Ok((stream, _)) => stream,
+            let (stream, came) = match queue.accept(&listener).await {
+                Ok(accepted) => accepted,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an API connection");
                     sleep(ACCEPT_PAUSE).await;
@@ -97,7 +98,7 @@ pub async fn serve(
                 let own_seat = seat.clone();
                 let connection = Box::pin(async move {
                     open.increment(1);
-                    own.converse(stream, &own_seat).await;
+                    own.converse(stream, came, &own_seat).await;
                     open.decrement(1);
                     drop(slot);
                 });

@@ -27,7 +27,7 @@ pub(super) struct Input<'a> {
     buffer: Vec<u8>,
     consumed: usize,
     hold: Hold,
-    arrivals: Arrivals,
+    pub arrivals: Arrivals,
 }
 
 impl<'a> Input<'a> {
