@@ -37,7 +37,8 @@ never waits.
 | One Zen 3 machine | Total CPU near 55,000, three tenths of it signatures | The leader took 160 µs a payment | [Four recoveries at once](sender-recovery.md#avx2-after-all) |
 | Nine machines, 0.1.0 | The leader's eight vCPUs in all, near 45,000 a second | Per-thread CPU; about 1.5 vCPUs are the test network's tunnel | Larger batches of forwards, and later rehearsals: from 38,900 to 49,100 saturated, one run each. Later bursts of 60,000 gave 37,800 to 59,200, by the machines, so that gain is not sure. A backlog also costs the leader its witnesses, and nearly half its rate |
 | Nine machines, `checkout`, 0.1.0 | The executor and the warmers, near 15,000-23,000: a hot total voided every rehearsal | Per-thread CPU | [A new pipeline](pipeline.md), with [programs](programs.md) and a witness for every read |
-| Nine machines, `checkout`, now | The leader's cache misses, at 49,000-70,000. For `auction` and `bulk`, its executor. The tail is the slowest follower's | The same, and each machine's stolen time | Not moved. [What is next](pipeline.md#what-is-left) |
+| Nine machines, `checkout`, 0.2.0 | The leader's cache misses, at 49,000-70,000. For `auction` and `bulk`, its executor. The tail is the slowest follower's | The same, and each machine's stolen time | [Forward first](windows.md#forward-first), [a shorter commit](commit-path.md), and [less work for each payment](pipeline.md#up-to-the-burst) |
+| Nine machines, 0.3.0 | For `checkout`, the leader's cores, near 66,000 and beyond; in a burst's second minute, its own reads. For `mix` and `auction`, its executor | `--budget` | Not moved |
 
 ## Smaller things that were tried
 
