@@ -9,6 +9,7 @@ mod backend;
 mod clock;
 mod correction;
 mod gauges;
+mod note_file;
 #[cfg(feature = "planted-bugs")]
 mod planted;
 mod remembered;

@@ -4,8 +4,6 @@
 //! this note such a log shows that it is old, and one note is enough to stop a muster that lacks its
 //! entry. A note that is stale, torn or missing only claims less.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -16,6 +14,8 @@ use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_peers::Credentials;
 use forewarn_types::{LogId, Niceness};
+
+use crate::note_file;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// Seldom enough that the log's own syncs hardly ever queue behind one.
@@ -35,9 +35,7 @@ impl Remembered {
 
     /// The default if there is no sound note.
     pub fn recall(&self) -> LogId {
-        // Damage may have left bytes past the note, which no later one overwrites.
-        let bytes = fs::read(&self.path).unwrap_or_default();
-        let text = String::from_utf8_lossy(&bytes);
+        let text = note_file::read(&self.path);
         let mut numbers = text.split(' ').map(|number| number.parse().ok());
         let mut next = || numbers.next().flatten().unwrap_or(0);
         let id = LogId { term: next(), index: next() };
@@ -75,10 +73,8 @@ impl Remembered {
         format!("{id} {}\n", keccak256(format!("{id}{}", self.cluster)))
     }
 
-    /// In place, so that it needs no room, and a process that is killed leaves one note or the other.
     fn overwrite(&self, id: LogId, syncs: bool) -> io::Result<()> {
-        let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
-        file.write_all_at(self.note(id).as_bytes(), 0)?;
+        let file = note_file::overwrite(&self.path, &self.note(id))?;
         if syncs { file.sync_data() } else { Ok(()) }
     }
 }
@@ -94,10 +90,10 @@ fn a_note_that_is_damaged_or_of_another_cluster_claims_nothing() {
     for at in 0..own.note(id).len() {
         let mut bytes = own.note(id).into_bytes();
         bytes[at] ^= 1;
-        fs::write(&own.path, bytes).unwrap();
+        std::fs::write(&own.path, bytes).unwrap();
         assert_eq!(own.recall(), LogId::default());
     }
-    fs::write(&own.path, [0xff; 4096]).unwrap();
+    std::fs::write(&own.path, [0xff; 4096]).unwrap();
     own.overwrite(id, true).unwrap();
     assert_eq!(own.recall(), id);
 }

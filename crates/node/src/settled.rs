@@ -4,17 +4,16 @@
 //! notes the newest such block. That stays true however old the note is, and needs no clock and no
 //! fsync. Its hash shows a note that is torn, or from a chain that a restore has since replaced.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 use std::time::Duration;
-use std::{io, thread};
 
 use forewarn_ledger::Ledger;
 use forewarn_types::Niceness;
 
+use crate::note_file;
 use crate::router::Router;
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -41,8 +40,8 @@ pub(crate) fn resume(
             let Some(text) = (number > noted).then(|| note(&ledger, number)).flatten() else {
                 continue;
             };
-            match overwrite(&path, &text) {
-                Ok(()) => noted = number,
+            match note_file::overwrite(&path, &text) {
+                Ok(_) => noted = number,
                 Err(_) if std::mem::replace(&mut has_warned, true) => {}
                 Err(error) => tracing::warn!("cannot write {}: {error}", path.display()),
             }
@@ -54,9 +53,7 @@ pub(crate) fn resume(
 }
 
 fn recall(path: &Path, ledger: &Ledger) -> Option<u64> {
-    // Damage may have left bytes past the note, which no later one overwrites.
-    let bytes = fs::read(path).ok()?;
-    let text = String::from_utf8_lossy(&bytes);
+    let text = note_file::read(path);
     let number = text.split_once(' ')?.0.parse().ok()?;
     text.starts_with(&note(ledger, number)?).then_some(number)
 }
@@ -65,10 +62,4 @@ fn recall(path: &Path, ledger: &Ledger) -> Option<u64> {
 fn note(ledger: &Ledger, number: u64) -> Option<String> {
     let hash = ledger.block_hash(number).or_else(|| Some(ledger.block(number).ok()??.hash))?;
     Some(format!("{number:020} {hash}\n"))
-}
-
-/// In place, so that a process that is killed leaves one note or the other.
-fn overwrite(path: &Path, text: &str) -> io::Result<()> {
-    let file = File::options().write(true).create(true).truncate(false).open(path)?;
-    file.write_all_at(text.as_bytes(), 0)
 }
