@@ -52,7 +52,7 @@ fn contract() -> Address {
 fn for_each_sample(check: impl Fn(Devnet, &[Value])) {
     let samples = fs::read_dir(samples_dir()).unwrap().map(|file| file.unwrap().path());
     let samples: Vec<_> = samples.collect();
-    for release in ["0.1.0.tar.gz", "0.2.0.tar.gz"] {
+    for release in ["0.1.0.tar.gz", "0.2.0.tar.gz", "0.3.0.tar.gz"] {
         assert!(samples.iter().any(|sample| sample.ends_with(release)));
     }
     for sample in samples {
