@@ -24,7 +24,7 @@ use crate::credentials::{names, node_name};
 use crate::{Channel, Credentials, SILENCE_MAX};
 
 const MAGIC: [u8; 4] = *b"FWPR";
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 const CALL: u8 = 255;
 const HELLO_BYTES_MAX: usize = 1024;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
