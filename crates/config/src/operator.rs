@@ -135,7 +135,7 @@ impl Host {
     }
 
     pub fn member(&self) -> Member {
-        Member { id: self.id, address: self.peers.clone() }
+        Member::new(self.id, self.peers.clone())
     }
 
     /// A host's public address may not be one of its own, so it listens on all of them. A loopback

@@ -5,7 +5,7 @@ use forewarn_types::{HintFault, Member, Members, Warming};
 use proptest::prelude::*;
 
 fn example() -> NodeConfig {
-    let members = (0..5).map(|id| Member { id, address: format!("host{id}:8578") }).collect();
+    let members = (0..5).map(|id| Member::new(id, format!("host{id}:8578"))).collect();
     let listen = Listen {
         rpc: "0.0.0.0:8545".into(),
         peers: "[::]:8578".into(),

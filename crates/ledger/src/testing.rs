@@ -127,7 +127,7 @@ impl StoppedChain {
         drop(writer);
         importer.finish(|_, _, _| None, |(): &mut (), _, _| {}).unwrap();
         let genesis = Genesis { spec, header: GenesisHeader::default(), lattice };
-        let members = (0..5).map(|id| Member { id, address: format!("node{id}.invalid:1") });
+        let members = (0..5).map(|id| Member::new(id, format!("node{id}.invalid:1")));
         create(&stopped.data_dir(), &genesis, &Members(members.collect())).unwrap();
         stopped
     }

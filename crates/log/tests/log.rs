@@ -21,7 +21,7 @@ struct Subject {
 }
 
 fn members(count: u8) -> Members {
-    Members((0..count).map(|id| Member { id, address: format!("host{id}:1") }).collect())
+    Members((0..count).map(|id| Member::new(id, format!("host{id}:1"))).collect())
 }
 
 fn blocks(entries: &[Entry]) -> impl Iterator<Item = (u64, &bytes::Bytes)> {

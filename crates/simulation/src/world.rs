@@ -132,7 +132,7 @@ impl World {
     }
 
     pub fn member(id: NodeId) -> Member {
-        Member { id, address: format!("node{id}") }
+        Member::new(id, format!("node{id}"))
     }
 
     pub fn ids(&self) -> std::ops::Range<NodeId> {

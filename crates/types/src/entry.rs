@@ -1,6 +1,7 @@
 //! The replicated log's entries. Most are blocks, but not all, so an entry's index and a block's
 //! number are different things.
 
+use alloy_primitives::B256;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,10 @@ pub struct Member {
     pub id: NodeId,
     /// `host:port` of the node's peer listener.
     pub address: String,
+    /// For a node that was added, the digest of the one certificate that holds this id. A founder has
+    /// none, and nor has a node that was added before 0.4.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<B256>,
 }
 
 /// The cluster's voters.
@@ -66,6 +71,12 @@ impl Entry {
     }
 }
 
+impl Member {
+    pub fn new(id: NodeId, address: String) -> Self {
+        Self { id, address, key: None }
+    }
+}
+
 impl Members {
     /// The fewest voters whose majority is three: the leader and the two promised followers.
     pub const VOTERS_MIN: usize = 4;
@@ -75,8 +86,12 @@ impl Members {
         self.0.iter().map(|member| member.id)
     }
 
+    pub fn get(&self, id: NodeId) -> Option<&Member> {
+        self.0.iter().find(|member| member.id == id)
+    }
+
     pub fn contains(&self, id: NodeId) -> bool {
-        self.ids().any(|member| member == id)
+        self.get(id).is_some()
     }
 
     /// How many members come before `id` in the succession to `leader`: by id, from the next one
@@ -112,24 +127,42 @@ impl Wire for LogId {
     }
 }
 
-impl Wire for Member {
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.push(self.id);
-        self.address.encode(out);
-    }
+/// Added to the count of a list in which any member has a key.
+const WITH_KEYS: u8 = 64;
 
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self { id: reader.byte()?, address: reader.read()? })
-    }
-}
-
+/// The count, and then each id and address. With keys, each of those is followed by 0, or by 1 and the key.
 impl Wire for Members {
     fn encode(&self, out: &mut Vec<u8>) {
-        self.0.encode(out);
+        let has_keys = self.0.iter().any(|member| member.key.is_some());
+        out.push(self.0.len() as u8 + if has_keys { WITH_KEYS } else { 0 });
+        for Member { id, address, key } in &self.0 {
+            out.push(*id);
+            address.encode(out);
+            out.extend(has_keys.then_some(u8::from(key.is_some())));
+            out.extend(key.iter().flatten());
+        }
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self(reader.list(Self::VOTERS_MAX)?))
+        let first = reader.byte()?;
+        let (has_keys, count) = (first & WITH_KEYS != 0, usize::from(first & !WITH_KEYS));
+        if count > Self::VOTERS_MAX {
+            return Err(DecodeError("too many members"));
+        }
+        let member = |_| {
+            let (id, address) = (reader.byte()?, reader.read()?);
+            let key = match if has_keys { reader.byte()? } else { 0 } {
+                0 => None,
+                1 => Some(reader.array()?.into()),
+                _ => return Err(DecodeError("unknown kind of key")),
+            };
+            Ok(Member { id, address, key })
+        };
+        let members: Vec<_> = (0..count).map(member).collect::<Result<_, _>>()?;
+        if has_keys != members.iter().any(|member| member.key.is_some()) {
+            return Err(DecodeError("a list of keys has none"));
+        }
+        Ok(Self(members))
     }
 }
 

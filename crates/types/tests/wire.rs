@@ -61,7 +61,8 @@ fn value() -> impl Strategy<Value = Value> {
 }
 
 fn entry() -> impl Strategy<Value = Entry> {
-    let member = (any::<u8>(), ".{0,12}").prop_map(|(id, address)| Member { id, address });
+    let member = (any::<u8>(), ".{0,12}", any::<Option<[u8; 32]>>())
+        .prop_map(|(id, address, key)| Member { id, address, key: key.map(Into::into) });
     let payload = prop_oneof![
         Just(Payload::Blank),
         vec(member, 0..9).prop_map(|members| Payload::Members(Members(members))),

@@ -170,8 +170,7 @@ fn cpu_us() -> f64 {
 
 fn start(id: NodeId, flags: &Flags, keys: &Path) -> Arc<Node> {
     let address = |id: NodeId| format!("127.0.0.{}:{}", id + 1, flags.port + u16::from(id));
-    let members =
-        Members((0..flags.members).map(|id| Member { id, address: address(id) }).collect());
+    let members = Members((0..flags.members).map(|id| Member::new(id, address(id))).collect());
     let credentials = Authority::load(keys).unwrap().issue(id).unwrap();
     let options =
         Options { id, listen: address(id), members, credentials, genesis: Default::default() };

@@ -15,7 +15,7 @@ fn any_id() -> impl Strategy<Value = LogId> {
 }
 
 fn any_payload() -> impl Strategy<Value = Payload> {
-    let member = (any::<u8>(), ".{0,12}").prop_map(|(id, address)| Member { id, address });
+    let member = (any::<u8>(), ".{0,12}").prop_map(|(id, address)| Member::new(id, address));
     prop_oneof![
         Just(Payload::Blank),
         vec(member, 0..4).prop_map(|members| Payload::Members(Members(members))),

@@ -100,7 +100,7 @@ mod tests {
     const YEAR_MS: i64 = 365 * 86_400_000;
 
     fn members(ids: impl IntoIterator<Item = NodeId>) -> Members {
-        Members(ids.into_iter().map(|id| Member { id, address: String::new() }).collect())
+        Members(ids.into_iter().map(|id| Member::new(id, String::new())).collect())
     }
 
     /// Node 0's survey, once the nodes from 1 on have answered with these errors.

@@ -13,5 +13,5 @@ pub fn members(count: NodeId) -> Members {
     let host = Ipv4Addr::new(127, high, low, CALLS.fetch_add(1, Ordering::Relaxed));
     let ports: Vec<_> = (0..count).map(|_| TcpListener::bind((host, 0)).unwrap()).collect();
     let address = |port: &TcpListener| port.local_addr().unwrap().to_string();
-    Members((0..).zip(&ports).map(|(id, port)| Member { id, address: address(port) }).collect())
+    Members((0..).zip(&ports).map(|(id, port)| Member::new(id, address(port))).collect())
 }

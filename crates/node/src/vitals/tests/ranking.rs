@@ -65,7 +65,7 @@ impl Cluster {
 
     /// Returns each handover: how long after this call, and to whom.
     fn run(&mut self, ms: u64, mut take: impl FnMut(Seen) -> Spell) -> Vec<(u64, NodeId)> {
-        let members = Members((0..9).map(|id| Member { id, address: "".into() }).collect());
+        let members = Members((0..9).map(|id| Member::new(id, String::new())).collect());
         let (began_ms, mut moves) = (self.now_ms, Vec::new());
         while self.now_ms < began_ms + ms {
             self.now_ms += PERIOD_MS;

@@ -54,7 +54,7 @@ struct Cluster {
 impl Cluster {
     /// Node 0 leads, and all have been well for a while.
     fn new() -> Self {
-        let members = Members((0..9).map(|id| Member { id, address: "".into() }).collect());
+        let members = Members((0..9).map(|id| Member::new(id, String::new())).collect());
         let rules = members.ids().map(Rule::new).collect();
         let mut cluster = Self { rules, members, leader: 0, now_ms: 0, silent: Vec::new() };
         assert_eq!(cluster.run(5000, Seen::well), []);
