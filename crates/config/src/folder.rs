@@ -10,8 +10,10 @@
 //! data/             everything else; empty it and the node fetches it again from its peers
 //! ```
 
+use std::collections::HashSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -63,6 +65,24 @@ impl NodeFolder {
     /// Reads the configuration and takes the lock: the first step of anything that uses `data/`.
     pub fn open(&self) -> Result<(NodeConfig, FolderLock), ConfigError> {
         Ok((self.load_config()?, FolderLock::take(&self.0)?))
+    }
+
+    /// Makes all that the folder holds durable. Whoever copied or edited it need not have.
+    pub fn sync(&self) -> Result<(), ConfigError> {
+        // Each may be on a volume of its own.
+        let (data, mut volumes) = (self.data(), HashSet::new());
+        let (log, store) = (data.join("log"), data.join("store"));
+        let paths = [self.0.clone(), self.config_file(), self.keys(), data, log, store];
+        paths.iter().filter(|path| path.exists()).try_for_each(|path| {
+            let mut sync = || {
+                let file = File::open(path)?;
+                if volumes.insert(file.metadata()?.dev()) {
+                    rustix::fs::syncfs(file)?;
+                }
+                Ok(())
+            };
+            sync().map_err(failed(path))
+        })
     }
 
     pub fn load_config(&self) -> Result<NodeConfig, ConfigError> {
@@ -148,17 +168,30 @@ impl FolderLock {
     }
 }
 
-/// Replaces a file atomically, making its folder if need be.
+/// Replaces a file atomically and durably, making its folder if need be.
 pub fn replace_file(path: &Path, text: &str) -> Result<(), ConfigError> {
     let write = || {
-        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        make_folder(parent(path))?;
         let draft = path.with_added_extension("new");
         let mut file = File::create(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        fs::rename(&draft, path)
+        fs::rename(&draft, path)?;
+        File::open(parent(path))?.sync_all()
     };
     write().map_err(failed(path))
+}
+
+/// Makes a folder, and those above it that are missing, so that a power cut keeps their names.
+pub fn make_folder(dir: &Path) -> io::Result<()> {
+    let is_missing = |dir: &&Path| !dir.as_os_str().is_empty() && !dir.exists();
+    let missing: Vec<_> = dir.ancestors().take_while(is_missing).collect();
+    fs::create_dir_all(dir)?;
+    missing.into_iter().try_for_each(|dir| File::open(parent(dir))?.sync_all())
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 pub(crate) fn failed(path: &Path) -> impl FnOnce(io::Error) -> ConfigError {

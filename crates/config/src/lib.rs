@@ -15,7 +15,7 @@ use std::path::PathBuf;
 pub use bytesize::ByteSize;
 use check::{check_address, check_members};
 pub use check::{parse_cache, parse_share, parse_witness_share};
-pub use folder::{FolderLock, NodeFolder, replace_file};
+pub use folder::{FolderLock, NodeFolder, make_folder, replace_file};
 pub use limits::Limits;
 pub use operator::{Host, OperatorFolder, Roster};
 pub use settings::{Cluster, Faults, Listen, LogFormat, Logging, NodeConfig, Upkeep};

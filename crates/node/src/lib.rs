@@ -52,6 +52,7 @@ const WORKERS_PER_API_THREAD: usize = 4;
 /// After a restart in place, clients wait this long for the node to catch up before they are told
 /// that it is recovering.
 const RESTART_GRACE: Duration = Duration::from_secs(10);
+const SYNC_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// What a node has even while its data folder is empty.
 struct Node {
@@ -156,6 +157,18 @@ impl Node {
         })
     }
 
+    /// Comes before any vote: a power cut could otherwise take the settings, the keys and the
+    /// genesis of a folder that was copied here moments ago, on every node at once.
+    fn sync_folder(&self) {
+        let mut is_said = false;
+        while let Err(error) = self.folder.sync() {
+            if !std::mem::replace(&mut is_said, true) {
+                tracing::error!("cannot sync the node's folder, and will keep trying: {error}");
+            }
+            thread::sleep(SYNC_RETRY_DELAY);
+        }
+    }
+
     fn try_successor(&self) -> anyhow::Result<()> {
         successor::try_out(&self.program, self.folder.dir(), &self.config.listen)
     }
@@ -214,6 +227,7 @@ async fn serve(
     let (failed, mut failure) = mpsc::channel(1);
     let for_applier = node.clone();
     thread::Builder::new().name("applier".into()).spawn(move || {
+        for_applier.sync_folder();
         if let Err(error) = applier::run(&for_applier) {
             let _ = failed.blocking_send(error);
         }

@@ -12,7 +12,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_admin::{BackupNotes, Declined, Request, Role};
 use forewarn_block::Genesis;
-use forewarn_config::{ByteSize, FolderLock, Host, Logging, NodeConfig, NodeFolder, replace_file};
+use forewarn_config::{
+    ByteSize, FolderLock, Host, Logging, NodeConfig, NodeFolder, make_folder, replace_file,
+};
 use forewarn_types::{Members, NodeId};
 
 use super::init::NewCluster;
@@ -90,7 +92,7 @@ pub fn backup(args: &BackupArgs) -> Result<()> {
     }
 
     let (dir, data) = (args.to.display(), NodeFolder::new(&args.to).data());
-    fs::create_dir_all(&args.to).with_context(|| format!("cannot make {dir}"))?;
+    make_folder(&args.to).with_context(|| format!("cannot make {dir}"))?;
     let lock = FolderLock::take(&args.to)?;
     // Two clusters may share a genesis, and terms and indexes too. Only their keys tell them apart.
     match fs::read_to_string(args.to.join(CLUSTER_FILE)) {
