@@ -29,6 +29,9 @@ impl Leader {
     pub(super) fn hold(&mut self, job: Box<Job>) {
         let seat = job.label.seat;
         self.windows.place(seat).expect("it has just had its turn").held = Some(job);
+        if self.windows.is_stranded(seat) {
+            return self.end(seat, Outcome::Dropped(Cause::EarlierNonce));
+        }
         self.windows.recount(seat);
         self.plan_review(seat.window);
     }

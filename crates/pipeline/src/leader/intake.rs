@@ -105,7 +105,9 @@ impl Leader {
             self.take_hint(source(ticket), hint);
         }
         for Stranded { ticket, sender, nonce, missing } in message.stranded {
-            if let Some(seat) = self.windows.behind(&sender, nonce, source(ticket), missing) {
+            let Some(seat) = self.windows.seat_of(&sender, nonce, source(ticket)) else { continue };
+            self.windows.note_refusal(seat, missing);
+            if self.windows.is_stranded(seat) {
                 self.end(seat, Outcome::Dropped(Cause::EarlierNonce));
             }
         }

@@ -57,8 +57,8 @@ pub(super) struct Place {
     /// Why it would be dropped, if it were overdue.
     pub cause: Cause,
     came_at: Duration,
-    /// Another call of its batch was refused, which its client cannot learn until this has ended.
-    hides_refusal: bool,
+    /// This nonce was refused in its batch, which its client cannot learn until this has ended.
+    hides_refusal: Option<u64>,
     /// The job itself, while it waits for those before it.
     pub held: Option<Box<Job>>,
     /// The same, before it is prepared.
@@ -344,11 +344,11 @@ impl Windows {
         window.open = window.places[0].nonce..end.min(first.saturating_add(NONCES_MAX));
     }
 
-    /// Whether this one's window has too many places, or too wide a span of nonces.
+    /// Whether this one's window has too many places, or reaches too far beyond its next nonce.
     pub fn is_overfull(&self, seat: Seat) -> bool {
         let window = &self.windows[seat.window];
-        let (count, span) =
-            (window.places.len(), self.highest(seat).nonce.saturating_sub(window.first()));
+        let span = window.next.map_or(0, |next| self.highest(seat).nonce.saturating_sub(next));
+        let count = window.places.len();
         count > NONCES_MAX as usize || count > 1 && span >= NONCES_MAX
     }
 
@@ -366,29 +366,34 @@ impl Windows {
         Seat { window: seat.window, nonce: last.nonce, serial: last.serial }
     }
 
-    /// Notes that a copy's batch has a refusal for the nonce `missing`. Returns its seat, if it waits for
-    /// that and no job has it, or is parked behind any gap.
-    pub fn behind(
-        &mut self,
-        sender: &Address,
-        nonce: u64,
-        source: Source,
-        missing: u64,
-    ) -> Option<Seat> {
+    /// The seat of a copy, unless it has ended.
+    pub fn seat_of(&self, sender: &Address, nonce: u64, source: Source) -> Option<Seat> {
         let index = self.of(sender)?;
-        let window = &mut self.windows[index];
-        let is_missing = window.next.is_none_or(|next| next <= missing) && !window.has(missing);
-        let is_behind_gap = nonce > window.missing();
-        let rivals = window.places.range_mut(window.first_from(nonce)..);
+        let window = &self.windows[index];
+        let rivals = window.places.range(window.first_from(nonce)..);
         let place = rivals.take_while(|it| it.nonce == nonce).find(|it| it.source == source)?;
-        place.hides_refusal = true;
-        let is_stranded = is_missing || is_behind_gap && place.parked.is_some();
-        is_stranded.then_some(Seat { window: index, nonce, serial: place.serial })
+        Some(Seat { window: index, nonce, serial: place.serial })
+    }
+
+    /// Notes that a job's batch has a refusal for the nonce `missing`.
+    pub fn note_refusal(&mut self, seat: Seat, missing: u64) {
+        self.place(seat).expect("it has a place").hides_refusal = Some(missing);
+    }
+
+    /// Whether it is known to wait for a nonce that was refused in its batch and that no job has, or
+    /// hides such a refusal while it is parked behind any gap.
+    pub fn is_stranded(&mut self, seat: Seat) -> bool {
+        let window = &mut self.windows[seat.window];
+        let place = &window.places[window.find(seat).expect("it has a place")];
+        let (Some(next), Some(missing)) = (window.next, place.hides_refusal) else { return false };
+        next <= missing && !window.has(missing)
+            || place.parked.is_some() && seat.nonce > window.missing()
     }
 
     /// The seats that keep a refusal from their clients while their sender stands at a gap, highest first.
     pub fn hiding(&self, window: usize) -> Vec<Seat> {
-        let places = self.windows[window].places.iter().rev().filter(|it| it.hides_refusal);
+        let places =
+            self.windows[window].places.iter().rev().filter(|it| it.hides_refusal.is_some());
         let seats = places.map(|it| Seat { window, nonce: it.nonce, serial: it.serial });
         let gap = self.windows[window].gap();
         seats.take_while(|it| gap.is_some_and(|gap| gap < it.nonce)).collect()

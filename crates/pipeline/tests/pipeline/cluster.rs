@@ -145,6 +145,15 @@ impl Cluster {
         wallets: usize,
         more: impl IntoIterator<Item = (Key, Value)>,
     ) -> Self {
+        Self::with_cold_state(code, wallets, more, [])
+    }
+
+    pub fn with_cold_state(
+        code: &[u8],
+        wallets: usize,
+        more: impl IntoIterator<Item = (Key, Value)>,
+        cold: impl IntoIterator<Item = (Key, Value)>,
+    ) -> Self {
         static WALLETS: LazyLock<Vec<Wallet>> =
             LazyLock::new(|| (0..WALLETS_MAX).map(Wallet::new).collect());
         let mut wallets = WALLETS[..wallets].to_vec();
@@ -153,7 +162,7 @@ impl Cluster {
         let accounts = wallets.iter().map(|it| (Key::Account(it.address), Value::Account(funded)));
         let warm: Vec<_> = accounts.chain(contract(CONTRACT, code)).chain(more).collect();
         let slots = (1..=SLOTS).map(|n| (slot(n), Value::slot(U256::from(n * 7919 % SLOTS + 1))));
-        let plain = MemoryState(slots.chain(warm.clone()).collect());
+        let plain = MemoryState(slots.chain(cold).chain(warm.clone()).collect());
         let state = State::simulated(plain.0.clone(), 64 << 20, BUCKET_BITS, 1);
         for key in warm.iter().map(|it| it.0).chain([slot(0), Key::Account(SPEC.coinbase)]) {
             state.load_blocking(key, Priority::Needed).unwrap();

@@ -2,11 +2,11 @@
 
 use alloy_primitives::{U256, hex};
 use forewarn_ledger::testing::{Wallet, contract};
-use forewarn_pipeline::gateway::{Batch, Checked};
+use forewarn_pipeline::gateway::{Batch, Call, Checked, Effects};
 use forewarn_pipeline::protocol::Upward;
-use forewarn_types::{Account, Refusal, Value};
+use forewarn_types::{Account, Key, Refusal, Value};
 
-use crate::cluster::{CONTRACT, Cluster, GATEWAYS, LEADER, call, check, ms, pay};
+use crate::cluster::{CONTRACT, Caller, Cluster, GATEWAYS, LEADER, call, check, ms, pay};
 
 pub fn pay_at(nonce: u64) -> impl Fn(&mut Wallet) -> Checked {
     move |wallet| {
@@ -129,7 +129,7 @@ fn a_withdrawn_copy_never_runs() {
         cluster.reads_per_tick = 1;
         cluster.send(0, pay_at(0));
         assert!(cluster.settle_receipted() < 50);
-        assert_eq!(cluster.plain.0[&forewarn_types::Key::Account(early.sender)].account().nonce, 1);
+        assert_eq!(cluster.plain.0[&Key::Account(early.sender)].account().nonce, 1);
     }
 }
 
@@ -200,4 +200,56 @@ fn a_refusal_for_load_is_not_hidden_by_calls_of_its_batch_that_wait_at_other_gap
     cluster.send(0, pay_at(0));
     cluster.settle();
     assert_eq!(cluster.included.len(), 2001, "those of other requests wait on");
+}
+
+/// A sender whose next nonce is `next`, which the leader will know only at the turn of one of its jobs.
+fn unknown_at(next: u64) -> Cluster {
+    let wallet = Wallet::new(0);
+    let account = Account { balance: U256::from(1u128 << 80), nonce: next, ..Account::default() };
+    let cold = [(Key::Account(wallet.address), Value::Account(account))];
+    let mut cluster = Cluster::with_cold_state(&[0], 0, [], cold);
+    cluster.wallets.push(wallet);
+    cluster
+}
+
+/// Sends a batch with an invalid payment for the nonce `refused`, and valid ones for `nonces`.
+fn batch_with_refusal(cluster: &mut Cluster, refused: u64, nonces: &[u64]) {
+    let (batch, now) = (Some(Batch::default()), cluster.now());
+    let call = Call { client: Caller(0), at: now, earliest: now, batch: batch.clone() };
+    let (invalid, why) = (pay_at(refused)(&mut cluster.wallets[0]), Refusal::Invalid("gas".into()));
+    cluster.gateways[0].refuse(&invalid, call, why, &mut Effects::default());
+    for nonce in nonces {
+        let payment = pay_at(*nonce)(&mut cluster.wallets[0]);
+        cluster.submit_in(batch.clone(), 0, payment);
+    }
+    cluster.settle();
+}
+
+#[test]
+fn a_refusal_for_a_nonce_that_is_long_used_strands_nothing() {
+    // With the second, the new payment is parked at first.
+    for next in [4, 1000] {
+        let mut cluster = unknown_at(next);
+        batch_with_refusal(&mut cluster, 0, &[2, next]);
+        assert!(matches!(cluster.fates[0].refusal(), Some(Refusal::NonceTooLow { .. })));
+        assert!(cluster.fates[1].receipt().is_some(), "{:?}", cluster.fates[1]);
+    }
+}
+
+#[test]
+fn a_refusal_for_the_next_nonce_strands_its_batch_as_soon_as_that_is_known() {
+    let mut cluster = unknown_at(4);
+    batch_with_refusal(&mut cluster, 4, &[5, 6, 1000]);
+    for (fate, within) in cluster.fates.iter().zip([30, 30, 530]) {
+        assert_eq!(fate.refusal(), Some(&Refusal::Stranded));
+        assert!(fate.end.as_ref().is_some_and(|(took, _)| *took < ms(within)), "{fate:?}");
+    }
+}
+
+#[test]
+fn an_old_repeat_does_not_shut_out_the_next_nonce() {
+    let mut cluster = unknown_at(20_000);
+    let [_, new] = [0, 20_000].map(|nonce| cluster.send(0, pay_at(nonce)));
+    cluster.settle();
+    assert!(cluster.fates[new].receipt().is_some(), "{:?}", cluster.fates[new]);
 }
