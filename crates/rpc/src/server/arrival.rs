@@ -15,8 +15,9 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::coop::has_budget_remaining;
 
-const BEAT: Duration = Duration::from_millis(50);
-/// A beat that is later than this shows that the server was held up.
+/// A hold-up between two beats cannot be seen, so every date is one or two of these early.
+const BEAT: Duration = Duration::from_millis(5);
+/// A beat that is later than this may have left more sockets readable than one look at them shows.
 const LATE: Duration = Duration::from_millis(150);
 /// After so long with no late beat, it has been told of every socket that became readable meanwhile.
 /// Each of those then keeps its own date, and so does the queue of new connections.
@@ -30,17 +31,23 @@ pub(super) struct Vigil(Arc<Mutex<Beats>>);
 
 struct Beats {
     last: Instant,
+    /// The beat before. The runtime has looked at its sockets since, which it may not have since the last.
+    looked: Instant,
     /// When the last hold-up began, and when the server will have caught up with it.
     lapse: (Instant, Instant),
 }
 
 impl Beats {
-    fn earliest(&self, now: Instant) -> Instant {
-        match self.lapse {
-            (began, until) if now.min(self.last) < until => began,
-            _ if now > self.last + LATE => self.last,
-            _ => now,
+    fn earliest(&self) -> Instant {
+        let (began, until) = self.lapse;
+        if self.last < until { began } else { self.looked }
+    }
+
+    fn beat(&mut self, now: Instant) {
+        if now > self.last + LATE {
+            self.lapse = (self.earliest(), now + CATCHING_UP);
         }
+        self.looked = std::mem::replace(&mut self.last, now);
     }
 }
 
@@ -48,24 +55,20 @@ impl Vigil {
     pub fn new() -> Self {
         let now = Instant::now();
         let lapse = (now.checked_sub(UNATTENDED).unwrap_or(now), now + CATCHING_UP);
-        Self(Arc::new(Mutex::new(Beats { last: now, lapse })))
+        Self(Arc::new(Mutex::new(Beats { last: now, looked: now, lapse })))
     }
 
     /// Runs beside the connections, for as long as the server does.
     pub async fn keep(&self) {
         loop {
             tokio::time::sleep(BEAT).await;
-            let (mut beats, now) = (self.0.lock(), Instant::now());
-            if now > beats.last + LATE {
-                beats.lapse = (beats.earliest(now), now + CATCHING_UP);
-            }
-            beats.last = now;
+            self.0.lock().beat(Instant::now());
         }
     }
 
     /// Of bytes that the server notices now.
     fn earliest(&self) -> Instant {
-        self.0.lock().earliest(Instant::now())
+        self.0.lock().earliest()
     }
 }
 
@@ -125,15 +128,17 @@ impl Arrivals {
         context: &mut Context,
         read: impl FnOnce(&mut Context) -> Poll<Result<bool, E>>,
     ) -> Poll<Result<(), E>> {
+        // Before the bell is looked at, so that it also dates bytes which ring during the read.
+        let before = self.bell.vigil.earliest();
         let rung = self.bell.rung.lock().take();
         self.bell.task.register(context.waker());
         // A task that has used up its turn is refused a read, whatever the socket holds.
-        let (may_read, before) = (has_budget_remaining(), self.bell.vigil.earliest());
+        let may_read = has_budget_remaining();
         let Poll::Ready(is_empty) = read(&mut Context::from_waker(&self.waker))? else {
             self.unread = self.unread.or(rung).filter(|_| !may_read);
             return Poll::Pending;
         };
-        self.last = self.unread.or(rung).unwrap_or_else(|| self.bell.vigil.earliest());
+        self.last = self.unread.or(rung).unwrap_or(before);
         // Just after a hold-up, what follows may be what a full socket had kept out.
         self.unread = Some(if is_empty { before } else { self.last });
         Poll::Ready(Ok(()))
@@ -148,20 +153,18 @@ mod tests {
     fn bytes_are_as_old_as_the_hold_up_in_which_they_may_have_come() {
         let start = Instant::now();
         let at = |ms| start + Duration::from_millis(ms);
-        let mut beats = Beats { last: at(1000), lapse: (start, start) };
-        assert_eq!([1040, 4000].map(|ms| beats.earliest(at(ms))), [at(1040), at(1000)]);
-        beats = Beats { last: at(4000), lapse: (at(1000), at(4500)) };
-        assert_eq!([4010, 9000].map(|ms| beats.earliest(at(ms))), [at(1000); 2]);
-        beats.last = at(4500);
-        assert_eq!(beats.earliest(at(4510)), at(4510));
+        let mut beats = Beats { last: at(995), looked: at(990), lapse: (start, start) };
+        let earliest = [1000, 1120, 1125, 4000, 4100, 4145, 4150].map(|ms| {
+            beats.beat(at(ms));
+            beats.earliest()
+        });
+        assert_eq!(earliest, [995, 1000, 1120, 1120, 1120, 1120, 4145].map(at));
     }
 
     #[test]
     fn a_new_server_takes_its_first_bytes_for_older_than_itself() {
         let started = Instant::now();
-        let vigil = Vigil::new();
-        let beats = vigil.0.lock();
-        assert!(beats.earliest(beats.last) + Duration::from_secs(10) < started);
+        assert!(Vigil::new().earliest() + Duration::from_secs(10) < started);
     }
 
     #[test]
@@ -177,6 +180,32 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn bytes_are_no_younger_than_they_are_after_a_brief_hold_up() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, vigil) = (listener.local_addr().unwrap(), Vigil::new());
+        let mut queue = Arrivals::new(&vigil);
+        let clients = async {
+            tokio::time::sleep(2 * CATCHING_UP).await;
+            for held_ms in [1, 4, 20, 60, 120] {
+                let client = async {
+                    // The listener is found empty first.
+                    tokio::time::sleep(BEAT).await;
+                    let _stream = std::net::TcpStream::connect(address).unwrap();
+                    let came_by = Instant::now();
+                    std::thread::sleep(Duration::from_millis(held_ms));
+                    came_by
+                };
+                let (accepted, came_by) = tokio::join!(queue.accept(&listener), client);
+                assert!(accepted.unwrap().1 <= came_by, "held up for {held_ms} ms");
+            }
+        };
+        tokio::select! {
+            () = vigil.keep() => {}
+            () = clients => {}
+        }
+    }
+
+    #[tokio::test]
     async fn connections_that_queue_are_as_old_as_the_first() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, mut queue) = (listener.local_addr().unwrap(), Arrivals::new(&Vigil::new()));
@@ -188,12 +217,13 @@ mod tests {
 
     #[test]
     fn bytes_that_wait_behind_others_are_as_old_as_those() {
-        let (vigil, now) = (Vigil::new(), Instant::now());
-        // So that a slow test is no hold-up.
-        *vigil.0.lock() = Beats { last: now + UNATTENDED, lapse: (now, now) };
+        let vigil = Vigil::new();
         let mut arrivals = Arrivals::new(&vigil);
         let mut read = |result: Poll<bool>| {
             let context = &mut Context::from_waker(Waker::noop());
+            // Two beats, and a slow test is no hold-up.
+            let now = Instant::now();
+            *vigil.0.lock() = Beats { last: now, looked: now, lapse: (now, now) };
             let _ = arrivals.poll(context, |_| result.map(Ok::<_, ()>));
             (arrivals.last, Instant::now())
         };
