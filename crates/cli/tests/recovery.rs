@@ -3,8 +3,6 @@
 mod harness;
 
 use std::fs;
-use std::io::Write;
-use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -709,33 +707,4 @@ fn equal_bytes_do_not_both_succeed_because_their_node_was_paused() {
             client.try_call("eth_sendRawTransactionSync", params).ok().filter(|it| *it == receipt)
         });
     }
-}
-
-#[test]
-fn a_duplicate_that_waits_out_a_restart_does_not_succeed() {
-    let mut cluster = Cluster::start(5);
-    let (id, raw) = (cluster.nodes.follower(), cluster.wallet.pay(Address::repeat_byte(0x77), 1));
-    let (nodes, leader) = (&cluster.nodes, cluster.nodes.leader());
-    let send = |raw: &[u8]| {
-        let params = json!([alloy_primitives::hex::encode_prefixed(raw)]);
-        nodes.client(id).try_call("eth_sendRawTransactionSync", params)
-    };
-    // A request that is not whole keeps the old run from ending.
-    let mut holder = TcpStream::connect(nodes.url(id).trim_start_matches("http://")).unwrap();
-    holder.write_all(b"POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\n\r\n").unwrap();
-    std::thread::scope(|scope| {
-        scope.spawn(|| succeeds(&mut nodes.command(&["restart", &id.to_string()])));
-        let log = || fs::read_to_string(nodes.node_dir(id).join("node.log")).unwrap();
-        eventually("it begins to stop", || log().split_once("request=Restart")?.1.find("stopping"));
-        nodes.client(leader).send(&raw);
-        let duplicate = scope.spawn(|| (send(&raw), Instant::now()));
-        std::thread::sleep(Duration::from_secs(3));
-        let released = Instant::now();
-        drop(holder);
-        match duplicate.join().unwrap() {
-            // The new run may be so slow that it has itself known the block for 2 s.
-            (Ok(_), at) => assert!(at >= released + Duration::from_secs(2)),
-            (Err(error), _) => assert_eq!(error["code"], 4, "{error}"),
-        }
-    });
 }

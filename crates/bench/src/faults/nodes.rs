@@ -1,7 +1,7 @@
 //! A devnet whose nodes are our own children, and the things that can be done to one of them.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{BufRead, BufReader, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -24,6 +24,8 @@ use crate::{cluster, system};
 
 /// How long a running node may take to see that its clock has been shifted.
 const CLOCK_LAG: Duration = Duration::from_secs(2);
+/// What each run of a node logs as it begins to answer.
+const CAUGHT_UP: &str = "caught up head=";
 
 /// A seat, which is a set of ports, and the member that has it. The record names nodes by seat.
 pub(super) struct Node {
@@ -40,6 +42,8 @@ pub(super) struct Node {
     cluster_dir: PathBuf,
     dir: PathBuf,
     process: Option<Child>,
+    /// How much of its log has been read, and when.
+    log_read: (u64, u64),
     /// Whether its files, or its old copy, may hold damage that it has had no cause to find.
     flipped: bool,
     network: Arc<Network>,
@@ -81,6 +85,7 @@ pub(super) async fn create(
             cluster_dir: dir.into(),
             dir: PathBuf::new(),
             process: None,
+            log_read: (0, 0),
             flipped: false,
             network: network.clone(),
             recorder: recorder.clone(),
@@ -97,6 +102,7 @@ impl Node {
     /// Gives the seat to the member `id`, whose folder exists, and puts it behind the proxy.
     fn take_seat(&mut self, id: usize) -> Result<()> {
         (self.id, self.dir, self.flipped) = (id, self.cluster_dir.join(format!("node{id}")), false);
+        self.log_read.0 = 0;
         network::move_behind_proxy(&self.dir, self.endpoint.address.port())?;
         self.vacant.store(false, Relaxed);
         self.keep_old_copy()
@@ -187,6 +193,22 @@ impl Node {
         let status = self.process.as_mut()?.try_wait().ok()??;
         self.process = None;
         Some(status)
+    }
+
+    /// Records the runs that have caught up since the last call.
+    pub fn read_log(&mut self) -> Result<()> {
+        let Ok(mut log) = File::open(self.dir.join("node.log")) else { return Ok(()) };
+        let after = std::mem::replace(&mut self.log_read.1, self.recorder.now());
+        log.seek(SeekFrom::Start(self.log_read.0))?;
+        let (mut log, mut line) = (BufReader::new(log), Vec::new());
+        while log.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
+            self.log_read.0 += line.len() as u64;
+            if String::from_utf8_lossy(&std::mem::take(&mut line)).contains(CAUGHT_UP) {
+                let by = self.recorder.now();
+                self.recorder.put(Event::CaughtUp { after, by, node: self.seat });
+            }
+        }
+        Ok(())
     }
 
     pub fn last_words(&self) -> String {

@@ -45,6 +45,12 @@ pub(super) enum Event {
         at: u64,
         node: usize,
     },
+    /// A run of this node caught up between these times, by its log. It may have restarted by itself.
+    CaughtUp {
+        after: u64,
+        by: u64,
+        node: usize,
+    },
     /// A node stopped by itself, or did not come back when it could have.
     Outage {
         at: u64,

@@ -340,6 +340,7 @@ impl Injector {
         self.tend_change()?;
         for (id, (node, health)) in self.nodes.iter_mut().zip(&mut self.health).enumerate() {
             node.tend_clock()?;
+            node.read_log()?;
             let stopping = matches!(health, Health::Struck { stopping: true, .. });
             if let Some(status) = node.reap().filter(|status| !(stopping && status.success())) {
                 let words = node.last_words();

@@ -33,7 +33,7 @@ pub(super) struct History<'a> {
     served: HashMap<usize, Progress>,
     /// Each fault's time, with its aftermath.
     troubles: Vec<Range<u64>>,
-    /// When each node may have begun a new run. A damaged one restarts by itself, at any later time.
+    /// When each run of a node may have caught up.
     restarts: Vec<(usize, Range<u64>)>,
     /// When each node was stopped, with a second to read what came meanwhile.
     pauses: Vec<(usize, Range<u64>)>,
@@ -152,13 +152,11 @@ impl<'a> History<'a> {
                 self.blocks.insert(block.number, block);
                 return Ok(());
             }
-            Event::Started { at, node } => {
-                self.restarts.push((*node, *at..*at));
+            Event::CaughtUp { after, by, node } => {
+                self.restarts.push((*node, *after..*by));
                 return Ok(());
             }
             Event::Fault { at, held_ms, kind, nodes } => {
-                let damaged = nodes.iter().filter(|_| kind == "flip");
-                self.restarts.extend(damaged.map(|node| (*node, *at..u64::MAX)));
                 let paused = nodes.iter().filter(|_| ["pause", "stall"].contains(&kind.as_str()));
                 self.pauses.extend(paused.map(|node| (*node, *at..at + 1_000 * (held_ms + 1_000))));
                 self.troubles.push(*at..at + 1_000 * held_ms + AFTERMATH);
@@ -256,7 +254,7 @@ impl<'a> History<'a> {
         self.served.get(&node)?.reached(block)
     }
 
-    pub fn may_have_restarted(&self, node: usize, during: Range<u64>) -> bool {
+    pub fn may_have_caught_up(&self, node: usize, during: Range<u64>) -> bool {
         let overlaps = |at: &Range<u64>| at.start <= during.end && during.start <= at.end;
         self.restarts.iter().any(|(restarted, at)| *restarted == node && overlaps(at))
     }

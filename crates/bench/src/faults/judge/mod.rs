@@ -123,7 +123,7 @@ pub(super) fn judge(events: &[Event]) -> Result<Verdict> {
                 let what = || complaint.clone().unwrap_or_default();
                 verdict.check(Promise::Replayable, complaint.is_none(), what);
             }
-            Event::Opening(_) | Event::Block(_) => {}
+            Event::Opening(_) | Event::Block(_) | Event::CaughtUp { .. } => {}
         }
     }
     for transaction in history.transactions.values() {

@@ -44,11 +44,13 @@ pub(super) fn transaction(history: &History, transaction: &Transaction, verdict:
         format!("{successes} calls succeeded for {signed:?}, among {inside:?}")
     });
 
-    // Later ones get the original answer. A restart or a pause may leave a node unsure, but never mistaken.
+    // Later ones get the original answer. A node may be unsure in a run's first 2 s or after a pause, but never mistaken.
     for sent in sends.iter().filter(|sent| is_duplicate(sent) || is_undated(sent)) {
         let Some(known) = history.served_at(sent.span.node, block) else { continue };
+        // A run logs that it has caught up just after it begins to answer.
+        let lately = sent.span.start.saturating_sub(WINDOW)..sent.span.end + SECOND;
         let may_be_unsure = is_undated(sent)
-            && (history.may_have_restarted(sent.span.node, known..sent.span.end)
+            && (history.may_have_caught_up(sent.span.node, lately)
                 || history.may_have_lain(sent.span, known + WINDOW + SECOND));
         let is_late = sent.span.start > known + WINDOW + SECOND && !may_be_unsure;
         verdict.check(Promise::ResubmissionIsSafe, !is_late, || {

@@ -329,11 +329,18 @@ fn a_node_is_unsure_only_of_what_is_committed_and_only_after_a_restart_or_a_paus
     assert_eq!(broken_with([unsure(2, 11)]), [SuccessMeansCommitted]);
     let after = |event| broken_with([event, unsure(0, 2 * LATER)]);
     let fault = |kind: &str| Event::Fault { at: 0, kind: kind.into(), nodes: vec![0], held_ms: 1 };
-    assert_eq!([after(Event::Started { at: LATER, node: 0 }), after(fault("flip"))], [[]; 2]);
-    for event in [(0, 0), (LATER, 1)].map(|(at, node)| Event::Started { at, node }) {
-        assert_eq!(after(event), [ResubmissionIsSafe]);
-    }
-    assert_eq!(after(fault("pause")), [ResubmissionIsSafe]);
+    let caught_up = |by, node| Event::CaughtUp { after: by - 10, by, node };
+    let (window, asked) = (2_000_000, 2 * LATER);
+    let unexcused = [
+        Event::Started { at: LATER, node: 0 },
+        fault("flip"),
+        fault("pause"),
+        caught_up(asked - window - 1, 0),
+        caught_up(asked + window, 0),
+        caught_up(asked, 1),
+    ];
+    assert_eq!(unexcused.map(after), [[ResubmissionIsSafe]; 6]);
+    assert_eq!([asked - window, asked].map(|by| after(caught_up(by, 0))), [[]; 2]);
     let pause = |at, node| Event::Fault {
         at,
         kind: "pause".into(),

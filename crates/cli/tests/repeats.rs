@@ -1,0 +1,68 @@
+//! Equal bytes succeed once, however long a real node leaves the second call unread.
+
+mod harness;
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+use alloy_primitives::{Address, hex};
+use harness::{Devnet, Signal, Wallet, eventually, succeeds};
+use serde_json::{Value, json};
+
+const WINDOW: Duration = Duration::from_secs(2);
+
+fn connect(nodes: &Devnet, id: u8) -> TcpStream {
+    TcpStream::connect(nodes.url(id).trim_start_matches("http://")).unwrap()
+}
+
+/// When this returns, the call has reached the node's socket.
+fn write_call(nodes: &Devnet, id: u8, raw: &[u8]) -> TcpStream {
+    let (method, params) = ("eth_sendRawTransactionSync", [hex::encode_prefixed(raw)]);
+    let body = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params }).to_string();
+    let head = "POST / HTTP/1.1\r\nHost: x\r\nConnection: close\r\nContent-Type: application/json";
+    let request = format!("{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    let mut stream = connect(nodes, id);
+    stream.write_all(request.as_bytes()).unwrap();
+    stream
+}
+
+fn read_answer(mut stream: TcpStream) -> Value {
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap()
+}
+
+#[test]
+fn a_duplicate_that_waits_out_a_restart_does_not_succeed() {
+    let (nodes, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let (id, leader) = (nodes.follower(), nodes.leader());
+    let log = || fs::read_to_string(nodes.node_dir(id).join("node.log")).unwrap();
+    let others = || nodes.ids().into_iter().filter(|other| *other != id);
+    // The second time, the new run has known the block for over 2 s when it reads the call.
+    for catching_up in [Duration::ZERO, WINDOW + Duration::from_millis(1500)] {
+        // A request that is not whole keeps the old run from ending.
+        let (mut holder, logged) = (connect(&nodes, id), log().len());
+        holder.write_all(b"POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\n\r\n").unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| succeeds(&mut nodes.command(&["restart", &id.to_string()])));
+            eventually("it begins to stop", || {
+                log()[logged..].split_once("request=Restart")?.1.find("stopping")
+            });
+            let (receipt, duplicate) = eventually("a repeat comes within the 2 s", || {
+                let (raw, began) = (wallet.pay(Address::repeat_byte(0x77), 1), Instant::now());
+                let sent = (nodes.client(leader).send(&raw), write_call(&nodes, id, &raw));
+                (began.elapsed() < WINDOW).then_some(sent)
+            });
+            std::thread::sleep(WINDOW + Duration::from_millis(500));
+            others().for_each(|other| nodes.signal(other, Signal::STOP));
+            drop(holder);
+            std::thread::sleep(catching_up);
+            others().for_each(|other| nodes.signal(other, Signal::CONT));
+            let answer = read_answer(duplicate);
+            assert_eq!(answer["error"]["code"], 4, "{answer}");
+            assert_eq!(answer["error"]["data"], receipt["transactionHash"]);
+        });
+    }
+}
