@@ -15,6 +15,9 @@ use crate::{ChangeError, FollowerStatus, Message, Output};
 
 /// A follower this close to the commit is as good a successor as any: its answers are on their way.
 const SUCCESSOR_SLACK_ENTRIES: u64 = 8;
+/// A follower may store nothing for this many times as long as its leader, since a new term costs it
+/// several writes.
+const FOLLOWER_STALLS: u64 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Leadership {
@@ -150,10 +153,17 @@ impl Core {
         }
         self.advance_transfer();
         self.advance_change();
+        let (now_ms, last_index) = (self.now_ms, self.log.last_index);
+        if let Seat::Leading(leadership) = &mut self.seat {
+            leadership.followers.values_mut().for_each(|it| it.note_storing(last_index, now_ms));
+        }
         let Seat::Leading(leadership) = &self.seat else { return };
         // Followers that wait for a barrier do not count. If they are needed, it can never
         // commit, and only a muster will do.
-        let usable = |progress: &Progress| !matches!(progress.trust, Trust::Waiting { .. });
+        let usable = |progress: &Progress| {
+            !matches!(progress.trust, Trust::Waiting { .. })
+                && progress.is_storing(now_ms, FOLLOWER_STALLS * self.config.stall_ms)
+        };
         if !self.quorums().all(|voters| self.hears_majority(voters, usable)) {
             self.resign(None);
             // Its log is the best, so a muster would be waiting for it.

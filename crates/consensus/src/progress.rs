@@ -22,6 +22,9 @@ pub(crate) struct Progress {
     /// The last call of the roll that it answered.
     pub present_at: u64,
     matched_at_last_beat: u64,
+    durable_at_last_beat: u64,
+    /// When it was last seen to store something, or to have nothing to store.
+    stored_ms: u64,
     /// The last index and size of each message that is not yet durable there.
     in_flight: VecDeque<(u64, u64)>,
     in_flight_bytes: u64,
@@ -56,6 +59,8 @@ impl Progress {
             commit_sent: 0,
             present_at: 0,
             matched_at_last_beat: 0,
+            durable_at_last_beat: 0,
+            stored_ms: now_ms,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
         }
@@ -119,6 +124,20 @@ impl Progress {
         let stuck = self.matched == self.matched_at_last_beat && self.matched + 1 < self.next;
         self.matched_at_last_beat = self.matched;
         self.probing || stuck
+    }
+
+    /// Called once a heartbeat, with the index of the leader's last entry.
+    pub fn note_storing(&mut self, last_index: u64, now_ms: u64) {
+        let has_moved =
+            std::mem::replace(&mut self.durable_at_last_beat, self.durable) < self.durable;
+        if has_moved || self.durable >= last_index {
+            self.stored_ms = now_ms;
+        }
+    }
+
+    /// One that only answers, because its disk is full or no entries reach it, is no help in a commit.
+    pub fn is_storing(&self, now_ms: u64, stall_ms: u64) -> bool {
+        now_ms <= self.stored_ms + stall_ms
     }
 
     pub fn admission(&self) -> Option<Admission> {

@@ -71,6 +71,18 @@ fn a_silent_leader_is_replaced_even_with_three_more_dead() {
 }
 
 #[test]
+fn a_leader_that_is_heard_but_cannot_commit_is_replaced() {
+    assert_within(6_000, "leader reaches four, and one has a full disk", |world, leader| {
+        world.stall_disk(others(leader)[0], 60_000, true);
+        for &far in &others(leader)[4..] {
+            world.cut(leader, far);
+            world.cut(far, leader);
+        }
+        succession_ms(world, leader)
+    });
+}
+
+#[test]
 fn a_leader_that_hears_nobody_resigns() {
     assert_within(900, "leader deaf", |world, leader| {
         others(leader).into_iter().for_each(|id| world.cut(id, leader));
