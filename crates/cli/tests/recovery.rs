@@ -1,6 +1,12 @@
 //! Real clusters that stop, and start again on old or damaged disks. No receipt may be lost.
 
+#[path = "recovery/disks.rs"]
+mod disks;
+#[path = "recovery/forced.rs"]
+mod forced;
 mod harness;
+#[path = "recovery/waits.rs"]
+mod waits;
 
 use std::fs;
 use std::path::PathBuf;
@@ -323,16 +329,8 @@ fn a_store_that_is_ahead_of_every_other_gets_its_log_back_in_a_cold_start() {
     let mut cluster = Cluster::start(5);
     cluster.pay(10);
     cluster.kill(0..5);
-    let (disk, data) = (Disk::cached().unwrap(), cluster.data(0));
-    let log = Log::read_only(&data.join("log"), disk.clone()).unwrap();
-    let ledger =
-        forewarn_ledger::Ledger::open(&data, disk, log.clone(), Default::default()).unwrap();
-    for index in ledger.position().index + 1..=log.commit_mark().unwrap().index {
-        ledger.apply(&log.entries(index, 1).unwrap()[0], None).unwrap();
-    }
-    ledger.store().flush().unwrap();
-    drop(ledger);
-    fs::remove_dir_all(data.join("log")).unwrap();
+    cluster.flush_store(0);
+    fs::remove_dir_all(cluster.data(0).join("log")).unwrap();
     cluster.run(0..5);
     cluster.check();
 }

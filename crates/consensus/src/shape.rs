@@ -66,6 +66,12 @@ impl LogShape {
         self.rosters().iter().nth_back(1).map(|(_, members)| members)
     }
 
+    /// The newest members, after those that a change which never committed would leave in force.
+    pub fn last_rosters(&self) -> Vec<Members> {
+        let newest = self.members.last().map(|(_, members)| members);
+        self.members_before_unsettled(0).into_iter().chain(newest).cloned().collect()
+    }
+
     /// Index 0 names the empty prefix that all logs share.
     pub fn id_at(&self, index: u64) -> LogId {
         assert!(index <= self.last_index, "entry {index} is past the log's end");

@@ -1,5 +1,6 @@
 //! The asker's side of a call: finding donors, and fetching from one at the configured pace.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -7,7 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use forewarn_consensus::Piece;
 use forewarn_peers::{Connection, Peers};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, LogId, NodeId};
+use forewarn_types::{Entry, LogId, Members, NodeId};
 use metrics::{Counter, counter};
 use rand::seq::SliceRandom;
 
@@ -35,34 +36,70 @@ pub struct Donor {
     copied_bytes: Counter,
 }
 
-/// The peers that answer, best first. Equals come in random order, so a donor that
-/// fails is unlikely to be chosen twice.
+/// Whom a search waits for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reach {
+    /// Enough for a first attempt.
+    Near,
+    /// Every peer that answers at all, however distant.
+    All,
+}
+
+/// The peers that answer, best first. Equals come in random order.
 pub fn find(site: &Site, applied: u64) -> Vec<Donor> {
-    search(site, applied, Standing::Recovering)
+    search(site, applied, Standing::Recovering, Reach::Near)
 }
 
 /// The same, with the peers that can give nothing but entries of their logs.
-pub fn find_logs(site: &Site) -> Vec<Donor> {
-    search(site, u64::MAX, Standing::Opening)
+pub fn find_logs(site: &Site, reach: Reach) -> Vec<Donor> {
+    search(site, u64::MAX, Standing::Opening, reach)
 }
 
-fn search(site: &Site, applied: u64, worst: Standing) -> Vec<Donor> {
+/// Gives every peer its turn as a donor, for as long as attempts fail.
+#[derive(Default)]
+pub struct Turns {
+    failures: BTreeMap<NodeId, u64>,
+}
+
+impl Turns {
+    /// Makes one attempt, with the best of the donors that have failed least.
+    pub fn take(
+        &mut self,
+        site: &Site,
+        applied: u64,
+        attempt: impl FnOnce(Donor) -> Result<()>,
+    ) -> Result<()> {
+        let reach = if self.failures.is_empty() { Reach::Near } else { Reach::All };
+        let donors = search(site, applied, Standing::Recovering, reach).into_iter();
+        let donor = donors.min_by_key(|it| self.failures.get(&it.id)).context("no peer answers")?;
+        // Counted even if it works, since the next attempt shows that it was not enough.
+        *self.failures.entry(donor.id).or_default() += 1;
+        attempt(donor)
+    }
+}
+
+fn search(site: &Site, applied: u64, worst: Standing, reach: Reach) -> Vec<Donor> {
     let (sender, answers) = mpsc::channel();
     for id in site.peers.known() {
         let (peers, sender, rate) = (site.peers.clone(), sender.clone(), site.upkeep.copy_rate);
-        std::thread::spawn(move || match Donor::call(&peers, id, applied, rate.as_u64()) {
+        let call = move || match Donor::call(&peers, id, applied, rate.as_u64()) {
             Ok(donor) if donor.description.standing > worst => {}
             Ok(donor) => drop(sender.send(donor)),
             Err(error) if is_refusal(&error) => tracing::error!(peer = id, "refused: {error}"),
             Err(error) => tracing::debug!(peer = id, "no donor: {error:#}"),
-        });
+        };
+        if let Err(error) = std::thread::Builder::new().spawn(call) {
+            tracing::warn!(peer = id, "cannot ask for a copy: {error}");
+        }
     }
     drop(sender);
     let (mut donors, mut deadline) = (Vec::<Donor>::new(), Instant::now() + SEARCH_PATIENCE);
     while let Ok(donor) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
         let is_follower = donor.description.standing == Standing::Follower;
         let patience = if is_follower { STRAGGLER_PATIENCE } else { FOLLOWER_PATIENCE };
-        deadline = deadline.min(Instant::now() + patience);
+        if reach == Reach::Near {
+            deadline = deadline.min(Instant::now() + patience);
+        }
         donors.push(donor);
     }
     donors.shuffle(&mut rand::rng());
@@ -144,6 +181,10 @@ impl Donor {
 
     pub fn pieces(&mut self) -> Result<Vec<Piece>> {
         self.ask(&Request::Pieces)
+    }
+
+    pub fn rosters(&mut self) -> Result<Vec<Members>> {
+        self.ask(&Request::Rosters)
     }
 
     pub fn run(&mut self, first: LogId) -> Result<Vec<Entry>> {

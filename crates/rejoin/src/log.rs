@@ -1,5 +1,6 @@
 //! Copying and mending the log.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -7,7 +8,7 @@ use forewarn_log::{LogReader, LogWriter};
 use forewarn_types::Entry;
 use metrics::counter;
 
-use crate::donor::{self, Donor};
+use crate::donor::{self, Donor, Reach};
 use crate::{Report, Site};
 
 const LEFT_TO_THE_LEADER_BYTES: usize = 16 << 20;
@@ -22,6 +23,8 @@ pub fn copy(
     applied: u64,
     copied: impl Fn(u64),
 ) -> Result<()> {
+    // A log that ends before the store is an old one, and may end in entries that never committed.
+    let applied = if reader.end().index < applied { 0 } else { applied };
     let mark = reader.commit_mark().filter(|&mark| reader.shape().contains(mark));
     let applied = mark.map_or(applied, |mark| mark.index.max(applied));
     // The donor's end moves on under load, so each round copies what came during the last. They
@@ -81,7 +84,9 @@ fn copy_described(
 pub fn repair(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
     site.stand_in_if_lost(&reader.segment_path(index))?;
     let mut failure = None;
-    for mut donor in donor::find_logs(site) {
+    let searches = [Reach::Near, Reach::All].into_iter();
+    let (donors, mut asked) = (searches.flat_map(|it| donor::find_logs(site, it)), BTreeSet::new());
+    for mut donor in donors.filter(|it| asked.insert(it.id)) {
         let fetch = |first| {
             donor.entries(first, false).map_err(|error| io::Error::other(format!("{error:#}")))
         };

@@ -3,71 +3,102 @@
 //!
 //! Every log may be damaged, each in another place. So a node serves its log, and what remains of
 //! it, from the moment that it is open.
+//!
+//! An entry is given up only by force, and only when every member has answered that it has no sound
+//! copy. So an attempt that meets any other failure proves nothing, and is made again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use forewarn_consensus::{Claim, Force, Piece, Route};
 use forewarn_log::{LogReader, LogWriter, Remains};
-use forewarn_types::{Entry, LogId, NodeId};
+use forewarn_types::{Entry, LogId, Members, NodeId};
 use metrics::counter;
 use parking_lot::RwLock;
 
-use crate::donor::{self, Donor};
-use crate::protocol::CHUNK_BYTES;
+use crate::donor::{self, Donor, Reach};
+use crate::serve::sound_run;
 use crate::{Report, Site};
 
 pub struct Mender<'a> {
-    pub site: &'a Site,
-    pub reader: &'a LogReader,
-    pub remains: Arc<RwLock<Remains>>,
+    site: &'a Site,
+    reader: &'a LogReader,
+    remains: Arc<RwLock<Remains>>,
 }
 
-impl Mender<'_> {
+/// A peer, and what it could read when it was asked.
+struct Source {
+    donor: Donor,
+    /// Its log comes first.
+    pieces: Vec<Piece>,
+    rosters: Vec<Members>,
+}
+
+impl<'a> Mender<'a> {
+    pub fn new(site: &'a Site, reader: &'a LogReader, remains: Arc<RwLock<Remains>>) -> Self {
+        // The configuration does not name those that joined later.
+        if let Some((_, members)) = reader.shape().members.pop() {
+            site.peers.set_members(members);
+        }
+        Self { site, reader, remains }
+    }
+
     /// Succeeds once the log is as good as the disk shows that it was.
     pub fn mend(&self, writer: &mut LogWriter, applied: u64) -> Result<()> {
         let claim = self.remains.read().claim();
         let is_met = || claim.is_met(&self.reader.shape());
+        // A log that never reached the store is an old one, and may end in entries that never committed.
+        let applied = if claim.best().index < applied { 0 } else { applied };
         if !is_met() {
-            // This node's own records first, so that its peers need send only the rest. One
-            // that turns out to be of no use is asked of them too.
-            let before = self.reader.end();
-            let (mut followed, mut sources) =
-                (self.follow(claim, writer, applied, &mut []), vec![]);
+            // This node's own records first, so that its peers need send only the rest. What
+            // fails here is tried again with them.
+            let before = self.reader.shape().last();
+            let _ = self.follow(claim, writer, applied, &mut []);
             if !is_met() {
-                sources = self.sources();
-                followed = self.follow(claim, writer, applied, &mut sources);
+                let mut sources = self.sources();
+                self.follow(claim, writer, applied, &mut sources)?;
+                if !is_met() {
+                    ensure!(self.reader.shape().last() == before, "the log is being mended");
+                    return self.give_up_if_forced(claim, &sources);
+                }
             }
-            let (end, force) = (self.reader.end(), self.site.forced_by());
-            let absent = self.absent(&sources, force.as_ref());
-            if is_met() {
-                counter!("forewarn_log_repairs_total").increment(1);
-                tracing::warn!(entry = end.index, "repaired the log");
-            } else if force.is_some() && absent.is_empty() && end == before {
-                let kept = self.remains.write().give_up()?;
-                let (end, kept) = (end.index, kept.display());
-                tracing::error!("gave up the entries after {end}; what remains is in {kept}");
-            } else {
-                followed?;
-                let advice = match absent.is_empty() {
-                    true => format!(
-                        "To give it up, run `forewarn resume --lost {}`",
-                        self.site.peers.id()
-                    ),
-                    false => format!(
-                        "Start the members {absent:?}, or name those that are gone for good in \
-                         `forewarn resume --lost`"
-                    ),
-                };
-                bail!(
-                    "the log reached entry {}, and no member that answers has a sound copy of \
-                     entry {}. {advice}",
-                    claim.best().index,
-                    end.index + 1
-                );
-            }
+            counter!("forewarn_log_repairs_total").increment(1);
+            tracing::warn!(entry = self.reader.end().index, "repaired the log");
         }
         Ok(self.remains.write().discard()?)
+    }
+
+    /// None of `sources` has a sound copy of the entry that the log needs next.
+    fn give_up_if_forced(&self, claim: Claim, sources: &[Source]) -> Result<()> {
+        let (end, force) = (self.reader.end(), self.site.forced_by());
+        let absent = self.absent(sources, force.as_ref());
+        if force.is_some() && absent.is_empty() {
+            let kept = self.remains.write().give_up()?;
+            let (index, block, kept) = (end.index, end.block, kept.display());
+            tracing::error!(
+                "gave up the entries after {index}, and so the blocks after {block}; what remains \
+                 is in {kept}"
+            );
+            return Ok(());
+        }
+        let advice = match absent.is_empty() {
+            true => format!(
+                "To give up this log's blocks after {}, run `forewarn resume --lost {}`",
+                end.block,
+                self.site.peers.id()
+            ),
+            false => format!(
+                "Start the members {absent:?}, or name those that are gone for good in \
+                 `forewarn resume --lost`"
+            ),
+        };
+        bail!(
+            "the log reached entry {}, and no member that answers has a sound copy of entry {}. \
+             {advice}",
+            claim.best().index,
+            end.index + 1
+        );
     }
 
     /// For a store that has applied more than the log holds, while the cluster is stopped. No peer
@@ -75,48 +106,65 @@ impl Mender<'_> {
     pub fn reach_store(&self, writer: &mut LogWriter, applied: u64) -> Result<()> {
         let mut sources = self.sources();
         let absent = self.absent(&sources, self.site.forced_by().as_ref());
-        if absent.is_empty() {
-            let last = sources.iter().flat_map(|(_, pieces)| pieces).map(Piece::last).max();
-            let claim = Claim { last: last.unwrap_or_default(), ..self.remains.read().claim() };
-            self.follow(claim, writer, applied, &mut sources)?;
-        }
-        match self.reader.end().index {
-            end if end >= applied => Ok(()),
-            _ if absent.is_empty() => bail!(
-                "entry {applied} is committed, but in no member's log. To give it up, stop this \
-                 node, move its data aside, and start it again"
-            ),
-            _ => bail!("the log lacks entry {applied}, and the members {absent:?} do not answer"),
-        }
+        ensure!(
+            absent.is_empty(),
+            "the log lacks entry {applied}, and the members {absent:?} do not answer"
+        );
+        let last = sources.iter().flat_map(|it| &it.pieces).map(Piece::last).max();
+        let last = last.unwrap_or_default();
+        let claim = Claim { last, ..self.remains.read().claim() };
+        // The store says nothing of a log that is older than itself.
+        self.follow(claim, writer, 0, &mut sources)?;
+        let end = self.reader.end().index;
+        ensure!(
+            end >= applied || last.index < applied,
+            "no member that answers has a sound copy of entry {}",
+            end + 1
+        );
+        ensure!(
+            end >= applied,
+            "entry {applied} is committed, but in no member's log. To give it up, stop this node, \
+             move its data aside, and start it again"
+        );
+        Ok(())
     }
 
-    /// The members that may hold more than `sources` do.
-    fn absent(&self, sources: &[(Donor, Vec<Piece>)], force: Option<&Force>) -> Vec<NodeId> {
-        let (members, own) = (self.site.peers.members(), self.site.peers.id());
-        let needed = force.map_or_else(|| members.ids().collect(), |it| it.needs(members.ids()));
-        let answers = |id| id == own || sources.iter().any(|(donor, _)| donor.id == id);
+    /// The members that may hold more than `sources` do. The best log names them, since this node's
+    /// may be old, or cut short.
+    fn absent(&self, sources: &[Source], force: Option<&Force>) -> Vec<NodeId> {
+        let (peers, shape) = (&self.site.peers, self.reader.shape());
+        let theirs = sources.iter().map(|it| (it.log_end(), it.rosters.clone()));
+        let best = theirs.chain([(shape.last(), shape.last_rosters())]).max_by_key(|it| it.0);
+        let rosters = best.map(|it| it.1).unwrap_or_default();
+        if let Some(members) = rosters.last() {
+            peers.set_members(members.clone());
+        }
+        let members = peers.members();
+        let logged: BTreeSet<_> = rosters.iter().chain([&members]).flat_map(Members::ids).collect();
+        let needed = force.map_or_else(|| logged.clone(), |it| it.needs(logged.clone()));
+        let answers = |id| id == peers.id() || sources.iter().any(|it| it.donor.id == id);
         needed.into_iter().filter(|&id| !answers(id)).collect()
     }
 
-    fn sources(&self) -> Vec<(Donor, Vec<Piece>)> {
-        // The configuration does not name those that joined later.
-        if let Some((_, members)) = self.reader.shape().members.pop() {
-            self.site.peers.set_members(members);
-        }
-        let ask = |mut donor: Donor| donor.pieces().ok().map(|pieces| (donor, pieces));
-        donor::find_logs(self.site).into_iter().filter_map(ask).collect()
+    fn sources(&self) -> Vec<Source> {
+        let ask = |mut donor: Donor| {
+            let (pieces, rosters) = (donor.pieces().ok()?, donor.rosters().ok()?);
+            Some(Source { donor, pieces, rosters })
+        };
+        donor::find_logs(self.site, Reach::All).into_iter().filter_map(ask).collect()
     }
 
+    /// Succeeds if the log has come as far as there are sound copies.
     fn follow(
         &self,
         claim: Claim,
         writer: &mut LogWriter,
         applied: u64,
-        sources: &mut [(Donor, Vec<Piece>)],
+        sources: &mut [Source],
     ) -> Result<()> {
         let remains = self.remains.read();
         let mut pieces = remains.pieces();
-        pieces.extend(sources.iter().flat_map(|(_, pieces)| pieces).cloned());
+        pieces.extend(sources.iter().flat_map(|it| &it.pieces).cloned());
         let Route { kept, runs } = claim.route(&self.reader.shape(), applied, &pieces);
         if kept < self.reader.end().index {
             writer.truncate_after(kept)?;
@@ -126,19 +174,44 @@ impl Mender<'_> {
             while let index = self.reader.end().index + 1
                 && index <= run.last
             {
-                let first = LogId { term: run.term, index };
-                let holders = sources.iter_mut().filter(|it| it.1.iter().any(|it| it.holds(first)));
-                let mut entries: Vec<Entry> = [remains.entries(first, CHUNK_BYTES).ok()]
-                    .into_iter()
-                    .chain(holders.map(|(donor, _)| donor.run(first).ok()))
-                    .flatten()
-                    .find(|entries| entries.first().is_some_and(|entry| entry.id == first))
-                    .with_context(|| format!("no member can read its copy of entry {index}"))?;
+                let mut entries = fetch(&remains, sources, LogId { term: run.term, index })?;
                 entries.retain(|entry| run.holds(entry.id));
-                writer.append(&entries)?;
+                if entries.is_empty() {
+                    return Ok(());
+                }
+                writer.append(&entries).context("cannot write the mended log")?;
                 report.show(index);
             }
         }
         Ok(())
     }
+}
+
+impl Source {
+    fn log_end(&self) -> LogId {
+        self.pieces.first().map(Piece::last).unwrap_or_default()
+    }
+
+    fn run(&mut self, first: LogId) -> Result<Vec<Entry>> {
+        let entries = self.donor.run(first)?;
+        // A record that follows a lost header is vouched for only once the log has come up to it.
+        if entries.is_empty() && self.log_end().index + 1 < first.index {
+            bail!("node {} has not yet mended its log that far", self.donor.id);
+        }
+        Ok(entries)
+    }
+}
+
+/// The entry `first`, and some that follow it. None if every holder has found its copy unsound.
+fn fetch(remains: &Remains, sources: &mut [Source], first: LogId) -> Result<Vec<Entry>> {
+    let holders = sources.iter_mut().filter(|it| it.pieces.iter().any(|it| it.holds(first)));
+    let mut outcome = Ok(Vec::new());
+    for answer in [sound_run(remains, first)].into_iter().chain(holders.map(|it| it.run(first))) {
+        match answer {
+            Ok(entries) if entries.first().is_some_and(|it| it.id == first) => return Ok(entries),
+            Ok(_) => {}
+            failure => outcome = failure,
+        }
+    }
+    outcome.with_context(|| format!("entry {} cannot be read for now", first.index))
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -20,7 +21,7 @@ use forewarn_types::Niceness;
 use forewarn_types::wire::Wire;
 use parking_lot::RwLock;
 
-use crate::donor::{self, Donor};
+use crate::donor::{self, Donor, Turns};
 use crate::folder;
 use crate::mend::Mender;
 use crate::pool::Pool;
@@ -63,8 +64,8 @@ impl Site {
     /// `if_bare` is called first if the disk shows no entry at all.
     pub fn open(&self, options: &ledger::Options, if_bare: impl FnOnce()) -> Result<Opened> {
         folder::remove_all(&self.offers())?;
-        let survey = self.survey()?;
-        let (mut writer, reader, remains) = self.open_log()?;
+        let survey = self.patiently(|| self.survey())?;
+        let (mut writer, reader, remains) = self.patiently(|| self.open_log())?;
         writer.set_segment_bytes(self.upkeep.segment.as_u64());
         if reader.end().index.max(remains.claim().best().index).max(survey.applied()) == 0 {
             if_bare();
@@ -72,7 +73,7 @@ impl Site {
         let remains = Arc::new(RwLock::new(remains));
         let served = (reader.clone(), remains.clone());
         self.peers.serve(move |_, call| serve_log(&served.0, &served.1, call));
-        let mender = Mender { site: self, reader: &reader, remains };
+        let mender = Mender::new(self, &reader, remains);
         while let Err(error) = mender.mend(&mut writer, survey.applied()) {
             self.wait_out(&error, &reader);
         }
@@ -84,17 +85,15 @@ impl Site {
         {
             tracing::warn!("the leader will have to send the log: {error:#}");
         }
+        let mut turns = Turns::default();
         loop {
-            let survey = self.survey()?;
+            let survey = self.patiently(|| self.survey())?;
             let attempt = if survey.applied_if_whole(&reader).is_none() {
                 let applied = survey.applied();
-                let donor = donor::find(self, applied).into_iter().next();
-                let fetched = donor
-                    .context("no peer answers")
-                    .and_then(|it| self.fetch(it, &survey, &mut writer, &reader));
-                match fetched {
-                    Err(_) if reader.end().index < applied => {
-                        mender.reach_store(&mut writer, applied)
+                let fetch = |donor| self.fetch(donor, &survey, &mut writer, &reader);
+                match turns.take(self, applied, fetch) {
+                    Err(first) if reader.end().index < applied => {
+                        mender.reach_store(&mut writer, applied).context(format!("{first:#}"))
                     }
                     fetched => fetched,
                 }
@@ -113,7 +112,11 @@ impl Site {
                         log::repair(self, &reader, index).context(error)
                     }
                     Err(ledger::Error::Store(error)) if self.discard_damaged(&error) => Ok(()),
-                    Err(error) => return Err(error).context("cannot open the ledger"),
+                    Err(error) => match anyhow::Error::new(error).context("cannot open the ledger")
+                    {
+                        error if may_pass(&error) => Err(error),
+                        error => return Err(error),
+                    },
                 }
             };
             match attempt {
@@ -123,9 +126,23 @@ impl Site {
         }
     }
 
-    /// Says what is lacking, unless that is no news, and pauses before the next attempt.
+    /// Repeats `attempt` while the disk is full or failing.
+    fn patiently<T>(&self, attempt: impl Fn() -> Result<T>) -> Result<T> {
+        loop {
+            match attempt() {
+                Err(error) if may_pass(&error) => self.pause(&error),
+                outcome => return outcome,
+            }
+        }
+    }
+
     fn wait_out(&self, error: &anyhow::Error, log: &LogReader) {
         *self.waits_at.lock() = Some(log.shape().last());
+        self.pause(error);
+    }
+
+    /// Says what is lacking, unless that is no news, and pauses before the next attempt.
+    fn pause(&self, error: &anyhow::Error) {
         let failure = format!("the data folder is not whole yet: {error:#}");
         if self.waiting.lock().replace(failure.clone()).as_ref() != Some(&failure) {
             tracing::warn!("{failure}");
@@ -323,11 +340,28 @@ fn manifest(dir: &Path) -> Result<Option<Checkpoint>> {
     match Checkpoint::read(dir) {
         Ok(checkpoint) => Ok(Some(checkpoint)),
         Err(forewarn_store::Error::Damaged { .. }) => Ok(None),
-        Err(forewarn_store::Error::Io(error)) if error.kind() == std::io::ErrorKind::NotFound => {
-            Ok(None)
-        }
+        Err(forewarn_store::Error::Io(error)) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error.into()),
     }
+}
+
+/// Whether the disk is full or failing. A folder that is set up wrongly stays so.
+fn may_pass(error: &anyhow::Error) -> bool {
+    use {ErrorKind as Kind, forewarn_log::Error as LogError, forewarn_store::Error as StoreError};
+    let of_ledger = error.downcast_ref::<ledger::Error>();
+    let cause = match (of_ledger, error.downcast_ref(), error.downcast_ref()) {
+        (Some(ledger::Error::Log(LogError::Io(it))), ..) | (_, Some(LogError::Io(it)), _) => {
+            Some(it)
+        }
+        (Some(ledger::Error::Store(StoreError::Io(it))), ..) | (.., Some(StoreError::Io(it))) => {
+            Some(&**it)
+        }
+        _ => error.downcast_ref::<io::Error>(),
+    };
+    // The kind of `EIO` has no name.
+    let failing = io::Error::from(rustix::io::Errno::IO).kind();
+    let passing = [Kind::StorageFull, Kind::QuotaExceeded, Kind::FileTooLarge, failing];
+    cause.is_some_and(|it| passing.contains(&it.kind()))
 }
 
 fn store_error(error: &forewarn_audit::Error) -> Option<&forewarn_store::Error> {

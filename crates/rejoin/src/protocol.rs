@@ -26,8 +26,11 @@ pub enum Request {
     Entries { first: u64, committed: bool },
     /// Answered by a list of pieces: what the donor can read of its log, and of its remains.
     Pieces,
-    /// Answered by a list of entries of one term, from one of those pieces.
+    /// Answered by a list of entries of one term, from one of those pieces. It is empty if the
+    /// donor's copy is unsound. A failure says nothing of the copy.
     Run { first: LogId },
+    /// Answered by the last two lists of members in the donor's log.
+    Rosters,
 }
 
 /// In the order of preference for a donor.
@@ -97,6 +100,7 @@ impl Wire for Request {
                 out.push(5);
                 first.encode(out);
             }
+            Self::Rosters => out.push(6),
         }
     }
 
@@ -108,6 +112,7 @@ impl Wire for Request {
             3 => Self::Entries { first: reader.varint()?, committed: reader.flag()? },
             4 => Self::Pieces,
             5 => Self::Run { first: reader.read()? },
+            6 => Self::Rosters,
             _ => return Err(DecodeError("unknown kind of request")),
         })
     }

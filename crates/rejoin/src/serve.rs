@@ -60,7 +60,8 @@ impl Server {
             Request::Read { name, offset } => reply(self.read(offered.as_ref(), &name, offset)),
             Request::Entries { first, committed } => reply(self.entries(first, committed)),
             Request::Pieces => reply(remains().map(|it| it.pieces())),
-            Request::Run { first } => reply(remains().and_then(|it| run(&it, first))),
+            Request::Run { first } => reply(remains().and_then(|it| sound_run(&it, first))),
+            Request::Rosters => reply(Ok(self.log.shape().last_rosters())),
         })
     }
 
@@ -130,15 +131,20 @@ pub fn serve_log(
             reply(log.entries(first, CHUNK_BYTES).map_err(Into::into))
         }
         Request::Pieces => reply(Ok(remains.read().pieces())),
-        Request::Run { first } => reply(run(&remains.read(), first)),
+        Request::Run { first } => reply(sound_run(&remains.read(), first)),
+        Request::Rosters => reply(Ok(log.shape().last_rosters())),
         Request::Offer | Request::Read { .. } | Request::Entries { .. } => {
             reply(Err::<Chunk, _>(anyhow!("its own data is not whole yet")))
         }
     })
 }
 
-fn run(remains: &Remains, first: LogId) -> Result<Vec<Entry>> {
-    Ok(remains.entries(first, CHUNK_BYTES)?)
+/// Empty if the copy is unsound. Any other failure may pass.
+pub fn sound_run(remains: &Remains, first: LogId) -> Result<Vec<Entry>> {
+    match remains.entries(first, CHUNK_BYTES) {
+        Err(forewarn_log::Error::Damaged { .. }) => Ok(Vec::new()),
+        entries => Ok(entries?),
+    }
 }
 
 fn converse(

@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use forewarn_admin::{Declined, Request};
+use forewarn_admin::{Declined, Report, Request};
 use forewarn_config::Host;
 use forewarn_types::NodeId;
 
@@ -35,11 +35,17 @@ pub fn run(args: &Args) -> Result<()> {
     let mut has_warned = false;
     let leader = retry("resuming", LEADER_PATIENCE, || {
         let survey = cluster.survey();
-        if let Some((leader, _)) = survey.leader() {
-            return Ok(leader.id);
-        }
         let running: Vec<_> = survey.reports().map(|(host, _)| host.id).collect();
-        let told: Vec<_> = members.iter().copied().filter(|id| running.contains(id)).collect();
+        let mut told: Vec<_> = members.iter().copied().filter(|id| running.contains(id)).collect();
+        if let Some((leader, _)) = survey.leader() {
+            // A node with a damaged log may need the order although the rest go on.
+            let asks =
+                |id: &NodeId| survey.reports().any(|it| it.0.id == *id && asks_for_force(it.1));
+            told.retain(|id| !args.lost.is_empty() && asks(id));
+            if told.is_empty() {
+                return Ok(leader.id);
+            }
+        }
         // One that runs is waited for like any other, even if its peers do not hear it yet.
         let (kept, lost): (Vec<NodeId>, _) = args.lost.iter().partition(|id| running.contains(id));
         if !kept.is_empty() && !std::mem::replace(&mut has_warned, true) {
@@ -58,6 +64,11 @@ pub fn run(args: &Args) -> Result<()> {
     })?;
     print(format_args!("node {leader} leads"));
     Ok(())
+}
+
+fn asks_for_force(report: &Report) -> bool {
+    report.members.0.is_empty()
+        && report.alarm.as_ref().is_some_and(|it| it.contains("forewarn resume --lost"))
 }
 
 /// Gives the word once, for the nodes that the folder lists now, and does not wait for a leader.

@@ -1,0 +1,73 @@
+//! More that can be done to a node's disk.
+
+use forewarn_log::{LogReader, LogWriter};
+use rustix::process::{Resource, Rlimit, prlimit};
+
+use super::*;
+
+const SEGMENT: &str = "log/0000000000000001-0000000000000001.log";
+pub const HEADER_BYTES: usize = 16;
+
+impl Cluster {
+    pub fn log(&self, id: u8) -> LogReader {
+        Log::read_only(&self.data(id).join("log"), Disk::cached().unwrap()).unwrap()
+    }
+
+    pub fn writer(&self, id: u8) -> LogWriter {
+        Log::open(&self.data(id).join("log"), Disk::cached().unwrap()).unwrap().0
+    }
+
+    pub fn said(&self, id: u8) -> String {
+        fs::read_to_string(self.nodes.node_dir(id).join("node.log")).unwrap()
+    }
+
+    /// The index of the entry that gave the `nth` receipt.
+    pub fn index_of(&self, id: u8, nth: usize) -> u64 {
+        let number = self.receipts[nth]["blockNumber"].as_str().unwrap();
+        self.log(id).index_of_block(u64::from_str_radix(&number[2..], 16).unwrap()).unwrap()
+    }
+
+    /// Hands `harm` the record of each of these entries, in a stopped node's log.
+    pub fn harm(&self, id: u8, indexes: &[u64], harm: impl Fn(&mut [u8])) {
+        let path = self.data(id).join(SEGMENT);
+        let (mut bytes, mut start) = (fs::read(&path).unwrap(), 8);
+        for index in 1..=*indexes.iter().max().unwrap() {
+            let body = u32::from_le_bytes(*bytes[start..].first_chunk().unwrap());
+            let end = start + HEADER_BYTES + body as usize;
+            if indexes.contains(&index) {
+                harm(&mut bytes[start..end]);
+            }
+            start = end;
+        }
+        fs::write(path, bytes).unwrap();
+    }
+
+    /// No file of a running node can be written past its first byte, as on a full disk.
+    pub fn set_full(&self, id: u8, is_full: bool) {
+        let limit = Rlimit { current: is_full.then_some(1), maximum: None };
+        prlimit(Some(self.nodes.pid(id)), Resource::Fsize, limit).unwrap();
+    }
+
+    /// Starts a node whose disk is full from the first.
+    pub fn run_full(&mut self, id: u8) {
+        let [draft, script] = ["draft", "full"].map(|name| self.nodes.scratch().join(name));
+        let program = harness::program();
+        let text = format!("#!/bin/sh\ntrap '' XFSZ\nulimit -S -f 0\nexec {program:?} \"$@\"\n");
+        fs::write(&draft, text).unwrap();
+        // A file that this process has had open for writing may be too busy to run.
+        succeeds(Command::new("install").args([&draft, &script]));
+        self.nodes.start_node_as(id, &script, &[]);
+    }
+
+    /// Makes a stopped node's store hold all that its log has marked as committed.
+    pub fn flush_store(&self, id: u8) {
+        let (disk, log) = (Disk::cached().unwrap(), self.log(id));
+        let ledger =
+            forewarn_ledger::Ledger::open(&self.data(id), disk, log.clone(), Default::default());
+        let ledger = ledger.unwrap();
+        for index in ledger.position().index + 1..=log.commit_mark().unwrap().index {
+            ledger.apply(&log.entries(index, 1).unwrap()[0], None).unwrap();
+        }
+        ledger.store().flush().unwrap();
+    }
+}

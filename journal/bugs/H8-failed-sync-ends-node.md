@@ -1,0 +1,13 @@
+# H8: failed syncs ended a node
+
+Status: fixed
+
+**Found by** the storage tester. After 6 s of failing syncs a follower restarted itself, and exited with "cannot open the log". So did a start on a full disk with a damaged log.
+
+**Cause.** `Site::open` waited for peers, but returned every error of its own disk.
+
+**Fix.** Opening the log, the manifests and the ledger is repeated, with an alarm, while the error is a full disk, a quota, a limit on file sizes or `EIO`. Wrong permissions and the like still end the start.
+
+**Test.** `a_start_that_cannot_write_waits_for_room`, in `crates/cli/tests/recovery/waits.rs`, which fails on 0.3.0. The script exits 0.
+
+**Cost.** None.
