@@ -149,6 +149,21 @@ fn each_mistake_of_the_leader_halts_every_node_and_sound_blocks_do_not() {
 }
 
 #[test]
+fn a_halt_or_a_clearing_for_a_block_that_is_never_reached_hides_no_later_one() {
+    let last = [[0xff; 9].as_slice(), &[1]].concat();
+    for parts in [[&[2, 0, 1], &last[..], &[0]], [&[2], &last, &[0]]] {
+        let (mut replicas, message) = (Replicas::new(), Bytes::from(parts.concat()));
+        assert!(matches!(Message::from_bytes(&message), Ok(Message::Halt(_))));
+        for auditor in &*replicas.auditors {
+            auditor.read().as_ref().unwrap().receive(4, &message);
+        }
+        let (words, mistake) = MISTAKES[0];
+        replicas.commit(mistake);
+        (0..NODES).for_each(|id| replicas.await_halt(id, 1, words));
+    }
+}
+
+#[test]
 fn a_correction_that_no_operator_asked_for_halts_every_node() {
     let mut replicas = Replicas::new();
     let ledger = &replicas.chains[0].ledger;

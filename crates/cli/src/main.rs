@@ -43,7 +43,7 @@ enum Command {
     MoveLeader(status::MoveLeaderArgs),
     /// Resume commits after the audit has halted them, accepting the state as a majority holds it,
     /// and end the alarm about a retired program.
-    ClearHalt(operate::ClusterDir),
+    ClearHalt(halt::Args),
     /// Let a stopped cluster go on, by confirming its members, and naming any that are lost.
     Resume(resume::Args),
     /// Restart nodes one at a time, with the program and configuration now on their disks.
@@ -90,7 +90,7 @@ fn main() {
         Command::Init(args) => init::run(&args),
         Command::Node(args) => node::run(&args),
         Command::Status(args) => status::status(&args),
-        Command::ClearHalt(dir) => halt::clear(&dir),
+        Command::ClearHalt(args) => halt::clear(&args),
         Command::MoveLeader(args) => status::move_leader(&args),
         Command::Resume(args) => resume::run(&args),
         Command::Restart(args) => restart::run(&args),

@@ -155,7 +155,7 @@ fn a_halt_is_not_cleared_while_a_node_with_another_state_runs() {
     assert!(alarm(&devnet, CORRUPT).is_some());
 
     devnet.end_node(CORRUPT, Signal::TERM);
-    succeeds(&mut devnet.command(&["clear-halt"]));
+    succeeds(&mut devnet.command(&["clear-halt", "--emptied", "2"]));
     eventually("the node resumes", || alarm(&devnet, 0).is_none().then_some(()));
     let receipt = devnet.client(0).send(&wallet.pay(untouched, 1));
     assert_eq!(devnet.client(0).balance(untouched, &receipt["blockNumber"]), U256::from(1));

@@ -23,6 +23,7 @@ mod recall;
 mod retirements;
 mod sweeper;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,7 +42,7 @@ pub use message::Message;
 pub use recall::inherit_retirements;
 use tokio::sync::watch;
 
-use self::alarm::AlarmFile;
+use self::alarm::{AlarmFile, Halt};
 use self::dispute::{Dispute, Event, Output};
 use self::examiner::{Examiner, Questions, Turns};
 use self::recall::Recall;
@@ -54,6 +55,9 @@ const EVENTS_MAX: usize = 256;
 /// How long a question waits for its answer before another follower is asked, and how often a halt
 /// and the retired programs are announced again.
 const TICK: Duration = Duration::from_secs(1);
+/// A peer's halt for a block further past this node's head waits until the chain is near it. Halts
+/// only rise, so clearing one for a block that is never reached would end them for good.
+const HALT_AHEAD_BLOCKS_MAX: u64 = 1 << 16;
 
 /// What the audit needs of the node's peers. No method may block.
 pub trait Cluster: Send + Sync + 'static {
@@ -117,8 +121,16 @@ impl Auditor {
             events: events.clone(),
         };
         let (dispute, peers) = (Dispute::new(id, record), cluster.clone());
-        let driver =
-            Driver { id, dispute, file, recall: recall.clone(), cluster: peers, questions };
+        let driver = Driver {
+            id,
+            dispute,
+            file,
+            recall: recall.clone(),
+            cluster: peers,
+            questions,
+            ledger: ledger.clone(),
+            distant: BTreeMap::new(),
+        };
         let (examiner_stopped, sweeper_stopped) = (stopped.clone(), stopped.clone());
         let spawn = || -> io::Result<_> {
             let named = |name: &str| thread::Builder::new().name(name.into());
@@ -223,6 +235,9 @@ struct Driver {
     recall: Arc<Recall>,
     cluster: Arc<dyn Cluster>,
     questions: Questions,
+    ledger: Ledger,
+    /// Each peer's last halt, while it is too far ahead.
+    distant: BTreeMap<NodeId, Halt>,
 }
 
 impl Driver {
@@ -239,7 +254,9 @@ impl Driver {
             };
             let members = self.cluster.members();
             self.spread_retirements(&event, &members);
-            let outputs = self.dispute.handle(event, &members, &self.cluster.followers());
+            let (events, followers) = (self.defer_distant_halts(event), self.cluster.followers());
+            let handle = |event| self.dispute.handle(event, &members, &followers);
+            let outputs: Vec<_> = events.into_iter().flat_map(handle).collect();
             self.file.save(self.dispute.record());
             for output in outputs {
                 match output {
@@ -252,6 +269,23 @@ impl Driver {
         }
         self.recall.collect();
         self.recall.save();
+    }
+
+    /// Returns `event` unless it is a distant halt, and the halts that are no longer distant.
+    fn defer_distant_halts(&mut self, event: Event) -> Vec<Event> {
+        let mut events = Vec::new();
+        match event {
+            Event::Message { from, message: Message::Halt(halt) } => {
+                self.distant.insert(from, halt);
+            }
+            event => events.push(event),
+        }
+        let reach = self.ledger.head_number() + HALT_AHEAD_BLOCKS_MAX;
+        let near = self.distant.extract_if(.., |_, Halt { accepted_through, confirmed }| {
+            confirmed.as_ref().map_or(0, |found| found.block).max(*accepted_through) <= reach
+        });
+        events.extend(near.map(|(from, it)| Event::Message { from, message: Message::Halt(it) }));
+        events
     }
 
     /// News is saved and told at once, and the sweep's progress at each tick.

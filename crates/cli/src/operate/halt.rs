@@ -3,8 +3,10 @@
 //! The state root is summed from the write sets, so a wrong old value in one leaves it wrong in
 //! every later block. Only a scan can show that, since most blocks are not audited. So before
 //! commits resume the nodes scan their state, and a root that a majority contradicts is corrected.
+//! A member that holds another state would serve it, and as leader spread it, so none is passed over.
 
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_admin::{Declined, Request, Scan};
@@ -12,17 +14,33 @@ use forewarn_config::Host;
 use forewarn_types::NodeId;
 
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
-use crate::process::{print, say};
+use crate::process::print;
 use crate::progress::ProgressLine;
 
-pub fn clear(dir: &ClusterDir) -> Result<()> {
-    let cluster = Cluster::open(dir)?;
+/// For a member that lags to apply the last blocks before the halt.
+const HEAD_PATIENCE: Duration = Duration::from_secs(5);
+const OR_EMPTY: &str =
+    "Let it catch up, or else stop it, move its data aside, and name it in --emptied";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterDir,
+    /// Your word that these members, which cannot scan their state, will never start on the data that they had
+    #[arg(long, value_delimiter = ',', value_name = "ID,...")]
+    emptied: Vec<NodeId>,
+}
+
+pub fn clear(args: &Args) -> Result<()> {
+    let cluster = Cluster::open(&args.cluster)?;
     let (_, leader) = cluster.leader()?;
     if leader.alarm.is_none() {
         ensure!(cluster.acknowledge_programs()?, "commits are not halted");
         return Ok(());
     }
-    let (scan, holders) = cluster.agreed_scan(leader.members.majority())?;
+    let expected: Vec<_> = leader.members.ids().filter(|id| !args.emptied.contains(id)).collect();
+    cluster.await_one_head(&expected)?;
+    let (scan, holders) = cluster.agreed_scan(leader.members.majority(), &expected)?;
     if !scan.matches_root {
         cluster.correct_root(&scan, &holders)?;
         print(format_args!("the state root was wrong, and block {} corrects it", scan.block + 1));
@@ -44,8 +62,24 @@ impl Cluster {
         Ok(alarm.is_some())
     }
 
-    /// The state that a majority holds, and those who hold it. No running node may hold another.
-    fn agreed_scan(&self, majority: usize) -> Result<(Scan, Vec<&Host>)> {
+    /// Scans take long, and those of different blocks cannot be compared.
+    fn await_one_head(&self, expected: &[NodeId]) -> Result<()> {
+        retry("waiting for every member to reach the last block", HEAD_PATIENCE, || {
+            let survey = self.survey();
+            let (_, leader) = survey.leader().ok_or(Declined::ForNow(survey.why_leaderless()))?;
+            let head = |id| survey.reports().find(|(host, _)| host.id == id).map(|(_, it)| it.head);
+            let Some(&id) = expected.iter().find(|id| head(**id) != Some(leader.head)) else {
+                return Ok(());
+            };
+            let found = head(id).map_or("does not answer".into(), |at| format!("is at block {at}"));
+            let why = format!("node {id} {found}, and may hold a wrong state. {OR_EMPTY}");
+            Err(Declined::ForNow(why).into())
+        })
+    }
+
+    /// The state that a majority holds, and those who hold it. All that are `expected` must, and no
+    /// running node may hold another.
+    fn agreed_scan(&self, majority: usize, expected: &[NodeId]) -> Result<(Scan, Vec<&Host>)> {
         let scan_all = || {
             thread::scope(|scope| {
                 let ask =
@@ -66,11 +100,13 @@ impl Cluster {
         let agreed = found().find(|scan| holders(scan).len() >= majority);
         for (Host { id, .. }, scan) in &scans {
             match (scan, agreed) {
-                (Err(error), _) => say(format_args!("node {id} made no scan: {error}")),
+                (Err(error), _) if expected.contains(id) => {
+                    bail!("node {id} made no scan, so commits stay halted: {error}. {OR_EMPTY}")
+                }
                 // It is likely the leader, and would make the next wrong block.
-                (Ok(scan), Some(agreed)) if scan.block == agreed.block && scan != agreed => bail!(
+                (Ok(scan), Some(agreed)) if scan != agreed => bail!(
                     "node {id} holds another state than the rest, so commits stay halted. Stop \
-                     it, run this again, and move its data aside before it starts"
+                     it, move its data aside, and run this again with --emptied {id}"
                 ),
                 _ => {}
             }
