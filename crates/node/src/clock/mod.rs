@@ -130,6 +130,7 @@ impl Timekeeper {
         let is_agreed = matches!(verdict, Verdict::Agreed { .. });
         if std::mem::replace(&mut state.is_agreed, is_agreed) != is_agreed {
             self.replication.set_clock_agreed(is_agreed);
+            self.vitals.has_time.store(is_agreed, std::sync::atomic::Ordering::Relaxed);
         }
         verdict
     }

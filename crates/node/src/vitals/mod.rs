@@ -17,6 +17,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -33,7 +34,7 @@ use self::ranking::{Period, Ranking};
 pub(crate) use self::report::Report;
 use self::report::{Levels, Vital};
 use self::rule::{Finding, Reading, Rule};
-pub(crate) use self::standing::Standing;
+pub(crate) use self::standing::{Means, Standing};
 use self::strain::Tally;
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -43,6 +44,10 @@ const TICK: Duration = Duration::from_millis(31);
 const BUSY_SHARE: f64 = 0.75;
 /// A member that has not answered for this long has no round trip.
 const ROUND_TRIP_LIFE_MS: u64 = 2000;
+/// A volume is nearly full with less free than this, and than this part of it. A burst of payments
+/// takes half a minute to write as much.
+const ROOM_BYTES_MIN: u64 = 1 << 30;
+const ROOM_PART_MIN: u64 = 20;
 /// What metrics call a machine's [`power`], beside the vitals.
 const WORK: &str = "work";
 
@@ -57,6 +62,8 @@ pub(crate) struct Vitals {
     /// For each member: when it last answered, and how long that took, in milliseconds.
     round_trips: Mutex<BTreeMap<NodeId, (u64, u64)>>,
     disk: DiskProbe,
+    store: PathBuf,
+    pub has_time: AtomicBool,
 }
 
 impl Vitals {
@@ -79,6 +86,8 @@ impl Vitals {
             tally,
             round_trips,
             disk,
+            store: store.clone(),
+            has_time: false.into(),
         });
         // So that the first scrape already has them.
         show(&Standing::default(), id);
@@ -196,6 +205,10 @@ impl Vitals {
             leader: status.leader,
             has_caught_up: matches!(status.role, Role::Leader | Role::Follower),
             has_sums: self.state.bucket_bits().is_some(),
+            means: Means {
+                is_able: self.has_time.load(Relaxed) && !self.replication.is_stalled(),
+                has_room: self.has_room(),
+            },
             ill,
         };
         let mut ranking = self.ranking.lock();
@@ -205,6 +218,15 @@ impl Vitals {
         self.replication.set_heir(standing.orders.heir);
         show(&standing, self.id);
         fitter
+    }
+
+    fn has_room(&self) -> bool {
+        [&self.store, &self.store.with_file_name("log")].into_iter().all(|dir| {
+            rustix::fs::statvfs(dir).is_ok_and(|it| {
+                let (free, size) = (it.f_bavail * it.f_frsize, it.f_blocks * it.f_frsize);
+                free >= ROOM_BYTES_MIN.min(size / ROOM_PART_MIN)
+            })
+        })
     }
 
     /// Takes a period, and measures all but the network.

@@ -7,7 +7,7 @@ use forewarn_types::{Members, NodeId};
 
 use super::power::{Power, Spell};
 use super::rule::{EXCUSE_MS, HANDOVERS_SPAN_MS, REPORT_LIFE_MS};
-use super::standing::{Orders, Standing};
+use super::standing::{Means, Orders, Standing};
 use super::strain::{Calls, Strain};
 
 /// Of a quarter of a second each.
@@ -43,6 +43,7 @@ pub(super) struct Period<'a> {
     pub leader: Option<NodeId>,
     pub has_caught_up: bool,
     pub has_sums: bool,
+    pub means: Means,
     /// The members that would hand over at once if they led.
     pub ill: &'a [NodeId],
 }
@@ -162,6 +163,7 @@ impl Ranking {
             lately,
             is_ready: period.has_caught_up && self.spells.len() == PERIODS,
             has_sums,
+            means: period.means,
             handovers: self.handovers_ms.len() as u8,
             has_just_left: self.handovers_ms.front().is_some_and(|at| now_ms < at + CONTAGION_MS),
             is_strained: self.strain.step(now_ms, period.calls, *times_slower.unwrap_or(&1.0)),
@@ -184,7 +186,8 @@ impl Ranking {
     /// Those that could lead at once, the fittest first, with how many times slower this node is.
     fn candidates(&self, period: &Period) -> Vec<(NodeId, f64)> {
         let able = self.fresh(period.now_ms).filter(|(id, it)| {
-            it.is_ready && it.has_sums >= self.own.has_sums && !period.ill.contains(id)
+            let has_all = it.has_sums >= self.own.has_sums && it.means.covers(self.own.means);
+            it.is_ready && has_all && !period.ill.contains(id)
         });
         let mut able =
             Vec::from_iter(able.map(|(id, it)| (id, self.own.power.times_slower(&it.power))));

@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! standing   power over ten seconds; power lately; byte handovers; byte of flags, from the lowest:
-//!            ready, has sums, just left, strained; byte count, and the heir if any; byte count, and
-//!            the relieved
+//!            ready, has sums, just left, strained, able, has room; byte count, and the heir if any;
+//!            byte count, and the relieved
 //! power      varint place; varint nanoseconds; varint thousandths awake
 //! ```
 
@@ -21,6 +21,7 @@ pub(crate) struct Standing {
     pub is_ready: bool,
     /// It could check witnesses.
     pub has_sums: bool,
+    pub means: Means,
     /// Its own, for want of power, that still count against the cluster's limit.
     pub handovers: u8,
     pub has_just_left: bool,
@@ -28,6 +29,21 @@ pub(crate) struct Standing {
     pub is_strained: bool,
     /// Only the leader's count.
     pub orders: Orders,
+}
+
+/// What a member needs to carry the cluster, though it stores an entry without them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Means {
+    /// It has the time, and its log's disk works.
+    pub is_able: bool,
+    pub has_room: bool,
+}
+
+impl Means {
+    /// Whether it has all that `other` has.
+    pub fn covers(self, other: Self) -> bool {
+        self.is_able >= other.is_able && self.has_room >= other.has_room
+    }
 }
 
 /// What the leader has decided.
@@ -42,7 +58,8 @@ impl Wire for Standing {
     fn encode(&self, out: &mut Vec<u8>) {
         self.power.encode(out);
         self.lately.encode(out);
-        let flags = [self.is_ready, self.has_sums, self.has_just_left, self.is_strained];
+        let Self { is_ready, has_sums, has_just_left, is_strained, means, .. } = *self;
+        let flags = [is_ready, has_sums, has_just_left, is_strained, means.is_able, means.has_room];
         out.extend([self.handovers, flags.iter().rfold(0, |all, it| all << 1 | u8::from(*it))]);
         for ids in [self.orders.heir.as_slice(), &self.orders.relieved] {
             out.push(ids.len() as u8);
@@ -53,8 +70,8 @@ impl Wire for Standing {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (power, lately) = (Power::decode(reader)?, Power::decode(reader)?);
         let (handovers, flags) = (reader.byte()?, reader.byte()?);
-        let [is_ready, has_sums, has_just_left, is_strained] =
-            [0, 1, 2, 3].map(|bit| flags >> bit & 1 == 1);
+        let [is_ready, has_sums, has_just_left, is_strained, is_able, has_room] =
+            [0, 1, 2, 3, 4, 5].map(|bit| flags >> bit & 1 == 1);
         let mut ids = || (0..reader.byte()?).map(|_| reader.byte()).collect::<Result<Vec<_>, _>>();
         let orders = Orders { heir: ids()?.pop(), relieved: ids()? };
         Ok(Self {
@@ -62,6 +79,7 @@ impl Wire for Standing {
             lately,
             is_ready,
             has_sums,
+            means: Means { is_able, has_room },
             handovers,
             has_just_left,
             is_strained,

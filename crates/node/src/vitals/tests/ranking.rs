@@ -5,10 +5,10 @@ use forewarn_types::{Member, Members, NodeId};
 use proptest::prelude::*;
 
 use super::power::{robbed, spell};
-use crate::vitals::Standing;
 use crate::vitals::power::Spell;
 use crate::vitals::ranking::{Period, Ranking};
 use crate::vitals::strain::Calls;
+use crate::vitals::{Means, Standing};
 
 const PERIOD_MS: u64 = 250;
 const MINUTE_MS: u64 = 60_000;
@@ -42,6 +42,8 @@ struct Cluster {
     silent: Vec<NodeId>,
     ill: Vec<NodeId>,
     without_sums: Vec<NodeId>,
+    without_time: Vec<NodeId>,
+    without_room: Vec<NodeId>,
     /// The most that have failed `/health` at once.
     relieved_max: usize,
 }
@@ -82,6 +84,10 @@ impl Cluster {
                     leader: Some(leader),
                     has_caught_up: true,
                     has_sums: !self.without_sums.contains(&id),
+                    means: Means {
+                        is_able: !self.without_time.contains(&id),
+                        has_room: !self.without_room.contains(&id),
+                    },
                     ill: &self.ill,
                 };
                 if let Some((to, _)) = node.step(&period) {
@@ -126,6 +132,18 @@ fn an_heir_that_is_nearly_the_fittest_succeeds() {
     cluster.run(MINUTE_MS, |it| it.slower_if(it.id == 5, 0.95));
     let times = |it: Seen| [2.0, 1.0, 1.0, 1.0, 1.0, 0.95, 1.0, 1.0, 1.0][usize::from(it.id)];
     assert!(matches!(cluster.run(MINUTE_MS, |it| it.slower(times(it)))[..], [(_, 1)]));
+}
+
+#[test]
+fn an_heir_that_could_not_lead_gives_way() {
+    for (without_time, without_room) in [(vec![1], vec![]), (vec![], vec![1])] {
+        let mut cluster = Cluster::new();
+        cluster.run(MINUTE_MS, |it| it.slower(1.0));
+        assert_eq!(cluster.heir(), Some(1));
+        (cluster.without_time, cluster.without_room) = (without_time, without_room);
+        let moves = cluster.run(MINUTE_MS, |it| it.slower_if(it.id == 0, 2.0));
+        assert!(matches!(moves[..], [(..=21_000, 2..)]), "{moves:?}");
+    }
 }
 
 #[test]
