@@ -4,6 +4,7 @@ mod check;
 mod client;
 mod devnet;
 mod export;
+mod logging;
 mod memory;
 mod node;
 mod operate;

@@ -16,8 +16,9 @@ use forewarn_node::{Exit, Start, StopSignals, successor};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Uid, geteuid};
 
+use crate::logging::start_queued_logging;
 use crate::memory;
-use crate::process::{print, start_logging};
+use crate::process::{installed_program, print, replace};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,6 +41,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     if let Some(predecessor) = &args.succeed {
+        refuse_root_in_a_users_folder(&args.dir, geteuid())?;
         return successor::check(&args.dir, predecessor).map(|()| print(successor::FIT));
     }
     ensure!(
@@ -50,12 +52,10 @@ pub fn run(args: &Args) -> Result<()> {
     let signals = StopSignals::block().context("cannot catch signals")?;
     let listener = args.listener.map(inherit).transpose()?;
     let config = NodeFolder::new(&args.dir).load_config()?;
-    start_logging(&config.logging);
+    start_queued_logging(&config.logging).context("cannot start logging")?;
     memory::watch(config.cache.as_u64())?;
     refuse_root_in_a_users_folder(&args.dir, geteuid())?;
-    // Now, because once an upgrade has replaced the file this names a deleted one.
-    let installed = args.program.clone().map_or_else(std::env::current_exe, Ok);
-    let installed = installed.context("cannot find this program's file")?;
+    let installed = args.program.clone().map_or_else(installed_program, Ok)?;
     let start = Start { program: installed.clone(), listener };
     let Exit::Restart { listener, program } = forewarn_node::run(&args.dir, start, signals)? else {
         return Ok(());
@@ -69,7 +69,7 @@ pub fn run(args: &Args) -> Result<()> {
         .arg("--program")
         .arg(&installed)
         .arg(format!("--listener={}", listener.as_raw_fd()));
-    Err(again.exec()).with_context(|| format!("cannot restart as {}", program.display()))
+    Err(replace(&mut again)).with_context(|| format!("cannot restart as {}", program.display()))
 }
 
 /// The service's user could afterwards not append to, link or lease the files that root made.

@@ -1,14 +1,21 @@
-//! What belongs to the process as a whole: its limits, its log and its signals.
+//! What belongs to the process as a whole: its limits, its program, its output and its signals.
 
+use std::ffi::OsStr;
 use std::fmt::Display;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use forewarn_config::{LogFormat, Logging};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::logging::Stderr;
+pub use crate::logging::start_logging;
 
 /// The usual soft limit of 1,024 is far below a node's clients and files.
 pub fn raise_open_files_limit() {
@@ -38,24 +45,12 @@ pub fn refuse_unasked_huge_pages() {
 /// Tells the user something, on standard error. Unlike `eprintln`, it survives a closed pipe,
 /// which must not take a cluster down.
 pub fn say(message: impl Display) {
-    let _ = writeln!(io::stderr(), "{message}");
+    let _ = Stderr.write_all(format!("{message}\n").as_bytes());
 }
 
 /// Prints a command's result, on standard output.
 pub fn print(result: impl Display) {
     let _ = writeln!(io::stdout(), "{result}");
-}
-
-pub fn start_logging(logging: &Logging) {
-    let level = logging.level.parse().unwrap_or(tracing::Level::INFO);
-    let logger = tracing_subscriber::fmt()
-        .with_max_level(level)
-        .with_writer(io::stderr)
-        .log_internal_errors(false);
-    match logging.format {
-        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
-    }
 }
 
 /// SIGINT and SIGTERM, which no longer end the process once this exists.
@@ -87,10 +82,77 @@ impl StopSignals {
     }
 }
 
+/// The path by which this program was started, with no link in it followed: an upgrade replaces what
+/// is there, and that may be the link.
+pub fn installed_program() -> Result<PathBuf> {
+    let started = Path::new(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()));
+    // Started by a descriptor, it has no other name than its file's.
+    let is_descriptor = started.starts_with("/dev/fd") || started.starts_with("/proc");
+    let path = if is_descriptor { std::env::current_exe() } else { std::path::absolute(started) };
+    path.context("cannot find this program's file")
+}
+
+/// Runs `command` in place of this program, whose other threads may be running. Returns only if that
+/// fails, and the process must then end.
+pub fn replace(command: &mut Command) -> io::Error {
+    let _ = Stderr.flush();
+    // During an exec no thread can start another, and the panic of one that tries would abort it.
+    std::panic::set_hook(Box::new(|_| {
+        loop {
+            std::thread::park();
+        }
+    }));
+    command.exec()
+}
+
 /// Ends the process without running C destructors. The TLS library's frees its random generator,
 /// and a thread that is still in a handshake would then abort the process.
 pub fn exit(status: i32) -> ! {
-    let _ = std::io::Write::flush(&mut std::io::stdout());
+    let _ = (io::stdout().flush(), Stderr.flush());
     // SAFETY: `_exit` takes an integer and does not return.
     unsafe { libc::_exit(status) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+    use std::{env, fs, thread};
+
+    use super::*;
+
+    const SUCCESSOR: &str = "FOREWARN_TEST_SUCCESSOR";
+
+    #[test]
+    fn a_program_is_replaced_while_its_threads_start_threads() {
+        if let Some(successor) = env::var_os(SUCCESSOR) {
+            // As in a release build.
+            std::panic::set_hook(Box::new(|_| std::process::abort()));
+            let (started, wait) = mpsc::channel();
+            for started in vec![started; 4] {
+                thread::spawn(move || {
+                    loop {
+                        let _ = (thread::spawn(|| ()).join(), started.send(()));
+                    }
+                });
+            }
+            wait.iter().take(20).for_each(drop);
+            panic!("{}", replace(&mut Command::new(successor)));
+        }
+        // Finding this script's interpreter keeps the exec going for milliseconds.
+        let dir = tempfile::tempdir().unwrap();
+        let path = |name: u32| dir.path().join(name.to_string());
+        for link in 1..30 {
+            symlink(format!("{}{}", "./".repeat(2000), link + 1), path(link)).unwrap();
+        }
+        symlink("/bin/true", path(30)).unwrap();
+        fs::write(path(0), format!("#!{}\n", path(1).display())).unwrap();
+        fs::set_permissions(path(0), fs::Permissions::from_mode(0o755)).unwrap();
+        for _ in 0..20 {
+            let mut child = Command::new(env::current_exe().unwrap());
+            let output =
+                child.arg("a_program_is_replaced").env(SUCCESSOR, path(0)).output().unwrap();
+            assert!(output.status.success(), "{}", output.status);
+            assert!(!String::from_utf8_lossy(&output.stdout).contains("test result"));
+        }
+    }
 }

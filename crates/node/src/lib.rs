@@ -68,6 +68,8 @@ struct Node {
     is_restarting: Arc<AtomicBool>,
     removed: Arc<AtomicBool>,
     remembered: Remembered,
+    /// The cluster's certificate.
+    authority: String,
     program: PathBuf,
     /// Unix time.
     started_ms: u64,
@@ -110,15 +112,20 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
         .on_thread_start(|| forewarn_types::Niceness::Api.set())
         .enable_all()
         .build()?;
-    let node = Arc::new(Node::new(folder, config, &start)?);
-    let result = runtime.block_on(serve(node, start.listener, signals, &lock));
+    let grace = if start.listener.is_some() { RESTART_GRACE } else { Duration::ZERO };
+    // First, since another listener may take the port that this one leaves.
+    let address = &config.listen.rpc;
+    let listener = listen(address, start.listener)
+        .with_context(|| format!("cannot listen for clients on {address}"))?;
+    let node = Arc::new(Node::new(folder, config, start.program)?);
+    let result = runtime.block_on(serve(node, listener, grace, signals, &lock));
     // A slow read for a client that has gone must not hold up the exit.
     runtime.shutdown_background();
     result
 }
 
 impl Node {
-    fn new(folder: NodeFolder, config: NodeConfig, start: &Start) -> anyhow::Result<Self> {
+    fn new(folder: NodeFolder, config: NodeConfig, program: PathBuf) -> anyhow::Result<Self> {
         let disk = Disk::new(config.disk)?;
         if let Some(delay) = config.faults.fill_delay {
             disk.delay_reads(delay);
@@ -126,6 +133,7 @@ impl Node {
         let credentials =
             Credentials::load(&folder.keys()).context("cannot load the node's keys")?;
         let remembered = Remembered::new(&folder, &credentials);
+        let authority = credentials.authority().into();
         let options = forewarn_peers::Options {
             id: config.id,
             listen: config.listen.peers.clone(),
@@ -151,7 +159,8 @@ impl Node {
             is_restarting: Arc::default(),
             removed,
             remembered,
-            program: start.program.clone(),
+            authority,
+            program,
             started_ms,
             replica: OnceLock::new(),
         })
@@ -170,20 +179,17 @@ impl Node {
     }
 
     fn try_successor(&self) -> anyhow::Result<()> {
-        successor::try_out(&self.program, self.folder.dir(), &self.config.listen)
+        successor::try_out(&self.program, self.folder.dir(), &self.config, &self.authority)
     }
 }
 
 async fn serve(
     node: Arc<Node>,
-    inherited: Option<TcpListener>,
+    listener: TcpListener,
+    grace: Duration,
     signals: StopSignals,
     lock: &FolderLock,
 ) -> anyhow::Result<Exit> {
-    let grace = if inherited.is_some() { RESTART_GRACE } else { Duration::ZERO };
-    let address = &node.config.listen.rpc;
-    let listener = listen(address, inherited)
-        .with_context(|| format!("cannot listen for clients on {address}"))?;
     admin::start(&node)?;
     gauges::start(node.clone())?;
     let stop_asked = signals.arrival()?;

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
-use std::net::{TcpListener, ToSocketAddrs};
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -13,8 +13,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use forewarn_config::{Listen, NodeFolder};
+use forewarn_config::{Listen, NodeConfig, NodeFolder};
 use forewarn_peers::{Credentials, PROTOCOL_VERSION};
+use forewarn_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// The running program, even if its file has since been replaced or deleted.
@@ -31,16 +32,36 @@ struct Predecessor {
     protocol: u8,
     /// The ports that it holds, and will free.
     ports: Vec<u16>,
+    #[serde(default)]
+    place: Option<Place>,
+}
+
+/// What makes a node the member that its peers know.
+#[derive(Serialize, Deserialize)]
+struct Place {
+    id: NodeId,
+    /// The cluster's certificate.
+    authority: String,
+    listen_peers: String,
 }
 
 fn addresses(Listen { rpc, peers, admin }: &Listen) -> [&str; 3] {
     [rpc, peers, admin]
 }
 
-/// Fails unless `program` says that it could take over from this process, which holds `listen`.
-pub(crate) fn try_out(program: &Path, dir: &Path, listen: &Listen) -> Result<()> {
+/// Fails unless `program` says that it could take over from this process, which runs with `config`
+/// in the cluster of that `authority`.
+pub(crate) fn try_out(
+    program: &Path,
+    dir: &Path,
+    config: &NodeConfig,
+    authority: &str,
+) -> Result<()> {
+    let NodeConfig { id, listen, .. } = config;
+    let place = Place { id: *id, authority: authority.into(), listen_peers: listen.peers.clone() };
     let ports = addresses(listen).into_iter().filter_map(|it| it.rsplit_once(':')?.1.parse().ok());
-    let predecessor = Predecessor { protocol: PROTOCOL_VERSION, ports: ports.collect() };
+    let predecessor =
+        Predecessor { protocol: PROTOCOL_VERSION, ports: ports.collect(), place: Some(place) };
     let trial = || {
         ensure!(is_whole(program)?, "the file is cut short");
         let (output, input) = std::io::pipe()?;
@@ -72,7 +93,7 @@ pub(crate) fn try_out(program: &Path, dir: &Path, listen: &Listen) -> Result<()>
 
 /// The successor's side of the trial.
 pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
-    let Predecessor { protocol, ports } = serde_json::from_str(predecessor)?;
+    let Predecessor { protocol, ports, place } = serde_json::from_str(predecessor)?;
     ensure!(
         protocol == PROTOCOL_VERSION,
         "it speaks version {PROTOCOL_VERSION} of the peer protocol, and the cluster {protocol}; \
@@ -80,21 +101,56 @@ pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
     );
     let folder = NodeFolder::new(dir);
     let config = folder.load_config()?;
-    let keys = Credentials::load(&folder.keys()).and_then(|keys| keys.check(config.id));
-    keys.context("cannot load the node's keys")?;
+    let keys = Credentials::load(&folder.keys()).context("cannot load the node's keys")?;
+    keys.check(config.id).context("cannot load the node's keys")?;
+    if let Some(Place { id, authority, listen_peers }) = place {
+        ensure!(id == config.id, "the folder is now that of node {}, not {id}", config.id);
+        ensure!(authority == keys.authority(), "the keys are of another cluster");
+        if listen_peers != config.listen.peers {
+            check_reachable(&config)?;
+        }
+    }
     if let Ok(genesis) = forewarn_ledger::read_genesis(&folder.data()) {
         ensure!(genesis.identity() == config.cluster.genesis, "cluster.genesis is not the data's");
     }
+    let mut taken: Vec<SocketAddr> = Vec::new();
     for address in addresses(&config.listen) {
-        let is_freed = || {
-            address.to_socket_addrs().is_ok_and(|mut all| all.all(|it| ports.contains(&it.port())))
-        };
-        match TcpListener::bind(address) {
-            Err(error) if error.kind() == ErrorKind::AddrInUse && is_freed() => {}
-            bound => drop(bound.with_context(|| format!("cannot listen on {address}"))?),
+        let failed = || format!("cannot listen on {address}");
+        let wanted: Vec<_> = address.to_socket_addrs().with_context(failed)?.collect();
+        match TcpListener::bind(&wanted[..]) {
+            Err(error)
+                if error.kind() == ErrorKind::AddrInUse
+                    && wanted.iter().all(|it| ports.contains(&it.port())) => {}
+            bound => drop(bound.with_context(failed)?),
         }
+        let is_shared = wanted.iter().any(|it| taken.iter().any(|other| overlap(*it, *other)));
+        ensure!(!is_shared, "{}: another of the node's listeners has that port", failed());
+        taken.extend(wanted);
     }
     Ok(())
+}
+
+/// A node tells its peers to dial its own address in `cluster.members`.
+fn check_reachable(NodeConfig { id, listen, cluster, .. }: &NodeConfig) -> Result<()> {
+    let Some(own) = cluster.members.0.iter().find(|member| member.id == *id) else { return Ok(()) };
+    let heard: Vec<_> = listen.peers.to_socket_addrs()?.collect();
+    let arrives = |at: SocketAddr| {
+        heard
+            .iter()
+            .any(|it| it.port() == at.port() && (!it.ip().is_loopback() || it.ip() == at.ip()))
+    };
+    ensure!(
+        own.address.to_socket_addrs().is_ok_and(|mut dialled| dialled.any(arrives)),
+        "peers dial this node at {}, as cluster.members says, but listen.peers is {}",
+        own.address,
+        listen.peers
+    );
+    Ok(())
+}
+
+fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
+    let is_any = one.ip().is_unspecified() || other.ip().is_unspecified();
+    one.port() == other.port() && (is_any || one.ip() == other.ip())
 }
 
 /// False for a 64-bit ELF file that ends before its table of sections does, which linkers put last.
@@ -116,7 +172,8 @@ mod tests {
 
     #[test]
     fn a_successor_of_another_peer_protocol_declines() {
-        let predecessor = Predecessor { protocol: PROTOCOL_VERSION + 1, ports: Vec::new() };
+        let predecessor =
+            Predecessor { protocol: PROTOCOL_VERSION + 1, ports: Vec::new(), place: None };
         let error = check(Path::new("unread"), &serde_json::to_string(&predecessor).unwrap());
         assert!(error.unwrap_err().to_string().contains("stop every node"));
     }

@@ -31,7 +31,7 @@ impl Children {
     /// Call it on the main thread: the kernel signals the nodes when the thread that started them
     /// ends.
     pub fn start(cluster: &OperatorFolder, roster: &Roster) -> Result<Self> {
-        let program = std::env::current_exe().context("cannot find this program's file")?;
+        let program = crate::process::installed_program()?;
         let mut children = Self(Vec::new());
         for host in &roster.nodes {
             let folder = cluster.node(host.id);

@@ -1,0 +1,24 @@
+//! `clear-halt` accounts for every member.
+
+use crate::harness::{fails, succeeds};
+use crate::*;
+
+#[test]
+fn a_halt_is_not_cleared_past_a_member_that_is_behind_or_down() {
+    let mut devnet = Devnet::start(5, &[]);
+    invent(&mut devnet, 2, &[PAYEE, Address::repeat_byte(0x79)]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
+    devnet.client(2).send(&Wallet::new(0).pay(PAYEE, 1));
+    (0..5).for_each(|id| drop(eventually("it halts", || alarm(&devnet, id))));
+    // Its store is left at a block before the wrong one.
+    devnet.end_node(2, Signal::KILL);
+    let down = fails(&mut devnet.command(&["clear-halt"]));
+    assert!(down.contains("node 2 does not answer"), "{down}");
+
+    start_cut_off(&mut devnet, 2);
+    let behind = fails(&mut devnet.command(&["clear-halt"]));
+    assert!(behind.contains("node 2 is at block"), "{behind}");
+    let unemptied = fails(&mut devnet.command(&["clear-halt", "--emptied", "2"]));
+    assert!(unemptied.contains("node 2 holds another state"), "{unemptied}");
+    assert!(alarm(&devnet, 0).unwrap().contains("halted"));
+}

@@ -1,0 +1,83 @@
+//! `restart` runs the program that is installed, and takes no node into what would end it.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, chown, symlink};
+use std::path::Path;
+use std::process::Command;
+
+use forewarn_config::NodeConfig;
+
+use crate::harness::{fails, program, succeeds};
+use crate::*;
+
+/// Renames a new file over `path`. By another process, since a file that is open for writing, as in
+/// a child that another test is starting, cannot be run.
+fn install(from: &Path, path: &Path) {
+    succeeds(Command::new("install").arg(from).arg(path.with_extension("new")));
+    fs::rename(path.with_extension("new"), path).unwrap();
+}
+
+fn start_as(devnet: &mut Devnet, id: u8, program: &Path) {
+    devnet.end_node(id, Signal::TERM);
+    devnet.start_node_as(id, program, &[]);
+    devnet.wait_until_serving(id);
+}
+
+#[test]
+fn a_program_that_replaces_a_link_is_run() {
+    let mut devnet = Devnet::start(5, &[]);
+    let installed = devnet.scratch().join("forewarn");
+    symlink(program(), &installed).unwrap();
+    start_as(&mut devnet, 1, &installed);
+    install(&program(), &installed);
+    succeeds(&mut devnet.command(&["restart", "1"]));
+    let running = fs::metadata(format!("/proc/{}/exe", devnet.pid(1).as_raw_nonzero())).unwrap();
+    assert_eq!(running.ino(), installed.metadata().unwrap().ino());
+}
+
+#[test]
+fn settings_that_would_take_a_node_out_are_refused() {
+    let (devnet, stranger) = (Devnet::start(5, &[]), Devnet::unstarted());
+    succeeds(&mut stranger.command(&["init", "--for-testing", "--hosts", "a,b,c,d"]));
+    let (folder, mut wallet) = (NodeFolder::new(devnet.node_dir(1)), Wallet::new(0));
+    let sound = folder.load_config().unwrap();
+    let take_keys = |from: &Path| {
+        succeeds(Command::new("cp").arg("-rT").args([&from.join("keys"), &folder.keys()]));
+    };
+    let kept = devnet.scratch().join("kept");
+    fs::create_dir(&kept).unwrap();
+    succeeds(Command::new("cp").arg("-r").args([&folder.keys(), &kept]));
+    let mut is_refused = |change: &dyn Fn(&mut NodeConfig), words: &str| {
+        let mut config = sound.clone();
+        change(&mut config);
+        folder.save_config(&config).unwrap();
+        let error = fails(&mut devnet.command(&["restart", "1", "--timeout", "5s"]));
+        assert!(error.contains(words), "{error}");
+        devnet.client(1).send(&wallet.pay(PAYEE, 1));
+        take_keys(&kept);
+    };
+
+    let on_all = |address: &str| address.replace("127.0.0.1", "0.0.0.0");
+    is_refused(&|it| it.listen.admin = on_all(&it.listen.peers), "another of the node's listeners");
+    is_refused(&|it| it.listen.peers = stranger.host(0), "peers dial this node at");
+    is_refused(&|it| it.listen.peers = it.listen.peers.replace(".1:", ".2:"), "peers dial");
+    is_refused(&|_| take_keys(&stranger.node_dir(1)), "keys are of another cluster");
+    let become_another = |it: &mut NodeConfig| {
+        take_keys(&devnet.node_dir(2));
+        it.id = 2;
+    };
+    is_refused(&become_another, "that of node 2");
+    // Only root can give a folder away, and only root is refused in another's.
+    if rustix::process::geteuid().is_root() {
+        is_refused(&|_| chown(folder.dir(), Some(65_534), None).unwrap(), "belongs to user");
+        chown(folder.dir(), Some(0), None).unwrap();
+    }
+
+    // The port that the public listener leaves is free for another.
+    let mut config = sound.clone();
+    (config.listen.rpc, config.listen.peers) = (stranger.host(0), sound.listen.rpc.clone());
+    config.cluster.members.0[1].address = sound.listen.rpc.clone();
+    folder.save_config(&config).unwrap();
+    succeeds(&mut devnet.command(&["restart", "1", "--timeout", "60s"]));
+    stranger.client(0).send(&wallet.pay(PAYEE, 1));
+}
