@@ -38,7 +38,8 @@ pub struct Catalog {
 
 /// A log as it was found.
 pub struct Found {
-    /// Past the last entry are bytes that could have been a whole record.
+    /// Past the last entry are bytes that could have been a whole record. Past `damage`, that is
+    /// for the remains to say.
     pub is_garbled: bool,
     /// Reaches as far as the log is sound.
     pub catalog: Catalog,
@@ -130,7 +131,10 @@ impl Catalog {
                 }
             };
             let damage = cause.map(|cause| damaged(walk.segment.file.path(), end.index + 1, cause));
-            let is_garbled = damage.is_none() && !walk.runs_out()?;
+            // A footer that no draft goes with was followed by a segment, which is lost.
+            let is_garbled = damage.is_none()
+                && walk.count_from(walk.segment.table.end(), mark::is_readable(dir))? != Some(0)
+                && !segment::draft_path(dir, end).exists();
             let beyond = segments.split_off(at + 1);
             segments.pop();
             let catalog = Self { sealed: segments, open: walk.segment, shape };

@@ -94,8 +94,8 @@ impl Log {
                 found => break found?,
             }
         };
-        if found.is_garbled {
-            tracing::warn!("the log's last write is unreadable, and may or may not have finished");
+        if found.is_garbled || remains::may_hide_entries(dir, &disk, found.catalog.shape.last())? {
+            tracing::warn!("the log's end is unreadable, and may have held entries that committed");
             disk.replace(Self::garbled_mark(dir), b"")?;
         }
         if let Err(damage @ Error::Damaged { .. }) = read_number(dir, TERM_FILE) {
@@ -105,8 +105,9 @@ impl Log {
         Self::start(dir, disk, found, read_number(dir, TERM_FILE)?)
     }
 
-    /// A file that [`Self::salvage`] makes before it cuts a last write which is not merely short. That
-    /// write may have been durable, and damaged since.
+    /// A file that [`Self::salvage`] makes, before anything is cut or mended, if the log may have
+    /// held entries that nothing names any more: its last write is unreadable and not merely short,
+    /// or it has lost its end.
     pub fn garbled_mark(dir: &Path) -> PathBuf {
         dir.join("garbled")
     }
@@ -117,7 +118,13 @@ impl Log {
         Ok(LogReader::new(Shared::new(dir, disk, found.catalog)))
     }
 
-    fn find_whole(dir: &Path, disk: &Disk) -> Result<(Found, u64)> {
+    /// The same, but the log ends where any damage near its end begins, which is also returned.
+    pub fn read_sound(dir: &Path, disk: Disk) -> Result<(LogReader, Option<Error>)> {
+        let found = Self::find_sound(dir, &disk)?;
+        Ok((LogReader::new(Shared::new(dir, disk, found.catalog)), found.damage))
+    }
+
+    fn find_sound(dir: &Path, disk: &Disk) -> Result<Found> {
         let mark = mark::read(dir);
         let mut found = Catalog::find(dir, disk)?;
         let last = found.catalog.shape.last();
@@ -125,6 +132,11 @@ impl Log {
             let cause = "entries are missing, which the node fetches when it runs";
             found.damage.get_or_insert(segment::damaged(dir, last.index + 1, cause));
         }
+        Ok(found)
+    }
+
+    fn find_whole(dir: &Path, disk: &Disk) -> Result<(Found, u64)> {
+        let mut found = Self::find_sound(dir, disk)?;
         match found.damage.take() {
             Some(damage) => Err(damage),
             None => read_number(dir, TERM_FILE).map(|term| (found, term)),
@@ -150,6 +162,13 @@ impl Log {
         let term = term.max(found.catalog.shape.last().term);
         let shared = Shared::new(dir, disk, found.catalog);
         Ok((LogWriter::new(shared.clone(), term)?, LogReader::new(shared)))
+    }
+}
+
+fn unless_absent(result: io::Result<()>) -> Result<()> {
+    match result {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(()),
     }
 }
 

@@ -46,6 +46,11 @@ pub fn read(dir: &Path) -> Option<LogId> {
     decode(&fs::read(dir.join(MARK_FILE)).ok()?)
 }
 
+/// False if there is a mark, and it is damaged.
+pub fn is_readable(dir: &Path) -> bool {
+    !fs::read(dir.join(MARK_FILE)).is_ok_and(|bytes| !bytes.is_empty() && decode(&bytes).is_none())
+}
+
 fn encode(id: LogId) -> Vec<u8> {
     let mut out = [MAGIC, id.term.to_le_bytes(), id.index.to_le_bytes()].concat();
     out.extend(crc32fast::hash(&out).to_le_bytes());

@@ -13,12 +13,12 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use forewarn_consensus::{Claim, Piece};
 use forewarn_disk::{Priority, ReadFile};
-use forewarn_types::{Entry, LogId, Position};
+use forewarn_types::{Entry, LogId};
 
 use crate::catalog::Found;
 use crate::format::{self, SEGMENT_MAGIC};
 use crate::segment::{self, Record, Walk};
-use crate::{Disk, Error, LogReader, Result, mark};
+use crate::{Disk, Error, LogReader, Result, mark, unless_absent};
 
 pub const REMAINS_DIR: &str = "remains";
 
@@ -36,6 +36,8 @@ struct End {
     after: LogId,
     /// Each with the index before its first.
     segments: Vec<(u64, ReadFile, Vec<Record>)>,
+    /// The index of their last record, sound or not. `None` if damage hides it.
+    reach: Option<u64>,
 }
 
 /// Moves the log's last segment, and those past it, out of the log.
@@ -57,14 +59,19 @@ pub fn set_aside(dir: &Path, disk: &Disk, Found { catalog, beyond, .. }: &Found)
     Ok(disk.replace(segment::path(dir, first), SEGMENT_MAGIC)?)
 }
 
+/// Whether the log in `dir`, which now ends with `last`, may have held entries that neither its
+/// remains nor its commit mark name.
+pub fn may_hide_entries(dir: &Path, disk: &Disk, last: LogId) -> Result<bool> {
+    let (ends, mark) = (End::all(dir, disk)?, mark::read(dir).unwrap_or_default());
+    let hides = |end: &End| end.reach.is_none_or(|it| it > end.last().index.max(mark.index));
+    // What cut the log short of its mark may have taken more.
+    let shows_mark = |end: &End| end.last() >= mark || end.reach == Some(mark.index);
+    Ok(ends.iter().any(hides) || last < mark && !ends.iter().any(shows_mark))
+}
+
 impl Remains {
     pub fn open(log: &LogReader) -> Result<Self> {
-        let folders = match fs::read_dir(log.shared.dir.join(REMAINS_DIR)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            folders => folders?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?,
-        };
-        let ends = folders.iter().filter_map(|folder| End::open(log, folder).transpose());
-        Ok(Self { log: log.clone(), ends: ends.collect::<Result<_>>()? })
+        Ok(Self { log: log.clone(), ends: End::all(&log.shared.dir, &log.shared.disk)? })
     }
 
     pub fn claim(&self) -> Claim {
@@ -105,9 +112,7 @@ impl Remains {
             let run = (first.index..).zip(rest).take_while(|(index, record)| {
                 continues(*index, record.id) && record.offset - start.offset <= bytes_max as u64
             });
-            let adjoins = |it: &&Record| {
-                it.offset == std::mem::replace(&mut next_offset, it.offset + it.bytes as u64)
-            };
+            let adjoins = |it: &&Record| it.offset == std::mem::replace(&mut next_offset, it.end());
             let run = Vec::from_iter(run.map(|(_, record)| record).take_while(adjoins));
             if run.is_empty() {
                 continue;
@@ -148,8 +153,16 @@ impl Remains {
 }
 
 impl End {
+    fn all(dir: &Path, disk: &Disk) -> Result<Vec<Self>> {
+        let folders = match fs::read_dir(dir.join(REMAINS_DIR)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            folders => folders?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?,
+        };
+        folders.iter().filter_map(|folder| Self::open(dir, disk, folder).transpose()).collect()
+    }
+
     /// `None` for a folder of anything else, or one that a crash left empty.
-    fn open(log: &LogReader, folder: &Path) -> Result<Option<Self>> {
+    fn open(dir: &Path, disk: &Disk, folder: &Path) -> Result<Option<Self>> {
         let name = folder.file_name().and_then(|name| name.to_str()).unwrap_or_default();
         let mut numbers = name.split('-').map(|number| number.parse().ok());
         let (Some(Some(term)), Some(Some(index))) = (numbers.next(), numbers.next()) else {
@@ -159,15 +172,32 @@ impl End {
             Err(Error::Missing(_)) => return Ok(None),
             files => files?,
         };
-        let scan = |after: Position| {
-            let mut walk = Walk::new(&log.shared.disk, folder, after, Priority::Needed)?;
-            Ok((after.index, walk.segment.file.clone(), walk.sound_records()?))
-        };
-        let files = files.into_iter().filter(|after| after.index >= index);
-        Ok(Some(Self {
-            after: LogId { term, index },
-            segments: files.map(scan).collect::<Result<_>>()?,
-        }))
+        let (mut segments, mut reach) = (Vec::new(), None);
+        let mut proven = mark::read(dir).unwrap_or_default();
+        for after in files.into_iter().filter(|after| after.index >= index) {
+            let mut walk = Walk::new(disk, folder, after, Priority::Needed)?;
+            let records = walk.sound_records()?;
+            // A block ends with its hash, so nothing that a client put in it ends with the file.
+            let size = walk.size;
+            let last = records.iter().rfind(|it| !it.in_doubt || it.end() == size);
+            proven = proven.max(last.map(|it| it.id).unwrap_or_default());
+            let first = (SEGMENT_MAGIC.len() as u64, after.index);
+            let (offset, before) = last.map_or(first, |it| (it.end(), it.id.index));
+            reach = walk.count_from(offset, mark::is_readable(dir))?.map(|count| before + count);
+            segments.push((after.index, walk.segment.file, records));
+        }
+        // The rest would claim entries that may never have been. Where they are true, `reach` is
+        // unknown or past them, so the disk does not pass for whole.
+        for (.., records) in &mut segments {
+            records.retain(|it| {
+                !it.in_doubt || it.id.term <= proven.term && it.id.index <= proven.index
+            });
+        }
+        Ok(Some(Self { after: LogId { term, index }, segments, reach }))
+    }
+
+    fn last(&self) -> LogId {
+        self.ids().max().unwrap_or(self.after)
     }
 
     fn ids(&self) -> impl Iterator<Item = LogId> {
@@ -177,11 +207,4 @@ impl End {
 
 fn unused(dir: &Path, stem: &str) -> PathBuf {
     (1u64..).map(|n| dir.join(format!("{stem}-{n}"))).find(|path| !path.exists()).expect("endless")
-}
-
-fn unless_absent(result: io::Result<()>) -> Result<()> {
-    match result {
-        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
-        _ => Ok(()),
-    }
 }

@@ -32,9 +32,20 @@ pub struct Record {
     pub in_doubt: bool,
 }
 
+impl Record {
+    pub fn end(&self) -> u64 {
+        self.offset + self.bytes as u64
+    }
+}
+
 /// Named for its first entry and the first block that it could hold.
 pub fn path(dir: &Path, after: Position) -> PathBuf {
     dir.join(format!("{:016}-{:016}.log", after.index + 1, after.block + 1))
+}
+
+/// What a segment is called from the start of its predecessor's seal until the end.
+pub fn draft_path(dir: &Path, after: Position) -> PathBuf {
+    path(dir, after).with_added_extension("tmp")
 }
 
 /// The `after` of each segment in `dir`, ascending. The first is listed even if its file is gone.
@@ -121,7 +132,7 @@ pub struct Walk<'a> {
     pub segment: Segment,
     /// The least term that the next entry may have.
     pub term: u64,
-    size: u64,
+    pub size: u64,
     window: Bytes,
     window_start: u64,
 }
@@ -159,12 +170,20 @@ impl<'a> Walk<'a> {
         self.size > self.segment.table.end()
     }
 
-    /// Whether the file ends before the next record would.
-    pub fn runs_out(&mut self) -> Result<bool> {
-        let offset = self.segment.table.end();
-        let Some(header) = self.bytes(offset, HEADER_BYTES)? else { return Ok(true) };
-        let end = |header: Header| offset + (HEADER_BYTES + header.body_bytes) as u64;
-        Ok(Header::parse(&header, offset).is_some_and(|header| end(header) > self.size))
+    /// How many records the file holds from `offset` on, sound or not. `None` if a header is lost, so
+    /// that there may be any number. One that the file's end cuts short was never durable, and does not
+    /// count, but only a `readable_mark` would have shown that the file lost its end later.
+    pub fn count_from(&mut self, mut offset: u64, readable_mark: bool) -> Result<Option<u64>> {
+        let mut count = 0;
+        while let Some(header) = self.bytes(offset, HEADER_BYTES)? {
+            let Some(header) = Header::parse(&header, offset) else { return Ok(None) };
+            let end = offset + (HEADER_BYTES + header.body_bytes) as u64;
+            if end > self.size {
+                break;
+            }
+            (offset, count) = (end, count + 1);
+        }
+        Ok((offset == self.size || offset < self.size && readable_mark).then_some(count))
     }
 
     /// Every sound record from here on, whatever lies between them.

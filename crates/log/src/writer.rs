@@ -4,7 +4,6 @@
 //! catalog says what the log is, and the files are brought back in line with it first.
 
 use std::fs;
-use std::io::ErrorKind;
 use std::sync::Arc;
 
 use forewarn_disk::{Priority, WriteFile};
@@ -13,7 +12,7 @@ use forewarn_types::{Entry, Position};
 use crate::catalog::Shared;
 use crate::format::{self, SEGMENT_MAGIC, Table};
 use crate::segment::{self, Segment};
-use crate::{Error, Result, TERM_FILE};
+use crate::{Error, Result, TERM_FILE, unless_absent};
 
 /// Bounds a segment's table when blocks are tiny.
 const SEGMENT_ENTRIES_MAX: usize = 1 << 16;
@@ -139,7 +138,8 @@ impl LogWriter {
     }
 
     /// The footer is durable before the next segment exists, so only the last segment is unsealed.
-    /// After a crash between the two, the footer is cut like a torn write.
+    /// After a crash between the two, the footer is cut. The next segment's draft comes before both,
+    /// and tells that from the loss of a segment.
     fn seal(&mut self) -> Result<()> {
         let file = self.take_file()?;
         let Shared { dir, disk, catalog, .. } = &*self.shared;
@@ -148,11 +148,16 @@ impl LogWriter {
             let table = &catalog.open.table;
             (format::encode_footer(table, &catalog.shape), table.end(), catalog.open.end())
         };
+        let (draft, path) = (segment::draft_path(dir, after), segment::path(dir, after));
+        let next = disk.create(&draft, Priority::Log)?;
+        next.write_all_at(SEGMENT_MAGIC, 0)?;
+        next.sync()?;
+        disk.sync_dir(dir)?;
         file.write_all_at(&footer, offset)?;
         file.sync()?;
+        fs::rename(&draft, &path)?;
         self.dropped.push(after);
-        let path = segment::path(dir, after);
-        disk.replace(&path, SEGMENT_MAGIC)?;
+        disk.sync_dir(dir)?;
         let next = Segment { after, file: disk.open(&path)?, table: Table::default() };
         self.file = Some(disk.open_for_write(&path, Priority::Log)?);
         self.dropped.pop();
@@ -172,15 +177,13 @@ impl LogWriter {
         let Shared { dir, disk, catalog, .. } = &*self.shared;
         // Newest first, so that a crash on the way leaves no gap.
         while let Some(&after) = self.dropped.last() {
-            match fs::remove_file(segment::path(dir, after)) {
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
-                _ => disk.sync_dir(dir)?,
-            }
+            unless_absent(fs::remove_file(segment::path(dir, after)))?;
+            disk.sync_dir(dir)?;
             self.dropped.pop();
         }
-        let (after, table_end) = {
+        let (after, end, table_end) = {
             let catalog = catalog.read();
-            (catalog.open.after, catalog.open.table.end())
+            (catalog.open.after, catalog.open.end(), catalog.open.table.end())
         };
         let mut file = disk.open_for_write(segment::path(dir, after), Priority::Log)?;
         if table_end == SEGMENT_MAGIC.len() as u64 {
@@ -188,6 +191,8 @@ impl LogWriter {
         }
         file.set_len(table_end)?;
         file.sync()?;
+        // A draft that cannot be removed is not one that a seal made.
+        let _ = fs::remove_file(segment::draft_path(dir, end));
         disk.sync_dir(dir)?;
         Ok(file)
     }

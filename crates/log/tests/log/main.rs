@@ -1,5 +1,7 @@
 //! The log through its public interface, on real files.
 
+mod signs;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -36,6 +38,12 @@ fn flip(path: &Path, at: usize) {
     let at = at % bytes.len();
     bytes[at] ^= 4;
     fs::write(path, bytes).unwrap();
+}
+
+fn record(offset: usize, body: &[u8]) -> Vec<u8> {
+    let fields = [body.len() as u32, 0, crc32fast::hash(body)].map(u32::to_le_bytes).concat();
+    let checksum = crc32fast::hash(&[&fields[..], &(offset as u64).to_le_bytes()].concat());
+    [&fields[..], &checksum.to_le_bytes(), body].concat()
 }
 
 impl Subject {
@@ -292,11 +300,6 @@ fn a_record_inside_a_block_is_not_taken_for_an_entry() {
 
 #[test]
 fn a_record_inside_a_block_does_not_stand_in_for_that_block() {
-    let record = |offset: usize, body: &[u8]| {
-        let fields = [body.len() as u32, 0, crc32fast::hash(body)].map(u32::to_le_bytes).concat();
-        let checksum = crc32fast::hash(&[&fields[..], &(offset as u64).to_le_bytes()].concat());
-        [&fields[..], &checksum.to_le_bytes(), body].concat()
-    };
     // A client shapes its bytes like the very entry that they will be in, at their own offset.
     for (lost_headers, term) in [(1, 1), (2, 1), (1, 0), (2, 0)] {
         let mut subject = Subject::new();
