@@ -1,8 +1,9 @@
 //! JSON-RPC to a node's public port.
 
+use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -29,6 +30,21 @@ struct Reply {
     error: Option<Value>,
 }
 
+/// A JSON-RPC error, as against no answer.
+#[derive(Debug)]
+pub struct CallError {
+    pub code: Option<i64>,
+    pub message: String,
+}
+
+impl Display for CallError {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        out.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for CallError {}
+
 impl Client {
     /// `address` is a URL or `host:port`.
     pub fn new(address: &str, timeout: Duration) -> Self {
@@ -48,7 +64,9 @@ impl Client {
         let unreadable = || format!("{} gave no JSON-RPC answer to {method}", self.url);
         let Reply { result, error } = serde_json::from_slice(&body).with_context(unreadable)?;
         if let Some(error) = error {
-            bail!("{method}: {}", error["message"].as_str().unwrap_or("an error with no message"));
+            let message = error["message"].as_str().unwrap_or("an error with no message").into();
+            return Err(CallError { code: error["code"].as_i64(), message })
+                .context(method.to_owned());
         }
         serde_json::from_str(result.as_deref().map_or("null", RawValue::get))
             .with_context(unreadable)

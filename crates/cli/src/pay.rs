@@ -1,21 +1,27 @@
 //! `forewarn pay`: one signed payment and its receipt, to try a cluster without a wallet.
 
-use std::time::Duration;
+use std::hash::{BuildHasher, RandomState};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::eip2718::Encodable2718;
-use alloy_primitives::utils::{ParseUnits, parse_units};
+use alloy_primitives::utils::Unit;
 use alloy_primitives::{Address, B256, Signature, U64, U128, U256, hex};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use forewarn_genesis::DEVELOPMENT_KEY;
 use secp256k1::ecdsa::RecoverableSignature;
 use secp256k1::{Message, PublicKey, SecretKey};
 use serde_json::{Value, json};
 
-use crate::client::{Client, Endpoint};
+use crate::client::{CallError, Client, Endpoint};
 use crate::process::{print, say};
 
 const KEY_VARIABLE: &str = "FOREWARN_KEY";
+/// The API's code for a payment that is applied, or may yet be.
+const UNSETTLED: i64 = 4;
+const RESEND_PAUSE: Duration = Duration::from_millis(500);
+const RESEND_FOR: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(
@@ -54,17 +60,17 @@ pub fn run(Args { endpoint, to, value }: &Args) -> Result<()> {
         ..TxEip1559::default()
     };
     let digest = Message::from_digest(transaction.signature_hash().0);
+    // A random signature, or two runs at once would sign the same bytes and share one receipt.
+    let salt = U256::from(RandomState::new().hash_one(())).to_be_bytes();
     let (parity, compact) =
-        RecoverableSignature::sign_ecdsa_recoverable(digest, &key).serialize_compact();
+        RecoverableSignature::sign_ecdsa_recoverable_with_noncedata(digest, &key, &salt)
+            .serialize_compact();
     let signed = TxEnvelope::from(
         transaction.into_signed(Signature::from_bytes_and_parity(&compact, parity.to_u8() == 1)),
     );
 
-    let started = std::time::Instant::now();
-    let receipt = client
-        .call("eth_sendRawTransactionSync", json!([hex::encode_prefixed(signed.encoded_2718())]));
-    let mut receipt: Value =
-        receipt.with_context(|| format!("no receipt for {}", signed.hash()))?;
+    let started = Instant::now();
+    let mut receipt = send(&client, &signed)?;
     let elapsed = started.elapsed();
     // 512 digits that would bury the rest.
     receipt.as_object_mut().map(|fields| fields.remove("logsBloom"));
@@ -75,15 +81,53 @@ pub fn run(Args { endpoint, to, value }: &Args) -> Result<()> {
     Ok(())
 }
 
-fn parse_amount(text: &str) -> Result<U256> {
-    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
-    let (number, unit) = (number.trim(), if unit.is_empty() { "wei" } else { unit });
-    let places =
-        number.split_once('.').map_or(0, |(_, fraction)| fraction.trim_end_matches('0').len());
-    let unit: alloy_primitives::utils::Unit = unit.parse()?;
-    ensure!(places <= unit.get().into(), "that is not a whole number of wei");
-    match parse_units(number, unit.get())? {
-        ParseUnits::U256(wei) if !number.is_empty() => Ok(wei),
-        _ => Err(anyhow!("expected an amount of zero or more")),
+/// Sends the same bytes until they have a receipt, or can never have one.
+fn send(client: &Client, signed: &TxEnvelope) -> Result<Value> {
+    let (hash, raw) = (signed.hash(), hex::encode_prefixed(signed.encoded_2718()));
+    let mut unsure_since = None;
+    loop {
+        let error = match client.call("eth_sendRawTransactionSync", json!([raw])) {
+            Ok(receipt) => return Ok(receipt),
+            Err(error) => error,
+        };
+        // A refusal is of one call. After a call with no verdict, only a used nonce is final.
+        let is_final = error.downcast_ref().is_some_and(|CallError { code, message }| {
+            message.starts_with("nonce too low")
+                || *code != Some(UNSETTLED) && unsure_since.is_none()
+        });
+        if is_final {
+            return Err(error.context("nothing was paid"));
+        }
+        let since = *unsure_since.get_or_insert_with(|| {
+            say(format_args!(
+                "no verdict yet on {hash}, so it is being sent again. Do not run this command \
+                 again, which could pay twice. These signed bytes pay once, however often they go \
+                 to eth_sendRawTransactionSync: {raw}"
+            ));
+            Instant::now()
+        });
+        if let Ok(Some(receipt)) = client.call("eth_getTransactionReceipt", json!([hash])) {
+            return Ok(receipt);
+        }
+        if since.elapsed() > RESEND_FOR {
+            let advice = "do not run this command again, but send the signed bytes above";
+            return Err(error.context(format!("{hash} may still be applied: {advice}")));
+        }
+        thread::sleep(RESEND_PAUSE);
     }
+}
+
+/// Decimal digits with at most one point, and perhaps a unit.
+fn parse_amount(text: &str) -> Result<U256> {
+    const FORM: &str = "write digits with at most one point, and perhaps a unit, as in 0.5ether";
+    let text = text.trim();
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let (whole, fraction) = number.trim_end().split_once('.').unwrap_or((number.trim_end(), ""));
+    let has_only_digits = whole.bytes().chain(fraction.bytes()).all(|it| it.is_ascii_digit());
+    ensure!(has_only_digits && whole.len() + fraction.len() > 0, FORM);
+    let unit = if unit.is_empty() { Unit::WEI } else { unit.parse().ok().context(FORM)? };
+    let (fraction, places) = (fraction.trim_end_matches('0'), usize::from(unit.get()));
+    ensure!(fraction.len() <= places, "that is not a whole number of wei");
+    let wei = U256::from_str_radix(&format!("0{whole}{fraction:0<places$}"), 10);
+    wei.ok().context("that does not fit in 256 bits")
 }
