@@ -11,6 +11,7 @@ use std::time::Duration;
 use alloy_primitives::U64;
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
+use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 
@@ -35,7 +36,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     let client = Client::new(&args.endpoint.rpc, Duration::from_secs(60));
-    let head: u64 = client.call::<U64>("eth_blockNumber", json!([]))?.to();
+    let head = newest(&client, args.to)?;
     let (first, last) = (args.from, args.to.unwrap_or(head));
     ensure!(
         first.max(last) <= head,
@@ -62,6 +63,24 @@ pub fn run(args: &Args) -> Result<()> {
         line.show(&format!("exporting: block {} of {}", HumanCount(end), HumanCount(last)));
     }
     Ok(())
+}
+
+/// A node that is behind may not say which block is the newest, but can export those that it has.
+fn newest(client: &Client, wanted: Option<u64>) -> Result<u64> {
+    #[derive(Deserialize)]
+    struct Header {
+        number: U64,
+    }
+    if let Some(wanted) = wanted {
+        let own = client.call::<U64>("eth_blockNumber", json!([]))?.to();
+        if wanted <= own {
+            return Ok(own);
+        }
+    }
+    let header = client.call::<Header>("eth_getBlockByNumber", json!(["pending", false]));
+    let context =
+        "cannot tell which block is the newest; ask another node, or give an earlier --to";
+    Ok(header.context(context)?.number.to())
 }
 
 /// Each block's line, in order, as far as the first failure. What follows that is of no use.

@@ -1,50 +1,31 @@
 //! `forewarn export`, from a stand-in for a node that fails at a chosen block.
 
 mod harness;
+#[path = "harness/stand_in.rs"]
+mod stand_in;
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::thread;
 
 use alloy_primitives::U64;
-use harness::{fails, forewarn};
-use serde_json::{Value, json};
+use harness::{fails, forewarn, succeeds};
+use serde_json::json;
 
 const HEAD: u64 = 300;
 
 /// Returns its address. `fails_at` is a method and a block.
 fn serve(fails_at: (&'static str, u64)) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    thread::spawn(move || {
-        for stream in listener.incoming() {
-            thread::spawn(move || answer(stream.ok()?, fails_at));
-        }
-    });
-    address
-}
-
-fn answer(stream: TcpStream, fails_at: (&str, u64)) -> Option<()> {
-    let mut stream = BufReader::new(stream);
-    loop {
-        let head = stream.by_ref().lines().map_while(Result::ok).take_while(|it| !it.is_empty());
-        let length =
-            |line: String| line.to_lowercase().strip_prefix("content-length: ")?.parse().ok();
-        let mut body = vec![0; head.filter_map(length).max()?];
-        stream.read_exact(&mut body).ok()?;
-        let request: Value = serde_json::from_slice(&body).unwrap();
-        let reply = match serde_json::from_value::<U64>(request["params"][0].clone()) {
-            Err(_) => json!({"result": U64::from(HEAD)}),
+    stand_in::serve(move |request| {
+        Some(match serde_json::from_value::<U64>(request["params"][0].clone()) {
+            // Its own head is behind the chain's.
+            Err(_) if request["method"] == "eth_blockNumber" => json!({"result": U64::from(9)}),
+            Err(_) if fails_at.0 == "pending" => json!({"error": {"message": "no leader"}}),
+            Err(_) => json!({"result": {"number": U64::from(HEAD)}}),
             Ok(number) if request["method"] == fails_at.0 && number == U64::from(fails_at.1) => {
                 json!({"error": {"message": "recovering"}})
             }
             Ok(number) => json!({"result": number.to::<u64>()}),
-        };
-        let reply = reply.to_string();
-        let reply = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{reply}", reply.len());
-        stream.get_mut().write_all(reply.as_bytes()).ok()?;
-    }
+        })
+    })
 }
 
 #[test]
@@ -63,4 +44,17 @@ fn a_failed_export_names_the_block_after_the_last_that_it_wrote() {
     let mut export = forewarn(["export", "--from", "7", "--rpc", &serve(("", 0))]);
     let error = fails(export.stdout(File::options().write(true).open("/dev/full").unwrap()));
     assert!(error.contains("go on with --from 7: cannot write"), "{error}");
+}
+
+#[test]
+fn an_export_ends_at_the_chains_newest_block_or_fails() {
+    let lines = |address: &str, more: &[&str]| {
+        succeeds(forewarn(["export", "--rpc", address]).args(more)).lines().count() as u64
+    };
+    let (behind, cut_off) = (serve(("", 0)), serve(("pending", 0)));
+    assert_eq!(lines(&behind, &[]), HEAD + 1);
+    assert_eq!(lines(&behind, &["--to", "20"]), 21);
+    assert_eq!(lines(&cut_off, &["--to", "9"]), 10);
+    let error = fails(&mut forewarn(["export", "--rpc", &cut_off]));
+    assert!(error.contains("cannot tell which block is the newest"), "{error}");
 }
