@@ -2,54 +2,22 @@
 // cluster of its own, whose nodes it kills.
 
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
-import { after, test } from "node:test";
-import { promisify } from "node:util";
+import { test } from "node:test";
 
 import { keccak256, parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import WebSocket from "ws";
 
-import { startDevnet } from "./support/devnet.mjs";
+import { startCluster } from "./support/cluster.mjs";
 import { example } from "./support/manual.mjs";
-import { roles, rpc, until } from "./support/rpc.mjs";
-import { binary, connect, newAccount, scratch } from "./support/setting.mjs";
+import { rpc, until } from "./support/rpc.mjs";
+import { connect, newAccount } from "./support/setting.mjs";
 
 const ROUND = 1000;
 
-const dir = join(scratch, "haproxy");
-const { nodes, stop } = await startDevnet(binary, dir);
-const children = [];
-after(async () => {
-  const running = children.filter((child) => child.kill());
-  await Promise.all([stop(), ...running.map((child) => once(child, "exit"))]);
-});
-
-function start(command, ...args) {
-  const child = spawn(command, args, { stdio: "ignore" });
-  children.push(child);
-  return child;
-}
-
-async function startHaproxy() {
-  // The last of the devnet's hundred ports, which five nodes leave free.
-  const address = `127.0.0.1:${Math.min(...nodes.map((node) => new URL(node.rpc).port)) + 99}`;
-  const shipped = readFileSync(new URL("../../packaging/haproxy.cfg", import.meta.url), "utf8");
-  const own = shipped
-    .replace("bind :8545", `bind ${address}`)
-    // More would need a higher limit on open files than a test can count on.
-    .replace(/maxconn \d+/, "maxconn 400")
-    .replace(/(server node(\d)) .*/g, (_, server, id) => `${server} ${new URL(nodes[id].rpc).host}`);
-  writeFileSync(join(dir, "haproxy.cfg"), own);
-  await once(start("haproxy", "-db", "-f", join(dir, "haproxy.cfg")), "spawn");
-  await until("HAProxy", () => rpc(`http://${address}`, "eth_chainId").catch(() => null));
-  return `http://${address}`;
-}
-
-const url = await startHaproxy();
+const cluster = await startCluster("haproxy");
+const { url, whole } = cluster;
 const { sendAll } = await example("payments.md", "send-all.mjs");
 const libraries = {
   viem: await example("payments.md", "with-viem.mjs"),
@@ -93,6 +61,13 @@ for (const name of Object.keys(libraries)) {
     assert.equal(await balance(bank.to), 100n);
   });
 
+  test(`${name} stops at stored bytes that are not hex`, { timeout: 60_000 }, async () => {
+    const bank = await newBank(name);
+    const signed = await bank.sign(payments(bank, 3));
+    await assert.rejects(sendAll(bank.call, signed.with(1, `${signed[1]}0`)), /payment 1 is invalid/);
+    assert.equal(await balance(bank.to), 1n);
+  });
+
   test(`${name} stops at a payment without funds, and goes on once it has them`, async () => {
     const bank = await newBank(name);
     const list = payments(bank, 20).with(10, { to: bank.to, value: parseEther("2"), gas: 21_000n });
@@ -129,7 +104,6 @@ test("each payment is made once, during kills and a rolling restart", { timeout:
       bank.paid += ROUND;
     }
   };
-  const whole = () => until("every node", () => roles(nodes).catch(() => null));
   const busy = () => until("calls in flight", () => banks.every(({ inFlight }) => inFlight >= 32));
   const faults = async () => {
     for (const pick of [({ followers }) => followers[0], ({ leader }) => leader]) {
@@ -138,11 +112,11 @@ test("each payment is made once, during kills and a rolling restart", { timeout:
       process.kill(node.pid, "SIGKILL");
       const paid = banks.map((bank) => bank.paid);
       await until("payments without it", () => banks.every((bank, at) => bank.paid > paid[at]));
-      node.pid = start(binary, "node", "--dir", join(dir, `node${node.id}`)).pid;
+      cluster.revive(node);
     }
     await whole();
     await busy();
-    await promisify(execFile)(binary, ["restart", "--dir", dir]);
+    await cluster.restart();
   };
   await Promise.all([...banks.map(run), faults().finally(() => (isOver = true))]);
 

@@ -31,6 +31,7 @@ const SUITES = {
   reports: node("reports.test.mjs"),
   page: node("page.test.mjs"),
   haproxy: node("haproxy.test.mjs"),
+  faults: node("faults.test.mjs"),
 };
 
 const [binary, ...chosen] = process.argv.slice(2);

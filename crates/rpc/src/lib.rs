@@ -19,6 +19,7 @@
 
 mod api;
 mod args;
+mod attempt;
 mod backend;
 mod bloom;
 mod budget;

@@ -37,7 +37,8 @@ pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(12);
 /// Longer than a failover, so that a client sees one as a pause.
 pub(crate) const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const SUBMIT_TIMEOUT_MAX: Duration = Duration::from_secs(60);
-/// How long a read at `pending` waits for a leader. It fails rather than answer from the past.
+/// How long a read that must be current waits for its node to catch up, all told. It fails rather
+/// than answer from the past.
 pub(crate) const PENDING_WAIT: Duration = Duration::from_secs(5);
 /// How long a read waits for a block that is past the local head, and how far past it may be.
 pub(crate) const BLOCK_WAIT: Duration = Duration::from_secs(1);
@@ -70,9 +71,11 @@ pub(crate) const PIPELINED_MAX: usize = 32_768;
 /// A subscriber that falls this many blocks behind is disconnected, never skipped ahead.
 pub(crate) const SUBSCRIBER_LAG_MAX: u64 = 8_192;
 /// Even an idle chain makes a block each second, and a failover takes less than this. So a node with
-/// no block for this long is cut off, removed or stuck, and disconnects its subscribers.
+/// no block for this long is cut off, removed or stuck, and closes its WebSockets.
 pub(crate) const FEED_SILENCE_MAX: Duration = Duration::from_secs(10);
 
 /// Committed entries that a node may have left to apply and still call itself healthy: a second
 /// or so of a busy chain.
 pub(crate) const HEALTHY_LAG_MAX: u64 = 250;
+/// And for how long it may apply none of them. A balancer then takes it out within [`PENDING_WAIT`].
+pub(crate) const APPLY_STALL_MAX: Duration = Duration::from_secs(2);

@@ -18,6 +18,16 @@ const PARAMS_KEPT: usize = 5;
 const EXCESS_IDS_KEPT: usize = 16_384;
 /// How the name of either method that sends a transaction begins.
 pub(crate) const SEND: &str = "\"eth_sendRawTransaction";
+/// Their answers decide a payment or end a search, so they fail rather than come from an old head.
+const STRICT_METHODS: [&str; 7] = [
+    "eth_getTransactionCount",
+    "eth_getLogs",
+    "eth_newFilter",
+    "eth_newBlockFilter",
+    "eth_newPendingTransactionFilter",
+    "eth_getFilterChanges",
+    "eth_getFilterLogs",
+];
 
 pub(crate) enum Body<'a> {
     Single(Call<'a>),
@@ -190,13 +200,15 @@ impl<'a> Call<'a> {
         (!self.pays()).then(|| self.params.0.iter().map(|param| param.len()).sum())
     }
 
-    fn pays(&self) -> bool {
+    pub fn pays(&self) -> bool {
         self.method.is_some_and(|method| method.starts_with(SEND))
     }
 
-    /// Whether the block tag `pending` is among its arguments, at any depth.
-    pub fn names_pending(&self) -> bool {
-        !self.pays() && self.params.0.iter().any(|param| param.contains("\"pending\""))
+    /// Whether its method is strict, or the block tag `pending` is among its arguments, at any depth.
+    pub fn needs_current_head(&self) -> bool {
+        !self.pays()
+            && (self.method().is_ok_and(|method| STRICT_METHODS.contains(&&*method))
+                || self.params.0.iter().any(|param| param.contains("\"pending\"")))
     }
 
     /// As JSON.

@@ -4,9 +4,10 @@ use alloy_eips::BlockId;
 use alloy_primitives::U64;
 use forewarn_block::Block;
 
-use crate::budget::Pinned;
+use crate::budget::{Claim, Pinned};
 use crate::error::Result;
 use crate::json::Json;
+use crate::limits::SMALL_BYTES_MAX;
 use crate::objects::{block_bytes, receipt_bytes, transaction_bytes};
 use crate::protocol::Params;
 use crate::request::Request;
@@ -46,7 +47,8 @@ pub(super) async fn count(
 pub(super) async fn receipt(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let Some((block, index)) = by_hash(request, params).await? else { return Ok(Json::null()) };
     let bytes = receipt_bytes(&block.transactions[index]);
-    request.render(bytes, move |json| json.receipt(&block, index)).await
+    let receipt = request.render(bytes, move |json| json.receipt(&block, index)).await?;
+    request.admit_as(receipt, if bytes > SMALL_BYTES_MAX { Claim::Read } else { Claim::Request })
 }
 
 pub(super) async fn raw_transaction(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {

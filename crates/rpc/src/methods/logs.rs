@@ -18,7 +18,7 @@ use crate::args::{Blocks, Filter};
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::REPLY_BYTES_MAX;
-use crate::request::Request;
+use crate::request::{Request, strictly};
 use crate::room::Room;
 
 /// The logs of a range's first blocks.
@@ -46,7 +46,9 @@ async fn range(request: &Request<'_>, blocks: Blocks) -> Result<RangeInclusive<u
                 .map(|number| number..=number)
                 .ok_or_else(|| Error::failed("unknown block"));
         }
-        Blocks::Range(from, to) => (request.number(from).await?, request.number(to).await?),
+        Blocks::Range(from, to) => {
+            (request.number(strictly(from)).await?, request.number(strictly(to)).await?)
+        }
     };
     if from > to {
         let message = format_args!("invalid block range params: from {from} is after to {to}");

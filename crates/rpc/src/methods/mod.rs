@@ -16,7 +16,7 @@ use alloy_eips::BlockId;
 use alloy_primitives::{Bytes, keccak256};
 
 pub(crate) use self::filters::Filters;
-pub(crate) use self::submit::SubmitMetrics;
+pub(crate) use self::submit::{SubmitMetrics, unknown_outcome};
 pub(crate) use self::subscribe::{Feeds, Notice, Subscriber, Subscriptions};
 use crate::error::{Error, Result};
 use crate::json::Json;
@@ -35,8 +35,16 @@ pub(crate) async fn dispatch(
         // Not held to a read's limits: their errors must not stand in for a payment's outcome.
         "eth_sendRawTransactionSync" => submit::send_and_wait(request, params).await,
         "eth_sendRawTransaction" => submit::send(request, params).await,
-        "eth_getTransactionReceipt" => {
-            request.admit(Box::pin(blocks::receipt(request, params)).await?)
+        // Libraries send these with a payment or after it, and call the payment failed if one fails.
+        // So they have the room that a payment has.
+        "eth_getTransactionReceipt" => Box::pin(blocks::receipt(request, params)).await,
+        "eth_blockNumber" => {
+            params.at_most(0)?;
+            Box::pin(request.block_number()).await.map(Json::of_quantity)
+        }
+        "eth_chainId" => {
+            params.at_most(0)?;
+            Box::pin(node::chain_id(request)).await.map(Json::of_quantity)
         }
         filters::CONFIRM if matches!(request.origin, Origin::Peer) => {
             filters::confirm(request, params)
@@ -71,12 +79,10 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
         // Ethereum's peer-to-peer network is not spoken here.
         "net_peerCount" => constant(Json::of_quantity(0u8)),
 
-        "eth_chainId" => constant(Json::of_quantity(spec()?.chain_id)),
         "eth_coinbase" => constant(Json::of(spec()?.coinbase)),
         "eth_accounts" => constant(Json::of([(); 0].as_slice())),
-        // A node that is catching up answers nothing at all.
+        // A node that is catching up answers with an error.
         "eth_syncing" => constant(Json::of(false)),
-        "eth_blockNumber" => constant(Json::of_quantity(request.latest().await?)),
 
         // The base fee is fixed and order is not for sale, so a tip buys nothing.
         "eth_gasPrice" | "eth_baseFee" => constant(Json::of_quantity(spec()?.base_fee)),

@@ -1,8 +1,9 @@
 //! Balances, nonces, code and storage, exactly as they were after a block.
 
 use std::collections::BTreeMap;
+use std::convert::identity;
 
-use alloy_eips::BlockId;
+use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, B256};
 use forewarn_types::{Account, Key, Value};
 use futures::future::try_join_all;
@@ -12,18 +13,19 @@ use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::{CALL_BYTES, INLINE_READS_MAX, STORAGE_VALUES_MAX};
 use crate::protocol::Params;
-use crate::request::Request;
+use crate::request::{Request, strictly};
 
 pub(super) async fn balance(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    Ok(Json::of(account(request, params).await?.1.balance))
+    Ok(Json::of(account(request, params, identity).await?.1.balance))
 }
 
 pub(super) async fn nonce(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    Ok(Json::of_quantity(account(request, params).await?.1.nonce))
+    // With an old nonce a wallet would sign an earlier payment's bytes, and get its receipt.
+    Ok(Json::of_quantity(account(request, params, strictly).await?.1.nonce))
 }
 
 pub(super) async fn code(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let (height, account) = account(request, params).await?;
+    let (height, account) = account(request, params, identity).await?;
     if !account.has_code() {
         return Ok(Json::of("0x"));
     }
@@ -61,9 +63,17 @@ pub(super) async fn slots(request: &Request<'_>, params: &Params<'_>) -> Result<
     Ok(Json::of(words.collect::<BTreeMap<_, Vec<_>>>()))
 }
 
-async fn account(request: &Request<'_>, params: &Params<'_>) -> Result<(u64, Account)> {
+async fn account(
+    request: &Request<'_>,
+    params: &Params<'_>,
+    read_tag: fn(BlockNumberOrTag) -> BlockNumberOrTag,
+) -> Result<(u64, Account)> {
     let key = Key::Account(params.at_most(2)?.required(0)?);
-    let height = height(request, params.optional(1)?.unwrap_or_default()).await?;
+    let id = match params.optional(1)?.unwrap_or_default() {
+        BlockId::Number(tag) => read_tag(tag).into(),
+        hash => hash,
+    };
+    let height = height(request, id).await?;
     Ok((height, read(request, height, key).await?.account()))
 }
 

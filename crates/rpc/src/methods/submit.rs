@@ -80,7 +80,7 @@ pub(super) async fn send_and_wait(request: &Request<'_>, params: &Params<'_>) ->
     // Any other code would say that nothing has changed.
     receipt.ok_or_else(|| {
         let message = "the transaction is committed, but there is no room for its receipt; \
-                       ask for the receipt";
+                       ask for the receipt, and do not sign again";
         Error::new(UNSETTLED, message).with_data(block.transactions[index].hash)
     })
 }
@@ -98,7 +98,10 @@ async fn submit(
     let (start, metrics) = (Instant::now(), &request.api.submit_metrics);
     let answer = match request.ledger() {
         Ok(_) => {
-            check_fee(request, &raw).await?;
+            check_fee(request, &raw).await.map_err(|error| match request.attempt.is_second {
+                true => unknown_outcome().with_data(keccak256(&raw)),
+                false => error,
+            })?;
             let answer = request.api.backend.submit(
                 raw.clone(),
                 request.batch.clone(),
@@ -116,7 +119,22 @@ async fn submit(
         Ok(_) => metrics.receipt_seconds.record(start.elapsed()),
         Err(error) => metrics.count(error),
     }
-    answer.map_err(|error| explain(error, &raw, method))
+    answer.map_err(|error| match error {
+        // No copy can be applied once another transaction has its nonce. Any other refusal says
+        // nothing of the first try, which the client takes to be this call too.
+        SubmitError::Refused(Refusal::NonceTooLow { .. }) => explain(error, &raw, method),
+        SubmitError::Refused(_) | SubmitError::Unavailable if request.attempt.is_second => {
+            explain(SubmitError::Unknown, &raw, method)
+        }
+        _ => explain(error, &raw, method),
+    })
+}
+
+/// Callers who are shown it may not hold the bytes, so it says what not to do.
+pub(crate) fn unknown_outcome() -> Error {
+    let message = "timeout: the outcome is not known, and the transaction may still be applied; \
+                   send the same signed bytes again, and do not sign again";
+    Error::new(UNSETTLED, message)
 }
 
 /// A stop waits only as long as an ordinary call does. It would then close this one's connection, with
@@ -135,11 +153,9 @@ async fn unless_stopped(request: &Request<'_>, answer: impl Future<Output = Answ
 
 fn explain(error: SubmitError, raw: &[u8], method: Method) -> Error {
     const UNAVAILABLE: &str = "the node is recovering, halted, stopping or cut off, and did not take the transaction; try another";
-    const UNKNOWN: &str = "timeout: the outcome is not known; the transaction may still be applied, \
-                           and sending it again is safe";
     let hash = || keccak256(raw);
     match error {
-        SubmitError::Unknown => Error::new(UNSETTLED, UNKNOWN).with_data(hash()),
+        SubmitError::Unknown => unknown_outcome().with_data(hash()),
         // Libraries turn geth's `already known`, and any mention of a nonce, into advice to sign again.
         SubmitError::Duplicate => {
             let hash = hash();

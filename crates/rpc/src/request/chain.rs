@@ -1,16 +1,16 @@
 //! The chain as one request sees it: the block that its tags name, and how long it waits for more.
 
-use std::time::Duration;
+use std::fmt::{self, Display, Formatter};
 
-use alloy_eips::{BlockId, BlockNumberOrTag};
+use alloy_eips::{BlockId, BlockNumberOrTag, RpcBlockHash};
 use alloy_primitives::B256;
 use forewarn_ledger::Ledger;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use super::Request;
 use crate::budget::Pinned;
 use crate::error::{Error, Result};
-use crate::limits::{BLOCK_WAIT, BLOCK_WAIT_DISTANCE_MAX, PENDING_WAIT};
+use crate::limits::{BLOCK_WAIT, BLOCK_WAIT_DISTANCE_MAX};
 
 /// The block that a request's tags name.
 #[derive(Clone, Copy)]
@@ -28,18 +28,68 @@ impl Request<'_> {
     async fn head(&self) -> Result<Head> {
         let ledger = self.ledger()?;
         let head = self.head.get_or_init(|| async {
-            reach_answered(ledger, self.api.backend.answered()).await.ok()?;
-            let leader = &self.api.leader_head;
-            let wait = match () {
-                _ if self.strict => PENDING_WAIT,
-                _ if leader.is_unanswered() => Duration::ZERO,
-                _ => self.api.limits.latest_wait,
+            self.reach_answered(self.api.backend.answered()).await.ok()?;
+            let wait = self.api.limits.latest_wait;
+            let current = match () {
+                _ if self.strict => self.is_current().await,
+                _ if wait.is_zero() || self.api.leader_head.is_unanswered() => false,
+                _ => timeout(wait, self.catch_up()).await == Ok(true),
             };
-            let catch_up = async { Some(reach(ledger, leader.get().await?).await) };
-            let current = !wait.is_zero() && timeout(wait, catch_up).await == Ok(Some(true));
             Some(Head { number: ledger.head_number(), current })
         });
         head.await.ok_or_else(behind_answers)
+    }
+
+    /// Waits until the ledger covers everything that was receipted before the request arrived.
+    async fn catch_up(&self) -> bool {
+        let reach_leader = async || {
+            let Some(head) = self.api.leader_head.get().await else { return false };
+            self.reach(head).await
+        };
+        *self.caught_up.get_or_init(reach_leader).await
+    }
+
+    async fn is_current(&self) -> bool {
+        timeout_at(self.deadline, self.catch_up()).await == Ok(true)
+    }
+
+    /// Only a node that is current may say that `what` does not exist. True if it has got more
+    /// blocks than the `searched` ones.
+    async fn has_more_than(&self, searched: u64, what: impl Display) -> Result<bool> {
+        self.reach_answered(self.api.backend.answered()).await?;
+        if !self.is_current().await {
+            return Err(out_of_date(what));
+        }
+        Ok(self.ledger()?.head_number() > searched)
+    }
+
+    /// A call is answered at the commit, before this node applies the block. To read from before that
+    /// would deny the node's own receipt.
+    async fn reach_answered(&self, number: u64) -> Result<()> {
+        let has_it = self.ledger()?.head_number() >= number
+            || timeout_at(self.deadline, self.reach(number)).await == Ok(true);
+        has_it.then_some(()).ok_or_else(behind_answers)
+    }
+
+    /// Waits until the ledger has block `number`. False if it never will.
+    async fn reach(&self, number: u64) -> bool {
+        let Ok(ledger) = self.ledger() else { return false };
+        ledger.heads().wait_for(|&head| head >= number).await.is_ok()
+    }
+
+    /// The newest block, which covers everything that was receipted before the request arrived.
+    pub async fn current(&self) -> Result<u64> {
+        match self.head().await? {
+            Head { number, current: true } => Ok(number),
+            _ => Err(out_of_date("the pending state")),
+        }
+    }
+
+    /// [`Self::latest`], or else the newest block that the node has given a receipt from. ethers asks
+    /// for it with each payment, and reports the payment as failed if it gets no number.
+    pub async fn block_number(&self) -> Result<u64> {
+        self.ledger()?;
+        Ok(self.latest().await.unwrap_or_else(|_| self.api.backend.answered()))
     }
 
     /// The newest block, after a bounded attempt to catch up with the leader. Without that, a
@@ -53,12 +103,7 @@ impl Request<'_> {
         match tag {
             BlockNumberOrTag::Number(number) => Ok(number),
             BlockNumberOrTag::Earliest => Ok(0),
-            BlockNumberOrTag::Pending => match self.head().await? {
-                Head { number, current: true } => Ok(number),
-                _ => Err(Error::unavailable(
-                    "the pending state is unknown: this node cannot catch up with a leader; retry",
-                )),
-            },
+            BlockNumberOrTag::Pending => self.current().await,
             // Every block that a node shows is final.
             _ => self.latest().await,
         }
@@ -66,17 +111,16 @@ impl Request<'_> {
 
     /// Whether block `number` exists, after a short wait if it is just past the local head.
     pub async fn has_block(&self, number: u64) -> Result<bool> {
-        let ledger = self.ledger()?;
-        Ok(match number.saturating_sub(ledger.head_number()) {
-            0 => true,
-            _ if number <= self.api.backend.answered() => {
-                reach_answered(ledger, number).await.map(|()| true)?
-            }
-            1..=BLOCK_WAIT_DISTANCE_MAX => {
-                timeout(BLOCK_WAIT, reach(ledger, number)).await == Ok(true)
-            }
-            _ => false,
-        })
+        let head = self.ledger()?.head_number();
+        if number <= head.max(self.api.backend.answered()) {
+            return self.reach_answered(number).await.map(|()| true);
+        }
+        if number - head <= BLOCK_WAIT_DISTANCE_MAX
+            && timeout(BLOCK_WAIT, self.reach(number)).await == Ok(true)
+        {
+            return Ok(true);
+        }
+        self.has_more_than(number - 1, format!("block {number}")).await
     }
 
     /// The number of the block that `id` names, if this node has it.
@@ -93,14 +137,15 @@ impl Request<'_> {
     pub async fn find_block(&self, id: BlockId) -> Result<Option<Pinned>> {
         let ledger = self.ledger()?;
         match id {
-            BlockId::Hash(hash) => {
-                self.latest().await?;
-                let (ledger, budget) = (ledger.clone(), self.api.budget.clone());
-                let find = move || {
-                    let found = ledger.block_by_hash(hash.block_hash)?;
-                    found.map(|block| Pinned::new(block, &budget)).transpose()
+            BlockId::Hash(RpcBlockHash { block_hash, .. }) => {
+                let search = || {
+                    let (ledger, budget) = (ledger.clone(), self.api.budget.clone());
+                    self.api.pools.lookups.run(move || {
+                        let found = ledger.block_by_hash(block_hash)?;
+                        found.map(|block| Pinned::new(block, &budget)).transpose()
+                    })
                 };
-                self.api.pools.lookups.run(find).await
+                self.find(search, Unknown("block", block_hash, "")).await
             }
             BlockId::Number(tag) => match self.number(tag).await? {
                 number if self.has_block(number).await? => {
@@ -111,44 +156,62 @@ impl Request<'_> {
         }
     }
 
-    /// A committed transaction's block and index. "None" too is said only after catching up.
+    /// A committed transaction's block and index.
     pub async fn find_transaction(&self, hash: B256) -> Result<Option<(Pinned, usize)>> {
         let ledger = self.ledger()?;
-        let recent = || ledger.recent_transaction(hash).map(|(it, at)| (Pinned::recent(it), at));
-        if let found @ Some(_) = recent() {
-            return Ok(found);
-        }
-        self.latest().await?;
-        if let found @ Some(_) = recent() {
-            return Ok(found);
-        }
-        // Clients poll for payments in flight, and waking a thread would be most of what that
-        // costs.
-        if !ledger.may_have_transaction(hash) {
-            return Ok(None);
-        }
-        let (ledger, budget) = (ledger.clone(), self.api.budget.clone());
-        let find = move || {
-            let found = ledger.find_transaction(hash)?;
-            found.map(|(block, index)| Ok((Pinned::new(block, &budget)?, index))).transpose()
+        let search = || async move {
+            if let Some((block, index)) = ledger.recent_transaction(hash) {
+                return Ok(Some((Pinned::recent(block), index)));
+            }
+            // Clients poll for payments in flight, and waking a thread would be most of what that
+            // costs.
+            if !ledger.may_have_transaction(hash) {
+                return Ok(None);
+            }
+            let (ledger, budget) = (ledger.clone(), self.api.budget.clone());
+            let find = move || {
+                let found = ledger.find_transaction(hash)?;
+                found.map(|(block, at)| Ok((Pinned::new(block, &budget)?, at))).transpose()
+            };
+            self.api.pools.lookups.run(find).await
         };
-        self.api.pools.lookups.run(find).await
+        self.find(search, Unknown("transaction", hash, ", which may be applied,")).await
+    }
+
+    /// What is found is final, so only "none" has to wait for the leader.
+    async fn find<T, F: Future<Output = Result<Option<T>>>>(
+        &self,
+        search: impl Fn() -> F,
+        what: Unknown,
+    ) -> Result<Option<T>> {
+        let searched = self.ledger()?.head_number();
+        match search().await? {
+            None if self.has_more_than(searched, what).await? => search().await,
+            found => Ok(found),
+        }
     }
 }
 
-/// A call is answered at the commit, before this node applies the block. To read from before that
-/// would deny the node's own receipt.
-async fn reach_answered(ledger: &Ledger, number: u64) -> Result<()> {
-    let has_it = ledger.head_number() >= number
-        || timeout(PENDING_WAIT, reach(ledger, number)).await == Ok(true);
-    has_it.then_some(()).ok_or_else(behind_answers)
+/// Names a hash in an error: its kind, and a remark.
+struct Unknown(&'static str, B256, &'static str);
+
+impl Display for Unknown {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        write!(out, "{} {}{}", self.0, self.1, self.2)
+    }
+}
+
+/// For an answer that decides a payment or ends a search, every tag is as strict as `pending`.
+pub(crate) fn strictly(tag: BlockNumberOrTag) -> BlockNumberOrTag {
+    if tag.is_number() || tag.is_earliest() { tag } else { BlockNumberOrTag::Pending }
+}
+
+fn out_of_date(what: impl Display) -> Error {
+    Error::unavailable(format_args!(
+        "{what} is unknown to this node, which cannot catch up with a leader; ask another"
+    ))
 }
 
 fn behind_answers() -> Error {
-    Error::unavailable("the node cannot apply a block that it has given a receipt for; try another")
-}
-
-/// Waits until `ledger` has block `number`. False if it never will.
-async fn reach(ledger: &Ledger, number: u64) -> bool {
-    ledger.heads().wait_for(|&head| head >= number).await.is_ok()
+    Error::unavailable("the node cannot apply a block that it has given a receipt for; ask another")
 }

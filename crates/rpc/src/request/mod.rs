@@ -15,14 +15,16 @@ use tokio::sync::OnceCell;
 use tokio::task::unconstrained;
 
 use self::chain::Head;
+pub(crate) use self::chain::strictly;
 use crate::Batch;
 use crate::api::Api;
+use crate::attempt::Attempt;
 use crate::budget::{Claim, Hold};
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::{
-    CALL_BYTES, INLINE_BODY_BYTES_MAX, INLINE_READ_BYTES_MAX, INLINE_READS_MAX, REPLY_BYTES_MAX,
-    SHORT_ANSWER_BYTES,
+    CALL_BYTES, INLINE_BODY_BYTES_MAX, INLINE_READ_BYTES_MAX, INLINE_READS_MAX, PENDING_WAIT,
+    REPLY_BYTES_MAX, SHORT_ANSWER_BYTES, SMALL_BYTES_MAX,
 };
 use crate::methods::{self, Subscriber};
 use crate::protocol::{Body, Call};
@@ -46,13 +48,17 @@ pub(crate) struct Request<'a> {
     pub origin: Origin<'a>,
     /// The earliest that it can have reached this machine.
     pub arrived: Instant,
+    pub attempt: Attempt,
     /// If it has several calls.
     pub batch: Option<Batch>,
     /// Or why the request is not served.
     ledger: std::result::Result<Ledger, &'static str>,
     head: OnceCell<Option<Head>>,
-    /// Whether the body may name `pending`, in which case `head` must wait for a leader.
+    caught_up: OnceCell<bool>,
+    /// Whether a call may need `head` to be current, in which case it must wait for a leader.
     strict: bool,
+    /// When the waits for that end.
+    deadline: tokio::time::Instant,
     held: Mutex<Held>,
 }
 
@@ -67,9 +73,19 @@ struct Held {
 impl<'a> Request<'a> {
     /// `hold` counts the body.
     pub fn new(api: &'a Arc<Api>, origin: Origin<'a>, hold: Hold, arrived: Instant) -> Self {
-        let (ledger, head) = (api.backend.ledger().ok_or(RECOVERING), OnceCell::new());
-        let held = Mutex::new(Held { hold, results: 0, aside: None });
-        Self { api, origin, arrived, batch: None, ledger, head, strict: false, held }
+        Self {
+            api,
+            origin,
+            arrived,
+            attempt: Attempt::default(),
+            batch: None,
+            ledger: api.backend.ledger().ok_or(RECOVERING),
+            head: OnceCell::new(),
+            caught_up: OnceCell::new(),
+            strict: false,
+            deadline: tokio::time::Instant::now() + PENDING_WAIT,
+            held: Mutex::new(Held { hold, results: 0, aside: None }),
+        }
     }
 
     /// Makes it fail at once, and change nothing, as it would at a recovering node.
@@ -94,7 +110,7 @@ impl<'a> Request<'a> {
         self.step_aside_if(bulk).await;
         self.api.calls.increment(calls.len() as u64);
         self.batch = (calls.len() > 1).then(Batch::default);
-        self.strict = calls.iter().any(Call::names_pending);
+        self.strict = calls.iter().any(Call::needs_current_head);
         let writer = match &body {
             Body::Single(call) => {
                 let answer = self.answer(call).await;
@@ -117,7 +133,13 @@ impl<'a> Request<'a> {
             return Err(Error::invalid_request(message));
         }
         let has_room = self.hold(body.calls().len() * CALL_BYTES, Claim::Request);
-        has_room.then_some(()).ok_or_else(Error::out_of_memory)
+        match () {
+            _ if has_room => Ok(()),
+            _ if self.attempt.is_second && body.calls().iter().any(Call::pays) => {
+                Err(methods::unknown_outcome())
+            }
+            _ => Err(Error::out_of_memory()),
+        }
     }
 
     /// Leaves the threads that carry payments, until the reply has been sent.
@@ -148,7 +170,7 @@ impl<'a> Request<'a> {
         let answer = methods::dispatch(self, &method, params).await;
         // A revert's data is as large as the contract likes.
         if let Err(error) = &answer {
-            self.count(error.bytes(), error.bytes())?;
+            self.count(error.bytes(), error.bytes(), Claim::Read)?;
         }
         let results = self.held.lock().results;
         self.step_aside_if(results > INLINE_READ_BYTES_MAX).await;
@@ -158,10 +180,14 @@ impl<'a> Request<'a> {
     /// Counts a read's result against the reply's limits. Any one result may exceed them, so that
     /// one whole block can always be read.
     pub fn admit(&self, result: Json) -> Result<Json> {
-        self.count(result.len(), result.0.capacity()).map(|()| result)
+        self.admit_as(result, Claim::Read)
     }
 
-    fn count(&self, bytes: usize, memory: usize) -> Result<()> {
+    pub fn admit_as(&self, result: Json, claim: Claim) -> Result<Json> {
+        self.count(result.len(), result.0.capacity(), claim).map(|()| result)
+    }
+
+    fn count(&self, bytes: usize, memory: usize, claim: Claim) -> Result<()> {
         // It was counted with its call. Refusing it now could hide what the call has done: made a
         // filter or a subscription, or left a payment's outcome unknown.
         if bytes <= SHORT_ANSWER_BYTES {
@@ -171,7 +197,9 @@ impl<'a> Request<'a> {
         if held.results > 0 && held.results + bytes > REPLY_BYTES_MAX {
             return Err(too_large());
         }
-        if !held.hold.grow(memory, Claim::Read) {
+        // A batch of many is bulk, whatever they are.
+        let claim = if held.results > SMALL_BYTES_MAX { Claim::Read } else { claim };
+        if !held.hold.grow(memory, claim) {
             return Err(Error::out_of_memory());
         }
         held.results += bytes;

@@ -105,7 +105,9 @@ impl Server {
                     return Ok(Ending::Upgrade);
                 }
                 (target, Ok((body, hold))) => {
-                    let (share, kept) = (Share::of(&body), target.bytes());
+                    let is_call = matches!(target, Target::Post(_));
+                    let share = if is_call { Share::of(&body) } else { Share::read(&body) };
+                    let kept = target.bytes();
                     turns.push(
                         self.respond(target, body, hold, arrived, seat),
                         Some(manner),
@@ -188,7 +190,7 @@ impl Server {
             let error = Error::limit(format_args!("too many connections: limit {limit}"));
             let refusal = Response::refusal(StatusCode::SERVICE_UNAVAILABLE, error);
             let mut outbox = Outbox::new(Output::new(&mut output));
-            refusal.with("connection", "close").send(&mut outbox);
+            refusal.with("connection", "close").send(&mut outbox, None);
             let _ = close(&mut input, &mut outbox).await;
         }
     }

@@ -25,10 +25,20 @@ pub(super) const TURN_REQUESTS: usize = 128;
 pub(super) struct Share(Option<usize>);
 
 impl Share {
-    /// Judged without parsing. One that only mentions a payment is still held to the budget.
+    /// Judged without parsing. One that only has a payment among its arguments is still held to the
+    /// budget.
     pub fn of(body: &[u8]) -> Self {
         static PAYMENT: LazyLock<Finder> = LazyLock::new(|| Finder::new(SEND));
-        Self(PAYMENT.find(body).is_none().then_some(body.len()))
+        let is_method = |at: usize| {
+            let key = body[..at].trim_ascii_end().strip_suffix(b":").map(<[u8]>::trim_ascii_end);
+            key.and_then(<[u8]>::last_chunk::<8>)
+                .is_some_and(|it| it.eq_ignore_ascii_case(b"\"method\""))
+        };
+        if PAYMENT.find_iter(body).any(is_method) { Self(None) } else { Self::read(body) }
+    }
+
+    pub fn read(body: &[u8]) -> Self {
+        Self(Some(body.len()))
     }
 
     pub fn pays(self) -> bool {

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::intake::Intake;
 use super::socket::{BUFFER_BYTES_MAX, Input};
+use crate::attempt::Attempt;
 use crate::error::Error;
 use crate::limits::STALL_TIMEOUT;
 
@@ -45,7 +46,7 @@ impl Manner {
 }
 
 pub(super) enum Target {
-    Post,
+    Post(Attempt),
     /// A `POST` whose body is compressed.
     Encoded,
     Get(String),
@@ -188,7 +189,10 @@ impl Head {
             .map_err(|_| Broken::malformed("the request's target is no URI"))?;
         let target = match request.method.unwrap_or_default() {
             "POST" if values("content-encoding").any(is_encoding) => Target::Encoded,
-            "POST" => Target::Post,
+            "POST" => Target::Post(Attempt::of(
+                values("forewarn-request").next(),
+                values("forewarn-try").next(),
+            )),
             "GET" if let Some(key) = text("sec-websocket-key") => Target::WebSocket(match () {
                 _ if is_old
                     || !lists("connection", "upgrade")

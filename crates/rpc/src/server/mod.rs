@@ -7,6 +7,7 @@ mod flight;
 mod frames;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod health;
 mod http;
 mod intake;
 mod outbox;
@@ -30,6 +31,7 @@ use tokio_util::task::TaskTracker;
 
 use self::arrival::{Arrivals, Vigil};
 use self::files::Share;
+use self::health::Progress;
 use crate::api::Api;
 use crate::limits::DRAIN_TIMEOUT;
 use crate::pool::Background;
@@ -51,6 +53,7 @@ struct Server {
     bulk: Background,
     tasks: TaskTracker,
     vigil: Vigil,
+    progress: Progress,
     /// Set when a stop begins.
     stopping: AtomicBool,
 }
@@ -62,6 +65,7 @@ impl Server {
             bulk: Background::start("bulk", BULK_THREADS)?,
             tasks: TaskTracker::new(),
             vigil: Vigil::new(),
+            progress: Progress::default(),
             stopping: AtomicBool::new(false),
         }))
     }
@@ -115,6 +119,7 @@ pub async fn serve(
         () = shutdown => {}
         () = accept => {}
         () = server.vigil.keep() => {}
+        () = server.watch_progress() => {}
         () = server.api.filters.expire() => {}
     }
 

@@ -6,8 +6,9 @@ use std::time::{Duration, SystemTime};
 use http::StatusCode;
 
 use super::outbox::Outbox;
+use crate::budget::Hold;
 use crate::error::Error;
-use crate::reply::Reply;
+use crate::reply::{Reply, with_kept};
 
 pub(super) const JSON: &str = "application/json";
 
@@ -38,7 +39,8 @@ impl Response {
         self
     }
 
-    pub fn send(self, outbox: &mut Outbox) {
+    /// `hold` counts its head, until that has been written.
+    pub fn send(self, outbox: &mut Outbox, hold: Option<Hold>) {
         let Self { status, content, headers, body_wanted } = self;
         let mut head = Vec::with_capacity(192 + headers.len());
         let mut put = |parts: &[&str]| parts.iter().for_each(|it| head.extend(it.as_bytes()));
@@ -53,7 +55,10 @@ impl Response {
             put(&[itoa::Buffer::new().format(body.len()), "\r\n"]);
         }
         put(&["\r\n"]);
-        outbox.push(head);
+        outbox.push(match hold {
+            Some(hold) => with_kept(head, hold),
+            None => head.into(),
+        });
         if let Some((_, body)) = content.filter(|_| body_wanted) {
             body.into_parts().for_each(|part| outbox.push(part));
         }

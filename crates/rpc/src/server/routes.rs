@@ -1,6 +1,5 @@
 //! The HTTP routes: `POST` anywhere is JSON-RPC; `GET` serves `/`, `/health` and `/metrics`.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -11,13 +10,12 @@ use serde_json::json;
 use super::Server;
 use super::http::Target;
 use super::response::{JSON, Response};
-use crate::budget::Hold;
+use crate::budget::{Claim, Hold};
 use crate::error::Error;
-use crate::limits::HEALTHY_LAG_MAX;
-use crate::reply::Reply;
+use crate::reply::{Reply, with_kept};
 use crate::request::{Origin, Request};
 use crate::seat::Seat;
-use crate::{Role, Status, prometheus};
+use crate::{Status, prometheus};
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const PAGE: &str = include_str!("../../page/index.html");
@@ -33,17 +31,22 @@ impl Server {
         seat: &Seat,
     ) -> Response {
         match target {
-            Target::Post => {
-                let reply =
-                    Request::new(&self.api, Origin::Http(seat), hold, arrived).reply(&body).await;
-                Response::new(StatusCode::OK, JSON, reply)
+            Target::Post(attempt) => {
+                let mut request = Request::new(&self.api, Origin::Http(seat), hold, arrived);
+                request.attempt = attempt;
+                // A balancer takes a while to notice. Its client may be asking after a payment.
+                let status = match attempt.request.is_some() && request.ledger().is_err() {
+                    true => StatusCode::SERVICE_UNAVAILABLE,
+                    false => StatusCode::OK,
+                };
+                Response::new(status, JSON, request.reply(&body).await)
             }
             Target::Encoded => {
                 let error = Error::invalid_request("content-encoding is not supported");
                 Response::refusal(StatusCode::UNSUPPORTED_MEDIA_TYPE, error)
                     .with("accept-encoding", "identity")
             }
-            Target::Get(path) => self.get(&path),
+            Target::Get(path) => self.get(&path, hold),
             Target::WebSocket(handshake) => {
                 let cause = ok(TEXT, format!("{}\n", handshake.err().unwrap_or_default()));
                 with_status(StatusCode::BAD_REQUEST, cause).with("sec-websocket-version", "13")
@@ -63,13 +66,14 @@ impl Server {
         }
     }
 
-    fn get(&self, path: &str) -> Response {
+    fn get(&self, path: &str, hold: Hold) -> Response {
         match path {
             "/" => ok("text/html; charset=utf-8", PAGE),
             "/status.js" => ok("text/javascript; charset=utf-8", PAGE_SCRIPT),
             "/metrics" => {
                 gauge!("forewarn_rpc_held_bytes").set(self.api.budget.used() as f64);
-                ok("text/plain; version=0.0.4", prometheus::render())
+                let text = counted(prometheus::render(), hold, Claim::Request);
+                text.map_or_else(busy, |text| ok("text/plain; version=0.0.4", text))
             }
             "/health" => {
                 let status = self.api.backend.status();
@@ -81,24 +85,21 @@ impl Server {
                     "healthy": problem.is_none(), "problem": problem,
                     "role": role, "head": head, "lag": lag,
                 });
-                with_status(code, ok(JSON, format!("{body}\n")))
+                let text = counted(format!("{body}\n"), hold, Claim::Input);
+                text.map_or_else(busy, |text| with_status(code, ok(JSON, text)))
             }
             _ => with_status(StatusCode::NOT_FOUND, ok(TEXT, "try /, /health or /metrics\n")),
         }
     }
+}
 
-    /// Why a load balancer should send its clients elsewhere.
-    fn problem(&self, status: &Status) -> Option<String> {
-        Some(match status {
-            Status { alarm: Some(alarm), is_halted: true, .. } => format!("alarm: {alarm}"),
-            _ if self.stopping.load(Relaxed) => "stopping".into(),
-            Status { role: Role::Recovering, .. } => "recovering".into(),
-            Status { leader: None, .. } => "no leader is known".into(),
-            Status { lag, .. } if *lag > HEALTHY_LAG_MAX => format!("{lag} entries behind"),
-            Status { is_starved: true, .. } => "too slow: this machine lacks CPU time".into(),
-            _ => return None,
-        })
-    }
+/// `None` if the budget has no room for it.
+fn counted(text: String, mut hold: Hold, claim: Claim) -> Option<Bytes> {
+    hold.grow(text.capacity(), claim).then(|| with_kept(text.into_bytes(), hold))
+}
+
+fn busy() -> Response {
+    Response::refusal(StatusCode::SERVICE_UNAVAILABLE, Error::out_of_memory())
 }
 
 fn ok(content_type: &'static str, body: impl Into<Bytes>) -> Response {

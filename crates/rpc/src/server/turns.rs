@@ -27,7 +27,7 @@ struct Turn<'a> {
     /// `None` for an interim response.
     manner: Option<Manner>,
     share: Share,
-    _hold: Option<Hold>,
+    hold: Option<Hold>,
 }
 
 pub(super) struct Turns<'a, 'o> {
@@ -79,11 +79,11 @@ impl<'a, 'o> Turns<'a, 'o> {
             }
         }
         self.reads.add(share);
-        self.queue.push_back(Turn { response, manner, share, _hold: hold });
+        self.queue.push_back(Turn { response, manner, share, hold });
     }
 
     pub fn push_ready(&mut self, response: Response, manner: Option<Manner>) {
-        self.push(ready(response), manner, Share::of(&[]), 0);
+        self.push(ready(response), manner, Share::read(&[]), 0);
     }
 
     /// Answers what is due, until another request may be read.
@@ -133,9 +133,10 @@ impl<'a, 'o> Turns<'a, 'o> {
             && let Some(turn) = self.queue.front_mut()
             && let Poll::Ready(response) = turn.response.poll_unpin(context)
         {
-            let Turn { manner, share, .. } = self.queue.pop_front().expect("it was just polled");
+            let Turn { manner, share, hold, .. } =
+                self.queue.pop_front().expect("it was just polled");
             self.reads.remove(share);
-            self.answer(response, manner);
+            self.answer(response, manner, hold);
         }
         flight::run(&mut self.ahead, context, drop);
         let was_full = is_full(self.outbox);
@@ -149,7 +150,7 @@ impl<'a, 'o> Turns<'a, 'o> {
         if self.is_over || self.outbox.has_stalled() { Err(Broken::Gone) } else { Ok(()) }
     }
 
-    fn answer(&mut self, mut response: Response, manner: Option<Manner>) {
+    fn answer(&mut self, mut response: Response, manner: Option<Manner>, hold: Option<Hold>) {
         self.answered_at = Instant::now();
         if let Some(Manner { body_wanted, keep_alive, is_old }) = manner {
             let is_stopping = self.queue.is_empty() && self.server.stopping.load(Relaxed);
@@ -160,6 +161,6 @@ impl<'a, 'o> Turns<'a, 'o> {
             }
             response.body_wanted = body_wanted;
         }
-        response.send(self.outbox);
+        response.send(self.outbox, hold);
     }
 }

@@ -80,11 +80,16 @@ impl Server {
         let mut pings = interval_at(Instant::now() + PING_PERIOD, PING_PERIOD);
         let closing = self.api.closing.child_token();
         let (mut closing, mut ending) = (pin!(closing.cancelled()), None::<Ending>);
+        let mut evicted = pin!(self.progress.eviction().cancelled_owned());
         // The requests that came before the ending. The socket is read for as long as they last.
         let (mut awaited, mut has_read_all) = (0, false);
         poll_fn(|context| {
             if ending.is_none() && closing.as_mut().poll(context).is_ready() {
                 ending = Some(Ok((CloseCode::Away, "the node is stopping".into())));
+            }
+            if ending.is_none() && evicted.as_mut().poll(context).is_ready() {
+                let reason = "the node no longer follows the chain; connect to another";
+                ending = Some(Ok((CloseCode::Again, reason.into())));
             }
             has_read_all |= ending.is_some() && awaited == 0;
             // Nothing is taken on while the client is slow to read. But requests run on, so that

@@ -60,6 +60,11 @@ pub struct Script {
     pub partitioned: bool,
     /// What this node sends to others is lost on the way, unknown to it.
     pub muted: Option<NodeId>,
+    /// So many messages between nodes meet a full queue, and so does any over this size.
+    pub refused_messages: usize,
+    pub message_bytes_max: Option<usize>,
+    /// Those that have been delivered.
+    pub messages: usize,
     pub lag: u64,
     /// The newest block that any node has answered from.
     pub answered: u64,
@@ -151,6 +156,10 @@ impl Backend for Member {
         serving.then(|| self.shared.ledgers[usize::from(self.id)].clone())
     }
 
+    fn chain_id(&self) -> Option<u64> {
+        Some(self.shared.ledgers[0].spec().chain_id)
+    }
+
     fn status(&self) -> Status {
         let script = self.shared.script.lock();
         Status {
@@ -214,10 +223,16 @@ impl Backend for Member {
     }
 
     fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool {
-        if self.shared.script.lock().muted == Some(self.id) {
+        let mut script = self.shared.script.lock();
+        if script.muted == Some(self.id) {
             return true;
         }
-        let linked = !self.shared.script.lock().partitioned;
+        let is_full = script.refused_messages > 0
+            || script.message_bytes_max.is_some_and(|bytes| message.len() > bytes);
+        let linked = !script.partitioned && !is_full;
+        script.refused_messages = script.refused_messages.saturating_sub(1);
+        script.messages += usize::from(linked);
+        drop(script);
         let handler = self.shared.handlers.get(usize::from(to)).and_then(OnceLock::get);
         handler.filter(|_| linked).map(|handler| handler(self.id, message)).is_some()
     }

@@ -82,8 +82,8 @@ async fn without_a_leader_latest_is_the_local_head_and_pending_is_an_error() {
     cluster.hold(1, true);
     cluster.commit([wallet.register(1, 1)]);
     cluster.script().leaderless = true;
-    let latest = node.ask("eth_getTransactionCount", json!([wallet.address, "latest"])).await;
-    assert_eq!(latest, "0x0");
+    let latest = node.ask("eth_getBalance", json!([wallet.address, "latest"])).await;
+    assert_eq!(latest, quantity(BALANCE));
     let pending = || json!([wallet.address, "pending"]);
     assert_error(&node.error("eth_getTransactionCount", pending()).await, -32002, "pending");
 
@@ -115,13 +115,12 @@ async fn a_batch_reads_one_block_while_the_chain_moves() {
 }
 
 #[tokio::test]
-async fn a_recovering_node_answers_only_its_status() {
+async fn a_recovering_node_answers_nothing_of_the_chain() {
     let cluster = Cluster::start(1).await;
     let (node, block) = (&cluster.nodes[0], cluster.commit([Wallet::new(0).register(1, 1)]));
     cluster.script().recovering = true;
     assert_eq!(node.ask("forewarn_status", json!([])).await["role"], "recovering");
     for (method, params) in [
-        ("eth_chainId", json!([])),
         ("eth_syncing", json!([])),
         ("eth_blockNumber", json!([])),
         ("eth_getTransactionReceipt", json!([block.transactions[0].hash])),

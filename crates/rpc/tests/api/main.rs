@@ -2,8 +2,10 @@
 //! test. `tests/clients` runs the client libraries against a real cluster.
 
 mod arguments;
+mod balancer;
 mod chain;
 mod cluster;
+mod crowded;
 mod execute;
 mod filters;
 mod freshness;
@@ -11,6 +13,7 @@ mod http;
 mod logs;
 mod memory;
 mod server;
+mod stale;
 mod submit;
 mod subscriptions;
 mod traces;

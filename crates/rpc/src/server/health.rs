@@ -1,0 +1,66 @@
+//! Whether a load balancer should send its clients to this node.
+
+use std::mem::take;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::Server;
+use crate::limits::{APPLY_STALL_MAX, FEED_SILENCE_MAX, HEALTHY_LAG_MAX};
+use crate::{Role, Status};
+
+const LOOK_PERIOD: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct Progress {
+    is_stalled: AtomicBool,
+    /// Cancelled, and replaced, to send the open WebSockets elsewhere.
+    eviction: Mutex<CancellationToken>,
+}
+
+impl Progress {
+    pub fn eviction(&self) -> CancellationToken {
+        self.eviction.lock().child_token()
+    }
+}
+
+impl Server {
+    /// Why a load balancer should send its clients elsewhere.
+    pub(super) fn problem(&self, status: &Status) -> Option<String> {
+        Some(match status {
+            Status { alarm: Some(alarm), is_halted: true, .. } => format!("alarm: {alarm}"),
+            _ if self.stopping.load(Relaxed) => "stopping".into(),
+            Status { role: Role::Recovering, .. } => "recovering".into(),
+            Status { leader: None, .. } => "no leader is known".into(),
+            Status { lag, .. } if *lag > HEALTHY_LAG_MAX => format!("{lag} entries behind"),
+            _ if self.progress.is_stalled.load(Relaxed) => "it has stopped applying blocks".into(),
+            Status { is_starved: true, .. } => "too slow: this machine lacks CPU time".into(),
+            _ => return None,
+        })
+    }
+
+    /// Never returns. On a quiet chain a node can be stuck for minutes and lack few blocks. And a
+    /// balancer may leave a WebSocket on a node that it has taken out.
+    pub(super) async fn watch_progress(&self) {
+        let (mut head, mut applied, mut served) = (0, Instant::now(), Instant::now());
+        loop {
+            sleep(LOOK_PERIOD).await;
+            let (status, now) = (self.api.backend.status(), Instant::now());
+            let has_moved = std::mem::replace(&mut head, status.head) != status.head;
+            if has_moved || status.lag == 0 {
+                applied = now;
+            }
+            self.progress.is_stalled.store(now - applied > APPLY_STALL_MAX, Relaxed);
+            if has_moved || self.problem(&status).is_none() {
+                served = now;
+            } else if now - served > FEED_SILENCE_MAX {
+                take(&mut *self.progress.eviction.lock()).cancel();
+                served = now;
+            }
+        }
+    }
+}

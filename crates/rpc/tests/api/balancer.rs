@@ -1,0 +1,61 @@
+//! Requests that a load balancer sends, and may send again.
+
+use forewarn_ledger::testing::Wallet;
+use forewarn_rpc::SubmitError::{Refused, Unavailable};
+use forewarn_types::Refusal;
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, Node, assert_error, call, hex};
+
+/// The status and the reply. `attempt` is `first` or `again`.
+pub async fn balanced(node: &Node, request: &str, attempt: &str, body: &Value) -> (u16, Value) {
+    let post = node.http.post(node.url("/")).json(body);
+    let post = post.header("forewarn-request", request).header("forewarn-try", attempt);
+    let response = post.send().await.unwrap();
+    (response.status().as_u16(), response.json().await.unwrap())
+}
+
+#[tokio::test]
+async fn a_second_try_is_refused_only_if_the_first_cannot_be_applied_either() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let (raw, sender) = (wallet.register(1, 1), wallet.address);
+    let hash = json!(alloy_primitives::keccak256(&raw));
+    for method in ["eth_sendRawTransaction", "eth_sendRawTransactionSync"] {
+        let send = call(1, method, json!([hex(&raw)]));
+        let error = async |attempt| balanced(node, "a", attempt, &send).await.1["error"].take();
+        for verdict in [
+            Unavailable,
+            Refused(Refusal::Overloaded),
+            Refused(Refusal::TooLong),
+            Refused(Refusal::Stranded),
+            Refused(Refusal::NonceTooHigh { sender, nonce: 20, expected: 16 }),
+            Refused(Refusal::Invalid("insufficient funds".into())),
+        ] {
+            cluster.script().verdict = Some(verdict);
+            assert_ne!(error("first").await["code"], 4);
+            let again = error("again").await;
+            assert_error(&again, 4, "do not sign again");
+            assert_eq!(again["data"], hash);
+            // Libraries take these words for a refusal, whatever the code.
+            assert!(!["nonce", "funds"].iter().any(|it| again.to_string().contains(it)), "{again}");
+        }
+        let used = Refusal::NonceTooLow { sender, nonce: 0, expected: 16 };
+        cluster.script().verdict = Some(Refused(used));
+        assert_error(&error("again").await, -32000, "nonce too low");
+    }
+}
+
+#[tokio::test]
+async fn a_recovering_node_hands_a_request_back_to_a_balancer_that_will_try_another() {
+    let cluster = Cluster::start(1).await;
+    let (node, raw) = (&cluster.nodes[0], hex(Wallet::new(0).register(1, 1)));
+    let send = call(1, "eth_sendRawTransactionSync", json!([raw]));
+    cluster.script().recovering = true;
+    assert_eq!(node.post(&send).await.status(), 200);
+    for (attempt, code) in [("first", 5), ("again", 4)] {
+        let (status, reply) = balanced(node, "a", attempt, &send).await;
+        assert_eq!((status, &reply["error"]["code"]), (503, &json!(code)));
+    }
+    assert_eq!(cluster.script().last_timeout, None);
+}

@@ -1,0 +1,224 @@
+// What each library tells its caller while a node fails, against what the chain holds.
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { rmSync, writeFileSync } from "node:fs";
+import http from "node:http";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+
+import { JsonRpcProvider, Wallet } from "ethers";
+import { keccak256, parseEther } from "viem";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import { Web3 } from "web3";
+import WebSocket from "ws";
+
+import { startCluster } from "./support/cluster.mjs";
+import { example } from "./support/manual.mjs";
+import { rpc, until } from "./support/rpc.mjs";
+import { chain, connect, newAccount, whilePaused } from "./support/setting.mjs";
+
+const SYNC = "eth_sendRawTransactionSync";
+const run = promisify(execFile);
+const cluster = await startCluster("faults");
+const [shim, flag] = ["stall.so", "stall"].map((name) => join(cluster.dir, name));
+await run("cc", ["-shared", "-fPIC", "-o", shim, "support/stall.c"]);
+
+async function newPayer() {
+  const [key, to, { leader }] = [generatePrivateKey(), newAccount().address, await cluster.whole()];
+  const account = privateKeyToAccount(key);
+  await connect(leader.rpc).sendTransactionSync({ to: account.address, value: parseEther("1") });
+  const terms = { chainId: chain.id, to, value: 1n, gas: 21_000n, maxFeePerGas: 10_000n };
+  const paid = async () => Number(await rpc((await cluster.whole()).leader.rpc, "eth_getBalance", to, "pending"));
+  return { key, to, paid, sign: (nonce) => account.signTransaction({ ...terms, nonce }) };
+}
+
+/** A balancer with the worst luck: `choose` is given each request's methods, and names its node. */
+async function steer(context, choose) {
+  const server = http.createServer(async (request, response) => {
+    const body = (await request.toArray()).join("");
+    const node = await choose([JSON.parse(body)].flat().map(({ method }) => method));
+    const reply = await fetch(node.rpc, { method: "POST", body });
+    response.setHeader("content-type", "application/json").end(await reply.text());
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${server.address().port}`;
+}
+
+/** A follower whose disk `hang` stops, until `mend` or the test's end. */
+async function frailFollower(context) {
+  const [frail] = (await cluster.whole()).followers;
+  await cluster.kill(frail);
+  cluster.revive(frail, { LD_PRELOAD: shim, STALL_FLAG: flag });
+  await balanced();
+  const mend = () => rmSync(flag, { force: true });
+  context.after(mend);
+  return { frail, sound: cluster.nodes.find((node) => node !== frail), hang: () => writeFileSync(flag, ""), mend };
+}
+
+/** The roles, once HAProxy uses every node. */
+async function balanced() {
+  const seen = new Set();
+  await cluster.whole();
+  await until("every node's turn", async () => seen.add((await rpc(cluster.url, "forewarn_status")).id).size === 5);
+  return cluster.whole();
+}
+
+test("web3.js does not sign an earlier payment again, with the nonce of a node that is behind", async (context) => {
+  const [{ key, to, paid }, { frail, sound, hang, mend }] = [await newPayer(), await frailFollower(context)];
+  let isSecond = false;
+  const url = await steer(context, (methods) => {
+    if (!isSecond || !methods.includes("eth_getTransactionCount")) return sound;
+    setTimeout(mend, 1_000);
+    return frail;
+  });
+  const web3 = new Web3(url);
+  const payment = { from: web3.eth.accounts.wallet.add(key)[0].address, to, value: 1 };
+  hang();
+  await web3.eth.sendTransaction(payment);
+  // Past the time in which a repeat is called a duplicate.
+  await sleep(2_200);
+  isSecond = true;
+  const successes = await web3.eth.sendTransaction(payment).then(
+    () => 2,
+    () => 1,
+  );
+  assert.equal(await paid(), successes);
+});
+
+test("cast gets its receipt, though it asks a node that is behind for it", async (context) => {
+  const [{ key, to, paid }, { frail, sound, hang, mend }] = [await newPayer(), await frailFollower(context)];
+  let asked = 0;
+  const url = await steer(context, (methods) => {
+    // After one null it waits for the receipt, and then fails on another.
+    if (!methods.includes("eth_getTransactionReceipt") || ++asked === 2) return sound;
+    if (asked === 1) setTimeout(mend, 2_000);
+    return frail;
+  });
+  hang();
+  const env = { ...process.env, ETH_RPC_URL: url, FOUNDRY_OFFLINE: "true" };
+  const args = ["send", "--json", "--private-key", key, to, "--value", "1"];
+  const { stdout, stderr } = await run("node_modules/.bin/cast", args, { env });
+  assert.match(stdout, /"status":"0x1"/, stderr);
+  assert.ok(asked);
+  assert.equal(await paid(), 1);
+});
+
+test("ethers is told of each payment that a node with a hung disk takes", async (context) => {
+  const [{ key, to, paid }, { frail, sound, hang, mend }] = [await newPayer(), await frailFollower(context)];
+  const url = await steer(context, (methods) => (methods.includes("eth_sendRawTransaction") ? frail : sound));
+  const provider = new JsonRpcProvider(url, undefined, { cacheTimeout: -1 });
+  context.after(() => provider.destroy());
+  const pay = () => new Wallet(key, provider).sendTransaction({ to, value: 1 });
+  hang();
+  await pay();
+  const successes = await pay().then(
+    () => 2,
+    () => 1,
+  );
+  mend();
+  assert.equal(await paid(), successes);
+});
+
+test("web3.py is told of a payment after which it reaches a node that is recovering", async (context) => {
+  const { key, to, paid } = await newPayer();
+  const { leader, followers } = await cluster.whole();
+  const [crashed, others] = [followers[0], [leader, ...followers.slice(1)]];
+  const signal = (name) => others.map(({ pid }) => process.kill(pid, name));
+  context.after(() => signal("SIGCONT"));
+  let [isSent, isAsked] = [false, false];
+  const url = await steer(context, async (methods) => {
+    isSent ||= methods.includes("eth_sendRawTransaction");
+    if (!isSent || !methods.includes("eth_chainId")) return leader;
+    await cluster.kill(crashed);
+    signal("SIGSTOP");
+    cluster.revive(crashed);
+    await until("its start", () => rpc(crashed.rpc, "forewarn_status").catch(() => null));
+    isAsked = true;
+    return crashed;
+  });
+  await run("python3", ["support/pay.py", url, key, to]);
+  signal("SIGCONT");
+  assert.ok(isAsked);
+  assert.equal(await paid(), 1);
+});
+
+test("the manual's first example gets its receipt when its node hears nothing of the outcome", async (context) => {
+  const { key, to, paid } = await newPayer();
+  const { leader, followers } = await cluster.whole();
+  let sends = 0;
+  const url = await steer(context, (methods) => (methods.includes(SYNC) && ++sends === 1 ? followers[0] : leader));
+  const pay = (await example("api.md", "pay.mjs")).connect(url, key);
+  const receipt = await whilePaused(followers[0], () => pay(to, 1n));
+  assert.deepEqual([receipt.status, await paid()], ["success", 1]);
+});
+
+/** Posts through HAProxy, with the body a moment after the head. Gives the replies. */
+async function post(calls) {
+  const body = JSON.stringify(calls.map(([method, ...params], id) => ({ jsonrpc: "2.0", id, method, params })));
+  const request = http.request(cluster.url, { method: "POST", headers: { "content-length": body.length } });
+  request.flushHeaders();
+  setTimeout(() => request.end(body), 50);
+  const [response] = await once(request, "response");
+  const text = (await response.toArray()).join("");
+  assert.equal(response.statusCode, 200, text);
+  return JSON.parse(text);
+}
+
+async function payerForEachNode() {
+  const payers = [];
+  while (payers.length < cluster.nodes.length) payers.push(await newPayer());
+  return payers;
+}
+
+async function callsAt(node) {
+  const metrics = await (await fetch(`${node.rpc}/metrics`)).text();
+  return Number(metrics.match(/^forewarn_rpc_calls_total (\d+)/m)[1]);
+}
+
+test("HAProxy sends a large request again when its node dies, and the second node refuses none of it", async () => {
+  const payers = await payerForEachNode();
+  // Each waits for nonce 0, so a node that took it for a first try would refuse it.
+  const early = Array.from({ length: 64 }, (_, at) => at + 1);
+  const batches = await Promise.all(payers.map(({ sign }) => Promise.all(early.map(sign))));
+  const [victim] = (await balanced()).followers;
+  const before = await callsAt(victim);
+  const replies = Promise.all(batches.map((batch) => post(batch.map((raw) => [SYNC, raw]))));
+  await until("its batch", async () => (await callsAt(victim)) >= before + early.length);
+  await cluster.kill(victim);
+  try {
+    const codes = (await replies).map((batch) => [...new Set(batch.map(({ error }) => error.code))].join());
+    // On a slow machine HAProxy may give up on another node too.
+    assert.match(codes.sort().join(" "), /^4( 4)*( 6)*$/);
+  } finally {
+    cluster.revive(victim);
+  }
+});
+
+test("HAProxy takes its payments away from a machine that has died", { timeout: 50_000 }, async () => {
+  const payers = await payerForEachNode();
+  const signed = await Promise.all(payers.map(({ sign }) => sign(0)));
+  const [victim] = (await balanced()).followers;
+  const replies = await whilePaused(victim, () => Promise.all(signed.map((raw) => post([[SYNC, raw]]))));
+  for (const [at, [{ result, error }]] of replies.entries()) {
+    assert.equal(result?.transactionHash ?? error.data, keccak256(signed[at]));
+    await until("its payment", payers[at].paid);
+  }
+});
+
+test("HAProxy does not leave a WebSocket on a node that is stuck", async (context) => {
+  const { frail, hang } = await frailFollower(context);
+  const socket = await until("a socket to that node", async () => {
+    const socket = new WebSocket(cluster.url.replace("http", "ws"));
+    context.after(() => socket.terminate());
+    await once(socket, "open");
+    socket.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method: "forewarn_status" }));
+    return JSON.parse((await once(socket, "message"))[0]).result.id === frail.id && socket;
+  });
+  hang();
+  await until("its closing", () => socket.readyState === WebSocket.CLOSED);
+});

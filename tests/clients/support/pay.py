@@ -1,0 +1,14 @@
+"""Pays one wei with web3.py, as in `pay.py URL KEY PAYEE`."""
+
+import sys
+
+from eth_account import Account
+from web3 import Web3
+from web3.middleware import SignAndSendRawMiddlewareBuilder
+from web3.types import Wei
+
+url, key, payee = sys.argv[1:]
+account = Account.from_key(key)
+w3 = Web3(Web3.HTTPProvider(url, request_kwargs={"timeout": 90}))
+w3.middleware_onion.inject(SignAndSendRawMiddlewareBuilder.build(account), layer=0)
+w3.eth.send_transaction({"from": account.address, "to": payee, "value": Wei(1)})
