@@ -99,6 +99,14 @@ pub struct Stranded {
     pub missing: u64,
 }
 
+/// A copy that the leader is to drop, since its call has ended or its gateway needs the room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recall {
+    pub ticket: u64,
+    pub sender: Address,
+    pub nonce: u64,
+}
+
 /// From a gateway to the leader. A ticket's [`Forward`] comes before anything else about it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Upward {
@@ -108,6 +116,7 @@ pub struct Upward {
     /// Each with its ticket.
     pub hints: Vec<(u64, Hint)>,
     pub stranded: Vec<Stranded>,
+    pub recalls: Vec<Recall>,
 }
 
 impl Upward {
@@ -115,7 +124,9 @@ impl Upward {
     pub fn bytes(&self) -> usize {
         let forwards = self.forwards.iter().map(|forward| size_of::<Forward>() + forward.raw.len());
         let hints = self.hints.iter().map(|(_, hint)| size_of::<Hint>() + hint.bytes());
-        forwards.chain(hints).sum::<usize>() + size_of_val(&*self.stranded)
+        forwards.chain(hints).sum::<usize>()
+            + size_of_val(&*self.stranded)
+            + size_of_val(&*self.recalls)
     }
 }
 
@@ -251,6 +262,21 @@ impl Wire for Stranded {
     }
 }
 
+impl Wire for Recall {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.sender.as_slice());
+        [self.ticket, self.nonce].into_iter().for_each(|it| put_varint(out, it));
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            sender: reader.array()?.into(),
+            ticket: reader.varint()?,
+            nonce: reader.varint()?,
+        })
+    }
+}
+
 impl Wire for Wishes {
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend([self.hints, self.is_wary].map(u8::from));
@@ -317,7 +343,8 @@ fn read_ticketed<T: Wire>(reader: &mut Reader) -> Result<Vec<(u64, T)>, DecodeEr
 impl Wire for Message {
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Upward(message @ Upward { round, sequence, forwards, hints, stranded }) => {
+            Self::Upward(message) => {
+                let Upward { round, sequence, forwards, hints, stranded, recalls } = message;
                 out.reserve(message.bytes());
                 out.push(0);
                 round.encode(out);
@@ -325,6 +352,7 @@ impl Wire for Message {
                 forwards.encode(out);
                 put_ticketed(out, hints);
                 stranded.encode(out);
+                recalls.encode(out);
             }
             Self::Downward(Downward { term, wishes, round, sequence, replies }) => {
                 out.push(1);
@@ -353,6 +381,7 @@ impl Wire for Message {
                 forwards: reader.read()?,
                 hints: read_ticketed(reader)?,
                 stranded: reader.read()?,
+                recalls: reader.read()?,
             }),
             1 => Self::Downward(Downward {
                 term: reader.varint()?,

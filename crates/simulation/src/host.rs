@@ -172,6 +172,7 @@ impl Host for Wiring<'_> {
         let (members, now_ms) = (self.world.ids().collect(), self.world.now_ms);
         let conditions = (self.world.setup.load, self.world.setup.wiring_bug);
         let process = self.process();
+        process.station.leader_found();
         let node = (&*process.station, &process.replica);
         process.leading = Some(Box::new(Term::new(term, members, now_ms, node, conditions)));
         self.world.schedule(now_ms, self.id, Input::Turn { term });
@@ -182,6 +183,8 @@ impl Host for Wiring<'_> {
         self.process().leading = None;
         if leader.is_none() {
             self.process().station.leader_lost();
+        } else {
+            self.process().station.leader_found();
         }
     }
 

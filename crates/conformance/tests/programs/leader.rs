@@ -88,7 +88,7 @@ impl Gateway {
             let (round, forwards) =
                 (Round { term: 1, boot: 1, number: 1 }, take(&mut self.forwards));
             let (sequence, hints) = (self.sequence, take(&mut self.hints));
-            let message = Upward { round, sequence, forwards, hints, stranded: Vec::new() };
+            let message = Upward { round, sequence, forwards, hints, ..Upward::default() };
             desk.arrivals.push_back((0, message));
             self.sequence += 1;
         }

@@ -322,6 +322,11 @@ impl GatewayDriver {
         self.shared.gateway.lock().leader_lost();
     }
 
+    /// See [`Gateway::leader_found`].
+    pub fn leader_found(&self) {
+        self.shared.gateway.lock().leader_found();
+    }
+
     /// A committed block number that covers everything receipted anywhere before this call.
     /// A later call replaces the question, and this one then gives `None`.
     pub fn leader_head(&self) -> impl Future<Output = Option<u64>> + use<> {

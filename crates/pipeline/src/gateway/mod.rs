@@ -8,13 +8,16 @@
 //! - The leader drops it. That is a refusal, unless an earlier round (see [`crate::protocol`]) left
 //!   a copy that may yet be applied.
 //!
-//! A call that has no copy yet is turned away once the node has gone long without a leader.
+//! A call that has no copy yet is turned away once the node has gone long without a leader. One that
+//! nobody waits for is forgotten, and its copy recalled.
 //!
 //! Times are from any monotonic clock.
 
 mod answer;
 mod batch;
+mod kept;
 mod outbox;
+mod recall;
 
 use std::collections::hash_map::Entry;
 use std::mem::take;
@@ -25,29 +28,26 @@ use alloy_primitives::{Address, B256};
 use foldhash::HashMap;
 use forewarn_block::Block;
 use forewarn_types::{NodeId, Proof, Refusal, Transaction};
-use metrics::counter;
 use smallvec::SmallVec;
 
 use self::answer::Learnt;
 pub use self::answer::{Answer, Committed, REPEAT_WINDOW, Search, SubmitError, Verdict};
 pub use self::batch::Batch;
 use self::batch::Gap;
+use self::kept::{HintState, Kept, size};
 use self::outbox::Outbox;
-use crate::cost::Function;
 use crate::planted::{self, Bug};
-use crate::protocol::{Downward, Forward, Hint, Hinting, Reply, Round, Stranded, Upward, Wishes};
-use crate::room::has_room;
+use crate::protocol::{Downward, Hint, Reply, Round, Upward, Wishes};
+use crate::room::Room;
 use crate::stage::Stage;
 
 /// Several seconds of a burst, so that a failover refuses nothing. Hints may fill only a third.
 const KEPT_BYTES_MAX: usize = 96 << 20;
-/// A kept transaction's memory, besides its encoding and a copy of its input.
-const OVERHEAD_BYTES: usize = 768;
-/// A hint serves the next round too, unless the state that it was made from is older than this.
-const HINT_LIFETIME: Duration = Duration::from_secs(2);
 /// Several failovers. A node that kept calls for longer would hold up their senders' later nonces on every
 /// other node, and would bury the leader under them when it came back.
 pub const UNLED_MAX: Duration = Duration::from_millis(1500);
+/// Three beacons. A leader's last one can come after consensus has given it up, on another connection.
+const BEACON_LIFETIME: Duration = Duration::from_millis(300);
 
 /// Whoever waits for a [`Verdict`].
 pub trait Client {
@@ -90,24 +90,6 @@ impl<C> Effects<C> {
     }
 }
 
-enum HintState {
-    Unbegun,
-    Begun,
-    /// With when this node's state was last known to be current.
-    Made(Hint, Duration),
-}
-
-struct Kept<C> {
-    checked: Checked,
-    call: Call<C>,
-    hint: HintState,
-    /// The rounds that it was forwarded in.
-    copies: u8,
-    behind: Option<Gap>,
-    /// The leader has found its nonce used, by a block that has yet to be seen here.
-    is_outdone: bool,
-}
-
 pub struct Gateway<C> {
     id: NodeId,
     kept: HashMap<u64, Box<Kept<C>>>,
@@ -117,14 +99,17 @@ pub struct Gateway<C> {
     outdone: Vec<(u64, Refusal, u64)>,
     next_ticket: u64,
     bytes: usize,
+    room: Room<u64>,
+    swept_at: Duration,
     learnt: Learnt,
     learnt_at: Duration,
     answered: u64,
     round: Round,
     /// The round's leader, until the link to it breaks.
     leader: Option<NodeId>,
-    /// Consensus has given that leader up, and it has not been heard from since.
+    /// Consensus knows of no leader. One is then taken to be there only until `heard_until`.
     is_leader_lost: bool,
+    heard_until: Duration,
     /// Since a leader was last heard from: when the first call came that found none, and the tickets of all such.
     unled_since: Option<Duration>,
     unsent: Vec<u64>,
@@ -148,12 +133,15 @@ impl<C: Client> Gateway<C> {
             outdone: Vec::new(),
             next_ticket: 0,
             bytes: 0,
+            room: Room::default(),
+            swept_at: now,
             learnt: Learnt::new(head, now),
             learnt_at: now,
             answered: 0,
             round: Round { term: 0, boot, number: 0 },
             leader: None,
             is_leader_lost: false,
+            heard_until: now,
             unled_since: None,
             unsent: Vec::new(),
             wishes: Wishes::default(),
@@ -197,13 +185,12 @@ impl<C: Client> Gateway<C> {
 
     /// Takes a call whose transaction is valid in some state.
     pub fn submit(&mut self, checked: Checked, call: Call<C>, out: &mut Effects<C>) {
-        let is_led = self.leader.is_some() && !self.is_leader_lost;
+        let is_led = self.leader.is_some() && (!self.is_leader_lost || call.at < self.heard_until);
         if !is_led && call.at > *self.unled_since.get_or_insert(call.at) + UNLED_MAX {
             return out.fail(call.client, SubmitError::Unavailable);
         }
         let (bytes, ticket) = (size(&checked.transaction), self.next_ticket);
-        if !has_room(self.bytes, bytes, KEPT_BYTES_MAX) {
-            counter!("forewarn_overloads_total", "cause" => "gateway_full").increment(1);
+        if !self.make_room(&checked, call.at, out) {
             return self.refuse(&checked, call, Refusal::Overloaded, out);
         }
         (self.bytes, self.next_ticket) = (self.bytes + bytes, ticket + 1);
@@ -284,7 +271,12 @@ impl<C: Client> Gateway<C> {
     /// Reports that consensus knows of no leader. That is seconds before a silent link breaks, and a call that
     /// was forwarded meanwhile could not be turned away. The round goes on, in case the leader only paused.
     pub fn leader_lost(&mut self) {
-        self.is_leader_lost = true;
+        (self.is_leader_lost, self.heard_until) = (true, Duration::ZERO);
+    }
+
+    /// Reports that consensus knows of a leader, whose silence is then only a busy executor's.
+    pub fn leader_found(&mut self) {
+        self.is_leader_lost = false;
     }
 
     pub fn hear(&mut self, from: NodeId, message: Downward, now: Duration, out: &mut Effects<C>) {
@@ -292,7 +284,7 @@ impl<C: Client> Gateway<C> {
             return;
         }
         self.wishes = message.wishes;
-        (self.is_leader_lost, self.unled_since) = (false, None);
+        (self.heard_until, self.unled_since) = (now + BEACON_LIFETIME, None);
         let unsent = take(&mut self.unsent);
         let is_current = message.round == self.round;
         let has_lost = is_current && message.sequence != self.received;
@@ -312,6 +304,7 @@ impl<C: Client> Gateway<C> {
             }
             self.release_outdone(out);
         }
+        self.recall_abandoned(now);
         if !self.kept.is_empty() {
             self.outbox.break_silence(now);
         }
@@ -438,53 +431,4 @@ impl<C: Client> Gateway<C> {
         self.bytes -= size(&kept.checked.transaction) + kept.hint_bytes();
         kept
     }
-}
-
-impl<C> Kept<C> {
-    fn begin_hint(&mut self, ticket: u64, out: &mut Effects<C>) {
-        if matches!(self.hint, HintState::Unbegun) {
-            self.hint = HintState::Begun;
-            out.to_hint.push((ticket, self.checked.clone()));
-        }
-    }
-
-    /// Returns the bytes that this frees.
-    fn drop_old_hint(&mut self, now: Duration) -> usize {
-        let bytes = self.hint_bytes();
-        if matches!(self.hint, HintState::Made(_, as_of) if now > as_of + HINT_LIFETIME) {
-            self.hint = HintState::Unbegun;
-        }
-        bytes - self.hint_bytes()
-    }
-
-    fn hint_bytes(&self) -> usize {
-        if let HintState::Made(hint, _) = &self.hint { hint.bytes() } else { 0 }
-    }
-
-    fn forward(&mut self, ticket: u64, wants_hints: bool, outbox: &mut Outbox) {
-        let hinting = match &self.hint {
-            _ if !wants_hints => Hinting::No,
-            HintState::Unbegun => Hinting::IfAdmitted,
-            HintState::Begun => Hinting::Begun,
-            HintState::Made(hint, _) => {
-                outbox.hints.push_back((ticket, hint.clone()));
-                Hinting::Begun
-            }
-        };
-        let Checked { ref transaction, sender, proof } = self.checked;
-        let (nonce, function) = (transaction.nonce(), Function::of(transaction));
-        let raw = transaction.raw.clone();
-        outbox.forwards.push_back(Forward { ticket, sender, nonce, function, proof, hinting, raw });
-        outbox.stranded.extend(self.stranded(ticket));
-        self.copies = self.copies.saturating_add(1);
-    }
-
-    fn stranded(&self, ticket: u64) -> Option<Stranded> {
-        let (sender, nonce) = (self.checked.sender, self.checked.transaction.nonce());
-        self.behind.as_ref().map(|gap| Stranded { ticket, sender, nonce, missing: gap.nonce })
-    }
-}
-
-fn size(transaction: &Transaction) -> usize {
-    2 * transaction.raw.len() + OVERHEAD_BYTES
 }

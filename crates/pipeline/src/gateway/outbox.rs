@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
-use crate::protocol::{Forward, Hint, Round, Stranded, Upward};
+use crate::protocol::{Forward, Hint, Recall, Round, Stranded, Upward};
 
 /// The least time between messages, each of which costs the leader as much as several payments.
 const INTERVAL: Duration = Duration::from_micros(700);
@@ -21,6 +21,7 @@ pub(super) struct Outbox {
     pub forwards: VecDeque<Forward>,
     pub hints: VecDeque<(u64, Hint)>,
     pub stranded: Vec<Stranded>,
+    pub recalls: Vec<Recall>,
     sent: u64,
     due: Duration,
     /// The leader is owed a message, even an empty one.
@@ -38,8 +39,9 @@ impl Outbox {
     }
 
     pub fn is_empty(&self) -> bool {
-        let has_items = self.forwards.len() + self.hints.len() + self.stranded.len() > 0;
-        !has_items && !self.must_write
+        let items =
+            self.forwards.len() + self.hints.len() + self.stranded.len() + self.recalls.len();
+        items == 0 && !self.must_write
     }
 
     /// The next message, if its time has come.
@@ -60,6 +62,7 @@ impl Outbox {
             let count = self.hints.iter().take_while(|(_, hint)| fits(hint.bytes())).count();
             message.hints.extend(self.hints.drain(..count));
             message.stranded = take(&mut self.stranded);
+            message.recalls = take(&mut self.recalls);
         }
         (self.sent, self.must_write) = (self.sent + 1, false);
         if self.is_empty() {

@@ -24,7 +24,7 @@ pub(super) enum Outcome {
     Applied,
     /// It was refused by a verdict on the state, or on its own bytes.
     Judged,
-    /// Its round is over.
+    /// Its round is over, or its gateway has recalled it.
     Withdrawn,
     Dropped(Cause),
 }

@@ -4,18 +4,18 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
-use forewarn_types::NodeId;
+use forewarn_types::{NodeId, Refusal};
 
 use super::admission::{Cause, Outcome};
 use super::job::{Job, Label, Parcel};
 use super::parking::Parked;
 use super::queue::Queue;
-use super::windows::Source;
+use super::windows::{Seat, Source};
 use super::{Host, Leader, Prepared, Stage, Task};
 use crate::cost::{Cost, Function, Tier};
 use crate::planted::{self, Bug};
-use crate::protocol::{Forward, Hint, Hinting, Reply, Stranded, Upward};
-use crate::room::has_room;
+use crate::protocol::{Forward, Hint, Hinting, Recall, Reply, Stranded, Upward};
+use crate::room::{Room, Tenant};
 use crate::warm::Warmth;
 
 /// Undecided transactions, their hints and their packs. A transaction is refused beyond the first
@@ -45,6 +45,7 @@ pub(super) struct Intake {
     pub slow: VecDeque<Box<Job>>,
     rehearsing: usize,
     bytes: usize,
+    room: Room<Seat>,
     hint_bytes: usize,
     pub pack_bytes: usize,
     /// When an ordinary transaction last came.
@@ -95,7 +96,11 @@ impl Leader {
             let (source, bytes) = (source(forward.ticket), 2 * forward.raw.len() + OVERHEAD_BYTES);
             if is_halted {
                 self.turn_away(source, Cause::Halted);
-            } else if !has_room(self.intake.bytes, bytes, BYTES_MAX) {
+            } else if !self.make_room(Tenant {
+                sender: forward.sender,
+                nonce: forward.nonce,
+                bytes,
+            }) {
                 self.turn_away(source, Cause::Memory);
             } else {
                 self.take_forward(source, message.round.boot, forward, bytes, host);
@@ -111,6 +116,21 @@ impl Leader {
                 self.end(seat, Outcome::Dropped(Cause::EarlierNonce));
             }
         }
+        for Recall { ticket, sender, nonce } in message.recalls {
+            let Some(seat) = self.windows.seat_of(&sender, nonce, source(ticket)) else { continue };
+            // A slow job that has had its turn ends by itself, however long its call waited.
+            if self.windows.place(seat).is_some_and(|place| place.cause == Cause::Overdue) {
+                self.origins.reply(source(ticket), Reply::Dropped(Refusal::Overloaded));
+                self.end(seat, Outcome::Withdrawn);
+            }
+        }
+    }
+
+    fn make_room(&mut self, newcomer: Tenant) -> bool {
+        let (bytes, tenants) = ((self.intake.bytes, BYTES_MAX), || self.windows.tenants());
+        let (has_room, evicted) = self.intake.room.admit(newcomer, bytes, self.now, tenants);
+        evicted.into_iter().for_each(|seat| self.end(seat, Outcome::Dropped(Cause::Memory)));
+        has_room
     }
 
     fn take_forward(
@@ -124,7 +144,7 @@ impl Leader {
         let Forward { sender, nonce, function, mut proof, hinting, raw, .. } = forward;
         let cost = self.guess(function);
         self.meter.arrive(cost);
-        let seat = self.windows.enter(sender, nonce, source, cost, self.now);
+        let seat = self.windows.enter(sender, nonce, source, (cost, bytes), self.now);
         self.locate(seat, host);
         let Some(turn) = self.admit(seat) else { return };
         if cost.tier() == Tier::Ordinary {
@@ -294,10 +314,15 @@ impl Leader {
 
     /// Admits a job under its true sender and nonce, since its follower named others.
     fn reseat(&mut self, job: &mut Job) {
-        let Label { source, seat, cost, .. } = job.label;
+        let Label { source, seat, cost, bytes, .. } = job.label;
         if self.windows.remove(seat, |job| self.ready.push_released(job)).is_some() {
-            let seat =
-                self.windows.enter(job.sender, job.transaction.nonce(), source, cost, self.now);
+            let seat = self.windows.enter(
+                job.sender,
+                job.transaction.nonce(),
+                source,
+                (cost, bytes),
+                self.now,
+            );
             (job.label.sender, job.label.seat) = (job.sender, seat);
             self.admit(seat);
         }
@@ -342,8 +367,24 @@ impl Leader {
     /// Takes a job back from [`Host::rehearse`].
     pub fn rehearsed(&mut self, mut job: Box<Job>) {
         self.intake.rehearsing -= 1;
+        let slow = job.slow.as_ref().expect("it was rehearsed");
+        // A rehearsal that stops early measures nothing. Only another tier can show that the guess is old.
+        if take(&mut job.is_guessed_slow)
+            && slow.rehearsal.is_none()
+            && slow.took < Tier::Large.time()
+        {
+            return self.move_down(job);
+        }
         job.pack = Some(Default::default());
         self.ready.push(job);
+    }
+
+    fn move_down(&mut self, mut job: Box<Job>) {
+        (job.tier, job.label.cost) = (Tier::Large, Tier::Large.cost_min());
+        let Some(place) = self.windows.place(job.label.seat) else { return self.free(&mut job) };
+        place.cause = Cause::Overdue;
+        self.windows.charge(job.label.seat, Some(job.label.cost), true);
+        self.warm_again(job);
     }
 
     /// Gives back all that a job holds, once it has ended.
@@ -371,7 +412,7 @@ impl Leader {
         let round = crate::protocol::Round { term: self.options.term, boot: 0, number: 1 };
         let epoch = self.origins.receive(0, round, 0).expect("it is the first message");
         let (source, cost) = (Source { node: 0, epoch, ticket: 0 }, hint.cost);
-        let seat = self.windows.enter(sender, transaction.nonce(), source, cost, self.now);
+        let seat = self.windows.enter(sender, transaction.nonce(), source, (cost, 0), self.now);
         let mut job = Job::new(Label::new(source, sender, seat, cost), transaction, sender);
         job.label.seen_at = self.pending.applied_through();
         self.intake.again[job.tier.pool()].push(Task::Again(job, hint));

@@ -92,6 +92,8 @@ pub struct Job {
     pub(super) transaction: Arc<Transaction>,
     pub(super) sender: Address,
     pub(super) tier: Tier,
+    /// It is slow only by what other calls cost, or by its follower's word.
+    pub(super) is_guessed_slow: bool,
     /// `None` once it has been dropped to save memory.
     pub(super) pack: Option<Pack>,
     pub(super) ahead: Option<Box<Ahead>>,
@@ -128,6 +130,7 @@ impl Job {
     pub(super) fn new(label: Label, transaction: Arc<Transaction>, sender: Address) -> Box<Self> {
         Box::new(Self {
             tier: label.cost.tier(),
+            is_guessed_slow: label.cost.tier() == Tier::Slow,
             label,
             transaction,
             sender,

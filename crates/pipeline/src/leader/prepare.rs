@@ -122,8 +122,11 @@ impl<B: Backing> Preparer<B> {
 
     fn warm(&mut self, mut job: Box<Job>, hint: Hint, is_new: bool, out: &mut Vec<Prepared>) {
         // A thousand calls may have been admitted before the first showed that their function is slow.
-        if job.tier == Tier::Large {
-            job.tier = job.tier.max(self.costs.guess(Function::of(&job.transaction)).tier());
+        if job.tier == Tier::Large
+            && job.slow.is_none()
+            && self.costs.guess(Function::of(&job.transaction)).tier() == Tier::Slow
+        {
+            (job.tier, job.is_guessed_slow) = (Tier::Slow, true);
         }
         // A slow job makes its reads as it is rehearsed.
         let is_slow = job.tier == Tier::Slow && job.transaction.unrecovered_authorities() == 0;

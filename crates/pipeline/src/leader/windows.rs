@@ -19,6 +19,7 @@ use super::job::Job;
 use super::parking::Parked;
 use crate::cost::Cost;
 use crate::planted::{self, Bug};
+use crate::room::Tenant;
 
 /// How far a nonce may be ahead of its sender's next.
 pub(super) const NONCES_MAX: u64 = 16_384;
@@ -39,7 +40,7 @@ pub(super) struct Source {
 }
 
 /// Names a place, even after it has gone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Seat {
     pub window: usize,
     pub nonce: u64,
@@ -52,6 +53,8 @@ pub(super) struct Place {
     serial: u64,
     pub source: Source,
     pub cost: Cost,
+    /// Its transaction's memory.
+    bytes: u32,
     /// Whether it counts in the backlog. One that waits for its sender or its contract does not.
     is_queued: bool,
     /// Why it would be dropped, if it were overdue.
@@ -198,7 +201,7 @@ impl Windows {
         sender: Address,
         nonce: u64,
         source: Source,
-        cost: Cost,
+        (cost, bytes): (Cost, usize),
         now: Duration,
     ) -> Seat {
         let index = *self.by_sender.entry(sender).or_insert_with(|| {
@@ -232,6 +235,7 @@ impl Windows {
                 serial,
                 source,
                 cost,
+                bytes: bytes as u32,
                 is_queued: true,
                 cause,
                 came_at,
@@ -473,6 +477,15 @@ impl Windows {
     pub fn highest_first(&self, window: usize) -> Vec<(Seat, Cause)> {
         let places = self.windows[window].places.iter().rev();
         places.map(|it| (Seat { window, nonce: it.nonce, serial: it.serial }, it.cause)).collect()
+    }
+
+    pub fn tenants(&self) -> impl Iterator<Item = (Seat, Tenant)> {
+        self.windows.iter().flat_map(|(window, Window { sender, places, .. })| {
+            places.iter().map(move |&Place { nonce, serial, bytes, .. }| {
+                let tenant = Tenant { sender: *sender, nonce, bytes: bytes as usize };
+                (Seat { window, nonce, serial }, tenant)
+            })
+        })
     }
 
     pub fn seats_where(&self, is_wanted: impl Fn(Source) -> bool) -> Vec<Seat> {

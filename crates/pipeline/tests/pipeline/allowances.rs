@@ -6,7 +6,7 @@ use std::rc::Rc;
 use forewarn_disk::Priority;
 use forewarn_pipeline::cost::{Cost, Function};
 use forewarn_pipeline::gateway::Checked;
-use forewarn_pipeline::protocol::{Forward, Hint, Hinting, Round, Stranded, Upward};
+use forewarn_pipeline::protocol::{Forward, Hint, Hinting, Recall, Round, Stranded, Upward};
 use forewarn_state::{State, Use, Want};
 use forewarn_types::{Key, Transaction, Witnesses};
 use proptest::prelude::*;
@@ -250,7 +250,8 @@ proptest! {
             let hints = vec![(ticket, hint); usize::from(chosen(2)) * 2];
             let stranded = Vec::from_iter(chosen(6).then_some(Stranded { ticket, sender, nonce, missing: cost }));
             let forwards = vec![forward; usize::from(chosen(3)) + usize::from(chosen(4))];
-            cluster.rig.desk.arrivals.push_back((GATEWAYS as u8, Upward { round, sequence, forwards, hints, stranded }));
+            let recalls = Vec::from_iter((chosen(0) && chosen(5)).then_some(Recall { ticket, sender, nonce }));
+            cluster.rig.desk.arrivals.push_back((GATEWAYS as u8, Upward { round, sequence, forwards, hints, stranded, recalls }));
             sequence += 1;
             cluster.tick_by(ms(if chosen(5) { 20 } else { 0 }));
         }

@@ -3,8 +3,10 @@
 //!
 //! Every block is checked against plain execution, and against what its clients were told.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::mem::take;
+use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -45,11 +47,12 @@ pub const fn ms(count: u64) -> Duration {
 /// A transaction's place in the order of submission.
 pub type Id = usize;
 
-pub struct Caller(pub Id);
+#[derive(Default)]
+pub struct Caller(Id, Rc<Cell<bool>>);
 
 impl Client for Caller {
     fn has_gone(&self) -> bool {
-        false
+        self.1.get()
     }
 }
 
@@ -63,6 +66,8 @@ pub struct Fate {
     pub sent_at: Duration,
     /// A gateway began to make its hint.
     pub was_hinted: bool,
+    /// Its client has stopped waiting.
+    pub has_gone: Rc<Cell<bool>>,
     /// With how long it took.
     pub end: Option<(Duration, End)>,
 }
@@ -232,9 +237,11 @@ impl Cluster {
 
     pub fn submit_in(&mut self, batch: Option<Batch>, node: usize, checked: Checked) -> Id {
         let (id, now) = (self.fates.len(), self.now());
-        self.fates.push(Fate { sent_at: now, was_hinted: false, end: None });
+        let has_gone = Rc::<Cell<bool>>::default();
+        let client = Caller(id, has_gone.clone());
+        self.fates.push(Fate { sent_at: now, was_hinted: false, has_gone, end: None });
         self.ids.entry(checked.transaction.hash).or_default().push(id);
-        let call = Call { client: Caller(id), at: now, earliest: now, batch };
+        let call = Call { client, at: now, earliest: now, batch };
         self.gateways[node].submit(checked, call, &mut self.effects[node]);
         id
     }
@@ -254,7 +261,7 @@ impl Cluster {
             self.rig.leader.is_empty() && self.gateways.iter().all(Gateway::is_empty)
         };
         let ticks = (1..200_000).find(is_settled).expect("everything is decided in the end");
-        assert!(self.fates.iter().all(|fate| fate.end.is_some()));
+        assert!(self.fates.iter().all(|fate| fate.end.is_some() || fate.has_gone.get()));
         ticks
     }
 
@@ -312,7 +319,8 @@ impl Cluster {
 
     fn note_verdicts(&mut self) {
         let now = self.now();
-        for (Caller(id), verdict) in self.effects.iter_mut().flat_map(|it| it.verdicts.drain(..)) {
+        for (Caller(id, _), verdict) in self.effects.iter_mut().flat_map(|it| it.verdicts.drain(..))
+        {
             let answer = match verdict {
                 Verdict::Answer(answer) => answer,
                 Verdict::Search(search) => {

@@ -173,6 +173,19 @@ fn a_node_that_is_cut_off_turns_away_the_calls_that_have_no_copy() {
 }
 
 #[test]
+fn a_last_beacon_from_a_leader_that_is_lost_keeps_no_calls_for_long() {
+    let (mut subject, _) = Subject::forwarded_once(false);
+    subject.gateway.leader_lost();
+    subject.say(3, 1, None);
+    subject.now += ms(301);
+    subject.submit(1);
+    subject.now += UNLED_MAX + ms(1);
+    subject.gateway.turn_away_unsent(subject.now, &mut subject.effects);
+    subject.submit(2);
+    assert_eq!(subject.told(), [(1, Unavailable), (2, Unavailable)]);
+}
+
+#[test]
 fn a_leader_that_only_paused_keeps_its_round_and_gets_each_waiting_call_once() {
     let (mut subject, _) = Subject::forwarded_once(false);
     let (round, first) = (subject.round, subject.ticket);

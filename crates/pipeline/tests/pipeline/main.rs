@@ -11,4 +11,5 @@ mod holds;
 mod overdue;
 mod overload;
 mod protocol;
+mod room;
 mod slow;

@@ -1,6 +1,7 @@
 //! Transactions that take long, beside ordinary payments.
 
 use alloy_primitives::hex;
+use forewarn_pipeline::cost::{Function, Tier};
 use forewarn_types::Refusal;
 
 use crate::cluster::{call, ms};
@@ -58,4 +59,17 @@ fn a_run_of_a_new_slow_function_does_not_keep_the_large_preparers_busy() {
     cluster.settle();
     let took = cluster.fates[large].receipt();
     assert!(took.is_some_and(|took| took < ms(200)), "{took:?}");
+}
+
+#[test]
+fn a_function_that_was_slow_is_cheap_again_though_it_cannot_be_rehearsed() {
+    let (mut cluster, mut crowd) = start_mature(&hex!("43 33 55"));
+    let function = Function::of(&call(&mut cluster.wallets[0]).transaction);
+    (0..12).for_each(|_| cluster.rig.lessons.costs.learn(function, Tier::Slow.cost_min()));
+    let first = cluster.send(1, call);
+    crowd.run(&mut cluster, 1, 50);
+    assert!(cluster.fates[first].receipt().is_some());
+    assert_eq!(cluster.rig.lessons.costs.guess(function).tier(), Tier::Ordinary);
+    (2..500).for_each(|wallet| _ = cluster.send(wallet, call));
+    cluster.settle_receipted();
 }

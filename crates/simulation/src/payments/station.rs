@@ -208,6 +208,10 @@ impl Station {
         self.gateway.leader_lost();
     }
 
+    pub fn leader_found(&mut self) {
+        self.gateway.leader_found();
+    }
+
     pub fn link_broke(&mut self, peer: NodeId) {
         self.gateway.link_broke(peer);
     }
