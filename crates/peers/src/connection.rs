@@ -10,11 +10,14 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_primitives::B256;
 use bytes::Bytes;
 use metrics::{Counter, counter};
+use rustls::pki_types::{CertificateDer, ServerName};
 use socket2::SockRef;
 
 use crate::MESSAGE_BYTES_MAX;
+use crate::credentials::{member_key, names};
 
 const KEEPALIVE: u32 = u32::MAX;
 /// rustls reads 4 KiB at a time, which without a buffer below it would be a system call each.
@@ -179,8 +182,17 @@ impl Connection {
         self.socket.clone()
     }
 
-    pub(crate) fn tls(&self) -> &rustls::Connection {
-        &self.tls
+    pub(crate) fn is_peer_named(&self, name: &ServerName) -> bool {
+        self.peer_certificate().is_some_and(|certificate| names(certificate, name))
+    }
+
+    /// The other side's [`Member::key`](forewarn_types::Member::key).
+    pub fn peer_key(&self) -> Option<B256> {
+        self.peer_certificate().and_then(member_key)
+    }
+
+    fn peer_certificate(&self) -> Option<&CertificateDer<'static>> {
+        self.tls.peer_certificates()?.first()
     }
 
     fn write(&mut self, mut parts: &mut [IoSlice]) -> io::Result<()> {

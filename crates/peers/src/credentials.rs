@@ -2,7 +2,8 @@
 //!
 //! A cluster has one certificate authority, made at set-up. A node's certificate names it
 //! `node-ID.forewarn`, whatever its host is called, so a node can move without a new certificate.
-//! Only operators' commands need the authority's key.
+//! That of a node that is added later also names it `added.forewarn`, so that it never passes for a
+//! member whose certificate the log does not name. Only operators' commands need the authority's key.
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
@@ -10,7 +11,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use alloy_primitives::{hex, keccak256};
+use alloy_primitives::{B256, hex, keccak256};
 use forewarn_types::NodeId;
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use rustls::crypto::aws_lc_rs;
@@ -45,16 +46,22 @@ impl Authority {
         Ok(Self { certificate: certificate.pem(), key })
     }
 
+    /// For a founder.
     pub fn issue(&self, id: NodeId) -> io::Result<Credentials> {
-        self.issue_to(&node_name(id))
+        self.issue_to(&[node_name(id)])
     }
 
-    pub(crate) fn issue_to(&self, name: &ServerName) -> io::Result<Credentials> {
+    pub fn issue_to_newcomer(&self, id: NodeId) -> io::Result<Credentials> {
+        self.issue_to(&[node_name(id), newcomer_name()])
+    }
+
+    pub(crate) fn issue_to(&self, names: &[ServerName]) -> io::Result<Credentials> {
         let key = KeyPair::generate().map_err(io::Error::other)?;
         let issuer = Issuer::new(Self::parameters(&self.key), &self.key);
-        let certificate = CertificateParams::new([name.to_str().into_owned()])
-            .and_then(|parameters| parameters.signed_by(&key, &issuer))
-            .map_err(io::Error::other)?;
+        let certificate =
+            CertificateParams::new(Vec::from_iter(names.iter().map(|it| it.to_str().into())))
+                .and_then(|parameters| parameters.signed_by(&key, &issuer))
+                .map_err(io::Error::other)?;
         Ok(Credentials {
             authority: self.certificate.clone(),
             certificate: certificate.pem(),
@@ -170,6 +177,14 @@ impl rustls::time_provider::TimeProvider for AnyTime {
 
 pub(crate) fn node_name(id: NodeId) -> ServerName<'static> {
     format!("node-{id}.forewarn").try_into().expect("a valid DNS name")
+}
+
+fn newcomer_name() -> ServerName<'static> {
+    "added.forewarn".try_into().expect("a valid DNS name")
+}
+
+pub(crate) fn member_key(certificate: &CertificateDer) -> Option<B256> {
+    names(certificate, &newcomer_name()).then(|| keccak256(certificate))
 }
 
 pub(crate) fn names(certificate: &CertificateDer, name: &ServerName) -> bool {

@@ -20,7 +20,7 @@ use forewarn_types::wire::{DecodeError, Reader, Wire};
 use rustls::{AlertDescription, CertificateError, ClientConfig, ServerConfig};
 
 use crate::connection::{Connection, Socket};
-use crate::credentials::{names, node_name};
+use crate::credentials::node_name;
 use crate::{Channel, Credentials, SILENCE_MAX};
 
 const MAGIC: [u8; 4] = *b"FWPR";
@@ -34,7 +34,7 @@ pub(crate) struct Identity {
     pub id: NodeId,
     genesis: B256,
     client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
+    pub server: Arc<ServerConfig>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -59,18 +59,21 @@ impl Identity {
         Ok(Self { id, genesis, client: client.into(), server: server.into() })
     }
 
-    /// Fails with [`ErrorKind::PermissionDenied`] when the two nodes do not belong together.
+    /// Fails with [`ErrorKind::PermissionDenied`] when the two nodes do not belong together, or
+    /// `admit` gives a reason against the one that answers.
     pub fn dial(
         &self,
         to: NodeId,
         address: &str,
         channel: Option<Channel>,
         own_address: String,
+        admit: impl FnOnce(&Connection) -> Result<(), String>,
     ) -> io::Result<Connection> {
         let tls = rustls::ClientConnection::new(self.client.clone(), node_name(to))
             .map_err(io::Error::other)?;
         let mut connection =
             Connection::open(tls.into(), connect(address)?, SILENCE_MAX).map_err(explain)?;
+        admit(&connection).map_err(refused)?;
         let hello = Hello { from: self.id, channel, genesis: self.genesis, address: own_address };
         connection.send(&[hello.to_bytes()])?;
         match receive(&mut connection).map_err(explain)? {
@@ -80,31 +83,20 @@ impl Identity {
         }
     }
 
-    /// Checks a dialler. The caller sends the [`Answer`], unless this has refused it.
-    pub fn accept(&self, socket: Socket) -> io::Result<(Connection, Hello)> {
-        let tls = rustls::ServerConnection::new(self.server.clone()).map_err(io::Error::other)?;
-        let mut connection = Connection::open(tls.into(), socket, SILENCE_MAX).map_err(explain)?;
-        let reason = match receive::<Hello>(&mut connection) {
-            Err(error) if error.kind() == ErrorKind::InvalidData => error.to_string(),
+    /// A dialler's hello, or the reason for refusing it. The caller sends the [`Answer`].
+    pub fn hear_hello(&self, connection: &mut Connection) -> io::Result<Result<Hello, String>> {
+        Ok(match receive::<Hello>(connection) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => Err(error.to_string()),
             Err(error) => return Err(error),
-            Ok(hello) => {
-                let certificate = connection.tls().peer_certificates().and_then(<[_]>::first);
-                if !certificate
-                    .is_some_and(|certificate| names(certificate, &node_name(hello.from)))
-                {
-                    format!("the certificate was not issued to node {}", hello.from)
-                } else if hello.genesis != self.genesis {
-                    format!(
-                        "another genesis: node {} has {}, and node {} has {}",
-                        hello.from, hello.genesis, self.id, self.genesis
-                    )
-                } else {
-                    return Ok((connection, hello));
-                }
+            Ok(hello) if !connection.is_peer_named(&node_name(hello.from)) => {
+                Err(format!("the certificate was not issued to node {}", hello.from))
             }
-        };
-        connection.send(&[Answer::Refused(reason.clone()).to_bytes()])?;
-        Err(refused(reason))
+            Ok(hello) if hello.genesis != self.genesis => Err(format!(
+                "another genesis: node {} has {}, and node {} has {}",
+                hello.from, hello.genesis, self.id, self.genesis
+            )),
+            Ok(hello) => Ok(hello),
+        })
     }
 }
 

@@ -7,13 +7,16 @@
 //!
 //! A *call* is a private blocking [`Connection`] for long transfers, such as a rejoin.
 //!
-//! Any node with a certificate of the cluster and the same genesis is let in, member or not: a node
-//! that lags has not yet heard of the members added since, and its leader may be one of them.
+//! A node with a certificate of the cluster and the same genesis is let in, member or not: a node
+//! that lags has not yet heard of the members added since, and its leader may be one of them. Only
+//! what the log says against it, in the [`Register`], keeps one out.
 
 #![forbid(unsafe_code)]
 
 mod connection;
 mod credentials;
+mod door;
+mod gate;
 mod handshake;
 mod link;
 mod listener;
@@ -29,7 +32,8 @@ use alloy_primitives::B256;
 use bytes::Bytes;
 pub use connection::Connection;
 pub use credentials::{Authority, Credentials};
-use forewarn_types::{Members, Niceness, NodeId};
+use forewarn_types::{Members, Niceness, NodeId, Register};
+use gate::Gate;
 use handshake::Identity;
 pub use handshake::VERSION as PROTOCOL_VERSION;
 #[cfg(feature = "fuzzing")]
@@ -96,6 +100,7 @@ struct Registry {
     members: Members,
     /// Where each node that has dialled this one last said that it listens.
     advertised: BTreeMap<NodeId, String>,
+    gate: Gate,
     handlers: BTreeMap<Channel, Handler>,
     server: Option<Server>,
     links: BTreeMap<(NodeId, Channel), Arc<Link>>,
@@ -131,13 +136,12 @@ impl Peers {
             let listen = &options.listen;
             io::Error::new(error.kind(), format!("cannot listen for peers on {listen}: {error}"))
         })?;
+        listener.set_nonblocking(true)?;
         let seeds = options.members;
         let registry = RwLock::new(Registry { members: seeds.clone(), ..Registry::default() });
         let shared = Arc::new(Shared { identity, listener, seeds, registry });
         let acceptor = shared.clone();
-        spawn("link-accept".into(), move || {
-            listener::accept_until_stopped(&acceptor, &acceptor.listener);
-        });
+        spawn("link-accept".into(), move || listener::accept_until_stopped(&acceptor))?;
         Ok(Self(shared))
     }
 
@@ -184,18 +188,26 @@ impl Peers {
     }
 
     /// Every other node that this one has heard of: the members, those configured, and those that
-    /// have dialled it. With an empty or old log, only the last may still exist.
+    /// have dialled it, unless it knows them to be removed. With an empty or old log, only the last may
+    /// still exist.
     pub fn known(&self) -> BTreeSet<NodeId> {
         let registry = self.0.registry.read();
         let listed = registry.members.ids().chain(self.0.seeds.ids());
-        listed.chain(registry.advertised.keys().copied()).filter(|&id| id != self.id()).collect()
+        let heard_of = listed.chain(registry.advertised.keys().copied());
+        heard_of.filter(|&id| id != self.id() && !registry.gate.is_removed(id)).collect()
     }
 
-    /// A removed member keeps its links until they break, so that it can hear of its removal.
+    /// Links with these nodes are kept up. Any other keeps its links until they break.
     pub fn set_members(&self, members: Members) {
         let mut registry = self.0.registry.write();
         registry.members = members;
         registry.link_members(&self.0);
+    }
+
+    /// Ends every link and call with a second holder of an id, and refuses new ones. So too with a
+    /// removed node, which keeps only [`Channel::Control`], to hear of its removal.
+    pub fn set_register(&self, register: Register) {
+        self.0.registry.write().gate.set_register(register);
     }
 
     /// Opens a call to the [`Self::known`] node `to`, which must [`Self::serve`] it.
@@ -246,7 +258,8 @@ impl Shared {
             if let Some(address) = candidate.filter(|it| !it.is_empty())
                 && !known[..nth].contains(candidate)
             {
-                match self.identity.dial(to, address, channel, own_address.into()) {
+                let admit = |it: &Connection| self.registry.write().gate.admit(to, channel, it);
+                match self.identity.dial(to, address, channel, own_address.into(), admit) {
                     Ok(connection) => return Ok(connection),
                     Err(error) => {
                         failure = io::Error::new(error.kind(), format!("{address}: {error}"))
@@ -277,7 +290,8 @@ impl Registry {
         }
     }
 
-    /// The link with `peer`, started if it is new. `None` if the channel is not open.
+    /// The link with `peer`, started if it is new. `None` if the channel is not open, or no thread
+    /// can be started; the peer's next attempt then brings it up.
     fn link(&mut self, shared: &Arc<Shared>, peer: NodeId, channel: Channel) -> Option<Arc<Link>> {
         let handler = self.handlers.get(&channel)?;
         if let Some(link) = self.links.get(&(peer, channel)) {
@@ -286,16 +300,18 @@ impl Registry {
         if self.stopped || peer == shared.identity.id {
             return None;
         }
-        let link = Link::start(shared.clone(), peer, channel, handler.clone());
+        let link = Link::start(shared.clone(), peer, channel, handler.clone())
+            .inspect_err(|error| tracing::warn!(peer, "cannot start a link: {error}"))
+            .ok()?;
         self.links.insert((peer, channel), link.clone());
         Some(link)
     }
 }
 
 fn address(members: &Members, id: NodeId) -> Option<&str> {
-    members.0.iter().find(|member| member.id == id).map(|member| &*member.address)
+    members.get(id).map(|member| &*member.address)
 }
 
-fn spawn(name: String, work: impl FnOnce() + Send + 'static) {
-    std::thread::Builder::new().name(name).spawn(work).expect("the system can start a thread");
+fn spawn(name: String, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    std::thread::Builder::new().name(name).spawn(work).map(drop)
 }

@@ -66,7 +66,7 @@ impl Link {
         peer: NodeId,
         channel: Channel,
         handler: Handler,
-    ) -> Arc<Self> {
+    ) -> io::Result<Arc<Self>> {
         let link = Arc::new(Self {
             peer,
             channel,
@@ -77,8 +77,8 @@ impl Link {
             delivering: Mutex::new(()),
         });
         let dialler = link.clone();
-        crate::spawn(format!("link-to-{peer}"), move || dialler.keep_dialling(&shared));
-        link
+        crate::spawn(format!("link-to-{peer}"), move || dialler.keep_dialling(&shared))?;
+        Ok(link)
     }
 
     pub fn send(&self, message: Bytes) -> bool {

@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use forewarn_types::NodeId;
 use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, ClientConnection, ServerConnection};
+use rustls::{ClientConfig, ClientConnection};
 
-use crate::credentials::{names, node_name};
+use crate::credentials::node_name;
+use crate::door::accept_until;
 use crate::handshake::{connect, explain, refused};
-use crate::listener::accept_until;
 use crate::{Authority, Connection, Credentials, SILENCE_MAX};
 
 /// The right to administer a cluster. Its certificate lives only in memory.
@@ -22,7 +22,7 @@ pub struct Operator(Arc<ClientConfig>);
 
 impl Operator {
     pub fn new(authority: &Authority) -> io::Result<Self> {
-        Ok(Self(authority.issue_to(&operator_name())?.tls(&operator_name())?.0.into()))
+        Ok(Self(authority.issue_to(&[operator_name()])?.tls(&operator_name())?.0.into()))
     }
 
     /// Fails unless node `id` of this cluster is what answers at `address`.
@@ -40,18 +40,12 @@ pub fn serve_operators(
     serve: impl Fn(Connection) -> io::Result<()> + Clone + Send + 'static,
 ) -> io::Result<()> {
     let config = Arc::new(credentials.tls(&node_name(id))?.1);
-    let handshake = move |socket| {
-        let tls = ServerConnection::new(config.clone()).map_err(io::Error::other)?;
-        let connection = Connection::open(tls.into(), socket, SILENCE_MAX).map_err(explain)?;
-        match connection.tls().peer_certificates() {
-            Some([certificate, ..]) if names(certificate, &operator_name()) => Ok(connection),
-            _ => Err(refused("the admin port takes only an operator's certificate")),
-        }
+    listener.set_nonblocking(true)?;
+    let serve = move |connection: Connection| match connection.is_peer_named(&operator_name()) {
+        true => serve(connection),
+        false => Err(refused("the admin port takes only an operator's certificate")),
     };
-    crate::spawn("admin-accept".into(), move || {
-        accept_until(&listener, || false, handshake, serve)
-    });
-    Ok(())
+    crate::spawn("admin-accept".into(), move || accept_until(&listener, &config, || false, serve))
 }
 
 fn operator_name() -> ServerName<'static> {

@@ -59,6 +59,15 @@ pub struct Member {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Members(pub Vec<Member>);
 
+/// What a log says of who holds each id.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Register {
+    /// The voters, and a node that is being added.
+    pub members: Members,
+    /// Those whose removal is known to have committed.
+    pub removed: Vec<NodeId>,
+}
+
 impl Entry {
     /// What it counts for against a bound in bytes: never less than its encoding, unless it lists
     /// members.

@@ -19,7 +19,7 @@ mod witnesses;
 pub use chain::{BlockEnv, ChainSpec, Fork};
 pub use clock::{AgreedClock, Moment};
 pub use cpu_time::{process_cpu_time, rough_thread_cpu_time, thread_cpu_time};
-pub use entry::{Entry, LogId, Member, Members, NodeId, Payload, Position};
+pub use entry::{Entry, LogId, Member, Members, NodeId, Payload, Position, Register};
 pub use forewarn_signatures::Proof;
 pub use hint::{HintFault, Warming};
 pub use huge_pages::{on_huge_pages, zeroed_words};
