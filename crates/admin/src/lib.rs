@@ -23,6 +23,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 pub enum Request {
     /// Answered by a [`Report`].
     Status,
+    /// Answered by a [`Register`](forewarn_types::Register).
+    Register,
     /// To the leader. Answered by the id of the node that then leads.
     MoveLeader {
         to: Option<NodeId>,

@@ -19,7 +19,7 @@ use forewarn_config::{
 use forewarn_disk::{Disk, DiskModel, Priority};
 use forewarn_genesis::{GenesisFile, Progress, StateSource};
 use forewarn_ledger::Folders;
-use forewarn_peers::Authority;
+use forewarn_peers::{Authority, Credentials};
 use forewarn_store::Checkpoint;
 use forewarn_types::{Key, Members, Warming};
 use indicatif::{HumanBytes, HumanCount};
@@ -215,7 +215,7 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
         }
         settings.apply(&mut config);
         sums_bytes_max = config.sums_bytes_max();
-        create_node(&draft.node(host.id), &config, &authority, for_testing)?;
+        create_node(&draft.node(host.id), &config, &authority.issue(host.id)?, for_testing)?;
     }
     if is_new_chain && sums_bytes_max > 0 {
         let (store, hash) = (Folders::new(&data[0]).store, genesis.block().hash);
@@ -238,11 +238,11 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
 pub fn create_node(
     folder: &NodeFolder,
     config: &NodeConfig,
-    authority: &Authority,
+    credentials: &Credentials,
     for_testing: bool,
 ) -> Result<()> {
     folder.save_config(config)?;
-    authority.issue(config.id)?.save(&folder.keys())?;
+    credentials.save(&folder.keys())?;
     if for_testing {
         folder.allow_faults()?;
     }

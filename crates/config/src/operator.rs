@@ -7,6 +7,7 @@
 //! ```
 
 use std::collections::HashSet;
+use std::fs::File;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -50,6 +51,9 @@ pub struct Host {
     pub rpc: String,
     pub peers: String,
     pub admin: String,
+    /// The node that `replace-node` made this one for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<NodeId>,
 }
 
 impl OperatorFolder {
@@ -91,6 +95,23 @@ impl OperatorFolder {
         )
     }
 
+    /// Gives `change` the roster as it is now, and saves what it makes of it. Commands that run at once
+    /// take turns here.
+    pub fn change_roster<T, E: From<ConfigError>>(
+        &self,
+        change: impl FnOnce(&mut Roster) -> Result<T, E>,
+    ) -> Result<(Roster, T), E> {
+        let lock = File::open(self.keys()).and_then(|dir| dir.lock().map(|()| dir));
+        let _lock = lock.map_err(failed(&self.keys()))?;
+        let before = self.load_roster()?;
+        let mut roster = before.clone();
+        let result = change(&mut roster)?;
+        if roster != before {
+            self.save_roster(&roster)?;
+        }
+        Ok((roster, result))
+    }
+
     fn roster_file(&self) -> PathBuf {
         self.keys().join("cluster.toml")
     }
@@ -99,6 +120,29 @@ impl OperatorFolder {
 impl Roster {
     pub fn members(&self) -> Members {
         Members(self.nodes.iter().map(Host::member).collect())
+    }
+
+    /// Lists the members that another copy of this file has added.
+    pub fn learn_of(&mut self, members: &Members) {
+        for member in &members.0 {
+            if !self.retired.contains(&member.id) && !self.members().contains(member.id) {
+                self.nodes.extend(Host::of(member));
+            }
+        }
+        self.nodes.sort_by_key(|host| host.id);
+    }
+
+    pub fn retire(&mut self, id: NodeId) {
+        self.nodes.retain(|host| host.id != id);
+        if !self.retired.contains(&id) {
+            self.retired.push(id);
+        }
+    }
+
+    pub fn silence(&mut self, id: NodeId) {
+        if !self.silenced.contains(&id) {
+            self.silenced.push(id);
+        }
     }
 
     /// Whether these nodes can be a cluster.
@@ -127,7 +171,13 @@ impl Host {
         let [rpc, peers, admin] = [0, 1, 2]
             .map(|step| format!("{name}:{}", u32::from(rpc_port) + u32::from(step * PORT_STRIDE)));
         [&rpc, &peers, &admin].into_iter().try_for_each(|address| check_address(address))?;
-        Ok(Self { id, rpc, peers, admin })
+        Ok(Self { id, rpc, peers, admin, replaces: None })
+    }
+
+    /// Where a member listens, if its ports are as [`Self::new`] gives them.
+    fn of(member: &Member) -> Option<Self> {
+        let (name, port) = member.address.rsplit_once(':')?;
+        Self::new(member.id, name, port.parse::<u16>().ok()?.checked_sub(PORT_STRIDE)?).ok()
     }
 
     pub fn addresses(&self) -> [&String; 3] {

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use forewarn_types::{Entry, LogId, NodeId, Payload};
+use forewarn_types::{Entry, LogId, Member, NodeId, Payload};
 
 use crate::election::{Campaign, Canvass, Poll};
 use crate::follower::Following;
@@ -11,6 +11,10 @@ use crate::leader::Leadership;
 use crate::message::Body;
 use crate::writes::{Stored, Writes};
 use crate::{Boot, Config, Event, LogShape, LogWrite, Message, Output, Role, Status};
+
+/// More than 2,000 forced starts skip. A term never falls, so one wild message could otherwise use
+/// up all that there are.
+const TERM_JUMP_MAX: u64 = 1 << 36;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Core {
@@ -139,7 +143,13 @@ impl Core {
         if from == self.id || matches!(self.seat, Seat::Halted) {
             return;
         }
+        if self.has_removed(from) {
+            return self.dismiss_if_removed(from);
+        }
         let Message { term, body } = message;
+        if term > self.term + TERM_JUMP_MAX {
+            return;
+        }
         // A campaign moves nobody's term unless it is granted a vote, so a node that was cut off
         // cannot unseat a leader by asking.
         let campaigning = matches!(
@@ -323,11 +333,17 @@ impl Core {
         self.outputs.push_back(Output::Write { ticket, write });
     }
 
-    pub(crate) fn announce_peers(&mut self) {
+    /// The voters, and a node that is being added.
+    pub(crate) fn peers(&self) -> Vec<Member> {
         let mut peers = self.log.voters().0.clone();
         if let Seat::Leading(leadership) = &self.seat {
             peers.extend(leadership.joiner().cloned());
         }
+        peers
+    }
+
+    pub(crate) fn announce_peers(&mut self) {
+        let peers = self.peers();
         if !peers.is_empty() {
             self.outputs.push_back(Output::Peers(peers));
         }

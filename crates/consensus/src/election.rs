@@ -117,7 +117,6 @@ impl Core {
     }
 
     pub(crate) fn on_poll(&mut self, from: NodeId, last: LogId) {
-        self.dismiss_if_removed(from);
         if last > self.log.last()
             && !self.polled().contains(&from)
             && let Seat::Polling(poll) = &mut self.seat

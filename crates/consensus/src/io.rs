@@ -102,6 +102,8 @@ pub enum ChangeError {
     Busy,
     #[error("node {0} is already a member")]
     AlreadyMember(NodeId),
+    #[error("another machine is a member as node {0}")]
+    Taken(NodeId),
     #[error("node {0} is not a member")]
     NotMember(NodeId),
     #[error("the leader cannot remove itself: move leadership first")]

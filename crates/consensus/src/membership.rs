@@ -42,8 +42,13 @@ impl Core {
     pub fn add_member(&mut self, now_ms: u64, member: Member) -> Result<(), ChangeError> {
         self.now_ms = now_ms;
         self.check_no_change()?;
-        if self.log.voters().contains(member.id) {
-            return Err(ChangeError::AlreadyMember(member.id));
+        match self.log.voters().get(member.id) {
+            // A key shows that a node is the same, wherever it has moved.
+            Some(it) if *it == member || it.key.is_some() && it.key == member.key => {
+                return Err(ChangeError::AlreadyMember(member.id));
+            }
+            Some(_) => return Err(ChangeError::Taken(member.id)),
+            None => {}
         }
         if self.log.voters().0.len() >= Members::VOTERS_MAX {
             return Err(ChangeError::TooMany);

@@ -1,10 +1,12 @@
-//! How a node learns that it has been removed.
+//! How a node learns that it has been removed, and how the others stop heeding it.
 //!
 //! It is never sent the entry that removes it, and its peers' lists of members may be old. So it
 //! believes only a node that has caught up, and has seen both the removal and the entry that repeats
 //! it commit. From then on no muster waits for the removed node, and it can fall silent for good.
 
-use forewarn_types::NodeId;
+use std::collections::BTreeSet;
+
+use forewarn_types::{Members, NodeId, Register};
 
 use crate::core::{Core, Seat, Standing};
 use crate::election::Campaign;
@@ -29,17 +31,41 @@ impl Core {
         self.silenced.extend(nodes);
     }
 
-    /// A node that has not caught up may hold only the part of the log from before a `restore`, when
-    /// the same ids named other nodes.
-    pub(crate) fn dismiss_if_removed(&mut self, id: NodeId) {
+    /// Who holds each id, unless this log may not be this cluster's yet.
+    pub fn register(&self) -> Option<Register> {
+        let named = self.log.rosters().iter().flat_map(|(_, members)| members.ids());
+        let removed = BTreeSet::from_iter(named).into_iter().filter(|&id| self.has_removed(id));
+        self.knows_cluster()
+            .then(|| Register { members: Members(self.peers()), removed: removed.collect() })
+    }
+
+    /// Nothing that such a node says counts.
+    pub(crate) fn has_removed(&self, id: NodeId) -> bool {
+        !self.log.voters().contains(id)
+            && self.knows_cluster()
+            && self.removal_proof(id).is_some_and(|at| at <= self.known_commit())
+    }
+
+    /// A log may hold only the part from before a `restore`, when the same ids named other nodes. Not
+    /// so once the node has caught up, in this run or in the one that it remembers.
+    fn knows_cluster(&self) -> bool {
+        self.standing == Standing::CaughtUp
+            || self.remembered.index > 0 && self.log.last() >= self.remembered
+    }
+
+    /// The index of the entry that follows the removal of `id`, and repeats it.
+    fn removal_proof(&self, id: NodeId) -> Option<u64> {
         let rosters = self.log.rosters();
-        let Some(last_named) = rosters.iter().rposition(|(_, members)| members.contains(id)) else {
-            return;
-        };
-        let is_proven = match planted!(self.config, DismissBeforeCommit) {
-            true => last_named + 1 < rosters.len(),
-            false => rosters.get(last_named + 2).is_some_and(|(at, _)| *at <= self.commit),
-        };
+        let last_named = rosters.iter().rposition(|(_, members)| members.contains(id))?;
+        match planted!(self.config, DismissBeforeCommit) {
+            true => rosters.get(last_named + 1).map(|_| 0),
+            false => rosters.get(last_named + 2).map(|(at, _)| *at),
+        }
+    }
+
+    /// That cannot be taken back, so it rests only on what a leader has confirmed.
+    pub(crate) fn dismiss_if_removed(&mut self, id: NodeId) {
+        let is_proven = self.removal_proof(id).is_some_and(|at| at <= self.commit);
         if is_proven && self.standing == Standing::CaughtUp {
             self.send(id, Body::Dismissed);
         }
@@ -52,7 +78,7 @@ impl Core {
     }
 
     /// For a node that cannot stand, and so would not poll. An emptied one may have copied its own
-    /// removal.
+    /// removal, from a member that did not yet know it to be committed.
     pub(crate) fn ask_if_removed(&mut self) {
         let was_member = self.log.rosters().iter().any(|(_, members)| members.contains(self.id));
         if was_member && !self.log.voters().contains(self.id) {

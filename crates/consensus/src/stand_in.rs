@@ -19,6 +19,16 @@ pub struct StandIn {
 }
 
 impl StandIn {
+    /// A removed node is given no copy, so this is how an emptied
+    /// one learns why. With no log to show, it passes for no rival.
+    pub fn ask_if_removed() -> Message {
+        Message { term: 0, body: Body::Poll { last: LogId::default() } }
+    }
+
+    pub fn is_dismissed_by(message: &Message) -> bool {
+        message.body == Body::Dismissed
+    }
+
     pub fn reply(&self, message: &Message) -> Option<Message> {
         match message.body {
             Body::Poll { .. } => {

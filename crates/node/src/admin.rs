@@ -42,7 +42,7 @@ impl Node {
     }
 
     fn grant(&self, request: &Request) -> Result<Value, Declined> {
-        if !matches!(request, Request::Status | Request::Silenced(_)) {
+        if !matches!(request, Request::Status | Request::Register | Request::Silenced(_)) {
             tracing::info!(?request, "an operator asks");
         }
         let replica = || {
@@ -53,6 +53,10 @@ impl Node {
         let for_good = |error: anyhow::Error| Declined::ForGood(format!("{error:#}"));
         let changed = match request {
             Request::Status => return Ok(json!(self.report())),
+            Request::Register => {
+                let unsure = || Declined::ForNow("the node has not caught up".into());
+                return Ok(json!(replica()?.replication.register().ok_or_else(unsure)?));
+            }
             Request::Restart => {
                 return self.try_successor().map(|()| Value::Null).map_err(for_good);
             }
@@ -124,6 +128,7 @@ impl Node {
                 | ChangeError::TooFew
                 | ChangeError::TooMany
                 | ChangeError::Removed(_)
+                | ChangeError::Taken(_)
                 | ChangeError::Outgrown { .. }
                 | ChangeError::Unaware { .. }
                 | ChangeError::RemovesLeader,

@@ -21,7 +21,7 @@ use crate::standby::Standby;
 use crate::{Node, workers};
 
 /// Opens the node's data, and follows the cluster until replication stops.
-pub(crate) fn run(node: &Node) -> Result<()> {
+pub(crate) fn run(node: &Arc<Node>) -> Result<()> {
     if node.is_removed() {
         tracing::error!("{REMOVED}");
         return Ok(());
@@ -44,12 +44,12 @@ pub(crate) fn run(node: &Node) -> Result<()> {
     })?;
     Niceness::Pipeline.set();
     let (mut applier, mut host) =
-        (Applier::default(), Wiring { replica, learnt: Instant::now(), rest: (node, standby) });
+        (Applier::default(), Wiring { replica, learnt: Instant::now(), rest: (&**node, standby) });
     for event in events {
         host.learnt = Instant::now();
         match event {
             Event::Halted(alarm) => bail!("{alarm}"),
-            Event::Removed => node.retire().unwrap_or_else(|error| tracing::error!("{error:#}")),
+            Event::Removed => node.take_dismissal(),
             event => applier.take(event, &herald, &mut host)?,
         }
     }

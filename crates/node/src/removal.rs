@@ -22,4 +22,9 @@ impl Node {
         self.replica.get().inspect(|replica| replica.replication.retire());
         self.folder.note_removed().context("cannot record the removal")
     }
+
+    /// The same, on a member's word.
+    pub(crate) fn take_dismissal(&self) {
+        self.retire().unwrap_or_else(|error| tracing::error!("{error:#}"));
+    }
 }

@@ -37,8 +37,8 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn open(node: &Node) -> anyhow::Result<(Self, Events)> {
-        let Node { config, peers, site, .. } = node;
+    pub fn open(node: &Arc<Node>) -> anyhow::Result<(Self, Events)> {
+        let Node { config, peers, site, .. } = &**node;
         let options = forewarn_ledger::Options {
             cache_bytes: config.cache_bytes(),
             sums_bytes_max: config.sums_bytes_max(),
@@ -47,9 +47,12 @@ impl Replica {
         };
         let (mut stand_in, removed) = (None, node.removed.clone());
         let may_vote = move || !removed.load(Ordering::SeqCst);
+        let dismissed = node.clone();
+        let dismissed = move || dismissed.take_dismissal();
         let remembered = node.remembered.recall();
-        let Opened { writer, reader, ledger, copied } =
-            site.open(&options, || stand_in = Some(StandIn::start(peers, remembered, may_vote)))?;
+        let Opened { writer, reader, ledger, copied } = site.open(&options, || {
+            stand_in = Some(StandIn::start(peers, remembered, may_vote, dismissed))
+        })?;
         drop(stand_in);
         let damaged = node.damaged.clone();
         site.keep_up(&ledger, &reader, move || {

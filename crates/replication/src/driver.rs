@@ -14,7 +14,7 @@ use forewarn_consensus::{self as consensus, ChangeError, Core, LogWrite, Message
 use forewarn_log::LogReader;
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Members, NodeId};
+use forewarn_types::{Members, NodeId, Register};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::apply::Mailbox;
@@ -55,6 +55,8 @@ pub struct State {
     pub mailbox: Mailbox<Done>,
     /// Waits for the end of the membership change under way.
     pub changer: Option<SyncSender<Result<(), ChangeError>>>,
+    /// As the links have it.
+    register: Register,
     /// When the timer thread will next wake by itself.
     alarm_ms: u64,
     pub stopped: bool,
@@ -83,6 +85,7 @@ impl Driver {
             loads: VecDeque::new(),
             mailbox: Mailbox::new(applied),
             changer: None,
+            register: Register::default(),
             alarm_ms: 0,
             stopped: false,
         };
@@ -145,7 +148,10 @@ impl Driver {
                         }
                     }
                 }
-                Output::Peers(members) => self.peers.set_members(Members(members)),
+                Output::Peers(members) => {
+                    self.pass_on_register(state);
+                    self.peers.set_members(Members(members));
+                }
                 Output::Event(event) => self.announce(state, event),
             }
         }
@@ -198,6 +204,7 @@ impl Driver {
         while !state.stopped {
             state.ordered.relay.tick(self.now_us());
             self.step(&mut state, |state, now_ms| state.core.tick(now_ms));
+            self.pass_on_register(&mut state);
             let waiting = state.core.status().waiting;
             if let Some(wait) = waiting.as_ref().filter(|_| waiting != reported) {
                 tracing::warn!("there is no leader: {wait}");
@@ -256,6 +263,14 @@ impl Driver {
         let Wakers { timer, writer, loader, applier, herald, role } = &self.wake;
         for waker in [timer, writer, loader, applier, herald, role] {
             waker.notify_all();
+        }
+    }
+
+    /// Before any message that counts on a change of members, and on the timer for a commit's effect.
+    pub fn pass_on_register(&self, state: &mut State) {
+        if let Some(register) = state.core.register().filter(|it| *it != state.register) {
+            state.register = register.clone();
+            self.peers.set_register(register);
         }
     }
 

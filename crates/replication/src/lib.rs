@@ -38,7 +38,7 @@ use forewarn_consensus::{Boot, Core};
 use forewarn_disk::Priority;
 use forewarn_log::{LogReader, LogWriter};
 use forewarn_peers::{Channel, Peers};
-use forewarn_types::{LogId, Member, Niceness, NodeId, Position};
+use forewarn_types::{LogId, Member, Niceness, NodeId, Position, Register};
 use parking_lot::Mutex;
 #[cfg(feature = "fuzzing")]
 pub use relay::Frame;
@@ -86,6 +86,7 @@ impl Replication {
         let core = Core::new(options.config, boot, 0);
         let log = reader.with_priority(Priority::Needed);
         let driver = Arc::new(Driver::new(core, peers, log, applied.index));
+        driver.pass_on_register(&mut driver.state.lock());
         for channel in [Channel::Control, Channel::Entries] {
             let handler = driver.clone();
             driver.peers.on(channel, move |from, event| handler.on_incoming(channel, from, event));
@@ -132,6 +133,11 @@ impl Replication {
     /// The core's view, which the applier may not have reached yet.
     pub fn status(&self) -> Status {
         self.driver.state.lock().core.status()
+    }
+
+    /// See [`Core::register`].
+    pub fn register(&self) -> Option<Register> {
+        self.driver.state.lock().core.register()
     }
 
     /// Whether the log's disk is full, failing or hung, so that nothing more can be applied here.

@@ -1,35 +1,56 @@
 //! Runs a [`consensus::StandIn`] over real links, so that a cold start need not wait for a copy.
 
 use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
 
 use forewarn_consensus::{self as consensus, Message};
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_types::LogId;
 use forewarn_types::wire::Wire;
 
+const ASKING_INTERVAL: Duration = Duration::from_millis(500);
+
 /// Holds the channel `Control` until it is dropped, which must be before replication starts.
 pub struct StandIn(Arc<Peers>);
 
 impl StandIn {
-    /// It is silent while `may_vote` is false.
+    /// It is silent while `may_vote` is false, and calls `dismissed` if its node has been removed.
     pub fn start(
         peers: &Peers,
         remembered: LogId,
         may_vote: impl Fn() -> bool + Send + Sync + 'static,
+        dismissed: impl Fn() + Send + Sync + 'static,
     ) -> Self {
         let (voter, links) =
             (consensus::StandIn { nonce: rand::random(), remembered }, Arc::new(peers.clone()));
-        let while_alive: Weak<Peers> = Arc::downgrade(&links);
+        let (while_alive, asker) = (Arc::downgrade(&links), Arc::downgrade(&links));
         peers.on(Channel::Control, move |from, incoming| {
-            if let Incoming::Message(bytes) = incoming
-                && let Some(reply) =
-                    Message::from_bytes(&bytes).ok().and_then(|it| voter.reply(&it))
+            let Incoming::Message(bytes) = incoming else { return };
+            let Ok(message) = Message::from_bytes(&bytes) else { return };
+            if consensus::StandIn::is_dismissed_by(&message) {
+                dismissed();
+            } else if let Some(reply) = voter.reply(&message)
                 && let Some(peers) = while_alive.upgrade().filter(|_| may_vote())
             {
                 peers.send(from, Channel::Control, reply.to_bytes());
             }
         });
+        if let Err(error) = thread::Builder::new().spawn(move || keep_asking(&asker)) {
+            tracing::warn!("cannot ask whether this node has been removed: {error}");
+        }
         Self(links)
+    }
+}
+
+fn keep_asking(while_alive: &Weak<Peers>) {
+    let question = consensus::StandIn::ask_if_removed().to_bytes();
+    while let Some(peers) = while_alive.upgrade() {
+        for id in peers.known() {
+            peers.send(id, Channel::Control, question.clone());
+        }
+        drop(peers);
+        thread::sleep(ASKING_INTERVAL);
     }
 }
 

@@ -1,20 +1,24 @@
 //! `forewarn add-node`, `remove-node` and `replace-node`. Each is safe to interrupt and run again.
 //!
-//! An id is never given out twice. If a replacement took over its predecessor's id and the old
-//! machine came back, two nodes would share one vote.
+//! An id never goes to two machines, which would share one vote. The log decides which ids are used,
+//! and the roster only follows it. An old roster can still make a second folder for an id while no
+//! leader answers, but the log names the one certificate that holds it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use forewarn_admin::Request;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use forewarn_admin::{Declined, Report, Request, Role};
 use forewarn_config::{Host, Roster};
-use forewarn_types::{Members, NodeId};
+use forewarn_types::{Member, Members, NodeId, Register};
 
 use super::init::parse_host;
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
 use crate::process::print;
 use crate::progress::ProgressLine;
 use crate::setup::{Settings, create_node};
+
+/// How often the leader is asked whether a newcomer that is still copying has lost its id to another.
+const RIVAL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct AddArgs {
@@ -50,17 +54,19 @@ pub struct ReplaceArgs {
 }
 
 pub fn add(args: &AddArgs) -> Result<()> {
-    join(&mut Cluster::open(&args.cluster)?, args, None)
+    let mut cluster = Cluster::open(&args.cluster)?;
+    cluster.follow_log(None)?;
+    join(&mut cluster, args, None)
 }
 
 pub fn remove(args: &RemoveArgs) -> Result<()> {
     let (mut cluster, id) = (Cluster::open(&args.cluster)?, args.id);
+    cluster.follow_log(Some(id))?;
     if !(args.destroyed && cluster.roster.retired.contains(&id)) {
         dismiss(&mut cluster, id)?;
     }
     if args.destroyed && !cluster.roster.silenced.contains(&id) {
-        cluster.roster.silenced.push(id);
-        cluster.folder.save_roster(&cluster.roster)?;
+        cluster.change_roster(|roster| roster.silence(id))?;
         print(format_args!("node {id} counts as destroyed"));
     }
     Ok(())
@@ -69,22 +75,29 @@ pub fn remove(args: &RemoveArgs) -> Result<()> {
 /// Adds first, so that the cluster is never weaker than it was.
 pub fn replace(ReplaceArgs { id, new }: &ReplaceArgs) -> Result<()> {
     let mut cluster = Cluster::open(&new.cluster)?;
+    cluster.follow_log(Some(*id))?;
     cluster.host(*id)?;
     join(&mut cluster, new, Some(*id))?;
     if new.create_only { Ok(()) } else { dismiss(&mut cluster, *id) }
 }
 
-fn join(cluster: &mut Cluster, args: &AddArgs, replaced: Option<NodeId>) -> Result<()> {
-    let wanted = parse_host(0, &args.host)?;
-    let listed = cluster
-        .roster
-        .nodes
-        .iter()
-        .find(|host| host.rpc == wanted.rpc && Some(host.id) != replaced);
-    let host = match listed {
-        Some(host) => host.clone(),
-        None => enlist(cluster, wanted, &args.settings, replaced)?,
-    };
+fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Result<()> {
+    let wanted = Host { replaces, ..parse_host(0, &args.host)? };
+    let (roster, host) = cluster.folder.change_roster(|roster| {
+        let is_wanted = |host: &&Host| host.rpc == wanted.rpc && Some(host.id) != replaces;
+        match (roster.nodes.iter().find(is_wanted), replaces) {
+            (Some(Host { id, replaces: made_for, .. }), Some(old)) if *made_for != replaces => {
+                bail!(
+                    "{} is the host of node {id}, which was not made to replace node {old}. Name a \
+                     new host, or, to have one node fewer, run `forewarn remove-node {old}`",
+                    args.host
+                )
+            }
+            (Some(host), _) => Ok(host.clone()),
+            (None, _) => enlist(cluster, roster, wanted, &args.settings),
+        }
+    })?;
+    cluster.roster = roster;
     let (id, folder) = (host.id, cluster.folder.node(host.id));
     let folder = folder.dir().display();
     print(format_args!(
@@ -94,52 +107,78 @@ fn join(cluster: &mut Cluster, args: &AddArgs, replaced: Option<NodeId>) -> Resu
     if args.create_only {
         return Ok(());
     }
-    cluster.wait_for(&host, Duration::MAX, |report| match report.members.0.is_empty() {
-        true => Err("it is copying the chain".into()),
-        false => Ok(()),
-    })?;
+    let member = await_copy(cluster, &host)?;
     let doing = format!("adding node {id}");
-    retry(&doing, LEADER_PATIENCE, || {
+    let added = retry(&doing, LEADER_PATIENCE, || {
         let (leader, _) = cluster.find_leader()?;
         cluster.tell_silenced(&leader)?;
-        let add = || cluster.ask::<()>(&leader, &Request::AddMember(host.member()));
+        let add = || cluster.ask::<()>(&leader, &Request::AddMember(member.clone()));
         ProgressLine::during(|| doing.clone(), add)
-    })?;
-    print(format_args!("node {id} is a member"));
-    Ok(())
+    });
+    if added.is_err() && cluster.has_rival(&member) {
+        return withdraw(cluster, &host);
+    }
+    added.map(|()| print(format_args!("node {id} is a member")))
 }
 
-/// Makes a folder with no data for a new node, and lists it in the roster.
-fn enlist(
-    cluster: &mut Cluster,
-    host: Host,
-    settings: &Settings,
-    replaced: Option<NodeId>,
-) -> Result<Host> {
-    let Cluster { folder, roster, authority, .. } = cluster;
+/// Makes a folder with no data for a new node, and lists it in `roster`.
+fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Settings) -> Result<Host> {
+    let Cluster { folder, authority, .. } = cluster;
     let last =
         roster.members().ids().chain(roster.retired.iter().copied()).max().unwrap_or_default();
-    let host = Host { id: last.checked_add(1).context("all 256 node ids have been used")?, ..host };
+    // A folder that the roster has forgotten may be the only copy of a member's keys.
+    let id = (last..=NodeId::MAX).skip(1).find(|&id| !folder.node(id).dir().exists());
+    let host = Host { id: id.context("all 256 node ids have been used")?, ..host };
 
     // The newcomer may take over its predecessor's address.
     let mut future = roster.clone();
-    future.nodes.retain(|other| Some(other.id) != replaced);
+    future.nodes.retain(|other| Some(other.id) != host.replaces);
     future.nodes.push(host.clone());
     Roster::check(&future.nodes).map_err(|why| anyhow!(why))?;
     let mut config = future.node_config(&host);
-    let sibling = replaced
-        .into_iter()
+    let sibling = (host.replaces.into_iter())
         .chain(roster.members().ids().collect::<Vec<_>>())
         .find_map(|id| folder.node(id).load_config().ok());
     if let Some(sibling) = sibling {
         config = config.with_settings_of(sibling);
     }
     settings.apply(&mut config);
-    create_node(&folder.node(host.id), &config, authority, roster.for_testing)?;
+    let credentials = authority.issue_to_newcomer(host.id)?;
+    create_node(&folder.node(host.id), &config, &credentials, roster.for_testing)?;
 
     roster.nodes.push(host.clone());
-    folder.save_roster(roster)?;
     Ok(host)
+}
+
+/// Waits until the newcomer has the chain, or cannot get it because the members refuse its id. Returns
+/// it with the key that it shows.
+fn await_copy(cluster: &Cluster, host: &Host) -> Result<Member> {
+    let mut check_at = Instant::now();
+    retry(&format!("waiting for node {} at {}", host.id, host.admin), Duration::MAX, || {
+        let (report, call) = cluster.call::<Report>(host, &Request::Status)?;
+        let member = Member { key: call.peer_key(), ..host.member() };
+        let mut is_refused = false;
+        if check_at <= Instant::now() {
+            is_refused = cluster.has_rival(&member);
+            check_at = Instant::now() + RIVAL_CHECK_INTERVAL;
+        }
+        match report.members.0.is_empty() && !is_refused {
+            true => Err(Declined::ForNow("it is copying the chain".into()).into()),
+            false => Ok(member),
+        }
+    })
+}
+
+/// Gives up a newcomer whose id is another's, so that the next run makes it a new folder.
+fn withdraw(cluster: &mut Cluster, host: &Host) -> Result<()> {
+    cluster.change_roster(|roster| roster.nodes.retain(|other| other != host))?;
+    cluster.follow_log(None)?;
+    bail!(
+        "another copy of operator/ has given the id {} to another machine. Stop the node at {} and \
+         delete its folder there; then run this command again, which makes it a new one",
+        host.id,
+        host.rpc
+    )
 }
 
 fn dismiss(cluster: &mut Cluster, id: NodeId) -> Result<()> {
@@ -158,21 +197,60 @@ fn dismiss(cluster: &mut Cluster, id: NodeId) -> Result<()> {
     }
     cluster.ask_leader::<()>(&format!("removing node {id}"), &Request::RemoveMember(id))?;
     let told = cluster.host(id).and_then(|host| Ok(cluster.ask::<()>(host, &Request::Retire)?));
-    cluster.roster.nodes.retain(|host| host.id != id);
-    cluster.roster.retired.push(id);
-    cluster.roster.silenced.extend(told.is_ok().then_some(id));
-    cluster.folder.save_roster(&cluster.roster)?;
+    cluster.retire(id)?;
     // Not its data: after a forced start, that may have the only copy of what was given up.
-    print(format_args!(
-        "node {id} is removed; stop it, and destroy its keys/, which still open the peer ports"
-    ));
-    if let Err(error) = told {
-        print(format_args!("it could not be told ({error:#}), so do not start it again"));
-    }
-    // The copy that is kept here could be deployed again.
-    let kept = cluster.folder.node(id);
-    if kept.keys().is_dir() {
-        kept.note_removed()?;
+    print(format_args!("node {id} is removed; stop it, and destroy its keys/"));
+    match told {
+        Ok(()) => cluster.change_roster(|roster| roster.silence(id))?,
+        Err(error) => {
+            print(format_args!("it could not be told ({error:#}), so do not start it again"));
+        }
     }
     Ok(())
+}
+
+impl Cluster {
+    fn change_roster(&mut self, change: impl FnOnce(&mut Roster)) -> Result<()> {
+        (self.roster, ()) = self.folder.change_roster(|roster| {
+            change(roster);
+            anyhow::Ok(())
+        })?;
+        Ok(())
+    }
+
+    fn retire(&mut self, id: NodeId) -> Result<()> {
+        // The copy that is kept here could be deployed again.
+        let kept = self.folder.node(id);
+        if kept.keys().is_dir() {
+            kept.note_removed()?;
+        }
+        self.change_roster(|roster| roster.retire(id))
+    }
+
+    /// That of the leader, or of a follower that hears one: the roster may not list the leader.
+    fn register(&self) -> Option<Register> {
+        let survey = self.survey();
+        let led = survey.reports().filter(|(_, it)| it.role == Role::Follower && !it.leaderless);
+        let mut current = survey.leader().into_iter().chain(led);
+        current.find_map(|(host, _)| self.ask(host, &Request::Register).ok())
+    }
+
+    /// Brings the roster up to date, if the cluster runs. The node that is `leaving` stays listed, since
+    /// it has yet to be told.
+    fn follow_log(&mut self, leaving: Option<NodeId>) -> Result<()> {
+        let Some(Register { members, removed }) = self.register() else { return Ok(()) };
+        for id in removed {
+            let is_to_be_told = Some(id) == leaving && self.host(id).is_ok();
+            if !is_to_be_told && !self.roster.retired.contains(&id) {
+                self.retire(id)?;
+            }
+        }
+        self.change_roster(|roster| roster.learn_of(&members))
+    }
+
+    /// Whether the log has given this newcomer's id to another certificate, or has removed it.
+    fn has_rival(&self, Member { id, key, .. }: &Member) -> bool {
+        let register = key.and_then(|_| self.register()).unwrap_or_default();
+        register.removed.contains(id) || register.members.get(*id).is_some_and(|it| it.key != *key)
+    }
 }

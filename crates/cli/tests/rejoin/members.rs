@@ -32,18 +32,16 @@ fn a_power_cut_during_a_replacement_is_survived_after_every_founder_but_one_has_
         cluster.pay(2);
     }
     // The newcomer has become a member, and its predecessor is not yet removed.
-    cluster.devnet.add_node(9);
+    let replace = ["replace-node", "5", "--host", &cluster.devnet.host(9)];
+    succeeds(cluster.devnet.command(&replace).arg("--create-only"));
+    cluster.devnet.start_node(9);
+    succeeds(&mut cluster.devnet.command(&["add-node", "--host", &cluster.devnet.host(9)]));
     let ids = cluster.devnet.ids();
     ids.iter().for_each(|&id| cluster.devnet.signal(id, Signal::STOP));
     ids.iter().for_each(|&id| cluster.devnet.end_node(id, Signal::KILL));
     [0, 9].into_iter().for_each(|id| fs::remove_dir_all(cluster.data(id)).unwrap());
     ids.iter().for_each(|&id| cluster.devnet.start_node(id));
     ids.iter().for_each(|&id| cluster.devnet.wait_until_serving(id));
-    succeeds(&mut cluster.devnet.command(&[
-        "replace-node",
-        "5",
-        "--host",
-        &cluster.devnet.host(9),
-    ]));
+    succeeds(&mut cluster.devnet.command(&replace));
     cluster.check(0);
 }

@@ -1,0 +1,222 @@
+//! An id belongs to one machine, and to none once it is removed. Strangers on the peer ports cost nothing.
+
+mod harness;
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use alloy_primitives::Address;
+use forewarn_config::{NodeFolder, OperatorFolder};
+use forewarn_peers::{Channel, Credentials, Options, Peers};
+use forewarn_types::wire::put_varint;
+use harness::{Devnet, Signal, Wallet, eventually, fails, forewarn, succeeds};
+use serde_json::json;
+
+const PAYEE: Address = Address::repeat_byte(0x77);
+
+fn listed(cluster_dir: &Path) -> Vec<u8> {
+    OperatorFolder::new(cluster_dir).load_roster().unwrap().members().ids().collect()
+}
+
+fn members(devnet: &Devnet) -> Vec<u64> {
+    let status = devnet.client(devnet.leader()).call("forewarn_status", json!([]));
+    status["nodes"].as_array().unwrap().iter().map(|node| node["id"].as_u64().unwrap()).collect()
+}
+
+/// What a second operator has: `operator/`, and a node's settings.
+fn copy_operator(devnet: &Devnet) -> PathBuf {
+    let copy = devnet.scratch().join("copy");
+    fs::create_dir_all(copy.join("node0")).unwrap();
+    succeeds(Command::new("cp").arg("-a").arg(devnet.dir().join("operator")).arg(&copy));
+    fs::copy(devnet.node_dir(0).join("forewarn.toml"), copy.join("node0/forewarn.toml")).unwrap();
+    copy
+}
+
+fn add_node(cluster_dir: &Path, host: &str) -> Command {
+    let mut command = forewarn(["add-node", "--host", host, "--dir"]);
+    command.arg(cluster_dir);
+    command
+}
+
+/// Returns once the command has made its folder, and waits for the node.
+fn begin(command: &mut Command) -> Child {
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut line = String::new();
+    BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+    assert!(line.contains("'s folder is"), "{line}");
+    child
+}
+
+#[test]
+fn replacements_that_run_at_once_are_both_kept() {
+    let mut devnet = Devnet::start(5, &[]);
+    [3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    let [first, second] = [("3", 5), ("4", 6)].map(|(old, new)| {
+        begin(&mut devnet.command(&["replace-node", old, "--host", &devnet.host(new)]))
+    });
+    for (id, mut command) in [(6, second), (5, first)] {
+        devnet.start_node(id);
+        assert!(command.wait().unwrap().success());
+    }
+    assert_eq!(listed(&devnet.dir()), [0, 1, 2, 5, 6]);
+    let added = succeeds(add_node(&devnet.dir(), &devnet.host(7)).arg("--create-only"));
+    assert!(added.contains("node 7's"), "{added}");
+}
+
+#[test]
+fn an_old_roster_follows_the_log() {
+    let mut devnet = Devnet::start(5, &[]);
+    let copy = copy_operator(&devnet);
+    (5..7).for_each(|id| devnet.add_node(id));
+    ["4", "6"].into_iter().for_each(|id| drop(succeeds(&mut devnet.command(&["remove-node", id]))));
+    let added = succeeds(add_node(&copy, &devnet.host(7)).arg("--create-only"));
+    assert!(added.contains("node 7's"), "{added}");
+    assert_eq!(listed(&copy), [0, 1, 2, 3, 5, 7]);
+    succeeds(forewarn(["status", "--dir"]).arg(&copy));
+}
+
+#[test]
+fn of_two_folders_for_one_id_only_the_first_to_join_is_heard() {
+    let mut devnet = Devnet::start(5, &[]);
+    let (copy, host) = (copy_operator(&devnet), devnet.host(6));
+    assert!(succeeds(add_node(&copy, &host).arg("--create-only")).contains("node 5's"));
+    // The harness knows the second machine as 6. It has the chain before its rival joins.
+    fs::rename(copy.join("node5"), devnet.node_dir(6)).unwrap();
+    devnet.start_node(6);
+    let copied = || devnet.node_dir(6).join("data/log").exists().then_some(());
+    eventually("it copies the chain", copied);
+    devnet.add_node(5);
+
+    // With the member gone, nothing but the log stands in the other's way.
+    devnet.end_node(5, Signal::KILL);
+    let refusal = fails(&mut add_node(&copy, &host));
+    assert!(refusal.contains("has given the id 5 to another machine"), "{refusal}");
+    let log = devnet.node_dir(6).join("node.log");
+    let is_refused = || fs::read_to_string(&log).unwrap().contains("two folders were made");
+    eventually("the members refuse it", || is_refused().then_some(()));
+    devnet.client(0).send(&Wallet::new(0).pay(PAYEE, 1));
+    assert_eq!(devnet.client(6).role().unwrap(), "recovering");
+
+    devnet.end_node(6, Signal::KILL);
+    fs::remove_dir_all(devnet.node_dir(6)).unwrap();
+    assert!(succeeds(add_node(&copy, &host).arg("--create-only")).contains("node 6's"));
+    fs::rename(copy.join("node6"), devnet.node_dir(6)).unwrap();
+    (5..7).for_each(|id| devnet.start_node(id));
+    succeeds(&mut add_node(&copy, &host));
+    (5..7).for_each(|id| devnet.wait_until_serving(id));
+    assert_eq!(members(&devnet), [0, 1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn a_member_does_not_pass_for_a_replacement() {
+    let devnet = Devnet::start(5, &[]);
+    let refusal = fails(&mut devnet.command(&["replace-node", "4", "--host", &devnet.host(1)]));
+    assert!(refusal.contains("is the host of node 1"), "{refusal}");
+    assert_eq!(members(&devnet), [0, 1, 2, 3, 4]);
+}
+
+/// Links made with a stopped node's folder.
+fn links_of(folder: &NodeFolder) -> Peers {
+    let config = folder.load_config().unwrap();
+    let options = Options {
+        id: config.id,
+        listen: config.listen.peers,
+        members: config.cluster.members,
+        credentials: Credentials::load(&folder.keys()).unwrap(),
+        genesis: config.cluster.genesis,
+    };
+    let peers = Peers::start(options).unwrap();
+    for channel in [Channel::Control, Channel::Gateway, Channel::Audit] {
+        peers.on(channel, |_, _| {});
+    }
+    peers
+}
+
+/// A consensus message that is only a term and a kind.
+fn say(peers: &Peers, to: u8, term: u64, kind: u8) {
+    let mut message = Vec::new();
+    put_varint(&mut message, term);
+    message.push(kind);
+    eventually("it is sent", || {
+        peers.send(to, Channel::Control, message.clone().into()).then_some(())
+    });
+}
+
+const OUTDATED: u8 = 10;
+const DISMISSED: u8 = 13;
+
+#[test]
+fn a_removed_nodes_keys_get_nothing_and_change_nothing() {
+    let (mut devnet, mut wallet) = (Devnet::start(6, &[]), Wallet::new(0));
+    succeeds(&mut devnet.command(&["remove-node", "5"]));
+    devnet.end_node(5, Signal::KILL);
+    let stolen = links_of(&NodeFolder::new(devnet.node_dir(5)));
+    let assert_shut_out = |id: u8| {
+        let is_told = |reason: String| reason.contains("node 5 has been removed").then_some(());
+        eventually("calls are refused", || is_told(stolen.call(id).err()?.to_string()));
+        for channel in [Channel::Gateway, Channel::Audit] {
+            eventually("links are refused", || is_told(stolen.problem(id, channel)?));
+        }
+        say(&stolen, id, 1 << 30, OUTDATED);
+        say(&stolen, id, 0, DISMISSED);
+    };
+    (0..5).for_each(assert_shut_out);
+    devnet.client(1).send(&wallet.pay(PAYEE, 1));
+
+    // So too at a member that has started again, and has no leader to learn from.
+    devnet.stop();
+    devnet.start_node(1);
+    eventually("it has opened its log", || {
+        devnet.problems().contains("[0, 2, 3, 4]").then_some(())
+    });
+    assert_shut_out(1);
+    [0, 2, 3, 4].into_iter().for_each(|id| devnet.start_node(id));
+    for id in 0..5 {
+        devnet.wait_until_serving(id);
+        devnet.client(id).send(&wallet.pay(PAYEE, 1));
+        assert!(
+            devnet.client(id).call("forewarn_status", json!([]))["term"].as_u64() < Some(1 << 30)
+        );
+        assert!(!NodeFolder::new(devnet.node_dir(id)).is_removed().unwrap());
+    }
+    stolen.stop();
+}
+
+#[test]
+fn one_message_cannot_use_up_the_terms() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    devnet.end_node(4, Signal::KILL);
+    let member = links_of(&NodeFolder::new(devnet.node_dir(4)));
+    // The second follows the first on one connection, and shows that it has been heard.
+    say(&member, 1, 1 << 62, OUTDATED);
+    say(&member, 1, 1 << 20, OUTDATED);
+    let term = || devnet.client(1).call("forewarn_status", json!([]))["term"].as_u64();
+    let term = eventually("the term rises", || term().filter(|&term| term >= 1 << 20));
+    assert!(term < 1 << 21, "{term}");
+    devnet.client(1).send(&wallet.pay(PAYEE, 1));
+    member.stop();
+}
+
+#[test]
+fn connections_without_a_certificate_get_no_thread() {
+    let devnet = Devnet::start(5, &[]);
+    let roster = OperatorFolder::new(devnet.dir()).load_roster().unwrap();
+    let tasks = format!("/proc/{}/task", devnet.pid(1).as_raw_nonzero());
+    let threads = || fs::read_dir(&tasks).unwrap().count();
+    let before = threads();
+    let ports = [&roster.nodes[1].peers, &roster.nodes[1].admin];
+    let silent =
+        ports.map(|port| Vec::from_iter((0..100).map(|_| TcpStream::connect(port).unwrap())));
+    // Connections are accepted in order, so these answers show that all of those have been.
+    let newcomer = links_of(&{
+        succeeds(add_node(&devnet.dir(), &devnet.host(5)).arg("--create-only"));
+        NodeFolder::new(devnet.node_dir(5))
+    });
+    eventually("the peer port answers", || newcomer.call(1).ok());
+    assert!(threads() < before + 50, "{} threads, and {before} before", threads());
+    drop(silent);
+    newcomer.stop();
+}
