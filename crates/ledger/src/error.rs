@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use alloy_primitives::B256;
+use forewarn_types::Position;
 use forewarn_types::wire::DecodeError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -28,6 +29,13 @@ pub enum Error {
         "block {number} has the parent {parent}, but follows block {head}, whose hash is {head_hash}"
     )]
     WrongParent { number: u64, parent: B256, head: u64, head_hash: B256 },
+    #[error(
+        "the store is at block {} (entry {}) of another history than the log's. It may be the last \
+         copy of blocks that a forced start gave up. To follow the cluster, move this node's data \
+         aside, and start it again",
+        .0.block, .0.index
+    )]
+    OtherHistory(Position),
     #[error("block {number} is damaged: {cause}")]
     Block { number: u64, cause: DecodeError },
     #[error("the write sets up to block {0} do not add up to its state root")]

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use crate::doubt::Doubt;
 use crate::old::OldBlocks;
 use crate::recent::{Kept, Recent};
-use crate::{Error, Folders, Result, postings, read_genesis};
+use crate::{Error, Folders, Result, check_tie, postings, read_genesis};
 
 /// Loaded at the start, so that `BLOCKHASH` never waits for the disk.
 const BLOCKS_PRELOADED: u64 = 256;
@@ -85,7 +85,9 @@ impl Ledger {
             history: history(genesis.clone(), log.with_priority(Priority::Background)),
         });
         let doubt = Doubt::new(data_dir, disk.clone());
-        let state = State::open(&folders.store, disk, options.cache_bytes, witnessing)?;
+        let store = State::open_store(&folders.store, disk.clone(), options.cache_bytes)?;
+        check_tie(&genesis.spec, &store, &log)?;
+        let state = State::start(store, disk, options.cache_bytes, witnessing)?;
         let position = state.store().position();
         let old_bytes = options.blocks_bytes / OLD_BLOCKS_SHARE;
         let shared = Shared {

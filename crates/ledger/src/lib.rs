@@ -24,6 +24,7 @@ mod postings;
 mod recent;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod tie;
 
 pub use error::{Error, Result};
 pub use folder::{Folders, create, read_genesis};
@@ -32,3 +33,4 @@ pub use ledger::{Ledger, Options, check_parent, decode_block};
 pub use logs::BlocksWithLogs;
 pub use overlay::Overlay;
 pub use postings::{correction_tag, postings, posts_corrections};
+pub use tie::{check_tie, holds_block};

@@ -49,6 +49,9 @@ pub use crate::sums::pace::Urgency;
 pub use crate::sums::scan::save_first_sums;
 pub use crate::sums::upkeep::{History, Witnessing};
 
+/// The store gets one part in this many of the cache's memory.
+const STORE_SHARE: usize = 3;
+
 /// Why a value is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Use {
@@ -85,19 +88,33 @@ impl<B> Clone for State<B> {
 }
 
 impl State {
-    /// Opens the store in `dir`, and shares `cache_bytes` among it, the cache's entries, and the
-    /// sums that check witnesses.
-    /// Install the metrics recorder first.
+    /// [`Self::open_store`], then [`Self::start`].
     pub fn open(
         dir: &Path,
         disk: Disk,
         cache_bytes: usize,
         witnessing: Option<Witnessing>,
     ) -> Result<Self> {
-        let memory_bytes = cache_bytes / 3;
-        let store = Store::open(dir, disk.clone(), Options { memory_bytes, ..Options::default() })?;
+        let store = Self::open_store(dir, disk.clone(), cache_bytes)?;
+        Self::start(store, disk, cache_bytes, witnessing)
+    }
+
+    /// Opens the store in `dir`, with its share of `cache_bytes`. Install the metrics recorder first.
+    pub fn open_store(dir: &Path, disk: Disk, cache_bytes: usize) -> Result<Store> {
+        let memory_bytes = cache_bytes / STORE_SHARE;
+        Store::open(dir, disk, Options { memory_bytes, ..Options::default() })
+    }
+
+    /// Shares the rest between the cache's entries and the sums that check witnesses. The store must
+    /// be known to be of the log's chain, since the sums are saved under the log's hashes.
+    pub fn start(
+        store: Store,
+        disk: Disk,
+        cache_bytes: usize,
+        witnessing: Option<Witnessing>,
+    ) -> Result<Self> {
         let sums = witnessing.map_or(Ok(None), |it| sums::upkeep::start(&store, disk, it))?;
-        let taken_bytes = memory_bytes + sums.as_ref().map_or(0, |sums| sums.bytes());
+        let taken_bytes = cache_bytes / STORE_SHARE + sums.as_ref().map_or(0, |sums| sums.bytes());
         let cache = Cache::new(cache_bytes.saturating_sub(taken_bytes), rand::random());
         gauge!("forewarn_cache_capacity_bytes").set(cache_bytes as f64);
         Ok(Self::assemble(store, cache, sums))

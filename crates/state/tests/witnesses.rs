@@ -538,7 +538,9 @@ fn a_save_removes_the_changes_that_it_covers() {
     (0..1700).for_each(|_| chain.lock().churn());
     node.catch_up();
     wait_until(|| !files.iter().any(|file| file.exists()));
-    node.restart(|_| ()).ready().assert_every_bucket_is_summed();
+    let node = node.restart(|_| ());
+    node.catch_up();
+    node.ready().assert_every_bucket_is_summed();
 }
 
 #[test]
@@ -595,6 +597,48 @@ fn saved_sums_that_are_old_damaged_or_of_another_chain_are_built_again() {
         node.assert_every_bucket_is_summed();
         wait_until(|| fs::read(node.sums_file()).unwrap() != bytes);
         assert_ne!(secret(&fs::read(node.sums_file()).unwrap()), old_secret);
+    }
+}
+
+/// The sums were saved at block 3, and the store at block 1. A forced start may then replace the
+/// log's end at any moment, such as just after the node has found that the sums fit it.
+#[test]
+fn saved_sums_that_are_ahead_of_the_store_wait_for_their_last_block_to_commit() {
+    for is_given_up in [false, true] {
+        let chain = Chain::new();
+        let (dir, ahead) = (Node::create(&chain), Node::new(&chain, 8));
+        (0..2).for_each(|_| chain.lock().churn());
+        ahead.catch_up();
+        ahead.state.store().checkpoint(&dir.path().join("ahead")).unwrap();
+        let (hash, file) = (B256::from(U256::from(3)), dir.path().join("sums"));
+        save_first_sums(&dir.path().join("ahead"), hash, 8 << 8, &[file]).unwrap();
+
+        let (log, reads) = (chain.clone(), Mutex::new(0));
+        let replace = move || {
+            let mut other = Arc::into_inner(Chain::new()).unwrap().into_inner();
+            (0..2).for_each(|_| other.churn());
+            *log.lock() = Chain { fork: 1, ..other };
+        };
+        let (release, held) = mpsc::channel::<()>();
+        let held = Mutex::new(held);
+        let node = Node::open(dir, chain.clone(), 8, move |_| {
+            *reads.lock() += 1;
+            if *reads.lock() > 1 {
+                _ = held.lock().recv();
+            }
+        });
+        if is_given_up {
+            replace();
+        }
+        drop(release);
+        node.catch_up();
+        if is_given_up {
+            wait_until(|| node.state.bucket_bits().is_some() || !node.sums_file().exists());
+            assert_eq!(node.state.bucket_bits(), None, "sums of other blocks are believed");
+            node.restart(|_| ()).ready().assert_every_bucket_is_summed();
+        } else {
+            node.ready().assert_every_bucket_is_summed();
+        }
     }
 }
 

@@ -26,7 +26,7 @@ use forewarn_types::wire::{DecodeError, Reader};
 
 use super::Sums;
 
-const MAGIC: [u8; 8] = *b"FWSUMS\x03\0";
+const MAGIC: [u8; 8] = *b"FWSUMS\x04\0";
 const HEADER_BYTES: usize = MAGIC.len() + 1 + 16 + 16;
 const CHUNK_BITS: u8 = 15;
 const CHUNKS_PER_READ: usize = 16;
@@ -37,12 +37,20 @@ const PAUSE: Duration = Duration::from_millis(50);
 pub(super) struct Saved {
     /// Each chunk's block, ascending.
     blocks: Vec<u64>,
-    pub last_hash: B256,
+    last_hash: B256,
 }
 
 impl Saved {
     pub fn blocks(&self) -> RangeInclusive<u64> {
         self.blocks[0]..=self.blocks[self.blocks.len() - 1]
+    }
+
+    /// Fails unless `hash`, which is of the log's block with their last number, is the one they had.
+    pub fn check(&self, hash: B256) -> io::Result<()> {
+        match hash == self.last_hash {
+            true => Ok(()),
+            false => Err(io::Error::other("the saved sums are of another chain")),
+        }
     }
 
     /// The blocks that lie between some chunk and `target`.

@@ -31,9 +31,10 @@ const THREADS: usize = 4;
 /// Saved sums that need more blocks than this from the log take longer to move than to build.
 const GAP_BLOCKS_MAX: u64 = 200_000;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+const LOOK_FOR_COMMIT_EVERY: Duration = Duration::from_millis(10);
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
-/// Gives the hash and the writes of a committed block that the log holds. It may block. It must
+/// Gives the hash and the writes of a block that the log holds. It may block. It must
 /// fail for a block at which the sums were condemned, so that older saved ones cannot cross it.
 pub type History = Box<dyn Fn(u64) -> io::Result<(B256, Vec<Write>)> + Send + Sync>;
 
@@ -135,9 +136,7 @@ impl Upkeep {
         if lacking + gap.end().saturating_sub(next) > GAP_BLOCKS_MAX {
             return Err(io::Error::other("they are too old"));
         }
-        if (self.history)(*saved.blocks().end())?.0 != saved.last_hash {
-            return Err(io::Error::other("they are of another chain"));
-        }
+        saved.check((self.history)(*saved.blocks().end())?.0)?;
         Ok((sums, saved))
     }
 
@@ -162,10 +161,14 @@ impl Upkeep {
                 });
                 scanner.join().expect("a scan does not panic")
             }),
-            Opening::Saved(saved) => self.close_gap(&sums, &saved),
+            Opening::Saved(saved) => {
+                self.await_commit(&sums, &saved).and_then(|()| self.close_gap(&sums, &saved))
+            }
         };
         let unsaved = match completed {
             Ok(weight) => weight,
+            // The state was closed, and the file is as good as it was.
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return,
             Err(error) => return self.give_up(&error),
         };
         sums.declare_complete();
@@ -222,6 +225,22 @@ impl Upkeep {
         self.changes.remove_through(u64::MAX);
     }
 
+    /// Past the store, the log may yet be replaced: a forced start gives up even committed blocks. So
+    /// nothing is read from there until the sums' last block has been applied, and proves to be theirs.
+    fn await_commit(&self, sums: &Arc<Sums>, saved: &Saved) -> io::Result<()> {
+        let last = *saved.blocks().end();
+        if last <= self.opened_at {
+            return Ok(());
+        }
+        while sums.applied.lock().block < last {
+            if Arc::strong_count(sums) == 1 {
+                return Err(io::ErrorKind::Interrupted.into());
+            }
+            thread::sleep(LOOK_FOR_COMMIT_EVERY);
+        }
+        saved.check(self.await_block(sums, last)?.0)
+    }
+
     /// Adds each block of the gap once, from a file of changes or else from the log. Returns their weight.
     fn close_gap(&self, sums: &Arc<Sums>, saved: &Saved) -> io::Result<u64> {
         let (gap, weight) = (saved.gap(self.opened_at), AtomicU64::new(0));
@@ -244,13 +263,13 @@ impl Upkeep {
         };
         thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(work))));
         for (block, _) in gap.clone().zip(&added).filter(|(_, added)| !added.load(Relaxed)) {
-            add(block, &sums.changes(&self.await_writes(sums, block)?));
+            add(block, &sums.changes(&self.await_block(sums, block)?.1));
         }
         Ok(weight.into_inner())
     }
 
     /// A damaged piece of the log is soon mended from other nodes, so it tries until the state closes.
-    fn await_writes(&self, sums: &Arc<Sums>, block: u64) -> io::Result<Vec<Write>> {
+    fn await_block(&self, sums: &Arc<Sums>, block: u64) -> io::Result<(B256, Vec<Write>)> {
         let mut read = (self.history)(block);
         if let Err(error) = &read {
             tracing::warn!(%error, block, "witnessed hints are off until it can be read, or a restart");
@@ -260,6 +279,6 @@ impl Upkeep {
             thread::sleep(RETRY_EVERY);
             read = (self.history)(block);
         }
-        Ok(read?.1)
+        read
     }
 }

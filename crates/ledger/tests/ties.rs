@@ -1,0 +1,53 @@
+//! A store and a log that are not of one chain.
+
+use std::fs;
+
+use alloy_primitives::Address;
+use forewarn_disk::Disk;
+use forewarn_ledger::testing::{StoppedChain, TestChain, Wallet};
+use forewarn_ledger::{Folders, Ledger, Result};
+use forewarn_log::Log;
+use forewarn_types::{Entry, LogId, Payload};
+
+/// A block that pays each amount, and a blank entry for each 0. All of it is in the store.
+fn history(amounts: &[u64]) -> StoppedChain {
+    let (mut chain, mut wallet) = (TestChain::default(), Wallet::new(0));
+    for &wei in amounts {
+        if wei == 0 {
+            let id = LogId { term: 1, index: chain.ledger.position().index + 1 };
+            chain.commit_entries(&[Entry { id, payload: Payload::Blank }]);
+        } else {
+            chain.commit([wallet.pay(Address::repeat_byte(1), wei)]);
+        }
+    }
+    chain.ledger.store().flush().unwrap();
+    chain.stop()
+}
+
+fn open_over(store: &[u64], log: &[u64]) -> Result<u64> {
+    let (own, other) = (history(store), history(log));
+    let dir = Folders::new(&own.data_dir()).log;
+    fs::remove_dir_all(&dir).unwrap();
+    fs::rename(Folders::new(&other.data_dir()).log, &dir).unwrap();
+    let disk = Disk::cached().unwrap();
+    let log = Log::read_only(&dir, disk.clone()).unwrap();
+    Ledger::open(&own.data_dir(), disk, log, TestChain::OPTIONS).map(|it| it.head_number())
+}
+
+#[test]
+fn a_store_opens_only_over_the_log_that_it_was_made_from() {
+    assert_eq!(open_over(&[1, 0, 2, 0], &[1, 0, 2, 0, 3]).unwrap(), 2);
+    let others: [(&[u64], &[u64]); 5] = [
+        (&[1, 2], &[1, 3, 4]),
+        (&[1, 2], &[1, 0, 0]),
+        // The same blocks, at other entries.
+        (&[1, 0], &[1, 2, 3]),
+        (&[1, 2], &[1, 0, 2]),
+        (&[0], &[1]),
+    ];
+    for (store, log) in others {
+        let opened = open_over(store, log).map_err(|error| error.to_string());
+        let is_refused = opened.as_ref().is_err_and(|it| it.contains("another history"));
+        assert!(is_refused, "{store:?} over {log:?}: {opened:?}");
+    }
+}
