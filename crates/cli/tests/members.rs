@@ -67,6 +67,21 @@ fn replacements_that_run_at_once_are_both_kept() {
 }
 
 #[test]
+fn a_replacement_on_its_predecessors_host_holds_up_no_other_change() {
+    let mut devnet = Devnet::start(5, &[]);
+    [3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    let mut commands = [3, 4]
+        .map(|id| devnet.command(&["replace-node", &id.to_string(), "--host", &devnet.host(id)]));
+    for command in &commands {
+        succeeds(forewarn(command.get_args()).arg("--create-only"));
+    }
+    (5..7).for_each(|id| devnet.start_node(id));
+    commands.iter_mut().for_each(|command| drop(succeeds(command)));
+    assert_eq!(listed(&devnet.dir()), [0, 1, 2, 5, 6]);
+    succeeds(&mut devnet.command(&["status"]));
+}
+
+#[test]
 fn an_old_roster_follows_the_log() {
     let mut devnet = Devnet::start(5, &[]);
     let copy = copy_operator(&devnet);

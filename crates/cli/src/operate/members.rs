@@ -85,7 +85,7 @@ fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Resu
     let wanted = Host { replaces, ..parse_host(0, &args.host)? };
     let (roster, host) = cluster.folder.change_roster(|roster| {
         let is_wanted = |host: &&Host| host.rpc == wanted.rpc && Some(host.id) != replaces;
-        match (roster.nodes.iter().find(is_wanted), replaces) {
+        match (roster.nodes.iter().rfind(is_wanted), replaces) {
             (Some(Host { id, replaces: made_for, .. }), Some(old)) if *made_for != replaces => {
                 bail!(
                     "{} is the host of node {id}, which was not made to replace node {old}. Name a \
@@ -130,10 +130,11 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
     let id = (last..=NodeId::MAX).skip(1).find(|&id| !folder.node(id).dir().exists());
     let host = Host { id: id.context("all 256 node ids have been used")?, ..host };
 
-    // The newcomer may take over its predecessor's address.
+    // Any newcomer may take over its predecessor's address.
     let mut future = roster.clone();
-    future.nodes.retain(|other| Some(other.id) != host.replaces);
     future.nodes.push(host.clone());
+    let leaving = Vec::from_iter(future.nodes.iter().filter_map(|host| host.replaces));
+    future.nodes.retain(|host| !leaving.contains(&host.id));
     Roster::check(&future.nodes).map_err(|why| anyhow!(why))?;
     let mut config = future.node_config(&host);
     let sibling = (host.replaces.into_iter())
