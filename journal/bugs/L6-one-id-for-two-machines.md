@@ -1,0 +1,19 @@
+# L6: a node id went to two machines
+Status: fixed
+
+Found by the operator's tester and the tester of the known issues. After two `replace-node` at once, with an older `operator/`, or after a power
+cut, `add-node` gave out an id that a member had. Two machines shared one vote, a split made two leaders, and 10 of 20 receipts were lost.
+
+**Cause.** The next id came from `cluster.toml` alone, which each command read at its start and saved whole at its end, without a lock or a sync of
+its folder. The leader took a second `AddMember` for a repeat of the first. Peers accepted any certificate for an id, and dialled whatever address it advertised.
+
+**Fix.** The log names the one certificate that holds an added member's id, and the links refuse every other: [who-holds-an-id](../who-holds-an-id.md).
+The roster is changed under a lock, on what the file holds then, and each command first brings it up to date from the log. A command whose newcomer
+has lost its id says so, and the next run makes a new folder. The sync came with [L12](L12-power-cut-after-deploying.md).
+
+A first version had that command tell the loser to retire. That was dropped: it is permanent, and a follower's list of members may hold an entry that never commits.
+
+**Tests.** `crates/cli/tests/members.rs`: `replacements_that_run_at_once_are_both_kept`, `an_old_roster_follows_the_log` and
+`of_two_folders_for_one_id_only_the_first_to_join_is_heard` failed without the fix. The three scripts and their controls exit 0.
+
+**Cost.** A list of members may hold [keys](../../docs/formats/log.md), which 0.3.0 cannot read. Each of these commands asks every node once more.
