@@ -7,7 +7,7 @@
 #![forbid(unsafe_code)]
 
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use forewarn_peers::{Connection, Operator};
@@ -62,10 +62,27 @@ pub enum Request {
     AcknowledgePrograms,
     /// Stop in good order, and start again in the same process from the program and the
     /// configuration now on disk, unless they would fail. Answered before the stop begins.
-    Restart,
+    Restart {
+        /// A new program must have this digest. `None` allows any.
+        program: Option<[u8; 32]>,
+    },
+    /// To the leader. Answered by the number and hash of a block that is no earlier than any that had
+    /// a receipt before this request.
+    Head,
     Backup,
     /// Answered by [`BackupNotes`].
     BackupNotes,
+}
+
+impl Request {
+    /// A node that takes longer than this is hung. `None` for work that grows with the chain.
+    fn patience(&self) -> Option<Duration> {
+        match self {
+            Self::Scan | Self::AddMember(_) => None,
+            Self::Status | Self::BackupNotes => Some(Duration::from_secs(5)),
+            _ => Some(Duration::from_secs(60)),
+        }
+    }
 }
 
 /// What a backup keeps besides the chain.
@@ -94,6 +111,9 @@ pub struct Report {
     /// It knows of no leader.
     #[serde(default)]
     pub leaderless: bool,
+    /// From a leader: the followers that it has not heard lately.
+    #[serde(default)]
+    pub unheard: Vec<NodeId>,
     /// The voters, by its log. Empty while it has none.
     pub members: Members,
     /// Where its log ends, once it has looked.
@@ -181,20 +201,55 @@ pub fn answer(
         return send(connection, &Err::<(), _>(unknown)).map(|()| None);
     };
     let (sender, outcome) = mpsc::sync_channel(1);
-    let reply = std::thread::scope(|scope| {
+    let deadline = request.patience().map(|patience| Instant::now() + patience);
+    // The reply goes from inside, since the scope does not end while the work is stuck.
+    let is_granted = std::thread::scope(|scope| {
         let request = &request;
-        scope.spawn(move || sender.send(work(request)));
-        loop {
+        std::thread::Builder::new().spawn_scoped(scope, move || sender.send(work(request)))?;
+        let reply = loop {
             match outcome.recv_timeout(KEEPALIVE_INTERVAL) {
+                Err(RecvTimeoutError::Timeout)
+                    if deadline.is_some_and(|at| Instant::now() > at) =>
+                {
+                    break Err(Declined::ForNow("the node is hung".into()));
+                }
                 Err(RecvTimeoutError::Timeout) => connection.send_keepalive()?,
-                reply => return reply.map_err(io::Error::other),
+                reply => break reply.map_err(io::Error::other)?,
             }
-        }
+        };
+        send(connection, &reply).map(|()| reply.is_ok())
     })?;
-    send(connection, &reply)?;
-    Ok(reply.is_ok().then_some(request))
+    Ok(is_granted.then_some(request))
 }
 
 fn send(connection: &mut Connection, message: &impl Serialize) -> io::Result<()> {
     connection.send(&[serde_json::to_vec(message)?])
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::sync::{Arc, Mutex};
+
+    use forewarn_peers::{Authority, serve_operators};
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_stuck_does_not_keep_its_operator_waiting() {
+        let (authority, lock) = (Authority::generate().unwrap(), Arc::new(Mutex::new(())));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, needed) = (listener.local_addr().unwrap().to_string(), lock.clone());
+        let _held = lock.lock();
+        serve_operators(listener, 1, &authority.issue(1).unwrap(), move |mut call| {
+            answer(&mut call, |_| Ok(needed.lock().is_ok().into())).map(drop)
+        })
+        .unwrap();
+        let (operator, (sender, reply)) = (Operator::new(&authority).unwrap(), mpsc::channel());
+        std::thread::spawn(move || {
+            sender.send(ask::<bool>(&operator, 1, &address, &Request::Status).map(drop))
+        });
+        let error = reply.recv_timeout(Duration::from_secs(60)).unwrap().unwrap_err();
+        assert_eq!(error.to_string(), "the node is hung");
+    }
 }

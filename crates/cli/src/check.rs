@@ -6,6 +6,7 @@ use anyhow::Result;
 use forewarn_audit::{Progress, Report};
 use indicatif::HumanCount;
 
+use crate::operate::backup::check_reach;
 use crate::progress::ProgressLine;
 
 /// Shows the check's progress, and fails on any difference.
@@ -19,5 +20,7 @@ pub fn run(
         let total = total.map(|total| format!(" of {}", HumanCount(total))).unwrap_or_default();
         format!("{stage}: {}{total}", HumanCount(done))
     };
-    Ok(ProgressLine::during(describe, || check(dir, &progress))?)
+    let report = ProgressLine::during(describe, || check(dir, &progress))?;
+    check_reach(dir, report.blocks)?;
+    Ok(report)
 }

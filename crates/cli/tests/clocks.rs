@@ -6,7 +6,7 @@ mod harness;
 use std::time::SystemTime;
 
 use alloy_primitives::{Address, U64, hex};
-use harness::{Client, Devnet, Signal, Wallet, eventually, succeeds};
+use harness::{Client, Devnet, Signal, Wallet, eventually, fails, succeeds};
 use serde_json::{Value, json};
 
 const PAYEE: Address = Address::repeat_byte(0x77);
@@ -136,4 +136,22 @@ fn a_chain_that_is_ahead_holds_its_time_with_an_alarm_and_its_timers_run() {
         let error = client.try_call("eth_sendRawTransactionSync", json!([early])).unwrap_err();
         error["message"].as_str()?.contains("nonce too high").then_some(())
     });
+}
+
+#[test]
+#[ignore = "needs libfaketime"]
+fn no_node_is_taken_away_from_members_with_wrong_clocks() {
+    let mut devnet = Devnet::start(5, &[]);
+    for id in [2, 3] {
+        devnet.end_node(id, Signal::TERM);
+        devnet.shift_clock(id, 3600 * i64::from(id));
+        devnet.start_node(id);
+        devnet.wait_until_serving(id);
+    }
+    for command in ["restart", "remove-node"] {
+        let error = fails(&mut devnet.command(&[command, "4"]));
+        assert!(error.contains("[2, 3] have a nearly full disk or a wrong clock"), "{error}");
+    }
+    succeeds(&mut devnet.command(&["remove-node", "3"]));
+    devnet.client(0).send(&Wallet::new(0).pay(PAYEE, 1));
 }

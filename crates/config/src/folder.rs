@@ -5,6 +5,7 @@
 //! keys/             the node's certificate and key; keys/for-testing allows fault switches
 //! keys/removed      the node has been removed, and never votes again
 //! lock              held with flock by the process that has the folder open
+//! packing-list      until the first start: what `init` or `restore` put in data/
 //! remembered        a recent entry that the node has applied, which shows if data/ goes back
 //! settled           a block that the node has known of for 2 s, and its hash
 //! data/             everything else; empty it and the node fetches it again from its peers
@@ -13,7 +14,7 @@
 use std::collections::HashSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -127,7 +128,7 @@ impl NodeFolder {
         self.removal_mark().try_exists().map_err(failed(&self.removal_mark()))
     }
 
-    fn removal_mark(&self) -> PathBuf {
+    pub(crate) fn removal_mark(&self) -> PathBuf {
         self.keys().join("removed")
     }
 
@@ -141,10 +142,36 @@ impl FolderLock {
     /// Waits for a holder that is stopping, so that a start may follow a stop at once.
     pub fn take(dir: &Path) -> Result<Self, ConfigError> {
         let path = dir.join("lock");
-        let file = File::options().write(true).create(true).truncate(false).open(&path);
+        let flags = rustix::fs::OFlags::NOFOLLOW.bits().cast_signed();
+        let file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .custom_flags(flags)
+            .open(&path);
         let mut file = file.map_err(failed(&path))?;
-        let started = Instant::now();
-        while let Err(error) = file.try_lock() {
+        // A file that root made would keep the folder's owner out. Nobody else may give one away.
+        let _ = dir.metadata().and_then(|it| fchown(&file, Some(it.uid()), Some(it.gid())));
+        Self::wait(dir, || file.try_lock())?;
+        // The note is a courtesy: a full disk must not keep a node from starting.
+        let _ = file.set_len(0).and_then(|()| writeln!(file, "{}", std::process::id()));
+        Ok(Self(file))
+    }
+
+    /// The same for a process that leaves the folder as it is, and so need not be able to write there.
+    pub fn take_to_read(dir: &Path) -> Result<Self, ConfigError> {
+        match Self::take(dir) {
+            Err(ConfigError::Io { path, error }) if is_unwritable(&error) => {
+                let file = File::open(&path).or_else(|_| File::open(dir)).map_err(failed(dir))?;
+                Self::wait(dir, || file.try_lock_shared()).map(|()| Self(file))
+            }
+            taken => taken,
+        }
+    }
+
+    fn wait(dir: &Path, lock: impl Fn() -> Result<(), TryLockError>) -> Result<(), ConfigError> {
+        let (path, started) = (dir.join("lock"), Instant::now());
+        while let Err(error) = lock() {
             if let TryLockError::Error(error) = error {
                 return Err(failed(&path)(error));
             }
@@ -157,15 +184,19 @@ impl FolderLock {
             }
             std::thread::sleep(Duration::from_millis(10));
         }
-        // The note is a courtesy: a full disk must not keep a node from starting.
-        let _ = file.set_len(0).and_then(|()| writeln!(file, "{}", std::process::id()));
-        Ok(Self(file))
+        Ok(())
     }
 
     /// Tells the next process that the folder will soon be free.
     pub fn note_stopping(&self) {
         let _ = writeln!(&self.0, "{LEAVING_NOTE}");
     }
+}
+
+/// Whether `error` says that a folder is full or read-only, and not that anything is wrong with it.
+pub fn is_unwritable(error: &io::Error) -> bool {
+    use io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+    matches!(error.kind(), PermissionDenied | QuotaExceeded | ReadOnlyFilesystem | StorageFull)
 }
 
 /// Replaces a file atomically and durably, making its folder if need be.

@@ -6,6 +6,7 @@ mod check;
 mod folder;
 mod limits;
 mod operator;
+mod packing;
 mod render;
 mod settings;
 
@@ -15,7 +16,7 @@ use std::path::PathBuf;
 pub use bytesize::ByteSize;
 use check::{check_address, check_members};
 pub use check::{parse_cache, parse_share, parse_witness_share};
-pub use folder::{FolderLock, NodeFolder, make_folder, replace_file};
+pub use folder::{FolderLock, NodeFolder, is_unwritable, make_folder, replace_file};
 pub use limits::Limits;
 pub use operator::{Host, OperatorFolder, Roster};
 pub use settings::{Cluster, Faults, Listen, LogFormat, Logging, NodeConfig, Upkeep};
@@ -28,6 +29,12 @@ pub enum ConfigError {
     NotAClusterFolder(PathBuf),
     #[error("{} is in use by another process{holder}; stop it first", .dir.display())]
     InUse { dir: PathBuf, holder: String },
+    #[error(
+        "{} came from `init` or `restore`, and was copied over an older node's folder, which left \
+         {leftovers}. Move the whole folder aside, and copy the new one again",
+        .dir.display()
+    )]
+    Leftovers { dir: PathBuf, leftovers: String },
     #[error("{}: {error}", .path.display())]
     Io { path: PathBuf, error: io::Error },
     #[error("{}, {mistake}", .path.display())]

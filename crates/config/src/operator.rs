@@ -195,9 +195,10 @@ impl Host {
             let (name, port) = address.rsplit_once(':').unwrap_or_default();
             match name.trim_matches(['[', ']']).parse::<IpAddr>() {
                 Ok(ip) if ip.is_loopback() => address.clone(),
-                Ok(IpAddr::V6(_)) => format!("[::]:{port}"),
+                Ok(IpAddr::V4(_)) => format!("0.0.0.0:{port}"),
                 _ if name == "localhost" => address.clone(),
-                _ => format!("0.0.0.0:{port}"),
+                // A name may have addresses of either family.
+                _ => format!("[::]:{port}"),
             }
         });
         Listen { rpc, peers, admin }

@@ -1,9 +1,10 @@
 //! The node, as its operator sees it.
 
 use std::io;
-use std::net::TcpListener;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
+use alloy_primitives::B256;
 use anyhow::Context;
 use forewarn_admin::{Declined, LastEntry, Report, Request, Role};
 use forewarn_peers::{Connection, Credentials, serve_operators};
@@ -11,19 +12,35 @@ use forewarn_replication::{ChangeError, Force};
 use forewarn_rpc::Backend;
 use serde_json::{Value, json};
 
+use crate::replica::Replica;
 use crate::strength::{Absence, can_spare};
-use crate::{Node, workers};
+use crate::{Node, successor, workers};
+
+/// For a leader to hear from a majority, and apply what has committed.
+const HEAD_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Opens the admin port, for the life of the process.
 pub(crate) fn start(node: &Arc<Node>) -> anyhow::Result<()> {
     let (address, credentials) =
         (&node.config.listen.admin, Credentials::load(&node.folder.keys())?);
-    let listener = TcpListener::bind(address)
+    let listener = forewarn_peers::bind(address)
         .with_context(|| format!("cannot listen for operators on {address}"))?;
     let node = node.clone();
     Ok(serve_operators(listener, node.config.id, &credentials, move |call| {
         node.serve_operator(call)
     })?)
+}
+
+impl Replica {
+    /// A deposed leader may not know it yet, so a majority is asked first.
+    fn current_head(&self) -> Result<(u64, B256), Declined> {
+        let ((sender, current), term) = (mpsc::sync_channel(1), self.replication.status().term);
+        self.replication.when_current(term, Box::new(move || _ = sender.send(())));
+        let unsure = |_| Declined::ForNow("it cannot confirm that it leads".into());
+        current.recv_timeout(HEAD_PATIENCE).map_err(unsure)?;
+        let head = self.ledger.head();
+        Ok((head.number(), head.hash))
+    }
 }
 
 impl Node {
@@ -32,7 +49,7 @@ impl Node {
             forewarn_admin::answer(&mut call, |request| self.grant(request))?,
             self.replica.get(),
         ) {
-            (Some(Request::Restart), _) => self.restart_asked.notify_one(),
+            (Some(Request::Restart { .. }), _) => self.restart_asked.notify_one(),
             (Some(Request::Backup), Some(replica)) => {
                 replica.donor.serve(self.config.id, &mut call)?
             }
@@ -57,12 +74,14 @@ impl Node {
                 let unsure = || Declined::ForNow("the node has not caught up".into());
                 return Ok(json!(replica()?.replication.register().ok_or_else(unsure)?));
             }
-            Request::Restart => {
+            Request::Head => return replica()?.current_head().map(|head| json!(head)),
+            Request::Restart { program } => {
+                let vouched = program.or_else(|| successor::digest(&self.program).ok());
+                *self.vouched_program.lock() = vouched;
                 return self.try_successor().map(|()| Value::Null).map_err(for_good);
             }
             Request::Spare(id) => {
-                let spared =
-                    can_spare(&replica()?.replication, self.config.id, *id, Absence::Restart);
+                let spared = can_spare(replica()?, self.config.id, *id, Absence::Restart);
                 return spared.map(|()| Value::Null);
             }
             Request::Backup => return replica().map(|_| Value::Null),
@@ -114,7 +133,7 @@ impl Node {
             }
             Request::RemoveMember(id) => {
                 let replication = &replica()?.replication;
-                can_spare(replication, self.config.id, *id, Absence::Removal)?;
+                can_spare(replica()?, self.config.id, *id, Absence::Removal)?;
                 replication.remove_member(*id).map(Value::from)
             }
         };
@@ -138,7 +157,7 @@ impl Node {
     }
 
     fn report(&self) -> Report {
-        let forewarn_rpc::Status { role, head, term, lag, alarm, is_halted, leader, .. } =
+        let forewarn_rpc::Status { role, head, term, lag, alarm, is_halted, leader, nodes, .. } =
             self.status();
         let (alarm, warning) = if is_halted { (alarm, None) } else { (None, alarm) };
         let role = match role {
@@ -160,6 +179,7 @@ impl Node {
             alarm,
             warning,
             leaderless: leader.is_none(),
+            unheard: nodes.iter().filter(|it| !it.reachable).map(|it| it.id).collect(),
             members: consensus.map(|it| it.members).unwrap_or_default(),
             last_entry,
             version,

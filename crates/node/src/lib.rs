@@ -25,7 +25,7 @@ pub mod successor;
 mod vitals;
 
 use std::mem::ManuallyDrop;
-use std::net::{TcpListener, ToSocketAddrs};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -37,6 +37,7 @@ use forewarn_config::{FolderLock, NodeConfig, NodeFolder};
 use forewarn_disk::Disk;
 use forewarn_peers::{Credentials, Peers};
 use forewarn_rejoin::Site;
+use parking_lot::Mutex;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
 
@@ -71,6 +72,8 @@ struct Node {
     /// The cluster's certificate.
     authority: String,
     program: PathBuf,
+    /// The digest of the program that an operator last asked to restart into.
+    vouched_program: Mutex<Option<[u8; 32]>>,
     /// Unix time.
     started_ms: u64,
     replica: OnceLock<Arc<Replica>>,
@@ -103,6 +106,7 @@ pub enum Exit {
 pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exit> {
     let folder = NodeFolder::new(dir);
     let (config, lock) = folder.open()?;
+    folder.unpack()?;
     // Only the end of the process closes the store, so only that may let another process in.
     let lock = ManuallyDrop::new(lock);
     forewarn_rpc::install_metrics();
@@ -161,6 +165,7 @@ impl Node {
             remembered,
             authority,
             program,
+            vouched_program: Mutex::default(),
             started_ms,
             replica: OnceLock::new(),
         })
@@ -179,7 +184,8 @@ impl Node {
     }
 
     fn try_successor(&self) -> anyhow::Result<()> {
-        successor::try_out(&self.program, self.folder.dir(), &self.config, &self.authority)
+        successor::try_out(&self.program, self.folder.dir(), &self.config, &self.authority)?;
+        successor::check_bytes(&self.program, *self.vouched_program.lock())
     }
 }
 
@@ -267,9 +273,9 @@ async fn serve(
 
 /// The inherited socket, unless the configuration has moved the port since.
 fn listen(address: &str, inherited: Option<TcpListener>) -> std::io::Result<TcpListener> {
-    let wanted: Vec<_> = address.to_socket_addrs()?.collect();
+    let wanted = forewarn_peers::listen_addresses(address)?;
     let fits = |listener: &TcpListener| listener.local_addr().is_ok_and(|at| wanted.contains(&at));
-    let listener = inherited.filter(fits).map_or_else(|| TcpListener::bind(&wanted[..]), Ok)?;
+    let listener = inherited.filter(fits).map_or_else(|| forewarn_peers::bind(address), Ok)?;
     listener.set_nonblocking(true)?;
     Ok(listener)
 }

@@ -2,11 +2,12 @@
 //!
 //! Once the process has been replaced there is no way back. So the running node first starts the
 //! program on disk as a child, which [`check`]s all that it can without the node's data and ports.
+//! No trial runs all of a program, so its bytes must also be those of one that is known to be sound.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
-use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
-use std::os::unix::fs::FileExt;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread;
@@ -14,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_config::{Listen, NodeConfig, NodeFolder};
-use forewarn_peers::{Credentials, PROTOCOL_VERSION};
+use forewarn_peers::{Credentials, PROTOCOL_VERSION, bind, listen_addresses};
 use forewarn_types::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +92,28 @@ pub(crate) fn try_out(
     trial().with_context(|| format!("{} could not take over", program.display()))
 }
 
+/// Fails unless `program` is the running one, or has the digest that an operator has `vouched` for.
+pub(crate) fn check_bytes(program: &Path, vouched: Option<[u8; 32]>) -> Result<()> {
+    let identity = |path: &Path| fs::metadata(path).map(|it| (it.dev(), it.ino()));
+    let running = Path::new(RUNNING_PROGRAM);
+    if identity(program)? == identity(running)? {
+        return Ok(());
+    }
+    let found = digest(program)?;
+    ensure!(
+        Some(found) == vouched || found == digest(running)?,
+        "{} is neither the program that this node runs nor the one that gives this command, so \
+         it may be a damaged copy. Run `restart` with the new program, or if hosts have builds of \
+         their own, add --any-program",
+        program.display()
+    );
+    Ok(())
+}
+
+pub fn digest(program: &Path) -> std::io::Result<[u8; 32]> {
+    Ok(blake3::Hasher::new().update_reader(File::open(program)?)?.finalize().into())
+}
+
 /// The successor's side of the trial.
 pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
     let Predecessor { protocol, ports, place } = serde_json::from_str(predecessor)?;
@@ -116,8 +139,8 @@ pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
     let mut taken: Vec<SocketAddr> = Vec::new();
     for address in addresses(&config.listen) {
         let failed = || format!("cannot listen on {address}");
-        let wanted: Vec<_> = address.to_socket_addrs().with_context(failed)?.collect();
-        match TcpListener::bind(&wanted[..]) {
+        let wanted = listen_addresses(address).with_context(failed)?;
+        match bind(address) {
             Err(error)
                 if error.kind() == ErrorKind::AddrInUse
                     && wanted.iter().all(|it| ports.contains(&it.port())) => {}

@@ -13,6 +13,7 @@
 
 #![forbid(unsafe_code)]
 
+mod bind;
 mod connection;
 mod credentials;
 mod door;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::B256;
+pub use bind::{bind, listen_addresses};
 use bytes::Bytes;
 pub use connection::Connection;
 pub use credentials::{Authority, Credentials};
@@ -132,7 +134,7 @@ impl Channel {
 impl Peers {
     pub fn start(options: Options) -> io::Result<Self> {
         let identity = Identity::new(options.id, options.genesis, &options.credentials)?;
-        let listener = TcpListener::bind(&options.listen).map_err(|error| {
+        let listener = bind(&options.listen).map_err(|error| {
             let listen = &options.listen;
             io::Error::new(error.kind(), format!("cannot listen for peers on {listen}: {error}"))
         })?;

@@ -1,137 +1,221 @@
 //! Backups, which are rejoins into a folder that no node runs on.
 //!
 //! A backup is a `data/` folder with only committed entries in its log. Bringing it up to date
-//! fetches only the parts and entries that it lacks. The store's manifest is replaced last, so an
-//! interrupted run leaves the earlier backup usable, and the next run goes on from where it ended.
+//! fetches only the parts and entries that it lacks. Nothing is written until the donor has shown
+//! that it holds the backup's last block, and the new state replaces the old only once the caller has
+//! checked it. So a run that fails leaves the earlier backup usable, and the next goes on from there.
 //! The log only grows, and the genesis stays, so a backup can give the chain as it was at any block.
+//!
+//! ```text
+//! data/incoming/     parts gathered so far
+//! data/candidate/    a node's folder with the new state, and a link to the log
+//! ```
+
+mod restore;
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-use anyhow::{Context, Result};
+use alloy_primitives::B256;
+use anyhow::{Context, Result, bail, ensure};
 use forewarn_block::Genesis;
-use forewarn_config::Upkeep;
+use forewarn_config::{NodeFolder, Upkeep};
 use forewarn_disk::Disk;
-use forewarn_ledger::{Folders, Ledger};
-use forewarn_log::{Log, LogReader};
+use forewarn_ledger::{Folders, decode_block};
+use forewarn_log::{Log, LogReader, LogWriter, Remains};
 use forewarn_peers::Connection;
-use forewarn_store::Checkpoint;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, LogId, Members, NodeId, Payload, Position};
+use forewarn_types::{NodeId, Payload, Position};
+pub use restore::restore;
 
 use crate::donor::Donor;
 use crate::pool::Pool;
-use crate::protocol::{Offer, Part};
+use crate::protocol::{Listing, Offer, Part};
 use crate::{folder, log};
 
-/// Of the log at a time, when a store is made from it.
-const READ_BYTES: usize = 16 << 20;
+/// A block's place in the log, and its hash.
+type Tip = (Position, B256);
 
-/// Copies node `id`'s chain into `data`, which is new or an earlier backup of the same cluster.
-/// The other end of `call` is that node's [`crate::Server`]. Returns how far the backup reaches.
+/// One run, from a donor that holds the backup's chain.
+pub struct Update {
+    disk: Disk,
+    data: PathBuf,
+    donor: Donor,
+    offer: Offer,
+    genesis: Genesis,
+    writer: LogWriter,
+    reader: LogReader,
+    damage: Damage,
+}
+
+/// What a run must fetch again.
+#[derive(Default)]
+struct Damage {
+    /// The first index of each.
+    segments: Vec<u64>,
+    parts: Vec<PathBuf>,
+}
+
+/// Begins to copy node `id`'s chain into `data`, which is new or an earlier backup of the same
+/// cluster, whose last finished run reached `noted`. With `mends`, all that it holds is read first,
+/// to find damage. The other end of the `call` is that node's [`crate::Server`].
 pub fn back_up(
     id: NodeId,
-    call: Connection,
+    call: impl FnOnce() -> Result<Connection>,
     data: &Path,
+    noted: Option<Tip>,
+    mends: bool,
     bytes_per_second: u64,
-) -> Result<Position> {
+) -> Result<Update> {
     let (disk, folders) = (Disk::cached()?, Folders::new(data));
-    let (mut writer, reader) = match Log::open(&folders.log, disk.clone()) {
-        Err(forewarn_log::Error::Missing(_)) => {
-            Log::create_empty(&folders.log).and_then(|()| Log::open(&folders.log, disk.clone()))
-        }
+    let (held, bad_end) = match Log::read_sound(&folders.log, disk.clone()) {
+        Err(forewarn_log::Error::Missing(_)) => Log::create_empty(&folders.log)
+            .and_then(|()| Log::read_sound(&folders.log, disk.clone())),
         opened => opened,
     }
     .context("cannot open the backup's log")?;
+    if let (Some(damage), None) = (bad_end, noted) {
+        bail!("{damage}. Nothing shows that the cluster has what follows, so choose a new folder");
+    }
+    let damage = if mends { Damage::find(&disk, &folders, &held)? } else { Damage::default() };
+
+    let mut donor = Donor::over(call()?, id, held.end().index, bytes_per_second)?;
+    let offer = donor.offer()?;
+    let genesis = Genesis::from_bytes(&offer.genesis_record)?;
+    // Terms and indexes repeat after a cluster has gone back. Only a hash tells its chains apart.
+    let last = match tip(&genesis, &held, held.end().block) {
+        Err(_) if noted.is_some() => None,
+        last => Some(last?),
+    };
+    for (at, hash) in noted.into_iter().chain(last).filter(|(at, _)| at.block > 0) {
+        let theirs = match donor.entries(at.index, true)?.first().map(|entry| &entry.payload) {
+            Some(Payload::Block { number, bytes }) => {
+                Some(decode_block(&genesis.spec, *number, bytes)?.hash)
+            }
+            _ => None,
+        };
+        ensure!(
+            theirs == Some(hash),
+            "node {id} does not have this backup's block {}, so the cluster has gone back, and \
+             the backup may be the only copy. It is unchanged: keep it, and choose a new folder",
+            at.block
+        );
+    }
+    let (mut writer, reader) = Log::salvage(&folders.log, disk.clone())?;
     writer.set_segment_bytes(Upkeep::default().segment.as_u64());
-    let held = reader.end().index;
+    Ok(Update { disk, data: data.into(), donor, offer, genesis, writer, reader, damage })
+}
 
-    let mut donor = Donor::over(call, id, held, bytes_per_second)?;
-    let Offer { genesis_record, genesis, store } = donor.offer()?;
-    Genesis::from_bytes(&genesis_record)?;
-    let wanted: BTreeSet<Part> = genesis.parts.iter().chain(&store.parts).cloned().collect();
-    let pool = Pool::open(&disk, data.join("incoming"), &folders, &wanted)?;
-    pool.fill(&mut donor, &wanted, Vec::new)?;
-    log::copy(&mut donor, &mut writer, &reader, held, drop)?;
+impl Update {
+    /// The log's block `number`, if it reaches that far.
+    pub fn tip_at(&self, number: u64) -> Result<Tip> {
+        tip(&self.genesis, &self.reader, number)
+    }
 
-    folder::assemble(&disk, &pool.dir, &folders.genesis, &genesis)?;
-    disk.replace(folders.genesis_record(), &genesis_record)?;
-    folder::assemble(&disk, &pool.dir, &folders.store, &store)?;
-    for path in files(&folders.store)? {
+    /// The log's last block.
+    pub fn tip(&self) -> Result<Tip> {
+        self.tip_at(self.reader.end().block)
+    }
+
+    /// Fetches what the backup lacks. Returns a node's folder that has all that it would then hold.
+    pub fn copy(&mut self) -> Result<PathBuf> {
+        let (candidate, pool) = (NodeFolder::new(self.candidate()), self.pool());
+        let Self { disk, data, donor, offer, writer, reader, damage, .. } = self;
+        folder::remove_all(candidate.dir())?;
+        damage.parts.iter().try_for_each(|part| folder::remove(part))?;
+        let wanted: BTreeSet<Part> =
+            offer.genesis.parts.iter().chain(&offer.store.parts).cloned().collect();
+        let folders = Folders::new(data);
+        Pool::open(disk, pool, &folders, &wanted)?.fill(donor, &wanted, Vec::new)?;
+        for &segment in &damage.segments {
+            reader.repair(segment, |first| donor.entries(first, true).map_err(io::Error::other))?;
+        }
+        log::copy(donor, writer, reader, reader.end().index, drop)?;
+        // A node that is still starting has applied less than it knows to be committed.
+        while donor.description.standing == crate::Standing::Recovering
+            && let entries = donor.entries(reader.end().index + 1, true)?
+            && !entries.is_empty()
+        {
+            writer.append(&entries)?;
+        }
+        let mut remains = Remains::open(reader)?;
+        ensure!(remains.claim().is_met(&reader.shape()), "node {} is too far behind", donor.id);
+        remains.discard()?;
+        folder::remove(&Log::garbled_mark(&folders.log))?;
+
+        let staged = Folders::new(&candidate.data());
+        self.assemble(&staged)?;
+        symlink("../../log", &staged.log).context("cannot link to the backup's log")?;
+        Ok(candidate.dir().into())
+    }
+
+    /// Makes what [`Self::copy`] fetched the backup.
+    pub fn keep(self) -> Result<()> {
+        // Without the mark, damage in the last write would pass for a run that was interrupted.
+        self.reader.set_commit_mark(self.reader.end().index)?;
+        self.reader.sync_commit_mark()?;
+        let folders = Folders::new(&self.data);
+        self.disk.sync_dir(&folders.log)?;
+        self.assemble(&folders)?;
+        remove_unlisted(&folders.store, &self.offer.store)?;
+        folder::remove_all(&self.candidate())?;
+        folder::remove_all(&self.pool())
+    }
+
+    fn assemble(&self, folders: &Folders) -> Result<()> {
+        let (disk, Offer { genesis_record, genesis, store }) = (&self.disk, &self.offer);
+        folder::assemble(disk, &self.pool(), &folders.genesis, genesis)?;
+        disk.replace(folders.genesis_record(), genesis_record)?;
+        folder::assemble(disk, &self.pool(), &folders.store, store)
+    }
+
+    fn pool(&self) -> PathBuf {
+        self.data.join("incoming")
+    }
+
+    fn candidate(&self) -> PathBuf {
+        self.data.join("candidate")
+    }
+}
+
+impl Damage {
+    fn find(disk: &Disk, folders: &Folders, log: &LogReader) -> Result<Self> {
+        let mut found = Self::default();
+        // The last segment was read when the log was opened.
+        for first in log.segments().into_iter().rev().skip(1) {
+            match log.verify_segment(first, drop) {
+                Err(forewarn_log::Error::Damaged { .. }) => found.segments.insert(0, first),
+                checked => drop(checked?),
+            }
+        }
+        let dirs = [&folders.genesis, &folders.store, &folders.log.with_file_name("incoming")];
+        for path in dirs.into_iter().flat_map(|dir| files(dir).unwrap_or_default()) {
+            let is_part = path.extension().is_some_and(|extension| extension != "partial");
+            if is_part && let Err(error) = forewarn_store::check_part(disk, &path, drop) {
+                tracing::warn!("{error}; it is copied again");
+                found.parts.push(path);
+            }
+        }
+        Ok(found)
+    }
+}
+
+fn tip(genesis: &Genesis, log: &LogReader, block: u64) -> Result<Tip> {
+    if block == 0 {
+        return Ok((Position::default(), genesis.block().hash));
+    }
+    let hash = decode_block(&genesis.spec, block, &log.block(block)?)?.hash;
+    Ok((Position { index: log.index_of_block(block)?, block }, hash))
+}
+
+fn remove_unlisted(dir: &Path, listing: &Listing) -> Result<()> {
+    for path in files(dir)? {
         let named = |name: &str| path.ends_with(name);
-        if !named(folder::MANIFEST) && !store.parts.iter().any(|part| named(&part.name)) {
+        if !named(folder::MANIFEST) && !listing.parts.iter().any(|part| named(&part.name)) {
             folder::remove(&path)?;
         }
-    }
-    folder::remove_all(&pool.dir)?;
-    Ok(reader.end())
-}
-
-/// Makes each of `targets` the `data/` of a node in a new cluster of `members`, which goes on from
-/// the backup's block `head`. The targets share what never changes by hard links.
-pub fn restore(backup: &Path, head: u64, targets: &[PathBuf], members: &Members) -> Result<()> {
-    let Some((first, others)) = targets.split_first() else { return Ok(()) };
-    // No log file is shared with the backup: a node may cut a damaged one.
-    copy_data(backup, first, false)?;
-    let (mut writer, reader) = Log::open(&Folders::new(first).log, Disk::cached()?)?;
-    if head < reader.end().block {
-        writer.truncate_after(reader.index_of_block(head + 1)? - 1)?;
-        rewind_store(first, &reader)?;
-    }
-    let id = LogId { term: writer.term() + 1, index: reader.end().index + 1 };
-    writer.set_term(id.term)?;
-    writer.append(&[Entry { id, payload: Payload::Members(members.clone()) }])?;
-    drop(writer);
-    others.iter().try_for_each(|other| copy_data(first, other, true))
-}
-
-/// Brings the store to the end of a log that was cut. One that is past it is made again from the
-/// genesis: undoing blocks would believe their old values, which may be what is wrong with them.
-fn rewind_store(data: &Path, log: &LogReader) -> Result<()> {
-    let folders = Folders::new(data);
-    if Checkpoint::read(&folders.store)?.position.index <= log.end().index {
-        return Ok(());
-    }
-    folder::remove_all(&folders.store)?;
-    Checkpoint::link(&folders.genesis, &folders.store)?;
-    let ledger = Ledger::open(data, Disk::cached()?, log.clone(), Default::default())?;
-    while ledger.position().index < log.end().index {
-        for entry in log.entries(ledger.position().index + 1, READ_BYTES)? {
-            ledger.apply(&entry, None)?;
-        }
-    }
-    Ok(ledger.store().flush()?)
-}
-
-fn copy_data(from: &Path, to: &Path, share_sealed: bool) -> Result<()> {
-    let (from, to) = (Folders::new(from), Folders::new(to));
-    Checkpoint::link(&from.genesis, &to.genesis)?;
-    fs::copy(from.genesis_record(), to.genesis_record())?;
-    // The genesis first, so that parts copied across file systems are copied only once.
-    let parts = folder::parts(Checkpoint::read(&from.store)?);
-    let (shared, own): (Vec<_>, Vec<_>) =
-        parts.into_iter().partition(|part| folder::holds(&to.genesis, part));
-    folder::link(&Disk::cached()?, &to.genesis, &to.store, &shared)?;
-    for name in own.iter().map(|part| part.name.as_str()) {
-        copy(&from.store.join(name), &to.store, true)?;
-    }
-    copy(&from.store.join(folder::MANIFEST), &to.store, false)?;
-
-    fs::create_dir_all(&to.log)?;
-    let paths = files(&from.log)?;
-    let is_segment = |path: &&PathBuf| path.extension().is_some_and(|extension| extension == "log");
-    let open_segment = paths.iter().filter(is_segment).max();
-    paths.iter().try_for_each(|path| {
-        copy(path, &to.log, share_sealed && is_segment(&path) && Some(path) != open_segment)
-    })
-}
-
-fn copy(file: &Path, dir: &Path, may_link: bool) -> Result<()> {
-    let to = dir.join(file.file_name().unwrap_or_default());
-    if !may_link || fs::hard_link(file, &to).is_err() {
-        fs::copy(file, &to)
-            .with_context(|| format!("cannot copy {} to {}", file.display(), dir.display()))?;
     }
     Ok(())
 }

@@ -107,7 +107,14 @@ impl Server {
         // Taken first: an entry read before it committed may since have been replaced. The first
         // never is, and after a power cut a store that never flushed has not applied even that:
         // an emptied node needs it to join the election that would commit anything.
-        let last = if committed { self.ledger.position().index.max(1) } else { u64::MAX };
+        let applied = self.ledger.position().index.max(1);
+        // One that waits for its cluster has applied only as far as its store's last flush.
+        let marked = || self.log.commit_mark().filter(|&mark| self.log.shape().contains(mark));
+        let last = match committed {
+            true if first > applied => marked().map_or(applied, |mark| mark.index),
+            true => applied,
+            false => u64::MAX,
+        };
         let mut entries = self.log.entries(first, CHUNK_BYTES)?;
         entries.retain(|entry| entry.id.index <= last);
         Ok(entries)

@@ -28,7 +28,7 @@ impl Checkpoint {
     }
 
     /// Makes `to` a durable copy of the closed store in `from`, which is only read. Parts are
-    /// hard-linked, or copied if `to` is on another file system.
+    /// hard-linked, or copied if `to` is on another file system or they are another user's.
     pub fn link(from: &Path, to: &Path) -> Result<Self> {
         Self::write(&Disk::new(DiskModel::None)?, &Manifest::read(from)?, from, to)
     }
@@ -40,9 +40,16 @@ impl Checkpoint {
         for (name, _) in manifest.files() {
             let (source, copy) = (from.join(&name), to.join(&name));
             match fs::hard_link(&source, &copy) {
-                Err(error) if error.kind() == ErrorKind::CrossesDevices => fs::copy(&source, &copy)
-                    .and_then(|_| File::open(&copy)?.sync_all())
-                    .map_err(Error::io(&copy))?,
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::CrossesDevices | ErrorKind::PermissionDenied
+                    ) =>
+                {
+                    fs::copy(&source, &copy)
+                        .and_then(|_| File::open(&copy)?.sync_all())
+                        .map_err(Error::io(&copy))?
+                }
                 linked => linked.map_err(Error::io(&source))?,
             }
         }

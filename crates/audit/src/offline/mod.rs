@@ -1,5 +1,6 @@
 //! The checks of a stopped node, however it stopped. They hold its lock, read `data/`, and write
-//! only to `scratch-*` folders beside it, which they delete.
+//! only to `scratch-*` folders beside it, which they delete. On a volume that is full or read-only,
+//! they copy the state to the temporary folder instead.
 //!
 //! After a crash the log runs ahead of the store, and may end in blocks that were never committed.
 //! Those are checked too: a leader sealed them all on one chain.
@@ -8,12 +9,14 @@ mod chain;
 mod rerun;
 mod scan;
 
+use std::cell::OnceCell;
 use std::fmt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
-use forewarn_config::{FolderLock, NodeFolder};
+use forewarn_config::{FolderLock, NodeFolder, is_unwritable};
 use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, read_genesis};
 use forewarn_log::Log;
@@ -60,7 +63,7 @@ pub fn replay(node_dir: &Path, from: u64, progress: &Progress) -> Result<Report>
 fn check(node_dir: &Path, executed_from: Option<u64>, progress: &Progress) -> Result<Report> {
     let node = NodeFolder::new(node_dir);
     let genesis = read_genesis(&node.data())?;
-    let _lock = FolderLock::take(node_dir)?;
+    let _lock = FolderLock::take_to_read(node_dir)?;
     if node.config_file().exists() {
         let (found, configured) = (genesis.identity(), node.load_config()?.cluster.genesis);
         if found != configured {
@@ -71,8 +74,18 @@ fn check(node_dir: &Path, executed_from: Option<u64>, progress: &Progress) -> Re
     let disk = Disk::cached().map_err(Error::io(node_dir))?;
     let threads = rayon::current_num_threads();
     let log = Log::read_only(&folders.log, disk.clone())?;
-    let newest = Scratch::copy(&folders.store, node_dir.join("scratch-store"), &disk)?;
-    let oldest = Scratch::copy(&folders.genesis, node_dir.join("scratch-genesis"), &disk)?;
+    let elsewhere = OnceCell::new();
+    let scratch = |store: &Path, name: &str| match Scratch::copy(store, node_dir.join(name), &disk)
+    {
+        Err(forewarn_store::Error::Io(error)) if is_unwritable(&error) => {
+            let made = elsewhere.get_or_init(|| tempfile::tempdir().map_err(Arc::new));
+            let dir = made.as_ref().map_err(|error| forewarn_store::Error::Io(error.clone()))?;
+            Scratch::copy(store, dir.path().join(name), &disk)
+        }
+        copied => copied,
+    };
+    let newest = scratch(&folders.store, "scratch-store")?;
+    let oldest = scratch(&folders.genesis, "scratch-genesis")?;
     let stored = newest.store.position();
 
     progress.start("scanning the genesis state", None);

@@ -3,29 +3,34 @@
 //! ```text
 //! BACKUP/data/          as in a node's folder, so `forewarn verify` and `replay` work on it
 //! BACKUP/cluster.pem    the certificate of the cluster that it is a backup of; no key
-//! BACKUP/notes.json     its node's settings, the retired programs, and any block known to be wrong
+//! BACKUP/notes.json     its last block, its node's settings, the retired programs, and any wrong block
 //! ```
 
+mod notes;
+mod restore;
+
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use forewarn_admin::{BackupNotes, Declined, Request, Role};
-use forewarn_block::Genesis;
-use forewarn_config::{
-    ByteSize, FolderLock, Host, Logging, NodeConfig, NodeFolder, make_folder, replace_file,
-};
-use forewarn_types::{Members, NodeId};
+use alloy_primitives::B256;
+use anyhow::{Context, Result, bail, ensure};
+use forewarn_admin::{BackupNotes, Declined, Report, Request, Role};
+use forewarn_config::{ByteSize, FolderLock, Host, Logging, NodeFolder, make_folder, replace_file};
+use forewarn_types::NodeId;
 
-use super::init::NewCluster;
-use super::{Cluster, ClusterDir};
+use self::notes::Notes;
+pub use self::notes::check_reach;
+pub use self::restore::{Restoration, RestoreArgs, restore};
+use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
 use crate::check;
 use crate::process::{print, say, start_logging};
-use crate::progress::ProgressLine;
-use crate::setup::Origin;
 
 const CLUSTER_FILE: &str = "cluster.pem";
-const NOTES_FILE: &str = "notes.json";
+/// For the best donor to apply what the leader has. After it, any node that has done so will do.
+const DONOR_PATIENCE: Duration = Duration::from_secs(2);
+const OR_INCOMPLETE: &str = "nothing shows how far the chain reaches. To copy what one node knows \
+    to be committed, which may lack receipted blocks, add --incomplete";
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
@@ -43,191 +48,169 @@ pub struct BackupArgs {
     /// Trust the checksums, and skip the scan against the state root
     #[arg(long)]
     no_verify: bool,
-}
-
-#[derive(clap::Args)]
-pub struct RestoreArgs {
-    /// A folder that `forewarn backup` made
-    #[arg(long, value_name = "BACKUP_DIR")]
-    from: PathBuf,
-    /// The new cluster's last block, such as the one before a wrong block [default: the backup's last]
-    #[arg(long, value_name = "NUMBER")]
-    to_block: Option<u64>,
-    /// Accept that the new cluster lacks every payment receipted after its last block
+    /// If no node leads, copy the blocks that one node knows to be committed. Receipted ones may be missing
     #[arg(long)]
-    lose_later_blocks: bool,
-    /// Skip the scan of the backup against its state root
-    #[arg(long)]
-    no_verify: bool,
-    #[command(flatten)]
-    cluster: NewCluster,
+    incomplete: bool,
 }
 
 pub fn backup(args: &BackupArgs) -> Result<()> {
     let cluster = Cluster::open(&args.cluster)?;
-    let survey = cluster.survey();
-    // A recovering node will do: what it has applied is committed, and it may be all that is left.
-    // So will a halted one, whose blocks before the wrong one may be in no backup yet.
-    let sound = survey.reports().filter(|(host, report)| {
-        !report.members.0.is_empty() && (report.alarm.is_none() || is_halted(&cluster, host))
-    });
-    let best = sound.max_by_key(|(_, report)| {
-        let is_whole = report.warning.is_none();
-        (report.role != Role::Recovering, is_whole, report.role == Role::Follower, report.head)
-    });
-    let host = match args.node {
-        Some(id) => cluster.host(id)?,
-        None => {
-            best.with_context(|| {
-                format!("no node can give a backup:\n{}", survey.problems().join("\n"))
-            })?
-            .0
-        }
+    args.node.map(|id| cluster.host(id)).transpose()?;
+    // Every block that has a receipt is this one or an earlier one.
+    let head = match args.incomplete && cluster.find_leader().is_err() {
+        true => Err(anyhow::anyhow!("no node leads")),
+        false => cluster.ask_leader::<(u64, B256)>("asking for the newest block", &Request::Head),
     };
-    let own = survey.reports().find(|(it, _)| it.id == host.id);
-    if let Some(alarm) = own.and_then(|(_, report)| report.alarm.as_ref())
-        && !is_halted(&cluster, host)
-    {
-        bail!("node {} cannot give a backup: {alarm}", host.id);
-    }
-
-    let (dir, data) = (args.to.display(), NodeFolder::new(&args.to).data());
-    make_folder(&args.to).with_context(|| format!("cannot make {dir}"))?;
-    let lock = FolderLock::take(&args.to)?;
-    // Two clusters may share a genesis, and terms and indexes too. Only their keys tell them apart.
-    match fs::read_to_string(args.to.join(CLUSTER_FILE)) {
-        Ok(certificate) => ensure!(
-            certificate == cluster.authority.certificate(),
-            "{dir} is a backup of another cluster; choose a new folder"
-        ),
-        Err(_) => {
-            ensure!(
-                !data.exists(),
-                "{dir} has a data folder, and is not a backup; choose a new folder"
-            );
-            replace_file(&args.to.join(CLUSTER_FILE), cluster.authority.certificate())?;
-        }
-    }
+    let head = if args.incomplete { head.ok() } else { Some(head.context(OR_INCOMPLETE)?) };
+    let donor = cluster.choose_donor(args.node, head.map(|(number, _)| number))?;
+    let _lock = cluster.claim_folder(args)?;
     // The copy reports its progress to the log.
     start_logging(&Logging::default());
-    say(format_args!("copying from node {}", host.id));
-    // First, so that an interrupted run cannot leave a wrong block that looks sound.
-    let notes = ask_notes(&cluster, host)?;
-    if let Some(notes) = &notes {
-        replace_file(&args.to.join(NOTES_FILE), &serde_json::to_string(notes)?)?;
-    }
-    let ((), call) = cluster
-        .call(host, &Request::Backup)
-        .with_context(|| format!("cannot copy from node {}", host.id))?;
-    let end = forewarn_rejoin::back_up(host.id, call, &data, args.rate.as_u64())?;
-    drop(lock);
-    match notes.and_then(|notes| notes.wrong_block) {
-        // Its newest state may not match its root. `restore` checks the part that it takes.
-        Some(wrong) => say(format_args!("block {wrong} is wrong, so restore it with --to-block")),
-        None if args.no_verify => {}
-        None => say(check::run(forewarn_audit::verify, &args.to)?),
-    }
-    print(format_args!("{dir} holds the chain up to block {}", end.block));
-    Ok(())
-}
-
-/// `None` from a node that is too old to give any.
-fn ask_notes(cluster: &Cluster, host: &Host) -> Result<Option<BackupNotes>> {
-    match cluster.ask(host, &Request::BackupNotes) {
-        Err(forewarn_admin::Error::Declined(Declined::ForGood(_))) => Ok(None),
-        notes => notes.map(Some).with_context(|| format!("cannot copy from node {}", host.id)),
-    }
-}
-
-fn is_halted(cluster: &Cluster, host: &Host) -> bool {
-    matches!(ask_notes(cluster, host), Ok(Some(BackupNotes { wrong_block: Some(_), .. })))
-}
-
-/// `None` for a backup that an earlier version made.
-fn read_notes(backup: &Path) -> Result<Option<BackupNotes>> {
-    let path = backup.join(NOTES_FILE);
-    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
-    path.exists().then(read).transpose().with_context(|| format!("cannot read {}", path.display()))
-}
-
-pub fn restore(args: &RestoreArgs) -> Result<()> {
-    let (dir, data) = (args.from.display(), NodeFolder::new(&args.from).data());
-    ensure!(
-        args.from.join(CLUSTER_FILE).exists(),
-        "{dir} is not a backup: it has no {CLUSTER_FILE}"
-    );
-    let folders = forewarn_ledger::Folders::new(&data);
-    ensure!(folders.store.exists(), "the first backup into {dir} never finished");
-    let last =
-        forewarn_log::Log::read_only(&folders.log, forewarn_disk::Disk::cached()?)?.end().block;
-    let (notes, head) = (read_notes(&args.from)?, args.to_block.unwrap_or(last));
-    ensure!(head <= last, "the backup ends at block {last}, before block {head}");
-    if let Some(wrong) = notes.as_ref().and_then(|notes| notes.wrong_block) {
-        ensure!(
-            head < wrong,
-            "the audit found block {wrong} wrong, and an earlier one may be. `forewarn replay --dir \
-             {dir}` names the first: give --to-block with the one before it"
-        );
-    }
-    ensure!(
-        args.lose_later_blocks,
-        "the backup ends at block {last}. A cluster restored from it lacks every payment receipted after block \
-         {head}, and gives their block numbers to other blocks. If any node of the old cluster has its data, recover \
-         from that instead. Otherwise stop the old cluster for good, and run again with --lose-later-blocks"
-    );
-    // What comes after `head` may be wrong, so then it is the restored chain that is checked.
-    if !args.no_verify && head == last {
-        say(check::run(forewarn_audit::verify, &args.from)?);
-    }
-    let settings = notes.as_ref().map(|notes| NodeConfig::parse(&notes.settings, false));
-    let mut settings = settings
-        .transpose()
-        .map_err(|mistake| anyhow!("the settings in {dir}/{NOTES_FILE}, {mistake}"))?;
-    // The old cluster's files there have the names that the new one's would.
-    if let Some(archive) = settings.as_mut().and_then(|it| it.upkeep.archive.take()) {
-        say(format_args!("upkeep.archive was {}: give the new nodes another", archive.display()));
-    }
-    let _lock = FolderLock::take(&args.from)?;
-    args.cluster.create(Origin::Backup(&Restoration {
-        data: &data,
-        head,
-        verifies: !args.no_verify && head < last,
-        retirements: notes.map(|notes| notes.retirements),
-        settings,
-    }))?;
-    print(format_args!(
-        "The new cluster goes on from block {head}. Its keys are new, so no old node can join it."
-    ));
-    Ok(())
-}
-
-/// What a new cluster takes from a backup.
-pub struct Restoration<'a> {
-    data: &'a Path,
-    head: u64,
-    verifies: bool,
-    retirements: Option<Vec<u8>>,
-    pub settings: Option<NodeConfig>,
-}
-
-impl Restoration<'_> {
-    /// Makes each node's `data/`.
-    pub fn fill(&self, nodes: &[NodeFolder], members: &Members) -> Result<Genesis> {
-        let data: Vec<_> = nodes.iter().map(NodeFolder::data).collect();
-        ProgressLine::during(
-            || "copying the backup".into(),
-            || forewarn_rejoin::restore(self.data, self.head, &data, members),
-        )?;
-        if self.verifies {
-            say(check::run(forewarn_audit::verify, nodes[0].dir())?);
+    say(format_args!("copying from node {}", donor.id));
+    let end = match cluster.update(args, &donor, head, false) {
+        Err(error) if is_damage(&error) => {
+            say(format_args!("{error:#}; mending the backup"));
+            cluster.update(args, &donor, head, true)
         }
-        if let Some(retirements) = &self.retirements {
-            for data in &data {
-                forewarn_audit::inherit_retirements(retirements, data, self.head)?;
+        end => end,
+    }?;
+    if head.is_none() {
+        say(format_args!(
+            "node {} knows of no committed block after {end}, but later ones may have receipts",
+            donor.id
+        ));
+    }
+    print(format_args!("{} holds the chain up to block {end}", args.to.display()));
+    Ok(())
+}
+
+impl Cluster {
+    /// A node that has applied block `head`. With none, the one whose log is the newest.
+    fn choose_donor(&self, wanted: Option<NodeId>, head: Option<u64>) -> Result<Host> {
+        let started = Instant::now();
+        retry("choosing a node to copy from", LEADER_PATIENCE, || {
+            let survey = self.survey();
+            // A halted node will do: its blocks before the wrong one may be in no backup yet.
+            let mut sound: Vec<_> = (survey.reports())
+                .filter(|(host, it)| {
+                    wanted.is_none_or(|id| id == host.id) && !it.members.0.is_empty()
+                })
+                .filter(|(host, it)| it.alarm.is_none() || self.wrong_block(host).is_some())
+                .collect();
+            let has_head = |it: &Report| head.is_none_or(|head| it.head >= head);
+            if started.elapsed() > DONOR_PATIENCE {
+                sound.retain(|(_, report)| wanted.is_some() || has_head(report));
             }
-        }
-        Ok(forewarn_ledger::read_genesis(self.data)?)
+            let best = sound.into_iter().max_by_key(|(_, it)| {
+                let last = it.last_entry.filter(|_| head.is_none()).map(|it| (it.term, it.index));
+                let is_current = it.role != Role::Recovering && !it.leaderless;
+                (last, is_current, it.warning.is_none(), it.role == Role::Follower, it.head)
+            });
+            let why = match best {
+                Some((host, report)) if has_head(report) => return Ok(host.clone()),
+                Some((Host { id, .. }, Report { head: own, .. })) => Declined::ForNow(format!(
+                    "node {id} is at block {own}, and the cluster at {}",
+                    head.unwrap_or_default()
+                )),
+                None => Declined::ForGood(format!(
+                    "{} a backup:\n{}",
+                    wanted.map_or("no node can give".into(), |id| format!("node {id} cannot give")),
+                    survey.problems().join("\n")
+                )),
+            };
+            Err(why.into())
+        })
     }
+
+    /// Locks the folder, which must be new or this cluster's backup.
+    fn claim_folder(&self, BackupArgs { to, .. }: &BackupArgs) -> Result<FolderLock> {
+        let (dir, own) = (to.display(), self.authority.certificate());
+        make_folder(to).with_context(|| format!("cannot make {dir}"))?;
+        let lock = FolderLock::take(to)?;
+        // Two clusters may share a genesis, and blocks too. Only their keys tell them apart.
+        match fs::read_to_string(to.join(CLUSTER_FILE)) {
+            Ok(found) if found == own => {}
+            Ok(_) => bail!("{dir} is a backup of another cluster; choose a new folder"),
+            Err(_) if NodeFolder::new(to).data().exists() => {
+                bail!("{dir} has a data folder, and is not a backup; choose a new folder")
+            }
+            Err(_) => replace_file(&to.join(CLUSTER_FILE), own)?,
+        }
+        Ok(lock)
+    }
+
+    /// One attempt to bring the backup up to `head`. Returns its last block.
+    fn update(
+        &self,
+        args: &BackupArgs,
+        donor: &Host,
+        head: Option<(u64, B256)>,
+        mends: bool,
+    ) -> Result<u64> {
+        let (data, rate) = (NodeFolder::new(&args.to).data(), args.rate.as_u64());
+        let old = Notes::read(&args.to).context("choose a new folder")?;
+        let noted = old.as_ref().and_then(Notes::tip);
+        let call = || {
+            let call = self.call::<()>(donor, &Request::Backup);
+            Ok(call.with_context(|| format!("cannot copy from node {}", donor.id))?.1)
+        };
+        let mut update = forewarn_rejoin::back_up(donor.id, call, &data, noted, mends, rate)?;
+        // Only a leader's word shows that a halt is over.
+        let ask_notes = |is_finished: bool| {
+            let mut notes = self.ask_notes(donor)?;
+            let old = old.as_ref().filter(|_| !is_finished || head.is_none());
+            notes.wrong_block = notes.wrong_block.or(old.and_then(|old| old.wrong_block));
+            anyhow::Ok(notes)
+        };
+        // If this run ends early, the blocks that it adds stay unnoted. A halt may be for an older one.
+        let is_old = noted.is_none() && forewarn_ledger::Folders::new(&data).store.exists();
+        let held = if is_old { Some(update.tip()?) } else { noted };
+        Notes::new(ask_notes(false)?, held).save(&args.to)?;
+
+        let candidate = update.copy()?;
+        if let Some((number, hash)) = head {
+            let is_same = update.tip_at(number)?.1 == hash;
+            ensure!(is_same, "node {} and the leader differ at block {number}", donor.id);
+        }
+        // A halted cluster's newest state may not match its root. `restore` checks what it takes.
+        let checks = !args.no_verify && ask_notes(true)?.wrong_block.is_none();
+        let checked = checks.then(|| check::run(forewarn_audit::verify, &candidate));
+        // The audit comes after the commit, so this is asked as late as can be.
+        let (notes, tip) = (ask_notes(true)?, update.tip()?);
+        match (notes.wrong_block, checked) {
+            (Some(wrong), _) => {
+                say(format_args!("block {wrong} is wrong, so restore it with --to-block"))
+            }
+            (None, Some(report)) => say(report?),
+            (None, None) => {}
+        }
+        Notes::new(notes, Some(tip)).save(&args.to)?;
+        update.keep()?;
+        Ok(tip.0.block)
+    }
+
+    /// The donor's notes, with a halt that any node knows of.
+    fn ask_notes(&self, donor: &Host) -> Result<BackupNotes> {
+        let notes = self.ask::<BackupNotes>(donor, &Request::BackupNotes);
+        let mut notes = notes.with_context(|| format!("cannot copy from node {}", donor.id))?;
+        let survey = self.survey();
+        // One that is cut off may not know that its halt is over.
+        let alarmed = survey.reports().filter(|(_, it)| it.alarm.is_some() && !it.leaderless);
+        let known = alarmed.filter_map(|(host, _)| self.wrong_block(host));
+        notes.wrong_block = known.chain(notes.wrong_block).min();
+        Ok(notes)
+    }
+
+    fn wrong_block(&self, host: &Host) -> Option<u64> {
+        self.ask::<BackupNotes>(host, &Request::BackupNotes).ok()?.wrong_block
+    }
+}
+
+fn is_damage(error: &anyhow::Error) -> bool {
+    use forewarn_audit::Error::{Log, Store};
+    let audit = error.downcast_ref();
+    matches!(audit, Some(Log(forewarn_log::Error::Damaged { .. }) | Store(_)))
+        || matches!(error.downcast_ref(), Some(forewarn_log::Error::Damaged { .. }))
 }
 
 fn parse_rate(text: &str) -> Result<ByteSize, String> {

@@ -53,10 +53,11 @@ impl NewCluster {
         let Roster { nodes, .. } = create_cluster(&ClusterLock::take(&self.dir)?, plan, &signals)?;
         let cluster = OperatorFolder::new(&self.dir);
         for host in &nodes {
+            cluster.node(host.id).pack()?;
             print(format_args!("{}  ->  {}", cluster.node(host.id).dir().display(), host.rpc));
         }
         print(format_args!(
-            "Copy each folder to its host with hard links kept (rsync -aH), and there run `forewarn node --dir FOLDER`.\n\
+            "Copy each folder to an empty one on its host, with hard links kept (rsync -aH), and there run `forewarn node --dir FOLDER`.\n\
              Keep {} safe and private: it is the right to administer the cluster.",
             cluster.keys().display()
         ));

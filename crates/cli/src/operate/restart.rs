@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use forewarn_admin::{Report, Request, Role};
+use forewarn_node::successor;
 use forewarn_types::NodeId;
 use humantime_serde::re::humantime::parse_duration;
 
@@ -19,6 +20,9 @@ pub struct Args {
     /// Give up, and leave the rest alone, if a node is not serving again after this long
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_duration)]
     timeout: Duration,
+    /// Let a node run a new program that is not a copy of this one, such as its host's own build
+    #[arg(long)]
+    any_program: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -27,6 +31,9 @@ pub fn run(args: &Args) -> Result<()> {
         true => cluster.roster.nodes.iter().collect(),
         false => args.ids.iter().map(|id| cluster.host(*id)).collect::<Result<Vec<_>>>()?,
     };
+    let program =
+        (!args.any_program).then(|| successor::digest(successor::RUNNING_PROGRAM.as_ref()));
+    let restart = Request::Restart { program: program.transpose()? };
     // The leader goes last, so that leadership moves once.
     let (leader, _) = cluster.leader()?;
     hosts.sort_by_key(|host| host.id == leader.id);
@@ -41,7 +48,7 @@ pub fn run(args: &Args) -> Result<()> {
         }
         let failed = || format!("cannot restart node {}", host.id);
         let before: Report = cluster.ask(host, &Request::Status).with_context(failed)?;
-        cluster.ask::<()>(host, &Request::Restart).with_context(failed)?;
+        cluster.ask::<()>(host, &restart).with_context(failed)?;
         cluster.wait_for(host, args.timeout, |report| match report {
             _ if report.started_ms == before.started_ms => Err("it is stopping".into()),
             Report { role: Role::Recovering, .. } => Err("it is recovering".into()),

@@ -70,13 +70,13 @@ pub fn move_leader(args: &MoveLeaderArgs) -> Result<()> {
 }
 
 impl Survey {
-    /// The members that do not answer, or that have caught up once and now hear no leader.
+    /// The members that do not answer, that hear no leader, or that the leader does not hear.
     fn down(&self) -> Vec<NodeId> {
-        let is_member = |id| self.leader().is_some_and(|(_, leader)| leader.members.contains(id));
-        let down = self.0.iter().filter(|(_, report)| {
-            report.as_ref().map_or(true, |it| it.leaderless && it.role == Role::Follower)
-        });
-        down.map(|(host, _)| host.id).filter(|id| is_member(*id)).collect()
+        let Some((_, leader)) = self.leader() else { return Vec::new() };
+        let hears = |id| self.reports().any(|(host, report)| host.id == id && !report.leaderless);
+        let is_listed = |id| self.0.iter().any(|(host, _)| host.id == id);
+        let is_down = |&id: &NodeId| leader.unheard.contains(&id) || is_listed(id) && !hears(id);
+        leader.members.ids().filter(is_down).collect()
     }
 
     /// What the nodes that answer say that they wait for.
@@ -115,6 +115,9 @@ impl Survey {
             Ok(Report { role: Role::Recovering, .. }) => Some(format!("node {id} is recovering")),
             Ok(Report { leaderless: true, .. }) if members.is_some() => {
                 Some(format!("node {id} does not hear the leader"))
+            }
+            Ok(_) if self.leader().is_some_and(|(_, leader)| leader.unheard.contains(id)) => {
+                Some(format!("the leader does not hear node {id}"))
             }
             Ok(_) => None,
         });

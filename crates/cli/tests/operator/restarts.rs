@@ -81,3 +81,33 @@ fn settings_that_would_take_a_node_out_are_refused() {
     succeeds(&mut devnet.command(&["restart", "1", "--timeout", "60s"]));
     stranger.client(0).send(&wallet.pay(PAYEE, 1));
 }
+
+#[test]
+fn a_program_with_one_changed_byte_is_refused() {
+    let mut devnet = Devnet::start(5, &[]);
+    let (installed, changed) =
+        (devnet.scratch().join("forewarn"), devnet.scratch().join("changed"));
+    install(&program(), &installed);
+    start_as(&mut devnet, 1, &installed);
+    // In a message, where it does no harm, and no trial would meet it.
+    let mut bytes = fs::read(program()).unwrap();
+    let at = bytes.windows(20).position(|it| it == b"is not a backup: it ").unwrap();
+    bytes[at] ^= 1;
+    fs::write(&changed, bytes).unwrap();
+    install(&changed, &installed);
+    let pid = devnet.pid(1).as_raw_nonzero();
+    let is_upgraded = || {
+        fs::metadata(format!("/proc/{pid}/exe")).unwrap().ino()
+            == installed.metadata().unwrap().ino()
+    };
+    assert!(fails(&mut devnet.command(&["restart", "1"])).contains("may be a damaged copy"));
+    assert!(!is_upgraded());
+
+    // It is an upgrade if the operator runs it too, or vouches for it.
+    succeeds(Command::new(&installed).args(devnet.command(&["restart", "1"]).get_args()));
+    assert!(is_upgraded());
+    fs::write(&changed, [fs::read(program()).unwrap(), vec![0]].concat()).unwrap();
+    install(&changed, &installed);
+    succeeds(&mut devnet.command(&["restart", "1", "--any-program"]));
+    assert!(is_upgraded());
+}

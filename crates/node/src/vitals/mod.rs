@@ -48,6 +48,8 @@ const ROUND_TRIP_LIFE_MS: u64 = 2000;
 /// takes half a minute to write as much.
 const ROOM_BYTES_MIN: u64 = 1 << 30;
 const ROOM_PART_MIN: u64 = 20;
+/// By then a member has measured its [`Means`], and sent them.
+pub(crate) const MEANS_DELAY: Duration = Duration::from_millis(600);
 /// What metrics call a machine's [`power`], beside the vitals.
 const WORK: &str = "work";
 
@@ -115,6 +117,11 @@ impl Vitals {
         let now_ms = Moment::now().steady_ms;
         self.ranking.lock().hear(now_ms, from, standing);
         report.into_iter().for_each(|report| self.rule.lock().hear(now_ms, from, report));
+    }
+
+    /// `None` for a member that has gone quiet.
+    pub fn means(&self, of: NodeId) -> Option<Means> {
+        self.ranking.lock().means(Moment::now().steady_ms, of)
     }
 
     /// The member that the last leader named to stand first.

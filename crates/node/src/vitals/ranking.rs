@@ -97,6 +97,12 @@ impl Ranking {
         self.relieve(now_ms);
     }
 
+    /// What a member last said of its means, unless it has gone quiet.
+    pub fn means(&self, now_ms: u64, of: NodeId) -> Option<Means> {
+        let mut all = self.fresh(now_ms).chain([(self.id, &self.own)]);
+        all.find(|(id, _)| *id == of).map(|(_, standing)| standing.means)
+    }
+
     /// Whether this node should fail `/health`. A leader that does not hear it gives its place away.
     pub fn is_relieved(&self, now_ms: u64) -> bool {
         let leader = self.fresh(now_ms).find(|(id, _)| Some(*id) == self.leader);

@@ -1,0 +1,76 @@
+//! `notes.json`: what a backup keeps besides the chain.
+
+use std::fs;
+use std::path::Path;
+
+use alloy_primitives::{B256, keccak256};
+use anyhow::{Context, Result, ensure};
+use forewarn_admin::BackupNotes;
+use forewarn_config::replace_file;
+use forewarn_types::Position;
+use serde::{Deserialize, Serialize};
+
+pub const NOTES_FILE: &str = "notes.json";
+
+/// The first three are those of [`BackupNotes`]. Versions before 0.4.0 wrote no others.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Notes {
+    pub settings: String,
+    pub retirements: Vec<u8>,
+    pub wrong_block: Option<u64>,
+    /// The last block of the last run that finished.
+    head: Option<Head>,
+    /// Of this JSON, with `null` here.
+    digest: Option<B256>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Head {
+    index: u64,
+    block: u64,
+    hash: B256,
+}
+
+impl Notes {
+    pub fn new(notes: BackupNotes, tip: Option<(Position, B256)>) -> Self {
+        let BackupNotes { settings, retirements, wrong_block } = notes;
+        let head = tip.map(|(Position { index, block }, hash)| Head { index, block, hash });
+        Self { settings, retirements, wrong_block, head, digest: None }
+    }
+
+    pub fn tip(&self) -> Option<(Position, B256)> {
+        self.head.map(|Head { index, block, hash }| (Position { index, block }, hash))
+    }
+
+    /// `None` for a backup that 0.1.0 made, or a new one.
+    pub fn read(backup: &Path) -> Result<Option<Self>> {
+        let path = backup.join(NOTES_FILE);
+        let read = || {
+            let notes: Self = serde_json::from_slice(&fs::read(&path)?)?;
+            let is_old = notes.head.is_none() && notes.digest.is_none();
+            ensure!(is_old || notes.digest == Some(notes.digest()), "its digest is wrong");
+            Ok(notes)
+        };
+        let notes = path.exists().then(read).transpose();
+        notes.with_context(|| format!("{} is unreadable or damaged", path.display()))
+    }
+
+    pub fn save(&self, backup: &Path) -> Result<()> {
+        let sealed = Self { digest: Some(self.digest()), ..self.clone() };
+        Ok(replace_file(&backup.join(NOTES_FILE), &serde_json::to_string(&sealed)?)?)
+    }
+
+    fn digest(&self) -> B256 {
+        let bare = serde_json::to_vec(&Self { digest: None, ..self.clone() });
+        keccak256(bare.expect("notes are strings and numbers"))
+    }
+}
+
+/// Fails if `dir` is a backup whose notes are damaged, or name a block after its log's last.
+pub fn check_reach(dir: &Path, last: u64) -> Result<()> {
+    let noted = Notes::read(dir)?.and_then(|notes| notes.head).map_or(0, |head| head.block);
+    ensure!(noted <= last, "the backup held {noted} blocks, and its log now ends at block {last}");
+    Ok(())
+}

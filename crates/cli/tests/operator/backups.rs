@@ -1,0 +1,154 @@
+//! A backup that succeeds holds every receipted block. One that fails leaves the earlier one as it was.
+
+use std::fs;
+use std::process::Stdio;
+
+use alloy_primitives::{Address, keccak256};
+
+use crate::harness::{Devnet, Signal, Wallet, eventually, fails, forewarn, succeeds};
+use crate::*;
+
+#[test]
+fn a_cluster_that_cannot_start_gives_a_backup_only_as_incomplete() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let receipted = pay(&devnet, &mut wallet, 10);
+    // Every node has then marked the earlier ones as committed.
+    let later = pay(&devnet, &mut wallet, 2);
+    for id in 0..5 {
+        let head = || devnet.client(id).call("forewarn_status", json!([]))["head"].as_u64();
+        eventually("it has the block", || head().filter(|head| *head >= later));
+    }
+    (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
+    (0..4).for_each(|id| devnet.start_node(id));
+    (0..4).for_each(|id| drop(eventually("it waits", || alarm(&devnet, id))));
+
+    assert!(fails(&mut backup(&devnet, &[])).contains("--incomplete"));
+    let output = backup(&devnet, &["--incomplete"]).output().unwrap();
+    let [said, warned] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert!(warned.contains("later ones may have receipts"), "{warned}");
+    assert!(last_number(&said) >= receipted, "{said}");
+    assert_eq!(restored_head(&devnet, &[]), last_number(&said));
+}
+
+#[test]
+fn a_node_that_is_behind_gives_no_backup() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
+    devnet.end_node(4, Signal::TERM);
+    start_cut_off(&mut devnet, 4);
+    let receipted = pay(&devnet, &mut wallet, 5);
+    assert!(fails(&mut backup(&devnet, &["--node", "4"])).contains("node 4 is at block"));
+    assert!(last_number(&succeeds(&mut backup(&devnet, &[]))) >= receipted);
+}
+
+#[test]
+fn a_backup_that_is_the_only_copy_is_left_as_it_is() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let snapshot = devnet.scratch().join("snapshot");
+    pay(&devnet, &mut wallet, 2);
+    devnet.stop();
+    copy_over(&devnet.dir(), &snapshot);
+    devnet.open(&[]);
+    pay(&devnet, &mut wallet, 30);
+    let end = last_number(&succeeds(&mut backup(&devnet, &[])));
+    devnet.stop();
+    fs::remove_dir_all(devnet.dir()).unwrap();
+    copy_over(&snapshot, &devnet.dir());
+    devnet.open(&[]);
+
+    // While the other chain is shorter, and once it is longer.
+    let mut other = Wallet::new(1);
+    for count in [1, end as usize] {
+        pay(&devnet, &mut other, count);
+        for flags in [&[][..], &["--no-verify"]] {
+            assert!(fails(&mut backup(&devnet, flags)).contains("the cluster has gone back"));
+        }
+    }
+    succeeds(forewarn(["replay", "--dir"]).arg(backup_dir(&devnet)));
+    assert_eq!(restored_head(&devnet, &[]), end);
+}
+
+#[test]
+fn a_wrong_state_does_not_replace_the_backups() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    pay(&devnet, &mut wallet, 3);
+    let end = last_number(&succeeds(&mut backup(&devnet, &[])));
+    invent(&mut devnet, 2, &[Address::repeat_byte(0x79)]);
+    let receipted = pay(&devnet, &mut wallet, 3);
+    assert!(
+        fails(&mut backup(&devnet, &["--node", "2"])).contains("does not match its state root")
+    );
+    succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
+    assert_eq!(restored_head(&devnet, &[]), end);
+
+    // Unchecked, it does. The blocks still give the right one.
+    succeeds(&mut backup(&devnet, &["--node", "2", "--no-verify"]));
+    assert!(restored_head(&devnet, &[]) >= receipted);
+}
+
+#[test]
+fn a_halt_during_the_copy_is_noted() {
+    // Enough state that copying it takes seconds.
+    let scratch = tempfile::tempdir().unwrap();
+    let state = scratch.path().join("state");
+    let account = |number: u64| {
+        let address = Address::from_word(keccak256(number.to_be_bytes()));
+        format!("{}\n", json!({"address": address, "balance": "100000000000000000000"}))
+    };
+    fs::write(&state, (0..100_000).map(account).collect::<String>()).unwrap();
+    let mut devnet = Devnet::start(5, &["--state", state.to_str().unwrap()]);
+    invent(&mut devnet, 2, &[PAYEE]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
+
+    let mut command = backup(&devnet, &["--node", "4", "--rate", "1MB"]);
+    let mut run = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let pid = rustix::process::Pid::from_child(&run);
+    eventually("the copy begins", || {
+        backup_dir(&devnet).join("data/incoming").exists().then_some(())
+    });
+    rustix::process::kill_process(pid, Signal::STOP).unwrap();
+    let wrong = block_of(&devnet.client(2).send(&Wallet::new(0).pay(PAYEE, 1)));
+    eventually("it halts", || alarm(&devnet, 4));
+    rustix::process::kill_process(pid, Signal::CONT).unwrap();
+    assert!(run.wait().unwrap().success());
+
+    let error = fails(&mut restore(&devnet, &Devnet::unstarted(), &[]));
+    assert!(error.contains(&format!("the audit found block {wrong} wrong")), "{error}");
+    // Had no follower audited it, its state root would still give it away.
+    fs::remove_file(backup_dir(&devnet).join("notes.json")).unwrap();
+    let error = fails(&mut restore(&devnet, &Devnet::unstarted(), &[]));
+    assert!(error.contains("does not match its state root"), "{error}");
+    assert_eq!(restored_head(&devnet, &["--to-block", &(wrong - 1).to_string()]), wrong - 1);
+}
+
+#[test]
+fn damage_is_reported_and_the_next_run_mends_it() {
+    let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let dir = backup_dir(&devnet);
+    pay(&devnet, &mut wallet, 10);
+    succeeds(&mut backup(&devnet, &[]));
+    let genesis_part = || files(&dir.join("data/genesis"), |it| it.extension().is_some()).remove(0);
+    let cut = |path: &Path| {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.set_len(file.metadata().unwrap().len() - 1).unwrap()
+    };
+    let damages: [&dyn Fn(); 4] = [
+        &|| flip(&last_segment(&dir), |length| length - 1),
+        &|| flip(&last_segment(&dir), |length| length / 2),
+        &|| cut(&last_segment(&dir)),
+        &|| flip(&genesis_part(), |length| length / 2),
+    ];
+    for damage in damages {
+        damage();
+        for check in ["verify", "replay"] {
+            assert!(fails(forewarn([check, "--dir"]).arg(&dir)).contains("damaged"));
+        }
+        let end = last_number(&succeeds(&mut backup(&devnet, &[])));
+        succeeds(forewarn(["replay", "--dir"]).arg(&dir));
+        assert_eq!(restored_head(&devnet, &[]), end);
+    }
+
+    let notes = dir.join("notes.json");
+    fs::write(&notes, fs::read_to_string(&notes).unwrap().replace("64MiB", "65MiB")).unwrap();
+    assert!(fails(forewarn(["verify", "--dir"]).arg(&dir)).contains("damaged"));
+}

@@ -1,0 +1,59 @@
+//! Commands know which members could carry the cluster.
+
+use std::os::unix::fs::PermissionsExt;
+
+use crate::harness::{fails, program};
+use crate::*;
+
+/// Starts a node again on a copy of its folder, on a volume of 64 MiB that only it sees.
+fn move_to_small_volume(devnet: &mut Devnet, id: u8) {
+    devnet.end_node(id, Signal::TERM);
+    let (script, volume) = (devnet.scratch().join("script"), devnet.scratch().join("volume"));
+    let text = format!(
+        "#!/bin/sh\nexec unshare --map-root-user --mount sh -ec \
+         'mount -t tmpfs -o size=64m none \"$1\"; cp -r \"$2/.\" \"$1\"; exec \"$0\" node --dir \"$1\"' \
+         {:?} {volume:?} \"$3\"\n",
+        program()
+    );
+    fs::create_dir_all(&volume).and_then(|()| fs::write(&script, text)).unwrap();
+    fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
+    let installed = devnet.scratch().join(format!("on-volume{id}"));
+    succeeds(Command::new("install").args([&script, &installed]));
+    devnet.start_node_as(id, &installed, &[]);
+    devnet.wait_until_serving(id);
+}
+
+/// Leaves 1 MiB of that volume free, and returns the file that takes the rest.
+fn fill(devnet: &Devnet, id: u8) -> PathBuf {
+    let root = format!("/proc/{}/root", devnet.pid(id).as_raw_nonzero());
+    let volume = PathBuf::from(format!("{root}{}/volume", devnet.scratch().display()));
+    let free = rustix::fs::statvfs(&volume).map(|it| it.f_bavail * it.f_frsize).unwrap();
+    fs::write(volume.join("filler"), vec![1; free as usize - (1 << 20)]).unwrap();
+    volume.join("filler")
+}
+
+#[test]
+fn no_node_is_taken_away_from_members_that_are_nearly_full() {
+    let mut devnet = Devnet::start(5, &[]);
+    [2, 3].into_iter().for_each(|id| move_to_small_volume(&mut devnet, id));
+    succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
+    let fillers = [2, 3].map(|id| fill(&devnet, id));
+    // Their word of it has had time to arrive, however busy the machine.
+    succeeds(&mut devnet.command(&["restart", "2"]));
+    for command in ["restart", "remove-node"] {
+        let error = fails(&mut devnet.command(&[command, "4"]));
+        assert!(error.contains("[2, 3] have a nearly full disk"), "{error}");
+    }
+    fs::remove_file(&fillers[0]).unwrap();
+    succeeds(&mut devnet.command(&["remove-node", "4"]));
+}
+
+#[test]
+fn status_fails_for_a_member_that_was_started_while_cut_off() {
+    let mut devnet = Devnet::start(5, &[]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
+    devnet.end_node(4, Signal::TERM);
+    start_cut_off(&mut devnet, 4);
+    let error = fails(&mut devnet.command(&["status"]));
+    assert!(error.contains("4] are down, or cut off"), "{error}");
+}

@@ -1,0 +1,59 @@
+//! The packing list of a new cluster's folder, which lasts until its node first starts.
+//!
+//! A copy over an older node's folder replaces the files of the same name, and leaves the rest. The
+//! node would take those for its own: later segments of the log, a commit mark, a halt, a removal.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use crate::folder::failed;
+use crate::{ConfigError, NodeFolder, replace_file};
+
+/// A store's manifest names its own files, so those need no listing.
+const LISTED: [&str; 2] = ["data", "data/log"];
+const LEFTOVERS_NAMED_MAX: usize = 5;
+
+impl NodeFolder {
+    /// Notes what the folder holds, before it goes to its host.
+    pub fn pack(&self) -> Result<(), ConfigError> {
+        let lines = self.contents()?.into_iter().map(|name| name + "\n");
+        replace_file(&self.packing_list(), &lines.collect::<String>())
+    }
+
+    /// Fails if the folder was packed, and now holds more. Comes before anything is written there.
+    pub fn unpack(&self) -> Result<(), ConfigError> {
+        let path = self.packing_list();
+        let list = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            list => list.map_err(failed(&path))?,
+        };
+        let packed: BTreeSet<String> = list.lines().map(String::from).collect();
+        let found = self.contents()?;
+        let leftovers = found.difference(&packed).take(LEFTOVERS_NAMED_MAX);
+        let leftovers = leftovers.map(String::as_str).collect::<Vec<_>>().join(", ");
+        if !leftovers.is_empty() {
+            return Err(ConfigError::Leftovers { dir: self.dir().into(), leftovers });
+        }
+        fs::remove_file(&path).map_err(failed(&path))
+    }
+
+    fn contents(&self) -> Result<BTreeSet<String>, ConfigError> {
+        let mut paths = Vec::from_iter(self.is_removed()?.then(|| self.removal_mark()));
+        for dir in LISTED.map(|it| self.dir().join(it)).into_iter().filter(|dir| dir.exists()) {
+            for entry in fs::read_dir(&dir).map_err(failed(&dir))? {
+                paths.push(entry.map_err(failed(&dir))?.path());
+            }
+        }
+        let name = |path: &Path| Some(path.strip_prefix(self.dir()).ok()?.display().to_string());
+        Ok(paths
+            .iter()
+            .filter(|it| !it.ends_with("lost+found"))
+            .filter_map(|it| name(it))
+            .collect())
+    }
+
+    fn packing_list(&self) -> PathBuf {
+        self.dir().join("packing-list")
+    }
+}

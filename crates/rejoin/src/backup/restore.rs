@@ -1,0 +1,128 @@
+//! A new cluster's data, from a backup. The backup is only read, and no further than is needed.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use forewarn_config::Upkeep;
+use forewarn_disk::Disk;
+use forewarn_ledger::{Folders, Ledger};
+use forewarn_log::{Log, LogReader};
+use forewarn_store::Checkpoint;
+use forewarn_types::{Entry, LogId, Members, Payload};
+
+use super::files;
+use crate::{Report, folder};
+
+/// Of the log at a time.
+const READ_BYTES: usize = 16 << 20;
+
+/// Makes each of `targets` the `data/` of a node in a new cluster of `members`, which goes on from
+/// the backup's block `head`. The first must pass `check`. The targets share what never changes by
+/// hard links.
+pub fn restore(
+    backup: &Path,
+    head: u64,
+    targets: &[PathBuf],
+    members: &Members,
+    check: impl Fn() -> Result<()>,
+) -> Result<()> {
+    let Some((first, others)) = targets.split_first() else { return Ok(()) };
+    let (from, to) = (Folders::new(backup), Folders::new(first));
+    copy_genesis(&from, &to)?;
+    let log = copy_log(&from.log, &to.log, head, members)?;
+    let start_from = |store: &Path| {
+        folder::remove_all(&to.store)?;
+        copy_store(store, &to.store, &to.genesis)?;
+        apply_log(first, &log)?;
+        check()
+    };
+    // A store that is past the cut is not taken back: undoing blocks would believe their old
+    // values, which may be what is wrong with them.
+    let fits = Checkpoint::read(&from.store).is_ok_and(|it| it.position.index < log.end().index);
+    let warn = |error: &_| tracing::warn!("{error:#}; making the state again from the genesis");
+    if !fits || start_from(&from.store).inspect_err(warn).is_err() {
+        start_from(&to.genesis)?;
+    }
+    others.iter().try_for_each(|other| share(&to, &Folders::new(other)))
+}
+
+/// Makes a log of the entries before block `head + 1`, and one that names the new members.
+fn copy_log(from: &Path, to: &Path, head: u64, members: &Members) -> Result<LogReader> {
+    let disk = Disk::cached()?;
+    let (source, _) = Log::read_sound(from, disk.clone())?;
+    Log::create_empty(to)?;
+    let (mut writer, log) = Log::open(to, disk)?;
+    writer.set_segment_bytes(Upkeep::default().segment.as_u64());
+    let is_later =
+        |it: &Entry| matches!(it.payload, Payload::Block { number, .. } if number > head);
+    let has_head = || log.end().index > 0 && log.end().block == head;
+    let mut report = Report::new("copying the log", "blocks", head);
+    loop {
+        let entries = match source.entries(log.end().index + 1, READ_BYTES) {
+            Err(forewarn_log::Error::Damaged { .. }) if has_head() => break,
+            entries => entries.with_context(|| {
+                format!("the backup can be restored only up to block {}", log.end().block)
+            })?,
+        };
+        match entries.iter().take_while(|entry| !is_later(entry)).count() {
+            0 => break,
+            kept => writer.append(&entries[..kept])?,
+        }
+        report.show(log.end().block);
+    }
+    ensure!(has_head(), "the backup's log ends before block {head}");
+    let id = LogId { term: source.shape().last().term + 1, index: log.end().index + 1 };
+    writer.set_term(id.term)?;
+    writer.append(&[Entry { id, payload: Payload::Members(members.clone()) }])?;
+    Ok(log)
+}
+
+/// Brings the store up to the new members' entry, so that a check of it covers every block.
+fn apply_log(data: &Path, log: &LogReader) -> Result<()> {
+    let ledger = Ledger::open(data, Disk::cached()?, log.clone(), Default::default())?;
+    let (last, mut report) =
+        (log.end().index - 1, Report::new("applying", "blocks", log.end().block));
+    while ledger.position().index < last {
+        let entries = log.entries(ledger.position().index + 1, READ_BYTES)?;
+        for entry in entries.iter().take_while(|entry| entry.id.index <= last) {
+            ledger.apply(entry, None)?;
+        }
+        report.show(ledger.head_number());
+    }
+    Ok(ledger.store().flush()?)
+}
+
+fn share(from: &Folders, to: &Folders) -> Result<()> {
+    copy_genesis(from, to)?;
+    copy_store(&from.store, &to.store, &to.genesis)?;
+    fs::create_dir_all(&to.log)?;
+    let paths = files(&from.log)?;
+    let is_segment = |path: &&PathBuf| path.extension().is_some_and(|extension| extension == "log");
+    let open_segment = paths.iter().filter(is_segment).max();
+    paths.iter().try_for_each(|it| copy(it, &to.log, is_segment(&it) && Some(it) != open_segment))
+}
+
+fn copy_genesis(from: &Folders, to: &Folders) -> Result<()> {
+    copy_store(&from.genesis, &to.genesis, &to.genesis)?;
+    copy(&from.genesis_record(), &to.genesis, false)
+}
+
+/// Parts that `genesis` holds come from there, so that they cross file systems only once.
+fn copy_store(from: &Path, to: &Path, genesis: &Path) -> Result<()> {
+    fs::create_dir_all(to)?;
+    for part in folder::parts(Checkpoint::read(from)?) {
+        let holder = if folder::holds(genesis, &part) { genesis } else { from };
+        copy(&holder.join(&part.name), to, true)?;
+    }
+    copy(&from.join(folder::MANIFEST), to, false)
+}
+
+fn copy(file: &Path, dir: &Path, may_link: bool) -> Result<()> {
+    let to = dir.join(file.file_name().unwrap_or_default());
+    if !may_link || fs::hard_link(file, &to).is_err() {
+        fs::copy(file, &to)
+            .with_context(|| format!("cannot copy {} to {}", file.display(), dir.display()))?;
+    }
+    Ok(())
+}

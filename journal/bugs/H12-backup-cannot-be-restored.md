@@ -1,0 +1,17 @@
+# H12: a full or read-only volume, or one bad record, blocked every restore
+Status: fixed
+
+Found by the operator's tester, and the bad record by the tester of the known issues. `restore` and `verify` failed on a volume that was full or
+read-only. One flipped bit in the newest segment failed every `--to-block`, and every later `backup` into that folder.
+
+**Cause.** Both commands wrote a lock and scratch folders in the backup, and opened its log only if it was whole.
+
+**Fix.** `restore` only reads the backup. It copies the entries that it needs into a new log, and checks the new node's folder. Damage after the
+wanted block is never read, and an error names the last block that can be had. `verify` and `replay` copy the state to the temporary folder if they
+cannot write beside it. `backup` fetches damaged segments and parts again, once the donor has shown the hash of the noted last block. A damaged backup of
+an earlier version has no such note, so it can be restored up to the damage, but not mended.
+
+**Tests.** `a_bad_record_costs_only_the_blocks_from_it_on` and `a_backup_that_cannot_be_written_is_verified_and_restored` in `operator/restores.rs`,
+and `damage_is_reported_and_the_next_run_mends_it`, failed on 0.3.0. The three scripts and their controls exit 0.
+
+**Cost.** A restore writes the log by entries, with a sync for each 16 MiB, where it copied files.
