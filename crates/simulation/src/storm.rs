@@ -14,6 +14,8 @@
 //! In a third of them the cluster starts smaller, and grows to nine before or during the storm. In
 //! half of them the clients send more than the leader can take.
 
+mod loss;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +24,7 @@ use forewarn_types::NodeId;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+pub use self::loss::run_with_loss;
 use crate::checkers::{Checked, Promise, Violation, require};
 use crate::disk::Image;
 use crate::network::Weather;
@@ -45,6 +48,9 @@ pub struct Report {
     pub mended_logs: u64,
     /// It ended in a wait for a damaged entry that has no sound copy.
     pub stayed_stopped: bool,
+    /// Committed entries that a forced start gave up, and nodes that returned with one and stopped.
+    pub given_up: u64,
+    pub alarms: u64,
     pub terms_led: u64,
     pub member_changes: u64,
     pub committed: u64,
@@ -125,7 +131,8 @@ struct Storm {
 pub fn run(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Report, Violation> {
     let mut storm = Storm::draw(seed, adjust);
     storm.rage()?;
-    storm.clear()
+    storm.calm_down()?;
+    Ok(storm.report())
 }
 
 /// The same storm, with a forced start at its end.
@@ -233,7 +240,7 @@ impl Storm {
         Ok(())
     }
 
-    fn clear(mut self) -> Result<Report, Violation> {
+    fn calm_down(&mut self) -> Checked {
         self.world.heal();
         self.world.weather = Weather::CALM;
         if !self.bounded {
@@ -252,7 +259,7 @@ impl Storm {
                 self.world.drain_payments(DRAIN_MS_MAX)?;
             }
         }
-        Ok(self.report())
+        Ok(())
     }
 
     fn force(mut self) -> Result<Report, Violation> {

@@ -11,7 +11,7 @@ use forewarn_types::NodeId;
 
 use crate::checkers::{Checked, Promise, Violation, require};
 use crate::payments::{Load, WORKLOAD, WiringBug};
-use crate::storm::{Report, run, run_forced};
+use crate::storm::{Report, run, run_forced, run_with_loss};
 use crate::world::{Crash, Setup, World};
 
 #[test]
@@ -28,6 +28,15 @@ fn forced_starts_lose_only_what_the_lost_members_held() {
 }
 
 #[test]
+fn lost_nodes_that_return_with_entries_that_were_given_up_change_nothing() {
+    let reports = check_seeds(|seed, trace| {
+        run_with_loss(seed, |setup| (setup.trace, setup.remembers) = (trace, seed % 2 == 1))
+    });
+    let tried = reports.iter().filter(|report| report.given_up > 0 && report.alarms > 0).count();
+    assert!(tried * 5 > reports.len() || reports.len() < 100, "only {tried} gave entries up");
+}
+
+#[test]
 fn notes_that_outlast_their_disks_stop_no_cluster_that_may_go_on() {
     check_seeds(|seed, trace| {
         let run = [run, run_forced][seed as usize % 2];
@@ -37,7 +46,7 @@ fn notes_that_outlast_their_disks_stop_no_cluster_that_may_go_on() {
 
 #[test]
 fn a_forced_start_by_a_bare_majority_is_caught() {
-    let broken = |seed| run_forced(seed, in_core(Bug::ForceOfMajority)).err();
+    let broken = |seed| run_with_loss(seed, in_core(Bug::ForceOfMajority)).err();
     (0..2_000).filter_map(broken).find(|it| it.promise == Promise::NeverLost).expect("no seed");
 }
 
