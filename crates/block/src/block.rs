@@ -61,6 +61,11 @@ impl Block {
         Ok(Frame::parse(bytes)?.plain_bytes)
     }
 
+    /// Whether the encoded block `child` names `parent` as its parent, as far as their frames show.
+    pub fn follows(child: &[u8], parent: &[u8]) -> Result<bool, DecodeError> {
+        Ok(Frame::parse(child)?.link.parent_hash.starts_with(&Frame::parse(parent)?.hash_prefix))
+    }
+
     pub(crate) fn assemble(
         header: Header,
         contents: Contents,

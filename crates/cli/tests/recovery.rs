@@ -5,6 +5,8 @@ mod disks;
 #[path = "recovery/forced.rs"]
 mod forced;
 mod harness;
+#[path = "recovery/signs.rs"]
+mod signs;
 #[path = "recovery/waits.rs"]
 mod waits;
 

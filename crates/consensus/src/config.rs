@@ -46,6 +46,7 @@ pub enum Bug {
     MusterPastRememberedEntry,
     ForceOfMajority,
     ForceOfOldMembers,
+    ForceOfRival,
     DismissBeforeCommit,
     JoinerCommitsItsAddition,
     GrowWithMembersBehind,

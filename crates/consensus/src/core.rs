@@ -22,6 +22,7 @@ pub struct Core {
     pub(crate) id: NodeId,
     pub(crate) nonce: u64,
     pub(crate) copied: bool,
+    pub(crate) put_back: bool,
     pub(crate) remembered: LogId,
     /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
     pub(crate) clock_agreed: bool,
@@ -75,7 +76,8 @@ pub(crate) enum Seat {
 impl Core {
     /// `now_ms` is any monotonic clock, the same one in every call.
     pub fn new(config: Config, boot: Boot, now_ms: u64) -> Self {
-        let Boot { id, nonce, term, log, applied, commit_mark, copied, remembered } = boot;
+        let Boot { id, nonce, term, log, applied, commit_mark, copied, put_back, remembered } =
+            boot;
         let term = term.max(log.last().term);
         let commit = applied.min(log.last_index);
         let marked = commit_mark.filter(|id| log.contains(*id)).map_or(0, |id| id.index);
@@ -85,6 +87,7 @@ impl Core {
             id,
             nonce,
             copied: copied || log.last() < remembered,
+            put_back,
             remembered,
             clock_agreed: true,
             heir: None,
@@ -165,7 +168,9 @@ impl Core {
             Body::Canvass { candidate, last, muster } => {
                 self.on_canvass(from, term, candidate, last, muster);
             }
-            Body::Vote { candidate, granted } => self.on_vote(from, term, candidate, granted),
+            Body::Vote { candidate, granted, stored } => {
+                self.on_vote(from, term, candidate, granted, stored)
+            }
             Body::Dismissed => self.retire(),
             Body::Heartbeat { .. } | Body::Roll { .. } if term < self.term => {
                 self.send(from, Body::Outdated)

@@ -4,18 +4,13 @@
 //! - An ordinary election needs a majority of trusted nodes, as in Raft.
 //! - A *muster* needs every member, trusted or not. Its rules are in `muster`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use forewarn_types::{LogId, Members, NodeId};
 
 use crate::core::{Core, Seat};
 use crate::message::{Answer, Body};
 use crate::{Force, Wait};
-
-/// A forced muster may have missed terms that were used. It skips
-/// at least this many, so that a node returning from the lost history cannot mistake new entries
-/// for its own, nor win an election with them.
-const TERM_LEAP: u64 = 1 << 24;
 
 /// Timeouts double with each election that brings no leader, so that slow disks can finish one.
 const DOUBLINGS_MAX: u32 = 2;
@@ -45,9 +40,11 @@ pub(crate) struct Poll {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Canvass {
-    votes: BTreeSet<NodeId>,
+    /// Each voter, and whether it has stored the term.
+    votes: BTreeMap<NodeId, bool>,
     /// The nonce of every other node that must vote. `None` in an ordinary election.
     muster: Option<BTreeMap<NodeId, u64>>,
+    began_ms: u64,
     expires_ms: u64,
 }
 
@@ -82,7 +79,6 @@ impl Core {
     pub(crate) fn time_out(&mut self) {
         self.following.leader = None;
         if let Seat::Canvassing(canvass) = &self.seat
-            && self.is_healthy()
             && (self.now_ms < canvass.expires_ms || !self.is_term_durable())
         {
             return self.ask_for_votes();
@@ -123,10 +119,7 @@ impl Core {
         {
             poll.stranger = Some(from);
         }
-        // A stalled disk could not store a vote, and a muster would wait for it for ever.
-        if self.is_healthy() {
-            self.send(from, Body::Answer(self.answer()));
-        }
+        self.send(from, Body::Answer(self.answer()));
     }
 
     pub(crate) fn on_answer(&mut self, from: NodeId, term: u64, answer: Answer) {
@@ -147,7 +140,7 @@ impl Core {
         let term = poll.highest_term + 1;
         let supports = |answer: &&Answer| {
             let counts = answer.trusted || planted!(self.config, RecoveringNodeVotes);
-            counts && !answer.led && answer.last <= self.log.last()
+            counts && !answer.unable && !answer.led && answer.last <= self.log.last()
         };
         let is_won = |voters: &Members| {
             let answers = voters.ids().filter_map(|id| poll.answers.get(&id));
@@ -160,7 +153,8 @@ impl Core {
         let Ok(Some(muster)) = self.possible_muster(poll) else { return };
         let since_ms = *self.campaign.patient_since_ms.get_or_insert(self.now_ms);
         if self.now_ms >= since_ms + muster.patience_ms {
-            let leap = if muster.forced { TERM_LEAP + self.draw(TERM_LEAP) } else { 0 };
+            let leap =
+                if muster.forced { Force::TERM_LEAP + self.draw(Force::TERM_LEAP) } else { 0 };
             self.canvass(term + leap, Some(muster.nonces));
         }
     }
@@ -172,14 +166,14 @@ impl Core {
 
     fn canvass(&mut self, term: u64, muster: Option<BTreeMap<NodeId, u64>>) {
         self.join_election(term);
-        let expires_ms = self.deadline_ms;
-        self.seat = Seat::Canvassing(Canvass { votes: BTreeSet::new(), muster, expires_ms });
+        let (votes, began_ms, expires_ms) = (BTreeMap::new(), self.now_ms, self.deadline_ms);
+        self.seat = Seat::Canvassing(Canvass { votes, muster, began_ms, expires_ms });
         self.ask_for_votes();
     }
 
     /// Repeated, since one lost message would otherwise end a muster.
     fn ask_for_votes(&mut self) {
-        let Seat::Canvassing(Canvass { votes, muster, expires_ms }) = self.seat.clone() else {
+        let Seat::Canvassing(Canvass { votes, muster, expires_ms, .. }) = self.seat.clone() else {
             return;
         };
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
@@ -189,7 +183,7 @@ impl Core {
         }
         let asked =
             muster.as_ref().map_or_else(|| self.others(), |it| it.keys().copied().collect());
-        for id in asked.into_iter().filter(|id| !votes.contains(id)) {
+        for id in asked.into_iter().filter(|id| votes.get(id) != Some(&true)) {
             let (last, muster) = (self.log.last(), muster.as_ref().map(|nonces| nonces[&id]));
             self.send(id, Body::Canvass { candidate: self.nonce, last, muster });
         }
@@ -211,15 +205,26 @@ impl Core {
         if entitled && term > self.term && last >= self.log.last() {
             self.join_election(term);
             self.following.voted_for = Some((from, candidate));
-        } else if term == self.term && self.following.voted_for == Some((from, candidate)) {
-            self.send_vote();
+        }
+        if term == self.term && self.following.voted_for == Some((from, candidate)) {
+            // A muster needs every member, and so cannot wait for a disk that is slow or full.
+            if self.is_term_durable() || muster.is_some() {
+                self.send_vote();
+            }
         } else if entitled {
             let granted = planted!(self.config, VoteTwice) && self.following.voted_for.is_some();
-            self.send(from, Body::Vote { candidate, granted });
+            self.send(from, Body::Vote { candidate, granted, stored: true });
         }
     }
 
-    pub(crate) fn on_vote(&mut self, from: NodeId, term: u64, candidate: u64, granted: bool) {
+    pub(crate) fn on_vote(
+        &mut self,
+        from: NodeId,
+        term: u64,
+        candidate: u64,
+        granted: bool,
+        stored: bool,
+    ) {
         let retry_ms = self.now_ms + self.backed_off(self.config.heartbeat_ms + self.turn_ms(0));
         let Seat::Canvassing(canvass) = &mut self.seat else { return };
         // An old disk can make a node stand twice in one term, with different logs.
@@ -231,12 +236,16 @@ impl Core {
             canvass.expires_ms = canvass.expires_ms.min(retry_ms);
             self.deadline_ms = self.deadline_ms.min(retry_ms);
         } else if term == self.term {
-            canvass.votes.insert(from);
+            *canvass.votes.entry(from).or_default() |= stored;
             self.count_votes();
         }
     }
 
     pub(crate) fn on_term_durable(&mut self) {
+        // The voters' disks may be as slow as this one.
+        if let Seat::Canvassing(canvass) = &mut self.seat {
+            canvass.expires_ms += self.now_ms - canvass.began_ms;
+        }
         if self.following.voted_for.is_some() {
             self.send_vote();
             self.await_leader();
@@ -245,16 +254,22 @@ impl Core {
     }
 
     fn send_vote(&mut self) {
-        if let Some((to, candidate)) = self.following.voted_for.filter(|_| self.is_term_durable()) {
-            self.send(to, Body::Vote { candidate, granted: true });
+        if let Some((to, candidate)) = self.following.voted_for {
+            self.send(to, Body::Vote { candidate, granted: true, stored: self.is_term_durable() });
         }
     }
 
     fn count_votes(&mut self) {
         let Seat::Canvassing(Canvass { votes, muster, .. }) = &self.seat else { return };
+        let has_stored = |id: &NodeId| *id == self.id || votes.get(id) == Some(&true);
+        let is_stored = |on: &Members| on.ids().filter(has_stored).count() >= on.majority();
         let won = match muster {
-            Some(nonces) => nonces.keys().all(|id| votes.contains(id)),
-            None => votes.len() + 1 >= self.log.voters().majority(),
+            // With the term on a majority, the next muster hears of it.
+            Some(nonces) => {
+                nonces.keys().all(|id| votes.contains_key(id))
+                    && (nonces.keys().all(has_stored) || self.quorums().all(is_stored))
+            }
+            None => is_stored(self.log.voters()),
         };
         if won && self.is_term_durable() {
             self.lead(&muster.clone().unwrap_or_default());
@@ -281,7 +296,8 @@ impl Core {
             emptied: self.is_emptied(),
             unused: self.term == 0,
             led: hears_leader || matches!(self.seat, Seat::Leading(_)),
-            copying: false,
+            unable: !self.is_healthy(),
+            put_back: self.put_back && !self.is_trusted(),
             member: self.log.voters().contains(self.id),
         }
     }

@@ -21,7 +21,7 @@ pub(crate) struct Following {
     pub leader_commit: u64,
     admission_index: Option<u64>,
     ack_due_to: Option<NodeId>,
-    /// The candidate and its nonce. The vote is not sent until the term is durable.
+    /// The candidate and its nonce. Only a muster hears of the vote before the term is durable.
     pub voted_for: Option<(NodeId, u64)>,
 }
 

@@ -22,6 +22,9 @@ pub struct Boot {
     /// It may lack what this node once promised, so a muster counts the disk as empty until the node
     /// is trusted again.
     pub copied: bool,
+    /// The node's folder is a copy, of any age. A muster counts the disk as empty, unless every
+    /// folder is a copy, as when a whole cluster has been moved.
+    pub put_back: bool,
     /// An entry that an earlier run saw commit, by a record that outlasts the log. A log that is worse
     /// counts as copied, and only a forced muster goes on if every log is.
     pub remembered: LogId,
@@ -170,19 +173,33 @@ pub struct Status {
 pub enum Wait {
     #[error(
         "the members {0:?} do not answer, and may hold the only copy of a receipted block. Start \
-         them, or name those that are gone for good in `forewarn resume --lost`"
+         them, or mend the network: if they are only cut off, they may be going on. Name only those \
+         that are stopped for good in `forewarn resume --lost`"
     )]
     Members(Vec<NodeId>),
     #[error(
-        "the members {0:?} are lost, and the rest are too few to commit. Start some of the lost \
-         ones on other machines, with their settings and keys and no data"
+        "the members {0:?} are lost, and the rest are too few to commit. Make sure that their \
+         machines are not running, or the chain would fork. Then start some of the lost ones on \
+         other machines, with their settings and keys and no data"
     )]
     NoMajority(Vec<NodeId>),
-    #[error("the members {0:?} are copying the chain, and the rest are too few to commit")]
-    Copying(Vec<NodeId>),
     #[error(
-        "the members {0:?} have lost their disks or their last writes, and may have held the only copy of a receipted \
-         block. To go on without it, name them in `forewarn resume --lost`"
+        "the members {0:?} are copying the chain, or their disks are full or hung, and the rest are \
+         too few to commit"
+    )]
+    Unable(Vec<NodeId>),
+    #[error("node {0} has the newest log, but is copying the chain, or its disk is full or hung")]
+    NewestUnable(NodeId),
+    #[error(
+        "the logs of nodes {newest} and {rival} end differently, and either may hold a receipted \
+         block that the other lacks. To choose, stop the nodes that hold the other end, and name \
+         them too in `forewarn resume --lost`"
+    )]
+    Rival { newest: NodeId, rival: NodeId },
+    #[error(
+        "the members {0:?} have lost their disks or their last writes, or were put back from \
+         copies, and may have held the only copy of a receipted block. \
+         To go on without it, name them in `forewarn resume --lost`"
     )]
     EmptyDisks(Vec<NodeId>),
     #[error(

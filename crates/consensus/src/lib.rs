@@ -72,8 +72,8 @@ pub use config::Config;
 pub use io::{
     Alarm, Boot, ChangeError, Event, FollowerStatus, LogWrite, Output, Role, Status, Wait,
 };
-pub use mend::{Claim, Piece, Route, Run};
+pub use mend::{Claim, Joint, Piece, Route, Run};
 pub use message::Message;
 pub use muster::Force;
 pub use shape::LogShape;
-pub use stand_in::StandIn;
+pub use stand_in::{Shown, StandIn};

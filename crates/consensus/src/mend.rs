@@ -5,9 +5,10 @@
 //! until the log is [as good again](Claim::is_met). Until then it is absent, and a muster waits.
 //!
 //! A term's entries all come from one leader's log. So two pieces that share a term agree on all
-//! before it, and that is how pieces from different disks are known to fit.
+//! before it, and that is how pieces from different disks are known to fit. Where the damage hides
+//! the end of a term, that is not enough, and the bytes must show which [`Joint`] is the true one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use forewarn_types::LogId;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
@@ -42,6 +43,14 @@ pub struct Route {
     pub kept: u64,
     /// These follow. Some piece holds each entry.
     pub runs: Vec<Run>,
+}
+
+/// Two entries of different terms that may have been neighbours in a damaged log. It is known to have
+/// held `next`, and some piece holds `last`. One that is shown to be true is a piece too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Joint {
+    pub last: LogId,
+    pub next: LogId,
 }
 
 /// The log that ends with some entry, as far as is known: the last index of each of its terms.
@@ -84,6 +93,12 @@ impl FromIterator<LogId> for Piece {
     }
 }
 
+impl From<Joint> for Piece {
+    fn from(Joint { last, next }: Joint) -> Self {
+        [last, next].into_iter().collect()
+    }
+}
+
 impl Claim {
     pub fn best(&self) -> LogId {
         self.last.max(self.committed)
@@ -122,6 +137,26 @@ impl Claim {
             let Route { kept, runs } = own.route(log, pieces);
             Route { kept: log.last_index, runs: if kept == log.last_index { runs } else { vec![] } }
         })
+    }
+
+    /// The joints that could close the first gap on the way back to the log as it was.
+    pub fn joints(&self, log: &LogShape, pieces: &[Piece]) -> BTreeSet<Joint> {
+        let own = Lineage::of(self.best(), pieces);
+        let Route { kept, runs } = own.route(log, pieces);
+        let last = |run: &Run| LogId { term: run.term, index: run.last };
+        let reached = runs.last().map_or_else(|| log.id_at(kept), last);
+        let all = || pieces.iter().flat_map(|piece| &piece.0);
+        let firsts = all().map(|run| LogId { term: run.term, index: run.first });
+        let Some(next) = firsts.filter(|id| *id > reached && own.holds(*id)).min() else {
+            return BTreeSet::new();
+        };
+        let joint = |run: &Run| {
+            let last = LogId { term: run.term, index: next.index - 1 };
+            let is_news =
+                run.holds(last) && last > reached && last.term < next.term && !own.holds(last);
+            is_news.then_some(Joint { last, next })
+        };
+        all().filter_map(joint).collect()
     }
 }
 
@@ -224,6 +259,19 @@ mod tests {
     fn an_entry_of_another_branch_does_not_fill_a_gap() {
         assert_eq!(mended("11.33", LogId::default(), &["111", "112"]), "11");
         assert_eq!(mended("11.33", LogId::default(), &["111", "1123"]), "11233");
+    }
+
+    #[test]
+    fn a_true_joint_closes_a_gap_at_the_end_of_a_term() {
+        let id = |term, index| LogId { term, index };
+        let mut pieces = ["1..33", "1111", "112", "11"].map(|it| ids(it).collect()).to_vec();
+        let (claim, log) = (Claim { last: id(3, 5), ..Claim::default() }, LogShape::default());
+        let joints = [1, 2].map(|term| Joint { last: id(term, 3), next: id(3, 4) });
+        assert_eq!(claim.joints(&log, &pieces), joints.into());
+        pieces.push(joints[1].into());
+        let terms = claim.route(&log, 0, &pieces).runs.into_iter().map(|it| (it.term, it.last));
+        assert_eq!(BTreeMap::from_iter(terms), [(1, 2), (2, 3), (3, 5)].into());
+        assert!(claim.joints(&log, &pieces).is_empty());
     }
 
     #[test]

@@ -61,6 +61,8 @@ pub(crate) enum Body {
     Vote {
         candidate: u64,
         granted: bool,
+        /// The term is durable there.
+        stored: bool,
     },
     /// Tells a deposed leader the term.
     Outdated,
@@ -111,8 +113,10 @@ pub(crate) struct Answer {
     pub led: bool,
     /// Its own log names it as a member, so it could lead.
     pub member: bool,
-    /// It is a stand-in, and can store nothing yet.
-    pub copying: bool,
+    /// It can store nothing for now: it is a stand-in, or its disk is full or hung.
+    pub unable: bool,
+    /// As [`Boot::put_back`](crate::Boot::put_back).
+    pub put_back: bool,
 }
 
 impl Message {
@@ -177,14 +181,17 @@ impl Wire for Message {
                 unused,
                 led,
                 member,
-                copying,
+                unable,
+                put_back,
             }) => {
                 out.push(7);
                 out.extend(nonce.to_le_bytes());
                 last.encode(out);
                 committed.encode(out);
                 remembered.encode(out);
-                out.extend([*trusted, *emptied, *unused, *led, *member, *copying].map(u8::from));
+                out.extend(
+                    [*trusted, *emptied, *unused, *led, *member, *unable, *put_back].map(u8::from),
+                );
             }
             Body::Canvass { candidate, last, muster } => {
                 out.push(8);
@@ -193,10 +200,10 @@ impl Wire for Message {
                 out.push(muster.is_some().into());
                 out.extend(muster.iter().flat_map(|nonce| nonce.to_le_bytes()));
             }
-            Body::Vote { candidate, granted } => {
+            Body::Vote { candidate, granted, stored } => {
                 out.push(9);
                 out.extend(candidate.to_le_bytes());
-                out.push((*granted).into());
+                out.extend([*granted, *stored].map(u8::from));
             }
             Body::Outdated => out.push(10),
             Body::Roll { call } => {
@@ -246,14 +253,19 @@ impl Wire for Message {
                 unused: reader.flag()?,
                 led: reader.flag()?,
                 member: reader.flag()?,
-                copying: reader.flag()?,
+                unable: reader.flag()?,
+                put_back: reader.flag()?,
             }),
             8 => Body::Canvass {
                 candidate: nonce(reader)?,
                 last: log_id(reader)?,
                 muster: option(reader, nonce)?,
             },
-            9 => Body::Vote { candidate: nonce(reader)?, granted: reader.flag()? },
+            9 => Body::Vote {
+                candidate: nonce(reader)?,
+                granted: reader.flag()?,
+                stored: reader.flag()?,
+            },
             10 => Body::Outdated,
             11 => Body::Roll { call: number(reader)? },
             12 => Body::Present { call: number(reader)? },

@@ -10,12 +10,13 @@
 //! out of date can be mustered only if every disk on it is old.
 //!
 //! A *forced* muster does without the members that the operator has named as lost, and no others.
-//! Every other log is then weighed, so only what none of them holds is given up.
+//! Every other log is then weighed, so only what none of them holds is given up. The lost may have
+//! committed the end of a log that is not the best, so between rival ends the operator chooses.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use forewarn_types::{Members, NodeId};
+use forewarn_types::{LogId, Members, NodeId};
 
 use crate::Wait;
 use crate::core::Core;
@@ -37,6 +38,16 @@ impl Force {
     /// The operator's command repeats the order for as long as it runs. One that was abandoned must
     /// not take effect later, when the lost may be on their way back.
     pub const LAPSE_MS: u64 = 5_000;
+
+    /// A forced muster may have missed terms that were used. It skips at least this many, so that a
+    /// node returning from the lost history cannot mistake new entries for its own, nor win an
+    /// election with them.
+    pub(crate) const TERM_LEAP: u64 = 1 << 24;
+
+    /// Whether a start was forced between these two terms.
+    pub fn came_between(earlier: u64, later: u64) -> bool {
+        later.saturating_sub(earlier) >= Self::TERM_LEAP
+    }
 
     /// Those that must be heard before anything is given up, if a log names `logged`.
     pub fn needs(&self, logged: impl IntoIterator<Item = NodeId>) -> BTreeSet<NodeId> {
@@ -90,10 +101,10 @@ impl Core {
     pub(crate) fn possible_muster(&self, poll: &Poll) -> Result<Option<Muster>, Wait> {
         let (Poll { answers, stranger, .. }, summoned) = (poll, self.polled());
         let present = || answers.iter().filter(|(id, _)| summoned.contains(id));
-        let those = |test: fn(&Answer) -> bool| -> Vec<NodeId> {
+        let those = |test: &dyn Fn(&Answer) -> bool| -> Vec<NodeId> {
             present().filter(|(_, answer)| test(answer)).map(|(id, _)| *id).collect()
         };
-        if !those(|answer| answer.led).is_empty() {
+        if !those(&|answer| answer.led).is_empty() {
             return Ok(None);
         }
         let (voters, force) = (self.log.voters(), self.forced_by());
@@ -112,13 +123,11 @@ impl Core {
         if absent.len() > absent_max {
             return Err(Wait::Members(absent));
         }
-        let trusted = those(|answer| answer.trusted).len();
+        let trusted = those(&|answer| answer.trusted).len();
         if !forced {
             // A first start finds every disk unused.
-            let empty = match self.log.last_index {
-                ..=1 => those(|answer| answer.emptied),
-                _ => those(|answer| answer.emptied || answer.unused),
-            };
+            let (has_run, is_moved) = (self.log.last_index > 1, present().all(|it| it.1.put_back));
+            let empty = those(&|it| it.emptied || it.unused && has_run || it.put_back && !is_moved);
             if empty.len() > minority {
                 return Err(Wait::EmptyDisks(empty));
             }
@@ -143,8 +152,9 @@ impl Core {
             }
         }
         // Only one node tries, because a single rival would split a vote that must be unanimous.
-        let best = present().max_by_key(|(id, it)| (it.last, it.member, Reverse(**id)));
+        let best = present().max_by_key(|(id, it)| (it.last, it.member, !it.unable, Reverse(**id)));
         match best {
+            Some((&id, answer)) if answer.unable => return Err(Wait::NewestUnable(id)),
             Some((&id, answer)) if forced && !answer.member => return Err(Wait::Stranger(id)),
             Some((&id, _)) if id == self.id => {}
             _ => return Ok(None),
@@ -152,16 +162,27 @@ impl Core {
         if present().filter(|(id, _)| voters.contains(**id)).count() < voters.majority() {
             return Err(Wait::NoMajority(lost));
         }
-        let copying = those(|answer| answer.copying);
+        let unable = those(&|answer| answer.unable);
         let can_commit = |of: &Members| {
-            present().filter(|(id, it)| of.contains(**id) && !it.copying).count() >= of.majority()
+            present().filter(|(id, it)| of.contains(**id) && !it.unable).count() >= of.majority()
         };
-        if !copying.is_empty() && !self.quorums().all(can_commit) {
-            return Err(Wait::Copying(copying));
+        if !unable.is_empty() && !self.quorums().all(can_commit) {
+            return Err(Wait::Unable(unable));
         }
         let other = present().find(|(_, answer)| !self.log.contains(answer.committed));
         if let Some((&node, answer)) = other {
             return Err(Wait::OtherHistory { node, index: answer.committed.index });
+        }
+        // An end of an earlier term than a committed entry is dead. Any other may have been committed
+        // under a later term, of which only the lost had entries.
+        let noted = present().map(|(_, it)| it.remembered).filter(|id| self.log.contains(*id));
+        let settled = noted.fold(self.log.id_at(self.known_commit()), LogId::max);
+        let is_rival = |it: &Answer| !self.log.contains(it.last) && it.last.term >= settled.term;
+        if let Some(&rival) = those(&is_rival).first()
+            && forced
+            && !planted!(self.config, ForceOfRival)
+        {
+            return Err(Wait::Rival { newest: self.id, rival });
         }
         // The operator's list may be as old as this log's.
         if let Some(node) = stranger.filter(|_| forced && !planted!(self.config, ForceOfOldMembers))

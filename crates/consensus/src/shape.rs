@@ -2,6 +2,8 @@
 
 use forewarn_types::{Entry, LogId, Members, Payload};
 
+use crate::Force;
+
 static NO_MEMBERS: Members = Members(Vec::new());
 
 /// Grows with elections and membership changes, not with entries. The default is an empty log.
@@ -70,6 +72,12 @@ impl LogShape {
     pub fn last_rosters(&self) -> Vec<Members> {
         let newest = self.members.last().map(|(_, members)| members);
         self.members_before_unsettled(0).into_iter().chain(newest).cloned().collect()
+    }
+
+    /// The first entry that the latest forced start made.
+    pub fn last_forced(&self) -> Option<LogId> {
+        let mut pairs = self.term_starts.windows(2);
+        pairs.rfind(|it| Force::came_between(it[0].term, it[1].term)).map(|it| it[1])
     }
 
     /// Index 0 names the empty prefix that all logs share.

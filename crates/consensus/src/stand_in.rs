@@ -1,21 +1,33 @@
-//! The vote of a node that has lost its disk, and is still copying the chain.
+//! The vote of a node that is still copying its store or its log.
 //!
-//! A muster needs every member, but from an empty disk it learns only that the node's last run is
-//! over. So a stand-in says that, and grants every muster its vote. It stores nothing, which is what an
-//! empty disk that was emptied again would do, and its node counts as an old disk until it has recovered.
+//! A muster needs every member, but from each it learns only how good its log is, and that its last
+//! run is over. A stand-in says both. It stores no term, and like any such voter it counts only
+//! beside a majority that does.
 
 use forewarn_types::LogId;
 
 use crate::Message;
 use crate::message::{Answer, Body};
 
-/// Only for a disk that shows no entry at all, and only until a [`Core`](crate::Core) starts on it.
+/// Only until a [`Core`](crate::Core) starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct StandIn {
     /// As [`Boot::nonce`](crate::Boot::nonce). The core gets another.
     pub nonce: u64,
     /// As [`Boot::remembered`](crate::Boot::remembered).
     pub remembered: LogId,
+    /// As [`Boot::put_back`](crate::Boot::put_back).
+    pub put_back: bool,
+}
+
+/// What a stand-in's disk shows at the moment. Its log meets its [`Claim`](crate::Claim).
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Shown {
+    pub term: u64,
+    pub last: LogId,
+    pub committed: LogId,
+    /// As [`Boot::copied`](crate::Boot::copied).
+    pub copied: bool,
 }
 
 impl StandIn {
@@ -29,25 +41,27 @@ impl StandIn {
         message.body == Body::Dismissed
     }
 
-    pub fn reply(&self, message: &Message) -> Option<Message> {
+    pub fn reply(&self, message: &Message, disk: Shown) -> Option<Message> {
         match message.body {
             Body::Poll { .. } => {
                 let answer = Answer {
                     nonce: self.nonce,
-                    last: LogId::default(),
-                    committed: LogId::default(),
+                    last: disk.last,
+                    committed: disk.committed,
                     remembered: self.remembered,
                     trusted: false,
-                    emptied: true,
-                    unused: true,
+                    emptied: disk.copied || disk.last.index == 0,
+                    unused: disk.term == 0,
                     led: false,
                     member: false,
-                    copying: true,
+                    unable: true,
+                    put_back: self.put_back,
                 };
-                Some(Message { term: 0, body: Body::Answer(answer) })
+                Some(Message { term: disk.term, body: Body::Answer(answer) })
             }
-            Body::Canvass { candidate, muster, .. } if muster == Some(self.nonce) => {
-                Some(Message { term: message.term, body: Body::Vote { candidate, granted: true } })
+            Body::Canvass { candidate, last, muster } if muster == Some(self.nonce) => {
+                let body = Body::Vote { candidate, granted: last >= disk.last, stored: false };
+                Some(Message { term: message.term, body })
             }
             _ => None,
         }

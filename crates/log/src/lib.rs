@@ -18,6 +18,7 @@
 #![forbid(unsafe_code)]
 
 mod catalog;
+mod cut;
 mod format;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;

@@ -6,6 +6,8 @@
 //! log/given-up-N/                  remains, and their commit mark, that an operator gave up
 //! ```
 
+mod traces;
+
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};

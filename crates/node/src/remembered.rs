@@ -3,9 +3,12 @@
 //! An old copy of `data/` looks like a clean restart, and a majority of them like a power cut. Beside
 //! this note such a log shows that it is old, and one note is enough to stop a muster that lacks its
 //! entry. A note that is stale, torn or missing only claims less.
+//!
+//! When the whole folder goes back, the note does too. So it also says when its own file was made, which
+//! no copy of the file can imitate.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{io, thread};
 
 use alloy_primitives::keccak256;
@@ -42,6 +45,15 @@ impl Remembered {
         if text.starts_with(&self.note(id)) { id } else { LogId::default() }
     }
 
+    /// Whether the note was written to another file than the one that it is in.
+    pub fn is_put_back(&self) -> bool {
+        let text = note_file::read(&self.path);
+        let line = text.split_inclusive('\n').nth(1).unwrap_or_default();
+        let noted = line.split(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0);
+        let is_sound = noted != 0 && line == self.line(format!("{noted:020}"));
+        is_sound && ![0, noted].contains(&self.birth_ns())
+    }
+
     /// For a node that has just caught up. What it remembered until now, the cluster either holds or
     /// was forced to give up.
     pub fn keep(self, log: LogReader, ledger: Ledger) {
@@ -69,12 +81,22 @@ impl Remembered {
 
     /// Always of one length.
     fn note(&self, LogId { term, index }: LogId) -> String {
-        let id = format!("{term:020} {index:020}");
-        format!("{id} {}\n", keccak256(format!("{id}{}", self.cluster)))
+        self.line(format!("{term:020} {index:020}"))
+    }
+
+    fn line(&self, numbers: String) -> String {
+        format!("{numbers} {}\n", keccak256(format!("{numbers}{}", self.cluster)))
+    }
+
+    /// In Unix time, or 0 if the file system does not say.
+    fn birth_ns(&self) -> u64 {
+        let birth = self.path.metadata().and_then(|file| file.created()).unwrap_or(UNIX_EPOCH);
+        birth.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as u64)
     }
 
     fn overwrite(&self, id: LogId, syncs: bool) -> io::Result<()> {
-        let file = note_file::overwrite(&self.path, &self.note(id))?;
+        let note = self.note(id) + &self.line(format!("{:020}", self.birth_ns()));
+        let file = note_file::overwrite(&self.path, &note)?;
         if syncs { file.sync_data() } else { Ok(()) }
     }
 }

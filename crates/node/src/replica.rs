@@ -45,14 +45,16 @@ impl Replica {
             history_blocks: config.history_blocks,
             ..Default::default()
         };
-        let (mut stand_in, removed) = (None, node.removed.clone());
-        let may_vote = move || !removed.load(Ordering::SeqCst);
-        let dismissed = node.clone();
-        let dismissed = move || dismissed.take_dismissal();
-        let remembered = node.remembered.recall();
-        let Opened { writer, reader, ledger, copied } = site.open(&options, || {
-            stand_in = Some(StandIn::start(peers, remembered, may_vote, dismissed))
-        })?;
+        let (remembered, put_back) = (node.remembered.recall(), node.remembered.is_put_back());
+        let past = forewarn_replication::Options { remembered, put_back, ..Default::default() };
+        let mut stand_in = None;
+        let Opened { writer, reader, ledger, copied } =
+            site.open(&options, remembered, |disk| {
+                let (removed, dismissed) = (node.removed.clone(), node.clone());
+                let shown = move || disk.shown().filter(|_| !removed.load(Ordering::SeqCst));
+                stand_in =
+                    Some(StandIn::start(peers, &past, shown, move || dismissed.take_dismissal()))
+            })?;
         drop(stand_in);
         let damaged = node.damaged.clone();
         site.keep_up(&ledger, &reader, move || {
@@ -67,7 +69,7 @@ impl Replica {
         let router = Router::start(peers.clone(), |link| {
             GatewayDriver::start(options, ledger.clone(), link)
         })?;
-        let options = forewarn_replication::Options { copied, remembered, ..Default::default() };
+        let options = forewarn_replication::Options { copied, ..past };
         #[cfg(feature = "planted-bugs")]
         let (options, writer) = (
             crate::planted::in_consensus(options),

@@ -33,6 +33,7 @@ mod pace;
 mod pool;
 mod protocol;
 mod serve;
+mod standing_in;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -53,6 +54,7 @@ pub use open::Opened;
 use parking_lot::Mutex;
 pub use protocol::Standing;
 pub use serve::Server;
+pub use standing_in::OpeningLog;
 
 /// One node's data folder, and the means to fill it.
 pub struct Site {
@@ -92,6 +94,14 @@ impl Site {
     /// See [`Opened::copied`].
     pub fn is_emptied(&self) -> bool {
         self.copied_mark().exists() || Log::garbled_mark(&self.folders.log).exists()
+    }
+
+    /// Records that the disk may lack what the node once promised, before a repair can hide that.
+    fn mark_emptied(&self) -> anyhow::Result<()> {
+        if !self.copied_mark().exists() {
+            self.disk.replace(self.copied_mark(), b"")?;
+        }
+        Ok(())
     }
 
     /// Lets [`Self::open`] give up damaged entries of which none but the lost could have a copy.

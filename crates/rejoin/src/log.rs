@@ -69,6 +69,8 @@ fn copy_described(
                     "entry {first} is committed here, but node {} has committed another",
                     donor.id
                 );
+                let newest = donor.pieces()?.iter().map(|piece| piece.last().term).max();
+                reader.keep_if_forced_out(first - 1, newest.unwrap_or(0))?;
                 writer.truncate_after(first - 1)?;
                 shape.truncate_after(first - 1);
             }

@@ -11,9 +11,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use forewarn_consensus::{Claim, Force, Piece, Route};
+use forewarn_block::Block;
+use forewarn_consensus::{Claim, Force, Joint, Piece, Route};
 use forewarn_log::{LogReader, LogWriter, Remains};
-use forewarn_types::{Entry, LogId, Members, NodeId};
+use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
 use metrics::counter;
 use parking_lot::RwLock;
 
@@ -74,6 +75,7 @@ impl<'a> Mender<'a> {
         let (end, force) = (self.reader.end(), self.site.forced_by());
         let absent = self.absent(sources, force.as_ref());
         if force.is_some() && absent.is_empty() {
+            self.site.mark_emptied()?;
             let kept = self.remains.write().give_up()?;
             let (index, block, kept) = (end.index, end.block, kept.display());
             tracing::error!(
@@ -165,8 +167,10 @@ impl<'a> Mender<'a> {
         let remains = self.remains.read();
         let mut pieces = remains.pieces();
         pieces.extend(sources.iter().flat_map(|it| &it.pieces).cloned());
+        let joined = self.join(claim, &remains, sources, &mut pieces);
         let Route { kept, runs } = claim.route(&self.reader.shape(), applied, &pieces);
         if kept < self.reader.end().index {
+            self.reader.keep_if_forced_out(kept, runs.last().map_or(0, |run| run.term))?;
             writer.truncate_after(kept)?;
         }
         let mut report = Report::new("mending the log", "entries", claim.best().index);
@@ -177,19 +181,47 @@ impl<'a> Mender<'a> {
                 let mut entries = fetch(&remains, sources, LogId { term: run.term, index })?;
                 entries.retain(|entry| run.holds(entry.id));
                 if entries.is_empty() {
-                    return Ok(());
+                    return joined;
                 }
                 writer.append(&entries).context("cannot write the mended log")?;
                 report.show(index);
             }
         }
-        Ok(())
+        if claim.is_met(&self.reader.shape()) { Ok(()) } else { joined }
+    }
+
+    /// Adds to `pieces` the joints that are true. Fails if a gap is left that one might close.
+    fn join(
+        &self,
+        claim: Claim,
+        remains: &Remains,
+        sources: &mut [Source],
+        pieces: &mut Vec<Piece>,
+    ) -> Result<()> {
+        'gaps: loop {
+            let mut outcome = Ok(());
+            for joint in claim.joints(&self.reader.shape(), pieces) {
+                match is_true(joint, remains, sources) {
+                    Ok(true) => {
+                        pieces.push(joint.into());
+                        continue 'gaps;
+                    }
+                    Ok(false) => {}
+                    Err(error) => outcome = Err(error),
+                }
+            }
+            return outcome;
+        }
     }
 }
 
 impl Source {
     fn log_end(&self) -> LogId {
         self.pieces.first().map(Piece::last).unwrap_or_default()
+    }
+
+    fn holds(&self, id: LogId) -> bool {
+        self.pieces.iter().any(|piece| piece.holds(id))
     }
 
     fn run(&mut self, first: LogId) -> Result<Vec<Entry>> {
@@ -202,9 +234,30 @@ impl Source {
     }
 }
 
+/// Whether a sound copy of the joint's `last` is the entry that was damaged.
+fn is_true(Joint { last, next }: Joint, remains: &Remains, sources: &mut [Source]) -> Result<bool> {
+    let Some(entry) = fetch(remains, sources, last)?.into_iter().next() else { return Ok(false) };
+    let traces = remains.traces(&entry, next)?.with_context(|| {
+        format!("the member that holds entry {} has not yet mended its log that far", next.index)
+    })?;
+    match (traces.matches, &entry.payload, traces.next_block) {
+        (Some(matches), ..) => Ok(matches),
+        (None, Payload::Block { bytes, .. }, Some(next)) => Ok(Block::follows(&next, bytes)?),
+        _ => {
+            let holders = sources.iter().filter(|it| it.holds(last)).map(|it| it.donor.id);
+            bail!(
+                "too little is left of entry {} to tell whether the members {:?} have a copy of it, \
+                 or a rival. To give up what follows it, stop this node, and move its data aside",
+                last.index,
+                Vec::from_iter(holders)
+            )
+        }
+    }
+}
+
 /// The entry `first`, and some that follow it. None if every holder has found its copy unsound.
 fn fetch(remains: &Remains, sources: &mut [Source], first: LogId) -> Result<Vec<Entry>> {
-    let holders = sources.iter_mut().filter(|it| it.pieces.iter().any(|it| it.holds(first)));
+    let holders = sources.iter_mut().filter(|it| it.holds(first));
     let mut outcome = Ok(Vec::new());
     for answer in [sound_run(remains, first)].into_iter().chain(holders.map(|it| it.run(first))) {
         match answer {

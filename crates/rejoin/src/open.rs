@@ -17,8 +17,8 @@ use forewarn_block::Genesis;
 use forewarn_ledger::{self as ledger, Ledger, decode_block, read_genesis};
 use forewarn_log::{Log, LogReader, LogWriter, Remains};
 use forewarn_store::{Checkpoint, Store};
-use forewarn_types::Niceness;
 use forewarn_types::wire::Wire;
+use forewarn_types::{LogId, Niceness};
 use parking_lot::RwLock;
 
 use crate::donor::{self, Donor, Turns};
@@ -28,7 +28,7 @@ use crate::pool::Pool;
 use crate::protocol::{Offer, Part, Standing};
 use crate::serve::serve_log;
 use crate::upkeep::ARCHIVING;
-use crate::{Report, Site, log};
+use crate::{OpeningLog, Report, Site, log};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A node this far behind copies the log from a follower, to spare the leader.
@@ -61,15 +61,23 @@ struct OwnStore {
 impl Site {
     /// Blocks until the data is whole, however long its peers take to appear. It fails only on
     /// what no peer can put right. The process may end at any point meanwhile.
-    /// `if_bare` is called first if the disk shows no entry at all.
-    pub fn open(&self, options: &ledger::Options, if_bare: impl FnOnce()) -> Result<Opened> {
+    /// `stand_in` is called before the first copy. `remembered` is an entry that the node once applied.
+    pub fn open(
+        &self,
+        options: &ledger::Options,
+        remembered: LogId,
+        stand_in: impl FnOnce(OpeningLog),
+    ) -> Result<Opened> {
         folder::remove_all(&self.offers())?;
         let survey = self.patiently(|| self.survey())?;
         let (mut writer, reader, remains) = self.patiently(|| self.open_log())?;
-        writer.set_segment_bytes(self.upkeep.segment.as_u64());
-        if reader.end().index.max(remains.claim().best().index).max(survey.applied()) == 0 {
-            if_bare();
+        // Judged now, since a log that has been mended or copied would no longer show it.
+        let reach = remains.claim().best().max(reader.shape().last());
+        if reach < remembered || reach.index < survey.applied() {
+            tracing::warn!("the log is older than what this node once applied");
+            self.patiently(|| self.mark_emptied())?;
         }
+        writer.set_segment_bytes(self.upkeep.segment.as_u64());
         let remains = Arc::new(RwLock::new(remains));
         let served = (reader.clone(), remains.clone());
         self.peers.serve(move |_, call| serve_log(&served.0, &served.1, call));
@@ -78,17 +86,28 @@ impl Site {
             self.wait_out(&error, &reader);
         }
         self.waiting.lock().take();
+        let unnoted = if remembered.index < survey.applied() { survey.applied() } else { 0 };
+        let (term, copied) = (writer.term(), self.is_emptied());
+        let mut stand_in =
+            Some((stand_in, OpeningLog { reader: reader.clone(), term, copied, unnoted }));
+        let mut begin_copying = || stand_in.take().map(|(start, log)| start(log));
         if let Some(applied) = survey.applied_if_whole(&reader)
             && let Some(donor) = donor::find(self, applied).into_iter().next()
             && self.is_far_behind(&donor)
-            && let Err(error) = self.fetch(donor, &survey, &mut writer, &reader)
+            // In a cold start, the others may be waiting for this very log.
+            && (donor.description.standing < Standing::Recovering
+                || donor.description.position.index > reader.end().index)
         {
-            tracing::warn!("the leader will have to send the log: {error:#}");
+            begin_copying();
+            if let Err(error) = self.fetch(donor, &survey, &mut writer, &reader) {
+                tracing::warn!("the leader will have to send the log: {error:#}");
+            }
         }
         let mut turns = Turns::default();
         loop {
             let survey = self.patiently(|| self.survey())?;
             let attempt = if survey.applied_if_whole(&reader).is_none() {
+                begin_copying();
                 let applied = survey.applied();
                 let fetch = |donor| self.fetch(donor, &survey, &mut writer, &reader);
                 match turns.take(self, applied, fetch) {
@@ -188,7 +207,7 @@ impl Site {
         let remains = Remains::open(&reader).context("cannot read the log's remains")?;
         if reader.end().index == 0 && remains.claim().last.index == 0 {
             tracing::warn!("there is no log: this node will copy its data from a peer");
-            self.disk.replace(self.copied_mark(), b"")?;
+            self.mark_emptied()?;
         }
         Ok((writer, reader, remains))
     }
@@ -207,6 +226,10 @@ impl Site {
     ) -> Result<()> {
         tracing::info!(donor = donor.id, block = donor.description.position.block, "copying");
         let applied = survey.applied();
+        // A folder that has never been used, in a cluster that has run.
+        if writer.term() == 0 && donor.description.position.index > reader.end().index {
+            self.mark_emptied()?;
+        }
         // Applying a byte of log takes longer than copying and checking a byte of store.
         let kept = survey.store.as_ref().filter(|store| {
             !self.is_far_behind(&donor) || donor.description.unapplied_bytes < store.bytes

@@ -52,6 +52,8 @@ pub struct Options {
     pub config: Config,
     /// The log is a peer's copy, and this node has not caught up since it was made.
     pub copied: bool,
+    /// As [`Boot::put_back`].
+    pub put_back: bool,
     /// See [`Boot::remembered`].
     pub remembered: LogId,
 }
@@ -81,6 +83,7 @@ impl Replication {
             applied: applied.index,
             commit_mark: reader.commit_mark(),
             copied: options.copied,
+            put_back: options.put_back,
             remembered: options.remembered,
         };
         let core = Core::new(options.config, boot, 0);

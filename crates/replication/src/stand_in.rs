@@ -4,10 +4,11 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
-use forewarn_consensus::{self as consensus, Message};
+use forewarn_consensus::{self as consensus, Message, Shown};
 use forewarn_peers::{Channel, Incoming, Peers};
-use forewarn_types::LogId;
 use forewarn_types::wire::Wire;
+
+use crate::Options;
 
 const ASKING_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -15,23 +16,27 @@ const ASKING_INTERVAL: Duration = Duration::from_millis(500);
 pub struct StandIn(Arc<Peers>);
 
 impl StandIn {
-    /// It is silent while `may_vote` is false, and calls `dismissed` if its node has been removed.
+    /// It is silent while `shown` gives nothing, and calls `dismissed` if its node has been removed.
     pub fn start(
         peers: &Peers,
-        remembered: LogId,
-        may_vote: impl Fn() -> bool + Send + Sync + 'static,
+        Options { remembered, put_back, .. }: &Options,
+        shown: impl Fn() -> Option<Shown> + Send + Sync + 'static,
         dismissed: impl Fn() + Send + Sync + 'static,
     ) -> Self {
-        let (voter, links) =
-            (consensus::StandIn { nonce: rand::random(), remembered }, Arc::new(peers.clone()));
+        let voter = consensus::StandIn {
+            nonce: rand::random(),
+            remembered: *remembered,
+            put_back: *put_back,
+        };
+        let links = Arc::new(peers.clone());
         let (while_alive, asker) = (Arc::downgrade(&links), Arc::downgrade(&links));
         peers.on(Channel::Control, move |from, incoming| {
             let Incoming::Message(bytes) = incoming else { return };
             let Ok(message) = Message::from_bytes(&bytes) else { return };
             if consensus::StandIn::is_dismissed_by(&message) {
                 dismissed();
-            } else if let Some(reply) = voter.reply(&message)
-                && let Some(peers) = while_alive.upgrade().filter(|_| may_vote())
+            } else if let Some(reply) = shown().and_then(|disk| voter.reply(&message, disk))
+                && let Some(peers) = while_alive.upgrade()
             {
                 peers.send(from, Channel::Control, reply.to_bytes());
             }

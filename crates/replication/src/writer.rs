@@ -83,7 +83,9 @@ impl Driver {
                 let started = Instant::now();
                 match &group.write {
                     LogWrite::Term(term) => log.set_term(*term),
-                    LogWrite::TruncateAfter(index) => log.truncate_after(*index),
+                    LogWrite::TruncateAfter(index) => (self.log)
+                        .keep_if_forced_out(*index, log.term())
+                        .and_then(|()| log.truncate_after(*index)),
                     LogWrite::Append(entries) => log.append(entries),
                 }
                 .inspect(|()| durations.record(started.elapsed()))

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use forewarn_consensus::{LogShape, LogWrite};
+use forewarn_consensus::{LogShape, LogWrite, Shown};
 use forewarn_types::{Entry, LogId};
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -32,6 +32,13 @@ impl Image {
         let mut shape = LogShape::default();
         self.log.iter().for_each(|entry| shape.push(entry));
         shape
+    }
+
+    pub fn shown(&self) -> Shown {
+        let last = self.log.last().map(|entry| entry.id).unwrap_or_default();
+        let committed = self.commit_mark.filter(|mark| self.copy_of(*mark).is_some());
+        let (term, committed) = (self.term.max(last.term), committed.unwrap_or_default());
+        Shown { term, last, committed, copied: self.copied }
     }
 
     pub fn apply(&mut self, write: &LogWrite) {

@@ -151,6 +151,7 @@ impl Cluster {
             applied: 0,
             commit_mark: None,
             copied: false,
+            put_back: false,
             remembered: LogId::default(),
         };
         let core = Core::new(self.config.clone(), boot, 0);
@@ -234,6 +235,15 @@ impl Cluster {
                     state.restart(self, id, |disk| *disk = Image::default());
                 }
             }
+            // And chooses the side that has the receipts.
+            if let Some(Wait::Rival { newest, rival }) =
+                state.nodes[usize::from(id)].core.status().waiting
+            {
+                let log = &state.nodes[usize::from(newest)].disk.shape();
+                let loser =
+                    if state.committed.iter().all(|id| log.contains(*id)) { rival } else { newest };
+                state.restart(self, loser, |disk| *disk = Image::default());
+            }
             let settled = |node: &Arc<Node>| {
                 node.gone || node.announced > before && node.role() != Role::Recovering
             };
@@ -302,8 +312,10 @@ impl State {
             for (from, to, message) in std::mem::take(&mut wave) {
                 let Node { copying, nonce, .. } = *self.nodes[usize::from(to)];
                 if copying {
-                    let stand_in = StandIn { nonce, remembered: LogId::default() };
-                    wave.extend(stand_in.reply(&message).map(|it| (to, from, it)));
+                    let stand_in = StandIn { nonce, remembered: LogId::default(), put_back: false };
+                    wave.extend(
+                        stand_in.reply(&message, Default::default()).map(|it| (to, from, it)),
+                    );
                 } else if self.broken.is_none() {
                     self.feed(to, &mut wave, |core| core.receive(0, from, message));
                 }

@@ -94,7 +94,9 @@ impl World {
                 self.boot(id);
             }
             (Input::Message { from, bytes }, Some(stand_in)) => {
-                let reply = stand_in.reply(&Message::from_bytes(bytes).expect("a core encoded it"));
+                let message = Message::from_bytes(bytes).expect("a core encoded it");
+                let reply =
+                    stand_in.reply(&message, self.nodes[usize::from(id)].disk.durable.shown());
                 reply.iter().for_each(|reply| self.send(id, *from, reply));
             }
             _ => {}

@@ -287,6 +287,13 @@ impl Storm {
             let gap_ms = *gap_ms.choose(&mut world.rng).expect("there are options");
             world.run_for(if world.leader().is_none() { gap_ms } else { 0 })?;
         }
+        if world
+            .run_until(SETTLE_MS_MAX, |it| it.leader().is_some() || it.waits_for_a_side())?
+            .is_some()
+            && world.waits_for_a_side()
+        {
+            world.choose_a_side();
+        }
         let settled = world.settle(world.setup.consensus.forced_patience_ms + SETTLE_MS_MAX);
         match settled {
             Err(Violation { promise: Promise::Live, .. }) if is_hopeless => {

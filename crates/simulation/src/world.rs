@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use forewarn_consensus::{
-    Alarm, Boot, Config, Core, Event, Force, LogWrite, Role, StandIn, Status,
+    Alarm, Boot, Config, Core, Event, Force, LogWrite, Role, StandIn, Status, Wait,
 };
 use forewarn_pipeline::planted::PLANTED;
 use forewarn_replication::apply::{Applier, Herald, Mailbox};
@@ -27,6 +27,8 @@ pub struct Setup {
     pub block_gap_ms_max: u64,
     /// An empty disk copies the chain for up to this long, and has only a stand-in meanwhile.
     pub copy_ms_max: u64,
+    /// Whether some disks that have a log do so too, as if they had lost their stores.
+    pub copies_stores: bool,
     /// Whether nodes keep their notes when their disks go back. Without them the rules have less to go by.
     pub remembers: bool,
     pub load: Load,
@@ -45,6 +47,7 @@ impl Setup {
             spares: 0,
             block_gap_ms_max: 20,
             copy_ms_max: 0,
+            copies_stores: false,
             remembers: false,
             load: Load::LIGHT,
             consensus,
@@ -197,13 +200,42 @@ impl World {
         }
     }
 
+    /// The operator answers a [`Wait::Rival`], by the receipts that the clients hold. The nodes of the
+    /// other side lose their ends.
+    pub fn choose_a_side(&mut self) {
+        let committed = Vec::from_iter(self.history.entries().cloned());
+        let logs = self.ids().filter(|&id| self.is_up(id)).map(|id| self.backup(id).log);
+        let chosen = logs
+            .filter(|log| log.starts_with(&committed))
+            .max_by_key(|it| it.last().map(|it| it.id));
+        let Some(chosen) = chosen else { return };
+        for id in self.ids() {
+            let mut disk = self.backup(id);
+            let shared = disk.log.iter().zip(&chosen).take_while(|(own, it)| own == it).count();
+            if self.is_up(id) && shared < disk.log.len() {
+                disk.cut_after(shared as u64);
+                self.restore(id, disk);
+                self.boot(id);
+            }
+        }
+    }
+
+    pub fn waits_for_a_side(&self) -> bool {
+        self.ids()
+            .any(|id| matches!(self.status(id).and_then(|it| it.waiting), Some(Wait::Rival { .. })))
+    }
+
     pub fn start(&mut self, id: NodeId) {
         let node = &self.nodes[usize::from(id)];
-        let is_bare = node.disk.durable.log.is_empty() && node.disk.durable.is_whole();
-        if !is_bare || self.setup.copy_ms_max == 0 || node.process.is_some() || node.removed {
+        let (disk, is_idle) = (&node.disk.durable, node.process.is_none() && !node.removed);
+        let lacks_store = self.setup.copies_stores && disk.log.len().is_multiple_of(3);
+        let copies =
+            (disk.log.is_empty() || lacks_store) && disk.is_whole() && !self.mending.contains(&id);
+        if !copies || self.setup.copy_ms_max == 0 || !is_idle {
             self.boot(id);
         } else if !self.copying.contains_key(&id) {
-            let stand_in = StandIn { nonce: self.rng.random(), remembered: node.remembered };
+            let stand_in =
+                StandIn { nonce: self.rng.random(), remembered: node.remembered, put_back: false };
             self.copying.insert(id, stand_in);
             let at_ms = self.now_ms + self.rng.random_range(0..=self.setup.copy_ms_max);
             self.schedule(at_ms, id, Input::Copied(stand_in));
@@ -231,6 +263,7 @@ impl World {
             applied,
             commit_mark: image.commit_mark,
             copied: image.copied,
+            put_back: false,
             remembered: node.remembered,
         };
         // Its replica is in memory, so it applies from the first entry.

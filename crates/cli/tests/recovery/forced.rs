@@ -71,3 +71,86 @@ fn the_order_reaches_a_node_that_asks_for_it_while_the_rest_go_on() {
     assert!(cluster.data(id).join("log/given-up-1").is_dir());
     cluster.check();
 }
+
+/// Nodes 3 and 4 hold the last entry of one term, and only node 2 holds the next term.
+fn lose_the_end_of_a_term(ends_in_a_blank: bool, harm: impl Fn(&mut [u8])) -> Cluster {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(3);
+    cluster.kill(0..5);
+    let mut last = cluster.log(0).shape().id_at(cluster.index_of(0, 2));
+    for id in 0..5 {
+        // Any entry after that block is an idle one.
+        fs::remove_file(cluster.data(id).join("log/committed")).unwrap();
+        fs::write(cluster.note(id), "").unwrap();
+        cluster.writer(id).truncate_after(last.index).unwrap();
+    }
+    if ends_in_a_blank {
+        last.index += 1;
+        let blank = [Entry { id: last, payload: Payload::Blank }];
+        (0..5).for_each(|id| cluster.writer(id).append(&blank).unwrap());
+    }
+    for id in 3..5 {
+        succeeds(Command::new("cp").arg("-a").args([cluster.data(id), cluster.saved(id)]));
+    }
+    cluster.run(0..5);
+    cluster.check();
+    cluster.pay(5);
+    cluster.kill(0..5);
+    (3..5).for_each(|id| cluster.roll_back(id));
+    (0..2).for_each(|id| fs::remove_dir_all(cluster.data(id)).unwrap());
+    cluster.harm(2, &[last.index], harm);
+    cluster.run(0..5);
+    cluster
+}
+
+#[test]
+fn a_flipped_bit_in_the_last_block_of_a_term_is_mended() {
+    lose_the_end_of_a_term(false, |record| *record.last_mut().unwrap() ^= 1).check();
+}
+
+#[test]
+fn a_flipped_bit_in_the_header_of_a_blank_that_ends_a_term_is_mended() {
+    lose_the_end_of_a_term(true, |record| record[0] ^= 1).check();
+}
+
+#[test]
+fn the_last_block_of_a_term_is_known_by_its_child_when_nothing_is_left_of_it() {
+    lose_the_end_of_a_term(false, |record| record.fill(0)).check();
+}
+
+#[test]
+fn a_term_is_not_given_up_for_an_entry_that_others_may_hold() {
+    let cluster = lose_the_end_of_a_term(true, |record| record.fill(0));
+    cluster.await_alarm(2, "whether the members [");
+    assert!(fails(&mut cluster.nodes.command(&["resume", "--lost", "2"])).contains("resuming"));
+    assert!(!cluster.data(2).join("log/given-up-1").exists());
+}
+
+/// The disks are as after a block of one term has committed two terms later. Node 1 holds the block, and
+/// node 2 the first entry of the term between. Only the lost knew of the commit.
+#[test]
+fn the_operator_chooses_between_rival_ends_and_the_other_is_kept() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(3);
+    cluster.kill(0..5);
+    let LogId { term, index } = cluster.log(1).shape().id_at(cluster.index_of(1, 2));
+    for id in 1..5 {
+        fs::remove_file(cluster.data(id).join("log/committed")).unwrap();
+        fs::remove_file(cluster.note(id)).unwrap();
+        cluster.writer(id).truncate_after(index - u64::from(id != 1)).unwrap();
+    }
+    let rival = Entry { id: LogId { term: term + 1, index }, payload: Payload::Blank };
+    cluster.writer(2).append(&[rival]).unwrap();
+    (3..5).for_each(|id| fs::remove_dir_all(cluster.data(id)).unwrap());
+    cluster.run(1..5);
+    let refusal = fails(&mut cluster.nodes.command(&["resume", "--lost", "0,3,4"]));
+    assert!(refusal.contains("the logs of nodes 2 and 1 end differently"), "{refusal}");
+    cluster.assert_stopped();
+
+    cluster.kill([2]);
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", "0,2,3,4"]));
+    cluster.run([2]);
+    cluster.check();
+    let cut = cluster.data(2).join(format!("log/given-up-{}-{index}.cut", term + 1));
+    assert!(fs::read(cut).unwrap().len() > disks::HEADER_BYTES);
+}

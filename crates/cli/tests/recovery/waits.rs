@@ -69,3 +69,53 @@ fn a_start_that_cannot_write_waits_for_room() {
     cluster.set_full(id, false);
     cluster.check();
 }
+
+#[test]
+fn a_cold_start_does_not_wait_for_room_on_one_disk() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(3);
+    cluster.kill([0]);
+    cluster.pay(1);
+    cluster.kill(1..5);
+    cluster.run([0]);
+    cluster.await_alarm(0, "do not answer");
+    cluster.set_full(0, true);
+    cluster.run(1..5);
+    (1..5).for_each(|id| cluster.nodes.wait_until_serving(id));
+    cluster.set_full(0, false);
+    cluster.check();
+}
+
+#[test]
+fn a_cold_start_does_not_wait_while_a_node_with_a_whole_log_copies_a_store() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(3);
+    cluster.kill([0]);
+    cluster.pay(1);
+    cluster.kill(1..5);
+    fs::remove_file(cluster.data(0).join("store/manifest")).unwrap();
+    // No copy can be finished while this is in the way.
+    fs::write(cluster.data(0).join("rejoin"), "").unwrap();
+    cluster.run(0..5);
+    (1..5).for_each(|id| cluster.nodes.wait_until_serving(id));
+    fs::remove_file(cluster.data(0).join("rejoin")).unwrap();
+    cluster.check();
+}
+
+#[test]
+fn a_node_that_copies_a_store_is_waited_for_if_only_its_log_has_the_last_blocks() {
+    let mut cluster = Cluster::start(5);
+    (0..2).for_each(|id| cluster.save(id));
+    cluster.kill(3..5);
+    cluster.pay(5);
+    cluster.kill(0..3);
+    (0..2).for_each(|id| cluster.roll_back(id));
+    fs::write(cluster.note(2), "").unwrap();
+    fs::remove_file(cluster.data(2).join("store/manifest")).unwrap();
+    fs::write(cluster.data(2).join("rejoin"), "").unwrap();
+    cluster.run(0..5);
+    cluster.await_alarm(4, "node 2 has the newest log");
+    cluster.assert_stopped();
+    fs::remove_file(cluster.data(2).join("rejoin")).unwrap();
+    cluster.check();
+}

@@ -2,7 +2,7 @@
 //! committed entry once the rule that it is about is taken away.
 
 use forewarn_consensus::{Bug, ChangeError, Force, Wait};
-use forewarn_types::NodeId;
+use forewarn_types::{Entry, LogId, NodeId, Payload};
 
 use crate::checkers::{Checked, Promise, Violation};
 use crate::disk::Image;
@@ -282,6 +282,44 @@ fn a_forced_start_waits_for_every_member_that_is_not_named() {
         (2..5).for_each(|id| world.start(id));
         world.settle(5_000).map(drop)
     });
+}
+
+/// The disks are as after an entry has committed two terms later, and only the lost knew that.
+#[test]
+fn a_forced_start_does_not_choose_between_rival_ends() {
+    needs_its_rule(Bug::ForceOfRival, 5, |world| {
+        relapse(world, &[], 0, |_| Ok(()))?;
+        let mut disk = Image { commit_mark: None, applied: 0, ..world.backup(0) };
+        disk.cut_after(world.committed());
+        world.restore(1, disk.clone());
+        let LogId { term, index } = disk.log.pop().expect("it has run").id;
+        disk.log.push(Entry { id: LogId { term: term + 1, index }, payload: Payload::Blank });
+        world.restore(2, disk);
+        world.restore(3, Image::default());
+        world.force_without(&[0, 3, 4]);
+        (1..4).for_each(|id| world.start(id));
+        world.run_for(60_000)?;
+        let waiting = world.status(2).expect("it runs").waiting;
+        assert_eq!(waiting, Some(Wait::Rival { newest: 2, rival: 1 }));
+        world.choose_a_side();
+        world.settle(5_000).map(drop)
+    });
+}
+
+#[test]
+fn a_cold_start_does_not_wait_for_disks_that_store_nothing() -> Checked {
+    let mut world = World::new(Setup::nine(0));
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    relapse(&mut world, &[], 0, |_| Ok(()))?;
+    // All logs are equal, so the first to stand is among the four.
+    let disk = world.backup(0);
+    world.ids().for_each(|id| world.restore(id, disk.clone()));
+    world.ids().for_each(|id| world.start(id));
+    (0..4).for_each(|id| world.stall_disk(id, 60_000, id % 2 == 1));
+    let committed = world.committed();
+    world.run_until(10_000, |world| world.committed() > committed + 5)?.expect("it goes on");
+    Ok(())
 }
 
 /// All five holders go back, and only one of them keeps its note.

@@ -37,6 +37,16 @@ fn lost_nodes_that_return_with_entries_that_were_given_up_change_nothing() {
 }
 
 #[test]
+fn stand_ins_for_disks_that_have_a_log_lose_nothing() {
+    check_seeds(|seed, trace| {
+        let run = [run, run_forced][seed as usize % 2];
+        run(seed, |it: &mut Setup| {
+            (it.trace, it.copies_stores, it.copy_ms_max) = (trace, true, 1_500)
+        })
+    });
+}
+
+#[test]
 fn notes_that_outlast_their_disks_stop_no_cluster_that_may_go_on() {
     check_seeds(|seed, trace| {
         let run = [run, run_forced][seed as usize % 2];

@@ -1,0 +1,132 @@
+//! A disk that shows itself to be old counts as such, whatever is copied onto it.
+
+use forewarn_config::ByteSize;
+
+use super::*;
+
+const LOST: &str = "the members [0, 1, 2] have lost their disks";
+
+/// Nodes 0 to 2 go back to before a chain of several segments, and only they held its end.
+fn go_far_back(keeps_notes: bool) {
+    let mut cluster = Cluster::create(5);
+    for id in 0..5 {
+        let folder = NodeFolder::new(cluster.nodes.node_dir(id));
+        let mut config = folder.load_config().unwrap();
+        config.upkeep.segment = ByteSize::kib(4);
+        folder.save_config(&config).unwrap();
+        if !keeps_notes {
+            succeeds(Command::new("cp").arg("-a").args([cluster.data(id), cluster.saved(id)]));
+        }
+    }
+    cluster.run(0..5);
+    cluster.check();
+    (0..3).filter(|_| keeps_notes).for_each(|id| cluster.save(id));
+    cluster.pay(60);
+    let notes = [0, 1, 2].map(|id| fs::read(cluster.note(id)).unwrap());
+    cluster.pay(1);
+    cluster.kill(3..5);
+    cluster.pay(1);
+    cluster.kill(0..3);
+    (3..5).for_each(|id| cluster.flush_store(id));
+    for (id, note) in (0..).zip(notes) {
+        cluster.roll_back(id);
+        if keeps_notes {
+            fs::write(cluster.note(id), note).unwrap();
+        }
+    }
+    for _ in 0..2 {
+        cluster.run(3..5);
+        (3..5).for_each(|id| cluster.await_alarm(id, "do not answer"));
+        cluster.run(0..3);
+        (0..5).for_each(|id| cluster.await_alarm(id, LOST));
+        cluster.assert_stopped();
+        cluster.kill(0..5);
+    }
+}
+
+#[test]
+fn unused_disks_do_not_pass_for_sound_once_they_have_copied_a_log() {
+    go_far_back(false);
+}
+
+#[test]
+fn disks_that_are_older_than_their_notes_do_not_pass_for_sound_once_they_have_copied_a_log() {
+    go_far_back(true);
+}
+
+impl Cluster {
+    fn copy_folder(&self, id: u8) {
+        succeeds(Command::new("cp").arg("-a").args([self.nodes.node_dir(id), self.saved(id)]));
+    }
+
+    fn put_folder_back(&self, id: u8) {
+        fs::remove_dir_all(self.nodes.node_dir(id)).unwrap();
+        fs::rename(self.saved(id), self.nodes.node_dir(id)).unwrap();
+    }
+
+    /// A note has its file's age from the second time that it is written.
+    fn start_with_dated_notes() -> Self {
+        let mut cluster = Self::start(5);
+        (0..2).for_each(|_| cluster.pay(1));
+        cluster
+    }
+}
+
+#[test]
+fn folders_from_copies_and_an_empty_disk_that_make_a_majority_wait() {
+    let mut cluster = Cluster::start_with_dated_notes();
+    cluster.kill(0..5);
+    (0..2).for_each(|id| cluster.copy_folder(id));
+    cluster.run(0..5);
+    cluster.check();
+    cluster.kill(3..5);
+    cluster.pay(5);
+    cluster.kill(0..3);
+    (0..2).for_each(|id| cluster.put_folder_back(id));
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    fs::remove_file(cluster.note(2)).unwrap();
+    cluster.run(0..5);
+    cluster.await_alarm(4, LOST);
+    cluster.assert_stopped();
+}
+
+#[test]
+fn a_cluster_starts_by_itself_when_a_minority_of_its_folders_or_all_have_been_moved() {
+    let mut cluster = Cluster::start_with_dated_notes();
+    for moved in [0..2, 2..4, 0..5] {
+        cluster.kill(0..5);
+        moved.for_each(|id| {
+            cluster.copy_folder(id);
+            cluster.put_folder_back(id);
+        });
+        cluster.run(0..5);
+        cluster.check();
+        cluster.pay(1);
+    }
+}
+
+/// A snapshot of a volume keeps its files' ages. These disks are the same as after a power cut at the
+/// time of the snapshots, with one disk replaced.
+#[test]
+#[should_panic(expected = "known bug L18")]
+fn snapshots_and_an_empty_disk_that_make_a_majority_wait() {
+    let mut cluster = Cluster::start_with_dated_notes();
+    let notes = [0, 1].map(|id| fs::read(cluster.note(id)).unwrap());
+    (0..2).for_each(|id| cluster.save(id));
+    cluster.kill(3..5);
+    cluster.pay(5);
+    cluster.kill(0..3);
+    for (id, note) in (0..).zip(notes) {
+        cluster.roll_back_data(id);
+        fs::write(cluster.note(id), note).unwrap();
+    }
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    fs::remove_file(cluster.note(2)).unwrap();
+    cluster.run(0..5);
+    let has_started = eventually("it starts, or says why not", || {
+        let status = cluster.nodes.client(4).try_call("forewarn_status", json!([])).ok()?;
+        let waits = status["alarm"].as_str().is_some_and(|alarm| alarm.contains(LOST));
+        (waits || status["role"] != "recovering").then_some(!waits)
+    });
+    assert!(!has_started, "known bug L18: the cluster started without receipted blocks");
+}

@@ -1,0 +1,20 @@
+# L17: a forced start took a rival branch, and kept no copy of what it cut
+
+Status: fixed
+
+**Found by** the project's own argument, and shown by the tester of known bugs. A block committed two terms after it was made. Of the survivors one held it, and one a blank of the term between. The forced start took the later term, and cut the block.
+
+**Cause.** The best log holds every committed entry only if a holder of the committing term is heard. A forced start may hear none.
+
+**Fix.** No rule can choose, since the same disks arise when nothing committed. So the forced start waits, names both nodes, and the operator stops and names one side. An end is not a rival if an entry of a later term is
+known to be committed, which is the usual case of a deposed leader. The rule does not ask whether the lost are a majority, since old disks may make up the rest.
+
+- Entries that give way to a forced history are first written to `data/log/given-up-TERM-INDEX.cut`, whether a leader, a copy or mending replaces them.
+- `resume --lost` names the last block that it kept.
+- A minority that is only cut off gave the same advice as one whose peers are dead. It cannot tell them apart, so its alarms now say what the operator must make sure of, and that the chain forks otherwise.
+
+**Tests.** `the_operator_chooses_between_rival_ends_and_the_other_is_kept`, in `crates/cli/tests/recovery/forced.rs`, fails on 0.3.0. The old rule is the planted bug `ForceOfRival`, which a story of the simulation catches. The script exits 0, with the cluster waiting.
+
+Storms now also end with the loss of a whole majority, or all but one of it, and the lost nodes then return (`simulation/src/storm/loss.rs`). One that knew of a commit that was given up must stop, and the rest must go on.
+
+**Cost.** A forced start within about a second of an election may need the operator's choice.

@@ -1,0 +1,33 @@
+# L18: four old folders and one empty disk started without receipted blocks
+
+Status: partly fixed
+
+**Found by** the project's own argument, and shown by the tester of known bugs: 50 of 50 receipts were lost, with no alarm. That is five faults, so the cluster may stop, but it may not lose.
+
+**Cause.** A folder that goes back whole takes its `remembered` file along, and so looked like one that had only restarted.
+
+**Fix.** That file now also says when it was itself made. No copy of a file has its original's time of birth, so a folder that was put back file by file shows it, and a muster counts it with the empty disks.
+A minority of them stops nothing. If every folder is a copy the cluster starts as before, since that is how a stopped cluster is moved or cloned. The inode's number was the other candidate, but ext4 reuses it at once.
+The time of the last change would also catch a copy over the old file, but `chown` moves it, which some platforms do at every start.
+
+**Tried and dropped:** waiting when no log reaches past an unreadable write. We stopped nine simulated nodes at 500 instants, with syncs of 1 to 2 ms, and counted those at which a write was under way that no disk had finished:
+
+| Blocks a second | Such instants |
+|---|---|
+| 1,000 | 475 |
+| 100 | 42 |
+| 4 | 4 |
+
+So nearly every power cut under load would need an operator, on any disk that leaves a torn write unreadable and not just short. That case is tolerated, and must resume by itself.
+
+**What remains.** Each of these leaves on every disk the same bytes, and the same times of birth, as a case that must start:
+
+| Old disks that make a majority, alone or with empty or torn ones | Are the same as |
+|---|---|
+| Snapshots of whole volumes, or copies written over the old files | A power cut at the instant of the snapshot, beside new disks or a torn write |
+| Copies of folders that an earlier release last wrote, such as the five founders of a cluster that it grew to eleven | The upgrade of that cluster, at that instant |
+| Copies of every member's folder | A move of the cluster at that instant |
+
+**Tests.** `folders_from_copies_and_an_empty_disk_that_make_a_majority_wait`, in `crates/cli/tests/recovery/signs.rs`, fails on 0.3.0. Another shows that moved folders start. `snapshots_and_an_empty_disk_that_make_a_majority_wait` is expected to fail, for what remains. Both modes of the script exit 0.
+
+**Cost.** `remembered` has a second line, which earlier releases ignore. Moving a majority of the folders, but not all, while the cluster is stopped now needs `resume --lost`, which then loses nothing.

@@ -1,0 +1,21 @@
+# L4: one flipped bit at the end of a term cost the whole next term
+
+Status: fixed
+
+**Found by** the recovery tester. The only holder of a term had a bit flipped in the last entry of the term before. It said that no member had a sound copy, though four had, and the forced start that it advised dropped 30 of 30 receipts.
+
+**Cause.** Pieces of logs were known to fit only if they shared a term. A peer's copy of a term's last entry could be from a dead branch, so it was never used, and "not known to fit" was reported as "no copy".
+
+**Fix.** `Claim::joints` lists the entries that could close such a gap, and the disk decides between them:
+
+- The damaged record is the entry's if two of its length, its checksum and its body agree. If they do not, and no header is lost, it is not.
+- If too little is left for that, a block fits if the next sound block names it as its parent.
+- Otherwise the node waits, says that it cannot tell, and gives up nothing, even by force. That takes a blank or a list of members whose header and body are both gone, while the next record is sound.
+
+A node that sees the gap in another's remains waits for that node to decide. The fix should also end the suspected wait of a node whose store stands in damage just before a dead term, since its own history is then known. That was not shown.
+
+Taking an unproven blank by force was considered, as it holds no payment. But two logs could then share an entry and differ before it, which all else relies on.
+
+**Tests.** In `crates/cli/tests/recovery/forced.rs`: a flipped bit in a block, one in a blank's header, a block that is zeroed, and a blank that is zeroed. All four fail on 0.3.0. The script loses 0 of 30, with no forced start.
+
+**Cost.** None in a running node. The simulation has no bytes, and still lets such a node wait.
