@@ -126,14 +126,18 @@ impl Host for Wiring<'_, (&Node, Standby)> {
 
     fn lead(&mut self, term: u64) -> Result<()> {
         lead(self.rest.0, self.replica, term).context("cannot start leading")?;
+        self.replica.router.gateway().leader_found();
         tracing::info!(term, head = self.head(), "leading");
         Ok(())
     }
 
     fn follow(&mut self, term: u64, leader: Option<NodeId>) {
         self.replica.router.step_down();
-        if leader.is_none() {
-            self.replica.router.gateway().leader_lost();
+        let gateway = self.replica.router.gateway();
+        if leader.is_some() {
+            gateway.leader_found()
+        } else {
+            gateway.leader_lost()
         }
         tracing::info!(term, leader, "following");
     }
