@@ -287,13 +287,32 @@ pub(crate) fn keccak<V: StateView>(
 }
 
 /// revm's precompiles, with their view's digests if it has any.
-pub(crate) struct Precompiles(pub EthPrecompiles);
+pub(crate) struct Precompiles {
+    pub all: EthPrecompiles,
+    /// What the call that is about to begin gave, when it was tried with less gas.
+    pub tried: Option<PrecompileOutput>,
+}
+
+impl Precompiles {
+    fn compute<V: StateView>(
+        &mut self,
+        context: &mut Context<V>,
+        call: &CallInputs,
+    ) -> Result<Option<InterpreterResult>, String> {
+        match self.tried.take() {
+            Some(output) => {
+                Ok(Some(precompile_output_to_interpreter_result(output, call.gas_limit)))
+            }
+            None => self.all.run(context, call),
+        }
+    }
+}
 
 impl<V: StateView> PrecompileProvider<Context<V>> for Precompiles {
     type Output = InterpreterResult;
 
     fn set_spec(&mut self, spec: SpecId) -> bool {
-        PrecompileProvider::<Context<V>>::set_spec(&mut self.0, spec)
+        PrecompileProvider::<Context<V>>::set_spec(&mut self.all, spec)
     }
 
     fn run(
@@ -304,8 +323,8 @@ impl<V: StateView> PrecompileProvider<Context<V>> for Precompiles {
         let has_digests = context.journaled_state.database.0.digests().is_some();
         let function = function(&call.bytecode_address)
             .filter(|_| has_digests && call.input.len() < BYTES_MAX)
-            .filter(|_| self.0.contains(&call.bytecode_address));
-        let Some(function) = function else { return self.0.run(context, call) };
+            .filter(|_| self.all.contains(&call.bytecode_address));
+        let Some(function) = function else { return self.compute(context, call) };
         let input = call.input.as_bytes_local(&context.local);
         let digests = context.journaled_state.database.0.digests().expect("it has them");
         if let Some((mut gas, output)) = digests.recall(function, &input) {
@@ -317,7 +336,7 @@ impl<V: StateView> PrecompileProvider<Context<V>> for Precompiles {
             return Ok(Some(precompile_output_to_interpreter_result(output, call.gas_limit)));
         }
         let input = { input }.to_vec();
-        let result = self.0.run(context, call)?;
+        let result = self.compute(context, call)?;
         if let Some(InterpreterResult { result: InstructionResult::Return, output, gas }) = &result
             && let Ok(gas) = gas.total_gas_spent().try_into()
         {
@@ -328,6 +347,6 @@ impl<V: StateView> PrecompileProvider<Context<V>> for Precompiles {
     }
 
     fn warm_addresses(&self) -> &AddressSet {
-        self.0.warm_addresses()
+        self.all.warm_addresses()
     }
 }

@@ -30,6 +30,8 @@ use crate::writes::net_writes;
 /// Accounts that the machine keeps room for. Clearing a table costs its capacity, so one wide
 /// transaction must not leave it large for all that follow.
 const ACCOUNTS_KEPT: usize = 28;
+/// A log, besides its data.
+pub(crate) const LOG_BYTES: usize = 256;
 /// No block's number. See [`Machine::numberless`].
 pub(crate) const ASKED_TIME: u64 = u64::MAX;
 
@@ -45,6 +47,15 @@ pub struct Executed {
     pub outcome: Outcome,
     /// Net changes, one for each key, sorted by key.
     pub writes: Vec<Write>,
+}
+
+impl Executed {
+    /// Of its logs and its new code, roughly.
+    pub fn output_bytes(&self) -> usize {
+        let logs = self.outcome.logs.iter().map(|log| LOG_BYTES + log.data.data.len());
+        let code = |it: &Write| if let Value::Code(code) = &it.new { code.len() } else { 0 };
+        logs.chain(self.writes.iter().map(code)).sum()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,7 +84,7 @@ impl Machine {
     /// revm, and nothing else.
     pub fn new(spec: &ChainSpec) -> Self {
         let evm = new_evm(spec, &BlockEnv::default(), LentView::default(), ());
-        let precompiles = Precompiles(evm.precompiles.clone());
+        let precompiles = Precompiles { all: evm.precompiles.clone(), tried: None };
         let evm = evm.with_precompiles(precompiles);
         Self { evm: Box::new(evm), handler: Watchful::default() }
     }

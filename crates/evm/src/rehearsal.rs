@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256};
-use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value, Write, prefetch};
+use forewarn_types::{Account, BlockEnv, ChainSpec, Key, Transaction, Value, Write, prefetch};
 
 use crate::machine::{ASKED_TIME, Checks, Executed, Machine};
 use crate::view::{StateView, Unavailable};
@@ -24,8 +24,8 @@ pub struct Rehearsal {
     /// If the transaction asked for it.
     timestamp: Option<u64>,
     reads: Vec<(Key, Value)>,
-    /// Whether the last read was the coinbase, and only to pay it.
-    pays_coinbase: bool,
+    /// The read of the coinbase, if that was only to pay it.
+    payment: Option<usize>,
     /// Taken by the first check.
     executed: Option<Executed>,
 }
@@ -66,9 +66,10 @@ impl Rehearser {
         let executed =
             self.machine.execute(&mut view, &env, transaction, sender, Checks::All).ok()?;
         let Recording { reads, asked_time, .. } = view;
-        let pays_coinbase = !self.machine.used_coinbase() && reads.last()?.0 == self.coinbase;
+        let payment = reads.iter().rposition(|(key, _)| *key == self.coinbase);
+        let payment = payment.filter(|_| !self.machine.used_coinbase());
         let timestamp = asked_time.then_some(timestamp);
-        Some(Rehearsal { timestamp, reads, pays_coinbase, executed: Some(executed) })
+        Some(Rehearsal { timestamp, reads, payment, executed: Some(executed) })
     }
 }
 
@@ -81,8 +82,13 @@ impl Rehearsal {
         for (index, (key, seen)) in self.reads.iter().enumerate() {
             match view.changed(key, seen).ok()? {
                 None => {}
-                Some(now) if self.pays_coinbase && index + 1 == self.reads.len() => {
-                    move_payment(executed.writes.iter_mut().find(|write| write.key == *key)?, now)?;
+                Some(now) if self.payment == Some(index) => {
+                    match executed.writes.iter_mut().find(|write| write.key == *key) {
+                        Some(write) => move_payment(write, now)?,
+                        // It paid no tip, which changes no account but an empty one.
+                        None if is_unmoved_by_nothing(seen, &now) => {}
+                        None => return None,
+                    }
                 }
                 Some(_) => return None,
             }
@@ -97,14 +103,13 @@ impl Rehearsal {
 
     /// Its memory, roughly.
     pub fn bytes(&self) -> usize {
-        let result = self.executed.iter().map(|Executed { outcome, writes }| {
-            let logs = outcome.logs.iter().map(|log| 256 + log.data.data.len());
-            let codes = writes
-                .iter()
-                .map(|it| if let Value::Code(code) = &it.new { code.len() } else { 0 });
-            size_of_val(&**writes) + logs.chain(codes).sum::<usize>()
-        });
+        let result = self.executed.iter().map(|it| size_of_val(&*it.writes) + it.output_bytes());
         size_of_val(&*self.reads) + result.sum::<usize>()
+    }
+
+    /// See [`Executed::output_bytes`].
+    pub fn output_bytes(&self) -> usize {
+        self.executed.as_ref().map_or(0, Executed::output_bytes)
     }
 
     /// Starts bringing what it points to into this core's cache.
@@ -125,6 +130,13 @@ fn move_payment(write: &mut Write, now: Value) -> Option<()> {
     account.balance = account.balance.checked_add(paid).filter(|_| !paid.is_zero())?;
     (write.old, write.new) = (now, Value::Account(account));
     Some(())
+}
+
+/// Whether a payment that did not change `seen` was of nothing, and would not change `now`. One that
+/// overflows a balance changes nothing either.
+fn is_unmoved_by_nothing(seen: &Value, now: &Value) -> bool {
+    let Account { nonce, balance, .. } = now.account();
+    seen.account().balance.leading_zeros() > 0 && (nonce > 0 || !balance.is_zero())
 }
 
 struct Recording<'a> {

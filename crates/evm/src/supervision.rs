@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use alloy_primitives::Address;
 use revm::bytecode::opcode::{JUMP, JUMPI, SSTORE};
 use revm::context_interface::cfg::GasParams;
 use revm::handler::{EvmTr, FrameResult, ItemOrResult};
@@ -16,6 +17,7 @@ use revm::interpreter::{
     FrameInput, GasTable, Host, InstructionContext, InstructionTable, Interpreter,
 };
 use revm::precompile::u64_to_address;
+use revm::primitives::hardfork::SpecId;
 
 use crate::environment::{Context, MachineEvm as Evm};
 use crate::steering::Steering;
@@ -28,6 +30,9 @@ type Error = revm::context::result::EVMError<Unavailable>;
 const CHECK_GAS: u64 = 25_000;
 /// About what the slowest precompiles take for a unit of gas.
 const PRECOMPILE_NANOS_PER_GAS: u128 = 60;
+/// And MODEXP before Osaka raised its price. A long even modulus takes about 160.
+const OLD_MODEXP_NANOS_PER_GAS: u128 = 200;
+pub(crate) const MODEXP: Address = u64_to_address(5);
 /// A precompile cannot be stopped halfway. One call of these is short whatever its input.
 const SHORT_PRECOMPILES: [u64; 7] = [1, 2, 3, 4, 6, 7, 0x100];
 /// What changing a slot that holds a value costs, once it has been read.
@@ -44,10 +49,14 @@ pub(crate) fn run<V: StateView>(
         let result = match next.take() {
             Some(init) => {
                 afford_precompile(evm, &init)?;
-                match evm.frame_init(init)? {
-                    ItemOrResult::Item(_) => continue,
-                    ItemOrResult::Result(result) => result,
-                }
+                let ended = evm.frame_init(init).map(|begun| match begun {
+                    ItemOrResult::Item(_) => None,
+                    ItemOrResult::Result(result) => Some(result),
+                });
+                // A call can fail before it reaches its precompile.
+                evm.precompiles.tried = None;
+                let Some(result) = ended? else { continue };
+                result
             }
             None => {
                 match run_frame(evm, stretches.as_deref_mut(), &mut unchecked_gas, &mut steering)? {
@@ -74,15 +83,22 @@ fn time_left(view: &mut impl StateView) -> Result<Duration, Unavailable> {
         .ok_or(Unavailable)
 }
 
+/// The gas that a precompile is sure to get through in this time.
+pub(crate) fn gas_in(time: Duration, precompile: &Address, spec: SpecId) -> u64 {
+    let is_old_modexp = *precompile == MODEXP && spec < SpecId::OSAKA;
+    let nanos = if is_old_modexp { OLD_MODEXP_NANOS_PER_GAS } else { PRECOMPILE_NANOS_PER_GAS };
+    (time.as_nanos() / nanos).try_into().unwrap_or(u64::MAX)
+}
+
 /// Fails if `init` calls a precompile that could outlast the time left. A precompile checks its
 /// price before it works, so trying it with only the gas that there is time for is safe.
 fn afford_precompile<V: StateView>(evm: &mut Evm<V>, init: &FrameInit) -> Result<(), Unavailable> {
     let FrameInput::Call(call) = &init.frame_input else { return Ok(()) };
-    let Some(precompile) = evm.precompiles.0.precompiles.get(&call.bytecode_address) else {
+    let Some(precompile) = evm.precompiles.all.precompiles.get(&call.bytecode_address) else {
         return Ok(());
     };
     let left = time_left(&mut evm.ctx.journaled_state.database.0)?;
-    let gas = u64::try_from(left.as_nanos() / PRECOMPILE_NANOS_PER_GAS).unwrap_or(u64::MAX);
+    let gas = gas_in(left, &call.bytecode_address, evm.ctx.cfg.spec);
     if gas >= call.gas_limit || SHORT_PRECOMPILES.map(u64_to_address).contains(precompile.address())
     {
         return Ok(());
@@ -92,9 +108,12 @@ fn afford_precompile<V: StateView>(evm: &mut Evm<V>, init: &FrameInit) -> Result
     if digests.is_some_and(|digests| digests.has(&call.bytecode_address, &input)) {
         return Ok(());
     }
-    let tried = precompile.execute(&input, gas, 0);
-    let ran_dry = tried.is_ok_and(|output| output.halt_reason().is_some_and(|why| why.is_oog()));
-    if ran_dry { Err(Unavailable) } else { Ok(()) }
+    let tried = precompile.execute(&input, gas, call.reservoir).ok();
+    if tried.as_ref().and_then(|output| output.halt_reason()).is_some_and(|why| why.is_oog()) {
+        return Err(Unavailable);
+    }
+    evm.precompiles.tried = tried;
+    Ok(())
 }
 
 /// `EvmTr::frame_run`, with a look at the clock for every [`CHECK_GAS`].

@@ -14,8 +14,9 @@ use forewarn_types::Transaction;
 
 /// A key costs a read or a witness, and its part of sealing and applying.
 const MICROS_PER_KEY: usize = 4;
+/// Every node seals, stores or applies them.
 const BYTES_PER_MICRO: usize = 16;
-/// Time under revm counts this many times, since it may be spent on the one executor.
+/// The time of a run counts this many times, since it may be spent on the one executor.
 const RUN_FACTOR: u128 = 3;
 /// Costly functions that a node remembers. They share these places by a hash.
 const FUNCTIONS: usize = 1 << 14;
@@ -28,9 +29,9 @@ impl Cost {
     /// A payment's, and the least that anything is charged.
     pub const PAYMENT: Self = Self(100);
 
-    /// Of a transaction that reads so many keys, and runs for so long under revm.
-    pub fn measured(transaction: &Transaction, keys: usize, run: Duration) -> Self {
-        let besides = MICROS_PER_KEY * keys + transaction.raw.len() / BYTES_PER_MICRO;
+    /// Of a transaction that reads so many keys, makes so many bytes of logs and code, and runs for so long.
+    pub fn measured(transaction: &Transaction, keys: usize, output: usize, run: Duration) -> Self {
+        let besides = MICROS_PER_KEY * keys + (transaction.raw.len() + output) / BYTES_PER_MICRO;
         Self::of_micros(RUN_FACTOR * run.as_micros() + besides as u128)
     }
 

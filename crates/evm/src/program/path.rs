@@ -19,6 +19,7 @@ use super::habits::{Habits, Way};
 use super::id::ProgramId;
 use super::set::Set;
 use super::word::halves;
+use crate::machine::LOG_BYTES;
 
 /// The number of a word. Constants come first, then what reads and digests give, and then one for
 /// each operation, in order. Each is written once, before it is used.
@@ -184,6 +185,10 @@ pub struct Path {
     /// What a pass takes besides its sections, and its memory without code.
     pub work: usize,
     pub bytes: usize,
+    /// The most that the executor's pass takes, with each digest that a changed value makes it repeat.
+    pub work_at_turn: usize,
+    /// Of its logs.
+    pub output_bytes: usize,
     /// The steps of its trace: those that followed revm, and those that looked for joins.
     pub steps: usize,
     pub walked: usize,
@@ -251,6 +256,12 @@ impl Path {
             + self.constants.len() / 2
             + self.events.iter().map(event).sum::<usize>()
             + self.logs.iter().map(|it| 8 + it.data.words.len()).sum::<usize>();
+        let later = &self.sections[self.settled..];
+        let digests = later.iter().flat_map(|section| &self.digests[section.digests.clone()]);
+        self.work_at_turn = self.work
+            + later.iter().map(|section| section.work).sum::<usize>()
+            + digests.map(|it| it.digest.work(it.input.bytes.into())).sum::<usize>();
+        self.output_bytes = self.logs.iter().map(|it| LOG_BYTES + usize::from(it.data.bytes)).sum();
         self.bytes = self.measure();
     }
 

@@ -194,3 +194,18 @@ fn a_rehearsal_that_stands_equals_plain_execution() {
     result.unwrap_or_else(|error| panic!("{error}"));
     assert!(stood_though_stale.get() > 0 && fell.get() > 0);
 }
+
+#[test]
+fn others_tips_fell_no_rehearsal_whatever_it_pays_or_creates() {
+    let deploy = TxEip1559 { input: hex!("6001 5f f3").into(), ..call(TxKind::Create) };
+    for (plain, tip) in [(call(CONTRACT), 0), (deploy.clone(), 0), (deploy, 1)] {
+        let transaction = encoded(TxEip1559 { max_priority_fee_per_gas: tip, ..plain });
+        let mut state = state_with(&[0]);
+        let mut read = |key: &Key| state.get(key).ok();
+        let rehearsal = Rehearser::new(&SPEC).rehearse(&mut read, 0, &transaction, SENDER);
+        let tipped = Account { balance: U256::from(21_000), ..Account::default() };
+        state.0.insert(Key::Account(SPEC.coinbase), Value::Account(tipped));
+        let confirmed = rehearsal.unwrap().confirm(&mut state, &ENV);
+        assert_eq!(confirmed, Some(execute(&mut state, &transaction).unwrap()), "{tip}");
+    }
+}

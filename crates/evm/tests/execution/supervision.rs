@@ -1,9 +1,10 @@
 //! Runs with a time limit, and runs on guesses.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use alloy_primitives::B256;
-use forewarn_evm::Unavailable;
+use alloy_primitives::{B256, Bytes};
+use alloy_rpc_types_eth::TransactionRequest;
+use forewarn_evm::{CallError, Sandbox, Unavailable};
 
 use super::*;
 
@@ -96,6 +97,30 @@ fn a_precompile_that_would_outlast_the_time_is_not_begun() {
     assert_eq!(run(4_000_000), Err(Failure::Unavailable));
     assert_eq!(run(1000), execute(&mut state_with(&[]), &blake2(1000)));
     assert!(run(1000).unwrap().outcome.success);
+}
+
+/// A cube, modulo an even number of 28,000 bytes. Before Osaka it costs 4.1 million gas, and takes 0.7 s.
+fn long_modexp() -> Vec<u8> {
+    let lengths = [9000, 1, 28_000].map(|length| U256::from(length).to_be_bytes::<32>());
+    [lengths.as_flattened(), &[0xa7; 9000], &[3], &hex!("c71355a10799316d")].concat()
+}
+
+#[test]
+fn nor_is_a_modexp_that_is_slow_for_its_price() {
+    let (spec, to) = (ChainSpec { fork: Fork::Prague, ..SPEC }, Address::with_last_byte(5));
+    let transaction = encoded(TxEip1559 { input: long_modexp().into(), ..call(to) });
+    let mut view = Supervisor::new(state_with(&[]), 400_000);
+    let result = Machine::new(&spec).execute(&mut view, &ENV, &transaction, SENDER, Checks::All);
+    assert_eq!(result, Err(Failure::Unavailable));
+
+    // Nor by a sandbox, which says so before its deadline.
+    let lengths = [1, 1, 300_000].map(|length| U256::from(length).to_be_bytes::<32>());
+    let input = Bytes::from([lengths.as_flattened(), &[2, 3, 0xc7]].concat());
+    let request =
+        TransactionRequest { to: Some(to.into()), input: input.into(), ..Default::default() };
+    let (deadline, room) = (Instant::now() + Duration::from_secs(40), &mut |_| true);
+    let result = Sandbox::new(&spec, ENV, 0, &mut view, 1 << 30, deadline, room).call(request);
+    assert!(matches!(result, Err(CallError::TimedOut)) && Instant::now() < deadline);
 }
 
 #[test]

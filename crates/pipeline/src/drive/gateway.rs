@@ -208,7 +208,7 @@ impl GatewayDriver {
         for tier in [Tier::Ordinary, Tier::Large] {
             let for_hinters = shared.clone();
             shared.hinters[tier.pool()].start(&hinting[tier.pool()], move || {
-                let mut hinter = Hinter::new(for_hinters.clone(), tier);
+                let mut hinter = Hinter::new(for_hinters.clone(), tier, many);
                 move |batch| hinter.turn(batch)
             })?;
         }

@@ -19,8 +19,8 @@ use crate::warm::{Order, Progress, Warmer, Warmth};
 /// A hint that would take longer than this, and the leader's line, is not begun, since the leader would have
 /// gone on without it. So a follower that is slow or flooded spends its time on forwarding and answering.
 const WAIT_MAX: Duration = Duration::from_millis(40);
-/// Transactions that one hinter runs at once, by tier. Others go without a hint.
-const IN_HAND_MAX: [usize; 2] = [2048, 64];
+/// Transactions that a node's hinters run at once, by tier. A large one can take 2 MB. Others go without a hint.
+const IN_HAND_MAX: [usize; 2] = [4096, 192];
 
 pub(super) struct Wanted {
     pub ticket: u64,
@@ -35,6 +35,7 @@ pub(super) struct Hinter {
     shared: Arc<Shared>,
     tier: Tier,
     warmer: Warmer<(Wanted, Instant), Store>,
+    in_hand_max: usize,
     /// How long its last hint was in its hands.
     took: Duration,
     hints: Vec<(u64, Hint)>,
@@ -44,7 +45,7 @@ pub(super) struct Hinter {
 }
 
 impl Hinter {
-    pub fn new(shared: Arc<Shared>, tier: Tier) -> Self {
+    pub fn new(shared: Arc<Shared>, tier: Tier, threads: usize) -> Self {
         let ledger = &shared.ledger;
         let mut warmer = Warmer::new(tier, ledger.spec(), &shared.lessons, ledger.state().clone());
         // Ordinary hinters spread their work by taking small batches.
@@ -54,7 +55,8 @@ impl Hinter {
         }
         let skipped = counter!("forewarn_hints_skipped_total");
         let (took, hints, late) = Default::default();
-        Self { shared, tier, warmer, took, hints, late, skipped }
+        let in_hand_max = IN_HAND_MAX[tier.pool()] / threads;
+        Self { shared, tier, warmer, in_hand_max, took, hints, late, skipped }
     }
 
     /// Returns how many it has in hand.
@@ -104,7 +106,7 @@ impl Hinter {
         match fault {
             Some(HintFault::Missing) => return self.hints.push((wanted.ticket, Hint::default())),
             Some(HintFault::Late) => return self.late.push_back((now + WAIT_MAX, wanted.ticket)),
-            _ if expected > WAIT_MAX + line || in_hand >= IN_HAND_MAX[self.tier.pool()] => {
+            _ if expected > WAIT_MAX + line || in_hand >= self.in_hand_max => {
                 self.skipped.increment(1);
                 let cost = self.tier.cost_min();
                 return self.hints.push((wanted.ticket, Hint { cost, ..Hint::default() }));

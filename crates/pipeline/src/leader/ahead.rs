@@ -101,14 +101,19 @@ impl<B: Backing> Forerunner<B> {
             &job.transaction,
             job.sender,
         );
-        let bytes_max = BYTES_FREE + BYTES_PER_PACK * job.label.pack_bytes;
+        let bytes_max = BYTES_FREE + BYTES_PER_PACK * job.pack_bytes();
         let Some(rehearsal) = rehearsal.filter(|it| it.bytes() <= bytes_max) else {
             self.falls.note(function, false);
             return None;
         };
         let cost = (job.warmth == Warmth::Hinted).then(|| {
-            Cost::measured(&job.transaction, rehearsal.reads().len(), job.set_up)
-                .and_elsewhere(budget.spent(surroundings.cpu_time()))
+            Cost::measured(
+                &job.transaction,
+                rehearsal.reads().len(),
+                rehearsal.output_bytes(),
+                job.set_up,
+            )
+            .and_elsewhere(budget.spent(surroundings.cpu_time()))
         });
         Some(Box::new(Ahead { rehearsal, function, seen_at: job.label.seen_at, cost }))
     }

@@ -41,12 +41,8 @@ const QUIET_FOR: Duration = Duration::from_secs(1);
 /// Warm jobs, and what the executor keeps between attempts.
 #[derive(Default)]
 pub(super) struct Ready {
-    ordinary: VecDeque<Box<Job>>,
-    /// Ordinary jobs whose earlier nonces have run. They take turns with the others, so that a run of
-    /// nonces neither waits once for each, nor keeps the executor to itself.
-    released: VecDeque<Box<Job>>,
-    is_turn_of_released: bool,
-    costly: VecDeque<Box<Job>>,
+    ordinary: Line,
+    costly: Line,
     /// The ordinary jobs that go before the next costly one, and before the next retrial.
     owed: [usize; 2],
     costly_from: Duration,
@@ -54,27 +50,49 @@ pub(super) struct Ready {
     trace: Trace,
 }
 
+#[derive(Default)]
+struct Line {
+    warmed: VecDeque<Box<Job>>,
+    /// Jobs whose earlier nonces have run. They take turns with the others, so that a run of
+    /// nonces neither waits once for each, nor keeps the executor to itself.
+    released: VecDeque<Box<Job>>,
+    is_turn_of_released: bool,
+}
+
+impl Line {
+    fn pop(&mut self, windows: &Windows) -> Option<Box<Job>> {
+        if self.released.is_empty() {
+            return take_next(&mut self.warmed, windows);
+        }
+        self.is_turn_of_released ^= true;
+        if self.is_turn_of_released || self.warmed.is_empty() {
+            return self.released.pop_front();
+        }
+        take_next(&mut self.warmed, windows)
+    }
+}
+
 impl Ready {
+    fn line_of(&mut self, job: &Job) -> &mut Line {
+        if job.is_costly() { &mut self.costly } else { &mut self.ordinary }
+    }
+
     pub fn push(&mut self, job: Box<Job>) {
-        if job.is_costly() { &mut self.costly } else { &mut self.ordinary }.push_back(job);
+        self.line_of(&job).warmed.push_back(job);
     }
 
     pub fn push_released(&mut self, job: Box<Job>) {
         job.prefetch();
-        if job.is_costly() { self.costly.push_front(job) } else { self.released.push_back(job) }
+        self.line_of(&job).released.push_back(job);
     }
 
     fn is_owed(&self, kind: usize) -> bool {
-        self.owed[kind] > 0 && self.ordinary.len() + self.released.len() > 0
+        self.owed[kind] > 0 && self.ordinary.warmed.len() + self.ordinary.released.len() > 0
     }
 
     fn pop_ordinary(&mut self, windows: &Windows) -> Option<Box<Job>> {
         self.owed = self.owed.map(|owed| owed.saturating_sub(1));
-        self.is_turn_of_released ^= true;
-        if !self.released.is_empty() && (self.is_turn_of_released || self.ordinary.is_empty()) {
-            return self.released.pop_front();
-        }
-        take_next(&mut self.ordinary, windows)
+        self.ordinary.pop(windows)
     }
 }
 
@@ -116,8 +134,8 @@ impl Leader {
                 self.ready.retrial.as_mut().and_then(|it| take_next(&mut it.jobs, &self.windows));
             let job = retried.or_else(|| {
                 let is_resting = self.now < self.ready.costly_from && self.has_payments();
-                let costly =
-                    (!self.ready.is_owed(0) && !is_resting).then(|| self.ready.costly.pop_front());
+                let costly = (!self.ready.is_owed(0) && !is_resting)
+                    .then(|| self.ready.costly.pop(&self.windows));
                 costly.flatten().or_else(|| self.ready.pop_ordinary(&self.windows))
             });
             let Some(job) = job else { return step > 0 };
@@ -322,12 +340,17 @@ impl Leader {
         let machine = self.runner.trusted(&mut self.machine, &env, transaction);
         let result = machine.execute(&mut view, &env, transaction, sender, Checks::All);
         let took = view.host.now() - start;
-        if let Some(slow) = job.slow.as_mut().filter(|_| is_stuck && view.trace.is_out_of_time) {
-            // It stops short of its time rather than begin a long precompile.
+        // It stops short of its time rather than begin a long precompile.
+        let is_stopped = result == Err(Failure::Unavailable) && !view.trace.has_failed;
+        if let Some(slow) = job.slow.as_mut().filter(|_| is_stuck && is_stopped) {
             slow.took = slow.took.max(if terms == Terms::HoldUp { HOLD_UP_MAX } else { took });
-        } else if result.is_ok() && view.trace.is_real() && !blocks {
+        } else if let Ok(executed) = &result
+            && view.trace.is_real()
+            && !blocks
+        {
             let keys = (view.trace.packed_reads + view.trace.stray_reads) as usize;
-            let cost = Cost::measured(transaction, keys, took + job.set_up);
+            let cost =
+                Cost::measured(transaction, keys, executed.output_bytes(), took + job.set_up);
             self.costs.learn(Function::of(transaction), cost);
         }
         match result {
@@ -348,10 +371,12 @@ impl Leader {
                 Attempt::OutOfTime
             }
             _ if !is_warm && !view.trace.misses.is_empty() => Attempt::Cold,
-            // Nothing that picks its keys has changed: the state has let go of its code.
-            _ if matches!(job.pack, Some(Pack::Values(_)))
-                && view.trace.stray_reads == 0
-                && view.trace.misses.iter().any(is_code) =>
+            // Nothing that picks its keys has changed: the state has let go of its code. A run that
+            // reached its end only asked whether the code that it makes is new.
+            Err(_)
+                if matches!(job.pack, Some(Pack::Values(_)))
+                    && view.trace.stray_reads == 0
+                    && view.trace.misses.iter().any(is_code) =>
             {
                 Attempt::Cold
             }
@@ -443,6 +468,7 @@ impl Leader {
     ) {
         let Ready { trace, retrial, .. } = &mut self.ready;
         self.tallies.misses += 1;
+        self.intake.recount(&mut job);
         let lane = match trace.lane {
             Some(lane) => {
                 job.bounces += u8::from(retrial.as_ref().is_some_and(|it| !it.has_founded(lane)));

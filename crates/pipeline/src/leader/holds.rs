@@ -26,8 +26,11 @@ const REWARMED_CODES_MAX: u32 = 512;
 pub(super) type Reviews = BinaryHeap<Reverse<(Duration, usize)>>;
 
 impl Leader {
-    pub(super) fn hold(&mut self, job: Box<Job>) {
+    pub(super) fn hold(&mut self, mut job: Box<Job>) {
         let seat = job.label.seat;
+        if !self.intake.has_room_to_hold(&job.label) {
+            job.drop_pack(&mut self.intake, &mut self.origins, &mut self.pending);
+        }
         self.windows.place(seat).expect("it has just had its turn").held = Some(job);
         if self.windows.is_stranded(seat) {
             return self.end(seat, Outcome::Dropped(Cause::EarlierNonce));

@@ -19,10 +19,11 @@ use crate::room::{Room, Tenant};
 use crate::warm::Warmth;
 
 /// Undecided transactions, their hints and their packs. A transaction is refused beyond the first
-/// and loses its hint beyond the second. Beyond the third it waits, and a large one beyond half of it.
+/// and loses its hint beyond the second. Beyond the third, which is by pool, it waits.
 const BYTES_MAX: usize = 160 << 20;
 const HINT_BYTES_MAX: usize = 96 << 20;
-const PACK_BYTES_MAX: usize = 128 << 20;
+const PACK_BYTES_MAX: [usize; 2] = [96 << 20, 64 << 20];
+const PACK_BYTES_CROWDED: usize = 64 << 20;
 /// A transaction's memory, besides its encoding and a copy of its input.
 const OVERHEAD_BYTES: usize = 1024;
 /// The least time between batches, and what each transaction adds, up to a limit. Signatures cost
@@ -34,20 +35,25 @@ const BATCH_MAX: usize = 256;
 /// overtake it: seconds of the leader's capacity, and at least this much.
 const DISPATCHED_SECONDS: f32 = 0.025;
 const DISPATCHED_MIN: [u64; 2] = [256 * Cost::PAYMENT.0 as u64, 4096 * Cost::PAYMENT.0 as u64];
+/// A large job may take 3 MB whatever it was charged. So it counts for this at least, and 128 fill a share.
+const DISPATCHED_LARGE_MIN: Cost = Cost(DISPATCHED_MIN[1] as u32 / 128);
+/// Each pool has a share for its new jobs. This one is for large jobs that are warmed again.
+const AGAIN: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Intake {
     pub queue: Queue,
-    /// By pool: its jobs to warm again, the cost that it has been given, and when its next batch is due.
-    again: [Vec<Task>; 2],
-    dispatched: [u64; 2],
+    /// By pool: its jobs to warm again, and when its next batch is due.
+    again: [VecDeque<(Box<Job>, Hint)>; 2],
     batch_due: [Duration; 2],
+    /// By share: the cost that has been given to preparers.
+    dispatched: [u64; 3],
     pub slow: VecDeque<Box<Job>>,
     rehearsing: usize,
     bytes: usize,
     room: Room<Seat>,
     hint_bytes: usize,
-    pub pack_bytes: usize,
+    pub pack_bytes: [usize; 2],
     /// When an ordinary transaction last came.
     pub ordinary_at: Option<Duration>,
 }
@@ -58,7 +64,19 @@ impl Intake {
     }
 
     pub fn is_crowded(&self) -> bool {
-        self.bytes > BYTES_MAX / 2 || self.pack_bytes > PACK_BYTES_MAX / 2
+        self.bytes > BYTES_MAX / 2 || self.pack_bytes.iter().sum::<usize>() > PACK_BYTES_CROWDED
+    }
+
+    /// Whether a job that must wait may keep its pack. Otherwise those that wait could stop their pool.
+    pub fn has_room_to_hold(&self, label: &Label) -> bool {
+        self.pack_bytes[label.pack_pool] <= PACK_BYTES_MAX[label.pack_pool] / 8 * 7
+    }
+
+    /// Counts a job's pack again, since attempts add to it.
+    pub fn recount(&mut self, job: &mut Job) {
+        let (bytes, Label { pack_bytes, pack_pool, .. }) = (job.pack_bytes(), &mut job.label);
+        self.pack_bytes[*pack_pool] -= std::mem::replace(pack_bytes, bytes);
+        self.pack_bytes[*pack_pool] += bytes;
     }
 
     /// Its transactions' memory, where 1 is crowded.
@@ -67,15 +85,23 @@ impl Intake {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.bytes + self.hint_bytes + self.pack_bytes + self.rehearsing == 0
-            && self.dispatched == [0; 2]
+        self.bytes + self.hint_bytes + self.rehearsing == 0
+            && self.pack_bytes == [0; 2]
+            && self.dispatched == [0; 3]
             && self.queue.is_empty()
+    }
+
+    /// Counts a job in a share until its first attempt.
+    pub fn dispatch(&mut self, label: &mut Label, share: usize) {
+        let cost = if share == 0 { label.cost } else { label.cost.max(DISPATCHED_LARGE_MIN) };
+        label.dispatched = Some((share, cost));
+        self.dispatched[share] += u64::from(cost.0);
     }
 
     #[inline]
     pub fn leave_pool(&mut self, label: &mut Label) {
-        if let Some((pool, cost)) = label.dispatched.take() {
-            self.dispatched[pool] -= u64::from(cost.0);
+        if let Some((share, cost)) = label.dispatched.take() {
+            self.dispatched[share] -= u64::from(cost.0);
         }
     }
 }
@@ -206,8 +232,9 @@ impl Leader {
         self.unpark();
         self.intake.queue.give_up_hints(self.now);
         for tier in [Tier::Ordinary, Tier::Large] {
-            if !self.intake.again[tier.pool()].is_empty() {
-                host.prepare(tier, take(&mut self.intake.again[tier.pool()]));
+            let again = self.take_again(tier);
+            if !again.is_empty() {
+                host.prepare(tier, again);
             }
             while let Some(batch) = self.next_batch(tier.pool()) {
                 host.prepare(tier, batch);
@@ -229,10 +256,28 @@ impl Leader {
         }
     }
 
+    fn take_again(&mut self, tier: Tier) -> Vec<Task> {
+        let mut tasks = Vec::new();
+        while (tier == Tier::Ordinary || self.intake.dispatched[AGAIN] < DISPATCHED_MIN[1] / 2)
+            && let Some((mut job, hint)) = self.intake.again[tier.pool()].pop_front()
+        {
+            if self.windows.place(job.label.seat).is_none() {
+                self.free(&mut job);
+                continue;
+            } else if tier != Tier::Ordinary {
+                self.intake.dispatch(&mut job.label, AGAIN);
+            }
+            let pin = self.pending.pin();
+            (job.label.seen_at, job.label.pin) = (pin, Some(pin));
+            tasks.push(Task::Again(job, hint));
+        }
+        tasks
+    }
+
     fn next_batch(&mut self, pool: usize) -> Option<Vec<Task>> {
         let (waiting, dispatched) =
             (self.intake.queue.lined_up(pool), self.intake.dispatched[pool]);
-        if waiting == 0 || self.intake.pack_bytes > PACK_BYTES_MAX >> pool {
+        if waiting == 0 || self.intake.pack_bytes[pool] > PACK_BYTES_MAX[pool] {
             return None;
         }
         let most = DISPATCHED_MIN[pool].max((self.meter.capacity() * DISPATCHED_SECONDS) as u64);
@@ -252,7 +297,7 @@ impl Leader {
             }
             // A burst is admitted before any of it has run. Its first jobs may have shown what it costs.
             let cost = self.guess(parcel.function);
-            if cost.tier().pool() > pool {
+            if cost.tier().pool() > pool || pool > 0 && cost.0 > 2 * label.cost.0 {
                 label.cost = cost;
                 match self.charge(label.seat, cost) {
                     Some(turn) => self.intake.queue.push(parcel, turn, false),
@@ -261,9 +306,8 @@ impl Leader {
                 continue;
             }
             let pin = self.pending.pin();
-            (label.seen_at, label.pin, label.dispatched) =
-                (pin, Some(pin), Some((pool, label.cost)));
-            self.intake.dispatched[pool] += u64::from(label.cost.0);
+            (label.seen_at, label.pin) = (pin, Some(pin));
+            self.intake.dispatch(label, pool);
             self.tallies.unhinted += u64::from(is_unhinted);
             let stage = if is_unhinted { Stage::Unhinted } else { Stage::Queued };
             self.tallies.end_stage(label, stage, self.now);
@@ -292,7 +336,8 @@ impl Leader {
         };
         self.tallies.end_stage(&mut job.label, Stage::Preparing, self.now);
         self.intake.hint_bytes -= take(&mut job.label.hint_bytes);
-        self.intake.pack_bytes += job.label.pack_bytes;
+        job.label.pack_pool = job.tier.pool();
+        self.intake.pack_bytes[job.label.pack_pool] += job.label.pack_bytes;
         let charged = take(&mut job.label.charged);
         if charged + tally.hinted + tally.witnessed + tally.doubted > 0 {
             self.origins.get(job.label.source.node).warmed(charged, tally);
@@ -332,9 +377,7 @@ impl Leader {
     pub(super) fn warm_again(&mut self, mut job: Box<Job>) {
         job.drop_pack(&mut self.intake, &mut self.origins, &mut self.pending);
         self.intake.leave_pool(&mut job.label);
-        let pin = self.pending.pin();
-        (job.label.seen_at, job.label.pin) = (pin, Some(pin));
-        self.intake.again[job.tier.pool()].push(Task::Again(job, Hint::default()));
+        self.intake.again[job.tier.pool()].push_back((job, Hint::default()));
     }
 
     /// Leaves a job's cold code until its turn. Read any sooner, it would be gone by then.
@@ -360,8 +403,18 @@ impl Leader {
             None => self.free(&mut job),
             // Only the executor ran out, and the values that it had are still the likeliest.
             Some(_) if job.warmth != Warmth::OutOfTime => self.ready.push(job),
-            Some(_) => self.warm_again(job),
+            Some(turn) => self.queue_again(job, turn),
         }
+    }
+
+    /// Has a job that was taken for a payment wait for its turn among its like.
+    fn queue_again(&mut self, mut job: Box<Job>, turn: u64) {
+        job.drop_pack(&mut self.intake, &mut self.origins, &mut self.pending);
+        self.intake.leave_pool(&mut job.label);
+        let Job { label, transaction, .. } = *job;
+        let (function, raw) = (Function::of(&transaction), transaction.raw.clone());
+        let parcel = Parcel { label, function, raw, proof: None, hint: Hint::default() };
+        self.intake.queue.push(parcel, turn, false);
     }
 
     /// Takes a job back from [`Host::rehearse`].
@@ -413,8 +466,7 @@ impl Leader {
         let epoch = self.origins.receive(0, round, 0).expect("it is the first message");
         let (source, cost) = (Source { node: 0, epoch, ticket: 0 }, hint.cost);
         let seat = self.windows.enter(sender, transaction.nonce(), source, (cost, 0), self.now);
-        let mut job = Job::new(Label::new(source, sender, seat, cost), transaction, sender);
-        job.label.seen_at = self.pending.applied_through();
-        self.intake.again[job.tier.pool()].push(Task::Again(job, hint));
+        let job = Job::new(Label::new(source, sender, seat, cost), transaction, sender);
+        self.intake.again[job.tier.pool()].push_back((job, hint));
     }
 }

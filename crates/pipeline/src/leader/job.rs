@@ -8,7 +8,7 @@ use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
 use bytes::Bytes;
 use foldhash::HashMap;
-use forewarn_evm::{Digests, Rehearsal};
+use forewarn_evm::{Digests, Rehearsal, Run};
 use forewarn_types::{Key, Proof, Transaction, Value, prefetch};
 
 use super::ahead::Ahead;
@@ -37,9 +37,11 @@ pub struct Label {
     pub(super) bytes: usize,
     pub(super) hint_bytes: usize,
     pub(super) pack_bytes: usize,
+    /// The pool against whose room that pack counts.
+    pub(super) pack_pool: usize,
     /// Its hint's keys, which count against its follower's allowance while it is being warmed.
     pub(super) charged: u32,
-    /// The pool that it was given to, and at what cost, until its first attempt.
+    /// The [share](Intake::dispatch) of the preparers that it was given, and at what cost, until its first attempt.
     pub(super) dispatched: Option<(usize, Cost)>,
     /// Its pack is as new as this block, or newer.
     pub(super) seen_at: u64,
@@ -64,6 +66,7 @@ impl Label {
             bytes,
             hint_bytes,
             pack_bytes,
+            pack_pool: 0,
             charged,
             dispatched,
             seen_at,
@@ -74,7 +77,7 @@ impl Label {
     }
 
     pub(super) fn release_pack(&mut self, intake: &mut Intake, pending: &mut Pending) {
-        intake.pack_bytes -= take(&mut self.pack_bytes);
+        intake.pack_bytes[self.pack_pool] -= take(&mut self.pack_bytes);
         self.pin.take().into_iter().for_each(|pin| pending.unpin(pin));
     }
 }
@@ -150,7 +153,14 @@ impl Job {
 
     /// Whether its turn may take the executor milliseconds.
     pub(super) fn is_costly(&self) -> bool {
-        self.tier != Tier::Ordinary && !matches!(self.pack, Some(Pack::Run(_)))
+        let is_brief = |run: &Run| run.time_at_turn() <= Tier::Ordinary.time();
+        self.tier != Tier::Ordinary && !matches!(&self.pack, Some(Pack::Run(run)) if is_brief(run))
+    }
+
+    /// The memory of all that has been read and computed for it.
+    pub(super) fn pack_bytes(&self) -> usize {
+        let ahead = self.ahead.as_ref().map_or(0, |it| it.rehearsal.bytes());
+        self.pack.as_ref().map_or(0, Pack::bytes) + self.digests.bytes() + ahead
     }
 
     pub(super) fn drop_pack(

@@ -78,13 +78,18 @@ impl<B: Backing> Preparer<B> {
             self.check(parcels, &mut out);
         }
         self.warmer.turn(surroundings, |warmed| {
-            let Warmed { tag: mut job, warmth, pack, digests, tally, codes, set_up, .. } = warmed;
-            job.label.pack_bytes = pack.bytes() + digests.bytes();
+            let Warmed { tag: mut job, warmth, pack, digests, tally, cost, codes, set_up, .. } =
+                warmed;
             (job.pack, job.digests, job.warmth) = (Some(pack), digests, warmth);
+            // It will be warmed afresh in the next tier, and a thousand may be on their way there.
+            if (warmth, job.tier) == (Warmth::OutOfTime, Tier::Ordinary) {
+                (job.pack, job.digests) = Default::default();
+                job.label.cost = job.label.cost.max(cost.min(Cost(Tier::Slow.cost_min().0 - 1)));
+            }
             (job.hinted, job.codes) = (tally.hinted - tally.needless, codes);
             job.set_up = job.set_up.max(set_up);
             job.ahead = self.forerunner.run(&job, surroundings);
-            job.label.pack_bytes += job.ahead.as_ref().map_or(0, |it| it.rehearsal.bytes());
+            job.label.pack_bytes = job.pack_bytes();
             out.push(Prepared::Warm(job, tally));
             if out.len() >= TOGETHER {
                 done(std::mem::take(&mut out));
@@ -187,7 +192,12 @@ pub fn rehearse(
     let took = cpu_time() - start;
     (slow.rehearsals, slow.took) = (slow.rehearsals + 1, slow.took.max(took));
     if let Some(rehearsal) = &slow.rehearsal {
-        let cost = Cost::measured(&job.transaction, rehearsal.reads().len(), took);
+        let cost = Cost::measured(
+            &job.transaction,
+            rehearsal.reads().len(),
+            rehearsal.output_bytes(),
+            took,
+        );
         costs.learn(Function::of(&job.transaction), cost);
     }
 }

@@ -36,6 +36,8 @@ pub(super) struct Trace {
     /// Whether it read a planned value that is known to pick keys.
     pub has_picked: bool,
     pub is_out_of_time: bool,
+    /// A read that it waited for, or a block's hash.
+    pub has_failed: bool,
 }
 
 impl Trace {
@@ -92,7 +94,9 @@ impl<'a, H: Host> View<'a, H> {
     fn committed(&mut self, key: &Key) -> Result<Value, Unavailable> {
         if self.on_miss == OnMiss::Block {
             self.time_left().filter(|left| !left.is_zero()).ok_or(Unavailable)?;
-            return self.host.load(key).ok_or(Unavailable);
+            let value = self.host.load(key);
+            self.trace.has_failed |= value.is_none();
+            return value.ok_or(Unavailable);
         }
         let value = self.host.resident(key);
         if let Some(Value::Code(code)) = value.as_ref().filter(|_| self.has_cold_code) {
@@ -138,7 +142,9 @@ impl<H: Host> StateView for View<'_, H> {
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
-        self.host.block_hash(number).ok_or(Unavailable)
+        let hash = self.host.block_hash(number);
+        self.trace.has_failed |= hash.is_none();
+        hash.ok_or(Unavailable)
     }
 
     fn time_left(&mut self) -> Option<Duration> {

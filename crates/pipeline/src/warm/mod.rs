@@ -15,7 +15,7 @@ use alloy_primitives::{Address, B256};
 use foldhash::{HashMap, HashSet};
 use forewarn_disk::Priority;
 use forewarn_evm::{
-    Checks, Digests, Inputs, Machine, Programs, Run, Runner, Stage, TOGETHER, check_funds,
+    Checks, Digests, Executed, Inputs, Machine, Programs, Run, Runner, Stage, TOGETHER, check_funds,
 };
 use forewarn_state::{Backing, Loaded, Reader, Source, State, Use, Want};
 use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value, Witness, prefetch};
@@ -35,6 +35,9 @@ const SAMPLED_KEYS_MAX: usize = 48;
 
 /// No program is learnt from a transaction with more keys than a path may read.
 const TEACHING_KEYS_MAX: usize = 512;
+
+/// The memory of an ordinary transaction's run, at most.
+const RUN_BYTES_ORDINARY: usize = 128 << 10;
 
 /// What recovering an EIP-7702 authority takes, at worst.
 const AUTHORITY_TIME: Duration = Duration::from_micros(40);
@@ -138,11 +141,10 @@ impl Pack {
 
     /// Roughly.
     pub fn bytes(&self) -> usize {
-        let values = match self {
-            Self::Run(run) => 2 * run.reads().len(),
-            Self::Values(values) => values.capacity(),
-        };
-        values * size_of::<(Key, Value)>()
+        match self {
+            Self::Run(run) => run.bytes(),
+            Self::Values(values) => values.capacity() * size_of::<(Key, Value)>(),
+        }
     }
 }
 
@@ -156,7 +158,7 @@ pub enum Warmth {
     Unfunded,
     /// It has more cold code than its order allows for, and that is unread.
     ColdCode,
-    /// It needs the next tier, or a read failed.
+    /// It needs the next tier, for its time or its size, or a read failed.
     OutOfTime,
 }
 
@@ -245,6 +247,8 @@ struct Draft<T> {
     /// The time of its last pass, and of recovering its authorities and loading its cold code.
     took: [Duration; 2],
     keys: Vec<Key>,
+    /// The logs and code that its last pass made.
+    output_bytes: usize,
     /// What was read on the hint's word, if it is scouted as well.
     hinted: Vec<Key>,
     tally: Tally,
@@ -302,6 +306,7 @@ impl<T, B: Backing> Warmer<T, B> {
             passes: 0,
             took: Default::default(),
             keys: Vec::new(),
+            output_bytes: 0,
             hinted: Vec::new(),
             tally: Tally::default(),
             witnesses: Vec::new(),
@@ -374,23 +379,21 @@ impl<T, B: Backing> Warmer<T, B> {
 
     fn finish(&mut self, slot: usize, warmth: Warmth) -> Warmed<T> {
         let draft = self.drafts.remove(slot);
-        let keys = match &draft.phase {
-            Phase::Program(run) => run.reads().len(),
-            _ => draft.values.len(),
-        };
-        let transaction = &draft.order.transaction;
-        let mut cost = Cost::measured(transaction, keys, draft.took[0] + draft.took[1]);
+        let mut cost = draft.cost(draft.took[0] + draft.took[1]);
         match warmth {
             Warmth::OutOfTime => cost = cost.max(self.tier.next().cost_min()),
             Warmth::ColdCode => cost = cost.max(Tier::Large.cost_min()),
             _ => {}
         }
-        // Running out of the first tier shows only that it costs more, and the next will say how much.
-        if matches!(
-            (warmth, self.tier),
-            (Warmth::Whole | Warmth::ColdCode, _) | (Warmth::OutOfTime, Tier::Large)
-        ) {
-            self.costs.learn(Function::of(transaction), cost);
+        let function = || Function::of(&draft.order.transaction);
+        let is_measured = match warmth {
+            Warmth::Whole | Warmth::ColdCode => true,
+            // Running out of the first tier shows only that it costs more, and the next will say how much.
+            Warmth::OutOfTime => self.tier == Tier::Large || self.costs.guess(function()) < cost,
+            Warmth::Hinted | Warmth::Unfunded => false,
+        };
+        if is_measured {
+            self.costs.learn(function(), cost);
         }
         draft.finish(warmth, cost)
     }
@@ -428,6 +431,9 @@ impl<T, B: Backing> Warmer<T, B> {
         }
         if let Phase::Program(run) = &draft.phase {
             match run.stage() {
+                Stage::Ready | Stage::Reading if draft.has_outgrown(self.tier) => {
+                    return Some(Warmth::OutOfTime);
+                }
                 Stage::Ready => return Some(Warmth::Whole),
                 Stage::Reading if !draft.is_unfunded() => return None,
                 Stage::Reading | Stage::Left => draft.do_without_program(),
@@ -462,6 +468,7 @@ impl<T, B: Backing> Warmer<T, B> {
         let ran = self.machine.execute(&mut pass, env, transaction, *sender, Checks::Speculative);
         draft.took[0] = pass.budget.spent(around.cpu_time());
         draft.keys = take(&mut pass.reads);
+        draft.output_bytes = ran.as_ref().map_or(0, Executed::output_bytes);
         if pass.misses.is_empty() {
             if ran == Err(forewarn_evm::Failure::Unavailable) {
                 return Some(Warmth::OutOfTime);
@@ -470,14 +477,21 @@ impl<T, B: Backing> Warmer<T, B> {
                 pass.budget = Budget::new(Duration::MAX / 2);
                 self.runner.learn(&mut pass, env, transaction, *sender);
             }
-            return Some(Warmth::Whole);
+            return Some(if draft.has_outgrown(self.tier) {
+                Warmth::OutOfTime
+            } else {
+                Warmth::Whole
+            });
         }
         if pass.misses.iter().any(is_code) && !replace(&mut draft.has_met_cold_code, true) {
             return self.step(slot, env, around);
         }
         draft.level = draft.keys.iter().filter(|key| pass.misses.remove(*key)).copied().collect();
         let is_too_wide = draft.values.len() + draft.level.len() > 2 * HINT_KEYS_MAX;
-        if !is_too_wide && draft.passes < self.tier.passes_max() {
+        let is_late =
+            self.tier == Tier::Ordinary && ran.is_err() && draft.took[0] >= self.tier.time();
+        let may_go_on = !is_too_wide && !is_late && !draft.has_outgrown(self.tier);
+        if may_go_on && draft.passes < self.tier.passes_max() {
             return None;
         }
         // The others were picked by guesses, and a hint that named them would waste the leader's reads.
@@ -542,6 +556,23 @@ fn supply<T>(drafts: &mut Slab<Box<Draft<T>>>, due: &mut Vec<usize>, loaded: Loa
 }
 
 impl<T> Draft<T> {
+    /// As far as is known, with this much time besides a program's.
+    fn cost(&self, time: Duration) -> Cost {
+        let transaction = &self.order.transaction;
+        let Phase::Program(run) = &self.phase else {
+            let keys = self.values.len() + self.level.len();
+            return Cost::measured(transaction, keys, self.output_bytes, time);
+        };
+        let (keys, time) = (run.reads().len(), time + run.time_at_turn());
+        let tier = if run.bytes() > RUN_BYTES_ORDINARY { Tier::Large } else { Tier::Ordinary };
+        Cost::measured(transaction, keys, run.output_bytes(), time).max(tier.cost_min())
+    }
+
+    /// Whether it is too large to be among payments, of which a thousand are under way at once.
+    fn has_outgrown(&self, tier: Tier) -> bool {
+        tier == Tier::Ordinary && self.cost(Duration::ZERO).tier() > tier
+    }
+
     fn wanted(&self) -> std::ops::Range<usize> {
         match &self.phase {
             Phase::Program(run) => run.supplied()..run.reads().len(),

@@ -39,6 +39,10 @@ impl Memo {
         Self { entries: SmallVec::new(), words: Vec::with_capacity(WORDS_MAX.min(words)) }
     }
 
+    pub fn bytes(&self) -> usize {
+        size_of::<U256>() * self.words.capacity() + size_of::<Entry>() * self.entries.capacity()
+    }
+
     /// Where the next digest will be.
     pub fn end(&self) -> usize {
         self.entries.len()

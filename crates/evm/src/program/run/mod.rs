@@ -10,6 +10,8 @@ mod keys;
 mod memo;
 mod pass;
 
+use std::time::Duration;
+
 use alloy_primitives::{Address, U256};
 use forewarn_types::{BlockEnv, Key, Value, prefetch};
 use smallvec::SmallVec;
@@ -21,6 +23,9 @@ use self::memo::Memo;
 pub use self::pass::Bench;
 use super::call::Call;
 use super::path::Path;
+
+/// The unit of a path's work.
+const OPERATION_TIME: Duration = Duration::from_nanos(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -50,6 +55,8 @@ struct Settled {
 pub struct Run {
     /// The serial of its path. A pointer would make every run write to the path's count.
     path: u64,
+    /// That path's [`Path::work_at_turn`] and [`Path::output_bytes`].
+    weight: (u32, u32),
     stage: Stage,
     call: Call,
     /// The worker's guess.
@@ -70,6 +77,7 @@ impl Run {
     pub(super) fn new(path: &Path, call: Call, env: BlockEnv, wary: bool) -> Self {
         let mut run = Self {
             path: path.serial,
+            weight: (0, 0),
             stage: Stage::Reading,
             call,
             env,
@@ -87,12 +95,30 @@ impl Run {
 
     fn take_path(&mut self, path: &Path) {
         self.path = path.serial;
+        self.weight = (path.work_at_turn as u32, path.output_bytes as u32);
         self.foreseen = SmallVec::from_elem(0, path.reads.len());
         self.order = (0..path.writes.len() as u16).collect();
     }
 
     pub fn stage(&self) -> Stage {
         self.stage
+    }
+
+    /// The most that its turn takes, roughly, if it stays on its path.
+    pub fn time_at_turn(&self) -> Duration {
+        OPERATION_TIME * self.weight.0
+    }
+
+    /// See [`Executed::output_bytes`](crate::Executed::output_bytes).
+    pub fn output_bytes(&self) -> usize {
+        self.weight.1 as usize
+    }
+
+    /// The memory that it points to, roughly.
+    pub fn bytes(&self) -> usize {
+        size_of::<(Key, Value)>() * self.keys.entries.capacity()
+            + size_of::<U256>() * self.settled.words.capacity()
+            + self.memo.bytes()
     }
 
     /// Every key that it has wanted, once, with the value that was supplied. Concluding changes

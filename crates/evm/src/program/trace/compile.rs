@@ -384,6 +384,8 @@ impl Compiler<'_, '_> {
             steps: self.tracer.steps,
             walked: self.tracer.walked,
             bytes: 0,
+            work_at_turn: 0,
+            output_bytes: 0,
             trail,
             habits: self.tracer.habits.clone(),
             joinable: self.tracer.joinable.clone(),
