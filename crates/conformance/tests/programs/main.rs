@@ -9,7 +9,6 @@ mod leader;
 mod limits;
 mod lists;
 mod registers;
-#[cfg(feature = "planted-bugs")]
 mod retired;
 mod signatures;
 mod stretches;

@@ -4,24 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, TxKind, U256, hex};
+use alloy_primitives::{TxKind, U256, hex};
 use forewarn_conformance::traffic::SPEC;
-use forewarn_evm::{ProgramId, Programs};
+use forewarn_evm::ProgramId;
 use forewarn_pipeline::protocol::Hint;
 use forewarn_pipeline::testing::Rig;
 use forewarn_state::State;
-use forewarn_types::{Key, PLANTED_HERE, Transaction};
+use forewarn_types::{Key, Transaction};
 
 use crate::contracts::{CONTRACT, ENV, fields, state_with};
 use crate::leader::{address, signed};
 
 /// Logs zero less its own address, which the planted bug takes for the address.
 const CODE: &[u8] = &hex!("30 5f 03 5f 5f a1");
-
-fn is_right(call: &Transaction, retired: &[Transaction]) -> bool {
-    // No preparer runs a call that reads the block's number.
-    lead(&[&hex!("43 50"), CODE].concat(), call, retired).0
-}
 
 /// Whether a new leader, which has retired the programs of these calls, gets `call` right, and
 /// whether it takes the result from a preparer.
@@ -59,11 +54,16 @@ fn a_retired_call_is_not_left_to_a_preparer() {
     assert_eq!(lead(CODE, &call, std::slice::from_ref(&call)), (true, false));
 }
 
+#[cfg(feature = "planted-bugs")]
 #[test]
 fn a_bug_planted_in_a_short_cut_does_not_outlive_a_retirement() {
-    PLANTED_HERE.set("stretch-folds-wrongly");
-    let other = |selector| signed(0, fields(Address::ZERO, 2 + selector as u32, &[]));
-    let others = Vec::from_iter((0..Programs::RETIRED_MAX).map(other));
+    forewarn_types::PLANTED_HERE.set("stretch-folds-wrongly");
+    // No preparer runs a call that reads the block's number.
+    let code = [&hex!("43 50"), CODE].concat();
+    let is_right = |call: &Transaction, retired: &[Transaction]| lead(&code, call, retired).0;
+    let other =
+        |selector| signed(0, fields(alloy_primitives::Address::ZERO, 2 + selector as u32, &[]));
+    let others = Vec::from_iter((0..forewarn_evm::Programs::RETIRED_MAX).map(other));
     // Programs never cover the second, a long call, nor the third, whose constructor makes the call.
     let constructor =
         [&hex!("5f 5f 5f 5f 5f 73")[..], CONTRACT.as_slice(), &hex!("5a f1")].concat();
