@@ -94,10 +94,10 @@ A test that misses its bug now and then would fail a sound change. So we counted
 | `vote-while-recovering` | 6 of 6 | 17 | Yes |
 | `serve-while-recovering`, by `kill` | 2 of 3 | 0 | No |
 | The same by `blackout`, where every node waits on an old head for the last to start | 8 of 8 | 13 | Yes |
-| `no-lease-check` | 7 of 8; the two runs on two cores had one wrong read and none | 0 | No; `shuttle` covers the race |
-| `uncommitted-refusal` | 1 of 2 | 0 | No; the simulation covers it |
+| `no-lease-check` | 7 of 8; the two runs on two cores had one wrong read and none | 0 | Yes, [with aimed clients](bugs/T4-planted-bugs-left-out.md) |
+| `uncommitted-refusal` | 1 of 2 | 0 | The same |
 
-None is deterministic. Each test tries up to eight seeds, and stops at the first catch.
+None is deterministic. Each test without aimed clients tries up to eight seeds, and stops at the first catch.
 
 ## Tests that failed now and then
 

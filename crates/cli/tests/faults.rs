@@ -55,32 +55,57 @@ fn a_record_of_given_endpoints_can_be_judged_again() {
     assert_eq!(succeeds(forewarn(["bench", "--judge"]).arg(&record)), first);
 }
 
-/// Each bug needs a race to go its way, so it gets several seeds. Those that nearly every run
-/// catches many times over are in the test command; `--ignored` runs the others.
+/// The audit is off, or the node would catch a stale value before a client did.
+const AT_FILLS: &str = "--faults 0 --seconds 10 --aim fills --cache 256KiB \
+                        --devnet=--fill-delay=500ms --devnet=--audit-share=0";
+const AT_REFUSALS: &str = "--faults 12 --fault-kinds mute --aim refusals --rate 3000";
+
+#[test]
+fn clients_that_aim_at_a_stale_fill_break_no_promise() {
+    keeps("exact-reads", AT_FILLS);
+}
+
+#[test]
+fn clients_that_aim_at_an_uncommitted_refusal_break_no_promise() {
+    keeps("resubmission-is-safe", AT_REFUSALS);
+}
+
+fn keeps(promise: &str, flags: &str) {
+    let ports = Ports::take();
+    let verdict = last_line(&succeeds(&mut faults(&ports, &format!("{flags} --seed 1"))));
+    assert!(verdict["promises"][promise]["checks"].as_u64() > Some(0), "{verdict}");
+}
+
 #[cfg(feature = "planted-bugs")]
 mod planted {
     use super::*;
 
+    /// How many wrong answers the judge finds against `promises`.
+    fn wrong_answers(bug: &str, flags: &str, promises: &[&str], seed: u32) -> u64 {
+        let (ports, evidence) = (Ports::take(), tempfile::tempdir().unwrap());
+        let mut command = faults(&ports, &format!("{flags} --seed {seed}"));
+        command.arg("--states").arg(evidence.path()).env("FOREWARN_PLANTED_BUG", bug);
+        let output = command.output().unwrap();
+        if output.stdout.is_empty() {
+            eprintln!("{}", String::from_utf8_lossy(&output.stderr));
+            return 0;
+        }
+        let verdict = last_line(&String::from_utf8(output.stdout).unwrap());
+        let wrong = promises.iter().filter_map(|it| verdict["promises"][it]["broken"].as_u64());
+        let wrong = wrong.sum();
+        eprintln!("{bug}, seed {seed}: {wrong} wrong answers");
+        wrong
+    }
+
+    /// The clients are not aimed at these bugs, so each gets several seeds.
     fn is_caught(bug: &str, flags: &str, promises: &[&str]) {
-        let caught = |seed: u32| {
-            let (ports, evidence) = (Ports::take(), tempfile::tempdir().unwrap());
-            let mut command = faults(&ports, &format!("{flags} --seed {seed}"));
-            command.arg("--states").arg(evidence.path()).env("FOREWARN_PLANTED_BUG", bug);
-            let output = String::from_utf8(command.output().unwrap().stdout).unwrap();
-            let broken =
-                |it: &&str| last_line(&output)["promises"][it]["broken"].as_u64() > Some(0);
-            !output.is_empty() && promises.iter().any(broken)
-        };
+        let caught = |seed| wrong_answers(bug, flags, promises, seed) > 0;
         assert!((1..=8).any(caught), "{bug} broke none of {promises:?}");
     }
 
-    /// With the audit on, the node catches this one first.
     #[test]
-    #[ignore = "on two cores, a run may miss it"]
     fn no_lease_check() {
-        let flags = "--faults 0 --seconds 20 --rate 1500 --cache 256KiB \
-                     --devnet=--fill-delay=20ms --devnet=--audit-share=0";
-        is_caught("no-lease-check", flags, &["exact-reads", "advisory-hints"]);
+        assert!(wrong_answers("no-lease-check", AT_FILLS, &["exact-reads"], 1) > 0);
     }
 
     #[test]
@@ -118,10 +143,8 @@ mod planted {
     }
 
     #[test]
-    #[ignore = "a run may miss it"]
     fn a_refusal_on_uncommitted_state() {
-        let flags = "--faults 12 --fault-kinds mute,deafen --rate 3000";
-        let promises = ["refusals-rest-on-commits", "resubmission-is-safe"];
-        is_caught("uncommitted-refusal", flags, &promises);
+        let promise = ["resubmission-is-safe"];
+        assert!(wrong_answers("uncommitted-refusal", AT_REFUSALS, &promise, 1) > 0);
     }
 }

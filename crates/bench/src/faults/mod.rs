@@ -29,7 +29,7 @@ use alloy_primitives::B256;
 use anyhow::{Context, Result, ensure};
 use tokio::time::{sleep, timeout};
 
-use self::clients::Clients;
+use self::clients::{Aim, Clients};
 pub use self::clock::FakeClock;
 use self::corner::Corner;
 use self::injector::{Injector, Kind};
@@ -56,6 +56,9 @@ pub(crate) struct Flags {
     /// Only these kinds of fault [default: all]
     #[arg(long, requires = "faults", value_delimiter = ',', action = clap::ArgAction::Set, value_name = "KINDS", help_heading = "Faults")]
     fault_kinds: Vec<Kind>,
+    /// Have the paying clients do nothing but provoke one race.
+    #[arg(long, requires = "faults", value_name = "RACE", help_heading = "Faults")]
+    aim: Option<Aim>,
     /// Keep the record of all that clients sent and received in this file.
     #[arg(long, requires = "faults", value_name = "FILE", help_heading = "Faults")]
     record: Option<PathBuf>,
@@ -122,7 +125,7 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
     eprintln!("The clients are funded, and begin");
 
     let clients = Arc::new(Clients::new(ports, corner));
-    let running = tokio::spawn(clients.clone().run(options.rate));
+    let running = tokio::spawn(clients.clone().run(options.rate, options.faults.aim));
     let mut patience = COMEBACK;
     match (&mut injector, options.faults.faults) {
         (Some(injector), Some(count @ 1..)) => {

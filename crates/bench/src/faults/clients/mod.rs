@@ -1,5 +1,7 @@
 //! Awkward clients. They judge nothing: they send, and put what happens in the record.
 
+mod aimed;
+
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
@@ -15,6 +17,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
+pub(super) use self::aimed::Aim;
 use super::corner::{CLIENTS, Corner, LOCKERS, SEND_SYNC};
 use super::ports::{Ports, RETRY};
 use super::record::{Action, Answer, Event, Item, LookedUp, Sent, Signed, TransactionId};
@@ -60,13 +63,13 @@ impl Clients {
     }
 
     /// Offers up to `rate` transactions a second until `stop`, and then waits for every answer.
-    pub async fn run(self: Arc<Self>, rate: u32) {
+    pub async fn run(self: Arc<Self>, rate: u32, aim: Option<Aim>) {
         let mut seeds = SmallRng::seed_from_u64(self.corner.opening.seed);
         let mut tasks = tokio::task::JoinSet::new();
         for wallet in 0..CLIENTS {
             let (all, random) = (self.clone(), SmallRng::from_rng(&mut seeds));
             let payer = Payer { all, random, wallet, nonce: 0, signed: 0, kept: Vec::new() };
-            tasks.spawn(payer.run(Duration::from_secs(CLIENTS as u64) / rate));
+            tasks.spawn(payer.run(Duration::from_secs(CLIENTS as u64) / rate, aim));
         }
         for _ in 0..READERS {
             tasks.spawn(self.clone().keep_reading(SmallRng::from_rng(&mut seeds)));
@@ -177,11 +180,16 @@ struct Payer {
 }
 
 impl Payer {
-    async fn run(mut self, gap: Duration) {
+    async fn run(mut self, gap: Duration, aim: Option<Aim>) {
         sleep(gap.mul_f64(self.random.random_range(0.0..3.0))).await;
         while !self.all.stop.load(Relaxed) {
             let (began, signed) = (Instant::now(), self.signed);
-            if !self.act().await {
+            let knows_nonce = match aim {
+                None => self.act().await,
+                Some(Aim::Fills) => self.overtake_a_read().await,
+                Some(Aim::Refusals) => self.appeal_a_refusal().await,
+            };
+            if !knows_nonce {
                 self.ask_nonce().await;
             }
             sleep_until(began + gap * (self.signed - signed)).await;

@@ -1,0 +1,29 @@
+# T4: the planted stale fill and the planted uncommitted refusal were not run
+
+Status: fixed
+
+**Found** when the project's history was read for weakened tests. Both were ignored, since even eight seeds could miss them.
+
+**Why a run missed them.**
+
+- *The stale fill* needs a commit to overtake a node's read of the same key, and a client to read that key there before it is written
+  again. Reads were delayed by at most 20 ms, which is about as long as the leader waits for a hint. So a payment seldom overtook its own
+  hint's read, and only a rival could. The lockers are shared, so the next sweep then mended the value.
+- *The refusal* needs a leader that is cut off to refuse one of two rivals. But the clients abandoned whatever was refused, and the old
+  leader's gateway sent the winner on to the new one. That made the refusal true after all.
+
+**Fix.** `forewarn bench --faults` has `--aim`, with which the paying clients do one thing (`crates/bench/src/faults/clients/aimed.rs`).
+For `fills`, each pays its own poor wallet through a node whose reads take up to 500 ms, and later reads both wallets there. For
+`refusals`, each sends two rivals to one node, and the loser at once to another, so that the new leader applies what the old one refused.
+The judge is unchanged.
+
+**Tests.** `planted::no_lease_check` and `planted::a_refusal_on_uncommitted_state` in `crates/cli/tests/faults.rs` run in `scripts/test`.
+Each has one run, on one seed, and must break the one promise that the manual names, where it had eight runs and a choice of two.
+`clients_that_aim_at_*_break_no_promise` run the same flags with no bug, so a catch is the bug's and not the workload's.
+
+| Wrong answers in one run | Before, at worst | 32 busy cores |
+|---|---|---|
+| `no-lease-check` | 0 | 733 |
+| `uncommitted-refusal` | 0 | 62 |
+
+**Cost.** Four more fault runs in `scripts/test`, of 15 to 50 s each.
