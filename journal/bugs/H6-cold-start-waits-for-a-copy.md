@@ -4,12 +4,15 @@ Status: fixed
 
 **Found by** the consensus tester. A member that was far behind, or had a flipped bit in its store, kept nine nodes down for as long as it copied. With its `data/` deleted, they were back in 0.3 s.
 
+The operator tester found a wait that never ended: in a halted cluster no copied store passes its check, and the halt is cleared only by a leader.
+
 **Cause.** A node has no core until its data is whole, and a stand-in spoke only for a disk that showed nothing.
 
 **Fix.** A stand-in now starts before any copy, and answers with the log's true last entry. It stores no term, which [a muster now allows](H4-one-disk-blocks-a-cold-start.md) any minority. It is silent while the log is being mended, and while
 the store shows entries that neither the log nor `remembered` names. A node no longer copies from a recovering peer for being far behind, unless that peer has more than its own log.
 
 **Tests.** In `crates/cli/tests/recovery/waits.rs`, `a_cold_start_does_not_wait_while_a_node_with_a_whole_log_copies_a_store` fails on 0.3.0, and its neighbour shows that the only holder of a block is still waited for.
-A hundred storms run with such stand-ins. Both modes of the script exit 0.
+A hundred storms run with such stand-ins. Both modes of the script exit 0. The operator tester's cluster has a leader again at once. Its script still exits 1, because `clear-halt` now wants the emptied node
+stopped and named in `--emptied`. With that one step changed, payments go on.
 
 **Cost.** None. A node that alone has the newest log is still waited for, and the alarm says so.

@@ -11,7 +11,6 @@ known to be committed, which is the usual case of a deposed leader. The rule doe
 
 - Entries that give way to a forced history are first written to `data/log/given-up-TERM-INDEX.cut`, whether a leader, a copy or mending replaces them.
 - `resume --lost` names the last block that it kept.
-- A minority that is only cut off gave the same advice as one whose peers are dead. It cannot tell them apart, so its alarms now say what the operator must make sure of, and that the chain forks otherwise.
 
 **Tests.** `the_operator_chooses_between_rival_ends_and_the_other_is_kept`, in `crates/cli/tests/recovery/forced.rs`, fails on 0.3.0. The old rule is the planted bug `ForceOfRival`, which a story of the simulation catches. The script exits 0, with the cluster waiting.
 

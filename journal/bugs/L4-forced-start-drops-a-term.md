@@ -12,7 +12,7 @@ Status: fixed
 - If too little is left for that, a block fits if the next sound block names it as its parent.
 - Otherwise the node waits, says that it cannot tell, and gives up nothing, even by force. That takes a blank or a list of members whose header and body are both gone, while the next record is sound.
 
-A node that sees the gap in another's remains waits for that node to decide. The fix should also end the suspected wait of a node whose store stands in damage just before a dead term, since its own history is then known. That was not shown.
+A node that sees the gap in another's remains waits for that node to decide. The core tester showed the same mistake in another place: a node whose store stood in the damage, just before a dead term, took an entry that never was for committed, and waited for ever. With the joint its own history is known, so that ends too (`damage_at_the_stores_position_is_mended_though_a_dead_term_follows_it`, in `waits.rs`).
 
 Taking an unproven blank by force was considered, as it holds no payment. But two logs could then share an entry and differ before it, which all else relies on.
 

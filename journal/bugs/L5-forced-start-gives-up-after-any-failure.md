@@ -16,7 +16,7 @@ peer that could not yet vouch for a record all passed for "no copy".
 - The search waits for every peer, so a distant member is not taken for absent.
 - `resume --lost` used to return at once if any node led. It now gives the order to nodes whose alarm asks for it.
 
-This also closes the suspected case of a call that breaks at a round's first fetch.
+The core tester lost 30 of 30 receipts by a third trigger, one reset connection. That script now loses none.
 
 **Tests.** In `crates/cli/tests/recovery/forced.rs`: `a_full_disk_is_no_reason_to_give_entries_up`, `a_member_that_is_still_mending_is_waited_for` and
 `the_order_reaches_a_node_that_asks_for_it_while_the_rest_go_on`. All three fail on 0.3.0. Both modes of the script lose 0 of 60.

@@ -46,6 +46,8 @@ pub enum Request {
         members: Vec<NodeId>,
         lost: Vec<NodeId>,
     },
+    /// Answered by the last block that the latest forced start kept, if there has been one.
+    LastForced,
     /// To a node whose removal has committed. Answered once it has recorded that.
     Retire,
     /// To the leader: these removed nodes can never vote again. Answered by a warning, if the cluster

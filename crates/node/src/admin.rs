@@ -7,9 +7,11 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use anyhow::Context;
 use forewarn_admin::{Declined, LastEntry, Report, Request, Role};
+use forewarn_log::LogReader;
 use forewarn_peers::{Connection, Credentials, serve_operators};
 use forewarn_replication::{ChangeError, Force};
 use forewarn_rpc::Backend;
+use forewarn_types::{Entry, Payload};
 use serde_json::{Value, json};
 
 use crate::replica::Replica;
@@ -41,6 +43,18 @@ impl Replica {
         let head = self.ledger.head();
         Ok((head.number(), head.hash))
     }
+}
+
+fn last_block_before_force(log: &LogReader) -> anyhow::Result<Option<u64>> {
+    let Some(forced) = log.shape().last_forced() else { return Ok(None) };
+    for index in (1..forced.index).rev() {
+        if let [Entry { payload: Payload::Block { number, .. }, .. }, ..] =
+            log.entries(index, 1)?[..]
+        {
+            return Ok(Some(number));
+        }
+    }
+    Ok(Some(0))
 }
 
 impl Node {
@@ -102,6 +116,11 @@ impl Node {
                 self.site.force(force.clone());
                 self.replica.get().inspect(|replica| replica.replication.force(force));
                 return Ok(Value::Null);
+            }
+            Request::LastForced => {
+                return last_block_before_force(&replica()?.log)
+                    .map(|it| json!(it))
+                    .map_err(for_good);
             }
             Request::Retire => return self.retire().map(|()| Value::Null).map_err(for_good),
             Request::Silenced(nodes) => {

@@ -110,10 +110,10 @@ impl<'a> Mender<'a> {
         let absent = self.absent(&sources, self.site.forced_by().as_ref());
         ensure!(
             absent.is_empty(),
-            "the log lacks entry {applied}, and the members {absent:?} do not answer"
+            "the log lacks the store's entry {applied}, and the members {absent:?} do not answer"
         );
-        let last = sources.iter().flat_map(|it| &it.pieces).map(Piece::last).max();
-        let last = last.unwrap_or_default();
+        let lasts = sources.iter().flat_map(|it| &it.pieces).map(Piece::last);
+        let last = lasts.fold(self.reader.shape().last(), LogId::max);
         let claim = Claim { last, ..self.remains.read().claim() };
         // The store says nothing of a log that is older than itself.
         self.follow(claim, writer, 0, &mut sources)?;

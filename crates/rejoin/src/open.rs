@@ -87,10 +87,12 @@ impl Site {
         }
         self.waiting.lock().take();
         let unnoted = if remembered.index < survey.applied() { survey.applied() } else { 0 };
-        let (term, copied) = (writer.term(), self.is_emptied());
-        let mut stand_in =
-            Some((stand_in, OpeningLog { reader: reader.clone(), term, copied, unnoted }));
-        let mut begin_copying = || stand_in.take().map(|(start, log)| start(log));
+        let (term, mut stand_in) = (writer.term(), Some(stand_in));
+        let mut begin_copying = || {
+            let log =
+                OpeningLog { reader: reader.clone(), term, copied: self.is_emptied(), unnoted };
+            stand_in.take().map(|start| start(log))
+        };
         if let Some(applied) = survey.applied_if_whole(&reader)
             && let Some(donor) = donor::find(self, applied).into_iter().next()
             && self.is_far_behind(&donor)
@@ -129,6 +131,28 @@ impl Site {
                     }
                     Err(ledger::Error::Log(error @ forewarn_log::Error::Damaged { index, .. })) => {
                         log::repair(self, &reader, index).context(error)
+                    }
+                    Err(error @ ledger::Error::OtherHistory(_)) => {
+                        self.patiently(|| self.mark_emptied())?;
+                        if unnoted == 0 {
+                            begin_copying();
+                        }
+                        let applied = survey.applied();
+                        let before = reader.shape().id_at(applied);
+                        // The log may be an old one whose dead end reaches the store, so only its
+                        // commit mark is believed. If the cluster's log has the same entry, the
+                        // store is of another history, and is kept for the operator.
+                        let is_replaced = || !reader.shape().contains(before);
+                        let copy = |mut donor| log::copy(&mut donor, &mut writer, &reader, 0, drop);
+                        let mut outcome = turns.take(self, applied, copy);
+                        if !is_replaced() {
+                            outcome = mender.reach_store(&mut writer, applied);
+                        }
+                        match outcome {
+                            _ if is_replaced() => Ok(()),
+                            Ok(()) => Err(error.into()),
+                            Err(cause) => Err(cause.context(error)),
+                        }
                     }
                     Err(ledger::Error::Store(error)) if self.discard_damaged(&error) => Ok(()),
                     Err(error) => match anyhow::Error::new(error).context("cannot open the ledger")

@@ -1,14 +1,15 @@
 //! `forewarn resume`: the operator's word, without which a cluster does not start if it has
 //! four members, or has lost any.
 
+use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use forewarn_admin::{Declined, Report, Request};
+use forewarn_admin::{Declined, Error, Report, Request};
 use forewarn_config::Host;
 use forewarn_types::NodeId;
 
-use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
+use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, retry};
 use crate::process::{print, say};
 
 #[derive(clap::Args)]
@@ -22,6 +23,10 @@ pub struct Args {
     /// must be running. Receipted blocks that none of those can read are lost
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     lost: Vec<NodeId>,
+    /// Your word that the lost members are powered off, and not just cut off from here. It is needed
+    /// if they could be part of a majority that still gives receipts
+    #[arg(long, requires = "lost")]
+    lost_are_stopped: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -32,7 +37,7 @@ pub fn run(args: &Args) -> Result<()> {
         let is_known = members.contains(id) || cluster.roster.retired.contains(id);
         ensure!(is_known || cluster.host(*id).is_ok(), "the cluster has no node {id}");
     }
-    let mut has_warned = false;
+    let (mut has_warned, mut has_forced) = (false, false);
     let leader = retry("resuming", LEADER_PATIENCE, || {
         let survey = cluster.survey();
         let running: Vec<_> = survey.reports().map(|(host, _)| host.id).collect();
@@ -54,6 +59,10 @@ pub fn run(args: &Args) -> Result<()> {
                  stop any that must be left out"
             ));
         }
+        if !args.lost_are_stopped && survey.leader().is_none() {
+            survey.check_no_majority_may_run(&members, &lost)?;
+        }
+        has_forced |= !args.lost.is_empty() && survey.leader().is_none();
         let request = match args.lost.is_empty() {
             true => Request::Resume { members: members.clone() },
             false => Request::Force { members: members.clone(), lost },
@@ -63,6 +72,15 @@ pub fn run(args: &Args) -> Result<()> {
         Err(Declined::ForNow(why.unwrap_or_else(|| survey.why_leaderless())).into())
     })?;
     print(format_args!("node {leader} leads"));
+    if has_forced
+        && let Some(block) =
+            cluster.ask_leader::<Option<u64>>("asking what is kept", &Request::LastForced)?
+    {
+        print(format_args!(
+            "the blocks up to {block} are kept. Any later ones from before this start are given up, \
+             with their receipts"
+        ));
+    }
     Ok(())
 }
 
@@ -77,6 +95,34 @@ pub fn vouch_for_roster(dir: &Path) -> Result<()> {
     let members: Vec<_> = cluster.roster.members().ids().collect();
     cluster.tell(&members, &Request::Resume { members: members.clone() });
     Ok(())
+}
+
+impl Survey {
+    /// A machine that refuses the connection runs no node, but a silent one may. So may the one whose
+    /// keys an empty node has been given.
+    fn check_no_majority_may_run(
+        &self,
+        members: &[NodeId],
+        lost: &[NodeId],
+    ) -> Result<(), Declined> {
+        let (mut silent, mut empty) = (Vec::new(), 0);
+        for (host, report) in self.0.iter().filter(|(host, _)| members.contains(&host.id)) {
+            match report {
+                Ok(report) => empty += usize::from(report.last_entry.is_none_or(|it| it.emptied)),
+                Err(Error::Unreachable(error)) if error.kind() == ErrorKind::ConnectionRefused => {}
+                Err(_) if lost.contains(&host.id) => silent.push(host.id),
+                Err(_) => {}
+            }
+        }
+        if silent.is_empty() || silent.len() + empty <= members.len() / 2 {
+            return Ok(());
+        }
+        Err(Declined::ForGood(format!(
+            "the nodes {silent:?} are silent, and may be part of a majority that still gives \
+             receipts. A forced start would then fork the chain, and those receipts would be lost. \
+             Mend the network, or make sure that their machines are off and add --lost-are-stopped"
+        )))
+    }
 }
 
 impl Cluster {

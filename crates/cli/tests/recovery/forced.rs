@@ -148,9 +148,48 @@ fn the_operator_chooses_between_rival_ends_and_the_other_is_kept() {
     cluster.assert_stopped();
 
     cluster.kill([2]);
-    succeeds(&mut cluster.nodes.command(&["resume", "--lost", "0,2,3,4"]));
+    let said = succeeds(&mut cluster.nodes.command(&["resume", "--lost", "0,2,3,4"]));
+    let number = cluster.receipts[2]["blockNumber"].as_str().unwrap();
+    let number = u64::from_str_radix(&number[2..], 16).unwrap();
+    assert!(said.contains(&format!("the blocks up to {number} are kept")), "{said}");
     cluster.run([2]);
     cluster.check();
     let cut = cluster.data(2).join(format!("log/given-up-{}-{index}.cut", term + 1));
     assert!(fs::read(cut).unwrap().len() > disks::HEADER_BYTES);
+}
+
+#[test]
+fn members_that_may_only_be_cut_off_are_not_forced_out_without_the_operators_word() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(3);
+    cluster.kill(2..5);
+    (0..2).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    cluster.run(2..5);
+    (2..5).for_each(|id| cluster.await_alarm(id, "the members [0, 1] do not answer"));
+    let mut force = cluster.nodes.command(&["resume", "--lost", "0,1"]);
+    assert!(fails(&mut force).contains("the nodes [0, 1] are silent"));
+    succeeds(force.arg("--lost-are-stopped"));
+    cluster.kill(0..2);
+    cluster.check();
+}
+
+#[test]
+fn a_store_that_holds_blocks_which_were_given_up_waits_with_an_alarm() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(1);
+    cluster.kill(3..5);
+    cluster.pay(3);
+    cluster.kill(0..3);
+    cluster.flush_store(0);
+    fs::remove_dir_all(cluster.data(0).join("log")).unwrap();
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    cluster.run(2..5);
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", "0,1,2"]));
+    (cluster.wallet, cluster.receipts) = (Wallet::new(1), Vec::new());
+    cluster.check();
+    cluster.pay(10);
+    cluster.run([0]);
+    cluster.await_alarm(0, "of another history");
+    assert_eq!(cluster.nodes.client(0).role().unwrap(), "recovering");
 }

@@ -36,14 +36,24 @@ fn a_lost_log_does_not_wait_for_a_removed_node() {
 
 #[test]
 fn an_old_log_that_ends_in_a_dead_entry_is_copied_again_under_a_newer_store() {
+    put_back_a_log_with_dead_entries(1);
+}
+
+#[test]
+fn an_old_log_whose_dead_end_reaches_the_store_is_copied_again() {
+    put_back_a_log_with_dead_entries(500);
+}
+
+fn put_back_a_log_with_dead_entries(count: u64) {
     let mut cluster = Cluster::start(5);
     cluster.pay(3);
     cluster.kill(0..5);
     let id = (0..5).max_by_key(|&id| cluster.log(id).shape().last()).unwrap();
     let (last, log) = (cluster.log(id).shape().last(), cluster.data(id).join("log"));
     succeeds(Command::new("cp").arg("-a").args([&log, &cluster.saved(id)]));
-    let dead = Entry { id: LogId { index: last.index + 1, ..last }, payload: Payload::Blank };
-    Log::open(&cluster.saved(id), Disk::cached().unwrap()).unwrap().0.append(&[dead]).unwrap();
+    let dead = |n| Entry { id: LogId { index: last.index + n, ..last }, payload: Payload::Blank };
+    let dead = Vec::from_iter((1..=count).map(dead));
+    Log::open(&cluster.saved(id), Disk::cached().unwrap()).unwrap().0.append(&dead).unwrap();
     cluster.run(0..5);
     for stopped in [vec![id], Vec::from_iter(0..5)] {
         cluster.check();
@@ -117,5 +127,59 @@ fn a_node_that_copies_a_store_is_waited_for_if_only_its_log_has_the_last_blocks(
     cluster.await_alarm(4, "node 2 has the newest log");
     cluster.assert_stopped();
     fs::remove_file(cluster.data(2).join("rejoin")).unwrap();
+    cluster.check();
+}
+
+#[test]
+fn damage_at_the_stores_position_is_mended_though_a_dead_term_follows_it() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(3);
+    cluster.kill(0..5);
+    let id = (0..5).max_by_key(|&id| cluster.log(id).shape().last()).unwrap();
+    let log = cluster.log(id);
+    let LogId { term, index } = log.shape().last();
+    let others = Vec::from_iter((0..5).filter(|other| *other != id));
+    for &other in &others {
+        let lacking = log.entries(cluster.log(other).end().index + 1, usize::MAX).unwrap();
+        let mut writer = cluster.writer(other);
+        writer.append(&lacking).and_then(|()| writer.set_term(term + 1)).unwrap();
+    }
+    log.set_commit_mark(index).unwrap();
+    cluster.flush_store(id);
+    let dead = Entry { id: LogId { term: term + 1, index: index + 1 }, payload: Payload::Blank };
+    cluster.writer(id).append(&[dead]).unwrap();
+    cluster.harm(id, &[index], |record| *record.last_mut().unwrap() ^= 1);
+    cluster.run(others);
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", &id.to_string()]));
+    cluster.run([id]);
+    cluster.check();
+}
+
+/// Node 0 has a dead end, and only the nodes that were added know better.
+#[test]
+fn a_lost_log_waits_for_members_that_only_the_best_log_names() {
+    let mut cluster = Cluster::start(5);
+    (5..7).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
+    cluster.pay(3);
+    cluster.kill(0..7);
+    let id = (0..7).max_by_key(|&id| cluster.log(id).shape().last()).unwrap();
+    let (log, last) = (cluster.log(id), cluster.log(id).shape().last());
+    (0..4).for_each(|id| {
+        drop(succeeds(Command::new("cp").arg("-a").args([cluster.data(id), cluster.saved(id)])))
+    });
+    let mut dead = log.entries(cluster.log(0).end().index + 1, usize::MAX).unwrap();
+    let blank = |n| Entry { id: LogId { index: last.index + n, ..last }, payload: Payload::Blank };
+    dead.extend((1..500).map(blank));
+    cluster.run(0..7);
+    cluster.check();
+    cluster.pay(3);
+    cluster.kill(0..7);
+    (0..4).for_each(|id| cluster.roll_back(id));
+    cluster.writer(0).append(&dead).unwrap();
+    cluster.flush_store(4);
+    fs::remove_dir_all(cluster.data(4).join("log")).unwrap();
+    cluster.run(0..5);
+    cluster.await_alarm(4, "the members [5, 6] do not answer");
+    cluster.run(5..7);
     cluster.check();
 }

@@ -1,0 +1,16 @@
+# A cut-off minority advised a forced start, which forked the chain
+
+Status: fixed
+
+**Found by** the core tester. Four of nine were cut off with the operator. Their alarms advised `resume --lost` on the five, and then a new machine with one of their keys. Both sites gave receipts for one nonce, and the five stopped when the link returned.
+
+**Cause.** Nothing told a dead machine from one that cannot be reached, and no message said that it matters.
+
+**Fix.** A machine that refuses the connection runs no node, and a silent one may. `resume --lost` now refuses when the silent members that it names, with the empty nodes that may stand in for others, are a majority. It says why, and
+`--lost-are-stopped` gives the operator's word. Both alarms warn too. No program on one side of a cut can check that word.
+
+Asking for the word whenever a majority is named was the other option. It would ask for it where the machines plainly run no node, and teach operators to add it by habit.
+
+**Test.** `members_that_may_only_be_cut_off_are_not_forced_out_without_the_operators_word`, in `crates/cli/tests/recovery/forced.rs`, which fails on 0.3.0. The tester's script exits 0.
+
+**Cost.** A forced start without a majority of destroyed machines needs one more flag. A firewall that rejects connections passes for a stopped node, and so do new machines in the place of every lost one.
