@@ -68,6 +68,14 @@ impl NodeFolder {
         Ok((self.load_config()?, FolderLock::take(&self.0)?))
     }
 
+    /// Removes what an interrupted check has left, whose links would keep old files' room. For the
+    /// holder of the lock. What cannot be removed does no other harm.
+    pub fn clear_scratch(&self) {
+        for name in ["scratch-store", "scratch-genesis"] {
+            let _ = fs::remove_dir_all(self.0.join(name));
+        }
+    }
+
     /// Makes all that the folder holds durable. Whoever copied or edited it need not have.
     pub fn sync(&self) -> Result<(), ConfigError> {
         // Each may be on a volume of its own.

@@ -107,6 +107,7 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
     let folder = NodeFolder::new(dir);
     let (config, lock) = folder.open()?;
     folder.unpack()?;
+    folder.clear_scratch();
     // Only the end of the process closes the store, so only that may let another process in.
     let lock = ManuallyDrop::new(lock);
     forewarn_rpc::install_metrics();

@@ -1,7 +1,8 @@
 //! Backups, which are rejoins into a folder that no node runs on.
 //!
 //! A backup is a `data/` folder with only committed entries in its log. Bringing it up to date
-//! fetches only the parts and entries that it lacks. Nothing is written until the donor has shown
+//! fetches the entries that it lacks. It then fetches the parts that it lacks, or applies those entries
+//! to its own store if they are less, as when the donor is another. Nothing is written until the donor has shown
 //! that it holds the backup's last block, and the new state replaces the old only once the caller has
 //! checked it. So a run that fails leaves the earlier backup usable, and the next goes on from there.
 //! The log only grows, and the genesis stays, so a backup can give the chain as it was at any block.
@@ -26,6 +27,7 @@ use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, decode_block};
 use forewarn_log::{Log, LogReader, LogWriter, Remains};
 use forewarn_peers::Connection;
+use forewarn_store::Checkpoint;
 use forewarn_types::wire::Wire;
 use forewarn_types::{NodeId, Payload, Position};
 pub use restore::restore;
@@ -48,6 +50,8 @@ pub struct Update {
     writer: LogWriter,
     reader: LogReader,
     damage: Damage,
+    /// The offer's store is the backup's own, to which the log must yet be applied.
+    builds: bool,
 }
 
 /// What a run must fetch again.
@@ -60,7 +64,7 @@ struct Damage {
 
 /// Begins to copy node `id`'s chain into `data`, which is new or an earlier backup of the same
 /// cluster, whose last finished run reached `noted`. With `mends`, all that it holds is read first,
-/// to find damage. The other end of the `call` is that node's [`crate::Server`].
+/// to find damage, and its own state is not built on. The other end of the `call` is that node's [`crate::Server`].
 pub fn back_up(
     id: NodeId,
     call: impl FnOnce() -> Result<Connection>,
@@ -82,7 +86,7 @@ pub fn back_up(
     let damage = if mends { Damage::find(&disk, &folders, &held)? } else { Damage::default() };
 
     let mut donor = Donor::over(call()?, id, held.end().index, bytes_per_second)?;
-    let offer = donor.offer()?;
+    let mut offer = donor.offer()?;
     let genesis = Genesis::from_bytes(&offer.genesis_record)?;
     // Terms and indexes repeat after a cluster has gone back. Only a hash tells its chains apart.
     let last = match tip(&genesis, &held, held.end().block) {
@@ -103,9 +107,22 @@ pub fn back_up(
             at.block
         );
     }
+    let lacking = folder::lacking(&folders.store, &offer.store.parts);
+    let mut builds = false;
+    if !mends
+        && let Ok(own) = Checkpoint::read(&folders.store)
+        && let listing = folder::listing(&folders.store)?
+        && folder::lacking(&folders.store, &listing.parts).is_empty()
+    {
+        donor.describe(own.position.index)?;
+        builds = donor.description.unapplied_bytes < lacking.iter().map(|it| it.bytes).sum();
+        if builds {
+            offer.store = listing;
+        }
+    }
     let (mut writer, reader) = Log::salvage(&folders.log, disk.clone())?;
     writer.set_segment_bytes(Upkeep::default().segment.as_u64());
-    Ok(Update { disk, data: data.into(), donor, offer, genesis, writer, reader, damage })
+    Ok(Update { disk, data: data.into(), donor, offer, genesis, writer, reader, damage, builds })
 }
 
 impl Update {
@@ -148,6 +165,11 @@ impl Update {
         let staged = Folders::new(&candidate.data());
         self.assemble(&staged)?;
         symlink("../../log", &staged.log).context("cannot link to the backup's log")?;
+        if self.builds {
+            restore::apply_log(&candidate.data(), &self.reader, self.reader.end().index)?;
+            self.offer.store = folder::listing(&staged.store)?;
+            folder::link(&self.disk, &staged.store, &self.pool(), &self.offer.store.parts)?;
+        }
         Ok(candidate.dir().into())
     }
 

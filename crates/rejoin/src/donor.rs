@@ -149,6 +149,22 @@ impl Donor {
         self.call.send_keepalive().with_context(|| self.failure())
     }
 
+    /// Does `work`, which may outlast the donor's patience, and keeps the call open meanwhile.
+    pub fn while_busy<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let ((working, ended), call) = (mpsc::channel::<()>(), &mut self.call);
+        let keep_open = move || {
+            while ended.recv_timeout(CALL_TIMEOUT / 10) == Err(mpsc::RecvTimeoutError::Timeout)
+                && call.send_keepalive().is_ok()
+            {}
+        };
+        std::thread::scope(move |scope| {
+            // If this fails, so may the next request, which says why.
+            let _ = std::thread::Builder::new().spawn_scoped(scope, keep_open);
+            let _working = working;
+            work()
+        })
+    }
+
     pub fn offer(&mut self) -> Result<Offer> {
         self.ask(&Request::Offer)
     }

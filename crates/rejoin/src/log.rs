@@ -57,7 +57,7 @@ fn copy_described(
     }
     let (mut report, mut bytes) = (Report::new("copying the log", "entries", end), 0);
     while held < end {
-        copied(held);
+        donor.while_busy(|| copied(held));
         let entries = donor.entries(held + 1, true)?;
         held =
             entries.last().with_context(|| format!("node {} sent no entries", donor.id))?.id.index;

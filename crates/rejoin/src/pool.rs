@@ -131,7 +131,7 @@ impl<'a> Pool<'a> {
             Ok(())
         })?;
         file.sync()?;
-        if let Err(error) = forewarn_store::check_part(disk, &partial, |_| {}) {
+        if let Err(error) = donor.while_busy(|| forewarn_store::check_part(disk, &partial, drop)) {
             folder::remove(&partial)?;
             return Err(error)
                 .with_context(|| format!("the copy from node {} is unsound", donor.id));

@@ -68,8 +68,8 @@ pub fn backup(args: &BackupArgs) -> Result<()> {
     start_logging(&Logging::default());
     say(format_args!("copying from node {}", donor.id));
     let end = match cluster.update(args, &donor, head, false) {
-        Err(error) if is_damage(&error) => {
-            say(format_args!("{error:#}; mending the backup"));
+        Err(error) if may_be_the_backups(&error) => {
+            say(format_args!("{error:#}; trying again, with all that the backup holds in doubt"));
             cluster.update(args, &donor, head, true)
         }
         end => end,
@@ -127,6 +127,7 @@ impl Cluster {
         let (dir, own) = (to.display(), self.authority.certificate());
         make_folder(to).with_context(|| format!("cannot make {dir}"))?;
         let lock = FolderLock::take(to)?;
+        NodeFolder::new(to).clear_scratch();
         // Two clusters may share a genesis, and blocks too. Only their keys tell them apart.
         match fs::read_to_string(to.join(CLUSTER_FILE)) {
             Ok(found) if found == own => {}
@@ -206,10 +207,11 @@ impl Cluster {
     }
 }
 
-fn is_damage(error: &anyhow::Error) -> bool {
-    use forewarn_audit::Error::{Log, Store};
-    let audit = error.downcast_ref();
-    matches!(audit, Some(Log(forewarn_log::Error::Damaged { .. }) | Store(_)))
+/// Whether `error` came of reading or checking files, and not of the call.
+fn may_be_the_backups(error: &anyhow::Error) -> bool {
+    error.is::<forewarn_audit::Error>()
+        || error.is::<forewarn_ledger::Error>()
+        || matches!(error.downcast_ref(), Some(forewarn_store::Error::Damaged { .. }))
         || matches!(error.downcast_ref(), Some(forewarn_log::Error::Damaged { .. }))
 }
 

@@ -50,7 +50,10 @@ pub fn status(args: &StatusArgs) -> Result<()> {
          what its nodes' alarms name; see also `forewarn resume --help`"
     );
     let down = survey.down();
-    ensure!(down.is_empty(), "the members {down:?} are down, or cut off from the leader");
+    ensure!(
+        down.is_empty(),
+        "the members {down:?} are down, or cut off from the leader, or not in operator/cluster.toml"
+    );
     Ok(())
 }
 
@@ -70,12 +73,11 @@ pub fn move_leader(args: &MoveLeaderArgs) -> Result<()> {
 }
 
 impl Survey {
-    /// The members that do not answer, that hear no leader, or that the leader does not hear.
+    /// The members that do not answer or are not in the roster, that hear no leader, or that the leader does not hear.
     fn down(&self) -> Vec<NodeId> {
         let Some((_, leader)) = self.leader() else { return Vec::new() };
         let hears = |id| self.reports().any(|(host, report)| host.id == id && !report.leaderless);
-        let is_listed = |id| self.0.iter().any(|(host, _)| host.id == id);
-        let is_down = |&id: &NodeId| leader.unheard.contains(&id) || is_listed(id) && !hears(id);
+        let is_down = |&id: &NodeId| leader.unheard.contains(&id) || !hears(id);
         leader.members.ids().filter(is_down).collect()
     }
 

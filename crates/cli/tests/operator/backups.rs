@@ -46,6 +46,10 @@ fn a_backup_that_is_the_only_copy_is_left_as_it_is() {
     let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     let snapshot = devnet.scratch().join("snapshot");
     pay(&devnet, &mut wallet, 2);
+    // Copies start by themselves only if all show that they are copies, which takes this note.
+    for note in (0..5).map(|id| NodeFolder::new(devnet.node_dir(id)).remembered_file()) {
+        eventually("it has its note", || fs::read(&note).ok().filter(|it| !it.is_empty()));
+    }
     devnet.stop();
     copy_over(&devnet.dir(), &snapshot);
     devnet.open(&[]);
@@ -75,15 +79,56 @@ fn a_wrong_state_does_not_replace_the_backups() {
     let end = last_number(&succeeds(&mut backup(&devnet, &[])));
     invent(&mut devnet, 2, &[Address::repeat_byte(0x79)]);
     let receipted = pay(&devnet, &mut wallet, 3);
-    assert!(
-        fails(&mut backup(&devnet, &["--node", "2"])).contains("does not match its state root")
-    );
+    // With a part gone, the backup cannot build on its own state.
+    let store = backup_dir(&devnet).join("data/store");
+    let (part, aside) = (parts(&store).remove(0), devnet.scratch().join("part"));
+    fs::rename(&part, &aside).unwrap();
+    let error = fails(&mut backup(&devnet, &["--node", "2"]));
+    assert!(error.contains("does not match its state root"), "{error}");
+    fs::rename(&aside, &part).unwrap();
     succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
     assert_eq!(restored_head(&devnet, &[]), end);
 
-    // Unchecked, it does. The blocks still give the right one.
+    // Unchecked, it does. The blocks still give the right one, and so does the next run.
+    fs::remove_dir_all(&store).unwrap();
     succeeds(&mut backup(&devnet, &["--node", "2", "--no-verify"]));
     assert!(restored_head(&devnet, &[]) >= receipted);
+    succeeds(&mut backup(&devnet, &["--node", "3"]));
+    succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
+}
+
+fn parts(store: &Path) -> Vec<PathBuf> {
+    files(store, |path| path.extension().is_some())
+}
+
+#[test]
+fn another_donor_does_not_send_the_state_again() {
+    let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    pay(&devnet, &mut wallet, 3);
+    succeeds(&mut backup(&devnet, &["--node", "1"]));
+    let receipted = pay(&devnet, &mut wallet, 3);
+    succeeds(&mut backup(&devnet, &["--node", "2"]));
+
+    let [genesis, store] = ["genesis", "store"].map(|it| backup_dir(&devnet).join("data").join(it));
+    for name in parts(&store).iter().map(|part| part.file_name().unwrap()) {
+        let is_sent = devnet.node_dir(2).join("data/store").join(name).exists();
+        assert!(!is_sent || genesis.join(name).exists(), "{name:?}");
+    }
+    let checked = succeeds(forewarn(["replay", "--dir"]).arg(backup_dir(&devnet)));
+    assert!(last_number(&checked) >= receipted, "{checked}");
+}
+
+#[test]
+fn a_part_may_take_longer_to_check_than_its_donor_waits() {
+    let devnet = Devnet::start(4, &[]);
+    let part = parts(&devnet.node_dir(0).join("data/genesis")).remove(0);
+    let copy = backup_dir(&devnet).join("data/incoming").join(part.file_name().unwrap());
+    let (command, trace) = (backup(&devnet, &[]), devnet.scratch().join("trace"));
+    let mut slowed = Command::new("strace");
+    slowed.args(["-f", "-e", "trace=pread64", "-e", "inject=pread64:delay_enter=32s:when=1", "-P"]);
+    slowed.arg(copy.with_added_extension("partial")).arg("-o").arg(&trace);
+    succeeds(slowed.arg(command.get_program()).args(command.get_args()));
+    assert!(fs::read_to_string(trace).unwrap().contains("DELAYED"));
 }
 
 #[test]
@@ -127,7 +172,7 @@ fn damage_is_reported_and_the_next_run_mends_it() {
     let dir = backup_dir(&devnet);
     pay(&devnet, &mut wallet, 10);
     succeeds(&mut backup(&devnet, &[]));
-    let genesis_part = || files(&dir.join("data/genesis"), |it| it.extension().is_some()).remove(0);
+    let genesis_part = || parts(&dir.join("data/genesis")).remove(0);
     let cut = |path: &Path| {
         let file = fs::File::options().write(true).open(path).unwrap();
         file.set_len(file.metadata().unwrap().len() - 1).unwrap()

@@ -89,3 +89,15 @@ fn a_restored_folder_that_is_copied_over_an_old_one_is_refused() {
         new.stop();
     }
 }
+
+#[test]
+fn a_node_clears_what_an_interrupted_check_left() {
+    let mut devnet = Devnet::start(4, &[]);
+    devnet.end_node(1, Signal::TERM);
+    let (store, left) =
+        (devnet.node_dir(1).join("data/store"), devnet.node_dir(1).join("scratch-store"));
+    copy_over(&store, &left);
+    devnet.start_node(1);
+    devnet.wait_until_serving(1);
+    assert!(!left.exists());
+}

@@ -57,3 +57,14 @@ fn status_fails_for_a_member_that_was_started_while_cut_off() {
     let error = fails(&mut devnet.command(&["status"]));
     assert!(error.contains("4] are down, or cut off"), "{error}");
 }
+
+#[test]
+fn status_fails_for_a_member_that_it_cannot_ask() {
+    let devnet = Devnet::start(5, &[]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
+    let folder = forewarn_config::OperatorFolder::new(devnet.dir());
+    let mut roster = folder.load_roster().unwrap();
+    roster.nodes.pop();
+    folder.save_roster(&roster).unwrap();
+    assert!(fails(&mut devnet.command(&["status"])).contains("not in operator/cluster.toml"));
+}

@@ -34,7 +34,8 @@ pub fn restore(
     let start_from = |store: &Path| {
         folder::remove_all(&to.store)?;
         copy_store(store, &to.store, &to.genesis)?;
-        apply_log(first, &log)?;
+        // Up to the new members' entry, so that a check of the store covers every block.
+        apply_log(first, &log, log.end().index - 1)?;
         check()
     };
     // A store that is past the cut is not taken back: undoing blocks would believe their old
@@ -78,11 +79,10 @@ fn copy_log(from: &Path, to: &Path, head: u64, members: &Members) -> Result<LogR
     Ok(log)
 }
 
-/// Brings the store up to the new members' entry, so that a check of it covers every block.
-fn apply_log(data: &Path, log: &LogReader) -> Result<()> {
+/// Brings the store in `data` up to the entry `last`.
+pub(super) fn apply_log(data: &Path, log: &LogReader, last: u64) -> Result<()> {
     let ledger = Ledger::open(data, Disk::cached()?, log.clone(), Default::default())?;
-    let (last, mut report) =
-        (log.end().index - 1, Report::new("applying", "blocks", log.end().block));
+    let mut report = Report::new("applying", "blocks", log.end().block);
     while ledger.position().index < last {
         let entries = log.entries(ledger.position().index + 1, READ_BYTES)?;
         for entry in entries.iter().take_while(|entry| entry.id.index <= last) {

@@ -46,6 +46,11 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
     let notes = Notes::read(&args.from).map_err(|error| {
         anyhow!("{error:#}. Without it the chain can be restored, but not its settings or any halt")
     })?;
+    if notes.is_none() {
+        say(format_args!(
+            "{dir} has no {NOTES_FILE}: settings, retired programs and any halt are unknown"
+        ));
+    }
     let (log, damage) = Log::read_sound(&folders.log, Disk::cached()?)?;
     let (sound, noted) = (log.end().block, notes.as_ref().and_then(Notes::tip));
     // A log of an earlier version that is damaged may have reached any block.
