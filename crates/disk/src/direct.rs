@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 
 use crate::aio::{self, Bell, Context, Event};
 use crate::capacity::Meter;
+use crate::failed::FailedRead;
 use crate::file::{AlignedSpan, Done, Read, naming};
 use crate::queues::{Priority, Queues};
 use crate::ring::Request;
@@ -186,8 +187,10 @@ impl<T> Lane<T> {
         let ended = ended.iter().map(|event| (event.tag as usize, event.bytes_read()));
         for (at, got) in ended.chain(self.refused.drain(..).map(|(at, error)| (at, Err(error)))) {
             let place = &mut self.places[at];
-            let Request { file, tag, .. } = place.request.take().expect("each read ends once");
-            done(tag, place.span.wanted(got).map_err(naming(file.path())));
+            let Request { file, offset, length, tag } =
+                place.request.take().expect("each read ends once");
+            let failed = |cause| FailedRead::wrap(&file, offset, length, cause);
+            done(tag, place.span.wanted(got).map_err(naming(file.path())).map_err(failed));
             self.free.push(at);
         }
         let unfinished = self.places.iter_mut().filter(|place| place.request.is_some());

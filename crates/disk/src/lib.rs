@@ -11,6 +11,7 @@
 mod aio;
 mod capacity;
 mod direct;
+mod failed;
 mod file;
 mod freeing;
 mod load;
@@ -28,9 +29,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::{Counter, counter};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::direct::Direct;
+pub use crate::failed::FailedRead;
 use crate::file::Read;
 pub use crate::file::{ReadFile, WriteFile};
 use crate::freeing::Freeing;
@@ -75,6 +78,7 @@ struct Inner {
     direct_reads: bool,
     device: Device,
     freeing: Freeing,
+    failed_read: Mutex<Option<FailedRead>>,
     operations: [Counter; Priority::ALL.len()],
 }
 
@@ -116,6 +120,7 @@ impl Disk {
             direct_reads,
             device,
             freeing: Freeing::default(),
+            failed_read: Mutex::default(),
             operations,
         })))
     }
@@ -139,6 +144,16 @@ impl Disk {
         done: impl FnOnce(io::Result<&[u8]>) + Send + 'static,
     ) {
         self.count(priority, length);
+        // A disk's own threads must not keep it alive.
+        let disk = Arc::downgrade(&self.0);
+        let done = move |bytes: io::Result<&[u8]>| {
+            if let Err(error) = &bytes
+                && let Some(disk) = disk.upgrade()
+            {
+                Self(disk).note_failure(error, priority);
+            }
+            done(bytes);
+        };
         let read = Read { file: file.clone(), offset, length, tag: Box::new(done) };
         self.0.device.read(read, priority);
     }
@@ -156,7 +171,9 @@ impl Disk {
         length: usize,
         priority: Priority,
     ) -> io::Result<Vec<u8>> {
-        self.pay(priority, length, || file.read_exact(offset, length))
+        let read = self.pay(priority, length, || file.read_exact(offset, length));
+        read.map_err(|cause| FailedRead::wrap(file, offset, length, cause))
+            .inspect_err(|error| self.note_failure(error, priority))
     }
 
     /// Creates a file, or empties the one that is there.

@@ -17,6 +17,7 @@ use metrics::gauge;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use slab::Slab;
 
+use crate::failed::FailedRead;
 use crate::file::Read;
 use crate::queues::Priority;
 use crate::ring::{Detour, Request};
@@ -305,7 +306,9 @@ fn work(batches: &Receiver<Vec<Read>>) {
     for read in batches.iter().flatten() {
         match read.file.read_exact(read.offset, read.length) {
             Ok(bytes) => (read.tag)(Ok(&bytes)),
-            Err(error) => (read.tag)(Err(error)),
+            Err(cause) => {
+                (read.tag)(Err(FailedRead::wrap(&read.file, read.offset, read.length, cause)))
+            }
         }
     }
 }

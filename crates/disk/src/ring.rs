@@ -131,6 +131,9 @@ impl Ring {
         }
         let mut done = |tag, bytes: io::Result<&[u8]>| {
             self.unfinished -= 1;
+            if let Err(error) = &bytes {
+                self.disk.note_failure(error, Priority::Needed);
+            }
             done(tag, bytes);
         };
         match &mut self.lane {

@@ -78,7 +78,12 @@ impl Replica {
         let (replication, events) =
             Replication::start(writer, &reader, peers.clone(), ledger.position(), options);
         let store = forewarn_ledger::Folders::new(&node.folder.data()).store;
-        let vitals = Vitals::start(config.id, replication.clone(), ledger.state().clone(), store)?;
+        let vitals = Vitals::start(
+            config.id,
+            replication.clone(),
+            ledger.state().clone(),
+            (node.disk.clone(), store),
+        )?;
         let timekeeper =
             Timekeeper::start(peers.clone(), replication.clone(), ledger.clone(), vitals.clone())?;
         let consensus = replication.clone();

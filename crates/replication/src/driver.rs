@@ -5,7 +5,7 @@
 //! lock may block.
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
@@ -30,6 +30,9 @@ pub struct Driver {
     started: Instant,
     /// When the write under way will count as stalled: at once if it has failed, never if none is.
     pub stalled_at_ms: AtomicU64,
+    /// What the node has said of itself. Both change only under the lock.
+    pub has_wrong_clock: AtomicBool,
+    pub cannot_read: AtomicBool,
     pub wake: Wakers,
 }
 
@@ -96,6 +99,8 @@ impl Driver {
             log,
             started: Instant::now(),
             stalled_at_ms: u64::MAX.into(),
+            has_wrong_clock: false.into(),
+            cannot_read: false.into(),
             wake,
         }
     }

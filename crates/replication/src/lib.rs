@@ -21,6 +21,7 @@ mod stand_in;
 mod tail;
 mod writer;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -143,10 +144,11 @@ impl Replication {
         self.driver.state.lock().core.register()
     }
 
-    /// Whether the log's disk is full, failing or hung, so that nothing more can be applied here.
+    /// Whether the disk is full, failing or hung, so that nothing more can be applied or read here.
     /// It takes no lock.
     pub fn is_stalled(&self) -> bool {
         self.driver.stalled_at_ms.load(Relaxed) <= self.driver.now_ms()
+            || self.driver.cannot_read.load(Relaxed)
     }
 
     /// How long the log's unfinished write has taken so far, if there is one. It takes no lock.
@@ -157,7 +159,19 @@ impl Replication {
 
     /// A node whose wall clock no majority agrees with hands over, and is the last choice to lead.
     pub fn set_clock_agreed(&self, agreed: bool) {
-        self.driver.state.lock().core.set_clock_agreed(agreed);
+        self.set_defect(&self.driver.has_wrong_clock, !agreed);
+    }
+
+    /// So does one whose reads fail or hang. It still stores entries, and votes.
+    pub fn set_readable(&self, is_readable: bool) {
+        self.set_defect(&self.driver.cannot_read, !is_readable);
+    }
+
+    fn set_defect(&self, defect: &AtomicBool, has_it: bool) {
+        let (mut state, Driver { has_wrong_clock, cannot_read, .. }) =
+            (self.driver.state.lock(), &*self.driver);
+        defect.store(has_it, Relaxed);
+        state.core.set_clock_agreed(!has_wrong_clock.load(Relaxed) && !cannot_read.load(Relaxed));
     }
 
     /// Names the member that stands first when the leader goes. All should name the same.

@@ -220,8 +220,8 @@ impl Store {
             };
         while let Some(part) = next.map(|spot| spot.part(&version)) {
             let (file, span) = (&part.file().file, search.span(part));
-            let bytes = shared.disk.read_blocking(file, span.start, length(&span), priority)?;
-            let found = search.look(part, span.start, &bytes);
+            let bytes = shared.disk.read_blocking(file, span.start, length(&span), priority);
+            let found = bytes.map_err(Into::into).and_then(|it| search.look(part, span.start, &it));
             if let Some(value) = found.map_err(|error| shared.noticed(error))? {
                 return Ok((value, true));
             }

@@ -11,8 +11,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 use std::{fs, iter, mem};
 
-use forewarn_disk::Disk;
+use forewarn_disk::{Disk, FailedRead};
 use forewarn_types::Position;
+use forewarn_types::wire::DecodeError;
 use metrics::gauge;
 use parking_lot::{Condvar, Mutex, RwLock};
 
@@ -145,6 +146,12 @@ impl Shared {
     /// run, on whichever thread.
     #[cold]
     pub fn noticed(&self, error: Error) -> Error {
+        let failed = if let Error::Io(error) = &error { FailedRead::of(error) } else { None };
+        // No part changes once it is written.
+        let error = match failed.filter(|read| read.is_past_the_end()) {
+            Some(read) => Error::damaged(read.path(), read.offset)(DecodeError("it is cut short")),
+            None => error,
+        };
         let mut damage = self.damage.lock();
         if matches!(error, Error::Damaged { .. }) && damage.first.is_none() {
             damage.first = Some(error.clone());

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use forewarn_disk::{Disk, FailedRead};
 use parking_lot::Mutex;
 
 use super::PERIOD;
@@ -23,6 +24,8 @@ const TRIAL_PAGES_MAX: u64 = 12_500;
 /// A disk that cannot keep up is hurt by trying, so after this many failures in a row it rests.
 const FAILURES_MAX: u32 = 3;
 const REST: Duration = Duration::from_secs(15);
+/// As long as a write to the log may take.
+const HUNG: Duration = Duration::from_secs(10);
 const SEARCH_EVERY: Duration = Duration::from_secs(10);
 
 #[repr(align(4096))]
@@ -33,6 +36,8 @@ pub(super) struct DiskProbe {
     /// How long the last read took, and when the unfinished one began.
     read: Mutex<(Duration, Option<Instant>)>,
     pub pages_wanted: AtomicU64,
+    /// A read that somebody needed, and that fails each time that it is made again.
+    failing: Mutex<Option<FailedRead>>,
 }
 
 impl DiskProbe {
@@ -41,8 +46,23 @@ impl DiskProbe {
         last.max(unfinished.map_or(Duration::ZERO, |began| began.elapsed()))
     }
 
+    /// Why this node cannot read its data, if it cannot.
+    pub fn fault(&self) -> Option<String> {
+        let is_hung = self.read.lock().1.is_some_and(|began| began.elapsed() >= HUNG);
+        let hung = || is_hung.then(|| format!("a read has not ended in {HUNG:?}"));
+        self.failing.lock().as_ref().map(FailedRead::to_string).or_else(hung)
+    }
+
+    /// The archive is not this node's own disk.
+    fn retry_failed(&self, disk: &Disk, data: &Path) {
+        let newest = disk.take_failed_read().filter(|read| read.path().starts_with(data));
+        let earlier = self.failing.lock().clone();
+        let failing = earlier.into_iter().chain(newest).find(FailedRead::still_fails);
+        *self.failing.lock() = failing;
+    }
+
     /// One read in each period, and a trial in those for which the leader wants one.
-    pub fn run(&self, store: PathBuf) {
+    pub fn run(&self, disk: &Disk, store: PathBuf) {
         let (mut path, mut search_at) = (None, Instant::now());
         let (mut failures, mut rest_until) = (0, Instant::now());
         let mut before = Pages::moved();
@@ -58,6 +78,7 @@ impl DiskProbe {
             }
             self.read.lock().1 = Some(Instant::now());
             let took = sample.as_ref().map_or(Duration::ZERO, Sample::read);
+            self.retry_failed(disk, store.parent().expect("a store is in a node's data"));
             *self.read.lock() = (took, None);
 
             let wanted = self.pages_wanted.load(Relaxed);
@@ -91,7 +112,7 @@ impl Sample {
         Some(Self { pages: file.metadata().ok()?.len().div_ceil(PAGE_BYTES).max(1), file })
     }
 
-    /// Times the read of a random page. A read that fails is the store's to find and report.
+    /// Times the read of a random page. A failure counts only once somebody needs that page.
     fn read(&self) -> Duration {
         let offset = RandomState::new().hash_one(0) % self.pages * PAGE_BYTES;
         let (mut page, began) = (Page([0; _]), Instant::now());

@@ -22,6 +22,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use forewarn_disk::Disk;
 use forewarn_replication::{Replication, Role, Status};
 use forewarn_state::State;
 use forewarn_types::{Members, Moment, Niceness, NodeId, process_cpu_time};
@@ -74,7 +75,7 @@ impl Vitals {
         id: NodeId,
         replication: Replication,
         state: State,
-        store: PathBuf,
+        (device, store): (Disk, PathBuf),
     ) -> io::Result<Arc<Self>> {
         let (rule, ranking) = (Mutex::new(Rule::new(id)), Mutex::new(Ranking::new(id)));
         let (started, (tally, round_trips, disk)) = (Instant::now(), Default::default());
@@ -100,7 +101,7 @@ impl Vitals {
         })?;
         thread::Builder::new().name("vitals-disk".into()).spawn(move || {
             Niceness::Urgent.set();
-            reader.disk.run(store);
+            reader.disk.run(&device, store);
         })?;
         Ok(vitals)
     }
@@ -152,9 +153,17 @@ impl Vitals {
         Vital::ALL.map(Vital::name).into_iter().chain([WORK]).for_each(|it| drop(handovers(it)));
         // A handover takes a moment, and must be counted once.
         let mut ceded_term = None;
-        let mut probe = Probe::new();
+        let (mut probe, mut is_readable) = (Probe::new(), true);
         loop {
             let mut reading = self.watch(&mut probe);
+            let fault = self.disk.fault();
+            if std::mem::replace(&mut is_readable, fault.is_none()) != is_readable {
+                self.replication.set_readable(is_readable);
+                match fault {
+                    Some(fault) => tracing::error!("this node cannot read its data: {fault}"),
+                    None => tracing::info!("this node can read its data again"),
+                }
+            }
             let (status, now_ms) = (self.replication.status(), Moment::now().steady_ms);
             reading.levels[Vital::Network] = self.round_trip_ms(now_ms, &status.members) * 1000;
             let leads = status.role == Role::Leader && ceded_term != Some(status.term);

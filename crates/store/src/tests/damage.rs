@@ -50,6 +50,23 @@ fn a_flipped_bit_in_any_block_is_found_and_never_served() {
 }
 
 #[test]
+fn a_part_that_is_cut_short_under_an_open_store_is_damaged() {
+    let blocking = |store: &Store, key: &Key| store.get_blocking(key, Priority::Query);
+    for read in [get, blocking] {
+        let dir = tempfile::tempdir().unwrap();
+        let model = small_store(dir.path());
+        let (store, (sender, alarms)) = (open(dir.path(), SMALL), mpsc::channel());
+        store.on_damage(move |error| sender.send(error.clone()).unwrap());
+        for name in file_names(dir.path()).into_iter().filter(|name| name.ends_with(".entries")) {
+            fs::File::create(dir.path().join(name)).unwrap();
+        }
+        let error = model.entries.keys().find_map(|key| read(&store, key).err());
+        assert!(matches!(error, Some(Error::Damaged { .. })), "{error:?}");
+        assert!(matches!(alarms.try_recv(), Ok(Error::Damaged { .. })));
+    }
+}
+
+#[test]
 fn every_kind_of_read_raises_the_alarm_for_pages_that_changed_places() {
     let dir = tempfile::tempdir().unwrap();
     let model = small_store(dir.path());
