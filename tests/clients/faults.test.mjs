@@ -10,7 +10,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
-import { JsonRpcProvider, Wallet } from "ethers";
+import { Contract, JsonRpcProvider, Wallet } from "ethers";
 import { keccak256, parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { Web3 } from "web3";
@@ -19,7 +19,7 @@ import WebSocket from "ws";
 import { startCluster } from "./support/cluster.mjs";
 import { example } from "./support/manual.mjs";
 import { rpc, until } from "./support/rpc.mjs";
-import { chain, connect, newAccount, whilePaused } from "./support/setting.mjs";
+import { chain, connect, deployToken, newAccount, whilePaused } from "./support/setting.mjs";
 
 const SYNC = "eth_sendRawTransactionSync";
 const run = promisify(execFile);
@@ -221,4 +221,50 @@ test("HAProxy does not leave a WebSocket on a node that is stuck", async (contex
   });
   hang();
   await until("its closing", () => socket.readyState === WebSocket.CLOSED);
+});
+
+test("a poll whose node dies is sent again by HAProxy, and loses no changes", async () => {
+  const [{ sign }, { leader, followers }] = [await newPayer(), await balanced()];
+  const signed = [await sign(0), await sign(1), await sign(2)];
+  const id = await rpc(leader.rpc, "eth_newPendingTransactionFilter");
+  await rpc(leader.rpc, SYNC, signed[0]);
+  // The next turn is a follower's, and the batch waits there for nonce 1.
+  const isBeforeFollower = ({ id }) => (id + 1) % cluster.nodes.length !== leader.id;
+  await until("a follower's turn", async () => isBeforeFollower(await rpc(cluster.url, "forewarn_status")));
+  const before = await Promise.all(followers.map(callsAt));
+  const replies = post([
+    ["eth_getFilterChanges", id],
+    [SYNC, signed[2]],
+  ]);
+  const victim = await until("the batch", async () => {
+    const calls = await Promise.all(followers.map(callsAt));
+    return followers.find((_, at) => calls[at] > before[at]);
+  });
+  await sleep(300);
+  await cluster.kill(victim);
+  try {
+    await rpc(leader.rpc, SYNC, signed[1]);
+    assert.equal((await replies)[0].result?.[0], keccak256(signed[0]));
+  } finally {
+    cluster.revive(victim);
+  }
+});
+
+test("ethers hears each event once, before and after every node restarts", async (context) => {
+  await balanced();
+  const [client, provider] = [connect(cluster.url), new JsonRpcProvider(cluster.url, undefined, { cacheTimeout: -1 })];
+  context.after(() => provider.destroy());
+  provider.pollingInterval = 100;
+  const [token, heard] = [await deployToken(client, 1000n), []];
+  await new Contract(token.address, token.abi, provider).on("Transfer", (_from, _to, value) => heard.push(value));
+  const transfer = (value) =>
+    client.writeContract({ ...token, functionName: "transfer", args: [token.address, value] });
+  // It makes its filter in the background.
+  await until("its first event", async () => (await transfer(0n)) && heard.length);
+  await transfer(1n);
+  await cluster.restart();
+  await balanced();
+  await transfer(2n);
+  await until("the last event", () => heard.includes(2n));
+  assert.deepEqual(heard.filter(Boolean), [1n, 2n]);
 });

@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { writeFileSync } from "node:fs";
 import http from "node:http";
+import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -11,9 +13,10 @@ import { JsonRpcProvider, Wallet } from "ethers";
 import { createWalletClient, fallback, http as transport, keccak256, parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
+import { startDevnet } from "./support/devnet.mjs";
 import { example, exampleFile } from "./support/manual.mjs";
 import { rpc } from "./support/rpc.mjs";
-import { balancer, chain, connect, newAccount } from "./support/setting.mjs";
+import { balancer, binary, chain, connect, newAccount, scratch } from "./support/setting.mjs";
 
 async function newPayer() {
   const key = generatePrivateKey();
@@ -108,6 +111,30 @@ for (const method of ["sendTransaction", "sendTransactionSync"]) {
     });
   }
 }
+
+for (const [fixed, fields] of Object.entries({ nothing: {}, gas: { gas: 21_000n }, fees: { gasPrice: 1_000n } })) {
+  test(`viem reports one receipt for each of ten equal payments that is made, with ${fixed} fixed`, async () => {
+    const { key, to, paid } = await newPayer();
+    const pay = () => connect(balancer, privateKeyToAccount(key)).sendTransactionSync({ to, value: 1n, ...fields });
+    const outcomes = await Promise.allSettled(Array.from({ length: 10 }, pay));
+    const errors = outcomes.flatMap(({ reason }) => reason ?? []);
+    for (const { details } of errors) assert.match(details, /^nonce too low/);
+    assert.equal(await paid(), BigInt(10 - errors.length));
+  });
+}
+
+test("viem's equal payments differ where gas is free, though the payer has no ether", async (context) => {
+  const genesis = join(scratch, "free.json");
+  writeFileSync(genesis, JSON.stringify({ config: { chainId: chain.id, zeroBaseFee: true } }));
+  const { nodes, stop } = await startDevnet(binary, join(scratch, "free"), ["--genesis", genesis]);
+  context.after(stop);
+  const [account, to] = [newAccount(), newAccount().address];
+  const pay = (_, at) => connect(nodes[at % nodes.length].rpc, account).sendTransactionSync({ to });
+  const outcomes = await Promise.allSettled(Array.from({ length: 10 }, pay));
+  const errors = outcomes.flatMap(({ reason }) => reason ?? []);
+  for (const { details } of errors) assert.match(details, /^nonce too low/);
+  assert.equal(Number(await rpc(nodes[0].rpc, "eth_getTransactionCount", account.address)), 10 - errors.length);
+});
 
 // Not by `sendTransactionSync`, which takes any error 4 as its cue to fetch the receipt.
 test("of ten sync calls with equal bytes, one gets the receipt and nine are told of a duplicate", async () => {

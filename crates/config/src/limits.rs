@@ -26,13 +26,20 @@ pub struct Limits {
     /// Blocks that one log query may have to open. The index skips the others for free.
     pub log_blocks_max: usize,
     /// How long a read at `latest` waits to catch up with the leader before it settles for the
-    /// local head. Zero never asks the leader.
+    /// local head. With zero, only reads that must be current ask the leader.
     #[serde(with = "humantime_serde")]
     pub latest_wait: Duration,
     /// An HTTP connection that has had nothing to do for this long is closed. It must outlast the
     /// load balancer's, or a request may be sent just as the node closes. Google's is 600 s.
     #[serde(with = "humantime_serde")]
     pub idle_timeout: Duration,
+}
+
+impl Limits {
+    /// [`Self::fee_gwei_max`] in wei, if there is a limit.
+    pub fn fee_max(&self) -> Option<u128> {
+        (self.fee_gwei_max > 0).then(|| u128::from(self.fee_gwei_max) * 1_000_000_000)
+    }
 }
 
 impl Default for Limits {
@@ -82,7 +89,7 @@ fee_gwei_max = {fee_gwei_max}
 # Logs in one reply, and the blocks that one log query may have to open.
 logs_max = {logs_max}
 log_blocks_max = {log_blocks_max}
-# How long a read at "latest" waits to catch up with the leader. "0s" never asks the leader.
+# How long a read at "latest" waits to catch up with the leader. Nonces, logs and unknown hashes always wait up to 5 s.
 latest_wait = "{latest_wait}"
 # How long an idle HTTP connection stays open. Keep it above your load balancer's own limit.
 idle_timeout = "{idle_timeout}"

@@ -27,5 +27,5 @@ pub use program::{
 };
 pub use refusal::{check_funds, precheck};
 pub use rehearsal::{Rehearsal, Rehearser};
-pub use sandbox::{CallError, OpcodeOptions, PrestateOptions, Sandbox, Tracer};
+pub use sandbox::{CallError, OpcodeOptions, PrestateOptions, Sandbox, Tracer, check_request};
 pub use view::{MemoryState, StateView, Unavailable};

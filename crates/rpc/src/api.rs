@@ -1,6 +1,7 @@
 //! What all requests to one node share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use forewarn_block::Block;
@@ -32,13 +33,19 @@ pub(crate) struct Api {
     pub budget: Budget,
     lanes: Arc<Lanes>,
     pub leader_head: LeaderHead,
+    /// Counts `eth_fillTransaction`, from anywhere.
+    pub fills: AtomicU64,
     pub calls: Counter,
     /// Cancelled when connections must finish what they have and close.
     pub closing: CancellationToken,
 }
 
 impl Api {
-    pub fn start(backend: Arc<dyn Backend>, limits: Limits) -> std::io::Result<Arc<Self>> {
+    pub fn start(
+        backend: Arc<dyn Backend>,
+        limits: Limits,
+        filters: Filters,
+    ) -> std::io::Result<Arc<Self>> {
         let feeds = Feeds::start()?;
         Ok(Arc::new_cyclic(|api| Self {
             id: backend.status().id,
@@ -46,12 +53,13 @@ impl Api {
             limits,
             pools: Pools::new(),
             relay: Relay::start(backend.clone(), api.clone()),
-            filters: Filters::new(),
+            filters,
             feeds,
             submit_metrics: SubmitMetrics::new(),
             leader_head: LeaderHead::start(backend.clone()),
             budget: Budget::default(),
             lanes: Arc::default(),
+            fills: rand::random::<u64>().into(),
             calls: counter!("forewarn_rpc_calls_total"),
             closing: CancellationToken::new(),
             backend,

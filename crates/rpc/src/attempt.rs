@@ -21,4 +21,9 @@ impl Attempt {
             is_second: attempt == Some(b"again"),
         }
     }
+
+    /// The other try of the same request.
+    pub fn twin(self) -> Self {
+        Self { is_second: !self.is_second, ..self }
+    }
 }

@@ -9,7 +9,7 @@ use forewarn_types::NodeId;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
-/// Every method is called on the server's own threads, so none may block.
+/// Its methods are called on the server's own threads, so none may block unless it says so.
 pub trait Backend: Send + Sync + 'static {
     /// The committed chain, or `None` while the node is recovering. Called once per request.
     fn ledger(&self) -> Option<Ledger>;
@@ -47,6 +47,14 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Names the receiver of what other nodes pass to [`Self::send_to_peer`]. Called once.
     fn on_peer_message(&self, handler: PeerHandler);
+
+    /// Keeps the filters of a server that has stopped, for the node's next run. May block.
+    fn leave_filters(&self, _filters: &[u8]) {}
+
+    /// Gives them at most once, since their cursors then move on. May block.
+    fn take_filters(&self) -> Option<Vec<u8>> {
+        None
+    }
 }
 
 pub type PeerHandler = Box<dyn Fn(NodeId, Bytes) + Send + Sync>;

@@ -73,6 +73,10 @@ impl Error {
         Self::new(-32002, message)
     }
 
+    pub fn is_unavailable(&self) -> bool {
+        self.code == -32002
+    }
+
     pub fn out_of_memory() -> Self {
         Self::limit(
             "server busy: requests, running calls and unsent replies fill its memory; retry",

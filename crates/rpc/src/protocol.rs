@@ -19,7 +19,8 @@ const EXCESS_IDS_KEPT: usize = 16_384;
 /// How the name of either method that sends a transaction begins.
 pub(crate) const SEND: &str = "\"eth_sendRawTransaction";
 /// Their answers decide a payment or end a search, so they fail rather than come from an old head.
-const STRICT_METHODS: [&str; 7] = [
+const STRICT_METHODS: [&str; 8] = [
+    "eth_fillTransaction",
     "eth_getTransactionCount",
     "eth_getLogs",
     "eth_newFilter",

@@ -1,6 +1,6 @@
 //! Passes a call to another node's API, over the peer links, and brings back its answer.
 //!
-//! A filter lives on the node that made it, and the status page shows every node, yet a client
+//! A filter's cursor lives on the node that made it, and the status page shows every node, yet a client
 //! behind a load balancer cannot choose whom it asks.
 //!
 //! ```text
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::Backend;
 use crate::api::Api;
@@ -32,6 +32,9 @@ const RESULT: u8 = 1;
 const ERROR: u8 = 2;
 /// Calls in flight to other nodes, and again from them.
 const CALLS_MAX: usize = 4_096;
+/// How long a call waits before it is repeated, if it was sent and if it could not be.
+const REPEAT_PERIOD: Duration = Duration::from_millis(500);
+const UNSENT_PAUSE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Relay {
     backend: Arc<dyn Backend>,
@@ -58,26 +61,52 @@ impl Relay {
         params: impl Serialize,
         wait: Duration,
     ) -> Option<Result<Json>> {
-        // Random, so that an answer meant for this node's previous life matches nothing.
-        let ticket = rand::random();
-        let (answer, answered) = oneshot::channel();
-        {
-            let mut waiting = self.waiting.lock();
-            if waiting.len() >= CALLS_MAX {
-                return Some(Err(busy()));
-            }
-            waiting.insert(ticket, answer);
-        }
-        let _forget = Forget(self, ticket);
-        if !self.send(to, CALL, ticket, call(method, params)) {
+        let (ticket, answered) = match self.ticket() {
+            Ok(ticket) => ticket,
+            Err(error) => return Some(Err(error)),
+        };
+        if !self.send(to, CALL, ticket.1, call(method, params)) {
             return None;
         }
         timeout(wait, answered).await.ok()?.ok()
     }
 
-    /// Makes a call whose answer nobody waits for. It may be lost.
-    pub fn tell(&self, to: NodeId, method: &str, params: impl Serialize) {
-        self.send(to, CALL, rand::random(), call(method, params));
+    /// For a call that may run twice. It is repeated past a full link, a lost message or a restart.
+    pub async fn insist(
+        &self,
+        to: NodeId,
+        method: &str,
+        params: impl Serialize + Copy,
+        wait: Duration,
+    ) -> Option<Result<Json>> {
+        let calls = async {
+            loop {
+                let (ticket, mut answered) = self.ticket()?;
+                let answer = loop {
+                    let is_sent = self.send(to, CALL, ticket.1, call(method, params));
+                    let pause = if is_sent { REPEAT_PERIOD } else { UNSENT_PAUSE };
+                    if let Ok(answer) = timeout(pause, &mut answered).await {
+                        break answer.map_err(Error::internal)?;
+                    }
+                };
+                match answer {
+                    Err(error) if error.is_unavailable() => sleep(UNSENT_PAUSE).await,
+                    answer => return answer,
+                }
+            }
+        };
+        timeout(wait, calls).await.ok()
+    }
+
+    fn ticket(&self) -> Result<(Ticket<'_>, oneshot::Receiver<Result<Json>>)> {
+        // Random, so that an answer meant for this node's previous life matches nothing.
+        let (number, (answer, answered)) = (rand::random(), oneshot::channel());
+        let mut waiting = self.waiting.lock();
+        if waiting.len() >= CALLS_MAX {
+            return Err(busy());
+        }
+        waiting.insert(number, answer);
+        Ok((Ticket(self, number), answered))
     }
 
     fn send(&self, to: NodeId, kind: u8, ticket: u64, json: Json) -> bool {
@@ -93,10 +122,10 @@ impl Relay {
     }
 }
 
-/// Frees a ticket however its call ends, cancellation included.
-struct Forget<'a>(&'a Relay, u64);
+/// Freed however its call ends, cancellation included.
+struct Ticket<'a>(&'a Relay, u64);
 
-impl Drop for Forget<'_> {
+impl Drop for Ticket<'_> {
     fn drop(&mut self) {
         self.0.waiting.lock().remove(&self.1);
     }

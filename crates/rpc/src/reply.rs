@@ -7,6 +7,7 @@ use std::mem::take;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use tokio::sync::oneshot;
 
 use crate::budget::{Claim, Hold};
 use crate::error::{Error, Result};
@@ -55,7 +56,7 @@ impl ReplyWriter {
         if self.text.len() > 0 {
             self.parts.push(with_kept(self.text.0, kept));
         }
-        Reply { parts: self.parts }
+        Reply { parts: self.parts, awaiting: Vec::new() }
     }
 }
 
@@ -78,11 +79,17 @@ impl<T> AsRef<[u8]> for Last<T> {
 #[derive(Default)]
 pub(crate) struct Reply {
     parts: SmallVec<[Bytes; 1]>,
+    /// To be told once its last byte has been written.
+    pub awaiting: Vec<oneshot::Sender<()>>,
 }
 
 impl Reply {
     pub fn of(bytes: impl Into<Bytes>) -> Self {
-        Self { parts: SmallVec::from_buf([bytes.into()]) }
+        Self { parts: SmallVec::from_buf([bytes.into()]), awaiting: Vec::new() }
+    }
+
+    pub fn awaited_by(self, awaiting: Vec<oneshot::Sender<()>>) -> Self {
+        Self { awaiting, ..self }
     }
 
     /// The reply to a request that could not be split into calls.

@@ -29,9 +29,9 @@ async function freeBasePort() {
   throw new Error(`no hundred free ports from ${FIRST_PORT} up`);
 }
 
-export async function startDevnet(binary, dir) {
+export async function startDevnet(binary, dir, more = []) {
   const options = ["--dir", dir, "--nodes", 5, "--cache", "64MiB", "--base-port", await freeBasePort()];
-  const devnet = spawn(binary, ["devnet", ...options], { stdio: ["ignore", "ignore", "inherit"] });
+  const devnet = spawn(binary, ["devnet", ...options, ...more], { stdio: ["ignore", "ignore", "inherit"] });
   await once(devnet, "spawn");
   const exited = once(devnet, "exit");
   const manifest = join(dir, "cluster.json");

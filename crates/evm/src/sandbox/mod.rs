@@ -174,24 +174,12 @@ impl<'v> Sandbox<'v> {
     /// Its gas is at most `gas_max`, and unless the request
     /// names it, at most what the sender can pay for.
     fn prepare(&mut self, request: TransactionRequest, gas_max: u64) -> Result<TxEnv> {
-        let bad = |message: String| Err(CallError::BadRequest(message));
-        let dynamic = request.max_fee_per_gas.or(request.max_priority_fee_per_gas).is_some();
-        if dynamic && request.gas_price.is_some() {
-            return bad("both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified".into());
-        }
-        let want = self.spec.chain_id;
-        if let Some(have) = request.chain_id.filter(|&have| have != want) {
-            return bad(format!("chainId does not match node's (have={have}, want={want})"));
-        }
-        let Ok(data) = request.input.try_into_unique_input() else {
-            return bad(r#"both "data" and "input" are set and not equal"#.into());
-        };
+        check_request(&request, self.spec.chain_id)?;
+        let dynamic = request.has_eip1559_fields();
+        let data = request.input.into_input();
         let authorizations = request.authorization_list.unwrap_or_default();
         let kind = request.to.unwrap_or(TxKind::Create);
         let tx_type = match () {
-            _ if !authorizations.is_empty() && kind.is_create() => {
-                return bad("EIP-7702 transaction cannot be used to create contract".into());
-            }
             _ if !authorizations.is_empty() => TxType::Eip7702,
             _ if dynamic => TxType::Eip1559,
             _ if request.access_list.is_some() => TxType::Eip2930,
@@ -212,7 +200,7 @@ impl<'v> Sandbox<'v> {
             value: request.value.unwrap_or_default(),
             data: data.unwrap_or_default(),
             nonce: sender.nonce,
-            chain_id: Some(want),
+            chain_id: Some(self.spec.chain_id),
             access_list: request.access_list.unwrap_or_default(),
             gas_priority_fee: (tx_type >= TxType::Eip1559).then_some(tip),
             blob_hashes: Vec::new(),
@@ -326,4 +314,24 @@ fn output(result: ExecutionResult) -> Result<Bytes> {
             other => other.to_string(),
         })),
     }
+}
+
+/// Refuses fields that contradict each other, or the chain.
+pub fn check_request(request: &TransactionRequest, chain_id: u64) -> Result<()> {
+    let authorizes = request.authorization_list.as_ref().is_some_and(|list| !list.is_empty());
+    Err(CallError::BadRequest(match request.chain_id {
+        _ if request.has_eip1559_fields() && request.gas_price.is_some() => {
+            "both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified".into()
+        }
+        Some(have) if have != chain_id => {
+            format!("chainId does not match node's (have={have}, want={chain_id})")
+        }
+        _ if request.input.unique_input().is_err() => {
+            r#"both "data" and "input" are set and not equal"#.into()
+        }
+        _ if authorizes && request.to.is_none_or(|to| to.is_create()) => {
+            "EIP-7702 transaction cannot be used to create contract".into()
+        }
+        _ => return Ok(()),
+    }))
 }

@@ -18,8 +18,9 @@ impl Arg<'_> for TransactionRequest {
             {
                 fields.refuse(name, "this chain has no blobs")?;
             }
-            // As in geth, the other fields decide the type.
-            if let Some(Count(kind @ (3 | 5..))) = fields.take("type")? {
+            // As in geth, the other fields decide the type of a call.
+            let kind = fields.take("type")?.map(|Count(kind)| kind);
+            if let Some(kind @ (3 | 5..)) = kind {
                 return Err(format!("transaction type not supported: {kind:#x}"));
             }
             let input =
@@ -37,6 +38,7 @@ impl Arg<'_> for TransactionRequest {
                 value: fields.take("value")?,
                 nonce: fields.take("nonce")?,
                 input,
+                transaction_type: kind.map(|kind| kind as u8),
                 access_list: fields.take("accessList")?.map(AccessList),
                 chain_id: fields.take("chainId")?,
                 authorization_list: fields.take("authorizationList")?,

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{Address, B256};
 use forewarn_block::LogRef;
+use serde::{Deserialize, Serialize};
 
 use super::{Arg, Fields, Read, Unread};
 use crate::limits::FILTER_TERMS_MAX;
@@ -13,7 +14,7 @@ use crate::shape::each_element;
 const TOPICS_MAX: usize = 4;
 
 /// Each list is sorted, and an empty one allows anything.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Filter {
     pub blocks: Blocks,
     pub addresses: Vec<Address>,
@@ -21,7 +22,7 @@ pub(crate) struct Filter {
     pub topics: Vec<Vec<B256>>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Blocks {
     Hash(B256),
     Range(BlockNumberOrTag, BlockNumberOrTag),

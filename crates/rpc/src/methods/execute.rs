@@ -53,6 +53,12 @@ pub(super) async fn estimate_gas(request: &Request<'_>, params: &Params<'_>) -> 
     run(request, &request.api.pools.calls, setting, estimate).await
 }
 
+/// The gas for a transaction that is about to be signed.
+pub(super) async fn estimate_now(request: &Request<'_>, call: TransactionRequest) -> Result<u64> {
+    let setting = Setting::at(request, BlockId::pending()).await?;
+    run(request, &request.api.pools.calls, setting, |sandbox| sandbox.estimate_gas(call)).await
+}
+
 pub(super) async fn access_list(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (call, setting) = parse_for_sending(request, params).await?;
     let list = |sandbox: &mut Sandbox| sandbox.access_list(call).map(Json::of);
@@ -184,12 +190,12 @@ impl Setting {
     }
 }
 
-async fn run(
+async fn run<T: Send + 'static>(
     request: &Request<'_>,
     pool: &Pool,
     setting: Setting,
-    job: impl FnOnce(&mut Sandbox) -> Ran<Json> + Send + 'static,
-) -> Result<Json> {
+    job: impl FnOnce(&mut Sandbox) -> Ran<T> + Send + 'static,
+) -> Result<T> {
     let (ledger, gas_max) = (request.ledger()?.clone(), request.api.limits.call_gas_max);
     let Setting { height, env, replay, state, block } = setting;
     let spare = request.api.budget.hold();

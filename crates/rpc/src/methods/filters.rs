@@ -1,120 +1,47 @@
 //! Polled filters that work through any node.
 //!
-//! A filter is a cursor into the chain, kept on the node that made it. Its id names that node, and
-//! the others relay to it, so each change is delivered once whichever node a poll reaches. If that
-//! node is gone the answer is "filter not found", at which clients make a new one.
-//!
-//! Changes may be lost on their way to the relaying node, after the cursor has moved. So that node
-//! confirms them, and no later poll runs until it has. A filter whose changes are not confirmed ends.
+//! A filter is a cursor into the chain, kept on the node that made it, which its id names. The node
+//! that is polled searches its own chain, so the answer is as current as any of its others, and only
+//! the cursor passes between the two. If the keeper is gone the answer is "filter not found", at
+//! which clients make a new one.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::U128;
+use alloy_primitives::{B256, U128};
 use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
-use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
 
+use super::cursors::{Order, Outcome, Poll, SILENCE_MAX, Topic, not_found};
 use super::logs;
-use crate::api::read_block;
-use crate::args::Filter;
-use crate::budget::Claim;
+use crate::api::{Api, read_block};
+use crate::args::{Filter, Plain};
+use crate::attempt::Attempt;
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::limits::{FILTER_LIFETIME, WATCH_TERMS, WATCHES_MAX, WORK_TIMEOUT};
 use crate::objects::transaction_bytes;
 use crate::protocol::Params;
-use crate::request::{Origin, Request};
+use crate::request::Request;
 use crate::room::Room;
 
-/// Covers the owner's queue and its work.
-const RELAY_TIMEOUT: Duration = WORK_TIMEOUT.saturating_mul(2);
-/// How long the owner waits for a relaying node to confirm a poll's changes.
-const CONFIRM_TIMEOUT: Duration = Duration::from_secs(5);
-/// The method that does so. Only a node may call it.
-pub(super) const CONFIRM: &str = "forewarn_confirmChanges";
+/// The method that carries an [`Order`]. Only a node may call it.
+pub(super) const ORDER: &str = "forewarn_orderFilter";
+/// For how long an order is repeated to a keeper that does not answer. It outlasts a restart.
+const KEEPER_WAIT: Duration = Duration::from_secs(5);
+/// How long a poll waits for another of the same filter.
+const TURN_WAIT: Duration = Duration::from_secs(3);
+const TURN_PAUSE: Duration = Duration::from_millis(10);
 const NO_CHANGES: &[u8] = b"[]";
 /// A poll returns about this much of blocks or transactions, and leaves the rest for the next.
 const POLL_BYTES_MAX: usize = 1 << 20;
 
-/// What a filter or a subscription follows.
-#[derive(Clone)]
-pub(super) enum Topic {
-    Blocks,
-    /// There is no pool to watch, so these are the committed transactions.
-    Transactions {
-        whole: bool,
-    },
-    Logs(Arc<Filter>),
-}
-
-pub(crate) struct Filters {
-    /// Each with the time of its last poll.
-    cursors: Mutex<HashMap<U128, (Instant, Arc<Cursor>)>>,
-    /// Shared with the subscriptions.
-    room: Arc<Semaphore>,
-}
-
-struct Cursor {
-    topic: Topic,
-    /// The first block not yet delivered. Held during a poll, so two polls never overlap.
-    next: tokio::sync::Mutex<u64>,
-    /// While the last changes are unconfirmed, when the filter ends for that. There is one such poll
-    /// at most, and it is confirmed once at most, so a confirmation need not say which it means.
-    unconfirmed: watch::Sender<Option<Instant>>,
-    _room: OwnedSemaphorePermit,
-}
-
 /// Random, but for the low byte. The top bit is set because clients differ on leading zeros.
 pub(super) fn new_id(owner: NodeId) -> U128 {
     U128::from(1 << 127 | rand::random::<u128>() << 8 | u128::from(owner))
-}
-
-impl Filters {
-    pub fn new() -> Self {
-        Self { cursors: Mutex::default(), room: Arc::new(Semaphore::new(WATCHES_MAX)) }
-    }
-
-    /// Room on this node for one more filter or subscription.
-    pub(super) fn reserve(&self, topic: &Topic) -> Result<OwnedSemaphorePermit> {
-        let terms = if let Topic::Logs(filter) = topic { filter.terms() } else { 0 };
-        let weight = (1 + terms / WATCH_TERMS) as u32;
-        self.room.clone().try_acquire_many_owned(weight).map_err(|_| {
-            Error::limit(format_args!("too many filters and subscriptions: limit {WATCHES_MAX}"))
-        })
-    }
-
-    /// Forgets the filters that nobody polls. Never returns.
-    pub async fn expire(&self) {
-        loop {
-            sleep(FILTER_LIFETIME / 10).await;
-            self.cursors.lock().retain(|_, (polled, _)| polled.elapsed() < FILTER_LIFETIME);
-        }
-    }
-
-    fn poll(&self, id: U128) -> Option<Arc<Cursor>> {
-        let mut cursors = self.cursors.lock();
-        let (polled, cursor) = cursors.get_mut(&id)?;
-        *polled = Instant::now();
-        Some(cursor.clone())
-    }
-
-    fn remove(&self, id: U128) -> bool {
-        self.cursors.lock().remove(&id).is_some()
-    }
-}
-
-impl Cursor {
-    /// Waits for the last changes to be confirmed. False if they were not in time.
-    async fn confirmed(&self) -> bool {
-        let Some(deadline) = *self.unconfirmed.borrow() else { return true };
-        timeout_at(deadline, self.unconfirmed.subscribe().wait_for(Option::is_none)).await.is_ok()
-    }
 }
 
 pub(super) async fn new_logs(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
@@ -149,93 +76,114 @@ pub(super) async fn new_transactions(request: &Request<'_>, params: &Params<'_>)
 }
 
 async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
-    let (filters, id) = (&request.api.filters, new_id(request.api.id));
-    let next = (request.latest().await? + 1).into();
-    let unconfirmed = watch::Sender::new(None);
-    let cursor = Cursor { _room: filters.reserve(&topic)?, topic, next, unconfirmed };
-    filters.cursors.lock().insert(id, (Instant::now(), Arc::new(cursor)));
-    Ok(Json::of(id))
+    let (id, next) = (new_id(request.api.id), request.current().await? + 1);
+    request.api.filters.install(id, topic, next).map(|()| Json::of(id))
 }
 
-pub(super) async fn use_filter(
-    request: &Request<'_>,
-    method: &str,
-    params: &Params<'_>,
-) -> Result<Json> {
-    let (api, id) = (request.api, id(params)?);
-    let owner = id.byte(0);
-    if owner != api.id
-        && !matches!(request.origin, Origin::Peer)
-        && let Some(answer) = api.relay.call(owner, method, [id], RELAY_TIMEOUT).await
-    {
-        let answer = answer?;
-        if method == "eth_getFilterChanges" && answer.0 != NO_CHANGES {
-            if !request.hold(answer.len(), Claim::Read) {
-                return Err(not_found());
-            }
-            api.relay.tell(owner, CONFIRM, [id]);
-        }
-        return Ok(answer);
+/// Has the filter's keeper carry out `order`.
+async fn give(api: &Api, id: U128, order: Order) -> Result<Outcome> {
+    let keeper = id.byte(0);
+    if keeper == api.id || !id.bit(127) {
+        return api.filters.obey(id, order);
     }
-    if method == "eth_uninstallFilter" {
-        return Ok(Json::of(api.filters.remove(id)));
-    }
-    match (method, api.filters.poll(id).as_deref()) {
-        ("eth_getFilterChanges", Some(cursor)) => changes(request, id, cursor).await,
-        (_, Some(Cursor { topic: Topic::Logs(filter), .. })) => {
-            logs::get(request, Filter::clone(filter)).await
+    let answer = api.relay.insist(keeper, ORDER, (id, order), KEEPER_WAIT).await;
+    serde_json::from_slice(&answer.ok_or_else(not_found)??.0).map_err(Error::internal)
+}
+
+pub(super) fn obey(request: &Request, params: &Params) -> Result<Json> {
+    let (Plain(id), Plain(order)) = (params.required(0)?, params.required(1)?);
+    request.api.filters.obey(id, order).map(Json::of)
+}
+
+pub(super) async fn uninstall(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    Ok(Json::of(give(request.api, id(params)?, Order::Remove).await.is_ok()))
+}
+
+pub(super) async fn all_logs(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let id = id(params)?;
+    request.current().await?;
+    match give(request.api, id, Order::Look(Attempt::default())).await? {
+        Outcome::Found { topic: Topic::Logs(filter), .. } => {
+            let _room = request.reserve(filter.terms() * size_of::<B256>())?;
+            logs::get(request, Arc::unwrap_or_clone(filter)).await
         }
         _ => Err(not_found()),
     }
 }
 
-pub(super) fn confirm(request: &Request, params: &Params) -> Result<Json> {
-    let cursor = request.api.filters.poll(id(params)?).ok_or_else(not_found)?;
-    cursor.unconfirmed.send_replace(None);
-    Ok(Json::null())
+pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let (api, id) = (request.api, id(params)?);
+    let head = request.current().await?;
+    let deadline = Instant::now() + TURN_WAIT;
+    loop {
+        let found = give(api, id, Order::Look(request.attempt)).await?;
+        if let Outcome::Found { topic, next: Some(from) } = found
+            && let Some(changes) = deliver(request, id, topic, from, head).await?
+        {
+            return Ok(changes);
+        }
+        if Instant::now() > deadline {
+            return Err(Error::limit("server busy: another poll has the filter; poll again"));
+        }
+        sleep(TURN_PAUSE).await;
+    }
 }
 
-fn not_found() -> Error {
-    Error::failed("filter not found")
-}
-
-async fn changes(request: &Request<'_>, id: U128, cursor: &Cursor) -> Result<Json> {
-    let mut next = cursor.next.lock().await;
-    if !cursor.confirmed().await {
-        request.api.filters.remove(id);
-        return Err(not_found());
-    }
-    let (mut from, mut to) = (*next, request.latest().await?);
-    if let Topic::Logs(filter) = &cursor.topic {
-        let (first, last) = filter.blocks.bounds().map_or((0, 0), RangeInclusive::into_inner);
-        (from, to) = (from.max(first), to.min(last));
-    }
-    if from > to {
-        return Ok(Json(NO_CHANGES.into()));
-    }
-    let (changes, through) = match cursor.topic.clone() {
+/// The first changes from block `from` on. `None` if another poll has taken them.
+async fn deliver(
+    request: &Request<'_>,
+    id: U128,
+    topic: Topic,
+    from: u64,
+    head: u64,
+) -> Result<Option<Json>> {
+    let (first, last) = match &topic {
+        Topic::Logs(filter) => filter.blocks.bounds().map_or((0, 0), RangeInclusive::into_inner),
+        _ => (0, u64::MAX),
+    };
+    let (api, range) = (request.api, from.max(first)..=head.min(last));
+    let to = *range.end();
+    let (changes, through) = match topic {
+        _ if range.is_empty() => return Ok(Some(Json(NO_CHANGES.into()))),
         Topic::Logs(filter) => {
-            let page = logs::page(request, filter, from..=to).await?;
+            let _room = request.reserve(filter.terms() * size_of::<B256>())?;
+            let page = logs::page(request, filter, range).await?;
             (page.logs, page.through)
         }
         topic => {
             let ledger = request.ledger()?.clone();
             let list =
-                move |room: &mut Room, deadline| list(&ledger, &topic, from..=to, room, deadline);
-            request.api.work(&request.api.pools.scans, list).await?
+                move |room: &mut Room, deadline| list(&ledger, &topic, range, room, deadline);
+            api.work(&api.pools.scans, list).await?
         }
     };
+    let next = through + 1;
+    if changes.0 == NO_CHANGES {
+        give(api, id, Order::Pass { from, next }).await?;
+        // An empty answer says that nothing is left.
+        let more = || Error::limit("server busy: the filter has more blocks to search; poll again");
+        return (through == to).then_some(Some(changes)).ok_or_else(more);
+    }
     // The cursor moves only once nothing can refuse the changes any more.
     let changes = request.admit(changes)?;
-    *next = through + 1;
-    // An empty answer says that nothing is left.
-    if changes.0 == NO_CHANGES && through < to {
-        return Err(Error::limit("server busy: the filter has more blocks to search; poll again"));
-    }
-    if matches!(request.origin, Origin::Peer) && changes.0 != NO_CHANGES {
-        cursor.unconfirmed.send_replace(Some(Instant::now() + CONFIRM_TIMEOUT));
-    }
-    Ok(changes)
+    let poll = Poll { ticket: rand::random(), from, attempt: request.attempt };
+    // Begun first, since an order whose answer is lost may have been carried out.
+    let (sent, fate) = oneshot::channel();
+    tokio::spawn(settle(api.clone(), id, poll, fate));
+    let Outcome::Done = give(api, id, Order::Take { poll, next }).await? else { return Ok(None) };
+    request.tell_when_sent(sent);
+    Ok(Some(changes))
+}
+
+/// Tells the keeper what becomes of a poll's changes. A batch or a slow client may take long.
+async fn settle(api: Arc<Api>, id: U128, poll: Poll, mut fate: oneshot::Receiver<()>) {
+    let is_sent = loop {
+        match timeout(SILENCE_MAX / 5, &mut fate).await {
+            Ok(fate) => break fate.is_ok(),
+            Err(_) => _ = give(&api, id, Order::Hold(poll)).await,
+        }
+    };
+    let _ = give(&api, id, Order::Settle { poll, is_sent }).await;
 }
 
 /// The first blocks of `range`, or their transactions, and the last block covered.

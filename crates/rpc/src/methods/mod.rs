@@ -1,8 +1,10 @@
 //! The table of methods.
 
 mod blocks;
+mod cursors;
 mod execute;
 mod fees;
+mod fill;
 mod filters;
 mod logs;
 mod node;
@@ -15,7 +17,7 @@ mod subscribe;
 use alloy_eips::BlockId;
 use alloy_primitives::{Bytes, keccak256};
 
-pub(crate) use self::filters::Filters;
+pub(crate) use self::cursors::Filters;
 pub(crate) use self::submit::{SubmitMetrics, unknown_outcome};
 pub(crate) use self::subscribe::{Feeds, Notice, Subscriber, Subscriptions};
 use crate::error::{Error, Result};
@@ -46,9 +48,7 @@ pub(crate) async fn dispatch(
             params.at_most(0)?;
             Box::pin(node::chain_id(request)).await.map(Json::of_quantity)
         }
-        filters::CONFIRM if matches!(request.origin, Origin::Peer) => {
-            filters::confirm(request, params)
-        }
+        filters::ORDER if matches!(request.origin, Origin::Peer) => filters::obey(request, params),
         _ => {
             let read = Box::pin(read(request, method, params));
             let _room = request.reserve(size_of_val(&*read) + params.memory_bytes())?;
@@ -117,6 +117,7 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
 
         "eth_call" => execute::call(request, params).await,
         "eth_estimateGas" => execute::estimate_gas(request, params).await,
+        "eth_fillTransaction" => Box::pin(fill::fill(request, params)).await,
         "eth_createAccessList" => execute::access_list(request, params).await,
         "debug_traceCall" => execute::trace_call(request, params).await,
         "debug_traceTransaction" => execute::trace_transaction(request, params).await,
@@ -128,9 +129,9 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
         "eth_newFilter" => filters::new_logs(request, params).await,
         "eth_newBlockFilter" => filters::new_blocks(request, params).await,
         "eth_newPendingTransactionFilter" => filters::new_transactions(request, params).await,
-        "eth_getFilterChanges" | "eth_getFilterLogs" | "eth_uninstallFilter" => {
-            filters::use_filter(request, method, params).await
-        }
+        "eth_getFilterChanges" => Box::pin(filters::changes(request, params)).await,
+        "eth_getFilterLogs" => filters::all_logs(request, params).await,
+        "eth_uninstallFilter" => filters::uninstall(request, params).await,
         "eth_subscribe" => subscribe::subscribe(request, params),
         "eth_unsubscribe" => subscribe::unsubscribe(request, params),
 

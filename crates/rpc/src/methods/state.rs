@@ -81,7 +81,7 @@ async fn height(request: &Request<'_>, id: BlockId) -> Result<u64> {
     request.find_height(id).await?.ok_or_else(|| Error::no_such_block(id))
 }
 
-async fn read(request: &Request<'_>, height: u64, key: Key) -> Result<Value> {
+pub(super) async fn read(request: &Request<'_>, height: u64, key: Key) -> Result<Value> {
     let ledger = request.ledger()?;
     if let Some(value) = ledger.resident_at(height, &key) {
         return Ok(value);

@@ -26,7 +26,6 @@ use crate::request::Request;
 const UNSETTLED: i32 = 4;
 const NOT_READY: i32 = 5;
 const NONCE_GAP: i32 = 6;
-const WEI_PER_GWEI: u128 = 1_000_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Method {
@@ -42,9 +41,9 @@ pub(super) async fn send(request: &Request<'_>, params: &Params<'_>) -> Result<J
 
 /// Refuses what could pay more in fees than the node's cap, as geth does.
 async fn check_fee(request: &Request<'_>, raw: &[u8]) -> Result<()> {
-    let cap = u128::from(request.api.limits.fee_gwei_max) * WEI_PER_GWEI;
+    let Some(cap) = request.api.limits.fee_max() else { return Ok(()) };
     let Some(Outline { price_max, gas_limit, .. }) = Outline::of(raw) else { return Ok(()) };
-    if cap == 0 || price_max.saturating_mul(gas_limit.into()) <= cap {
+    if price_max.saturating_mul(gas_limit.into()) <= cap {
         return Ok(());
     }
     // A node with a higher cap may have taken it, and a refusal would invite a second payment.

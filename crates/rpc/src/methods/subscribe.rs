@@ -18,7 +18,8 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::filters::{self, Topic, new_id};
+use super::cursors::Topic;
+use super::filters::{self, new_id};
 use super::logs;
 use super::sleepers::Sleepers;
 use crate::Backend;

@@ -11,7 +11,7 @@ use std::time::Instant;
 use forewarn_ledger::Ledger;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, oneshot};
 use tokio::task::unconstrained;
 
 use self::chain::Head;
@@ -68,6 +68,7 @@ struct Held {
     /// The size of its reads' results.
     results: usize,
     aside: Option<Aside>,
+    awaiting: Vec<oneshot::Sender<()>>,
 }
 
 impl<'a> Request<'a> {
@@ -84,7 +85,7 @@ impl<'a> Request<'a> {
             caught_up: OnceCell::new(),
             strict: false,
             deadline: tokio::time::Instant::now() + PENDING_WAIT,
-            held: Mutex::new(Held { hold, results: 0, aside: None }),
+            held: Mutex::new(Held { hold, results: 0, aside: None, awaiting: Vec::new() }),
         }
     }
 
@@ -122,7 +123,14 @@ impl<'a> Request<'a> {
             }
             _ => self.answer_batch(calls).await,
         };
-        writer.finish(self.held.into_inner())
+        let mut held = self.held.into_inner();
+        let awaiting = std::mem::take(&mut held.awaiting);
+        writer.finish(held).awaited_by(awaiting)
+    }
+
+    /// `sent` is told once the whole reply has been written, and dropped if it never is.
+    pub fn tell_when_sent(&self, sent: oneshot::Sender<()>) {
+        self.held.lock().awaiting.push(sent);
     }
 
     async fn take_on(&self, body: &Body<'_>) -> Result<()> {

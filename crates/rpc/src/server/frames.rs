@@ -195,7 +195,8 @@ pub(super) fn send_control(outbox: &mut Outbox, kind: Control, payload: Bytes) {
 }
 
 /// One message, in frames that no client finds too large.
-pub(super) fn send_reply(outbox: &mut Outbox, reply: Reply) {
+pub(super) fn send_reply(outbox: &mut Outbox, mut reply: Reply) {
+    let awaiting = std::mem::take(&mut reply.awaiting);
     let (mut left, mut kind) = (reply.len(), Data::Text);
     for mut part in reply.into_parts() {
         while !part.is_empty() {
@@ -205,6 +206,7 @@ pub(super) fn send_reply(outbox: &mut Outbox, reply: Reply) {
             kind = Data::Continue;
         }
     }
+    outbox.tell_when_written(awaiting);
 }
 
 pub(super) fn send_messages(outbox: &mut Outbox, messages: Vec<Json>, hold: Hold) {

@@ -11,6 +11,7 @@ use super::Server;
 use super::http::Head;
 use super::intake::Intake;
 use super::socket::{Input, Output};
+use crate::methods::Filters;
 use crate::seat::Seat;
 use crate::{Backend, Limits};
 
@@ -35,7 +36,7 @@ pub struct Fuzzed(Arc<Server>);
 impl Fuzzed {
     /// Needs a runtime, as its methods do.
     pub fn start(backend: Arc<dyn Backend>) -> io::Result<Self> {
-        Server::start(backend, Limits::default()).map(Self)
+        Server::start(backend, Limits::default(), Filters::new()).map(Self)
     }
 
     /// The body of each request that it would take from `bytes`, if they came `piece` at a time.

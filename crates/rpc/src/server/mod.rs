@@ -26,6 +26,7 @@ use std::time::Duration;
 use metrics::gauge;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
@@ -34,6 +35,7 @@ use self::files::Share;
 use self::health::Progress;
 use crate::api::Api;
 use crate::limits::DRAIN_TIMEOUT;
+use crate::methods::Filters;
 use crate::pool::Background;
 use crate::seat::Seat;
 use crate::{Backend, Limits};
@@ -43,6 +45,8 @@ use crate::{Backend, Limits};
 const CLOSE_NOTICE: Duration = Duration::from_millis(200);
 /// Accepting fails when file descriptors run out, and would at once fail again.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// A disk that hangs costs the filters, and holds up no start or stop.
+const HANDOVER_WAIT: Duration = Duration::from_secs(2);
 /// The usual 128 would drop a load balancer's burst of connections.
 const BACKLOG: i32 = 4_096;
 /// Threads for the connections that have stepped aside.
@@ -59,9 +63,9 @@ struct Server {
 }
 
 impl Server {
-    fn start(backend: Arc<dyn Backend>, limits: Limits) -> io::Result<Arc<Self>> {
+    fn start(backend: Arc<dyn Backend>, limits: Limits, filters: Filters) -> io::Result<Arc<Self>> {
         Ok(Arc::new(Self {
-            api: Api::start(backend, limits)?,
+            api: Api::start(backend, limits, filters)?,
             bulk: Background::start("bulk", BULK_THREADS)?,
             tasks: TaskTracker::new(),
             vigil: Vigil::new(),
@@ -80,7 +84,13 @@ pub async fn serve(
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let share = Share::claim(limits.connections_max);
-    let server = Server::start(backend, limits)?;
+    let (filters, own) = (Filters::new(), backend.clone());
+    if let Ok(Ok(Some(left))) =
+        timeout(HANDOVER_WAIT, spawn_blocking(move || own.take_filters())).await
+    {
+        filters.take_over(&left);
+    }
+    let server = Server::start(backend.clone(), limits, filters)?;
     rustix::net::listen(&listener, BACKLOG)?;
     let slots = Arc::new(Semaphore::new(share.connections));
     let refusals = Arc::new(Semaphore::new(share.refusals));
@@ -130,6 +140,10 @@ pub async fn serve(
     server.api.closing.cancel();
     if timeout(DRAIN_TIMEOUT, server.tasks.wait()).await.is_err() {
         tracing::warn!(connections = server.tasks.len(), "stopping with API calls unanswered");
+    }
+    if let Some(filters) = server.api.filters.hand_over() {
+        let _ =
+            timeout(HANDOVER_WAIT, spawn_blocking(move || backend.leave_filters(&filters))).await;
     }
     Ok(())
 }

@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 
 use bytes::{Buf, Bytes};
 use tokio::io::AsyncWrite;
+use tokio::sync::oneshot;
 
 use super::socket::Output;
 
@@ -23,13 +24,17 @@ pub(super) struct Outbox<'a> {
     /// Each keeps its share of the budget until it has been written.
     parts: VecDeque<Bytes>,
     bytes: usize,
+    written: u64,
+    /// Each is told once so many bytes have been written.
+    awaiting: VecDeque<(u64, oneshot::Sender<()>)>,
     /// From then on everything is dropped, so that the calls which were read still run to their end.
     failure: Option<io::ErrorKind>,
 }
 
 impl<'a> Outbox<'a> {
     pub fn new(output: Output<'a>) -> Self {
-        Self { output, parts: VecDeque::new(), bytes: 0, failure: None }
+        let (parts, awaiting) = Default::default();
+        Self { output, parts, bytes: 0, written: 0, awaiting, failure: None }
     }
 
     pub fn bytes(&self) -> usize {
@@ -51,6 +56,15 @@ impl<'a> Outbox<'a> {
         if self.failure.is_none() && !part.is_empty() {
             self.bytes += part.len();
             self.parts.push_back(part);
+        }
+    }
+
+    /// Tells `awaiting` once all that has been pushed is written. They are dropped if it never is.
+    pub fn tell_when_written(&mut self, awaiting: Vec<oneshot::Sender<()>>) {
+        if self.failure.is_none() && !awaiting.is_empty() {
+            let end = self.written + self.bytes as u64;
+            self.awaiting.extend(awaiting.into_iter().map(|sent| (end, sent)));
+            self.advance(0);
         }
     }
 
@@ -89,6 +103,10 @@ impl<'a> Outbox<'a> {
 
     fn advance(&mut self, mut bytes: usize) {
         self.bytes -= bytes;
+        self.written += bytes as u64;
+        while let Some((_, sent)) = self.awaiting.pop_front_if(|(end, _)| *end <= self.written) {
+            let _ = sent.send(());
+        }
         while let Some(part) = self.parts.pop_front_if(|part| part.len() <= bytes) {
             bytes -= part.len();
         }
@@ -97,6 +115,7 @@ impl<'a> Outbox<'a> {
 
     fn fail(&mut self, cause: io::ErrorKind) {
         (self.parts, self.bytes, self.failure) = (VecDeque::new(), 0, Some(cause));
+        self.awaiting.clear();
     }
 
     /// Writes what is left, and ends the output.

@@ -59,8 +59,10 @@ impl Response {
             Some(hold) => with_kept(head, hold),
             None => head.into(),
         });
-        if let Some((_, body)) = content.filter(|_| body_wanted) {
+        if let Some((_, mut body)) = content.filter(|_| body_wanted) {
+            let awaiting = std::mem::take(&mut body.awaiting);
             body.into_parts().for_each(|part| outbox.push(part));
+            outbox.tell_when_written(awaiting);
         }
     }
 }

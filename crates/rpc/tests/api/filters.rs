@@ -41,26 +41,24 @@ async fn each_change_is_delivered_once_whichever_node_is_polled() {
 }
 
 #[tokio::test]
-async fn a_filter_ends_if_its_changes_are_lost_between_nodes_and_otherwise_goes_on() {
+async fn a_filter_whose_node_is_not_heard_for_a_while_loses_no_changes() {
     let cluster = Cluster::start(3).await;
     let (nodes, mut wallet) = (&cluster.nodes, Wallet::new(0));
-    let taken = json!([nodes[0].ask("eth_newBlockFilter", json!([])).await]);
-    cluster.commit([wallet.register(0, 1)]);
+    let behind = json!([nodes[0].ask("eth_newBlockFilter", json!([])).await]);
+    let old = cluster.commit([wallet.register(0, 1)]);
     let empty = json!([nodes[0].ask("eth_newBlockFilter", json!([])).await]);
 
     cluster.script().muted = Some(0);
-    let [first, second] = [&taken, &empty].map(|id| nodes[1].error(CHANGES, id.clone()));
+    let [first, second] = [&behind, &empty].map(|id| nodes[1].error(CHANGES, id.clone()));
     for error in <[_; 2]>::from(tokio::join!(first, second)) {
         assert_error(&error, -32000, "filter not found");
     }
     cluster.script().muted = None;
 
     let block = cluster.commit([wallet.register(0, 2)]);
-    for node in nodes {
-        assert_error(&node.error(CHANGES, taken.clone()).await, -32000, "filter not found");
-    }
+    assert_eq!(nodes[1].ask(CHANGES, behind).await, json!([old.hash, block.hash]));
     assert_eq!(nodes[2].ask(CHANGES, empty.clone()).await, json!([block.hash]));
-    assert_error(&nodes[0].error("forewarn_confirmChanges", empty).await, -32601, "not exist");
+    assert_error(&nodes[0].error("forewarn_orderFilter", empty).await, -32601, "not exist");
 }
 
 #[tokio::test]

@@ -1,0 +1,242 @@
+//! The filters that this node keeps: what each follows, and how far it has been delivered.
+//!
+//! The node that is polled does the search, and gives [`Order`]s to the node that keeps the cursor.
+//! It takes the changes before it writes them to its client, and then says whether it could. No other
+//! poll runs between the two. If it falls silent nobody knows, so the filter ends. Any order may be
+//! given twice.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::U128;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep};
+
+use crate::args::Filter;
+use crate::attempt::Attempt;
+use crate::error::{Error, Result};
+use crate::limits::{FILTER_LIFETIME, WATCH_TERMS, WATCHES_MAX};
+
+/// How long a poll that has taken changes may be silent.
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// The tries of a balancer that a filter remembers.
+const ATTEMPTS_KEPT: usize = 16;
+
+/// What a filter or a subscription follows.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Topic {
+    Blocks,
+    /// There is no pool to watch, so these are the committed transactions.
+    Transactions {
+        whole: bool,
+    },
+    Logs(Arc<Filter>),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Order {
+    Look(Attempt),
+    /// The blocks from `from` to before `next` have nothing for the filter.
+    Pass {
+        from: u64,
+        next: u64,
+    },
+    /// The changes from the poll's first block to before `next` are about to be written.
+    Take {
+        poll: Poll,
+        next: u64,
+    },
+    /// They are still on their way.
+    Hold(Poll),
+    Settle {
+        poll: Poll,
+        is_sent: bool,
+    },
+    Remove,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Poll {
+    pub ticket: u64,
+    pub from: u64,
+    pub attempt: Attempt,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Outcome {
+    Found {
+        topic: Topic,
+        /// `None` while another poll has changes on their way.
+        next: Option<u64>,
+    },
+    Done,
+    /// Another poll was first.
+    Overtaken,
+}
+
+pub(crate) struct Filters {
+    /// `None` once they have been handed to the node's next run.
+    kept: Mutex<Option<HashMap<U128, Kept>>>,
+    /// Shared with the subscriptions.
+    room: Arc<Semaphore>,
+}
+
+struct Kept {
+    cursor: Cursor,
+    polled: Instant,
+    /// When the poll that has changes on their way last said so.
+    heard: Instant,
+    _room: OwnedSemaphorePermit,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Cursor {
+    topic: Topic,
+    /// The first block that no poll has taken.
+    next: u64,
+    /// The last poll that took changes.
+    last: Option<Poll>,
+    /// Whether it has yet to say what became of them.
+    is_unsettled: bool,
+    /// First tries that have taken changes, and second tries that have come.
+    attempts: VecDeque<Attempt>,
+}
+
+pub(super) fn not_found() -> Error {
+    Error::failed("filter not found")
+}
+
+impl Filters {
+    pub fn new() -> Self {
+        let kept = Mutex::new(Some(HashMap::new()));
+        Self { kept, room: Arc::new(Semaphore::new(WATCHES_MAX)) }
+    }
+
+    /// Room on this node for one more filter or subscription.
+    pub(super) fn reserve(&self, topic: &Topic) -> Result<OwnedSemaphorePermit> {
+        let terms = if let Topic::Logs(filter) = topic { filter.terms() } else { 0 };
+        let weight = (1 + terms / WATCH_TERMS) as u32;
+        self.room.clone().try_acquire_many_owned(weight).map_err(|_| {
+            Error::limit(format_args!("too many filters and subscriptions: limit {WATCHES_MAX}"))
+        })
+    }
+
+    fn kept(&self) -> Result<MappedMutexGuard<'_, HashMap<U128, Kept>>> {
+        MutexGuard::try_map(self.kept.lock(), Option::as_mut)
+            .map_err(|_| Error::unavailable("the node is stopping; try another"))
+    }
+
+    pub(super) fn install(&self, id: U128, topic: Topic, next: u64) -> Result<()> {
+        let (last, is_unsettled, attempts) = Default::default();
+        self.keep(id, Cursor { topic, next, last, is_unsettled, attempts })
+    }
+
+    fn keep(&self, id: U128, cursor: Cursor) -> Result<()> {
+        let (_room, now) = (self.reserve(&cursor.topic)?, Instant::now());
+        self.kept()?.insert(id, Kept { cursor, polled: now, heard: now, _room });
+        Ok(())
+    }
+
+    /// Forgets the filters that nobody polls. Never returns.
+    pub async fn expire(&self) {
+        loop {
+            sleep(FILTER_LIFETIME / 10).await;
+            if let Ok(mut kept) = self.kept() {
+                kept.retain(|_, kept| kept.polled.elapsed() < FILTER_LIFETIME);
+            }
+        }
+    }
+
+    pub(super) fn obey(&self, id: U128, order: Order) -> Result<Outcome> {
+        let mut all = self.kept()?;
+        let outcome = all.get_mut(&id).ok_or_else(not_found)?.obey(order);
+        if outcome.is_none() || matches!(order, Order::Remove) {
+            all.remove(&id);
+        }
+        outcome.ok_or_else(not_found)
+    }
+
+    /// Gives them all up, so that no cursor moves after it has been written down.
+    pub fn hand_over(&self) -> Option<Vec<u8>> {
+        let all = self.kept.lock().take().filter(|all| !all.is_empty())?;
+        serde_json::to_vec(&Vec::from_iter(all.iter().map(|(id, kept)| (id, &kept.cursor)))).ok()
+    }
+
+    /// What cannot be read is dropped, and those filters are not found.
+    pub fn take_over(&self, handed: &[u8]) {
+        for (id, cursor) in serde_json::from_slice::<Vec<_>>(handed).unwrap_or_default() {
+            let _ = self.keep(id, cursor);
+        }
+    }
+}
+
+impl Kept {
+    /// `None` if changes may have been lost, which ends the filter.
+    fn obey(&mut self, order: Order) -> Option<Outcome> {
+        let (cursor, now) = (&mut self.cursor, Instant::now());
+        match order {
+            Order::Look(attempt) => {
+                self.polled = now;
+                cursor.replace_first_try(attempt)?;
+                if cursor.is_unsettled && now - self.heard > SILENCE_MAX {
+                    return None;
+                }
+                let next = (!cursor.is_unsettled).then_some(cursor.next);
+                return Some(Outcome::Found { topic: cursor.topic.clone(), next });
+            }
+            Order::Pass { from, next } if cursor.is_free_at(from) => cursor.next = next,
+            Order::Take { poll, .. } | Order::Hold(poll) if cursor.last == Some(poll) => {
+                self.heard = now;
+            }
+            Order::Take { poll, next } if cursor.may_take(poll) => {
+                (cursor.next, cursor.last, cursor.is_unsettled) = (next, Some(poll), true);
+                cursor.remember(poll.attempt);
+                self.heard = now;
+            }
+            Order::Settle { poll, is_sent } if cursor.last == Some(poll) => match is_sent {
+                true => cursor.is_unsettled = false,
+                false => cursor.give_back(poll),
+            },
+            Order::Remove => {}
+            _ => return Some(Outcome::Overtaken),
+        }
+        Some(Outcome::Done)
+    }
+}
+
+impl Cursor {
+    fn is_free_at(&self, from: u64) -> bool {
+        !self.is_unsettled && self.next == from
+    }
+
+    /// A first try may come after the second, from a node that was frozen. Nobody reads its reply.
+    fn may_take(&self, Poll { from, attempt, .. }: Poll) -> bool {
+        self.is_free_at(from) && (attempt.is_second || !self.attempts.contains(&attempt.twin()))
+    }
+
+    fn give_back(&mut self, poll: Poll) {
+        (self.next, self.last, self.is_unsettled) = (poll.from, None, false);
+        self.attempts.retain(|attempt| attempt.is_second || *attempt != poll.attempt);
+    }
+
+    /// The client has had nothing from the first try. `None` if later changes have been taken since.
+    fn replace_first_try(&mut self, attempt: Attempt) -> Option<()> {
+        if attempt.is_second {
+            if self.attempts.contains(&attempt.twin()) {
+                self.give_back(self.last.filter(|last| last.attempt == attempt.twin())?);
+            }
+            self.remember(attempt);
+        }
+        Some(())
+    }
+
+    fn remember(&mut self, attempt: Attempt) {
+        if attempt.request.is_some() && !self.attempts.contains(&attempt) {
+            self.attempts.truncate(ATTEMPTS_KEPT - 1);
+            self.attempts.push_front(attempt);
+        }
+    }
+}

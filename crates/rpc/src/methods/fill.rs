@@ -1,0 +1,108 @@
+//! `eth_fillTransaction`: a call, completed for signing.
+//!
+//! Fees are fixed here, so equal payments that are prepared at once would be signed as equal bytes.
+//! Those pay once, and viem would give each caller the one receipt. So every answer differs a little,
+//! in a limit that is not charged: the fee cap, or else the gas.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use alloy_consensus::{SignableTransaction, TxEnvelope};
+use alloy_eips::Encodable2718;
+use alloy_primitives::{Bytes, Signature, TxKind, U256};
+use alloy_rpc_types_eth::TransactionRequest;
+use forewarn_types::{Key, TRANSACTION_GAS_MAX};
+use serde_json::json;
+
+use super::{execute, state};
+use crate::error::{Error, Result};
+use crate::json::Json;
+use crate::protocol::Params;
+use crate::request::Request;
+
+/// The most that is added to a fee cap, in wei, and to a gas limit.
+const CAP_SPREAD: u128 = 1 << 24;
+const GAS_SPREAD: u128 = 1 << 16;
+/// Nodes take their marks from different residues, and each counts through its own.
+const MARK_STRIDE: u64 = 16;
+
+pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let mut call: TransactionRequest = params.at_most(1)?.required(0)?;
+    let (api, spec) = (request.api, request.ledger()?.spec());
+    let from = call.from.ok_or_else(|| Error::invalid_params("missing required field \"from\""))?;
+    forewarn_evm::check_request(&call, spec.chain_id)?;
+    let sender =
+        state::read(request, request.current().await?, Key::Account(from)).await?.account();
+    let gas = match call.gas {
+        Some(gas) => gas,
+        None => execute::estimate_now(request, call.clone()).await?,
+    };
+
+    let has_one_price = call.gas_price.is_some()
+        || call.transaction_type.is_some_and(|kind| kind < 2) && !call.has_eip1559_fields();
+    let tip = call.max_priority_fee_per_gas.unwrap_or(0);
+    let given_price = call.gas_price.or(call.max_fee_per_gas);
+    let price = given_price.unwrap_or(tip.saturating_add(spec.base_fee.into()));
+    let nonce = call.nonce.unwrap_or(sender.nonce);
+    let funds = sender.balance.saturating_sub(call.value.unwrap_or_default()).saturating_to();
+    let room = Room {
+        // Libraries add to what they are told.
+        wei: api.limits.fee_max().map_or(funds, |most| most.min(funds)) / 2,
+        gas_max: call.gas.unwrap_or(TRANSACTION_GAS_MAX.min(spec.block_gas_limit)),
+        // Where gas is free, earlier payments that are on their way may leave nothing to cover a cap.
+        may_raise_price: given_price.is_none()
+            && !has_one_price
+            && (price > 0 || call.gas.is_some() && nonce == sender.nonce),
+    };
+    let mark = api.fills.fetch_add(1, Relaxed).wrapping_mul(MARK_STRIDE);
+    let (gas, price) = room.vary(gas, price, mark + u64::from(api.id) % MARK_STRIDE);
+
+    if has_one_price {
+        call.gas_price = Some(price);
+        if call.transaction_type == Some(1) {
+            call.access_list.get_or_insert_default();
+        }
+    } else {
+        (call.max_fee_per_gas, call.max_priority_fee_per_gas) = (Some(price), Some(tip));
+    }
+    (call.gas, call.nonce, call.chain_id) = (Some(gas), Some(nonce), Some(spec.chain_id));
+    (call.to, call.transaction_type) = (call.to.or(Some(TxKind::Create)), None);
+    call.authorization_list.take_if(|list| list.is_empty());
+    let tx = call
+        .build_typed_tx()
+        .map_err(|_| Error::invalid_params("its fields fit no type of transaction"))?;
+    // As in geth, the bytes have a signature of zeros.
+    let blank = Signature::new(U256::ZERO, U256::ZERO, false);
+    let raw = Bytes::from(TxEnvelope::from(tx.clone().into_signed(blank)).encoded_2718());
+    Ok(Json::of(json!({"raw": raw, "tx": tx})))
+}
+
+/// How far a transaction's limits may be raised, with no risk that it is refused for that.
+struct Room {
+    /// For its gas times its price.
+    wei: u128,
+    gas_max: u64,
+    may_raise_price: bool,
+}
+
+impl Room {
+    fn vary(&self, gas: u64, price: u128, mark: u64) -> (u64, u128) {
+        let spread = |limit: u128, other: u128, most: u128| {
+            self.wei.checked_div(other).map_or(most, |top| top.saturating_sub(limit).min(most))
+        };
+        let prices = if self.may_raise_price { spread(price, gas.into(), CAP_SPREAD) } else { 0 };
+        let gases =
+            spread(gas.into(), price, GAS_SPREAD).min(self.gas_max.saturating_sub(gas).into());
+        let within = |spread: u128| u128::from(mark).checked_rem(spread).unwrap_or(0);
+        match prices >= gases {
+            true => (gas, price.saturating_add(within(prices))),
+            false => (gas + within(gases) as u64, price),
+        }
+    }
+}
+
+#[test]
+fn where_gas_is_free_a_payer_with_no_ether_gets_different_gas_limits() {
+    let room = Room { wei: 0, gas_max: 1 << 24, may_raise_price: true };
+    assert_eq!([5, 21].map(|mark| room.vary(21_000, 0, mark)), [(21_005, 0), (21_021, 0)]);
+    assert_eq!(Room { gas_max: 21_000, ..room }.vary(21_000, 0, 5), (21_000, 0));
+}

@@ -1,0 +1,74 @@
+//! `eth_fillTransaction`, which gives equal payments different bytes.
+
+use std::collections::HashSet;
+
+use alloy_consensus::{TxEnvelope, TypedTransaction};
+use alloy_eips::Decodable2718;
+use alloy_primitives::{Bytes, U256};
+use forewarn_ledger::testing::{BALANCE, SPEC, Wallet};
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, assert_error, quantity};
+
+const FILL: &str = "eth_fillTransaction";
+
+fn number(value: &Value) -> u128 {
+    serde_json::from_value::<U256>(value.clone()).unwrap().to()
+}
+
+#[tokio::test]
+async fn equal_payments_are_filled_in_differently_by_any_nodes_and_cost_the_same() {
+    let cluster = Cluster::start(3).await;
+    let (mut wallet, to, price) =
+        (Wallet::new(0), Wallet::new(1).address, u128::from(SPEC.base_fee));
+    cluster.commit([wallet.pay(to, 1)]);
+    for given in [
+        json!({}),
+        json!({"gas": "0x5208"}),
+        json!({"nonce": "0x5", "maxPriorityFeePerGas": "0x0"}),
+        json!({"maxFeePerGas": quantity(2 * price)}),
+        json!({"type": "0x0"}),
+        json!({"gasPrice": quantity(price), "accessList": []}),
+    ] {
+        let mut call = json!({"from": wallet.address, "to": to, "value": "0x1"});
+        call.as_object_mut().unwrap().extend(given.as_object().unwrap().clone());
+        let mut raws = HashSet::new();
+        for node in cluster.nodes.iter().cycle().take(60) {
+            let mut filled = node.ask(FILL, json!([call])).await;
+            let tx = filled["tx"].take();
+            for (field, value) in call.as_object().unwrap().iter().filter(|it| it.0 != "from") {
+                assert_eq!(&tx[field], value, "{field} of {tx}");
+            }
+            assert_eq!(tx["nonce"], *given.get("nonce").unwrap_or(&json!("0x1")));
+            assert!(number(&tx["gas"]) >= 21_000);
+            let paid = match tx.get("maxPriorityFeePerGas") {
+                Some(tip) => (price + number(tip)).min(number(&tx["maxFeePerGas"])),
+                None => number(&tx["gasPrice"]),
+            };
+            assert_eq!(paid, price, "{tx}");
+            let raw: Bytes = serde_json::from_value(filled["raw"].take()).unwrap();
+            let decoded = TypedTransaction::from(TxEnvelope::decode_2718_exact(&raw).unwrap());
+            assert_eq!(decoded, serde_json::from_value(tx).unwrap());
+            assert!(raws.insert(raw), "{given}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_payer_with_nothing_to_spare_can_afford_what_is_filled_in() {
+    let cluster = Cluster::start(1).await;
+    let (node, from, to) = (&cluster.nodes[0], Wallet::new(0).address, Wallet::new(1).address);
+    for spare in [0, 1, 21_000, 1 << 30] {
+        let value = BALANCE - 21_000 * u128::from(SPEC.base_fee) - spare;
+        let call = json!([{"from": from, "to": to, "value": quantity(value)}]);
+        for _ in 0..20 {
+            let tx = node.ask(FILL, call.clone()).await["tx"].take();
+            assert!(number(&tx["gas"]) * number(&tx["maxFeePerGas"]) + value <= BALANCE, "{tx}");
+        }
+    }
+    let too_much = json!([{"from": from, "to": to, "value": quantity(BALANCE + 1)}]);
+    assert_error(&node.error(FILL, too_much).await, -32000, "insufficient funds");
+    assert_error(&node.error(FILL, json!([{"to": to}])).await, -32602, "from");
+    let reverts = json!([{"from": from, "input": "0x5f5ffd"}]);
+    assert_error(&node.error(FILL, reverts).await, 3, "reverted");
+}

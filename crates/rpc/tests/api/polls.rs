@@ -1,0 +1,124 @@
+//! Polled filters, when nodes, links and connections fail.
+
+use std::sync::Arc;
+
+use forewarn_ledger::testing::Wallet;
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::sync::Barrier;
+
+use crate::balancer::balanced;
+use crate::cluster::{Cluster, Node, assert_error, call, eventually, hex};
+use crate::logs::values;
+
+const CHANGES: &str = "eth_getFilterChanges";
+
+/// The first answer that does not say to poll again.
+async fn poll(node: &Node, id: &Value) -> Result<Value, Value> {
+    for _ in 0..60 {
+        match node.try_ask(CHANGES, id.clone()).await {
+            Err(error) if error["code"] == -32005 => {}
+            answer => return answer,
+        }
+    }
+    panic!("the filter stays busy");
+}
+
+#[tokio::test]
+async fn a_filter_goes_on_through_other_nodes_when_its_own_is_stuck() {
+    let cluster = Cluster::with(2, forewarn_rpc::Limits::default()).await;
+    let (nodes, mut wallet) = (&cluster.nodes, Wallet::new(0));
+    let id = json!([nodes[1].ask("eth_newFilter", json!([{"fromBlock": "0x0"}])).await]);
+    cluster.hold(1, true);
+    cluster.commit([wallet.register(0, 7)]);
+    assert_eq!(values(&nodes[0].ask("eth_getFilterLogs", id.clone()).await), [7]);
+    assert_eq!(values(&nodes[0].ask(CHANGES, id.clone()).await), [7]);
+
+    cluster.commit([wallet.register(0, 8)]);
+    let asked = [CHANGES, "eth_getFilterLogs"].map(|method| nodes[1].error(method, id.clone()));
+    join_all(asked).await.iter().for_each(|it| assert_error(it, -32002, "cannot catch up"));
+    assert_eq!(values(&poll(&nodes[0], &id).await.unwrap()), [8]);
+}
+
+#[tokio::test]
+async fn changes_do_not_pass_between_nodes_and_a_full_link_only_delays_a_poll() {
+    let cluster = Cluster::start(2).await;
+    let (nodes, mut wallet) = (&cluster.nodes, Wallet::new(0));
+    let id = json!([nodes[0].ask("eth_newFilter", json!([{"fromBlock": "0x0"}])).await]);
+    cluster.commit((0..50).map(|value| wallet.register(0, value)));
+    cluster.script().message_bytes_max = Some(1 << 10);
+    cluster.script().refused_messages = 3;
+    for method in [CHANGES, "eth_getFilterLogs"] {
+        assert_eq!(values(&nodes[1].ask(method, id.clone()).await), Vec::from_iter(0..50));
+    }
+}
+
+#[tokio::test]
+async fn a_poll_that_a_balancer_sends_again_gets_the_changes_of_its_first_try() {
+    let cluster = Cluster::start(3).await;
+    let (nodes, mut wallet) = (&cluster.nodes, Wallet::new(0));
+    let id = json!([nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    let body = call(1, CHANGES, id.clone());
+    let ask = async |node: usize, request, attempt| {
+        let mut reply = balanced(&nodes[node], request, attempt, &body).await.1;
+        reply.get("result").map(values).ok_or_else(|| reply["error"].take())
+    };
+    cluster.commit([wallet.register(0, 1)]);
+    assert_eq!(ask(1, "a", "first").await, Ok(vec![1]));
+    cluster.commit([wallet.register(0, 2)]);
+    assert_eq!(ask(2, "a", "again").await, Ok(vec![1, 2]));
+
+    // The first try was at a frozen node, and comes last.
+    cluster.commit([wallet.register(0, 3)]);
+    assert_eq!(ask(0, "b", "again").await, Ok(vec![3]));
+    cluster.commit([wallet.register(0, 4)]);
+    assert!(ask(1, "b", "first").await.is_err());
+    assert_eq!(ask(2, "c", "first").await, Ok(vec![4]));
+
+    // Another poll has come between the two tries, so the first one's changes are lost.
+    cluster.commit([wallet.register(0, 5)]);
+    assert_eq!(ask(1, "d", "first").await, Ok(vec![5]));
+    assert_error(&ask(1, "c", "again").await.unwrap_err(), -32000, "filter not found");
+}
+
+/// Polls through node 1, in a batch whose payment then waits at the returned gate.
+async fn poll_in_a_waiting_batch(cluster: &Cluster, id: &Value) -> (TcpStream, Arc<Barrier>) {
+    let gate = Arc::new(Barrier::new(2));
+    cluster.script().barrier = Some(gate.clone());
+    let raw = hex(Wallet::new(1).pay(Wallet::new(0).address, 1));
+    let body =
+        json!([call(1, CHANGES, id.clone()), call(2, "eth_sendRawTransaction", json!([raw]))]);
+    let (body, mut stream) =
+        (body.to_string(), TcpStream::connect(cluster.nodes[1].address).await.unwrap());
+    let head = format!("POST / HTTP/1.1\r\nhost: n\r\ncontent-length: {}\r\n\r\n", body.len());
+    let before = cluster.script().messages;
+    stream.write_all((head + &body).as_bytes()).await.unwrap();
+    // Two questions to the filter's node, and their answers.
+    eventually(async || cluster.script().messages >= before + 4).await;
+    (stream, gate)
+}
+
+#[tokio::test]
+async fn changes_that_could_not_be_written_come_with_the_next_poll() {
+    let cluster = Cluster::start(2).await;
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    let (stream, gate) = poll_in_a_waiting_batch(&cluster, &id).await;
+    stream.set_zero_linger().unwrap();
+    drop(stream);
+    assert_error(&cluster.nodes[0].error(CHANGES, id.clone()).await, -32005, "poll again");
+    gate.wait().await;
+    assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), [1]);
+}
+
+#[tokio::test]
+async fn a_filter_ends_if_a_node_falls_silent_while_it_has_changes_to_write() {
+    let cluster = Cluster::start(2).await;
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    let _waiting = poll_in_a_waiting_batch(&cluster, &id).await;
+    cluster.script().muted = Some(1);
+    assert_error(&poll(&cluster.nodes[0], &id).await.unwrap_err(), -32000, "filter not found");
+}
