@@ -136,3 +136,42 @@ async fn a_cleared_delegation_shows_as_empty_code() {
         json!({"code": "0x", "codeHash": KECCAK256_EMPTY, "nonce": 1})
     );
 }
+
+#[tokio::test]
+async fn a_call_that_fails_has_no_logs_in_its_trace() {
+    let cluster = Cluster::start(1).await;
+    for only_top in [false, true] {
+        let config = json!({"withLog": true, "onlyTopCall": only_top});
+        let options = json!({"tracer": "callTracer", "tracerConfig": config});
+        // Each logs, and then stops, reverts, runs out of gas, or meets an invalid opcode.
+        for (end, logs) in [("00", 1), ("5f5ffd", 0), ("5b600356", 0), ("fe", 0)] {
+            let top = trace(&cluster.nodes[0], &format!("0x5f5fa0{end}"), options.clone()).await;
+            let top = top.unwrap();
+            assert_eq!(top["logs"].as_array().map_or(0, Vec::len), logs, "{top}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_self_destruct_names_its_contract_and_its_heir_even_if_they_are_one() {
+    let cluster = Cluster::start(1).await;
+    let (doomed, other) = (Address::with_last_byte(0xd0), Address::with_last_byte(0xd1));
+    for (code, heir) in [("0x30ff", doomed), ("0x60d1ff", other)] {
+        let overrides = json!({
+            doomed.to_string(): {"code": code, "balance": "0x64"},
+            // Calls it twice.
+            PROBE.to_string(): {"code": "0x5f5f5f5f5f60d05af15f5f5f5f5f60d05af1"},
+        });
+        let options = json!({"tracer": "callTracer", "stateOverrides": overrides});
+        let ask =
+            |to| cluster.nodes[0].ask("debug_traceCall", json!([{"to": to}, "latest", options]));
+        let (direct, nested) = (ask(doomed).await, ask(PROBE).await);
+        let left = if heir == doomed { "0x64" } else { "0x0" };
+        for (call, value) in
+            [(&direct, "0x64"), (&nested["calls"][0], "0x64"), (&nested["calls"][1], left)]
+        {
+            let frame = ["type", "from", "to", "value"].map(|field| &call["calls"][0][field]);
+            assert_eq!(json!(frame), json!(["SELFDESTRUCT", doomed, heir, value]), "{call}");
+        }
+    }
+}

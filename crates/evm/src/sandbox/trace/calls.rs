@@ -4,7 +4,7 @@ use alloy_primitives::{Address, Log, U256};
 use alloy_rpc_types_trace::geth::{CallConfig, CallFrame, FourByteFrame};
 use revm::Inspector;
 use revm::context::TxEnv;
-use revm::interpreter::{CallInputs, CallOutcome, CreateInputs, CreateOutcome};
+use revm::interpreter::{CallInputs, CallOutcome, CreateInputs, CreateOutcome, InstructionResult};
 use revm_inspectors::tracing::{FourByteInspector, TracingInspector, TracingInspectorConfig};
 
 use super::{Traced, write};
@@ -19,13 +19,17 @@ impl Sandbox<'_> {
         let tracer = TracingInspector::new(TracingInspectorConfig::from_geth_call_config(&options));
         let (top_only, logs) =
             (options.only_top_call == Some(true), options.with_log == Some(true));
-        let mut recorder = Recorder { tracer, top_only, logs, depth: 0 };
+        let mut recorder = Recorder { tracer, top_only, logs, depth: 0, has_heir: false };
         let ran = self.inspect(tx.clone(), &mut recorder)?;
         let mut tracer = recorder.tracer;
         tracer.set_transaction_gas_limit(tx.gas_limit);
         tracer.set_transaction_caller(tx.caller);
         let mut top = tracer.geth_builder().geth_call_traces(options, ran.result.tx_gas_used());
         drop(tracer);
+        // The library drops the logs of every frame that fails, but for the top one.
+        if !ran.result.is_success() {
+            top.logs.clear();
+        }
         if top_only {
             // The calls that were not recorded may have logged too.
             let mut all = ran.result.logs().iter().zip(self.logs_before..);
@@ -75,6 +79,8 @@ struct Recorder {
     top_only: bool,
     logs: bool,
     depth: usize,
+    /// Whether revm has reported a self-destruct of the frame that is ending.
+    has_heir: bool,
 }
 
 impl Recorder {
@@ -94,6 +100,13 @@ impl Inspector<Context<'_, '_>> for Recorder {
     }
 
     fn call_end(&mut self, context: &mut Context, inputs: &CallInputs, end: &mut CallOutcome) {
+        // revm reports none that changes nothing: that of an older contract, to itself.
+        if end.result.result == InstructionResult::SelfDestruct && !self.has_heir {
+            let own = inputs.target_address;
+            let balance = context.journaled_state.state.get(&own).map(|it| it.info.balance);
+            self.selfdestruct(own, own, balance.unwrap_or_default());
+        }
+        self.has_heir = false;
         if self.records(context, end.result.output.len()) {
             self.tracer.call_end(context, inputs, end);
         }
@@ -116,6 +129,7 @@ impl Inspector<Context<'_, '_>> for Recorder {
         inputs: &CreateInputs,
         end: &mut CreateOutcome,
     ) {
+        self.has_heir = false;
         if self.records(context, end.result.output.len()) {
             self.tracer.create_end(context, inputs, end);
         }
@@ -129,6 +143,7 @@ impl Inspector<Context<'_, '_>> for Recorder {
     }
 
     fn selfdestruct(&mut self, contract: Address, heir: Address, value: U256) {
+        self.has_heir = true;
         if !self.top_only {
             Inspector::<Context>::selfdestruct(&mut self.tracer, contract, heir, value);
         }
