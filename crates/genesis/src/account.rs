@@ -66,8 +66,38 @@ impl AccountFields {
     }
 }
 
+/// The fields that a mention gives as zero, or as no code. An [`Account`] cannot tell those from
+/// fields that are left out.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Zeros(pub [u8; 3]);
+
+impl Zeros {
+    pub fn of(fields: &AccountFields) -> Self {
+        let has_no_code = fields.code.as_ref().is_some_and(|code| code.is_empty());
+        Self(
+            [fields.nonce == Some(0), fields.balance == Some(U256::ZERO), has_no_code]
+                .map(u8::from),
+        )
+    }
+
+    /// Names the field to which `account` gives another value.
+    pub fn check(self, account: &Account) -> Result<(), String> {
+        let Account { nonce, balance, code_hash } = account;
+        match self.0 {
+            [1, _, _] if *nonce > 0 => Err(format!("two values of nonce, {nonce} and 0")),
+            [_, 1, _] if !balance.is_zero() => {
+                Err(format!("two values of balance, {balance} and 0"))
+            }
+            [_, _, 1] if account.has_code() => {
+                Err(format!("two values of code, by hash, {code_hash} and none"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 /// Joins two mentions of one account, or names the field on which they disagree. A zero counts as
-/// left out.
+/// left out here, and is checked by [`Zeros`].
 pub(crate) fn merge(a: &Account, b: &Account) -> Result<Account, String> {
     fn field<T: Copy + Eq + fmt::Display>(name: &str, a: T, b: T, unset: T) -> Result<T, String> {
         match (a, b) {

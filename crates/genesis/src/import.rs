@@ -16,7 +16,7 @@ use forewarn_store::{Conflict, ImportWriter, Importer, Salt};
 use forewarn_types::{Account, Fork, Key, Value};
 use parking_lot::Mutex;
 
-use crate::account::{AccountFields, merge};
+use crate::account::{AccountFields, Zeros, merge};
 use crate::dump::{Dump, take_root};
 use crate::lines::for_each_account;
 use crate::{Error, GenesisFile, system, text};
@@ -105,9 +105,8 @@ fn fill(
     }
     drop(writer);
 
-    let resolve = |_: &Key, a: &Value, b: &Value| match (a, b) {
-        (Value::Account(a), Value::Account(b)) => merge_marked(a, b).ok().map(Value::Account),
-        _ => None,
+    let resolve = |key: &Key, a: &Value, b: &Value| {
+        matches!(key, Key::Account(_)).then(|| join(a, b).ok()).flatten()
     };
     let only_storage = OnceLock::new();
     let tallies = importer.finish(
@@ -141,14 +140,20 @@ fn fill(
     Ok(sum)
 }
 
-/// [`merge`], for accounts that may be marked [`ONLY_STORAGE`].
-fn merge_marked(a: &Account, b: &Account) -> Result<Account, String> {
-    let is_marked = |account: &Account| account.code_hash == ONLY_STORAGE;
-    let unmarked = |account: &Account| match is_marked(account) {
-        true => Account { code_hash: KECCAK256_EMPTY, ..*account },
-        false => *account,
+/// Folds the values under an account's key, which may be marked [`ONLY_STORAGE`]. [`Zeros`] go in as
+/// code, since the importer gives that last, when the account is whole. They never go in alone.
+fn join(whole: &Value, next: &Value) -> Result<Value, String> {
+    let is_marked = |value: &Value| value.account().code_hash == ONLY_STORAGE;
+    let unmarked = |value: &Value| match is_marked(value) {
+        true => Account { code_hash: KECCAK256_EMPTY, ..value.account() },
+        false => value.account(),
     };
-    Ok(marked(merge(&unmarked(a), &unmarked(b))?, is_marked(a) || is_marked(b)))
+    if let Value::Code(zeros) = next {
+        let zeros = Zeros(zeros.original_byte_slice().try_into().expect("it was made of these"));
+        return zeros.check(&unmarked(whole)).map(|()| whole.clone());
+    }
+    let both = merge(&unmarked(whole), &unmarked(next))?;
+    Ok(Value::Account(marked(both, is_marked(whole) || is_marked(next))))
 }
 
 fn marked(account: Account, has_storage: bool) -> Account {
@@ -195,7 +200,7 @@ impl State {
 struct AccountWriter<'a> {
     writer: ImportWriter<'a>,
     known_code: HashSet<B256>,
-    last_mention: Option<(Address, Account)>,
+    last_mention: Option<(Address, Account, Zeros)>,
     uncounted: u64,
     file: &'a GenesisFile,
     progress: &'a Progress,
@@ -225,10 +230,20 @@ impl<'a> AccountWriter<'a> {
             return Err(Error::EarlyDelegation(address));
         }
         let has_storage = fields.storage.iter().any(|(_, word)| !word.is_zero());
-        let mention = (address, marked(account, has_storage));
-        // An empty account does not exist (EIP-161). One contract's storage may take a million lines.
-        if mention.1 != Account::default() && self.last_mention.replace(mention) != Some(mention) {
-            self.put_entry(Key::Account(address), Value::Account(mention.1))?;
+        let mention @ (_, given, zeros) =
+            (address, marked(account, has_storage), Zeros::of(fields));
+        // One contract's storage may take a million lines.
+        if self.last_mention.replace(mention) != Some(mention) {
+            let (key, has_zeros) = (Key::Account(address), zeros != Zeros::default());
+            // An empty account does not exist (EIP-161).
+            if given != Account::default() {
+                self.put_entry(key, Value::Account(given))?;
+            } else if has_zeros {
+                self.writer.put(&key, &Value::Absent)?;
+            }
+            if has_zeros {
+                self.writer.put(&key, &Value::code(zeros.0.into()))?;
+            }
         }
         if self.known_code.len() == KNOWN_CODE_MAX {
             self.known_code.clear();
@@ -271,9 +286,7 @@ fn explain(conflict: &Conflict, file: &GenesisFile, state: Option<&Path>) -> Err
             Some(slot),
             format!("two values of slot {slot}, {:#x} and {:#x}", a.word(), b.word()),
         ),
-        Key::Account(address) => {
-            (address, None, merge_marked(&a.account(), &b.account()).err().unwrap_or_default())
-        }
+        Key::Account(address) => (address, None, join(a, b).err().unwrap_or_default()),
         Key::Code(hash) => {
             return Error::Conflict(format!("two different codes have the hash {hash}"));
         }
@@ -282,7 +295,9 @@ fn explain(conflict: &Conflict, file: &GenesisFile, state: Option<&Path>) -> Err
         mentioned == address
             && match slot {
                 Some(slot) => fields.storage.iter().any(|(given, _)| *given == slot),
-                None => fields.account() != Account::default(),
+                None => {
+                    fields.account() != Account::default() || Zeros::of(fields) != Zeros::default()
+                }
             }
     };
 

@@ -129,6 +129,10 @@ fn a_bad_line_is_named_with_its_cause() {
 fn two_values_for_one_thing_are_refused_with_their_lines() {
     for (first, second, words) in [
         (r#""balance": 1"#, r#""balance": 2"#, "two values of balance"),
+        (r#""balance": 1"#, r#""balance": 0"#, "two values of balance, 1 and 0"),
+        (r#""balance": "0x0""#, r#""balance": 1, "nonce": 1"#, "two values of balance"),
+        (r#""nonce": 0, "balance": 9"#, r#""nonce": 7"#, "two values of nonce, 7 and 0"),
+        (r#""code": "00""#, r#""code": "0x""#, "two values of code"),
         (r#""code": "00""#, r#""code": "01""#, "two values of code"),
         (r#""storage": {"1": "1"}"#, r#""storage": {"0x01": "2"}"#, "two values of slot"),
         (r#""storage": {"1": "1"}"#, r#""storage": {"1": "0"}"#, "two values of slot"),
@@ -142,6 +146,20 @@ fn two_values_for_one_thing_are_refused_with_their_lines() {
         assert!(error.contains(&A.to_string()) && error.contains(words), "{error}");
         assert!(error.ends_with("line 1, line 3"), "{error}");
     }
+}
+
+#[test]
+fn a_zero_that_no_other_line_contradicts_is_as_good_as_none() {
+    let state = |lines: &[&str]| {
+        let lines = lines.iter().map(|fields| format!("{{\"address\": \"{A}\", {fields}}}\n"));
+        load(BARE, lines.collect::<String>()).unwrap()
+    };
+    let (zeros, no_nonce) = (r#""balance": 0, "nonce": 0, "code": "0x""#, r#""nonce": 0"#);
+    assert_eq!(state(&[zeros]), BTreeMap::new());
+    assert_eq!(state(&[zeros, no_nonce, zeros]), BTreeMap::new());
+    let (paid, storage) = (r#""balance": 5"#, r#""code": "00", "storage": {"1": "1"}"#);
+    assert_eq!(state(&[no_nonce, paid, r#""code": "", "balance": 5"#]), state(&[paid]));
+    assert_eq!(state(&[storage, no_nonce, paid]), state(&[storage, paid]));
 }
 
 #[test]

@@ -64,8 +64,8 @@ impl Importer {
     /// Writes the store, and shows `visit` each of its entries. Returns each thread's tally.
     ///
     /// A key given one value twice keeps it. `resolve` reconciles two different values, which it
-    /// gets in no particular order; if it will not, the result is [`Error::Conflict`]. A key whose
-    /// value ends up absent is left out.
+    /// folds in the order absent, slots, accounts, code; if it will not, the result is
+    /// [`Error::Conflict`]. A key whose value ends up absent is left out.
     pub fn finish<S: Default + Send>(
         self,
         resolve: impl Fn(&Key, &Value, &Value) -> Option<Value> + Sync,
