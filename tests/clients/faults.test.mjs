@@ -158,9 +158,9 @@ test("the manual's first example gets its receipt when its node hears nothing of
 });
 
 /** Posts through HAProxy, with the body a moment after the head. Gives the replies. */
-async function post(calls) {
+async function post(calls, url = cluster.url) {
   const body = JSON.stringify(calls.map(([method, ...params], id) => ({ jsonrpc: "2.0", id, method, params })));
-  const request = http.request(cluster.url, { method: "POST", headers: { "content-length": body.length } });
+  const request = http.request(url, { method: "POST", headers: { "content-length": body.length } });
   request.flushHeaders();
   setTimeout(() => request.end(body), 50);
   const [response] = await once(request, "response");
@@ -228,14 +228,16 @@ test("a poll whose node dies is sent again by HAProxy, and loses no changes", as
   const signed = [await sign(0), await sign(1), await sign(2)];
   const id = await rpc(leader.rpc, "eth_newPendingTransactionFilter");
   await rpc(leader.rpc, SYNC, signed[0]);
-  // The next turn is a follower's, and the batch waits there for nonce 1.
-  const isBeforeFollower = ({ id }) => (id + 1) % cluster.nodes.length !== leader.id;
-  await until("a follower's turn", async () => isBeforeFollower(await rpc(cluster.url, "forewarn_status")));
+  // The batch waits at a follower for nonce 1.
+  const url = await cluster.balance(followers);
   const before = await Promise.all(followers.map(callsAt));
-  const replies = post([
-    ["eth_getFilterChanges", id],
-    [SYNC, signed[2]],
-  ]);
+  const replies = post(
+    [
+      ["eth_getFilterChanges", id],
+      [SYNC, signed[2]],
+    ],
+    url,
+  );
   const victim = await until("the batch", async () => {
     const calls = await Promise.all(followers.map(callsAt));
     return followers.find((_, at) => calls[at] > before[at]);
@@ -267,4 +269,25 @@ test("ethers hears each event once, before and after every node restarts", async
   await transfer(2n);
   await until("the last event", () => heard.includes(2n));
   assert.deepEqual(heard.filter(Boolean), [1n, 2n]);
+});
+
+test("HAProxy finds a request a node, though each of the first two that it reaches dies", async () => {
+  const [{ sign }, { leader, followers }] = [await newPayer(), await balanced()];
+  const [first, second, dead] = [await sign(0), await sign(1), []];
+  const url = await cluster.balance(followers);
+  const before = await Promise.all(followers.map(callsAt));
+  const replies = post([[SYNC, second]], url);
+  replies.catch(() => {});
+  try {
+    while (dead.length < 2) {
+      const holds = async (node, at) => !dead.includes(node) && (await callsAt(node)) > before[at] && node;
+      dead.push(await until("the request", async () => (await Promise.all(followers.map(holds))).find(Boolean)));
+      await cluster.kill(dead.at(-1));
+    }
+    await rpc(leader.rpc, SYNC, first);
+    const [{ result, error }] = await replies;
+    assert.equal(result?.transactionHash ?? error.data, keccak256(second));
+  } finally {
+    for (const node of dead) cluster.revive(node);
+  }
 });

@@ -9,7 +9,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { JsonRpcProvider, Wallet } from "ethers";
+import { JsonRpcProvider, NonceManager, Wallet } from "ethers";
 import { createWalletClient, fallback, http as transport, keccak256, parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
@@ -134,6 +134,19 @@ test("viem's equal payments differ where gas is free, though the payer has no et
   const errors = outcomes.flatMap(({ reason }) => reason ?? []);
   for (const { details } of errors) assert.match(details, /^nonce too low/);
   assert.equal(Number(await rpc(nodes[0].rpc, "eth_getTransactionCount", account.address)), 10 - errors.length);
+});
+
+// The send of nonce 1 waits for nonce 0, whose last read before signing is in the same batch.
+test("known bug: ethers' payments wait for each other in their own batch", async (context) => {
+  const { key, to, paid } = await newPayer();
+  const provider = new JsonRpcProvider(balancer, chain.id, { batchStallTime: 500, staticNetwork: true });
+  context.after(() => provider.destroy());
+  const [signer, payment] = [new NonceManager(new Wallet(key, provider)), { to, value: 1n }];
+  await Promise.allSettled([signer.sendTransaction(payment), signer.sendTransaction({ ...payment, gasLimit: 21_000 })]);
+  const made = await paid();
+  // Expected to fail, and so itself fails once the bug is gone.
+  assert.throws(() => assert.equal(made, 2n, "known bug H-batch"), /known bug H-batch/);
+  assert.equal(made, 1n);
 });
 
 // Not by `sendTransactionSync`, which takes any error 4 as its cue to fetch the receipt.

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -14,9 +14,15 @@ const REPLY_BYTES_MAX: u64 = 1 << 30;
 
 #[derive(clap::Args)]
 pub struct Endpoint {
-    /// Any node's JSON-RPC address
-    #[arg(long, value_name = "URL", default_value = "http://127.0.0.1:8545")]
+    /// Any node's JSON-RPC address, over plain HTTP
+    #[arg(long, value_name = "URL", default_value = "http://127.0.0.1:8545", value_parser = plain_http)]
     pub rpc: String,
+}
+
+fn plain_http(address: &str) -> Result<String> {
+    let is_plain = address.split_once("://").is_none_or(|(it, _)| it.eq_ignore_ascii_case("http"));
+    ensure!(is_plain, "only http:// is spoken here; name a node's own port, not a balancer's TLS");
+    Ok(address.into())
 }
 
 pub struct Client {

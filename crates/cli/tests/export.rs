@@ -58,3 +58,9 @@ fn an_export_ends_at_the_chains_newest_block_or_fails() {
     let error = fails(&mut forewarn(["export", "--rpc", &cut_off]));
     assert!(error.contains("cannot tell which block is the newest"), "{error}");
 }
+
+#[test]
+fn an_address_that_needs_tls_is_refused_with_what_to_do() {
+    let error = fails(&mut forewarn(["export", "--rpc", "https://127.0.0.1:1"]));
+    assert!(error.contains("name a node's own port"), "{error}");
+}

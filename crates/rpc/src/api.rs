@@ -18,7 +18,7 @@ use crate::methods::{Feeds, Filters, SubmitMetrics};
 use crate::pool::{Pool, Pools};
 use crate::relay::Relay;
 use crate::room::{Lanes, Room};
-use crate::{Backend, Limits};
+use crate::{Backend, Limits, Status};
 
 pub(crate) struct Api {
     pub backend: Arc<dyn Backend>,
@@ -66,6 +66,12 @@ impl Api {
         }))
     }
 
+    /// The node's status, less the folders that its alarm names, which are no business of a client's.
+    pub fn status(&self) -> Status {
+        let status = self.backend.status();
+        Status { alarm: status.alarm.as_deref().map(without_folders), ..status }
+    }
+
     /// A block at or below the head.
     pub async fn block(&self, ledger: &Ledger, number: u64) -> Result<Pinned> {
         if let Some(block) = ledger.recent_block(number) {
@@ -89,6 +95,19 @@ impl Api {
         };
         pool.run(work).await?.0
     }
+}
+
+/// Leaves only the last name of each absolute path.
+fn without_folders(text: &str) -> String {
+    let shorten = |word: &str| match (word.find('/'), word.rfind('/')) {
+        (Some(first), Some(last))
+            if first < last && !word[..first].contains(char::is_alphanumeric) =>
+        {
+            format!("{}...{}", &word[..first], &word[last..])
+        }
+        _ => word.into(),
+    };
+    text.split_inclusive(' ').map(shorten).collect()
 }
 
 /// A block at or below the head. May block.

@@ -56,6 +56,8 @@ pub(crate) const WATCHES_MAX: usize = 16_384;
 pub(crate) const WATCH_TERMS: usize = 32;
 /// How long a filter that nobody polls is kept.
 pub(crate) const FILTER_LIFETIME: Duration = Duration::from_secs(300);
+/// The most that a poll returns. viem drops a reply of over 10 MiB, and polls again with no error.
+pub(crate) const POLL_BYTES_MAX: usize = 8 << 20;
 /// Slots in one `eth_getStorageValues`, as in geth.
 pub(crate) const STORAGE_VALUES_MAX: usize = 1_024;
 

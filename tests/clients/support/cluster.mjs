@@ -25,22 +25,27 @@ export async function startCluster(name) {
   };
 
   // The last of the devnet's hundred ports, which five nodes leave free.
-  const address = `127.0.0.1:${Math.min(...nodes.map((node) => new URL(node.rpc).port)) + 99}`;
-  const own = readFileSync(new URL("../../../packaging/haproxy.cfg", import.meta.url), "utf8")
-    .replace("bind :8545", `bind ${address}`)
-    .replaceAll("abns@forewarn", `abns@forewarn-${process.pid}`)
-    // More would need a higher limit on open files than a test can count on.
-    .replace(/maxconn \d+/g, "maxconn 400")
-    .replace(/(server node(\d)) .*/g, (_, server, id) => `${server} ${new URL(nodes[id].rpc).host}`);
-  writeFileSync(join(dir, "haproxy.cfg"), own);
-  await once(start("haproxy", ["-db", "-f", join(dir, "haproxy.cfg")]), "spawn");
-  const url = `http://${address}`;
-  await until("HAProxy", () => rpc(url, "eth_blockNumber").catch(() => null));
+  let port = Math.min(...nodes.map((node) => new URL(node.rpc).port)) + 100;
+  /** Starts a HAProxy in front of `chosen`, and gives its URL. */
+  async function balance(chosen) {
+    const [address, file] = [`127.0.0.1:${--port}`, join(dir, `haproxy-${port}.cfg`)];
+    const own = readFileSync(new URL("../../../packaging/haproxy.cfg", import.meta.url), "utf8")
+      .replace("bind :8545", `bind ${address}`)
+      .replaceAll("abns@forewarn", `abns@forewarn-${port}`)
+      // More would need a higher limit on open files than a test can count on.
+      .replace(/maxconn \d+/g, "maxconn 400")
+      .replace(/ *server node.*\n/g, "");
+    writeFileSync(file, own + chosen.map((node) => `    server node${node.id} ${new URL(node.rpc).host}\n`).join(""));
+    await once(start("haproxy", ["-db", "-f", file]), "spawn");
+    await until("HAProxy", () => rpc(`http://${address}`, "eth_blockNumber").catch(() => null));
+    return `http://${address}`;
+  }
 
   return {
     dir,
     nodes,
-    url,
+    url: await balance(nodes),
+    balance,
     /** The leader and the followers, once no node is down or recovering. */
     whole: () => until("every node", () => roles(nodes).catch(() => null)),
     async kill(node) {

@@ -36,18 +36,32 @@ pub(super) enum Topic {
     Logs(Arc<Filter>),
 }
 
+/// Where a filter goes on. One block may have more changes than a client takes in one reply.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Place {
+    pub block: u64,
+    /// Its changes that come before this place.
+    pub given: usize,
+}
+
+impl Place {
+    pub fn after(block: u64) -> Self {
+        Self { block: block + 1, given: 0 }
+    }
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Order {
     Look(Attempt),
-    /// The blocks from `from` to before `next` have nothing for the filter.
+    /// There is nothing for the filter from `from` to before `next`.
     Pass {
-        from: u64,
-        next: u64,
+        from: Place,
+        next: Place,
     },
-    /// The changes from the poll's first block to before `next` are about to be written.
+    /// The changes from the poll's place to before `next` are about to be written.
     Take {
         poll: Poll,
-        next: u64,
+        next: Place,
     },
     /// They are still on their way.
     Hold(Poll),
@@ -61,7 +75,7 @@ pub(super) enum Order {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Poll {
     pub ticket: u64,
-    pub from: u64,
+    pub from: Place,
     pub attempt: Attempt,
 }
 
@@ -70,7 +84,7 @@ pub(super) enum Outcome {
     Found {
         topic: Topic,
         /// `None` while another poll has changes on their way.
-        next: Option<u64>,
+        next: Option<Place>,
     },
     Done,
     /// Another poll was first.
@@ -95,8 +109,8 @@ struct Kept {
 #[derive(Serialize, Deserialize)]
 struct Cursor {
     topic: Topic,
-    /// The first block that no poll has taken.
-    next: u64,
+    /// The first change that no poll has taken.
+    next: Place,
     /// The last poll that took changes.
     last: Option<Poll>,
     /// Whether it has yet to say what became of them.
@@ -129,7 +143,7 @@ impl Filters {
             .map_err(|_| Error::unavailable("the node is stopping; try another"))
     }
 
-    pub(super) fn install(&self, id: U128, topic: Topic, next: u64) -> Result<()> {
+    pub(super) fn install(&self, id: U128, topic: Topic, next: Place) -> Result<()> {
         let (last, is_unsettled, attempts) = Default::default();
         self.keep(id, Cursor { topic, next, last, is_unsettled, attempts })
     }
@@ -208,7 +222,7 @@ impl Kept {
 }
 
 impl Cursor {
-    fn is_free_at(&self, from: u64) -> bool {
+    fn is_free_at(&self, from: Place) -> bool {
         !self.is_unsettled && self.next == from
     }
 

@@ -6,6 +6,7 @@
 //! which clients make a new one.
 
 use std::borrow::Cow;
+use std::mem::take;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,13 +17,14 @@ use forewarn_types::NodeId;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::cursors::{Order, Outcome, Poll, SILENCE_MAX, Topic, not_found};
+use super::cursors::{Order, Outcome, Place, Poll, SILENCE_MAX, Topic, not_found};
 use super::logs;
 use crate::api::{Api, read_block};
 use crate::args::{Filter, Plain};
 use crate::attempt::Attempt;
 use crate::error::{Error, Result};
 use crate::json::Json;
+use crate::limits::POLL_BYTES_MAX;
 use crate::objects::transaction_bytes;
 use crate::protocol::Params;
 use crate::request::Request;
@@ -37,7 +39,7 @@ const TURN_WAIT: Duration = Duration::from_secs(3);
 const TURN_PAUSE: Duration = Duration::from_millis(10);
 const NO_CHANGES: &[u8] = b"[]";
 /// A poll returns about this much of blocks or transactions, and leaves the rest for the next.
-const POLL_BYTES_MAX: usize = 1 << 20;
+const LIST_BYTES: usize = 1 << 20;
 
 /// Random, but for the low byte. The top bit is set because clients differ on leading zeros.
 pub(super) fn new_id(owner: NodeId) -> U128 {
@@ -76,7 +78,7 @@ pub(super) async fn new_transactions(request: &Request<'_>, params: &Params<'_>)
 }
 
 async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
-    let (id, next) = (new_id(request.api.id), request.current().await? + 1);
+    let (id, next) = (new_id(request.api.id), Place::after(request.current().await?));
     request.api.filters.install(id, topic, next).map(|()| Json::of(id))
 }
 
@@ -129,40 +131,40 @@ pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Resul
     }
 }
 
-/// The first changes from block `from` on. `None` if another poll has taken them.
+/// The first changes from `from` on. `None` if another poll has taken them.
 async fn deliver(
     request: &Request<'_>,
     id: U128,
     topic: Topic,
-    from: u64,
+    from: Place,
     head: u64,
 ) -> Result<Option<Json>> {
     let (first, last) = match &topic {
         Topic::Logs(filter) => filter.blocks.bounds().map_or((0, 0), RangeInclusive::into_inner),
         _ => (0, u64::MAX),
     };
-    let (api, range) = (request.api, from.max(first)..=head.min(last));
+    let (api, range) = (request.api, from.block.max(first)..=head.min(last));
     let to = *range.end();
-    let (changes, through) = match topic {
+    let (changes, next) = match topic {
         _ if range.is_empty() => return Ok(Some(Json(NO_CHANGES.into()))),
         Topic::Logs(filter) => {
             let _room = request.reserve(filter.terms() * size_of::<B256>())?;
-            let page = logs::page(request, filter, range).await?;
-            (page.logs, page.through)
+            let page = logs::page(request, filter, range, Some(from.given)).await?;
+            (page.logs, page.next)
         }
         topic => {
             let ledger = request.ledger()?.clone();
-            let list =
-                move |room: &mut Room, deadline| list(&ledger, &topic, range, room, deadline);
+            let list = move |room: &mut Room, deadline| {
+                list(&ledger, &topic, range, from.given, room, deadline)
+            };
             api.work(&api.pools.scans, list).await?
         }
     };
-    let next = through + 1;
     if changes.0 == NO_CHANGES {
         give(api, id, Order::Pass { from, next }).await?;
         // An empty answer says that nothing is left.
         let more = || Error::limit("server busy: the filter has more blocks to search; poll again");
-        return (through == to).then_some(Some(changes)).ok_or_else(more);
+        return (next.block > to).then_some(Some(changes)).ok_or_else(more);
     }
     // The cursor moves only once nothing can refuse the changes any more.
     let changes = request.admit(changes)?;
@@ -186,20 +188,26 @@ async fn settle(api: Arc<Api>, id: U128, poll: Poll, mut fate: oneshot::Receiver
     let _ = give(&api, id, Order::Settle { poll, is_sent }).await;
 }
 
-/// The first blocks of `range`, or their transactions, and the last block covered.
+/// The first blocks of `range`, or their transactions, less those `given` of the first,
+/// and the place after them.
 fn list(
     ledger: &Ledger,
     topic: &Topic,
     range: RangeInclusive<u64>,
+    mut given: usize,
     room: &mut Room,
     deadline: std::time::Instant,
-) -> Result<(Json, u64)> {
+) -> Result<(Json, Place)> {
     let (mut json, mut through) = (Json::default(), *range.start());
     json.raw("[");
     for number in range {
         let block = read_block(ledger, number)?;
         if let Topic::Transactions { whole } = *topic {
-            for (index, included) in block.transactions.iter().enumerate() {
+            for (index, included) in block.transactions.iter().enumerate().skip(take(&mut given)) {
+                if json.len() + transaction_bytes(included) > POLL_BYTES_MAX {
+                    json.raw("]");
+                    return Ok((json, Place { block: number, given: index }));
+                }
                 room.fit(2 * (json.len() + transaction_bytes(included)))?;
                 let json = json.element();
                 if whole {
@@ -212,10 +220,10 @@ fn list(
             json.element().data(block.hash);
         }
         through = number;
-        if json.len() >= POLL_BYTES_MAX || std::time::Instant::now() > deadline {
+        if json.len() >= LIST_BYTES || std::time::Instant::now() > deadline {
             break;
         }
     }
     json.raw("]");
-    Ok((json, through))
+    Ok((json, Place::after(through)))
 }

@@ -12,28 +12,30 @@ use forewarn_block::{Block, LogRef};
 use forewarn_ledger::Ledger;
 use serde_json::json;
 
+use super::cursors::Place;
 use crate::Limits;
 use crate::api::read_block;
 use crate::args::{Blocks, Filter};
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::limits::REPLY_BYTES_MAX;
+use crate::limits::{POLL_BYTES_MAX, REPLY_BYTES_MAX};
 use crate::request::{Request, strictly};
 use crate::room::Room;
 
 /// The logs of a range's first blocks.
 pub(super) struct Page {
     pub logs: Json,
-    /// The last block covered.
-    pub through: u64,
+    /// The first log not covered.
+    pub next: Place,
     /// The limit that ended the page early.
     cut: Option<String>,
 }
 
 pub(super) async fn get(request: &Request<'_>, filter: Filter) -> Result<Json> {
     let (from, to) = range(request, filter.blocks).await?.into_inner();
-    let Page { logs, through, cut } = page(request, Arc::new(filter), from..=to).await?;
+    let Page { logs, next, cut } = page(request, Arc::new(filter), from..=to, None).await?;
     let Some(limit) = cut else { return Ok(logs) };
+    let through = next.block - 1;
     let message = format_args!("{limit}. Try with this block range [{from:#x}, {through:#x}].");
     Err(Error::limit(message).with_data(json!({"from": U64::from(from), "to": U64::from(through)})))
 }
@@ -63,15 +65,18 @@ async fn range(request: &Request<'_>, blocks: Blocks) -> Result<RangeInclusive<u
     Ok(from..=to)
 }
 
-/// As much of `range` as the limits allow, and at least its first block.
+/// As much of `range` as the limits allow, and at least its first block. But a poll, which names the
+/// logs of that block that were `given` before, may end within a block.
 pub(super) async fn page(
     request: &Request<'_>,
     filter: Arc<Filter>,
     range: RangeInclusive<u64>,
+    given: Option<usize>,
 ) -> Result<Page> {
     let (ledger, limits) = (request.ledger()?.clone(), request.api.limits.clone());
-    let search =
-        move |room: &mut Room, deadline| search(&ledger, &filter, range, &limits, room, deadline);
+    let search = move |room: &mut Room, deadline| {
+        search(&ledger, &filter, range, given, &limits, room, deadline)
+    };
     request.api.work(&request.api.pools.scans, search).await
 }
 
@@ -79,22 +84,31 @@ fn search(
     ledger: &Ledger,
     filter: &Filter,
     range: RangeInclusive<u64>,
+    given: Option<usize>,
     limits: &Limits,
     room: &mut Room,
     deadline: Instant,
 ) -> Result<Page> {
     let Filter { addresses, topics, .. } = filter;
-    let mut page = Page { logs: Json::default(), through: *range.end(), cut: None };
+    let mut page = Page { logs: Json::default(), next: Place::after(*range.end()), cut: None };
     page.logs.raw("[");
-    let mut count = 0;
-    for (opened, number) in ledger.blocks_with_logs(range, addresses, topics)?.enumerate() {
+    let (first, mut count) = (*range.start(), 0);
+    'blocks: for (opened, number) in ledger.blocks_with_logs(range, addresses, topics)?.enumerate()
+    {
         let number = number?;
         let (count_before, bytes_before) = (count, page.logs.len());
         let block = read_block(ledger, number)?;
-        for (index, log_index, log) in matching(&block, filter) {
+        let skipped = given.filter(|_| number == first).unwrap_or(0);
+        for (at, (index, log_index, log)) in matching(&block, filter).enumerate().skip(skipped) {
+            let end = page.logs.len();
             // The buffer grows by doubling, and is copied as it does.
             room.fit(2 * (page.logs.len() + 2 * log.data.len()))?;
             page.logs.element().log(&block, index, log_index, log);
+            if given.is_some() && count > 0 && page.logs.len() > POLL_BYTES_MAX {
+                page.logs.0.truncate(end);
+                page.next = Place { block: number, given: at };
+                break 'blocks;
+            }
             count += 1;
         }
         let grew = count_before > 0 && count > count_before;
@@ -113,7 +127,7 @@ fn search(
             _ => continue,
         });
         page.logs.0.truncate(bytes_before);
-        page.through = number - 1;
+        page.next = Place { block: number, given: 0 };
         break;
     }
     page.logs.raw("]").0.shrink_to_fit();

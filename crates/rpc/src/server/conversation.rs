@@ -64,11 +64,15 @@ impl Server {
             }
             Ending::Last
         });
-        turns.finish().await;
+        let has_closed = async {
+            let is_last = !matches!(ending, Ending::Upgrade);
+            is_last && input.unread().is_empty() && input.more().await.is_err()
+        };
+        turns.finish(has_closed).await;
         let is_over = turns.is_over;
         drop(turns);
         match ending {
-            Ending::Quiet if !is_over => {}
+            Ending::Quiet if !is_over && !outbox.is_abandoned => {}
             Ending::Last | Ending::Quiet => _ = Box::pin(close(&mut input, &mut outbox)).await,
             Ending::Upgrade => Box::pin(self.websocket(&mut input, &mut outbox, seat)).await,
         }

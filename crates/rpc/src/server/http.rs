@@ -203,6 +203,7 @@ impl Head {
                     )
                 }
                 _ if !lists("sec-websocket-version", "13") => Err("a WebSocket needs version 13"),
+                _ if !is_websocket_key(&key) => Err("a WebSocket's key is 16 bytes in base64"),
                 _ => Ok(key),
             }),
             "GET" | "HEAD" => Target::Get(uri.path().into()),
@@ -309,6 +310,11 @@ async fn copy(
 /// Whether it has only what RFC 3986 allows in a host and its port.
 fn is_host(host: &[u8]) -> bool {
     host.iter().all(|byte| byte.is_ascii_alphanumeric() || b"-._~!$&'()*+,;=%:[]".contains(byte))
+}
+
+fn is_websocket_key(key: &str) -> bool {
+    let is_digit = |byte: u8| byte.is_ascii_alphanumeric() || b"+/".contains(&byte);
+    key.strip_suffix("==").is_some_and(|digits| digits.len() == 22 && digits.bytes().all(is_digit))
 }
 
 fn is_encoding(coding: &[u8]) -> bool {

@@ -5,10 +5,12 @@ use std::collections::VecDeque;
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use tokio::io::AsyncWrite;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
 
 use super::socket::Output;
 
@@ -18,6 +20,8 @@ pub(super) const TURN_BYTES: usize = 128 << 10;
 const COPIED_BYTES_MAX: usize = 16 << 10;
 /// Room for this many parts is kept while the connection is idle.
 const IDLE_PARTS_MAX: usize = 8;
+/// Longer than a round trip to any client.
+const RESET_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) struct Outbox<'a> {
     output: Output<'a>,
@@ -27,6 +31,8 @@ pub(super) struct Outbox<'a> {
     written: u64,
     /// Each is told once so many bytes have been written.
     awaiting: VecDeque<(u64, oneshot::Sender<()>)>,
+    /// The client has closed its side. If it has gone, a write succeeds all the same.
+    pub is_abandoned: bool,
     /// From then on everything is dropped, so that the calls which were read still run to their end.
     failure: Option<io::ErrorKind>,
 }
@@ -34,7 +40,7 @@ pub(super) struct Outbox<'a> {
 impl<'a> Outbox<'a> {
     pub fn new(output: Output<'a>) -> Self {
         let (parts, awaiting) = Default::default();
-        Self { output, parts, bytes: 0, written: 0, awaiting, failure: None }
+        Self { output, parts, bytes: 0, written: 0, awaiting, is_abandoned: false, failure: None }
     }
 
     pub fn bytes(&self) -> usize {
@@ -104,7 +110,9 @@ impl<'a> Outbox<'a> {
     fn advance(&mut self, mut bytes: usize) {
         self.bytes -= bytes;
         self.written += bytes as u64;
-        while let Some((_, sent)) = self.awaiting.pop_front_if(|(end, _)| *end <= self.written) {
+        while !self.is_abandoned
+            && let Some((_, sent)) = self.awaiting.pop_front_if(|(end, _)| *end <= self.written)
+        {
             let _ = sent.send(());
         }
         while let Some(part) = self.parts.pop_front_if(|part| part.len() <= bytes) {
@@ -122,7 +130,14 @@ impl<'a> Outbox<'a> {
     pub async fn close(&mut self) -> io::Result<()> {
         std::future::poll_fn(|context| self.poll_send(context)).await;
         self.failure.map_or(Ok(()), |cause| Err(io::Error::from(cause)))?;
-        tokio::io::AsyncWriteExt::shutdown(&mut self.output).await
+        // A client that has gone answers with a reset, which even an empty write reports.
+        let end = Instant::now() + RESET_WAIT;
+        while !self.awaiting.is_empty() && Instant::now() < end {
+            sleep(RESET_WAIT / 10).await;
+            let _ = self.output.write(&[]).await?;
+        }
+        self.awaiting.drain(..).for_each(|(_, sent)| _ = sent.send(()));
+        self.output.shutdown().await
     }
 }
 

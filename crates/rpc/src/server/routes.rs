@@ -76,7 +76,7 @@ impl Server {
                 text.map_or_else(busy, |text| ok("text/plain; version=0.0.4", text))
             }
             "/health" => {
-                let status = self.api.backend.status();
+                let status = self.api.status();
                 let problem = self.problem(&status);
                 let code =
                     problem.as_ref().map_or(StatusCode::OK, |_| StatusCode::SERVICE_UNAVAILABLE);

@@ -119,7 +119,9 @@ impl Server {
                     Ok(Incoming::Close(code, reason)) => {
                         (ending, has_read_all) = (Some(Ok((code, reason))), true);
                     }
-                    Err(error) => (ending, has_read_all) = (Some(Err(error)), true),
+                    Err(error) => {
+                        (ending, has_read_all, outbox.is_abandoned) = (Some(Err(error)), true, true)
+                    }
                 }
             }
             if is_open && ending.is_none() {

@@ -57,6 +57,7 @@ pub struct Script {
     pub last_arrival: Option<std::time::Instant>,
     pub leaderless: bool,
     pub recovering: bool,
+    pub only_recovering: Option<NodeId>,
     pub partitioned: bool,
     /// What this node sends to others is lost on the way, unknown to it.
     pub muted: Option<NodeId>,
@@ -152,7 +153,8 @@ struct Member {
 
 impl Backend for Member {
     fn ledger(&self) -> Option<Ledger> {
-        let serving = !self.shared.script.lock().recovering;
+        let script = self.shared.script.lock();
+        let serving = !script.recovering && script.only_recovering != Some(self.id);
         serving.then(|| self.shared.ledgers[usize::from(self.id)].clone())
     }
 

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use alloy_primitives::U256;
 use forewarn_ledger::testing::Wallet;
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Barrier;
 
@@ -121,4 +122,72 @@ async fn a_filter_ends_if_a_node_falls_silent_while_it_has_changes_to_write() {
     let _waiting = poll_in_a_waiting_batch(&cluster, &id).await;
     cluster.script().muted = Some(1);
     assert_error(&poll(&cluster.nodes[0], &id).await.unwrap_err(), -32000, "filter not found");
+}
+
+#[tokio::test]
+async fn a_poll_whose_client_has_gone_takes_nothing_and_one_that_only_sends_no_more_does() {
+    let cluster = Cluster::start(2).await;
+    let (node, mut wallet) = (&cluster.nodes[1], Wallet::new(0));
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    let body = call(1, CHANGES, id.clone()).to_string();
+    for (value, more, is_gone) in
+        [(1, "", true), (2, "connection: close\r\n", true), (3, "", false)]
+    {
+        cluster.commit([wallet.register(0, value)]);
+        let (length, before) = (body.len(), cluster.script().messages);
+        let request =
+            format!("POST / HTTP/1.1\r\nhost: n\r\n{more}content-length: {length}\r\n\r\n{body}");
+        // Blocking, so the node is as if paused until the client has closed.
+        let mut stream = std::net::TcpStream::connect(node.address).unwrap();
+        std::io::Write::write_all(&mut stream, request.as_bytes()).unwrap();
+        stream.shutdown(std::net::Shutdown::Write).unwrap();
+        if is_gone {
+            drop(stream);
+            // Two questions to the filter's node, and their answers.
+            eventually(async || cluster.script().messages >= before + 4).await;
+        } else {
+            stream.set_nonblocking(true).unwrap();
+            let mut reply = String::new();
+            TcpStream::from_std(stream).unwrap().read_to_string(&mut reply).await.unwrap();
+            assert!(reply.contains("logIndex"), "{reply}");
+        }
+        let expected = Vec::from_iter(is_gone.then_some(value));
+        assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), expected);
+    }
+}
+
+#[tokio::test]
+async fn no_poll_returns_more_than_viem_reads_however_large_a_block_is() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let logs = json!([node.ask("eth_newFilter", json!([{}])).await]);
+    let whole = json!([node.ask("eth_newPendingTransactionFilter", json!([true])).await]);
+    // Each has 49 KB of input, and logs 128 KiB.
+    let mut code = alloy_primitives::hex!("620200005fa000").to_vec();
+    code.resize(49_000, 0);
+    let block = cluster.commit((0..120).map(|_| wallet.sign(None.into(), U256::ZERO, &code)));
+    let last = cluster.commit([wallet.register(0, 1)]);
+    let hashes = Vec::from_iter(
+        block.transactions.iter().chain(&last.transactions).map(|it| json!(it.hash)),
+    );
+    for (id, field) in [(logs, "transactionHash"), (whole, "hash")] {
+        let mut seen = Vec::new();
+        while let Value::Array(page) = node.ask(CHANGES, id.clone()).await
+            && !page.is_empty()
+        {
+            assert!(json!(page).to_string().len() < 10 << 20, "{field}");
+            seen.extend(page.iter().map(|change| change[field].clone()));
+        }
+        assert_eq!(seen, hashes);
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_recovering_says_that_it_has_lost_a_filter() {
+    let cluster = Cluster::start(2).await;
+    cluster.script().only_recovering = Some(1);
+    let id = json!([format!("0x8{:031x}", 1)]);
+    for method in [CHANGES, "eth_getFilterLogs"] {
+        assert_error(&cluster.nodes[0].error(method, id.clone()).await, -32000, "filter not found");
+    }
 }

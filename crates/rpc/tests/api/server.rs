@@ -141,6 +141,19 @@ async fn health_names_what_is_wrong() {
 }
 
 #[tokio::test]
+async fn a_public_alarm_names_no_folders() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    cluster.script().alarm =
+        Some("cannot read \"/srv/bank/7.log\" or /mnt/old: empty data/log/".into());
+    let shown = "cannot read \".../7.log\" or .../old: empty data/log/";
+    assert_eq!(node.ask("forewarn_status", json!([])).await["alarm"], shown);
+    assert_eq!(node.ask("forewarn_report", json!([])).await["status"]["alarm"], shown);
+    let health: Value = node.get("/health").await.json().await.unwrap();
+    assert_eq!(health["problem"], format!("alarm: {shown}"));
+}
+
+#[tokio::test]
 async fn metrics_are_served_here_and_reported_through_any_node() {
     let cluster = Cluster::start(2).await;
     let node = &cluster.nodes[0];

@@ -190,17 +190,21 @@ async fn a_character_may_span_fragments_and_a_close_is_echoed() {
 }
 
 #[tokio::test]
-async fn a_handshake_of_another_version_is_told_which_one_is_spoken() {
+async fn a_handshake_of_another_version_or_with_a_bad_key_is_told_what_is_spoken() {
     let cluster = Cluster::start(1).await;
     let node = &cluster.nodes[0];
-    let request = (node.http.get(node.url("/")))
-        .header("connection", "upgrade")
-        .header("upgrade", "websocket")
-        .header("sec-websocket-key", "dGhlIHNhbXBsZSBub25jZQ==")
-        .header("sec-websocket-version", "8");
-    let response = request.send().await.unwrap();
-    assert_eq!(response.status(), 400);
-    assert_eq!(response.headers()["sec-websocket-version"], "13");
+    for (key, version) in
+        [("dGhlIHNhbXBsZSBub25jZQ==", "8"), ("a", "13"), ("dGhlIHNhbXBsZSBub25jZ!==", "13")]
+    {
+        let request = (node.http.get(node.url("/")))
+            .header("connection", "upgrade")
+            .header("upgrade", "websocket")
+            .header("sec-websocket-key", key)
+            .header("sec-websocket-version", version);
+        let response = request.send().await.unwrap();
+        assert_eq!(response.status(), 400, "{key}");
+        assert_eq!(response.headers()["sec-websocket-version"], "13");
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,17 @@
+# P12: six small things, each seen once
+Status: partly fixed
+
+**Found by** the guards, clients and wallets testers. There are no scripts.
+
+| What | Now | Test |
+|---|---|---|
+| The public `alarm` showed file paths | It keeps only a path's last name. The operator's `status` and the log have it whole | `server::a_public_alarm_names_no_folders` |
+| `idle_timeout = "0s"` dropped requests | It must be from 1 s to a year | `a_mistake_is_named_with_its_line` |
+| A bad `Sec-WebSocket-Key` got 101 | 400 | `websocket::a_handshake_of_another_version_…` |
+| `sendAll` never ended on malformed bytes | It stops at -32602 too | "stops at stored bytes that are not hex" |
+| `export` could not use `https://` | It still cannot, and says what to do. TLS in the command is a feature | `an_address_that_needs_tls_…` |
+| web3.js gives up after 50 blocks, on payments that are made | Not fixed: the limit is the library's, and the block number is true. The manual gives the setting | |
+
+The tests were seen to fail first, but for `sendAll`'s, whose old form never ends.
+
+**Cost.** A node with an `idle_timeout` of under a second no longer starts.
