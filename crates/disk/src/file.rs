@@ -1,11 +1,11 @@
 //! Open files. Every error names its file.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::num::NonZero;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -63,6 +63,15 @@ impl ReadFile {
     /// The file's length now.
     pub fn size(&self) -> io::Result<u64> {
         Ok(self.0.file.metadata().map_err(naming(self.path()))?.len())
+    }
+
+    /// False once its path leads to another file, or to none.
+    pub fn is_in_place(&self) -> io::Result<bool> {
+        let id = |file: Metadata| (file.dev(), file.ino());
+        match self.path().metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            found => Ok(id(found.map_err(naming(self.path()))?) == id(self.0.file.metadata()?)),
+        }
     }
 
     pub(crate) fn descriptor(&self) -> RawFd {

@@ -36,6 +36,8 @@ pub enum Error {
         .0.block, .0.index
     )]
     OtherHistory(Position),
+    #[error("the log's block {0} is of another chain, and will be copied again")]
+    Foreign(u64),
     #[error("block {number} is damaged: {cause}")]
     Block { number: u64, cause: DecodeError },
     #[error("the write sets up to block {0} do not add up to its state root")]

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use crate::doubt::Doubt;
 use crate::old::OldBlocks;
 use crate::recent::{Kept, Recent};
-use crate::{Error, Folders, Result, check_tie, postings, read_genesis};
+use crate::{Error, Folders, Result, check_tie, holds_block, postings, read_genesis};
 
 /// Loaded at the start, so that `BLOCKHASH` never waits for the disk.
 const BLOCKS_PRELOADED: u64 = 256;
@@ -106,6 +106,7 @@ impl Ledger {
             transactions_applied: metrics::counter!("forewarn_transactions_applied_total"),
         };
         let ledger = Self(Arc::new(shared));
+        ledger.judge_log();
         ledger.preload(position)?;
         ledger.recall_correction()?;
         ledger.0.head_gauge.set(position.block as f64);
@@ -248,7 +249,7 @@ impl Ledger {
         if let Some(block) = self.recent_block(number).or_else(|| self.0.old.lock().get(number)) {
             return Ok(block);
         }
-        let block = self.read_block(number)?;
+        let block = self.read_old_block(number)?;
         self.0.old.lock().insert(&block);
         Ok(block)
     }
@@ -263,10 +264,26 @@ impl Ledger {
         if number == 0 {
             return Ok(self.0.genesis_block.clone());
         }
-        let bytes = self.0.log.block(number)?;
-        let is_large = Block::plain_bytes(&bytes).is_ok_and(|plain| plain > LARGE_BLOCK_BYTES);
+        self.decode_in_turn(number, &self.0.log.block(number)?)
+    }
+
+    /// The same as [`Self::read_block`], for one that no later block in memory vouches for.
+    fn read_old_block(&self, number: u64) -> Result<Arc<Block>> {
+        match self.read_block(number) {
+            Ok(block) if number == 0 || holds_block(self.store(), &block)? => Ok(block),
+            // Under another genesis, a block does not give its own hash.
+            Ok(_) | Err(Error::Block { .. }) => {
+                self.0.log.reject_block(number)?;
+                Err(Error::Foreign(number))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(crate) fn decode_in_turn(&self, number: u64, bytes: &[u8]) -> Result<Arc<Block>> {
+        let is_large = Block::plain_bytes(bytes).is_ok_and(|plain| plain > LARGE_BLOCK_BYTES);
         let _turn = is_large.then(|| self.0.decoding[number as usize % LARGE_DECODES_MAX].lock());
-        self.decode(number, &bytes)
+        self.decode(number, bytes)
     }
 
     /// Knows at least the head and the 256 blocks before it.

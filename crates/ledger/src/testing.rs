@@ -157,7 +157,7 @@ impl StoppedChain {
 pub struct TestChain {
     pub ledger: Ledger,
     pub tip: Tip,
-    log: LogWriter,
+    pub log: LogWriter,
     folder: StoppedChain,
 }
 

@@ -1,18 +1,49 @@
-//! What ties a store to its log. Positions do not: after a forced start or a restore, two histories
+//! What ties a store and its log to each other. Positions do not: two clusters, or two histories of one,
 //! have blocks of the same numbers. But a store posts the hash of every block that it applies, and a
 //! block's hash covers all before it.
+
+use std::io;
+use std::sync::Arc;
 
 use forewarn_block::Block;
 use forewarn_log::LogReader;
 use forewarn_store::{Store, TagKind};
-use forewarn_types::{ChainSpec, Position};
+use forewarn_types::{ChainSpec, Entry, Payload, Position};
 
-use crate::{Error, Result, decode_block};
+use crate::{Error, Ledger, Result, decode_block};
 
 /// Whether the store has applied this very block, which is not block 0.
 pub fn holds_block(store: &Store, block: &Block) -> Result<bool> {
     let (tag, number) = (store.tag(TagKind::Block, block.hash.as_slice()), block.number());
     Ok(!store.postings(tag, number..=number, 1)?.is_empty())
+}
+
+impl Ledger {
+    /// Has the log treat blocks that are not this chain's as damage.
+    pub(crate) fn judge_log(&self) {
+        // The ledger holds the log.
+        let shared = Arc::downgrade(&self.0);
+        self.0.log.judge_by(move |entries| match shared.upgrade() {
+            Some(shared) => Self(shared).has_in_chain(entries).map_err(io::Error::other),
+            None => Ok(true),
+        });
+    }
+
+    /// The store vouches for the last block that it has applied, and each block for the one before.
+    fn has_in_chain(&self, entries: &[Entry]) -> Result<bool> {
+        let blocks = Vec::from_iter(entries.iter().filter_map(|entry| match &entry.payload {
+            Payload::Block { number, bytes } => Some((*number, bytes)),
+            _ => None,
+        }));
+        if !blocks.windows(2).all(|pair| Block::follows(pair[1].1, pair[0].1) == Ok(true)) {
+            return Ok(false);
+        }
+        let applied = self.store().position().block;
+        let Some((number, bytes)) = blocks.iter().rfind(|(number, _)| *number <= applied) else {
+            return Ok(true);
+        };
+        self.decode_in_turn(*number, bytes).map_or(Ok(false), |it| holds_block(self.store(), &it))
+    }
 }
 
 /// Fails with [`Error::OtherHistory`] unless the store holds what `log` does up to its position.

@@ -51,3 +51,44 @@ fn a_store_opens_only_over_the_log_that_it_was_made_from() {
         assert!(is_refused, "{store:?} over {log:?}: {opened:?}");
     }
 }
+
+/// Over 256 blocks, so that a start does not read the first ones. The first segment has ten.
+fn long_chain(wei: u64) -> TestChain {
+    let (mut chain, mut wallet) = (TestChain::default(), Wallet::new(0));
+    (0..10).for_each(|_| drop(chain.commit([wallet.pay(Address::repeat_byte(1), wei)])));
+    for _ in 0..2 {
+        let entries = Vec::from_iter((0..150).map(|_| chain.seal(Vec::new(), Vec::new())));
+        chain.log.set_segment_bytes(1);
+        chain.commit_entries(&entries);
+    }
+    chain.ledger.store().flush().unwrap();
+    chain
+}
+
+/// Two clusters may have the same genesis, and the same terms at the same entries.
+#[test]
+fn another_clusters_segment_is_not_served_or_sent_and_is_mended_only_from_this_chain() {
+    let (own, other) = (long_chain(1), long_chain(2));
+    let read_only = |chain: &TestChain| {
+        Log::read_only(&Folders::new(&chain.data_dir()).log, Disk::cached().unwrap()).unwrap()
+    };
+    let (hash, stranger) = (own.ledger.committed_block(5).unwrap().hash, read_only(&other));
+    let (entries, path) = {
+        let log = read_only(&own);
+        (log.entries(1, usize::MAX).unwrap(), log.segment_path(1))
+    };
+    fs::copy(stranger.segment_path(1), path).unwrap();
+    let stopped = own.stop();
+    let disk = Disk::cached().unwrap();
+    let (_, log) = Log::open(&Folders::new(&stopped.data_dir()).log, disk.clone()).unwrap();
+    let ledger = Ledger::open(&stopped.data_dir(), disk, log.clone(), TestChain::OPTIONS).unwrap();
+
+    assert!(ledger.block(5).is_err());
+    assert_eq!(log.damage(), Some(1));
+    assert!(log.entries(2, 1).is_err() && log.entries(1, usize::MAX).is_err());
+    assert!(log.verify().is_err());
+    assert!(log.repair(1, |first| Ok(stranger.entries(first, usize::MAX).unwrap())).is_err());
+    log.repair(1, |first| Ok(entries[first as usize - 1..].to_vec())).unwrap();
+    assert_eq!(ledger.committed_block(5).unwrap().hash, hash);
+    log.verify().unwrap();
+}

@@ -1,31 +1,49 @@
 //! What the writer and its readers share: which segments there are, and what the open one holds.
 
+mod far;
+mod sealed;
+
 use std::collections::{BTreeSet, VecDeque};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use forewarn_consensus::LogShape;
 use forewarn_disk::{Disk, Priority};
-use forewarn_types::Position;
+use forewarn_types::{Entry, Position};
 use parking_lot::{Mutex, RwLock};
 
+use self::far::Far;
+use self::sealed::Sealed;
 use crate::segment::{self, Segment, Walk, damaged};
 use crate::{Error, Result, mark};
 
-/// Sealed segments kept open with their tables, which take 12 bytes an entry.
-const HANDLES_MAX: usize = 32;
+/// Damaged segments remembered for repair. Older ones are found again by a later read.
+const DAMAGE_MAX: usize = 64;
+/// A walk's records are judged in runs of about this size.
+const RUN_BYTES: u64 = 1 << 20;
+
+type Judge = Arc<dyn Fn(&[Entry]) -> io::Result<bool> + Send + Sync>;
 
 pub struct Shared {
     pub dir: PathBuf,
     pub disk: Disk,
     pub catalog: RwLock<Catalog>,
     /// Most recently used first.
-    pub handles: Mutex<VecDeque<Arc<Segment>>>,
+    pub handles: Mutex<VecDeque<Arc<Sealed>>>,
+    /// Held while a segment without a footer is walked for its table.
+    walking: Mutex<()>,
     /// Counts truncations, and is held during one. Whoever else changes a segment's file holds it
     /// too and checks the count, or it could write an old entry over the one that replaced it.
     pub truncations: Mutex<u64>,
     /// The first index of each segment in which a read met damage.
     pub damage: Mutex<BTreeSet<u64>>,
+    /// See [`crate::LogReader::judge_by`].
+    pub judge: RwLock<Option<Judge>>,
+    pub far: Arc<Far>,
+    /// When the present step of a move to the archive began.
+    pub moving_since: Mutex<Option<Instant>>,
 }
 
 /// Holds durable entries only.
@@ -56,29 +74,58 @@ impl Shared {
             disk,
             catalog: RwLock::new(catalog),
             handles: Mutex::default(),
+            walking: Mutex::default(),
             truncations: Mutex::default(),
             damage: Mutex::default(),
+            judge: RwLock::default(),
+            far: Arc::default(),
+            moving_since: Mutex::default(),
         })
     }
 
-    pub fn sealed(&self, span: (Position, Position), priority: Priority) -> Result<Arc<Segment>> {
-        let cached = {
-            let mut handles = self.handles.lock();
-            let at = handles.iter().position(|segment| (segment.after, segment.end()) == span);
-            at.and_then(|at| handles.remove(at)).inspect(|hit| handles.push_front(hit.clone()))
-        };
-        if let Some(segment) = cached {
-            return Ok(segment);
+    /// Has the segment that starts at `after` repaired.
+    pub fn note_damage(&self, after: Position, error: &Error) {
+        let mut damage = self.damage.lock();
+        if damage.insert(after.index + 1) {
+            tracing::error!("{error}");
         }
-        let truncations = *self.truncations.lock();
-        let segment = Arc::new(Segment::open_sealed(&self.disk, &self.dir, span, priority)?.0);
-        let now = self.truncations.lock();
-        if *now == truncations {
-            let mut handles = self.handles.lock();
-            handles.push_front(segment.clone());
-            handles.truncate(HANDLES_MAX);
+        if damage.len() > DAMAGE_MAX {
+            damage.pop_first();
         }
-        Ok(segment)
+    }
+
+    /// The same, if `result` is damage.
+    pub fn noting_damage<T>(&self, after: Position, result: Result<T>) -> Result<T> {
+        if let Err(error @ Error::Damaged { .. }) = &result {
+            self.note_damage(after, error);
+        }
+        result
+    }
+
+    /// Drops what is known of the file of the segment that starts at `after`.
+    pub fn forget(&self, after: Position) {
+        self.handles.lock().retain(|segment| segment.span.0 != after);
+    }
+
+    /// Steps over some records up to index `last`, while they are sound and have this log's terms.
+    pub fn own_run(&self, walk: &mut Walk, last: u64) -> Result<Vec<Entry>> {
+        let (mut run, end) = (Vec::new(), walk.segment.table.end() + RUN_BYTES);
+        while walk.segment.end().index < last && walk.segment.table.end() < end {
+            walk.term = 0;
+            let Some(entry) = walk.step()? else { break };
+            if !self.catalog.read().shape.contains(entry.id) {
+                walk.segment.table.truncate(walk.segment.table.records() - 1);
+                break;
+            }
+            run.push(entry);
+        }
+        Ok(run)
+    }
+
+    /// False if the judge finds another chain's block among these consecutive entries.
+    pub fn is_of_chain(&self, entries: &[Entry]) -> Result<bool> {
+        let judge = self.judge.read().clone();
+        Ok(judge.map_or(Ok(true), |judge| judge(entries))?)
     }
 }
 

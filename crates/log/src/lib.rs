@@ -86,8 +86,9 @@ impl Log {
     pub fn salvage(dir: &Path, disk: Disk) -> Result<(LogWriter, LogReader)> {
         let found = loop {
             match Catalog::find(dir, &disk) {
-                // Only a file that is missing stops the search. As an empty one it can be set aside.
-                Err(Error::Damaged { path, .. }) => drop(File::create_new(path)?),
+                // Only a file that is missing, or a link that leads nowhere, stops the search. As an
+                // empty file it can be set aside.
+                Err(Error::Damaged { path, .. }) => disk.replace(path, b"")?,
                 Ok(ref found @ Found { damage: Some(ref damage), .. }) => {
                     tracing::error!("{damage}; it will be rebuilt from the sound copies");
                     remains::set_aside(dir, &disk, found)?;

@@ -2,7 +2,7 @@
 //! that it enters a sealed segment.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,11 +11,12 @@ use forewarn_disk::{Priority, ReadFile};
 use forewarn_types::{Entry, Payload, Position};
 
 use crate::catalog::Shared;
-use crate::segment::{Segment, damaged, path};
+use crate::format::Table;
+use crate::segment::{damaged, open_file, path};
 use crate::{Error, Result, format};
 
-/// Damaged segments remembered for repair. Older ones are found again by a later read.
-const DAMAGE_MAX: usize = 64;
+pub const UNSOUND: &str = "the record is unsound";
+pub const FOREIGN: &str = "the records are of another chain";
 
 /// Reads the durable entries, committed or not. Every read blocks, and checks its checksums.
 #[derive(Clone)]
@@ -26,7 +27,10 @@ pub struct LogReader {
 
 /// Consecutive records of one segment.
 struct Extent {
-    file: ReadFile,
+    after: Position,
+    is_sealed: bool,
+    /// `None` in the archive.
+    file: Option<ReadFile>,
     first: u64,
     bounds: Vec<u64>,
 }
@@ -39,6 +43,13 @@ impl LogReader {
     /// A reader whose reads queue at `priority` in place of [`Priority::Query`].
     pub fn with_priority(&self, priority: Priority) -> Self {
         Self { shared: self.shared.clone(), priority }
+    }
+
+    /// Terms and indexes tell entries apart only within one cluster's history. `judge` says whether
+    /// some consecutive entries are of this chain. From now on, those that are not count as damage
+    /// in [`Self::entries`] of sealed segments, in checks and in repairs.
+    pub fn judge_by(&self, judge: impl Fn(&[Entry]) -> io::Result<bool> + Send + Sync + 'static) {
+        *self.shared.judge.write() = Some(Arc::new(judge));
     }
 
     /// The last entry, and the last block.
@@ -62,14 +73,19 @@ impl LogReader {
         const SAMPLED_MAX: usize = 64;
         let catalog = self.shared.catalog.read();
         let later = &catalog.sealed[catalog.sealed.partition_point(|after| after.index < index)..];
-        let (count, sample) = (later.len(), later[..later.len().min(SAMPLED_MAX)].to_vec());
+        let (count, sample) =
+            (later.len(), later[later.len().saturating_sub(SAMPLED_MAX)..].to_vec());
         let open = if catalog.open.after.index < index { 0 } else { catalog.open.table.end() };
         drop(catalog);
-        let size = |&after| fs::metadata(path(&self.shared.dir, after)).map_or(0, |it| it.len());
-        open + sample.iter().map(size).sum::<u64>() * count as u64 / sample.len().max(1) as u64
+        // Not through links, since the archive may hang.
+        let file = |&after| fs::symlink_metadata(path(&self.shared.dir, after)).ok();
+        let files = sample.iter().filter_map(file).filter(|file| file.is_file());
+        let sizes = Vec::from_iter(files.map(|file| file.len()));
+        open + sizes.iter().sum::<u64>() * count as u64 / sizes.len().max(1) as u64
     }
 
-    /// The encoded block `number`. Block 0 is not in the log.
+    /// The encoded block `number`. Block 0 is not in the log. It is not judged, since the caller
+    /// decodes it anyway: see [`Self::reject_block`].
     pub fn block(&self, number: u64) -> Result<Bytes> {
         Ok(self.find_block(number)?.1)
     }
@@ -85,8 +101,9 @@ impl LogReader {
         }
         let entries = self.read(
             |after| after.block < number,
-            |segment| segment.table.record_of_block((number - segment.after.block - 1) as usize),
+            |after, table| table.record_of_block((number - after.block - 1) as usize),
             1,
+            false,
         )?;
         match entries.into_iter().next().map(|entry| (entry.id.index, entry.payload)) {
             Some((at, Payload::Block { number: found, bytes })) if found == number => {
@@ -100,7 +117,7 @@ impl LogReader {
     /// segment's end. None past the log's end. They share one allocation.
     pub fn entries(&self, first: u64, bytes_max: usize) -> Result<Vec<Entry>> {
         let (reached, record) = entry_at(first.max(1));
-        self.read(reached, record, bytes_max)
+        self.read(reached, record, bytes_max, true)
     }
 
     /// The length of the records after `after` and up to `last`. `None` if the log ends before that.
@@ -122,30 +139,23 @@ impl LogReader {
         self.shared.damage.lock().last().copied()
     }
 
-    /// Notes damage in the segment that starts at `after`, if `result` is such.
-    pub(crate) fn noting_damage<T>(&self, after: Position, result: Result<T>) -> Result<T> {
-        if let Err(error @ Error::Damaged { .. }) = &result {
-            let mut damage = self.shared.damage.lock();
-            if damage.insert(after.index + 1) {
-                tracing::error!("{error}");
-            }
-            if damage.len() > DAMAGE_MAX {
-                damage.pop_first();
-            }
-        }
-        result
-    }
-
     fn read(
         &self,
         reached: impl Fn(&Position) -> bool,
-        record: impl Fn(&Segment) -> Option<usize>,
+        record: impl Fn(Position, &Table) -> Option<usize>,
         bytes_max: usize,
+        judges: bool,
     ) -> Result<Vec<Entry>> {
+        let load = |extent: Extent| match self.load(&extent)? {
+            entries if judges && extent.is_sealed && !self.shared.is_of_chain(&entries)? => {
+                Err(damaged(&path(&self.shared.dir, extent.after), extent.first, FOREIGN))
+            }
+            entries => Ok(entries),
+        };
         let mut truncations = None;
         loop {
             let (after, extent) = self.locate(&reached, &record, bytes_max);
-            let entries = extent.and_then(|it| it.map_or(Ok(Vec::new()), |at| self.load(&at)));
+            let entries = extent.and_then(|it| it.map_or(Ok(Vec::new()), load));
             // A truncation may have overtaken the read, so only a failure with none between counts.
             if entries.is_err() {
                 let now = *self.shared.truncations.lock();
@@ -153,7 +163,7 @@ impl LogReader {
                     continue;
                 }
             }
-            return self.noting_damage(after, entries);
+            return self.shared.noting_damage(after, entries);
         }
     }
 
@@ -161,57 +171,73 @@ impl LogReader {
     fn locate(
         &self,
         reached: impl Fn(&Position) -> bool,
-        record: impl Fn(&Segment) -> Option<usize>,
+        record: impl Fn(Position, &Table) -> Option<usize>,
         bytes_max: usize,
     ) -> (Position, Result<Option<Extent>>) {
-        let locate = |segment: &Segment| {
-            record(segment).map(|record| Extent {
-                file: segment.file.clone(),
-                first: segment.after.index + 1 + record as u64,
-                bounds: segment.table.span(record, bytes_max).to_vec(),
+        let locate = |after: Position, table: &Table, file: Option<&ReadFile>, is_sealed| {
+            record(after, table).map(|record| Extent {
+                after,
+                is_sealed,
+                file: file.cloned(),
+                first: after.index + 1 + record as u64,
+                bounds: table.span(record, bytes_max).to_vec(),
             })
         };
         let catalog = self.shared.catalog.read();
-        match catalog.sealed_span(reached) {
-            None => {
-                let found = (catalog.open.after, Ok(locate(&catalog.open)));
-                drop(catalog);
-                found
-            }
-            Some(span) => {
-                drop(catalog);
-                (span.0, self.shared.sealed(span, self.priority).map(|segment| locate(&segment)))
-            }
-        }
+        let Some(span @ (after, _)) = catalog.sealed_span(reached) else {
+            let open = &catalog.open;
+            return (open.after, Ok(locate(open.after, &open.table, Some(&open.file), false)));
+        };
+        drop(catalog);
+        let extent = self.shared.sealed(span, self.priority).and_then(|segment| {
+            let unsound = after.index + 1 + segment.table.records() as u64;
+            let damage = || damaged(&path(&self.shared.dir, after), unsound, UNSOUND);
+            locate(after, &segment.table, segment.file.as_ref(), true).ok_or_else(damage)
+        });
+        (after, extent.map(Some))
     }
 
-    fn load(&self, Extent { file, first, bounds }: &Extent) -> Result<Vec<Entry>> {
+    fn load(
+        &self,
+        &Extent { after, ref file, first, ref bounds, .. }: &Extent,
+    ) -> Result<Vec<Entry>> {
         let (start, end) = (bounds[0], bounds[bounds.len() - 1]);
-        let read =
-            self.shared.disk.read_blocking(file, start, (end - start) as usize, self.priority);
-        let bytes = Bytes::from(read.map_err(|error| match error.kind() {
-            ErrorKind::UnexpectedEof => damaged(file.path(), *first, "the file is cut short"),
-            _ => error.into(),
-        })?);
-        let mut entries = Vec::with_capacity(bounds.len() - 1);
-        for (index, bounds) in (*first..).zip(bounds.windows(2)) {
+        let read = move |shared: &Shared, file: &ReadFile, priority| {
+            let read = shared.disk.read_blocking(file, start, (end - start) as usize, priority);
+            read.map_err(|error| match error.kind() {
+                ErrorKind::UnexpectedEof => damaged(file.path(), first, "the file is cut short"),
+                _ => error.into(),
+            })
+        };
+        let bytes = Bytes::from(match file {
+            Some(file) => read(&self.shared, file, self.priority)?,
+            None => self.shared.reach(after, self.priority, move |shared, priority| {
+                read(shared, &open_file(&shared.disk, &shared.dir, after)?, priority)
+            })?,
+        });
+        let parse = |(index, bounds): (u64, &[u64])| {
             let record = bytes.slice((bounds[0] - start) as usize..(bounds[1] - start) as usize);
-            match format::parse_record(&record, bounds[0]).filter(|entry| entry.id.index == index) {
-                Some(entry) => entries.push(entry),
-                // The sound entries are given first, so the error comes to whoever asks for this.
-                None if index > *first => break,
-                None => return Err(damaged(file.path(), index, "the record is unsound")),
-            }
+            format::parse_record(&record, bounds[0]).filter(|entry| entry.id.index == index)
+        };
+        // The sound entries are given first, so the error comes to whoever asks for the next.
+        let mut entries = Vec::with_capacity(bounds.len() - 1);
+        entries.extend((first..).zip(bounds.windows(2)).map_while(parse));
+        let catalog = self.shared.catalog.read();
+        entries.truncate(entries.iter().take_while(|it| catalog.shape.contains(it.id)).count());
+        match entries.is_empty() {
+            true => Err(damaged(&path(&self.shared.dir, after), first, UNSOUND)),
+            false => Ok(entries),
         }
-        Ok(entries)
     }
 }
 
 /// How to find the segment of the entry `index`, and its record there.
-fn entry_at(index: u64) -> (impl Fn(&Position) -> bool, impl Fn(&Segment) -> Option<usize>) {
-    let record = move |segment: &Segment| {
-        let record = (index - segment.after.index - 1) as usize;
-        (record < segment.table.records()).then_some(record)
+fn entry_at(
+    index: u64,
+) -> (impl Fn(&Position) -> bool, impl Fn(Position, &Table) -> Option<usize>) {
+    let record = move |after: Position, table: &Table| {
+        let record = (index - after.index - 1) as usize;
+        (record < table.records()).then_some(record)
     };
     (move |after: &Position| after.index < index, record)
 }

@@ -177,7 +177,12 @@ impl End {
         let (mut segments, mut reach) = (Vec::new(), None);
         let mut proven = mark::read(dir).unwrap_or_default();
         for after in files.into_iter().filter(|after| after.index >= index) {
-            let mut walk = Walk::new(disk, folder, after, Priority::Needed)?;
+            reach = None;
+            let mut walk = match Walk::new(disk, folder, after, Priority::Needed) {
+                // A link to a lost archive.
+                Err(Error::Damaged { .. }) => continue,
+                walk => walk?,
+            };
             let records = walk.sound_records()?;
             // A block ends with its hash, so nothing that a client put in it ends with the file.
             let size = walk.size;

@@ -43,6 +43,12 @@ pub fn path(dir: &Path, after: Position) -> PathBuf {
     dir.join(format!("{:016}-{:016}.log", after.index + 1, after.block + 1))
 }
 
+pub fn parse_name(name: &str) -> Option<Position> {
+    let (index, block) = name.strip_suffix(".log")?.split_once('-')?;
+    let before = |first: &str| first.parse::<u64>().ok()?.checked_sub(1);
+    Some(Position { index: before(index)?, block: before(block)? })
+}
+
 /// What a segment is called from the start of its predecessor's seal until the end.
 pub fn draft_path(dir: &Path, after: Position) -> PathBuf {
     path(dir, after).with_added_extension("tmp")
@@ -54,14 +60,9 @@ pub fn list(dir: &Path) -> Result<Vec<Position>> {
         ErrorKind::NotFound => Error::Missing(dir.into()),
         _ => error.into(),
     })?;
-    let parse = |name: &str| {
-        let (index, block) = name.strip_suffix(".log")?.split_once('-')?;
-        let before = |first: &str| first.parse::<u64>().ok()?.checked_sub(1);
-        Some(Position { index: before(index)?, block: before(block)? })
-    };
     let mut segments = Vec::new();
     for name in names {
-        segments.extend(name?.file_name().to_str().and_then(parse));
+        segments.extend(name?.file_name().to_str().and_then(parse_name));
     }
     if segments.is_empty() {
         return Err(Error::Missing(dir.into()));
@@ -104,16 +105,27 @@ impl Segment {
     ) -> Result<(Self, LogShape)> {
         let file = open_file(disk, dir, after)?;
         let bad = || damaged(file.path(), after.index + 1, "the segment's footer is unsound");
-        let size = file.size()?;
-        let last = |bytes: u64| -> Result<Vec<u8>> {
-            let start = size.checked_sub(bytes).ok_or_else(bad)?;
-            Ok(disk.read_blocking(&file, start, bytes as usize, priority)?)
-        };
-        let footer = last(format::footer_bytes(&last(TRAILER_BYTES as u64)?))?;
-        let (table, shape) = format::decode_footer(&footer).map_err(|_| bad())?;
-        let fits = table.end() == size - footer.len() as u64 && shape.last_index == end.index;
+        let (table, shape) = Self::read_footer(disk, &file, priority)?.ok_or_else(bad)?;
         let segment = Self { after, file: file.clone(), table };
-        if fits && segment.end() == end { Ok((segment, shape)) } else { Err(bad()) }
+        let fits = shape.last_index == end.index && segment.end() == end;
+        if fits { Ok((segment, shape)) } else { Err(bad()) }
+    }
+
+    /// `None` if it is unsound.
+    pub fn read_footer(
+        disk: &Disk,
+        file: &ReadFile,
+        priority: Priority,
+    ) -> Result<Option<(Table, LogShape)>> {
+        let size = file.size()?;
+        let last = |bytes: u64| {
+            let read = |start| disk.read_blocking(file, start, bytes as usize, priority);
+            size.checked_sub(bytes).map(read).transpose()
+        };
+        let Some(trailer) = last(TRAILER_BYTES as u64)? else { return Ok(None) };
+        let Some(footer) = last(format::footer_bytes(&trailer))? else { return Ok(None) };
+        let start = size - footer.len() as u64;
+        Ok(format::decode_footer(&footer).ok().filter(|(table, _)| table.end() == start))
     }
 
     pub fn end(&self) -> Position {

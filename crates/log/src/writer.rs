@@ -97,13 +97,13 @@ impl LogWriter {
         let shared = self.shared.clone();
         let span = shared.catalog.read().sealed_span(|after| after.index <= index);
         let reopened = span
-            .map(|span| Segment::open_sealed(&shared.disk, &shared.dir, span, Priority::Log))
+            .map(|span| shared.noting_damage(span.0, shared.by_footer(span, Priority::Log)))
             .transpose()?;
 
         let mut truncations = shared.truncations.lock();
         *truncations += 1;
         let mut catalog = shared.catalog.write();
-        if let Some((segment, _)) = reopened {
+        if let Some(segment) = reopened {
             let kept = catalog.sealed.partition_point(|&after| after <= segment.after);
             let mut dropped = catalog.sealed.split_off(kept);
             dropped.push(std::mem::replace(&mut catalog.open, segment).after);

@@ -91,6 +91,7 @@ type Server = Arc<dyn Fn(NodeId, &mut Connection) -> io::Result<()> + Send + Syn
 
 struct Shared {
     identity: Identity,
+    authority: String,
     listener: TcpListener,
     /// The members as configured, which the log's may since have replaced.
     seeds: Members,
@@ -141,7 +142,8 @@ impl Peers {
         listener.set_nonblocking(true)?;
         let seeds = options.members;
         let registry = RwLock::new(Registry { members: seeds.clone(), ..Registry::default() });
-        let shared = Arc::new(Shared { identity, listener, seeds, registry });
+        let authority = options.credentials.authority().into();
+        let shared = Arc::new(Shared { identity, authority, listener, seeds, registry });
         let acceptor = shared.clone();
         spawn("link-accept".into(), move || listener::accept_until_stopped(&acceptor))?;
         Ok(Self(shared))
@@ -149,6 +151,11 @@ impl Peers {
 
     pub fn id(&self) -> NodeId {
         self.0.identity.id
+    }
+
+    /// The certificate of the cluster's authority, which no other cluster has.
+    pub fn authority(&self) -> &str {
+        &self.0.authority
     }
 
     /// Opens `channel`, once: until then it has no links, so nothing arrives unheard. `handler`

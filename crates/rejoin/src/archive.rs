@@ -3,11 +3,13 @@
 //! A segment whose file is gone from there gets an empty stand-in, which the log then mends like
 //! any other damage. So a lost volume is filled again in place, and takes no room from the node's own.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
+use alloy_primitives::{hex, keccak256};
 use anyhow::{Context, Result, ensure};
 use forewarn_log::LogReader;
 
@@ -25,31 +27,56 @@ impl Site {
         // Opening the log needs the newest sealed segment, so that must not depend on the archive.
         let kept = (self.upkeep.archive_after.as_u64() / self.upkeep.segment.as_u64()).max(1);
         let mut pace = Pace::new(self.upkeep.copy_rate.as_u64());
-        while log.archive_one(&archive, committed, kept as usize, |it| pace.pay(it))? {}
+        let tag = self.tag();
+        while log.archive_one(&archive, &tag, committed, kept as usize, |it| pace.pay(it))? {}
         Ok(())
     }
 
-    /// If `link` leads nowhere, makes it lead to an empty file: in the archive, or without one in
-    /// the link's own place.
+    /// The volume may have been mounted elsewhere, with the segment that holds `index` still on it
+    /// under its name from before 0.4.0. Returns whether it is, and is sound, and so needs no copy.
+    pub(crate) fn find_untagged(&self, log: &LogReader, index: u64) -> Result<bool> {
+        let link = log.segment_path(index);
+        // This has a deadline, so that a volume that hangs does not hold the repairing thread.
+        if !link.is_symlink() || !is_lost(log, index)? || link.exists() {
+            return Ok(false);
+        }
+        match self.archive()?.map(|archive| archive.join(name(&link))) {
+            Some(file) if file.exists() => relink(&link, &file).map(|()| log.recheck(index)),
+            _ => Ok(false),
+        }
+    }
+
+    /// Makes a `link` lead to a file that this cluster may mend: in the archive, or without one in
+    /// the link's own place. Another cluster may link to a file without this one's tag, so that is copied.
     pub(crate) fn stand_in_if_lost(&self, link: &Path) -> Result<()> {
-        if !is_lost(link)? {
+        let Ok(target) = fs::read_link(link) else { return Ok(()) };
+        let own_name = LogReader::archived_name(&self.tag(), link);
+        let exists =
+            link.try_exists().with_context(|| format!("cannot reach {}", link.display()))?;
+        if exists && name(&target) == own_name {
             return Ok(());
         }
-        // Renamed over the link, because the segment's name is all that records where it begins.
-        let draft = link.with_file_name("stand-in.tmp");
-        folder::remove(&draft)?;
         let Some(archive) = self.archive()? else {
             self.ensure_room(&self.folders.log)?;
-            File::create(&draft)?;
+            let draft = draft(link)?;
+            copy_first([link], &draft)?;
             return Ok(fs::rename(draft, link)?);
         };
-        self.ensure_room(&archive)?;
         // The volume may have been mounted elsewhere, with the file still on it.
-        let target = archive.canonicalize()?.join(link.file_name().unwrap_or_default());
-        File::options().create(true).append(true).open(&target)?;
-        self.disk.sync_dir(&archive)?;
-        symlink(&target, &draft)?;
-        Ok(fs::rename(draft, link)?)
+        let own = archive.join(own_name);
+        if !own.exists() {
+            self.ensure_room(&archive)?;
+            copy_first([link, &archive.join(name(link))], &own)?;
+            self.disk.sync_dir(&archive)?;
+            self.disk.sync_dir(archive.join(".."))?;
+        }
+        relink(link, &own)
+    }
+
+    /// Tells this cluster's files from those of others, even of one that was restored from it.
+    fn tag(&self) -> String {
+        let authority = String::from_iter(self.peers.authority().split_whitespace());
+        hex::encode(&keccak256(authority)[..8])
     }
 
     /// A volume that is not mounted looks like a new one, so this may be a disk that others need.
@@ -88,6 +115,7 @@ pub(crate) struct Patrol {
 impl Patrol {
     /// Has the log note segments that are lost or empty, once it has mended those that it knows of.
     pub fn round(&mut self, log: &LogReader) -> Result<()> {
+        log.check_archive()?;
         if log.damage().is_some() {
             return Ok(());
         }
@@ -96,8 +124,7 @@ impl Patrol {
         }
         for _ in 0..LINKS_PER_ROUND {
             let Some(&first) = self.left.last() else { break };
-            let path = log.segment_path(first);
-            if is_lost(&path)? || fs::metadata(&path).is_ok_and(|file| file.len() == 0) {
+            if is_lost(log, first)? {
                 drop(log.verify_segment(first, |_| {}));
             }
             self.left.pop();
@@ -106,7 +133,35 @@ impl Patrol {
     }
 }
 
-fn is_lost(link: &Path) -> Result<bool> {
-    let exists = || link.try_exists().with_context(|| format!("cannot reach {}", link.display()));
-    Ok(link.is_symlink() && !exists()?)
+fn is_lost(log: &LogReader, index: u64) -> Result<bool> {
+    log.is_lost(index)
+        .with_context(|| format!("cannot reach {}", log.segment_path(index).display()))
+}
+
+fn name(path: &Path) -> &OsStr {
+    path.file_name().unwrap_or_default()
+}
+
+/// To be renamed over the link, because the segment's name is all that records where it begins.
+fn draft(link: &Path) -> Result<PathBuf> {
+    let draft = link.with_file_name("stand-in.tmp");
+    folder::remove(&draft).map(|()| draft)
+}
+
+fn relink(link: &Path, file: &Path) -> Result<()> {
+    let draft = draft(link)?;
+    symlink(file.canonicalize()?, &draft)?;
+    Ok(fs::rename(draft, link)?)
+}
+
+/// Makes `to` a durable copy of the first of `files` that exists, or else an empty file.
+fn copy_first<const N: usize>(files: [&Path; N], to: &Path) -> Result<()> {
+    let copy = || {
+        let mut copy = File::create(to)?;
+        if let Some(file) = files.iter().find(|file| file.exists()) {
+            io::copy(&mut File::open(file)?, &mut copy)?;
+        }
+        copy.sync_all()
+    };
+    copy().with_context(|| format!("cannot write {}", to.display()))
 }

@@ -84,6 +84,9 @@ fn copy_described(
 
 /// Mends the segment that holds `index`. What one donor lacks is asked of the next.
 pub fn repair(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
+    if site.find_untagged(reader, index)? {
+        return Ok(());
+    }
     site.stand_in_if_lost(&reader.segment_path(index))?;
     let mut failure = None;
     let searches = [Reach::Near, Reach::All].into_iter();

@@ -3,8 +3,9 @@
 //! while peers still hold sound copies.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -53,7 +54,7 @@ impl Site {
     }
 
     /// Starts threads that last as long as the process. The log is mended in place. A damaged part
-    /// of the store is unlinked and `must_reopen` called: the node should stop using the ledger,
+    /// of the store is unlinked and `must_reopen` called, as it is for a missing file: the node should stop using the ledger,
     /// and the next [`Site::open`] fetches what is missing.
     pub fn keep_up(
         self: &Arc<Self>,
@@ -61,7 +62,8 @@ impl Site {
         log: &LogReader,
         must_reopen: impl Fn() + Send + Sync + 'static,
     ) -> std::io::Result<()> {
-        let site = self.clone();
+        let (site, must_reopen) = (self.clone(), Arc::new(must_reopen));
+        let reopen = must_reopen.clone();
         let on_damage = Arc::new(move |error: &forewarn_store::Error| {
             if site.discard_damaged(error) {
                 must_reopen();
@@ -78,6 +80,14 @@ impl Site {
             Ok(())
         })?;
         let log = log.with_priority(Priority::Background);
+        let (reader, report) = (log.clone(), on_damage.clone());
+        self.repeat("roll-call", "looking for missing files", POLL, move |site| {
+            if reader.has_lost_its_end()? {
+                tracing::error!("the log's last file is gone; it will be copied from peers");
+                reopen();
+            }
+            site.call_roll(&*report)
+        })?;
         let (reader, mut patrol) = (log.clone(), Patrol::default());
         self.repeat("log-patrol", "looking for lost files", POLL, move |_| patrol.round(&reader))?;
         if self.upkeep.archive.is_some() {
@@ -153,6 +163,36 @@ impl Site {
         }
     }
 
+    /// An open store goes on reading files that are gone, and would find out only at its next start.
+    fn call_roll(&self, on_damage: &dyn Fn(&forewarn_store::Error)) -> Result<()> {
+        let missing = |path: PathBuf| {
+            let cause = "the file is missing or cut short";
+            on_damage(&forewarn_store::Error::Damaged { path: path.into(), offset: 0, cause });
+        };
+        let (genesis, store) = (&self.folders.genesis, &self.folders.store);
+        let manifests = [genesis, store].map(|dir| dir.join(folder::MANIFEST));
+        for path in manifests.into_iter().chain([self.folders.genesis_record()]) {
+            if !path.try_exists()? {
+                missing(path);
+            }
+        }
+        let listed = |dir| Checkpoint::read(dir).inspect_err(on_damage).map(folder::parts);
+        for dir in [genesis, store] {
+            for part in listed(dir)? {
+                let path = dir.join(&part.name);
+                let is_whole = match path.metadata() {
+                    Err(error) if error.kind() == ErrorKind::NotFound => false,
+                    file => file?.len() == part.bytes,
+                };
+                // In this order, since a merge removes a part only once no manifest names it.
+                if !is_whole && listed(dir)?.contains(&part) {
+                    missing(path);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// One pass. It starts at a random place, so frequent restarts do not leave the end unread.
     fn scrub(&self, log: &LogReader, on_damage: &dyn Fn(&forewarn_store::Error)) -> Result<()> {
         let mut pace = Pace::new(self.upkeep.scrub_rate.as_u64());
@@ -172,16 +212,12 @@ impl Site {
         for file in files {
             match file {
                 File::Part { dir, part } => {
+                    // One that a merge removes meanwhile fails too, but not as damaged.
                     let path = dir.join(&part.name);
                     if folder::holds(dir, &part) {
-                        // One that a merge removes meanwhile fails too, but not as damaged.
                         let checked =
                             forewarn_store::check_part(&self.disk, &path, |it| pace.pay(it));
                         checked.unwrap_or_else(|error| on_damage(&error));
-                    // In this order, since a merge removes a part only once no manifest names it.
-                    } else if listed(dir)?.contains(&part) {
-                        let (path, cause) = (path.into(), "the file is missing or cut short");
-                        on_damage(&forewarn_store::Error::Damaged { path, offset: 0, cause });
                     }
                 }
                 // The reader notes any damage for the repairing thread.

@@ -102,3 +102,25 @@ fn a_lost_volume_is_reported_and_filled_again_once_there_is_another() {
     assert!(before.iter().all(|(link, _)| !link.is_symlink()));
     cluster.check(id);
 }
+
+/// Before 0.4.0 a file in the archive had its link's name, which another cluster's may have too.
+#[test]
+fn files_without_a_tag_are_served_found_again_and_never_written() {
+    let mut cluster = start();
+    let id = cluster.stop_follower();
+    let (before, dir) = (archived(&cluster, id), archive(&cluster, id));
+    let untagged = |link: &Path| dir.join(link.file_name().unwrap());
+    // Their links now lead nowhere, as if the volume had been mounted elsewhere.
+    for (link, _) in &before {
+        fs::rename(link.canonicalize().unwrap(), untagged(link)).unwrap();
+    }
+    let (sound, damaged) = (&before[0].0, &before[1].0);
+    flip(&untagged(damaged), 100);
+    let theirs = fs::read(untagged(damaged)).unwrap();
+    cluster.devnet.start_node(id);
+    await_return(&cluster, &before);
+    eventually("it is mended", || (fs::read(damaged).unwrap() != theirs).then_some(()));
+    cluster.check(id);
+    assert_eq!(sound.canonicalize().unwrap(), untagged(sound).canonicalize().unwrap());
+    assert!(fs::read(untagged(damaged)).unwrap() == theirs);
+}

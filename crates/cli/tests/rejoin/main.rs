@@ -6,6 +6,7 @@ mod damage;
 mod harness;
 mod history;
 mod members;
+mod missing;
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};

@@ -1,6 +1,8 @@
 //! The log through its public interface, on real files.
 
+mod archive;
 mod signs;
+mod strangers;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -403,8 +405,8 @@ fn the_term_survives_a_restart_and_a_damaged_one_is_not_believed() {
 fn archived_segments_are_still_served() {
     let mut subject = Subject::filled();
     let archive = TempDir::new().unwrap();
-    assert!(!subject.reader.archive_one(archive.path(), 5, 1, |_| {}).unwrap());
-    while subject.reader.archive_one(archive.path(), u64::MAX, 1, |_| {}).unwrap() {}
+    assert!(!subject.reader.archive_one(archive.path(), "tag", 5, 1, |_| {}).unwrap());
+    while subject.reader.archive_one(archive.path(), "tag", u64::MAX, 1, |_| {}).unwrap() {}
     let segments = subject.segments();
     let moved = segments.iter().filter(|path| path.is_symlink()).count();
     assert_eq!(moved, segments.len() - 2);

@@ -1,0 +1,99 @@
+//! Finding the records of sealed segments, and keeping the tables of those in use.
+
+use std::sync::Arc;
+
+use forewarn_disk::{Priority, ReadFile};
+use forewarn_types::Position;
+
+use super::Shared;
+use crate::format::Table;
+use crate::segment::{self, Segment, Walk, damaged};
+use crate::{Error, Result};
+
+/// Sealed segments kept open with their tables, which take 12 bytes an entry.
+const HANDLES_MAX: usize = 32;
+
+pub struct Sealed {
+    pub span: (Position, Position),
+    /// Without a sound footer, it ends at the first record that is unsound.
+    pub table: Table,
+    /// `None` in the archive, where each read opens it: see [`super::far`].
+    pub file: Option<ReadFile>,
+}
+
+impl Shared {
+    pub fn sealed(
+        self: &Arc<Self>,
+        span: (Position, Position),
+        priority: Priority,
+    ) -> Result<Arc<Sealed>> {
+        if let Some(segment) = self.cached(span) {
+            return Ok(segment);
+        }
+        let truncations = *self.truncations.lock();
+        let hold = move |shared: &Self, Segment { file, table, .. }| {
+            let file = (!shared.is_archived(span.0)).then_some(file);
+            Arc::new(Sealed { span, table, file })
+        };
+        let open =
+            move |shared: &Self, priority| Ok(hold(shared, shared.by_footer(span, priority)?));
+        let mut _turn = None;
+        let segment = match self.reach(span.0, priority, open) {
+            // Every node may have lost this footer, and need the others' records to write it again.
+            Err(error @ Error::Damaged { .. }) if *self.truncations.lock() == truncations => {
+                self.note_damage(span.0, &error);
+                _turn = Some(self.walking.lock());
+                if let Some(segment) = self.cached(span) {
+                    return Ok(segment);
+                }
+                let mut walk = Walk::new(&self.disk, &self.dir, span.0, priority)?;
+                while !self.own_run(&mut walk, span.1.index)?.is_empty() {}
+                hold(self, walk.segment)
+            }
+            opened => opened?,
+        };
+        let now = self.truncations.lock();
+        let mut handles = self.handles.lock();
+        if *now == truncations {
+            handles.push_front(segment.clone());
+        }
+        let evicted = (handles.len() > HANDLES_MAX).then(|| handles.pop_back());
+        // Closing a file may wait, and the writer needs these locks.
+        drop((now, handles, evicted));
+        Ok(segment)
+    }
+
+    /// Fails unless the footer is sound, and is of this log's history.
+    pub fn by_footer(&self, span: (Position, Position), priority: Priority) -> Result<Segment> {
+        let (segment, shape) = Segment::open_sealed(&self.disk, &self.dir, span, priority)?;
+        if self.catalog.read().shape.contains(shape.last()) {
+            return Ok(segment);
+        }
+        Err(damaged(segment.file.path(), span.0.index + 1, "the segment is of another history"))
+    }
+
+    pub fn is_archived(&self, after: Position) -> bool {
+        segment::path(&self.dir, after).is_symlink()
+    }
+
+    /// Does `work` on the segment that starts at `after`, with a deadline if that is in the archive.
+    pub fn reach<T: Send + 'static>(
+        self: &Arc<Self>,
+        after: Position,
+        priority: Priority,
+        work: impl FnOnce(&Self, Priority) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if !self.is_archived(after) {
+            return work(self, priority);
+        }
+        // A wait behind the node's own disk must not pass for a hang of the other.
+        let (shared, priority) = (self.clone(), priority.min(Priority::Query));
+        self.far.run(move || work(&shared, priority))?
+    }
+
+    fn cached(&self, span: (Position, Position)) -> Option<Arc<Sealed>> {
+        let mut handles = self.handles.lock();
+        let at = handles.iter().position(|segment| segment.span == span)?;
+        handles.remove(at).inspect(|hit| handles.push_front(hit.clone()))
+    }
+}

@@ -1,0 +1,144 @@
+//! Moving segments to the archive. Clusters may share its folder, and their segments have the same
+//! names. So there each name begins with a *tag*, and a cluster writes and removes only its own.
+
+use std::ffi::OsString;
+use std::fs;
+use std::io;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use forewarn_types::Position;
+
+use crate::catalog::Shared;
+use crate::segment::{self, Segment};
+use crate::{LogReader, Result};
+
+const COPY_BYTES: u64 = 1 << 20;
+/// For one step of a move, which may sync a slow volume.
+const STEP_PATIENCE: Duration = Duration::from_secs(30);
+
+impl LogReader {
+    /// Moves the oldest segment that is still in the log's own folder to `archive`, and leaves a
+    /// symbolic link in its place. Moves nothing, and returns false, unless that segment ends
+    /// before the `committed` index and `kept` sealed segments follow it. `pace` is told each
+    /// piece's length.
+    pub fn archive_one(
+        &self,
+        archive: &Path,
+        tag: &str,
+        committed: u64,
+        kept: usize,
+        mut pace: impl FnMut(u64),
+    ) -> Result<bool> {
+        let shared = &*self.shared;
+        let sealed = shared.catalog.read().sealed.clone();
+        // Segments move in order, so the links are a prefix.
+        let movable = &sealed[..sealed.len().saturating_sub(kept)];
+        let moved = movable.partition_point(|&after| shared.is_archived(after));
+        let Some(&after) = movable.get(moved) else { return Ok(false) };
+        let end = self.bounds(after.index + 1).end;
+        if end.index >= committed {
+            return Ok(false);
+        }
+        let step = |is_busy: bool| *shared.moving_since.lock() = is_busy.then(Instant::now);
+        step(true);
+        let moved = self.remove_superseded(archive, tag, end, committed).and_then(|()| {
+            self.move_to(archive, tag, after, |bytes| {
+                step(false);
+                pace(bytes);
+                step(true);
+            })
+        });
+        step(false);
+        moved.map(|()| true)
+    }
+
+    /// What the segment at `path` is called in the archive.
+    pub fn archived_name(tag: &str, path: &Path) -> OsString {
+        format!("{tag}-{}", path.file_name().unwrap_or_default().display()).into()
+    }
+
+    /// Fails while a read or a move waits too long for the archive.
+    pub fn check_archive(&self) -> Result<()> {
+        if self.shared.moving_since.lock().is_some_and(|it| it.elapsed() > STEP_PATIENCE) {
+            return Err(io::Error::other("the archive's volume takes no writes").into());
+        }
+        Ok(self.shared.far.check()?)
+    }
+
+    /// Whether the file of the segment that holds `index` is gone, or empty.
+    pub fn is_lost(&self, index: u64) -> Result<bool> {
+        let after = self.bounds(index).after;
+        self.shared.reach(after, self.priority, move |shared, _| {
+            match fs::metadata(segment::path(&shared.dir, after)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+                file => Ok(file?.len() == 0),
+            }
+        })
+    }
+
+    fn move_to(
+        &self,
+        archive: &Path,
+        tag: &str,
+        after: Position,
+        mut pace: impl FnMut(u64),
+    ) -> Result<()> {
+        let Shared { dir, disk, .. } = &*self.shared;
+        let (path, draft) = (segment::path(dir, after), archive.join(format!("{tag}.tmp")));
+        let source = segment::open_file(disk, dir, after)?;
+        let copy = disk.create(&draft, self.priority)?;
+        let size = source.size()?;
+        for offset in (0..size).step_by(COPY_BYTES as usize) {
+            let length = COPY_BYTES.min(size - offset);
+            let piece = disk.read_blocking(&source, offset, length as usize, self.priority)?;
+            copy.write_all_at(&piece, offset)?;
+            copy.sync()?;
+            pace(length);
+        }
+        let target = archive.canonicalize()?.join(Self::archived_name(tag, &path));
+        fs::rename(&draft, &target)?;
+        // The folder may be new too.
+        disk.sync_dir(archive)?;
+        disk.sync_dir(archive.join(".."))?;
+        let link = dir.join("link.tmp");
+        let _ = fs::remove_file(&link);
+        symlink(&target, &link)?;
+        disk.discard(&path, || fs::rename(&link, &path).and_then(|()| disk.sync_dir(dir)))?;
+        // An open handle would keep the old file's space.
+        self.shared.forget(after);
+        Ok(())
+    }
+
+    /// A log that was copied again is cut into segments at other places. Of the files from before
+    /// that, this removes those that begin before `end`, and whose entries the log has as committed.
+    fn remove_superseded(
+        &self,
+        archive: &Path,
+        tag: &str,
+        end: Position,
+        committed: u64,
+    ) -> Result<()> {
+        let shared = &*self.shared;
+        for file in fs::read_dir(archive)? {
+            let (path, name) = file.map(|file| (file.path(), file.file_name()))?;
+            let name = name.to_str().and_then(|name| name.strip_prefix(tag)?.strip_prefix('-'));
+            let Some(after) = name.and_then(segment::parse_name) else { continue };
+            let is_segment = shared.catalog.read().sealed.binary_search(&after).is_ok();
+            if after >= end || is_segment {
+                continue;
+            }
+            let footer =
+                Segment::read_footer(&shared.disk, &shared.disk.open(&path)?, self.priority);
+            if let Some(last) = footer?.map(|(_, shape)| shape.last())
+                && last.index <= committed
+                && shared.catalog.read().shape.contains(last)
+            {
+                fs::remove_file(&path)?;
+                tracing::info!("removed {}, whose entries the log has again", path.display());
+            }
+        }
+        Ok(())
+    }
+}

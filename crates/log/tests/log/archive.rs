@@ -1,0 +1,71 @@
+//! An archive that is shared, that holds an earlier copy of the log, or that hangs.
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use super::*;
+
+fn archive_all(subject: &Subject, archive: &TempDir, tag: &str) {
+    while subject.reader.archive_one(archive.path(), tag, u64::MAX, 1, |_| {}).unwrap() {}
+}
+
+#[test]
+fn logs_that_share_an_archive_keep_their_own_files() {
+    let (archive, own, mut other) = (TempDir::new().unwrap(), Subject::filled(), Subject::new());
+    (0..20).for_each(|_| other.append(1, &[700]));
+    archive_all(&own, &archive, "own");
+    archive_all(&other, &archive, "other");
+    for mut subject in [own, other] {
+        subject.reopen();
+        subject.check();
+    }
+}
+
+#[test]
+fn files_of_an_earlier_copy_go_once_the_log_has_their_entries_again() {
+    let (archive, lost) = (TempDir::new().unwrap(), Subject::filled());
+    let count = || fs::read_dir(archive.path()).unwrap().count();
+    archive_all(&lost, &archive, "tag");
+    let before = count();
+    // The copy is cut at other places, and its history parts from the first one's at a new term.
+    let mut copy = Subject::new();
+    copy.expected = lost.expected[..60].to_vec();
+    copy.expected[1..].chunks(7).for_each(|entries| copy.writer.append(entries).unwrap());
+    (0..12).for_each(|_| copy.append(9, &[1000; 7]));
+    archive_all(&copy, &archive, "tag");
+    copy.check();
+    let links = copy.segments().iter().filter(|path| path.is_symlink()).count();
+    let given_up = lost.reader.segments()[1..=before].iter().filter(|next| **next > 61).count();
+    assert!(given_up > 0 && given_up < before - 1, "{given_up} of {before}");
+    assert_eq!(count(), links + given_up);
+}
+
+#[test]
+fn a_hung_archive_fails_its_own_reads_at_once_and_no_others() {
+    let (archive, subject) = (TempDir::new().unwrap(), Subject::filled());
+    archive_all(&subject, &archive, "tag");
+    // Opening a pipe waits for its writer.
+    let file = subject.segments()[0].canonicalize().unwrap();
+    let (away, pipe) = (file.with_extension("away"), file.with_extension("pipe"));
+    fs::rename(&file, &away).unwrap();
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    fs::hard_link(&pipe, &file).unwrap();
+    let (sender, answers) = std::sync::mpsc::channel();
+    let reader = subject.reader.clone();
+    std::thread::spawn(move || (0..100).for_each(|_| drop(sender.send(reader.block(1)))));
+    for _ in 0..100 {
+        let answer = answers.recv_timeout(Duration::from_secs(60)).expect("the read hangs");
+        assert!(answer.unwrap_err().to_string().contains("does not answer"));
+    }
+    assert!(subject.reader.check_archive().is_err());
+    subject.reader.block(subject.reader.end().block).unwrap();
+
+    fs::rename(&away, &file).unwrap();
+    let _writer = fs::File::options().read(true).write(true).open(&pipe).unwrap();
+    let began = Instant::now();
+    while subject.reader.check_archive().is_err() {
+        assert!(began.elapsed() < Duration::from_secs(60), "the archive is never back");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    subject.check();
+}

@@ -1,0 +1,80 @@
+//! Records that are sound, and are not this log's. Also segments that have lost their footers.
+
+use super::*;
+
+/// The first segment goes back to a copy from when it ended with `dead`, which a new term replaced.
+fn with_stale_segment(dead: &[usize]) -> Subject {
+    let mut subject = Subject::new();
+    subject.append(1, &[100, 100]);
+    subject.append(1, dead);
+    let path = subject.segments().remove(0);
+    let stale = fs::read(&path).unwrap();
+    subject.expected.truncate(3);
+    subject.writer.truncate_after(3).unwrap();
+    subject.append(2, &[0, 300, 2000]);
+    (0..4).for_each(|_| subject.append(2, &[900, 900, 900]));
+    fs::write(&path, stale).unwrap();
+    subject.reopen();
+    subject
+}
+
+#[test]
+fn records_that_never_committed_are_neither_served_nor_kept() {
+    for dead in [&[300, 0][..], &[300], &[300, 0, 2000]] {
+        let subject = with_stale_segment(dead);
+        for entry in &subject.expected {
+            let found = subject.reader.entries(entry.id.index, 1);
+            assert!(found.is_err() || found.is_ok_and(|it| it[0] == *entry), "{:?}", entry.id);
+        }
+        assert!(subject.reader.verify().is_err());
+        subject.repair();
+        subject.check();
+    }
+}
+
+#[test]
+fn a_segment_that_was_sealed_over_a_dead_term_is_not_served() {
+    let mut subject = Subject::new();
+    subject.append(1, &[100, 0, 2000]);
+    subject.append(1, &[0]);
+    let path = subject.segments().remove(0);
+    let stale = fs::read(&path).unwrap();
+    subject.expected.truncate(2);
+    subject.writer.truncate_after(2).unwrap();
+    subject.append(2, &[0, 2000]);
+    (0..3).for_each(|_| subject.append(2, &[2000]));
+    fs::write(&path, stale).unwrap();
+    subject.reopen();
+    assert!(matches!(subject.reader.block(2), Err(Error::Damaged { .. })));
+    subject.repair();
+    subject.check();
+}
+
+#[test]
+fn logs_that_have_each_lost_a_footer_and_other_records_mend_each_other() {
+    let subjects = [&[100, 1500][..], &[600]].map(|places| {
+        let mut subject = Subject::filled();
+        let path = subject.segments().remove(0);
+        let footer = fs::read(&path).unwrap().len() - 12;
+        places.iter().chain([&footer]).for_each(|at| flip(&path, *at));
+        subject.reopen();
+        subject
+    });
+    for (own, peer) in [(0, 1), (1, 0), (0, 1)] {
+        let fetch = |first| subjects[peer].reader.entries(first, 1).map_err(std::io::Error::other);
+        drop(subjects[own].reader.repair(1, fetch));
+    }
+    subjects.iter().for_each(Subject::check);
+}
+
+#[test]
+fn a_bad_footer_after_a_lost_archive_does_not_end_the_start() {
+    let (mut subject, archive) = (Subject::filled(), TempDir::new().unwrap());
+    while subject.reader.archive_one(archive.path(), "tag", u64::MAX, 1, |_| {}).unwrap() {}
+    subject.reader.set_commit_mark(subject.expected.len() as u64).unwrap();
+    drop(archive);
+    let newest = subject.segments().into_iter().nth_back(1).unwrap();
+    flip(&newest, fs::read(&newest).unwrap().len() - 12);
+    subject.salvage();
+    subject.check();
+}

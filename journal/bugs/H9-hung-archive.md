@@ -1,0 +1,16 @@
+# H9: a hung archive stopped a node's other reads
+Status: fixed
+
+**Found by** the storage tester and the guards tester, both models.
+
+**How it showed.** The archive's volume stopped answering. After a few dozen calls for archived blocks, every read that memory could not answer failed, with `/health` 200 and no alarm.
+
+**Cause.** Such a read blocked a thread of the API's shared pools, with no deadline. The log also kept archived files open, and closed them under locks that its writer needs, and a
+donor's description followed links to size the log.
+
+**Fix.** Archived files are opened, read and closed only on up to eight threads of their own (`log/src/catalog/far.rs`). A caller waits 3 s, and while any read is overdue the rest fail at once.
+The patrol of links goes the same way, so it raises the alarm with no client asking, and it also reports a move that has made no step for 30 s. A repair of an archived file no longer takes the writer's lock.
+
+**Test.** `a_hung_archive_fails_its_own_reads_at_once_and_no_others`, which fails with the deadline taken out. `hung-archive` and `hung-archive-stops-all-cold-reads` exit 0, and so do their controls.
+
+**Cost.** Each read of the archive starts a thread and opens its file. A volume that takes over 3 s for one read counts as hung.
