@@ -307,7 +307,7 @@ fn import(args: &GenesisArgs, dir: &Path, signals: &StopSignals) -> Result<Genes
     };
     let genesis = ProgressLine::unless_stopped(signals, describe, work).context(INTERRUPTED)??;
     ensure!(
-        args.state.is_none() || progress.bytes_read.load(Relaxed) > 0,
+        args.state.is_none() || progress.has_accounts.load(Relaxed),
         "--state is empty: did the program that writes it fail? For no more accounts, leave it out"
     );
     let entries = HumanCount(progress.entries_written.load(Relaxed));

@@ -30,6 +30,12 @@ fn an_empty_state_makes_no_chain() {
     let devnet = Devnet::unstarted();
     let error = fails(devnet.command(&CREATE).args(["--state", "-"]).stdin(Stdio::null()));
     assert!(error.contains("--state is empty"), "{error}");
+    let blank = devnet.scratch().join("blank");
+    for text in ["\n", "\u{feff} \r\n"] {
+        std::fs::write(&blank, text).unwrap();
+        let error = fails(devnet.command(&CREATE).arg("--state").arg(&blank));
+        assert!(error.contains("--state is empty"), "{error}");
+    }
     assert!(!devnet.dir().exists());
 }
 

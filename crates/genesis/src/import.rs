@@ -46,6 +46,8 @@ pub enum StateSource {
 #[derive(Debug, Default)]
 pub struct Progress {
     pub bytes_read: AtomicU64,
+    /// Whether the state has given any account.
+    pub has_accounts: AtomicBool,
     pub entries_read: AtomicU64,
     pub entries_written: AtomicU64,
 }
@@ -88,6 +90,10 @@ fn fill(
             let mut writer = AccountWriter::new(&importer, file, progress);
             let (replaced, dump) = (&replaced, &dump);
             move |_, address, fields: &AccountFields| {
+                // Read first, so that the threads do not fight over its cache line.
+                if !progress.has_accounts.load(Relaxed) {
+                    progress.has_accounts.store(true, Relaxed);
+                }
                 if let Some(index) = defaults.iter().position(|(default, _)| *default == address) {
                     replaced[index].store(true, Relaxed);
                 }
