@@ -13,5 +13,6 @@ an earlier version has no such note, so it can be restored up to the damage, but
 
 **Tests.** `a_bad_record_costs_only_the_blocks_from_it_on` and `a_backup_that_cannot_be_written_is_verified_and_restored` in `operator/restores.rs`,
 and `damage_is_reported_and_the_next_run_mends_it`, failed on 0.3.0. The three scripts and their controls exit 0.
+`an_older_segment_is_mended_too` covers a bad record, a bad footer and a lost file in a sealed segment.
 
 **Cost.** A restore writes the log by entries, with a sync for each 16 MiB, where it copied files.

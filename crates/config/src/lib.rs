@@ -30,7 +30,7 @@ pub enum ConfigError {
     #[error("{} is in use by another process{holder}; stop it first", .dir.display())]
     InUse { dir: PathBuf, holder: String },
     #[error(
-        "{} came from `init` or `restore`, and was copied over an older node's folder, which left \
+        "{} is a new node's folder, and was copied over an older node's, which left \
          {leftovers}. Move the whole folder aside, and copy the new one again",
         .dir.display()
     )]

@@ -1,4 +1,4 @@
-//! The packing list of a new cluster's folder, which lasts until its node first starts.
+//! The packing list of a new node's folder, which lasts until its node first starts.
 //!
 //! A copy over an older node's folder replaces the files of the same name, and leaves the rest. The
 //! node would take those for its own: later segments of the log, a commit mark, a halt, a removal.

@@ -102,8 +102,9 @@ pub fn back_up(
         };
         ensure!(
             theirs == Some(hash),
-            "node {id} does not have this backup's block {}, so the cluster has gone back, and \
-             the backup may be the only copy. It is unchanged: keep it, and choose a new folder",
+            "node {id} does not have this backup's block {}. Unless it is merely behind, \
+             the cluster has gone back, and the backup may be the only copy. It is unchanged: \
+             keep it, and choose a new folder",
             at.block
         );
     }

@@ -146,6 +146,7 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
     settings.apply(&mut config);
     let credentials = authority.issue_to_newcomer(host.id)?;
     create_node(&folder.node(host.id), &config, &credentials, roster.for_testing)?;
+    folder.node(host.id).pack()?;
 
     roster.nodes.push(host.clone());
     Ok(host)

@@ -197,3 +197,33 @@ fn damage_is_reported_and_the_next_run_mends_it() {
     fs::write(&notes, fs::read_to_string(&notes).unwrap().replace("64MiB", "65MiB")).unwrap();
     assert!(fails(forewarn(["verify", "--dir"]).arg(&dir)).contains("damaged"));
 }
+
+#[test]
+fn an_older_segment_is_mended_too() {
+    let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let early = pay(&devnet, &mut wallet, 2);
+    pay(&devnet, &mut wallet, 40);
+    succeeds(&mut backup(&devnet, &[]));
+    // Cuts the log into segments, as a long one would be.
+    let (dir, disk) = (backup_dir(&devnet).join("data/log"), Disk::cached().unwrap());
+    let (mut writer, log) = forewarn_log::Log::open(&dir, disk).unwrap();
+    let entries = log.entries(2, usize::MAX).unwrap();
+    writer.truncate_after(1).unwrap();
+    writer.set_segment_bytes(1);
+    entries.chunks(10).for_each(|some| writer.append(some).unwrap());
+    let segment = log.segment_path(log.index_of_block(early + 20).unwrap());
+
+    let damages: [&dyn Fn(); 3] =
+        [&|| flip(&segment, |length| length / 2), &|| flip(&segment, |length| length - 1), &|| {
+            fs::remove_file(&segment).unwrap()
+        }];
+    for damage in damages {
+        damage();
+        fails(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
+        let error = fails(&mut restore(&devnet, &Devnet::unstarted(), &[]));
+        assert!(error.contains("restored only up to block"), "{error}");
+        assert_eq!(restored_head(&devnet, &["--to-block", &early.to_string()]), early);
+        let end = last_number(&succeeds(&mut backup(&devnet, &[])));
+        assert_eq!(restored_head(&devnet, &[]), end);
+    }
+}

@@ -75,9 +75,7 @@ fn a_restored_folder_that_is_copied_over_an_old_one_is_refused() {
 
     copy_over(&new.node_dir(0), &old.node_dir(0));
     for _ in 0..2 {
-        let mut node = Command::new("timeout");
-        node.arg("20").arg(program()).args(["node", "--dir"]).arg(old.node_dir(0));
-        let error = fails(&mut node);
+        let error = start_fails(&old.node_dir(0));
         assert!(error.contains("copied over") && error.contains("data/log/committed"), "{error}");
     }
 
@@ -100,4 +98,17 @@ fn a_node_clears_what_an_interrupted_check_left() {
     devnet.start_node(1);
     devnet.wait_until_serving(1);
     assert!(!left.exists());
+}
+
+#[test]
+fn a_newcomers_folder_that_is_copied_over_an_old_one_is_refused() {
+    let mut devnet = Devnet::start(5, &[]);
+    succeeds(&mut devnet.command(&["add-node", "--create-only", "--host", &devnet.host(5)]));
+    devnet.end_node(4, Signal::TERM);
+    copy_over(&devnet.node_dir(5), &devnet.node_dir(4));
+    assert!(start_fails(&devnet.node_dir(4)).contains("copied over"));
+}
+
+fn start_fails(folder: &Path) -> String {
+    fails(Command::new("timeout").arg("20").arg(program()).args(["node", "--dir"]).arg(folder))
 }
