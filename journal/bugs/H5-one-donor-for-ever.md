@@ -9,6 +9,6 @@ Status: fixed
 **Fix.** `donor::Turns` counts the attempts with each donor, and takes the one with the fewest. After the first attempt a search waits for every peer. A repair of the log goes on
 to the distant peers once the near ones have failed, and mending always asks all.
 
-**Tests.** `a_donor_that_fails_is_passed_over`, in `crates/cli/tests/recovery/waits.rs`, which fails on 0.3.0. Distance needs a delayed network, so only the scripts show that part. All four exit 0.
+**Tests.** `a_donor_that_fails_is_passed_over` and `distant_donors_are_asked_when_the_near_one_fails`, in `crates/cli/tests/recovery/waits.rs`. Both fail on 0.3.0. All four scripts exit 0.
 
 **Cost.** A second attempt waits up to 2 s for a hung peer. A donor still does not learn from an asker that its file is unsound: its own scrub finds that.

@@ -1,6 +1,6 @@
 # H6: a cold start waited for one member's whole copy
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the consensus tester. A member that was far behind, or had a flipped bit in its store, kept nine nodes down for as long as it copied. With its `data/` deleted, they were back in 0.3 s.
 
@@ -15,4 +15,8 @@ the store shows entries that neither the log nor `remembered` names. A node no l
 A hundred storms run with such stand-ins. Both modes of the script exit 0. The operator tester's cluster has a leader again at once. Its script still exits 1, because `clear-halt` now wants the emptied node
 stopped and named in `--emptied`. With that one step changed, payments go on.
 
-**Cost.** None. A node that alone has the newest log is still waited for, and the alarm says so.
+**Left.** A node that alone has the newest log is still waited for, and the alarm says so. After a power cut under load that is often the last leader. Letting it vote as an empty disk would
+trade a loss for the wait, since the other holders may be old. The cure is for another member to take that end from it, which needs a way to send entries without a leader.
+`a_cold_start_does_not_wait_for_a_copy_by_the_node_with_the_newest_log` is expected to fail.
+
+**Cost.** None.

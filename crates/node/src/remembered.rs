@@ -57,6 +57,11 @@ impl Remembered {
     /// For a node that has just caught up. What it remembered until now, the cluster either holds or
     /// was forced to give up.
     pub fn keep(self, log: LogReader, ledger: Ledger) {
+        // Before the node serves, so that no copy of its folder lacks the note. The first write may make
+        // the file, and only the second can then date it. A failure is met again, and reported, below.
+        for _ in 0..2 {
+            let _ = self.overwrite(log.shape().id_at(ledger.position().index), false);
+        }
         let keep = move || {
             Niceness::Upkeep.set();
             let (mut sync_at, mut has_warned) = (Instant::now(), false);

@@ -138,19 +138,9 @@ impl Site {
                             begin_copying();
                         }
                         let applied = survey.applied();
-                        let before = reader.shape().id_at(applied);
-                        // The log may be an old one whose dead end reaches the store, so only its
-                        // commit mark is believed. If the cluster's log has the same entry, the
-                        // store is of another history, and is kept for the operator.
-                        let is_replaced = || !reader.shape().contains(before);
-                        let copy = |mut donor| log::copy(&mut donor, &mut writer, &reader, 0, drop);
-                        let mut outcome = turns.take(self, applied, copy);
-                        if !is_replaced() {
-                            outcome = mender.reach_store(&mut writer, applied);
-                        }
-                        match outcome {
-                            _ if is_replaced() => Ok(()),
-                            Ok(()) => Err(error.into()),
+                        match self.replace_end(&mender, &mut turns, &mut writer, &reader, applied) {
+                            Ok(true) => Ok(()),
+                            Ok(false) => Err(error.into()),
                             Err(cause) => Err(cause.context(error)),
                         }
                     }
@@ -167,6 +157,27 @@ impl Site {
                 Err(error) => self.wait_out(&error, &reader),
             }
         }
+    }
+
+    /// For a log that is not the store's. It may be an old one whose dead end reaches the store, so only
+    /// its commit mark is believed. False if the cluster has the same entry at `applied`: the store is
+    /// then of another history, and is kept for the operator.
+    fn replace_end(
+        &self,
+        mender: &Mender,
+        turns: &mut Turns,
+        writer: &mut LogWriter,
+        reader: &LogReader,
+        applied: u64,
+    ) -> Result<bool> {
+        let before = reader.shape().id_at(applied);
+        let is_replaced = || !reader.shape().contains(before);
+        // In a stopped cluster no donor may have committed that far, so a failure here ends nothing.
+        let _ = turns.take(self, applied, |mut it| log::copy(&mut it, writer, reader, 0, drop));
+        if !is_replaced() {
+            mender.reach_store(writer, applied)?;
+        }
+        Ok(is_replaced())
     }
 
     /// Repeats `attempt` while the disk is full or failing.

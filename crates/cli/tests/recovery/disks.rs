@@ -21,6 +21,15 @@ impl Cluster {
         fs::read_to_string(self.nodes.node_dir(id).join("node.log")).unwrap()
     }
 
+    /// Waits until node `id` either serves, or has an alarm with these words.
+    pub fn starts_without(&self, id: u8, words: &str) -> bool {
+        eventually("it starts, or says why not", || {
+            let status = self.nodes.client(id).try_call("forewarn_status", json!([])).ok()?;
+            let waits = status["alarm"].as_str().is_some_and(|alarm| alarm.contains(words));
+            (waits || status["role"] != "recovering").then_some(!waits)
+        })
+    }
+
     /// The index of the entry that gave the `nth` receipt.
     pub fn index_of(&self, id: u8, nth: usize) -> u64 {
         let number = self.receipts[nth]["blockNumber"].as_str().unwrap();

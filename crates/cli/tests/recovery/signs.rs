@@ -63,18 +63,11 @@ impl Cluster {
         fs::remove_dir_all(self.nodes.node_dir(id)).unwrap();
         fs::rename(self.saved(id), self.nodes.node_dir(id)).unwrap();
     }
-
-    /// A note has its file's age from the second time that it is written.
-    fn start_with_dated_notes() -> Self {
-        let mut cluster = Self::start(5);
-        (0..2).for_each(|_| cluster.pay(1));
-        cluster
-    }
 }
 
 #[test]
 fn folders_from_copies_and_an_empty_disk_that_make_a_majority_wait() {
-    let mut cluster = Cluster::start_with_dated_notes();
+    let mut cluster = Cluster::start(5);
     cluster.kill(0..5);
     (0..2).for_each(|id| cluster.copy_folder(id));
     cluster.run(0..5);
@@ -92,7 +85,7 @@ fn folders_from_copies_and_an_empty_disk_that_make_a_majority_wait() {
 
 #[test]
 fn a_cluster_starts_by_itself_when_a_minority_of_its_folders_or_all_have_been_moved() {
-    let mut cluster = Cluster::start_with_dated_notes();
+    let mut cluster = Cluster::start(5);
     for moved in [0..2, 2..4, 0..5] {
         cluster.kill(0..5);
         moved.for_each(|id| {
@@ -101,7 +94,6 @@ fn a_cluster_starts_by_itself_when_a_minority_of_its_folders_or_all_have_been_mo
         });
         cluster.run(0..5);
         cluster.check();
-        cluster.pay(1);
     }
 }
 
@@ -110,7 +102,7 @@ fn a_cluster_starts_by_itself_when_a_minority_of_its_folders_or_all_have_been_mo
 #[test]
 #[should_panic(expected = "known bug L18")]
 fn snapshots_and_an_empty_disk_that_make_a_majority_wait() {
-    let mut cluster = Cluster::start_with_dated_notes();
+    let mut cluster = Cluster::start(5);
     let notes = [0, 1].map(|id| fs::read(cluster.note(id)).unwrap());
     (0..2).for_each(|id| cluster.save(id));
     cluster.kill(3..5);
@@ -123,10 +115,6 @@ fn snapshots_and_an_empty_disk_that_make_a_majority_wait() {
     fs::remove_dir_all(cluster.data(2)).unwrap();
     fs::remove_file(cluster.note(2)).unwrap();
     cluster.run(0..5);
-    let has_started = eventually("it starts, or says why not", || {
-        let status = cluster.nodes.client(4).try_call("forewarn_status", json!([])).ok()?;
-        let waits = status["alarm"].as_str().is_some_and(|alarm| alarm.contains(LOST));
-        (waits || status["role"] != "recovering").then_some(!waits)
-    });
+    let has_started = cluster.starts_without(4, LOST);
     assert!(!has_started, "known bug L18: the cluster started without receipted blocks");
 }

@@ -1,5 +1,11 @@
 //! Within the tolerated faults, a node and its cluster come back by themselves.
 
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+
 use super::*;
 
 #[test]
@@ -15,6 +21,53 @@ fn a_donor_that_fails_is_passed_over() {
     fs::remove_file(cluster.data(1).join("store/manifest")).unwrap();
     cluster.run([1]);
     cluster.await_alarm(1, "the members [4] do not answer");
+    cluster.run([4]);
+    cluster.check();
+}
+
+/// Puts a stopped node's peer port behind a relay, which delays the connections that open while
+/// `delay_ms` is set.
+fn move_away(cluster: &Cluster, id: u8, delay_ms: Arc<AtomicU64>) {
+    let folder = NodeFolder::new(cluster.nodes.node_dir(id));
+    let mut config = folder.load_config().unwrap();
+    let relay = TcpListener::bind(&config.listen.peers).unwrap();
+    config.listen.peers = cluster.nodes.host(id + 10);
+    folder.save_config(&config).unwrap();
+    let carry = |mut from: TcpStream, mut to: TcpStream, delay| {
+        let mut buffer = vec![0; 1 << 20];
+        while let Ok(count @ 1..) = from.read(&mut buffer) {
+            thread::sleep(delay);
+            if to.write_all(&buffer[..count]).is_err() {
+                break;
+            }
+        }
+        let _ = to.shutdown(Shutdown::Both);
+    };
+    thread::spawn(move || {
+        for near in relay.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(&config.listen.peers) else { continue };
+            let delay = Duration::from_millis(delay_ms.load(Ordering::Relaxed));
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                to.set_nodelay(true).unwrap();
+                thread::spawn(move || carry(from, to, delay));
+            }
+        }
+    });
+}
+
+#[test]
+fn distant_donors_are_asked_when_the_near_one_fails() {
+    let mut cluster = Cluster::create(5);
+    let delay_ms = Arc::new(AtomicU64::new(0));
+    (0..3).for_each(|id| move_away(&cluster, id, delay_ms.clone()));
+    cluster.run(0..5);
+    cluster.check();
+    cluster.pay(3);
+    cluster.kill([4]);
+    fs::remove_dir_all(cluster.data(4)).unwrap();
+    fs::write(cluster.data(3).join("offers"), "").unwrap();
+    delay_ms.store(80, Ordering::Relaxed);
     cluster.run([4]);
     cluster.check();
 }
@@ -182,4 +235,21 @@ fn a_lost_log_waits_for_members_that_only_the_best_log_names() {
     cluster.await_alarm(4, "the members [5, 6] do not answer");
     cluster.run(5..7);
     cluster.check();
+}
+
+/// Another member could take that entry from it, and lead.
+#[test]
+#[should_panic(expected = "known bug H6")]
+fn a_cold_start_does_not_wait_for_a_copy_by_the_node_with_the_newest_log() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(3);
+    cluster.kill(0..5);
+    let id = (0..5).max_by_key(|&id| cluster.log(id).shape().last()).unwrap();
+    let last = cluster.log(id).shape().last();
+    let newest = Entry { id: LogId { index: last.index + 1, ..last }, payload: Payload::Blank };
+    cluster.writer(id).append(&[newest]).unwrap();
+    fs::remove_file(cluster.data(id).join("store/manifest")).unwrap();
+    fs::write(cluster.data(id).join("rejoin"), "").unwrap();
+    cluster.run(0..5);
+    assert!(cluster.starts_without((id + 1) % 5, "has the newest log"), "known bug H6: it waits");
 }
