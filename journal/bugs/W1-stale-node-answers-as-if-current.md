@@ -14,10 +14,13 @@ And `/health` counted missing entries, of which an idle chain makes one a second
 - `null` for a transaction, a block's hash or a block's number is said only by a node that has caught up. Otherwise the read fails with -32002 within 5 s.
   What is found is final, so the search now comes first, and an old transaction no longer costs a question to the leader.
 - `export` takes its end from `pending`, unless `--to` names a block that the node has.
-- `/health` fails once the node has lacked a block and applied none for 2 s. HAProxy then moves the waiting read to another node, before its 5 s are over.
+- `/health` fails once the node has not applied what it knew to be committed 2 s ago. HAProxy then moves the waiting read to another node. If the read's 5 s end first, and its request has done nothing, HTTP 503 moves it.
 
 Balances, slots, calls and blocks at `latest` still fall back. Making them strict too would leave a cluster without a leader unreadable at the default tag, and
 none of them is what a library signs with.
+
+**The first fix caused a bug**, which the answers tester found. It judged only whether the head moved. A follower whose syncs took 2.5 s stayed in the balancer, and failed the look-ups of receipts, at which libraries
+throw where they had polled on. Hence the rule by age, and the 503; the tests are `stale::a_node_that_applies_every_block_late_…` and `balancer::a_node_that_is_behind_…`, both seen to fail.
 
 **Tests**, each seen to fail first: `stale::what_decides_a_payment_or_ends_a_search_is_current_or_an_error` and `stale::a_node_that_stops_applying_…` in `crates/rpc/tests/api`;
 `an_export_ends_at_the_chains_newest_block_or_fails`; and web3.js and `cast` themselves in `tests/clients/faults.test.mjs`. The first `cast` test proved nothing: `cast` fails only

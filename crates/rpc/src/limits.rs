@@ -79,5 +79,5 @@ pub(crate) const FEED_SILENCE_MAX: Duration = Duration::from_secs(10);
 /// Committed entries that a node may have left to apply and still call itself healthy: a second
 /// or so of a busy chain.
 pub(crate) const HEALTHY_LAG_MAX: u64 = 250;
-/// And for how long it may apply none of them. A balancer then takes it out within [`PENDING_WAIT`].
-pub(crate) const APPLY_STALL_MAX: Duration = Duration::from_secs(2);
+/// And how late it may apply them. A balancer then takes it out within [`PENDING_WAIT`].
+pub(crate) const APPLY_DELAY_MAX: Duration = Duration::from_secs(2);

@@ -56,7 +56,7 @@ impl ReplyWriter {
         if self.text.len() > 0 {
             self.parts.push(with_kept(self.text.0, kept));
         }
-        Reply { parts: self.parts, awaiting: Vec::new() }
+        Reply { parts: self.parts, ..Reply::default() }
     }
 }
 
@@ -81,15 +81,13 @@ pub(crate) struct Reply {
     parts: SmallVec<[Bytes; 1]>,
     /// To be told once its last byte has been written.
     pub awaiting: Vec<oneshot::Sender<()>>,
+    /// The request has done nothing, and another node may answer it better.
+    pub is_for_another: bool,
 }
 
 impl Reply {
     pub fn of(bytes: impl Into<Bytes>) -> Self {
-        Self { parts: SmallVec::from_buf([bytes.into()]), awaiting: Vec::new() }
-    }
-
-    pub fn awaited_by(self, awaiting: Vec<oneshot::Sender<()>>) -> Self {
-        Self { awaiting, ..self }
+        Self { parts: SmallVec::from_buf([bytes.into()]), ..Self::default() }
     }
 
     /// The reply to a request that could not be split into calls.

@@ -1,6 +1,7 @@
 //! The chain as one request sees it: the block that its tags name, and how long it waits for more.
 
 use std::fmt::{self, Display, Formatter};
+use std::sync::atomic::Ordering::Relaxed;
 
 use alloy_eips::{BlockId, BlockNumberOrTag, RpcBlockHash};
 use alloy_primitives::B256;
@@ -50,7 +51,13 @@ impl Request<'_> {
     }
 
     async fn is_current(&self) -> bool {
-        timeout_at(self.deadline, self.catch_up()).await == Ok(true)
+        self.in_time(self.catch_up()).await
+    }
+
+    async fn in_time(&self, wait: impl Future<Output = bool>) -> bool {
+        let has_ended = timeout_at(self.deadline, wait).await == Ok(true);
+        self.is_behind.fetch_or(!has_ended, Relaxed);
+        has_ended
     }
 
     /// Only a node that is current may say that `what` does not exist. True if it has got more
@@ -66,8 +73,8 @@ impl Request<'_> {
     /// A call is answered at the commit, before this node applies the block. To read from before that
     /// would deny the node's own receipt.
     async fn reach_answered(&self, number: u64) -> Result<()> {
-        let has_it = self.ledger()?.head_number() >= number
-            || timeout_at(self.deadline, self.reach(number)).await == Ok(true);
+        let has_it =
+            self.ledger()?.head_number() >= number || self.in_time(self.reach(number)).await;
         has_it.then_some(()).ok_or_else(behind_answers)
     }
 

@@ -6,6 +6,7 @@
 mod chain;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use forewarn_ledger::Ledger;
@@ -59,6 +60,8 @@ pub(crate) struct Request<'a> {
     strict: bool,
     /// When the waits for that end.
     deadline: tokio::time::Instant,
+    /// Whether one of them has ended in vain.
+    is_behind: AtomicBool,
     held: Mutex<Held>,
 }
 
@@ -85,6 +88,7 @@ impl<'a> Request<'a> {
             caught_up: OnceCell::new(),
             strict: false,
             deadline: tokio::time::Instant::now() + PENDING_WAIT,
+            is_behind: AtomicBool::new(false),
             held: Mutex::new(Held { hold, results: 0, aside: None, awaiting: Vec::new() }),
         }
     }
@@ -125,7 +129,12 @@ impl<'a> Request<'a> {
         };
         let mut held = self.held.into_inner();
         let awaiting = std::mem::take(&mut held.awaiting);
-        writer.finish(held).awaited_by(awaiting)
+        let has_done_nothing = || awaiting.is_empty() && !calls.iter().any(Call::pays);
+        let is_for_another =
+            self.ledger.is_err() || self.is_behind.into_inner() && has_done_nothing();
+        let mut reply = writer.finish(held);
+        (reply.awaiting, reply.is_for_another) = (awaiting, is_for_another);
+        reply
     }
 
     /// `sent` is told once the whole reply has been written, and dropped if it never is.

@@ -1,5 +1,7 @@
 //! Whether a load balancer should send its clients to this node.
 
+use std::collections::VecDeque;
+use std::iter::from_fn;
 use std::mem::take;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,14 +12,14 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::Server;
-use crate::limits::{APPLY_STALL_MAX, FEED_SILENCE_MAX, HEALTHY_LAG_MAX};
+use crate::limits::{APPLY_DELAY_MAX, FEED_SILENCE_MAX, HEALTHY_LAG_MAX};
 use crate::{Role, Status};
 
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Progress {
-    is_stalled: AtomicBool,
+    is_late: AtomicBool,
     /// Cancelled, and replaced, to send the open WebSockets elsewhere.
     eviction: Mutex<CancellationToken>,
 }
@@ -37,24 +39,33 @@ impl Server {
             Status { role: Role::Recovering, .. } => "recovering".into(),
             Status { leader: None, .. } => "no leader is known".into(),
             Status { lag, .. } if *lag > HEALTHY_LAG_MAX => format!("{lag} entries behind"),
-            _ if self.progress.is_stalled.load(Relaxed) => "it has stopped applying blocks".into(),
+            _ if self.progress.is_late.load(Relaxed) => {
+                "it applies blocks late, or not at all".into()
+            }
             Status { is_starved: true, .. } => "too slow: this machine lacks CPU time".into(),
             _ => return None,
         })
     }
 
-    /// Never returns. On a quiet chain a node can be stuck for minutes and lack few blocks. And a
+    /// Never returns. On a quiet chain a node can be minutes behind and lack few blocks. And a
     /// balancer may leave a WebSocket on a node that it has taken out.
     pub(super) async fn watch_progress(&self) {
-        let (mut head, mut applied, mut served) = (0, Instant::now(), Instant::now());
+        let (mut head, mut served) = (0, Instant::now());
+        // About the block that was known to be committed at each look, since nothing was last lacking.
+        let mut known = VecDeque::new();
         loop {
             sleep(LOOK_PERIOD).await;
             let (status, now) = (self.api.backend.status(), Instant::now());
             let has_moved = std::mem::replace(&mut head, status.head) != status.head;
-            if has_moved || status.lag == 0 {
-                applied = now;
+            match status.lag {
+                0 => known.clear(),
+                lag => known.push_back((now, head + lag)),
             }
-            self.progress.is_stalled.store(now - applied > APPLY_STALL_MAX, Relaxed);
+            let due = from_fn(|| known.pop_front_if(|(at, _)| now - *at >= APPLY_DELAY_MAX)).last();
+            // Looks are not evenly spaced, so one may find nothing newly due.
+            if due.is_some() || known.is_empty() {
+                self.progress.is_late.store(due.is_some_and(|(_, block)| head < block), Relaxed);
+            }
             if has_moved || self.problem(&status).is_none() {
                 served = now;
             } else if now - served > FEED_SILENCE_MAX {

@@ -34,12 +34,13 @@ impl Server {
             Target::Post(attempt) => {
                 let mut request = Request::new(&self.api, Origin::Http(seat), hold, arrived);
                 request.attempt = attempt;
+                let reply = request.reply(&body).await;
                 // A balancer takes a while to notice. Its client may be asking after a payment.
-                let status = match attempt.request.is_some() && request.ledger().is_err() {
+                let status = match attempt.request.is_some() && reply.is_for_another {
                     true => StatusCode::SERVICE_UNAVAILABLE,
                     false => StatusCode::OK,
                 };
-                Response::new(status, JSON, request.reply(&body).await)
+                Response::new(status, JSON, reply)
             }
             Target::Encoded => {
                 let error = Error::invalid_request("content-encoding is not supported");

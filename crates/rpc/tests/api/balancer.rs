@@ -3,6 +3,7 @@
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::SubmitError::{Refused, Unavailable};
 use forewarn_types::Refusal;
+use futures::future::join_all;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Node, assert_error, call, hex};
@@ -58,4 +59,22 @@ async fn a_recovering_node_hands_a_request_back_to_a_balancer_that_will_try_anot
         assert_eq!((status, &reply["error"]["code"]), (503, &json!(code)));
     }
     assert_eq!(cluster.script().last_timeout, None);
+}
+
+#[tokio::test]
+async fn a_node_that_is_behind_hands_back_a_request_only_if_it_has_done_nothing() {
+    let cluster = Cluster::start(2).await;
+    let (node, mut wallet) = (&cluster.nodes[1], Wallet::new(0));
+    cluster.hold(1, true);
+    let hash = cluster.commit([wallet.register(1, 1)]).transactions[0].hash;
+    let receipt = call(1, "eth_getTransactionReceipt", json!([hash]));
+    let send = call(2, "eth_sendRawTransaction", json!([hex(wallet.register(1, 2))]));
+    let bodies = [
+        json!([receipt, call(2, "eth_chainId", json!([]))]),
+        call(1, "eth_getTransactionCount", json!([wallet.address])),
+        json!([receipt, send]),
+        call(1, "forewarn_report", json!([9])),
+    ];
+    let replies = join_all(bodies.iter().map(|body| balanced(node, "a", "first", body))).await;
+    assert_eq!(Vec::from_iter(replies.iter().map(|reply| reply.0)), [503, 503, 200, 200]);
 }

@@ -94,7 +94,7 @@ async fn a_node_that_stops_applying_blocks_fails_its_health_check_and_then_close
     cluster.script().lag = 1;
     eventually(async || node.get("/health").await.status() == 503).await;
     let health: Value = node.get("/health").await.json().await.unwrap();
-    assert_eq!(health["problem"], "it has stopped applying blocks");
+    assert_eq!(health["problem"], "it applies blocks late, or not at all");
     assert_eq!(socket.close_code().await, CloseCode::Again);
 
     cluster.script().lag = 0;
@@ -122,4 +122,17 @@ async fn the_reads_beside_a_payment_are_answered_by_a_node_that_cannot_apply_it(
 
     cluster.script().recovering = true;
     assert_eq!(node.ask("eth_chainId", json!([])).await, replies[2]["result"]);
+}
+
+#[tokio::test]
+async fn a_node_that_applies_every_block_late_fails_its_health_check_throughout() {
+    let cluster = Cluster::start(1).await;
+    // One block in each step, and always a hundred behind.
+    cluster.script().lag = 100;
+    for step in 0..20 {
+        cluster.commit([]);
+        sleep(Duration::from_millis(250)).await;
+        let status = cluster.nodes[0].get("/health").await.status();
+        assert!(step < 14 || status == 503, "healthy at step {step}");
+    }
 }
