@@ -291,6 +291,8 @@ pub(crate) struct Precompiles {
     pub all: EthPrecompiles,
     /// What the call that is about to begin gave, when it was tried with less gas.
     pub tried: Option<PrecompileOutput>,
+    /// The price of those that it has computed, and that could be digests.
+    pub gas: u64,
 }
 
 impl Precompiles {
@@ -299,12 +301,16 @@ impl Precompiles {
         context: &mut Context<V>,
         call: &CallInputs,
     ) -> Result<Option<InterpreterResult>, String> {
-        match self.tried.take() {
-            Some(output) => {
-                Ok(Some(precompile_output_to_interpreter_result(output, call.gas_limit)))
-            }
-            None => self.all.run(context, call),
+        let result = match self.tried.take() {
+            Some(output) => Some(precompile_output_to_interpreter_result(output, call.gas_limit)),
+            None => self.all.run(context, call)?,
+        };
+        if let Some(InterpreterResult { result: InstructionResult::Return, gas, .. }) = &result
+            && function(&call.bytecode_address).is_some()
+        {
+            self.gas += gas.total_gas_spent();
         }
+        Ok(result)
     }
 }
 

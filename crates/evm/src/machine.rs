@@ -84,7 +84,7 @@ impl Machine {
     /// revm, and nothing else.
     pub fn new(spec: &ChainSpec) -> Self {
         let evm = new_evm(spec, &BlockEnv::default(), LentView::default(), ());
-        let precompiles = Precompiles { all: evm.precompiles.clone(), tried: None };
+        let precompiles = Precompiles { all: evm.precompiles.clone(), tried: None, gas: 0 };
         let evm = evm.with_precompiles(precompiles);
         Self { evm: Box::new(evm), handler: Watchful::default() }
     }
@@ -137,6 +137,11 @@ impl Machine {
         self.handler.used_coinbase.get()
     }
 
+    /// The price of the precompiles that the last transaction computed.
+    pub(crate) fn precompile_gas(&self) -> u64 {
+        self.evm.precompiles.gas
+    }
+
     /// Everything that a contract can ask about its block, for test suites that dictate what our
     /// chains keep constant. Each execution sets only the number and the timestamp.
     pub fn block_mut(&mut self) -> &mut context::BlockEnv {
@@ -153,6 +158,7 @@ impl Machine {
         checks: Checks,
     ) -> Result<Executed, Failure> {
         self.handler.supervised = view.time_left().is_some();
+        self.evm.precompiles.gas = 0;
         let context = &mut self.evm.ctx;
         context.block.number = U256::from(env.number);
         context.block.timestamp = U256::from(env.timestamp);

@@ -26,6 +26,8 @@ pub struct Rehearsal {
     reads: Vec<(Key, Value)>,
     /// The read of the coinbase, if that was only to pay it.
     payment: Option<usize>,
+    /// The price of the precompiles that it computed.
+    pub precompile_gas: u64,
     /// Taken by the first check.
     executed: Option<Executed>,
 }
@@ -69,7 +71,8 @@ impl Rehearser {
         let payment = reads.iter().rposition(|(key, _)| *key == self.coinbase);
         let payment = payment.filter(|_| !self.machine.used_coinbase());
         let timestamp = asked_time.then_some(timestamp);
-        Some(Rehearsal { timestamp, reads, payment, executed: Some(executed) })
+        let precompile_gas = self.machine.precompile_gas();
+        Some(Rehearsal { timestamp, reads, payment, precompile_gas, executed: Some(executed) })
     }
 }
 

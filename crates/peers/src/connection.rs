@@ -127,8 +127,13 @@ impl Connection {
 
     /// The next message, however many keepalives come first.
     pub fn receive(&mut self) -> io::Result<Bytes> {
+        self.receive_within(MESSAGE_BYTES_MAX)
+    }
+
+    /// A longer one is not read, and fails with [`ErrorKind::FileTooLarge`].
+    pub(crate) fn receive_within(&mut self, bytes_max: usize) -> io::Result<Bytes> {
         loop {
-            if let Some(message) = self.receive_frame(MESSAGE_BYTES_MAX)? {
+            if let Some(message) = self.receive_frame(bytes_max)? {
                 return Ok(message);
             }
         }
@@ -158,7 +163,8 @@ impl Connection {
             KEEPALIVE => return Ok(None),
             length if length as usize <= bytes_max => length as usize,
             length => {
-                return Err(io::Error::other(format!("a frame of {length} bytes is too long")));
+                let why = format!("a frame of {length} bytes is too long");
+                return Err(io::Error::new(ErrorKind::FileTooLarge, why));
             }
         };
         let mut message = Vec::with_capacity(length);

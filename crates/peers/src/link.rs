@@ -29,6 +29,10 @@ const BATCH_MESSAGES_MAX: usize = 256;
 /// limit of the whole cluster (journal/relaying.md).
 const AT_ONCE_BYTES_MAX: usize = 8 << 10;
 const _: () = assert!(AT_ONCE_BYTES_MAX < WRITE_BUFFER_BYTES / 2);
+/// Twice what a gateway sends at most. Its hints may be hostile.
+const GATEWAY_BYTES_MAX: usize = 8 << 20;
+/// Nothing more is read for so long from a peer that sends a longer one, or it could send them without end.
+const TOO_LONG_PAUSE: Duration = Duration::from_secs(1);
 /// A message this soon after the last is part of a burst, which the link's thread writes in batches.
 const BURST_GAP: Duration = Duration::from_micros(100);
 
@@ -146,11 +150,17 @@ impl Link {
         // The peer's first frame shows that its end takes messages, so the answers to whatever
         // the handler now sends again will not be dropped.
         let mut result = connection.receive_frame(0).map(|_| self.reset());
+        let is_gateway = self.channel == Channel::Gateway;
+        let bytes_max = if is_gateway { GATEWAY_BYTES_MAX } else { MESSAGE_BYTES_MAX };
         while result.is_ok() {
-            result = connection.receive().map(|message| {
+            result = connection.receive_within(bytes_max).map(|message| {
                 (self.handler)(self.peer, Incoming::Message(message));
             });
             connection.delay_acknowledgements();
+        }
+        if let Some(error) = result.err().filter(|it| it.kind() == io::ErrorKind::FileTooLarge) {
+            tracing::warn!(peer = self.peer, channel = ?self.channel, "{error}");
+            std::thread::sleep(TOO_LONG_PAUSE);
         }
         {
             let mut state = self.state.lock();

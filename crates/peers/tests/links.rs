@@ -92,6 +92,19 @@ fn messages_of_any_size_arrive_whole_and_in_order() {
     messages.iter().for_each(|message| assert!(b.message() == message));
 }
 
+#[test]
+fn a_gateway_message_over_the_limit_is_not_read_and_its_sender_must_wait() {
+    let (a, b, _) = Node::pair();
+    let began = Instant::now();
+    assert!(a.peers.send(1, CHANNEL, vec![0; 9 << 20].into()));
+    let first = eventually(|| {
+        a.peers.send(1, CHANNEL, Bytes::from_static(b"next"));
+        b.inbox.try_iter().find(|incoming| *incoming != Incoming::LinkReset)
+    });
+    assert!(first == Incoming::Message(Bytes::from_static(b"next")));
+    assert!(began.elapsed() >= Duration::from_secs(1));
+}
+
 /// Small messages with pauses are written by their sender, until the kernel takes only part of one.
 #[test]
 fn a_sender_never_waits_for_a_reader_and_loses_nothing_to_a_full_socket() {

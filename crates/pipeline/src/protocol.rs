@@ -12,12 +12,16 @@ use alloy_primitives::Address;
 use bytes::Bytes;
 use forewarn_evm::Inputs;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
-use forewarn_types::{Key, Proof, Refusal, Witnesses};
+use forewarn_types::{Key, NodeId, Proof, Refusal, Witnesses};
 
 use crate::cost::{Cost, Function};
 
 /// Keys in one hint: all that a transaction's gas can pay for.
 pub const HINT_KEYS_MAX: usize = 8192;
+/// A follower leaves out the witnesses beyond this, so that no message is over 4 MiB.
+pub const HINT_WITNESS_BYTES_MAX: usize = 3 << 19;
+/// Of each kind in one message. Decoded, one can take a hundred times its bytes.
+pub const ITEMS_MAX: usize = 4096;
 /// A follower's allowance is in keys, and this much of a precompile's price counts as one.
 pub const GAS_PER_KEY: u32 = 500;
 
@@ -66,6 +70,8 @@ pub struct Hint {
     pub inputs: Inputs,
     /// Of the values that the follower read from its disk, if the leader can check them.
     pub witnesses: Witnesses,
+    /// Not sent: the leader notes whose link it came on.
+    pub maker: Option<NodeId>,
 }
 
 impl Hint {
@@ -242,6 +248,7 @@ impl Wire for Hint {
                 gas: reader.varint()?.try_into().map_err(|_| DecodeError("too much gas"))?,
             },
             witnesses: reader.read()?,
+            maker: None,
         })
     }
 }
@@ -337,7 +344,10 @@ fn put_ticketed<T: Wire>(out: &mut Vec<u8>, items: &[(u64, T)]) {
 }
 
 fn read_ticketed<T: Wire>(reader: &mut Reader) -> Result<Vec<(u64, T)>, DecodeError> {
-    (0..reader.count()?).map(|_| Ok((reader.varint()?, reader.read()?))).collect()
+    let count = Some(reader.count()?).filter(|count| *count <= ITEMS_MAX);
+    (0..count.ok_or(DecodeError("a list is too long"))?)
+        .map(|_| Ok((reader.varint()?, reader.read()?)))
+        .collect()
 }
 
 impl Wire for Message {
@@ -378,10 +388,10 @@ impl Wire for Message {
             0 => Self::Upward(Upward {
                 round: reader.read()?,
                 sequence: reader.varint()?,
-                forwards: reader.read()?,
+                forwards: reader.list(ITEMS_MAX)?,
                 hints: read_ticketed(reader)?,
-                stranded: reader.read()?,
-                recalls: reader.read()?,
+                stranded: reader.list(ITEMS_MAX)?,
+                recalls: reader.list(ITEMS_MAX)?,
             }),
             1 => Self::Downward(Downward {
                 term: reader.varint()?,

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use alloy_primitives::Address;
 use foldhash::HashMap;
+use forewarn_types::NodeId;
 
 /// Each transaction must leave room for so many of its size, so the largest are turned away first.
 const SPARE_FACTOR: usize = 256;
@@ -19,6 +20,38 @@ const COUNT_LIFETIME: Duration = Duration::from_millis(250);
 /// Whether `more` bytes may join `used`, with nobody giving way.
 pub(crate) fn has_room(used: usize, more: usize, bytes_max: usize) -> bool {
     used + SPARE_FACTOR * more <= bytes_max
+}
+
+/// Bytes that are shared among nodes. Each may hold no more than is left free, so none can shut the others out.
+pub(crate) struct Shares {
+    total: usize,
+    by_node: Box<[usize]>,
+}
+
+impl Default for Shares {
+    fn default() -> Self {
+        Self { total: 0, by_node: vec![0; usize::from(NodeId::MAX) + 1].into() }
+    }
+}
+
+impl Shares {
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
+    pub fn has_room(&self, node: NodeId, more: usize, bytes_max: usize) -> bool {
+        self.total + self.by_node[usize::from(node)] + 2 * more <= bytes_max
+    }
+
+    pub fn add(&mut self, node: NodeId, bytes: usize) {
+        self.total += bytes;
+        self.by_node[usize::from(node)] += bytes;
+    }
+
+    pub fn remove(&mut self, node: NodeId, bytes: usize) {
+        self.total -= bytes;
+        self.by_node[usize::from(node)] -= bytes;
+    }
 }
 
 /// A transaction that has room, or wants it.

@@ -1,5 +1,8 @@
 //! Gets many values at once for one worker, which keeps them.
 
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::Relaxed;
+
 use forewarn_disk::Priority;
 use forewarn_store::{Ask, Found, Salt, Store};
 use forewarn_types::{Key, Value, Witness, Witnesses, prefetch};
@@ -24,6 +27,11 @@ pub struct Want<'a> {
     pub testify: Option<u8>,
 }
 
+impl Want<'_> {
+    /// One chance to have a witness fail. See [`Reader::read_within`].
+    pub const TRY: i32 = 1 << 10;
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
     /// The cache, or the store's write buffers and filters.
@@ -39,7 +47,7 @@ pub struct Loaded {
     pub source: Source,
     /// Made because of [`Want::testify`].
     pub witness: Option<Witness>,
-    /// A witness failed, and the disk was read instead. It is forged, or its bucket was written on the way.
+    /// A witness failed, and the store was asked instead. It is forged, or its bucket was written on the way.
     pub doubted: bool,
 }
 
@@ -125,7 +133,18 @@ impl<B: Backing> Reader<B> {
 
     /// Never blocks. Answers what it can at once, in any order, and leaves the rest to
     /// [`Self::poll`].
-    pub fn read(&mut self, wants: &[Want], mut done: impl FnMut(Loaded)) {
+    pub fn read(&mut self, wants: &[Want], done: impl FnMut(Loaded)) {
+        self.read_within(wants, |_| None, done);
+    }
+
+    /// The same, where `tries` gives for a want's token how many more of its maker's witnesses may
+    /// fail, in parts of [`Want::TRY`]. They are checked a few at a time, and only while it has one.
+    pub fn read_within<'t>(
+        &mut self,
+        wants: &[Want],
+        tries: impl Fn(u64) -> Option<&'t AtomicI32>,
+        mut done: impl FnMut(Loaded),
+    ) {
         let mut tally = Usage::default();
         self.look_in_cache(wants, &mut tally, &mut done);
         if let Some(errands) = &mut self.errands
@@ -136,7 +155,7 @@ impl<B: Backing> Reader<B> {
         }
         if !self.misses.is_empty() {
             let places = self.salt.places(self.misses.iter().map(|miss| &wants[miss.at].key));
-            self.hear_witnesses(wants, &places, &mut tally, &mut done);
+            self.hear_witnesses(wants, &places, tries, &mut tally, &mut done);
             self.ask_store(wants, &places, &mut tally, &mut done);
         }
         self.state.0.totals.add(tally);
@@ -165,10 +184,11 @@ impl<B: Backing> Reader<B> {
         }
     }
 
-    fn hear_witnesses(
+    fn hear_witnesses<'t>(
         &mut self,
         wants: &[Want],
         places: &[u64],
+        tries: impl Fn(u64) -> Option<&'t AtomicI32>,
         tally: &mut Usage,
         done: &mut impl FnMut(Loaded),
     ) {
@@ -176,7 +196,12 @@ impl<B: Backing> Reader<B> {
             return;
         }
         let state = &self.state;
-        let body = |miss: &Miss, place| wants[miss.at].witnesses.find(place);
+        let body = |miss: &Miss, place| {
+            let Want { witnesses, token, .. } = wants[miss.at];
+            witnesses
+                .find(place)
+                .filter(|_| tries(token).is_none_or(|it| it.load(Relaxed) >= Want::TRY))
+        };
         let Some(sums) = state.complete_sums() else {
             let bodies =
                 self.misses.iter().zip(places).filter_map(|(miss, place)| body(miss, *place));
@@ -190,7 +215,11 @@ impl<B: Backing> Reader<B> {
                 done(Loaded::new(token, Ok(value), Source::Witness));
                 miss.answered = true;
             }
-            Verdict::Failed => miss.doubted = true,
+            Verdict::Failed => {
+                miss.doubted = true;
+                tries(wants[miss.at].token)
+                    .inspect(|tries| _ = tries.fetch_sub(Want::TRY, Relaxed));
+            }
             Verdict::Unusable => tally.witnesses_unusable += 1,
         };
         for (misses, places) in self.misses.chunks_mut(GROUP).zip(places.chunks(GROUP)) {
@@ -237,12 +266,11 @@ impl<B: Backing> Reader<B> {
             Ask { key, place, priority, bucket_bits, tag }
         }));
         state.store().start(lookups, asks, |tag, value| {
-            // A witness of a key that was just written fails honestly, and has cost no read.
-            let Pending { key, token, usage, lease, .. } = pending.remove(tag as usize);
+            let Pending { key, token, usage, lease, doubted, .. } = pending.remove(tag as usize);
             if state.fill(lease, &value, usage, Source::Memory, tally) {
                 state.0.shelf.put(&key, &value);
             }
-            done(Loaded::new(token, Ok(value), Source::Memory));
+            done(Loaded { doubted, ..Loaded::new(token, Ok(value), Source::Memory) });
         });
     }
 

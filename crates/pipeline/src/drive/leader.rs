@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,7 @@ use forewarn_ledger::Ledger;
 use forewarn_state::{Loaded, Urgency, Use, Want};
 use forewarn_types::{Key, Niceness, NodeId, Value, Warming, Witnesses, thread_cpu_time};
 use metrics::{Counter, counter};
+use parking_lot::Mutex;
 use slab::Slab;
 
 use super::Chain;
@@ -24,13 +25,14 @@ use super::sealer::{self, Sealed, Sealers};
 use crate::cost::{Costs, Tier};
 use crate::leader::{Cut, Host, Job, Leader, Options, Prepared, Preparer, Task, rehearse};
 use crate::protocol::{Downward, Message, Upward};
+use crate::room::Shares;
 use crate::warm::{Lessons, Surroundings};
 
 /// Under load the executor naps between bursts, so that nobody pays to wake it.
 const NAP: Duration = Duration::from_micros(150);
 const IDLE_WAIT: Duration = Duration::from_millis(10);
 /// Gateways' messages that wait for the executor. One beyond is lost, and its round starts again.
-const ARRIVALS_BYTES_MAX: usize = 64 << 20;
+const ARRIVALS_BYTES_MAX: usize = 96 << 20;
 /// Half a second of a burst, in 60 MB.
 const REMEMBERED_KEYS_MAX: usize = 400_000;
 const DISK_SATURATED: f32 = 0.9;
@@ -85,7 +87,7 @@ struct Shared {
     cluster: Arc<dyn Cluster>,
     sealed: Arc<Sealed>,
     inputs: Sender<Input>,
-    arrivals_bytes: AtomicUsize,
+    arrivals_bytes: Mutex<Shares>,
     is_stopped: AtomicBool,
 }
 
@@ -164,10 +166,11 @@ impl LeaderDriver {
 
     pub fn hear(&self, from: NodeId, message: Upward) {
         let bytes = message.bytes();
-        if self.0.arrivals_bytes.fetch_add(bytes, Relaxed) < ARRIVALS_BYTES_MAX {
+        let mut arrivals = self.0.arrivals_bytes.lock();
+        if arrivals.has_room(from, bytes, ARRIVALS_BYTES_MAX) {
+            arrivals.add(from, bytes);
+            drop(arrivals);
             self.0.tell(Input::Upward(from, message, bytes));
-        } else {
-            self.0.arrivals_bytes.fetch_sub(bytes, Relaxed);
         }
     }
 
@@ -308,7 +311,7 @@ fn run(mut leader: Leader, mut host: Machinery, inputs: &Receiver<Input>) {
         for input in waited.take().into_iter().chain(inputs.try_iter().take(INPUTS_MAX)) {
             match input {
                 Input::Upward(from, message, bytes) => {
-                    host.shared.arrivals_bytes.fetch_sub(bytes, Relaxed);
+                    host.shared.arrivals_bytes.lock().remove(from, bytes);
                     leader.hear(from, message, &mut host);
                 }
                 Input::Prepared(prepared) => {
@@ -376,7 +379,7 @@ impl Host for Machinery {
     }
 
     fn has_arrivals(&mut self) -> bool {
-        self.shared.arrivals_bytes.load(Relaxed) > 0 || self.shared.is_stopped.load(Relaxed)
+        self.shared.arrivals_bytes.lock().total() > 0 || self.shared.is_stopped.load(Relaxed)
     }
 
     fn resident(&mut self, key: &Key) -> Option<Value> {

@@ -1,10 +1,9 @@
 //! What a gateway has yet to send in its round. It holds at most one of each kind for a kept copy.
 
 use std::collections::VecDeque;
-use std::mem::take;
 use std::time::Duration;
 
-use crate::protocol::{Forward, Hint, Recall, Round, Stranded, Upward};
+use crate::protocol::{Forward, Hint, ITEMS_MAX, Recall, Round, Stranded, Upward};
 
 /// The least time between messages, each of which costs the leader as much as several payments.
 const INTERVAL: Duration = Duration::from_micros(700);
@@ -55,14 +54,20 @@ impl Outbox {
             bytes += more;
             bytes - more < MESSAGE_BYTES_MAX
         };
-        let count = self.forwards.iter().take_while(|it| fits(it.raw.len())).count();
+        let count =
+            self.forwards.iter().take(ITEMS_MAX).take_while(|it| fits(it.raw.len())).count();
         message.forwards.extend(self.forwards.drain(..count));
         // Nothing may overtake its own forward.
         if self.forwards.is_empty() {
-            let count = self.hints.iter().take_while(|(_, hint)| fits(hint.bytes())).count();
+            let count = self
+                .hints
+                .iter()
+                .take(ITEMS_MAX)
+                .take_while(|(_, hint)| fits(hint.bytes()))
+                .count();
             message.hints.extend(self.hints.drain(..count));
-            message.stranded = take(&mut self.stranded);
-            message.recalls = take(&mut self.recalls);
+            message.stranded.extend(self.stranded.drain(..self.stranded.len().min(ITEMS_MAX)));
+            message.recalls.extend(self.recalls.drain(..self.recalls.len().min(ITEMS_MAX)));
         }
         (self.sent, self.must_write) = (self.sent + 1, false);
         if self.is_empty() {

@@ -25,7 +25,6 @@ const TRIED_ONE_IN: u8 = 64;
 /// against the leader's memory, and a short call can log a megabyte.
 const BYTES_FREE: usize = 16 << 10;
 const BYTES_PER_PACK: usize = 3;
-const GAS_LEAST: u64 = 21_000;
 
 /// By a hash of the function: how many more of its last rehearsals fell than stood.
 #[derive(Clone)]
@@ -136,9 +135,8 @@ impl Ahead {
         view.trace.clear();
         let executed = executed?;
         self.cost.into_iter().for_each(|cost| costs.learn(self.function, cost));
-        // Plain revm recalls no digest. So the hint's count as used, as far as the call paid for them.
-        let paid = executed.outcome.gas_used.saturating_sub(GAS_LEAST);
-        let gas = u64::from(view.digests.gas()).min(paid) as u32;
+        // Plain revm recalls no digest. So the hint's count as used, as far as the call computed as much.
+        let gas = u64::from(view.digests.gas()).min(self.rehearsal.precompile_gas) as u32;
         view.trace.packed_reads = self.rehearsal.reads().len() as u32 + gas / GAS_PER_KEY;
         Some(executed)
     }

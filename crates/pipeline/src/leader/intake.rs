@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
+use forewarn_types::wire::Wire;
 use forewarn_types::{NodeId, Refusal};
 
 use super::admission::{Cause, Outcome};
@@ -15,7 +16,7 @@ use super::{Host, Leader, Prepared, Stage, Task};
 use crate::cost::{Cost, Function, Tier};
 use crate::planted::{self, Bug};
 use crate::protocol::{Forward, Hint, Hinting, Recall, Reply, Stranded, Upward};
-use crate::room::{Room, Tenant};
+use crate::room::{Room, Shares, Tenant};
 use crate::warm::Warmth;
 
 /// Undecided transactions, their hints and their packs. A transaction is refused beyond the first
@@ -23,6 +24,8 @@ use crate::warm::Warmth;
 const BYTES_MAX: usize = 160 << 20;
 const HINT_BYTES_MAX: usize = 96 << 20;
 const PACK_BYTES_MAX: [usize; 2] = [96 << 20, 64 << 20];
+/// A message in a burst is a few dozen kilobytes.
+const SHARED_BYTES_MAX: usize = 128 << 10;
 const PACK_BYTES_CROWDED: usize = 64 << 20;
 /// A transaction's memory, besides its encoding and a copy of its input.
 const OVERHEAD_BYTES: usize = 1024;
@@ -52,7 +55,7 @@ pub(super) struct Intake {
     rehearsing: usize,
     bytes: usize,
     room: Room<Seat>,
-    hint_bytes: usize,
+    hint_bytes: Shares,
     pub pack_bytes: [usize; 2],
     /// When an ordinary transaction last came.
     pub ordinary_at: Option<Duration>,
@@ -85,7 +88,7 @@ impl Intake {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.bytes + self.hint_bytes + self.rehearsing == 0
+        self.bytes + self.hint_bytes.total() + self.rehearsing == 0
             && self.pack_bytes == [0; 2]
             && self.dispatched == [0; 3]
             && self.queue.is_empty()
@@ -118,6 +121,8 @@ impl Leader {
         }
         let (Some(epoch), is_halted) = (epoch, host.is_halted()) else { return };
         let source = |ticket| Source { node, epoch, ticket };
+        // Witnesses are slices of their message. A few must not keep a long one in memory.
+        let is_padded = message.bytes() > SHARED_BYTES_MAX;
         for forward in message.forwards {
             let (source, bytes) = (source(forward.ticket), 2 * forward.raw.len() + OVERHEAD_BYTES);
             if is_halted {
@@ -133,7 +138,7 @@ impl Leader {
             }
         }
         for (ticket, hint) in message.hints {
-            self.take_hint(source(ticket), hint);
+            self.take_hint(source(ticket), hint, is_padded);
         }
         for Stranded { ticket, sender, nonce, missing } in message.stranded {
             let Some(seat) = self.windows.seat_of(&sender, nonce, source(ticket)) else { continue };
@@ -195,13 +200,17 @@ impl Leader {
         self.costs.guess(function).min(Tier::Slow.cost_min())
     }
 
-    fn take_hint(&mut self, source: Source, mut hint: Hint) {
+    fn take_hint(&mut self, source: Source, mut hint: Hint, is_padded: bool) {
         let Some(slot) = self.intake.queue.claim(source.epoch, source.ticket, self.now) else {
             return;
         };
-        let has_room = self.intake.hint_bytes + hint.bytes() <= HINT_BYTES_MAX;
+        let has_room = self.intake.hint_bytes.has_room(source.node, hint.bytes(), HINT_BYTES_MAX);
         self.origins.get(source.node).screen(&mut hint, has_room);
-        self.intake.hint_bytes += hint.bytes();
+        self.intake.hint_bytes.add(source.node, hint.bytes());
+        hint.maker = Some(source.node);
+        if is_padded && !hint.witnesses.is_empty() {
+            hint.witnesses = Wire::from_bytes(&hint.witnesses.to_bytes()).unwrap_or_default();
+        }
         let label = &mut self.intake.queue.get(slot).0.label;
         self.tallies.end_stage(label, Stage::Unhinted, self.now);
         let (seat, cost) = (label.seat, hint.cost.min(Tier::Slow.cost_min()));
@@ -335,7 +344,7 @@ impl Leader {
             }
         };
         self.tallies.end_stage(&mut job.label, Stage::Preparing, self.now);
-        self.intake.hint_bytes -= take(&mut job.label.hint_bytes);
+        self.intake.hint_bytes.remove(job.label.source.node, take(&mut job.label.hint_bytes));
         job.label.pack_pool = job.tier.pool();
         self.intake.pack_bytes[job.label.pack_pool] += job.label.pack_bytes;
         let charged = take(&mut job.label.charged);
@@ -448,7 +457,7 @@ impl Leader {
 
     pub(super) fn free_label(&mut self, label: &mut Label) {
         self.intake.bytes -= label.bytes;
-        self.intake.hint_bytes -= label.hint_bytes;
+        self.intake.hint_bytes.remove(label.source.node, label.hint_bytes);
         label.release_pack(&mut self.intake, &mut self.pending);
         self.intake.leave_pool(label);
     }

@@ -28,6 +28,7 @@ mod prepare;
 mod queue;
 mod slow;
 mod tallies;
+mod tries;
 mod view;
 mod windows;
 mod written;
@@ -54,6 +55,7 @@ use self::pending::Pending;
 pub use self::prepare::{Prepared, Preparer, Task, rehearse};
 use self::slow::Stuck;
 use self::tallies::{Stage, Tallies};
+pub use self::tries::Tries;
 use self::windows::{Source, Windows};
 use crate::cost::{Costs, Tier};
 use crate::planted::{self, Bug};
@@ -199,7 +201,7 @@ impl Leader {
             coinbase: Key::Account(spec.coinbase),
             now,
             unix_ms: 0,
-            origins: Origins::default(),
+            origins: Origins::new(lessons.tries.clone()),
             windows: Windows::default(),
             meter: Meter::new(options.capacity, options.capacity_assumed),
             costs: lessons.costs.clone(),
@@ -385,7 +387,7 @@ impl Leader {
         }
         for node in receivers {
             self.replied_at = self.now;
-            host.send(node, self.origins.write(node, self.options.term, self.wishes));
+            self.origins.write(node, self.options.term, self.wishes, |it| host.send(node, it));
         }
     }
 }

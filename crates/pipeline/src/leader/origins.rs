@@ -11,8 +11,9 @@ use std::time::Duration;
 use forewarn_types::NodeId;
 use metrics::{Counter, counter};
 
+use super::Tries;
 use super::windows::Source;
-use crate::protocol::{Downward, Hint, Reply, Round, Wishes};
+use crate::protocol::{Downward, Hint, ITEMS_MAX, Reply, Round, Wishes};
 use crate::warm::Tally;
 
 /// A follower that spoils a batch of signatures has its proofs ignored for this long.
@@ -51,9 +52,8 @@ pub(super) struct Origin {
     unjudged: u32,
     /// It was last told that it may send long hints.
     sends_long_hints: bool,
-    /// Witnesses that may fail, each a 2^-64 chance at a forgery. Honest ones fail when their bucket
-    /// is written on the way, so four that pass earn one.
-    witnesses: Allowance,
+    node: NodeId,
+    tries: Tries,
     proofs_from: Duration,
     /// Hinted keys used, wasted and ignored; witnesses passed, failed and ignored.
     counters: [[Counter; 3]; 2],
@@ -62,7 +62,7 @@ pub(super) struct Origin {
 }
 
 impl Origin {
-    fn new(node: NodeId) -> Self {
+    fn new(node: NodeId, tries: &Tries) -> Self {
         let follower = [("follower", node.to_string())];
         let by_outcome = |name: &'static str, outcomes: [&'static str; 3]| {
             outcomes.map(|it| counter!(name, "follower" => node.to_string(), "outcome" => it))
@@ -77,7 +77,8 @@ impl Origin {
             keys: Allowance { left: 4096.0, min: -256.0, max: 16_384.0, per_second: 250.0 },
             unjudged: 0,
             sends_long_hints: false,
-            witnesses: Allowance { left: 256.0, min: -16.0, max: 256.0, per_second: 16.0 },
+            node,
+            tries: tries.clone(),
             proofs_from: Duration::ZERO,
             counters: [
                 by_outcome("forewarn_hint_keys_total", ["used", "wasted", "ignored"]),
@@ -98,7 +99,7 @@ impl Origin {
         }
         if witnesses > 0 {
             self.witness_bytes.increment(hint.witnesses.bytes() as u64);
-            if !has_room || self.witnesses.left < 1.0 {
+            if !has_room || !self.tries.has_one(self.node) {
                 self.counters[1][2].increment(witnesses as u64);
                 hint.witnesses = Default::default();
             }
@@ -133,7 +134,7 @@ impl Origin {
             self.settle(tally.needless, 0);
         }
         if tally.witnessed + tally.doubted > 0 {
-            self.witnesses.add(tally.witnessed as f32 / 4.0 - tally.doubted as f32);
+            self.tries.earn(self.node, tally.witnessed, Duration::ZERO);
             self.counters[1][0].increment(tally.witnessed.into());
             self.counters[1][1].increment(tally.doubted.into());
         }
@@ -161,8 +162,8 @@ impl Origin {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Origins {
+    tries: Tries,
     by_node: BTreeMap<NodeId, Origin>,
     epochs: u64,
     pub has_replies: bool,
@@ -171,13 +172,23 @@ pub(super) struct Origins {
 }
 
 impl Origins {
+    pub fn new(tries: Tries) -> Self {
+        Self {
+            tries,
+            by_node: BTreeMap::new(),
+            epochs: 0,
+            has_replies: false,
+            has_withdrawn: false,
+        }
+    }
+
     pub fn get(&mut self, node: NodeId) -> &mut Origin {
-        self.by_node.entry(node).or_insert_with(|| Origin::new(node))
+        self.by_node.entry(node).or_insert_with(|| Origin::new(node, &self.tries))
     }
 
     /// The epoch of a message, unless its round is over.
     pub fn receive(&mut self, node: NodeId, round: Round, sequence: u64) -> Option<u64> {
-        let origin = self.by_node.entry(node).or_insert_with(|| Origin::new(node));
+        let origin = self.by_node.entry(node).or_insert_with(|| Origin::new(node, &self.tries));
         if round.boot != origin.round.boot {
             // A late message from the gateway's last run must not revive a round of either run.
             let other = replace(&mut origin.other_run, origin.round);
@@ -218,22 +229,34 @@ impl Origins {
         self.by_node.iter().filter(|(_, origin)| is_owed(origin)).map(|(node, _)| *node).collect()
     }
 
-    /// The next message for a gateway, with all that it is owed.
-    pub fn write(&mut self, node: NodeId, term: u64, wishes: Wishes) -> Downward {
+    /// Sends a gateway all that it is owed, in at least one message.
+    pub fn write(
+        &mut self,
+        node: NodeId,
+        term: u64,
+        wishes: Wishes,
+        mut send: impl FnMut(Downward),
+    ) {
         let origin = self.get(node);
-        origin.sent += 1;
         let wishes = Wishes { asks_max: origin.asks_max(), ..wishes };
         origin.sends_long_hints = wishes.asks_max > ASKS_SHORT;
-        // The gateway takes a wrong number for a lost message, and starts another round.
-        let (round, sequence) = (origin.round, origin.epoch.map_or(u64::MAX, |_| origin.sent - 1));
-        Downward { term, wishes, round, sequence, replies: take(&mut origin.replies) }
+        let mut owed = take(&mut origin.replies).into_iter();
+        loop {
+            // The gateway takes a wrong number for a lost message, and starts another round.
+            let (round, sequence) = (origin.round, origin.epoch.map_or(u64::MAX, |_| origin.sent));
+            origin.sent += 1;
+            let replies = owed.by_ref().take(ITEMS_MAX).collect();
+            send(Downward { term, wishes, round, sequence, replies });
+            if owed.len() == 0 {
+                return;
+            }
+        }
     }
 
     pub fn refill(&mut self, elapsed: Duration) {
-        for Origin { keys, witnesses, .. } in self.by_node.values_mut() {
-            [keys, witnesses]
-                .into_iter()
-                .for_each(|it| it.add(it.per_second * elapsed.as_secs_f32()));
+        for (node, Origin { keys, .. }) in &mut self.by_node {
+            keys.add(keys.per_second * elapsed.as_secs_f32());
+            self.tries.earn(*node, 0, elapsed);
         }
     }
 }

@@ -25,8 +25,8 @@ use self::code::{Gate, Permit, note};
 pub(crate) use self::code::{are_many as are_many_codes, is_code};
 use self::scout::Pass;
 use crate::cost::{Cost, Costs, Function, Tier};
-use crate::leader::Falls;
-use crate::protocol::{HINT_KEYS_MAX, Hint};
+use crate::leader::{Falls, Tries};
+use crate::protocol::{HINT_KEYS_MAX, HINT_WITNESS_BYTES_MAX, Hint};
 
 /// Transactions that are scouted though they have a hint, which shows the cache what is in real use.
 /// One with more keys reads mostly cold ones.
@@ -53,13 +53,15 @@ pub struct Lessons {
     pub programs: Programs,
     pub costs: Costs,
     pub falls: Falls,
+    pub tries: Tries,
     /// Makes the machine of each thread that runs transactions.
     pub machine: fn(&ChainSpec) -> Machine,
 }
 
 impl Lessons {
     pub fn new(programs: Programs) -> Self {
-        Self { programs, costs: Costs::default(), falls: Falls::default(), machine: Machine::quick }
+        let (costs, falls, tries) = Default::default();
+        Self { programs, costs, falls, tries, machine: Machine::quick }
     }
 }
 
@@ -214,7 +216,11 @@ impl<T> Warmed<T> {
         let (unfunded, keys) = (self.warmth == Warmth::Unfunded, take(&mut self.keys));
         let inputs = self.digests.inputs(input_bytes_max(&self.transaction, keys.len()));
         let mut hint = Hint { unfunded, cost: self.cost, keys, inputs, ..Hint::default() };
-        self.witnesses.drain(..).for_each(|witness| hint.witnesses.push(witness));
+        for witness in self.witnesses.drain(..) {
+            if hint.witnesses.bytes() < HINT_WITNESS_BYTES_MAX {
+                hint.witnesses.push(witness);
+            }
+        }
         hint
     }
 }
@@ -262,6 +268,7 @@ pub struct Warmer<T, B: Backing> {
     reader: Reader<B>,
     runner: Runner,
     costs: Costs,
+    tries: Tries,
     machine: Machine,
     spec: ChainSpec,
     drafts: Slab<Box<Draft<T>>>,
@@ -278,6 +285,7 @@ impl<T, B: Backing> Warmer<T, B> {
             state,
             runner: Runner::new(&lessons.programs),
             costs: lessons.costs.clone(),
+            tries: lessons.tries.clone(),
             machine: (lessons.machine)(spec),
             spec: spec.clone(),
             drafts: Slab::new(),
@@ -531,7 +539,9 @@ impl<T, B: Backing> Warmer<T, B> {
             }
         }
         loaded.reserve(wants.len());
-        self.reader.read(&wants, |value| loaded.push(value));
+        let maker = |token: u64| self.drafts[(token >> 32) as usize].order.hint.maker;
+        let tries = |token| maker(token).map(|node| self.tries.of(node));
+        self.reader.read_within(&wants, tries, |value| loaded.push(value));
         loaded.into_iter().for_each(|loaded| supply(&mut self.drafts, &mut self.due, loaded));
     }
 }

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use forewarn_disk::Priority;
+use forewarn_ledger::testing::SPEC;
 use forewarn_pipeline::cost::{Cost, Function};
 use forewarn_pipeline::gateway::Checked;
 use forewarn_pipeline::protocol::{Forward, Hint, Hinting, Recall, Round, Stranded, Upward};
@@ -11,7 +12,7 @@ use forewarn_state::{State, Use, Want};
 use forewarn_types::{Key, Transaction, Witnesses};
 use proptest::prelude::*;
 
-use crate::cluster::{BUCKET_BITS, Cluster, GATEWAYS, call, ms, pay, slot};
+use crate::cluster::{BUCKET_BITS, CONTRACT, Cluster, GATEWAYS, call, ms, pay, slot};
 use crate::holds::pay_at;
 
 /// Reads the slot that the caller picks, and asks for a block's hash, so that it has no program.
@@ -116,6 +117,39 @@ fn precompiles_that_a_hint_asks_for_in_vain_use_up_its_allowance() {
 }
 
 #[test]
+fn so_do_those_that_it_names_for_calls_that_a_preparer_runs() {
+    // With no program, and gas enough to have paid for them.
+    let code = [
+        &crate::execution::burn(60_000)[..],
+        &CODE[2..],
+        &alloy_primitives::hex!("5f5f5f5f5f5f5f f2"),
+    ]
+    .concat();
+    let mut cluster = Cluster::new(&code, 1000);
+    let word = |n: u8| alloy_primitives::B256::with_last_byte(n);
+    // A MODEXP of 64 bytes, for about 16,000 gas.
+    let input = [&word(0)[..], &word(16)[..], &word(64)[..], &[0xff; 17]].concat();
+    cluster.hint = Box::new(move |_, checked| {
+        let accounts =
+            [checked.sender, CONTRACT, SPEC.coinbase, Default::default()].map(Key::Account);
+        let mut hint =
+            Hint { keys: [&accounts[..], &[picked(checked)]].concat(), ..Hint::default() };
+        (hint.inputs.bytes, hint.inputs.gas) =
+            ([&[5, input.len() as u8], &input[..]].concat(), 19_999);
+        hint
+    });
+    for wallet in 0..1000 {
+        let call = call(&mut cluster.wallets[wallet]);
+        cluster.submit(0, call);
+        cluster.tick();
+    }
+    cluster.settle_receipted();
+    assert!(cluster.rig.leader.run_ahead() > 900);
+    let used = cluster.counters.get("forewarn_hint_keys_total", &["used"]);
+    assert!(used <= 5000, "{used} keys were taken to be used");
+}
+
+#[test]
 fn a_long_good_record_buys_no_long_flood() {
     let (mut cluster, mut next) = (Cluster::new(CODE, 200), 1 << 20);
     cluster.hint = Box::new(move |_, _| {
@@ -196,6 +230,57 @@ fn a_forger_is_soon_down_to_a_few_tries_a_second_and_recovers_when_honest() {
     phase(u64::MAX, 1000);
     let [passed, _, ignored] = phase(u64::MAX, 1000);
     assert!(passed > 800 && ignored == 0, "{passed}, {ignored}");
+}
+
+#[test]
+fn a_forger_gets_no_more_tries_by_sending_many_witnesses_at_once() {
+    // It reads the 200 slots that follow the one which the caller picks.
+    let code =
+        alloy_primitives::hex!("60c8 5b 80 33 617fff 16 01 6020 02 54 50 6001 90 03 80 6002 57");
+    let mut cluster = Cluster::new(&code, 20);
+    let follower = State::simulated(cluster.plain.0.clone(), 4 << 10, BUCKET_BITS, 2);
+    let mut reader = follower.reader();
+    cluster.hint = Box::new(move |_, checked| {
+        let first = u64::from(u16::from_be_bytes([checked.sender[18] & 0x7f, checked.sender[19]]));
+        let (priority, usage, witnesses) = (Priority::Needed, Use::Speculative, Witnesses::NONE);
+        let testify = Some(BUCKET_BITS);
+        let want = |key| Want { key, token: 0, priority, usage, witnesses, testify };
+        reader.read(&Vec::from_iter((1..=200).map(|n| want(slot(32 * (first + n))))), drop);
+        follower.store().end_reads(|| true);
+        let mut hint = Hint::default();
+        reader
+            .poll(|it| it.witness.into_iter().for_each(|it| hint.witnesses.push(it.falsified(1))));
+        hint
+    });
+    for wallet in 0..20 {
+        let call = call(&mut cluster.wallets[wallet]);
+        cluster.submit(0, call);
+    }
+    cluster.settle_receipted();
+    let failed = cluster.counters.get("forewarn_witnesses_total", &["failed"]);
+    assert!((256..=256 + 32).contains(&failed), "{failed}");
+}
+
+#[test]
+fn one_followers_hints_leave_room_for_the_others() {
+    let mut cluster = Cluster::new(CODE, 3000);
+    cluster.reads_per_tick = 0;
+    // Ever smaller, so that they would fill the room to its last byte.
+    let mut sizes = (0..).map(|n: u32| (250_000 >> (n.saturating_sub(380).min(900) / 50)).max(1));
+    cluster.hint = Box::new(move |node, checked| {
+        let mut hint = Hint { keys: vec![picked(checked)], ..Hint::default() };
+        hint.inputs.bytes = vec![0xff; if node == 0 { sizes.next().unwrap() } else { 1000 }];
+        hint
+    });
+    for wallet in 0..1601 {
+        let call = call(&mut cluster.wallets[wallet]);
+        cluster.submit(usize::from(wallet == 1600), call);
+        if wallet >= 1599 {
+            cluster.run_for(ms(3));
+        }
+    }
+    let ignored = |node| cluster.counters.get("forewarn_hint_keys_total", &[node, "ignored"]);
+    assert_eq!((ignored("0") > 0, ignored("1")), (true, 0));
 }
 
 #[test]

@@ -21,9 +21,10 @@ use forewarn_pipeline::gateway::{
     Batch, Call, Checked, Client, Committed, Effects, Gateway, SubmitError, Verdict,
 };
 use forewarn_pipeline::leader::Cut;
-use forewarn_pipeline::protocol::{Hint, Upward};
+use forewarn_pipeline::protocol::{Hint, Message, Upward};
 use forewarn_pipeline::testing::Rig;
 use forewarn_state::{Simulated, State};
+use forewarn_types::wire::Wire;
 use forewarn_types::{Account, BlockEnv, Key, NodeId, Position, Refusal, Transaction, Value};
 use metrics::LocalRecorderGuard;
 
@@ -137,6 +138,10 @@ pub fn call(wallet: &mut Wallet) -> Checked {
 
 pub fn slot(n: u64) -> Key {
     Key::Slot(CONTRACT, U256::from(n).into())
+}
+
+fn assert_decodes(message: Message) {
+    assert_eq!(Message::from_bytes(&message.to_bytes()).err(), None);
 }
 
 impl Cluster {
@@ -287,6 +292,7 @@ impl Cluster {
                 gateway.hinted(ticket, (self.hint)(node, &checked), now);
             }
             while let Some((_, message)) = gateway.take_upward(now) {
+                assert_decodes(Message::Upward(message.clone()));
                 self.travelling.push_back((now + self.distance, (node, message)));
             }
         }
@@ -302,6 +308,7 @@ impl Cluster {
                 self.rig.leader.confirmed();
             }
             for (node, message) in take(&mut self.rig.desk.sent) {
+                assert_decodes(Message::Downward(message.clone()));
                 let node = usize::from(node);
                 if let Some(gateway) = self.gateways.get_mut(node) {
                     gateway.hear(LEADER, message, now, &mut self.effects[node]);

@@ -71,3 +71,13 @@ fn a_hint_over_the_limit_is_malformed() {
     assert!(Message::from_bytes(&forward(HINT_KEYS_MAX)).is_ok());
     assert!(Message::from_bytes(&forward(HINT_KEYS_MAX + 1)).is_err());
 }
+
+#[test]
+fn so_is_a_message_with_more_items_than_a_gateway_sends() {
+    let hints = vec![(0, Hint::default()); 4097];
+    let replies = vec![(0, Reply::Admitted); 4097];
+    let upward = Message::Upward(Upward { hints, ..Upward::default() });
+    for message in [upward, Message::Downward(Downward { replies, ..Downward::default() })] {
+        assert!(Message::from_bytes(&message.to_bytes()).is_err());
+    }
+}

@@ -1,0 +1,23 @@
+# H1: a leader that could not read its disk went on leading
+
+Status: fixed
+
+**Found by** the storage tester. The core tester later showed that a follower whose reads hang passed `/health`.
+
+**How it showed.** With its store's files cut short, or its reads giving EIO, the leader refused every call to a cold contract, or left followers recovering. It logged nothing and had no alarm.
+
+**Cause.** Every reader of the disk dropped its errors and tried again. Only writes were watched. And a short read of a part was an I/O error, which nothing repairs.
+
+**Fix.**
+
+- The disk keeps the last read that failed, whoever made it. The thread that probes the disk makes that read again four times a second. While it fails, or while the probe's own read has been out for 10 s,
+  the node logs the cause, raises the disk's alarm, fails `/health`, hands over, and is the last choice to lead. It still stores entries and votes.
+- A part that is cut short is damaged, and is replaced from a peer.
+
+Background reads and the archive are left out. Otherwise one bad sector that only the scrub meets would take a node from its clients.
+
+**Tests.** `cli/tests/unreadable.rs`, on a real cluster, and `a_part_that_is_cut_short_under_an_open_store_is_damaged` both failed before the fix. All three scripts and their controls exit 0.
+
+**What remains.** A read that gives EIO is not repaired from a peer. A hang is seen only if it also holds up the store's largest file.
+
+**Cost.** A node with one bad sector that a client needs takes no payments until that read works, or its file is replaced. Each read that ends is tested for an error once more.
