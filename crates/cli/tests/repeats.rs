@@ -2,13 +2,17 @@
 
 mod harness;
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::OpenOptionsExt;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, hex};
-use harness::{Devnet, Signal, Wallet, eventually, succeeds};
+use forewarn_config::NodeFolder;
+use harness::{Devnet, Wallet, eventually, succeeds};
+use rustix::fs::OFlags;
 use serde_json::{Value, json};
 
 const WINDOW: Duration = Duration::from_secs(2);
@@ -39,9 +43,9 @@ fn a_duplicate_that_waits_out_a_restart_does_not_succeed() {
     let (nodes, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     let (id, leader) = (nodes.follower(), nodes.leader());
     let log = || fs::read_to_string(nodes.node_dir(id).join("node.log")).unwrap();
-    let others = || nodes.ids().into_iter().filter(|other| *other != id);
+    let settled = NodeFolder::new(nodes.node_dir(id)).settled_file();
     // The second time, the new run has known the block for over 2 s when it reads the call.
-    for catching_up in [Duration::ZERO, WINDOW + Duration::from_millis(1500)] {
+    for is_slow in [false, true] {
         // A request that is not whole keeps the old run from ending.
         let (mut holder, logged) = (connect(&nodes, id), log().len());
         holder.write_all(b"POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\n\r\n").unwrap();
@@ -56,10 +60,21 @@ fn a_duplicate_that_waits_out_a_restart_does_not_succeed() {
                 (began.elapsed() < WINDOW).then_some(sent)
             });
             std::thread::sleep(WINDOW + Duration::from_millis(500));
-            others().for_each(|other| nodes.signal(other, Signal::STOP));
+            let note = fs::read(&settled).unwrap_or_default();
+            if is_slow {
+                let _ = fs::remove_file(&settled);
+                succeeds(Command::new("mkfifo").arg(&settled));
+            }
             drop(holder);
-            std::thread::sleep(catching_up);
-            others().for_each(|other| nodes.signal(other, Signal::CONT));
+            if is_slow {
+                // A run reads this file when it has every block, and just before it answers.
+                let mut open = File::options();
+                open.write(true).custom_flags(OFlags::NONBLOCK.bits() as i32);
+                let mut pipe = eventually("it reads its note", || open.open(&settled).ok());
+                fs::remove_file(&settled).unwrap();
+                std::thread::sleep(WINDOW + Duration::from_millis(200));
+                pipe.write_all(&note).unwrap();
+            }
             let answer = read_answer(duplicate);
             assert_eq!(answer["error"]["code"], 4, "{answer}");
             assert_eq!(answer["error"]["data"], receipt["transactionHash"]);
