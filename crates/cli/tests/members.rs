@@ -3,14 +3,16 @@
 mod harness;
 
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::net::TcpStream;
+use std::io::{BufRead, BufReader, ErrorKind};
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{Receiver, channel};
 
 use alloy_primitives::Address;
+use forewarn_admin::{Declined, Request};
 use forewarn_config::{NodeFolder, OperatorFolder};
-use forewarn_peers::{Channel, Credentials, Options, Peers};
+use forewarn_peers::{Channel, Credentials, Incoming, Options, Peers, serve_operators};
 use forewarn_types::wire::put_varint;
 use harness::{Devnet, Signal, Wallet, eventually, fails, forewarn, succeeds};
 use serde_json::json;
@@ -126,6 +128,28 @@ fn of_two_folders_for_one_id_only_the_first_to_join_is_heard() {
 }
 
 #[test]
+fn giving_up_a_newcomer_does_not_remove_the_member_that_got_its_id() {
+    let mut devnet = Devnet::start(5, &[]);
+    let copy = copy_operator(&devnet);
+    assert!(succeeds(add_node(&copy, &devnet.host(6)).arg("--create-only")).contains("node 5's"));
+    devnet.add_node(5);
+    let refusal = fails(forewarn(["remove-node", "5", "--dir"]).arg(&copy));
+    assert!(refusal.contains("has given the id 5 to another machine"), "{refusal}");
+    assert_eq!(members(&devnet), [0, 1, 2, 3, 4, 5]);
+    succeeds(forewarn(["status", "--dir"]).arg(&copy));
+}
+
+/// A roster of 0.3.0 does not say whom a newcomer was made to replace.
+#[test]
+fn a_newcomer_that_has_not_joined_can_be_a_replacement() {
+    let mut devnet = Devnet::start(5, &[]);
+    succeeds(add_node(&devnet.dir(), &devnet.host(5)).arg("--create-only"));
+    devnet.start_node(5);
+    succeeds(&mut devnet.command(&["replace-node", "3", "--host", &devnet.host(5)]));
+    assert_eq!(listed(&devnet.dir()), [0, 1, 2, 4, 5]);
+}
+
+#[test]
 fn a_member_does_not_pass_for_a_replacement() {
     let devnet = Devnet::start(5, &[]);
     let refusal = fails(&mut devnet.command(&["replace-node", "4", "--host", &devnet.host(1)]));
@@ -135,6 +159,11 @@ fn a_member_does_not_pass_for_a_replacement() {
 
 /// Links made with a stopped node's folder.
 fn links_of(folder: &NodeFolder) -> Peers {
+    listening_links_of(folder).0
+}
+
+/// With the messages that come over them, and their senders.
+fn listening_links_of(folder: &NodeFolder) -> (Peers, Receiver<(u8, Vec<u8>)>) {
     let config = folder.load_config().unwrap();
     let options = Options {
         id: config.id,
@@ -143,25 +172,32 @@ fn links_of(folder: &NodeFolder) -> Peers {
         credentials: Credentials::load(&folder.keys()).unwrap(),
         genesis: config.cluster.genesis,
     };
-    let peers = Peers::start(options).unwrap();
+    let (peers, (sender, heard)) = (Peers::start(options).unwrap(), channel());
     for channel in [Channel::Control, Channel::Gateway, Channel::Audit] {
-        peers.on(channel, |_, _| {});
+        let sender = sender.clone();
+        peers.on(channel, move |from, incoming| {
+            if let Incoming::Message(bytes) = incoming {
+                let _ = sender.send((from, bytes.into()));
+            }
+        });
     }
-    peers
+    (peers, heard)
 }
 
-/// A consensus message that is only a term and a kind.
-fn say(peers: &Peers, to: u8, term: u64, kind: u8) {
+/// A consensus message that is a term and `body`.
+fn say(peers: &Peers, to: u8, term: u64, body: &[u8]) {
     let mut message = Vec::new();
     put_varint(&mut message, term);
-    message.push(kind);
+    message.extend(body);
     eventually("it is sent", || {
         peers.send(to, Channel::Control, message.clone().into()).then_some(())
     });
 }
 
-const OUTDATED: u8 = 10;
-const DISMISSED: u8 = 13;
+const POLL: [u8; 3] = [6, 0, 0];
+const ANSWER: u8 = 7;
+const OUTDATED: [u8; 1] = [10];
+const DISMISSED: [u8; 1] = [13];
 
 #[test]
 fn a_removed_nodes_keys_get_nothing_and_change_nothing() {
@@ -175,8 +211,8 @@ fn a_removed_nodes_keys_get_nothing_and_change_nothing() {
         for channel in [Channel::Gateway, Channel::Audit] {
             eventually("links are refused", || is_told(stolen.problem(id, channel)?));
         }
-        say(&stolen, id, 1 << 30, OUTDATED);
-        say(&stolen, id, 0, DISMISSED);
+        say(&stolen, id, 1 << 30, &OUTDATED);
+        say(&stolen, id, 0, &DISMISSED);
     };
     (0..5).for_each(assert_shut_out);
     devnet.client(1).send(&wallet.pay(PAYEE, 1));
@@ -200,14 +236,79 @@ fn a_removed_nodes_keys_get_nothing_and_change_nothing() {
     stolen.stop();
 }
 
+/// It cannot know yet who has been removed.
+#[test]
+fn one_peers_word_does_not_end_a_member_that_has_missed_a_removal() {
+    let mut devnet = Devnet::start(7, &[]);
+    [1, 2].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    succeeds(&mut devnet.command(&["remove-node", "6"]));
+    devnet.stop();
+    fs::remove_dir_all(devnet.node_dir(2).join("data")).unwrap();
+    let (stolen, heard) = listening_links_of(&NodeFolder::new(devnet.node_dir(6)));
+    for id in [1, 2] {
+        devnet.start_node(id);
+        // The answer to a poll that follows shows that the dismissal has been heard.
+        eventually("it answers a poll", || {
+            (0..2).for_each(|_| say(&stolen, id, 0, &DISMISSED));
+            say(&stolen, id, 0, &POLL);
+            let is_ended = NodeFolder::new(devnet.node_dir(id)).is_removed().unwrap();
+            assert!(!is_ended, "node {id} has recorded its removal");
+            heard.try_iter().find(|(from, message)| *from == id && message[1] == ANSWER)
+        });
+    }
+    stolen.stop();
+    [0, 3, 4, 5].into_iter().for_each(|id| devnet.start_node(id));
+    (0..6).for_each(|id| devnet.wait_until_serving(id));
+}
+
+#[test]
+#[should_panic(expected = "known bug")]
+fn the_keys_of_a_node_that_is_removed_before_it_joins_get_nothing() {
+    let devnet = Devnet::start(5, &[]);
+    succeeds(add_node(&devnet.dir(), &devnet.host(5)).arg("--create-only"));
+    succeeds(&mut devnet.command(&["remove-node", "5"]));
+    let stolen = links_of(&NodeFolder::new(devnet.node_dir(5)));
+    let is_refused = eventually("the leader takes a call, or refuses it", || {
+        match stolen.call(devnet.leader()) {
+            Ok(_) => Some(false),
+            Err(error) => (error.kind() == ErrorKind::PermissionDenied).then_some(true),
+        }
+    });
+    stolen.stop();
+    assert!(is_refused, "known bug: the log does not record such a removal");
+}
+
+#[test]
+fn no_folder_is_made_for_a_cluster_that_would_not_log_its_key() {
+    let mut devnet = Devnet::start(5, &[]);
+    devnet.stop();
+    // What a node of 0.3.0 says.
+    let (folder, admin) = (NodeFolder::new(devnet.node_dir(0)), devnet.ports.base() + 66);
+    let keys = Credentials::load(&folder.keys()).unwrap();
+    let old_node = |mut call| {
+        let reply = |request: &Request| match request {
+            Request::Status => Ok(json!({
+                "role": "leader", "head": 0, "term": 1, "lag": 0, "alarm": null, "warning": null,
+                "members": [], "version": "0.3.0", "started_ms": 0,
+            })),
+            _ => Err(Declined::ForGood("this node's version does not know that request".into())),
+        };
+        forewarn_admin::answer(&mut call, reply).map(drop)
+    };
+    serve_operators(TcpListener::bind(("127.0.0.1", admin)).unwrap(), 0, &keys, old_node).unwrap();
+    let refusal = fails(add_node(&devnet.dir(), &devnet.host(5)).arg("--create-only"));
+    assert!(refusal.contains("runs version 0.3.0"), "{refusal}");
+    assert!(!devnet.node_dir(5).exists());
+}
+
 #[test]
 fn one_message_cannot_use_up_the_terms() {
     let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     devnet.end_node(4, Signal::KILL);
     let member = links_of(&NodeFolder::new(devnet.node_dir(4)));
     // The second follows the first on one connection, and shows that it has been heard.
-    say(&member, 1, 1 << 62, OUTDATED);
-    say(&member, 1, 1 << 20, OUTDATED);
+    say(&member, 1, 1 << 62, &OUTDATED);
+    say(&member, 1, 1 << 20, &OUTDATED);
     let term = || devnet.client(1).call("forewarn_status", json!([]))["term"].as_u64();
     let term = eventually("the term rises", || term().filter(|&term| term >= 1 << 20));
     assert!(term < 1 << 21, "{term}");

@@ -54,6 +54,9 @@ pub struct Host {
     /// The node that `replace-node` made this one for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaces: Option<NodeId>,
+    /// As [`Member::key`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<B256>,
 }
 
 impl OperatorFolder {
@@ -171,13 +174,19 @@ impl Host {
         let [rpc, peers, admin] = [0, 1, 2]
             .map(|step| format!("{name}:{}", u32::from(rpc_port) + u32::from(step * PORT_STRIDE)));
         [&rpc, &peers, &admin].into_iter().try_for_each(|address| check_address(address))?;
-        Ok(Self { id, rpc, peers, admin, replaces: None })
+        Ok(Self { id, rpc, peers, admin, replaces: None, key: None })
+    }
+
+    /// Whether this is a newcomer whose id the log has given to another machine.
+    pub fn has_rival(&self, members: &Members) -> bool {
+        self.key.is_some() && members.get(self.id).is_some_and(|member| member.key != self.key)
     }
 
     /// Where a member listens, if its ports are as [`Self::new`] gives them.
     fn of(member: &Member) -> Option<Self> {
         let (name, port) = member.address.rsplit_once(':')?;
-        Self::new(member.id, name, port.parse::<u16>().ok()?.checked_sub(PORT_STRIDE)?).ok()
+        let rpc_port = port.parse::<u16>().ok()?.checked_sub(PORT_STRIDE)?;
+        Some(Self { key: member.key, ..Self::new(member.id, name, rpc_port).ok()? })
     }
 
     pub fn addresses(&self) -> [&String; 3] {

@@ -125,6 +125,11 @@ impl Message {
     pub fn is_ordered(&self) -> bool {
         matches!(self.body, Body::Append { .. })
     }
+
+    /// Whether it tells a node of its removal, which cannot be taken back.
+    pub fn is_dismissal(&self) -> bool {
+        self.body == Body::Dismissed
+    }
 }
 
 impl Wire for Message {

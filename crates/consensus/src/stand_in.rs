@@ -37,10 +37,6 @@ impl StandIn {
         Message { term: 0, body: Body::Poll { last: LogId::default() } }
     }
 
-    pub fn is_dismissed_by(message: &Message) -> bool {
-        message.body == Body::Dismissed
-    }
-
     pub fn reply(&self, message: &Message, disk: Shown) -> Option<Message> {
         match message.body {
             Body::Poll { .. } => {

@@ -103,6 +103,11 @@ impl Credentials {
         &self.authority
     }
 
+    /// Their holder's [`Member::key`](forewarn_types::Member::key).
+    pub fn member_key(&self) -> Option<B256> {
+        member_key(&CertificateDer::from_pem_slice(self.certificate.as_bytes()).ok()?)
+    }
+
     /// Writes `authority.pem`, `node.pem` and `node.key`.
     pub fn save(&self, dir: &Path) -> io::Result<()> {
         write_private(dir, AUTHORITY_CERTIFICATE, &self.authority)?;

@@ -18,6 +18,7 @@ use forewarn_types::{Members, NodeId, Register};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::apply::Mailbox;
+use crate::dismissals::Dismissals;
 use crate::events::Done;
 use crate::ordered::Ordered;
 use crate::tail::Tail;
@@ -60,6 +61,7 @@ pub struct State {
     pub changer: Option<SyncSender<Result<(), ChangeError>>>,
     /// As the links have it.
     register: Register,
+    dismissals: Dismissals,
     /// When the timer thread will next wake by itself.
     alarm_ms: u64,
     pub stopped: bool,
@@ -89,6 +91,7 @@ impl Driver {
             mailbox: Mailbox::new(applied),
             changer: None,
             register: Register::default(),
+            dismissals: Dismissals::default(),
             alarm_ms: 0,
             stopped: false,
         };
@@ -176,7 +179,9 @@ impl Driver {
         match incoming {
             Incoming::Message(bytes) if channel == Channel::Entries => self.on_frame(from, &bytes),
             Incoming::Message(bytes) => {
-                self.step(&mut self.state.lock(), |state, _| self.receive(state, from, &bytes));
+                self.step(&mut self.state.lock(), |state, _| {
+                    self.receive(state, channel, from, &bytes)
+                });
             }
             // The core takes a reset as a sign of death, so it is not told of a link's return.
             Incoming::LinkReset if self.peers.is_connected(from, channel) => {}
@@ -188,8 +193,11 @@ impl Driver {
         }
     }
 
-    pub fn receive(&self, state: &mut State, from: NodeId, bytes: &Bytes) {
+    pub fn receive(&self, state: &mut State, channel: Channel, from: NodeId, bytes: &Bytes) {
         match Message::from_bytes(bytes) {
+            // There a relay names the sender.
+            Ok(message) if channel == Channel::Entries && !message.is_ordered() => {}
+            Ok(message) if message.is_dismissal() && !state.dismissals.is_seconded(from) => {}
             // Each new leader sends a window of entries, which a stalled disk would pile up.
             // Dropped ones are sent again.
             Ok(message) if message.is_ordered() && state.writes.is_full() => {}

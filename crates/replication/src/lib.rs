@@ -13,6 +13,7 @@
 #![forbid(unsafe_code)]
 
 pub mod apply;
+mod dismissals;
 mod driver;
 mod events;
 mod ordered;

@@ -67,7 +67,9 @@ impl Driver {
             state.ordered.send_gathered(self.now_us());
             match state.ordered.relay.output()? {
                 _ if state.stopped => {}
-                Output::Deliver { from, message } => self.receive(state, from, &message),
+                Output::Deliver { from, message } => {
+                    self.receive(state, Channel::Entries, from, &message)
+                }
                 Output::Send { to, frame, purpose } => {
                     let bytes = frame.len() as u64;
                     if self.peers.send(to, Channel::Entries, frame) {

@@ -7,8 +7,10 @@ use std::time::Duration;
 use forewarn_consensus::{self as consensus, Message, Shown};
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_types::wire::Wire;
+use parking_lot::Mutex;
 
 use crate::Options;
+use crate::dismissals::Dismissals;
 
 const ASKING_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -30,10 +32,11 @@ impl StandIn {
         };
         let links = Arc::new(peers.clone());
         let (while_alive, asker) = (Arc::downgrade(&links), Arc::downgrade(&links));
+        let dismissals = Mutex::new(Dismissals::default());
         peers.on(Channel::Control, move |from, incoming| {
             let Incoming::Message(bytes) = incoming else { return };
             let Ok(message) = Message::from_bytes(&bytes) else { return };
-            if consensus::StandIn::is_dismissed_by(&message) {
+            if message.is_dismissal() && dismissals.lock().is_seconded(from) {
                 dismissed();
             } else if let Some(reply) = shown().and_then(|disk| voter.reply(&message, disk))
                 && let Some(peers) = while_alive.upgrade()

@@ -1,13 +1,13 @@
 //! `forewarn add-node`, `remove-node` and `replace-node`. Each is safe to interrupt and run again.
 //!
 //! An id never goes to two machines, which would share one vote. The log decides which ids are used,
-//! and the roster only follows it. An old roster can still make a second folder for an id while no
-//! leader answers, but the log names the one certificate that holds it.
+//! and the roster only follows it. Another copy of the roster can still make a second folder for an id
+//! that is not in the log yet, but the log names the one certificate that holds it.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use forewarn_admin::{Declined, Report, Request, Role};
+use forewarn_admin::{Declined, Error, Report, Request, Role};
 use forewarn_config::{Host, Roster};
 use forewarn_types::{Member, Members, NodeId, Register};
 
@@ -55,7 +55,6 @@ pub struct ReplaceArgs {
 
 pub fn add(args: &AddArgs) -> Result<()> {
     let mut cluster = Cluster::open(&args.cluster)?;
-    cluster.follow_log(None)?;
     join(&mut cluster, args, None)
 }
 
@@ -75,26 +74,30 @@ pub fn remove(args: &RemoveArgs) -> Result<()> {
 /// Adds first, so that the cluster is never weaker than it was.
 pub fn replace(ReplaceArgs { id, new }: &ReplaceArgs) -> Result<()> {
     let mut cluster = Cluster::open(&new.cluster)?;
-    cluster.follow_log(Some(*id))?;
-    cluster.host(*id)?;
     join(&mut cluster, new, Some(*id))?;
     if new.create_only { Ok(()) } else { dismiss(&mut cluster, *id) }
 }
 
 fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Result<()> {
     let wanted = Host { replaces, ..parse_host(0, &args.host)? };
+    let members = cluster.follow_log(replaces)?;
+    replaces.map(|id| cluster.host(id)).transpose()?;
     let (roster, host) = cluster.folder.change_roster(|roster| {
-        let is_wanted = |host: &&Host| host.rpc == wanted.rpc && Some(host.id) != replaces;
-        match (roster.nodes.iter().rfind(is_wanted), replaces) {
-            (Some(Host { id, replaces: made_for, .. }), Some(old)) if *made_for != replaces => {
-                bail!(
-                    "{} is the host of node {id}, which was not made to replace node {old}. Name a \
-                     new host, or, to have one node fewer, run `forewarn remove-node {old}`",
-                    args.host
-                )
-            }
-            (Some(host), _) => Ok(host.clone()),
-            (None, _) => enlist(cluster, roster, wanted, &args.settings),
+        let is_wanted = |host: &&mut Host| host.rpc == wanted.rpc && Some(host.id) != replaces;
+        let Some(host) = roster.nodes.iter_mut().rfind(is_wanted) else {
+            return enlist(cluster, roster, wanted, &args.settings);
+        };
+        if members.is_some_and(|members| !members.contains(host.id)) {
+            host.replaces = host.replaces.or(replaces);
+        }
+        match replaces {
+            Some(old) if host.replaces != replaces => bail!(
+                "{} is the host of node {}, which is not listed as replacing node {old}. Name a new \
+                 host, or, to do without node {old}, run `forewarn remove-node {old}`",
+                args.host,
+                host.id
+            ),
+            _ => Ok(host.clone()),
         }
     })?;
     cluster.roster = roster;
@@ -115,8 +118,9 @@ fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Resu
         let add = || cluster.ask::<()>(&leader, &Request::AddMember(member.clone()));
         ProgressLine::during(|| doing.clone(), add)
     });
-    if added.is_err() && cluster.has_rival(&member) {
-        return withdraw(cluster, &host);
+    if added.is_err() {
+        // It may know why.
+        cluster.follow_log(replaces)?;
     }
     added.map(|()| print(format_args!("node {id} is a member")))
 }
@@ -145,6 +149,7 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
     }
     settings.apply(&mut config);
     let credentials = authority.issue_to_newcomer(host.id)?;
+    let host = Host { key: credentials.member_key(), ..host };
     create_node(&folder.node(host.id), &config, &credentials, roster.for_testing)?;
     folder.node(host.id).pack()?;
 
@@ -156,12 +161,13 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
 /// it with the key that it shows.
 fn await_copy(cluster: &Cluster, host: &Host) -> Result<Member> {
     let mut check_at = Instant::now();
+    let is_against = |it: Register| host.has_rival(&it.members) || it.removed.contains(&host.id);
     retry(&format!("waiting for node {} at {}", host.id, host.admin), Duration::MAX, || {
         let (report, call) = cluster.call::<Report>(host, &Request::Status)?;
         let member = Member { key: call.peer_key(), ..host.member() };
         let mut is_refused = false;
         if check_at <= Instant::now() {
-            is_refused = cluster.has_rival(&member);
+            is_refused = cluster.register().ok().flatten().is_some_and(is_against);
             check_at = Instant::now() + RIVAL_CHECK_INTERVAL;
         }
         match report.members.0.is_empty() && !is_refused {
@@ -169,18 +175,6 @@ fn await_copy(cluster: &Cluster, host: &Host) -> Result<Member> {
             false => Ok(member),
         }
     })
-}
-
-/// Gives up a newcomer whose id is another's, so that the next run makes it a new folder.
-fn withdraw(cluster: &mut Cluster, host: &Host) -> Result<()> {
-    cluster.change_roster(|roster| roster.nodes.retain(|other| other != host))?;
-    cluster.follow_log(None)?;
-    bail!(
-        "another copy of operator/ has given the id {} to another machine. Stop the node at {} and \
-         delete its folder there; then run this command again, which makes it a new one",
-        host.id,
-        host.rpc
-    )
 }
 
 fn dismiss(cluster: &mut Cluster, id: NodeId) -> Result<()> {
@@ -230,29 +224,44 @@ impl Cluster {
     }
 
     /// That of the leader, or of a follower that hears one: the roster may not list the leader.
-    fn register(&self) -> Option<Register> {
+    fn register(&self) -> Result<Option<Register>> {
         let survey = self.survey();
         let led = survey.reports().filter(|(_, it)| it.role == Role::Follower && !it.leaderless);
-        let mut current = survey.leader().into_iter().chain(led);
-        current.find_map(|(host, _)| self.ask(host, &Request::Register).ok())
+        for (host, Report { version, .. }) in survey.leader().into_iter().chain(led) {
+            match self.ask(host, &Request::Register) {
+                Ok(register) => return Ok(Some(register)),
+                // It would add a newcomer without its key, and refuse it after the upgrade.
+                Err(Error::Declined(Declined::ForGood(_))) => bail!(
+                    "node {} runs version {version}: use that version's program, or upgrade first",
+                    host.id
+                ),
+                Err(_) => {}
+            }
+        }
+        Ok(None)
     }
 
-    /// Brings the roster up to date, if the cluster runs. The node that is `leaving` stays listed, since
-    /// it has yet to be told.
-    fn follow_log(&mut self, leaving: Option<NodeId>) -> Result<()> {
-        let Some(Register { members, removed }) = self.register() else { return Ok(()) };
+    /// Brings the roster up to date, and returns the members, if the cluster runs. The node that is
+    /// `leaving` stays listed, since it has yet to be told. Fails, once, if a listed newcomer turns out
+    /// to have lost its id, which the command may have meant.
+    fn follow_log(&mut self, leaving: Option<NodeId>) -> Result<Option<Members>> {
+        let Some(Register { members, removed }) = self.register()? else { return Ok(None) };
         for id in removed {
             let is_to_be_told = Some(id) == leaving && self.host(id).is_ok();
             if !is_to_be_told && !self.roster.retired.contains(&id) {
                 self.retire(id)?;
             }
         }
-        self.change_roster(|roster| roster.learn_of(&members))
-    }
-
-    /// Whether the log has given this newcomer's id to another certificate, or has removed it.
-    fn has_rival(&self, Member { id, key, .. }: &Member) -> bool {
-        let register = key.and_then(|_| self.register()).unwrap_or_default();
-        register.removed.contains(id) || register.members.get(*id).is_some_and(|it| it.key != *key)
+        let mut losers = Vec::new();
+        self.change_roster(|roster| {
+            losers.extend(roster.nodes.extract_if(.., |host| host.has_rival(&members)));
+            roster.learn_of(&members);
+        })?;
+        let Some(Host { id, rpc, .. }) = losers.first() else { return Ok(Some(members)) };
+        bail!(
+            "another copy of operator/ has given the id {id} to another machine. The newcomer at \
+             {rpc} is no longer listed: stop it, and delete its folder there. `forewarn add-node` \
+             makes it a new one"
+        )
     }
 }
