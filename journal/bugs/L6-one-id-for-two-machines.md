@@ -13,6 +13,10 @@ has lost its id says so, and the next run makes a new folder. The sync came with
 
 A first version had that command tell the loser to retire. That was dropped: it is permanent, and a follower's list of members may hold an entry that never commits.
 
+The tester of this fix found two holes, each now with a test that failed before. `remove-node`, meant for a newcomer that had lost its id, removed the member that had won it: the roster now
+keeps a newcomer's key, and every command stops when the log has another. And a folder that 0.4.0 made, but a cluster of 0.3.0 added without its key, was refused after the upgrade, so no cold
+start ended: these commands now refuse such a cluster. They cannot tell while it is down, so the changelog says so too.
+
 **Tests.** `crates/cli/tests/members.rs`: `replacements_that_run_at_once_are_both_kept`, `an_old_roster_follows_the_log` and
 `of_two_folders_for_one_id_only_the_first_to_join_is_heard` failed without the fix. The three scripts and their controls exit 0.
 

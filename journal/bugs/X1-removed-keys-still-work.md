@@ -1,5 +1,5 @@
 # X1: a removed node's keys could read the chain and stop the cluster
-Status: fixed
+Status: partly fixed
 
 Known from the documents, and shown by the tester of the known issues and the guards' tester. A removed node's keys read later blocks, made every member
 record its own removal, forged a committed entry, stopped elections with a term of 2^62, and halted the chain with one audit message.
@@ -12,7 +12,11 @@ copying it, so its stand-in now asks. A message from more than 2^36 terms ahead 
 
 The stand-in first asked only when a link came up. A member that had not yet caught up did not answer then, so it asks twice a second.
 
-**What remains.** A member believes the keys until the removal is in its own log, and the keys of a node that was never added are in no log. The manual says so.
+The tester of this fix then ended a lagging and an emptied member, which cannot know of the removal, with one message. A dismissal now counts only when two peers have sent it,
+and never through a relay, which names the sender itself. `one_peers_word_does_not_end_a_member_that_has_missed_a_removal` failed without that.
+
+**Still open.** A node that is removed before it has joined is in no list of members, so its keys go on working. That needs an entry which bars an id without changing the voters.
+`the_keys_of_a_node_that_is_removed_before_it_joins_get_nothing` is expected to fail. A member also heeds a removed node's other messages until the removal is in its own log.
 
 **Tests.** `a_removed_nodes_keys_get_nothing_and_change_nothing` and `one_message_cannot_use_up_the_terms`, in `crates/cli/tests/members.rs`, failed without the fix.
 The five scripts and their controls exit 0. The simulation runs the core's rule in every storm that removes a node.
