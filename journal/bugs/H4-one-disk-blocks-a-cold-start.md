@@ -10,6 +10,9 @@ Status: partly fixed
 The winner needs all the votes, and a majority of them stored, so that a later muster hears of the term from a disk that is not old. A stalled node answers polls, says that it cannot store, and loses every tie for the lead.
 A candidate keeps its canvass until its own term is stored, and then waits as long again, which lets equally slow nodes elect.
 
+The first version applied to a first start too. One storm in 1,500 then stopped: the power went before four had stored the term, and with one old disk they were a majority of unused ones. So a first start still waits for
+every disk (`slow_disks_do_not_pass_for_unused_when_a_first_start_is_cut_short`).
+
 Writing the term in place, and doubling the timeouts without end, were the other options. Neither helps with a hung disk.
 
 **Tests.** `a_cold_start_does_not_wait_for_room_on_one_disk`, in `crates/cli/tests/recovery/waits.rs`, fails on 0.3.0. The simulation's `a_cold_start_does_not_wait_for_disks_that_store_nothing` has four hung or failing disks. All three scripts exit 0.

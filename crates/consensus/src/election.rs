@@ -207,8 +207,9 @@ impl Core {
             self.following.voted_for = Some((from, candidate));
         }
         if term == self.term && self.following.voted_for == Some((from, candidate)) {
-            // A muster needs every member, and so cannot wait for a disk that is slow or full.
-            if self.is_term_durable() || muster.is_some() {
+            // A muster needs every member, and so cannot wait for a disk that is slow or full. A
+            // first start does: once it has begun, a disk without a term counts as an old one.
+            if self.is_term_durable() || muster.is_some() && last.index > 1 {
                 self.send_vote();
             }
         } else if entitled {

@@ -322,6 +322,22 @@ fn a_cold_start_does_not_wait_for_disks_that_store_nothing() -> Checked {
     Ok(())
 }
 
+#[test]
+fn slow_disks_do_not_pass_for_unused_when_a_first_start_is_cut_short() -> Checked {
+    let mut world = World::new(Setup::nine(0));
+    let first = world.backup(1);
+    world.ids().for_each(|id| world.start(id));
+    (5..9).for_each(|id| world.stall_disk(id, 60_000, false));
+    world.run_for(1_000)?;
+    for id in world.ids() {
+        world.nodes[usize::from(id)].disk.unsynced.clear();
+        world.crash(id, Crash::PowerLoss);
+    }
+    world.restore(1, first);
+    world.ids().for_each(|id| world.start(id));
+    world.settle(5_000).map(drop)
+}
+
 /// All five holders go back, and only one of them keeps its note.
 #[test]
 fn one_note_stops_a_majority_of_old_disks() {
