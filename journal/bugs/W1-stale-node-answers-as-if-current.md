@@ -21,6 +21,7 @@ none of them is what a library signs with.
 
 **The first fix caused a bug**, which the answers tester found. It judged only whether the head moved. A follower whose syncs took 2.5 s stayed in the balancer, and failed the look-ups of receipts, at which libraries
 throw where they had polled on. Hence the rule by age, and the 503; the tests are `stale::a_node_that_applies_every_block_late_…` and `balancer::a_node_that_is_behind_…`, both seen to fail.
+It caused a smaller one too, which the fault checker found: a payment over the fee cap is looked up before it is refused, so a removed node held it for 5 s and gave a read's error. It is now turned away like any other payment there.
 
 **Tests**, each seen to fail first: `stale::what_decides_a_payment_or_ends_a_search_is_current_or_an_error` and `stale::a_node_that_stops_applying_…` in `crates/rpc/tests/api`;
 `an_export_ends_at_the_chains_newest_block_or_fails`; and web3.js and `cast` themselves in `tests/clients/faults.test.mjs`. The first `cast` test proved nothing: `cast` fails only

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use forewarn_pipeline::{Answer, Committed};
 use forewarn_types::Refusal;
 use metrics::{Counter, Histogram, counter, histogram};
-use tokio::time::sleep;
+use tokio::time::{self, sleep};
 
 use crate::SubmitError;
 use crate::args::Count;
@@ -26,6 +26,8 @@ use crate::request::Request;
 const UNSETTLED: i32 = 4;
 const NOT_READY: i32 = 5;
 const NONCE_GAP: i32 = 6;
+/// As long as any call waits for a leader before it is turned away.
+const LEADER_WAIT: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Method {
@@ -39,22 +41,27 @@ pub(super) async fn send(request: &Request<'_>, params: &Params<'_>) -> Result<J
     Ok(Json::of_data(block.transactions[index].hash))
 }
 
-/// Refuses what could pay more in fees than the node's cap, as geth does.
-async fn check_fee(request: &Request<'_>, raw: &[u8]) -> Result<()> {
+/// Refuses what could pay more in fees than the node's cap, as geth does, and anything while the
+/// node is not serving.
+async fn screen(request: &Request<'_>, raw: &[u8]) -> std::result::Result<(), SubmitError> {
+    request.ledger().map_err(|_| SubmitError::Unavailable)?;
     let Some(cap) = request.api.limits.fee_max() else { return Ok(()) };
     let Some(Outline { price_max, gas_limit, .. }) = Outline::of(raw) else { return Ok(()) };
     if price_max.saturating_mul(gas_limit.into()) <= cap {
         return Ok(());
     }
     // A node with a higher cap may have taken it, and a refusal would invite a second payment.
-    if Box::pin(request.find_transaction(keccak256(raw))).await?.is_some() {
-        return Ok(());
+    if request.api.backend.status().is_halted || request.api.leader_head.is_unanswered() {
+        return Err(SubmitError::Unavailable);
     }
-    request.api.submit_metrics.invalid.increment(1);
+    match Box::pin(time::timeout(LEADER_WAIT, request.find_transaction(keccak256(raw)))).await {
+        Ok(Ok(Some(_))) => return Ok(()),
+        Ok(Ok(None)) => {}
+        _ => return Err(SubmitError::Unavailable),
+    }
     let (fee, cap) = (price_max as f64 * gas_limit as f64 / 1e18, cap as f64 / 1e18);
-    Err(Error::failed(format_args!(
-        "tx fee ({fee:.2} ether) exceeds the configured cap ({cap:.2} ether)"
-    )))
+    let cause = format!("tx fee ({fee:.2} ether) exceeds the configured cap ({cap:.2} ether)");
+    Err(SubmitError::Refused(Refusal::Invalid(cause)))
 }
 
 pub(super) async fn send_and_wait(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
@@ -95,12 +102,8 @@ async fn submit(
     timeout: Duration,
 ) -> Result<Committed> {
     let (start, metrics) = (Instant::now(), &request.api.submit_metrics);
-    let answer = match request.ledger() {
-        Ok(_) => {
-            check_fee(request, &raw).await.map_err(|error| match request.attempt.is_second {
-                true => unknown_outcome().with_data(keccak256(&raw)),
-                false => error,
-            })?;
+    let answer = match screen(request, &raw).await {
+        Ok(()) => {
             let answer = request.api.backend.submit(
                 raw.clone(),
                 request.batch.clone(),
@@ -112,7 +115,7 @@ async fn submit(
                 false => answer.await,
             }
         }
-        Err(_) => Err(SubmitError::Unavailable),
+        Err(error) => Err(error),
     };
     match &answer {
         Ok(_) => metrics.receipt_seconds.record(start.elapsed()),

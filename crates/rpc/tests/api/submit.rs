@@ -13,7 +13,7 @@ use forewarn_types::Refusal;
 use serde_json::{Value, json};
 use tokio::sync::Barrier;
 
-use crate::cluster::{Cluster, assert_error, call, hex};
+use crate::cluster::{Cluster, Script, assert_error, call, hex};
 
 const SYNC: &str = "eth_sendRawTransactionSync";
 
@@ -112,6 +112,12 @@ async fn a_fee_over_one_ether_is_refused_unless_the_cap_is_lifted() {
         }
     }
     // It cannot tell whether a node with a higher cap has taken it.
-    capped.script().recovering = true;
-    assert_error(&capped.nodes[0].error(SYNC, offering(u128::MAX)).await, 5, "did not take");
+    for script in [
+        Script { recovering: true, ..Script::default() },
+        Script { alarm: Some("removed".into()), ..Script::default() },
+        Script { leaderless: true, ..Script::default() },
+    ] {
+        *capped.script() = script;
+        assert_error(&capped.nodes[0].error(SYNC, offering(u128::MAX)).await, 5, "did not take");
+    }
 }
