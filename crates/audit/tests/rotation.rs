@@ -10,7 +10,7 @@ use alloy_primitives::U256;
 use bytes::Bytes;
 use forewarn_audit::{Alarm, Auditor, Cluster, Message, inherit_retirements};
 use forewarn_block::{Lattice, seal_correction};
-use forewarn_disk::Disk;
+use forewarn_disk::{Disk, Priority};
 use forewarn_evm::Programs;
 use forewarn_ledger::testing::{TestChain, Wallet, register_slot};
 use forewarn_types::wire::Wire;
@@ -50,12 +50,17 @@ struct Replicas {
     auditors: Arc<Auditors>,
     chains: Vec<TestChain>,
     wallet: Wallet,
+    share: f64,
 }
 
 impl Replicas {
     fn new() -> Self {
+        Self::auditing(1.0)
+    }
+
+    fn auditing(share: f64) -> Self {
         let chains = (0..NODES).map(|_| TestChain::default()).collect();
-        let replicas = Self { auditors: Arc::default(), chains, wallet: Wallet::new(0) };
+        let replicas = Self { auditors: Arc::default(), chains, wallet: Wallet::new(0), share };
         (0..NODES).for_each(|id| replicas.start(id));
         replicas
     }
@@ -65,7 +70,7 @@ impl Replicas {
         let links = Arc::new(Links { from: id, auditors: Arc::downgrade(&self.auditors) });
         let (data_dir, disk) = (chain.data_dir(), Disk::cached().unwrap());
         let (ledger, programs) = (chain.ledger.clone(), Programs::new(chain.ledger.spec()));
-        let auditor = Auditor::start(id, 1.0, &data_dir, disk, ledger, programs, links);
+        let auditor = Auditor::start(id, self.share, &data_dir, disk, ledger, programs, links);
         *self.auditors[usize::from(id)].write() = Some(auditor.unwrap());
     }
 
@@ -146,6 +151,43 @@ fn each_mistake_of_the_leader_halts_every_node_and_sound_blocks_do_not() {
         replicas.commit(mistake);
         (0..NODES).for_each(|id| replicas.await_halt(id, 5, words));
     }
+}
+
+#[test]
+fn an_old_value_that_a_followers_memory_contradicts_halts_every_node_in_a_block_that_is_not_drawn()
+{
+    let (words, mistake) = MISTAKES[6];
+    let mut replicas = Replicas::auditing(f64::MIN_POSITIVE);
+    replicas.commit(SOUND);
+    replicas.chains[4]
+        .ledger
+        .state()
+        .load_blocking(register_slot(1), Priority::Background)
+        .unwrap();
+    [SOUND, SOUND, mistake].into_iter().for_each(|mistake| replicas.commit(mistake));
+    (0..NODES).for_each(|id| replicas.await_halt(id, 4, words));
+}
+
+#[test]
+fn the_turn_of_a_follower_that_is_down_is_taken_late_by_another() {
+    for (words, mistake) in [MISTAKES[0], MISTAKES[6]] {
+        let mut replicas = Replicas::new();
+        replicas.commit(SOUND);
+        replicas.stop(3);
+        replicas.commit(mistake);
+        [0, 1, 2, 4].into_iter().for_each(|id| replicas.await_halt(id, 2, words));
+    }
+}
+
+#[test]
+fn turns_that_every_follower_missed_are_taken_after_a_restart() {
+    let (words, mistake) = MISTAKES[6];
+    let mut replicas = Replicas::new();
+    replicas.commit(SOUND);
+    (0..NODES).for_each(|id| replicas.stop(id));
+    (2..=70).for_each(|block| replicas.commit(if block == 67 { mistake } else { SOUND }));
+    (0..NODES).for_each(|id| replicas.start(id));
+    (0..NODES).for_each(|id| replicas.await_halt(id, 67, words));
 }
 
 #[test]
@@ -235,10 +277,11 @@ fn a_halt_outlasts_absences_and_restarts_until_an_operator_clears_it() {
 fn a_wrong_result_retires_its_program_and_the_followers_that_are_up_find_the_first_such_block() {
     let (words, mistake) = MISTAKES[3];
     let mut replicas = Replicas::new();
-    // Block 6 is the turn of node 3, which is down throughout, and is in one of its stripes.
-    replicas.stop(3);
-    (1..=40)
-        .for_each(|block| replicas.commit(if [6, 40].contains(&block) { mistake } else { SOUND }));
+    // Block 6 comes before the audit begins. It is in a stripe of node 3, which is down throughout.
+    (0..NODES).for_each(|id| replicas.stop(id));
+    (1..40).for_each(|block| replicas.commit(if block == 6 { mistake } else { SOUND }));
+    [0, 1, 2, 4].into_iter().for_each(|id| replicas.start(id));
+    replicas.commit(mistake);
     let found =
         ["is retired (block 40", words, "has checked its calls up to block 40", "found is 6"];
     [0, 1, 2, 4].into_iter().for_each(|id| replicas.await_program_alarm(id, &found));
@@ -282,7 +325,7 @@ fn only_the_programs_that_touch_a_wrong_key_are_retired() {
 
 proptest! {
     #[test]
-    fn any_bytes_are_refused_or_are_a_message(kind in 0..5u8, rest in prop::collection::vec(0..3u8, 0..60)) {
+    fn any_bytes_are_refused_or_are_a_message(kind in 0..6u8, rest in prop::collection::vec(0..3u8, 0..60)) {
         let bytes = Bytes::from([vec![kind], rest].concat());
         if let Ok(message) = Message::from_bytes(&bytes) {
             prop_assert_eq!(Message::from_bytes(&message.to_bytes()), Ok(message));

@@ -145,6 +145,20 @@ impl<B: Backing> State<B> {
         self.look(key, usage).ok().or_else(|| self.0.shelf.get(key))
     }
 
+    /// The first of a block's writes whose old value is not what the cache holds, and what it holds.
+    /// For the thread that applies, before it applies them. Never starts or waits for a read.
+    pub fn contradiction<'a>(&self, writes: &'a [Write]) -> Option<(&'a Write, Value)> {
+        let (cache, mut names) = (&self.0.cache, Vec::new());
+        cache.namer.names(writes.iter().map(|write| &write.key), &mut names);
+        writes.chunks(GROUP).zip(names.chunks(GROUP)).find_map(|(writes, names)| {
+            cache.prefetch(names, false);
+            writes.iter().zip(names).find_map(|(write, name)| {
+                let held = cache.get(*name, Use::Speculative, &mut Usage::default(), None).ok()?;
+                (held != write.old).then_some((write, held))
+            })
+        })
+    }
+
     /// The value, from the disk if need be. It is a real use unless `priority` is that of a query
     /// or of background work.
     pub fn load_blocking(&self, key: Key, priority: Priority) -> Result<Value> {

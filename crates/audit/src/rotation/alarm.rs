@@ -131,7 +131,8 @@ pub(super) struct AlarmFile {
 impl AlarmFile {
     pub fn open(data_dir: &Path, disk: Disk, ledger: Ledger) -> Result<(Self, Record)> {
         let path = data_dir.join(FILE_NAME);
-        let record: Record = file::read(MAGIC, &path).map_err(Error::io(&path))?;
+        let record: Record =
+            file::read(MAGIC, &path).map_err(Error::io(&path))?.unwrap_or_default();
         let (saved, alarm) = (record.clone(), watch::Sender::new(None));
         let file = Self { path, disk, ledger, saved, alarm };
         file.raise(&record);

@@ -10,7 +10,7 @@ use crate::Difference;
 const ASKS_BEFORE_YIELDING: u32 = 8;
 
 pub(super) enum Event {
-    /// In this node's own turn.
+    /// In this node's own turn, or against its memory.
     Found {
         question: Question,
         difference: Difference,
@@ -131,7 +131,7 @@ impl Dispute {
                 self.record.halt.merge(&theirs);
                 (self.record.halt != theirs).then(|| self.tell_halt(from))
             }
-            Message::Retired(_) => None,
+            Message::Retired(_) | Message::Audited { .. } => None,
         }
     }
 

@@ -28,10 +28,10 @@ pub fn decode<T: Wire>(magic: Magic, bytes: &[u8]) -> Result<T, DecodeError> {
     Ok(value)
 }
 
-/// The default, if there is no file.
-pub fn read<T: Wire + Default>(magic: Magic, path: &Path) -> io::Result<T> {
+/// `None` if there is no file.
+pub fn read<T: Wire>(magic: Magic, path: &Path) -> io::Result<Option<T>> {
     match std::fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(T::default()),
-        bytes => decode(magic, &bytes?).map_err(io::Error::other),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        bytes => decode(magic, &bytes?).map(Some).map_err(io::Error::other),
     }
 }

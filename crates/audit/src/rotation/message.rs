@@ -5,6 +5,7 @@
 //! 1 sound   varint block
 //! 2 halt    as in the alarm file
 //! 3 retired as in `retirements`
+//! 4 audited varint head, list of at most one `coverage`
 //! ```
 
 use alloy_primitives::B256;
@@ -12,6 +13,7 @@ use forewarn_types::Key;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 
 use super::alarm::Halt;
+use super::coverage::Coverage;
 use super::retirements::Retirements;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +26,11 @@ pub enum Message {
     },
     Halt(Halt),
     Retired(Box<Retirements>),
+    /// Sent at each tick by a node that would take its turns.
+    Audited {
+        head: u64,
+        coverage: Option<Box<Coverage>>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +66,11 @@ impl Wire for Message {
                 out.push(3);
                 retirements.encode(out);
             }
+            Self::Audited { head, coverage } => {
+                out.push(4);
+                put_varint(out, *head);
+                Vec::from_iter(coverage.as_deref().cloned()).encode(out);
+            }
         }
     }
 
@@ -73,6 +85,10 @@ impl Wire for Message {
             1 => Self::Sound { block: reader.varint()? },
             2 => Self::Halt(reader.read()?),
             3 => Self::Retired(Box::new(reader.read()?)),
+            4 => Self::Audited {
+                head: reader.varint()?,
+                coverage: reader.list(1)?.pop().map(Box::new),
+            },
             _ => return Err(DecodeError("unknown kind of audit message")),
         })
     }

@@ -9,19 +9,25 @@
 //!
 //! A difference that a second follower also finds is the leader's, and halts the cluster. One that
 //! it does not find is this replica's own, which then holds itself damaged. Both alarms survive a
-//! restart. The audit never holds up the applier: a turn that finds the queue full is skipped.
+//! restart. Every follower also compares each block's old values with those in its cache.
+//!
+//! The audit never holds up the applier. A turn that is missed is taken late (`rota`), and the nodes
+//! tell each other which turns are left (`coverage`, `turns`).
 //!
 //! A program that disagrees with revm, in a node's own sample or in a confirmed difference, is
 //! retired on every node (`recall`). The followers then check its calls between them (`sweeper`).
 
 mod alarm;
+mod coverage;
 mod dispute;
 mod examiner;
 mod file;
 mod message;
 mod recall;
 mod retirements;
+mod rota;
 mod sweeper;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -44,14 +50,17 @@ use tokio::sync::watch;
 
 use self::alarm::{AlarmFile, Halt};
 use self::dispute::{Dispute, Event, Output};
-use self::examiner::{Examiner, Questions, Turns};
+use self::examiner::{Examiner, Questions, Queue, check_against_memory};
 use self::recall::Recall;
 use self::sweeper::Sweeper;
+use self::turns::{Clerk, Turns};
 use crate::{Difference, Error, Result};
 
 /// Every message is sent again until it has its effect, so one that finds the queue full is
 /// dropped.
 const EVENTS_MAX: usize = 256;
+/// An examiner waits for the keys that a block only reads one at a time, so several share the turns.
+const EXAMINERS: usize = 4;
 /// How long a question waits for its answer before another follower is asked, and how often a halt
 /// and the retired programs are announced again.
 const TICK: Duration = Duration::from_secs(1);
@@ -79,12 +88,12 @@ pub trait Cluster: Send + Sync + 'static {
 
 /// Its threads stop when it is dropped.
 pub struct Auditor {
-    id: NodeId,
-    share: f64,
     ledger: Ledger,
-    cluster: Arc<dyn Cluster>,
     recall: Arc<Recall>,
-    turns: Turns,
+    turns: Arc<Turns>,
+    queue: Queue,
+    /// What the applier finds. It has a queue of its own, since it is never found again.
+    contradictions: Sender<Event>,
     events: Sender<Event>,
     alarm: watch::Receiver<Option<Alarm>>,
     threads: Vec<thread::JoinHandle<()>>,
@@ -92,7 +101,8 @@ pub struct Auditor {
 }
 
 impl Auditor {
-    /// `share` is the part of all blocks, from 0 to 1, that the followers audit between them.
+    /// `share` is the part of all blocks, from 0 to 1, that the followers audit between them. With 0
+    /// this node checks no block unless it is asked.
     /// Those of `programs` that were ever retired are retired again before this returns.
     pub fn start(
         id: NodeId,
@@ -105,13 +115,16 @@ impl Auditor {
     ) -> Result<Self> {
         let (file, record) = AlarmFile::open(data_dir, disk.clone(), ledger.clone())?;
         let alarm = file.subscribe();
+        let turns = Arc::new(Turns::new(id, share, cluster.clone(), alarm.clone()));
+        let clerk = Clerk::open(data_dir, disk.clone(), ledger.clone(), turns.clone());
+        let (contradictions, contradicted) = bounded(1);
         let (events, inbox) = bounded(EVENTS_MAX);
         let (stop, stopped) = bounded(0);
         let waker = events.clone();
         programs.watch(move || drop(waker.try_send(Event::Retired)));
         let recall = Arc::new(Recall::open(data_dir, disk, ledger.clone(), programs));
-        let (examiner, turns, questions) =
-            Examiner::new(ledger.clone(), recall.clone(), events.clone());
+        let (examiner, queue, questions) =
+            Examiner::new(ledger.clone(), recall.clone(), turns.clone(), events.clone());
         let sweeper = Sweeper {
             id,
             ledger: ledger.clone(),
@@ -125,39 +138,39 @@ impl Auditor {
             id,
             dispute,
             file,
+            clerk,
             recall: recall.clone(),
             cluster: peers,
             questions,
             ledger: ledger.clone(),
             distant: BTreeMap::new(),
         };
-        let (examiner_stopped, sweeper_stopped) = (stopped.clone(), stopped.clone());
         let spawn = || -> io::Result<_> {
             let named = |name: &str| thread::Builder::new().name(name.into());
-            Ok(vec![
-                named("audit").spawn(move || examiner.run(&examiner_stopped))?,
-                named("audit-sweep").spawn(move || sweeper.run(&sweeper_stopped))?,
-                named("audit-dispute").spawn(move || driver.run(&inbox, &stopped))?,
-            ])
+            let mut threads = Vec::new();
+            for (examiner, stopped) in vec![(examiner, stopped.clone()); EXAMINERS] {
+                threads.push(named("audit").spawn(move || examiner.run(&stopped))?);
+            }
+            let sweeper_stopped = stopped.clone();
+            threads.push(named("audit-sweep").spawn(move || sweeper.run(&sweeper_stopped))?);
+            let drive = move || driver.run(&inbox, &contradicted, &stopped);
+            threads.push(named("audit-dispute").spawn(drive)?);
+            Ok(threads)
         };
         let threads = spawn().map_err(Error::io(data_dir))?;
         let stop = Some(stop);
-        Ok(Self { id, share, ledger, cluster, recall, turns, events, alarm, threads, stop })
+        Ok(Self { ledger, recall, turns, queue, contradictions, events, alarm, threads, stop })
     }
 
     /// Call on the applier's thread, just before it applies `block`: afterwards this replica has
     /// only the block's own word for the values that it replaced.
     pub fn before_apply(&self, block: &Arc<Block>) {
-        // The hash draws the blocks, so that no rhythm in the traffic can fall between audits.
-        let draw = u32::from_be_bytes(*block.hash.first_chunk().expect("a hash has 32 bytes"));
-        let drawn = f64::from(draw) < self.share * 2f64.powi(32) || block.correction().is_some();
-        if !drawn || self.alarm.borrow().is_some() {
-            return;
+        let Some(followers) = self.turns.colleagues() else { return };
+        if let Some(found) = check_against_memory(&self.ledger, block) {
+            let _ = self.contradictions.try_send(found);
         }
-        let followers = self.cluster.followers();
-        let turn = block.number().checked_rem(followers.len() as u64);
-        if turn.is_some_and(|turn| followers[turn as usize] == self.id) {
-            self.turns.take(&self.ledger, block);
+        if self.turns.is_ours(block.number(), &followers) {
+            self.queue.offer(&self.ledger, block, self.turns.is_drawn(block));
         }
     }
 
@@ -197,6 +210,11 @@ impl Auditor {
         Some(cause)
     }
 
+    /// The alarms with which the node works on: [`Self::program_alarm`], and that the audit is behind.
+    pub fn warnings(&self) -> impl Iterator<Item = String> + use<> {
+        self.program_alarm().into_iter().chain(self.turns.warning())
+    }
+
     /// That a program is retired, and what revm has found of its calls. The node works on.
     pub fn program_alarm(&self) -> Option<String> {
         self.recall.alarm()
@@ -227,11 +245,12 @@ impl Drop for Auditor {
     }
 }
 
-/// Does the I/O of the dispute and of the recall.
+/// Does the I/O of the dispute, the recall and the rota.
 struct Driver {
     id: NodeId,
     dispute: Dispute,
     file: AlarmFile,
+    clerk: Clerk,
     recall: Arc<Recall>,
     cluster: Arc<dyn Cluster>,
     questions: Questions,
@@ -241,11 +260,20 @@ struct Driver {
 }
 
 impl Driver {
-    fn run(mut self, inbox: &Receiver<Event>, stopped: &Receiver<()>) {
+    fn run(
+        mut self,
+        inbox: &Receiver<Event>,
+        contradicted: &Receiver<Event>,
+        stopped: &Receiver<()>,
+    ) {
         let ticks = crossbeam_channel::tick(TICK);
         loop {
             let event = crossbeam_channel::select! {
                 recv(inbox) -> event => match event {
+                    Ok(event) => event,
+                    Err(_) => break,
+                },
+                recv(contradicted) -> event => match event {
                     Ok(event) => event,
                     Err(_) => break,
                 },
@@ -254,6 +282,13 @@ impl Driver {
             };
             let members = self.cluster.members();
             self.spread_retirements(&event, &members);
+            match &event {
+                Event::Tick => self.clerk.tick(&members),
+                Event::Message { from, message: Message::Audited { head, coverage } } => {
+                    self.clerk.hear(*from, *head, coverage.as_deref());
+                }
+                _ => {}
+            }
             let (events, followers) = (self.defer_distant_halts(event), self.cluster.followers());
             let handle = |event| self.dispute.handle(event, &members, &followers);
             let outputs: Vec<_> = events.into_iter().flat_map(handle).collect();
@@ -269,6 +304,7 @@ impl Driver {
         }
         self.recall.collect();
         self.recall.save();
+        self.clerk.save();
     }
 
     /// Returns `event` unless it is a distant halt, and the halts that are no longer distant.

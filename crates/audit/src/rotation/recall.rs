@@ -28,13 +28,14 @@ pub(super) struct Recall {
 impl Recall {
     pub fn open(data_dir: &Path, disk: Disk, ledger: Ledger, programs: Programs) -> Self {
         let path = data_dir.join(FILE_NAME);
-        let saved: Retirements = file::read(MAGIC, &path).unwrap_or_else(|error| {
+        let saved = file::read(MAGIC, &path).unwrap_or_else(|error| {
             tracing::error!(
                 "{}: {error}; peers will say which programs are retired",
                 path.display()
             );
-            Retirements::default()
+            None
         });
+        let saved: Retirements = saved.unwrap_or_default();
         saved.programs().into_iter().for_each(|program| _ = programs.retire(program));
         let (retirements, saved) = (Mutex::new(saved.clone()), Mutex::new(saved));
         let recall = Self { retirements, saved, programs, ledger, path, disk };

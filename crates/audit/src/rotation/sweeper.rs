@@ -8,14 +8,13 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use forewarn_block::Block;
-use forewarn_disk::Priority;
 use forewarn_evm::{Machine, ProgramId, Programs};
 use forewarn_ledger::Ledger;
-use forewarn_types::{Key, Niceness, NodeId, Transaction};
+use forewarn_types::{Niceness, NodeId, Transaction};
 use tokio::sync::watch;
 
 use super::dispute::Event;
-use super::examiner::{check_old, execute_again};
+use super::examiner::{check_old_values, execute_again};
 use super::message::Question;
 use super::recall::Recall;
 use super::retirements::{STRIPES, Verdict};
@@ -81,7 +80,7 @@ impl Sweeper {
             let block = self.ledger.committed_block(number)?;
             hash = block.hash;
             if may_have_served(programs, &block) {
-                self.check_old_values(&block, &mut doubted)?;
+                check_old_values(&self.ledger, &block, &mut doubted)?;
                 execute_again(&self.ledger, machine, &block)?;
             }
             Ok(())
@@ -106,25 +105,6 @@ impl Sweeper {
                 None
             }
         }
-    }
-
-    /// Execution starts from the block's own old values, and would agree with a program that read a
-    /// stale one. `doubted` gets the key that differs.
-    fn check_old_values(&self, block: &Block, doubted: &mut Option<Key>) -> Result<()> {
-        // Then execution does not believe them either.
-        if self.ledger.is_doubted_by_audit(block.number()) {
-            return Ok(());
-        }
-        for write in &block.writes {
-            match self.ledger.written_before(&write.key, block.number(), Priority::Background) {
-                // It was last written before this node's history.
-                Err(forewarn_ledger::Error::Doubted { .. }) => {}
-                held => {
-                    check_old(block, write, &held?).inspect_err(|_| *doubted = Some(write.key))?
-                }
-            }
-        }
-        Ok(())
     }
 }
 

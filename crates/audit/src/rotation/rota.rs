@@ -1,0 +1,183 @@
+//! Whose turn a block is, and which turns are left. It does no I/O.
+//!
+//! A turn is best taken as its block is applied. One that was not, because its follower was busy
+//! or down or the leader changed, stays out of the [`Coverage`], and is taken late by whoever has
+//! its stripe by then.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use forewarn_types::NodeId;
+
+use super::coverage::{Coverage, STRIPES, stripe_of};
+
+/// For a peer's news to come. After that its turns go to others, and a turn that is left is late.
+const NEWS_TICKS: usize = 3;
+/// A turn that is left for this long raises the alarm.
+const BEHIND_TICKS: usize = 60;
+/// Of each set of block numbers. What does not fit is done again later.
+const NUMBERS_MAX: usize = 1 << 18;
+/// Blocks this near the head are quick to execute, so they go before any backlog.
+const FRESH_BLOCKS: u64 = 1024;
+
+/// A stripe keeps its follower while others come and go.
+pub fn follower_for(block: u64, followers: &[NodeId], absent: &[NodeId]) -> Option<NodeId> {
+    let stripe = stripe_of(block);
+    let own = followers[stripe.checked_rem(followers.len())?];
+    if !absent.contains(&own) {
+        return Some(own);
+    }
+    let mut present = followers.iter().copied().filter(|id| !absent.contains(id));
+    present.nth(stripe.checked_rem(present.clone().count())?)
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Job {
+    /// Its old values were found true as it was applied.
+    Execute(u64),
+    /// Nothing is known of it, not even whether it is drawn.
+    Late(u64),
+}
+
+#[derive(Default)]
+pub struct Rota {
+    coverage: Option<Coverage>,
+    /// Done, behind a block of the same stripe that is not.
+    done: BTreeSet<u64>,
+    /// Waiting for [`Job::Execute`].
+    deferred: BTreeSet<u64>,
+    busy: BTreeSet<u64>,
+    /// Failed since the last tick.
+    resting: BTreeSet<u64>,
+    /// This node's head at each of the last ticks, newest first.
+    heads: VecDeque<u64>,
+    /// Ticks since each peer was heard to keep up with the chain.
+    silences: BTreeMap<NodeId, usize>,
+}
+
+impl Rota {
+    pub fn coverage(&self) -> Option<&Coverage> {
+        self.coverage.as_ref()
+    }
+
+    /// `theirs` must say nothing of blocks past this node's head.
+    pub fn merge(&mut self, theirs: Coverage) {
+        let coverage = self.coverage.get_or_insert_with(|| theirs.clone());
+        coverage.merge(theirs);
+        (0..STRIPES).for_each(|stripe| coverage.advance(stripe, |block| self.done.remove(&block)));
+    }
+
+    pub fn hear(&mut self, peer: NodeId, head: u64) {
+        if head >= self.head_before(NEWS_TICKS) {
+            self.silences.insert(peer, 0);
+        }
+    }
+
+    /// Returns those of `peers` that take no turns now.
+    pub fn tick(&mut self, head: u64, peers: &[NodeId]) -> Vec<NodeId> {
+        self.heads.push_front(head);
+        self.heads.truncate(BEHIND_TICKS + 1);
+        self.resting.clear();
+        if let Some(coverage) = &self.coverage {
+            self.done.retain(|block| !coverage.covers(*block));
+            self.deferred.retain(|block| !coverage.covers(*block));
+        }
+        let silence = |id: &NodeId| self.silences.get(id).unwrap_or(&0).saturating_add(1);
+        self.silences = peers.iter().map(|id| (*id, silence(id))).collect();
+        peers.iter().copied().filter(|id| self.silences[id] > NEWS_TICKS).collect()
+    }
+
+    fn head_before(&self, ticks: usize) -> u64 {
+        self.heads.get(ticks).copied().unwrap_or(0)
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.coverage.as_ref().is_some_and(|it| it.checked() < self.head_before(BEHIND_TICKS))
+    }
+
+    /// Notes that `block`'s turn is being taken as it is applied. With no coverage, it is the first.
+    pub fn begin(&mut self, block: u64) {
+        self.coverage.get_or_insert_with(|| Coverage::after(block - 1));
+        self.busy.insert(block);
+    }
+
+    /// The job must be ended by [`Self::finish`] or [`Self::fail`].
+    pub fn next(&mut self, head: u64, is_ours: impl Fn(u64) -> bool) -> Option<Job> {
+        let fresh = self.deferred.range(head.saturating_sub(FRESH_BLOCKS)..).next();
+        if let Some(block) = fresh.or(self.deferred.first()).copied() {
+            self.deferred.remove(&block);
+            self.busy.insert(block);
+            return Some(Job::Execute(block));
+        }
+        let (coverage, late) = (self.coverage.as_ref()?, self.head_before(NEWS_TICKS));
+        let is_free = |block: &u64| !self.busy.contains(block) && !self.resting.contains(block);
+        let left = (0..STRIPES).map(|stripe| coverage.next_in(stripe));
+        let block = left.filter(|it| *it <= late && is_free(it) && is_ours(*it)).min()?;
+        self.busy.insert(block);
+        Some(Job::Late(block))
+    }
+
+    /// Leaves the execution of a block that has been applied for later.
+    pub fn defer(&mut self, block: u64) {
+        self.busy.remove(&block);
+        if self.deferred.len() < NUMBERS_MAX {
+            self.deferred.insert(block);
+        }
+    }
+
+    pub fn finish(&mut self, block: u64) {
+        self.busy.remove(&block);
+        let coverage = self.coverage.as_mut().expect("a turn has begun");
+        coverage.advance(stripe_of(block), |next| next == block || self.done.remove(&next));
+        if !coverage.covers(block) && self.done.len() < NUMBERS_MAX {
+            self.done.insert(block);
+        }
+    }
+
+    /// The turn is left, and is taken again after the next tick.
+    pub fn fail(&mut self, block: u64) {
+        self.busy.remove(&block);
+        self.resting.insert(block);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_turn_that_is_left_raises_the_alarm_until_it_is_taken() {
+        let mut rota = Rota::default();
+        for block in (1..=200).filter(|block| *block != 7) {
+            rota.begin(block);
+            rota.finish(block);
+        }
+        assert_eq!(rota.next(200, |_| true), None);
+        for tick in 0..=BEHIND_TICKS {
+            assert!(!rota.is_behind());
+            rota.tick(200, &[]);
+            assert_eq!(rota.next(200, |_| false), None);
+            if tick >= NEWS_TICKS {
+                assert_eq!(rota.next(200, |_| true), Some(Job::Late(7)));
+                rota.fail(7);
+            }
+            assert_eq!(rota.next(200, |_| true), None);
+        }
+        assert_eq!((rota.is_behind(), rota.coverage().unwrap().checked()), (true, 6));
+        rota.finish(7);
+        assert_eq!((rota.is_behind(), rota.coverage().unwrap().checked()), (false, 200));
+    }
+
+    #[test]
+    fn only_the_turns_of_a_follower_that_is_silent_or_lags_go_to_others() {
+        let (mut rota, followers, mut absent) = (Rota::default(), [1, 2, 3, 4], Vec::new());
+        for head in 1..10 {
+            [(1, head), (2, 1), (4, head)].into_iter().for_each(|(id, head)| rota.hear(id, head));
+            absent = rota.tick(head, &followers);
+        }
+        assert_eq!(absent, [2, 3]);
+        for block in 0..STRIPES as u64 {
+            let [usual, now] = [&[], &absent[..]].map(|it| follower_for(block, &followers, it));
+            assert!(matches!((usual, now), (Some(1..=3), Some(1)) | (Some(2..=4), Some(4))));
+        }
+    }
+}

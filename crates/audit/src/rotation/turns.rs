@@ -1,0 +1,192 @@
+//! Keeps this node's [`Rota`] in step with the chain, its peers and `data/audited`.
+//!
+//! ```text
+//! magic "FWAUDITS", version 1
+//! varint, 32   the number and hash of the head when it was saved
+//! coverage     up to that block
+//! 32           the BLAKE3 digest of all the above
+//! ```
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use alloy_primitives::B256;
+use forewarn_block::Block;
+use forewarn_disk::Disk;
+use forewarn_ledger::Ledger;
+use forewarn_types::NodeId;
+use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
+use metrics::gauge;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use super::coverage::Coverage;
+use super::file::{self, Magic};
+use super::rota::{Job, Rota, follower_for};
+use super::{Alarm, Cluster, Message};
+
+const FILE_NAME: &str = "audited";
+const MAGIC: Magic = *b"FWAUDITS\x01";
+/// If every node crashes at once, this much is audited again.
+const SAVE_TICKS: u64 = 10;
+
+/// What the applier, the examiners and the [`Clerk`] share.
+pub(super) struct Turns {
+    id: NodeId,
+    share: f64,
+    cluster: Arc<dyn Cluster>,
+    alarm: watch::Receiver<Option<Alarm>>,
+    /// Never held during I/O, and never by the applier, which must not wait for an examiner.
+    pub rota: Mutex<Rota>,
+    absent: RwLock<Vec<NodeId>>,
+    warning: RwLock<Option<String>>,
+}
+
+impl Turns {
+    pub fn new(
+        id: NodeId,
+        share: f64,
+        cluster: Arc<dyn Cluster>,
+        alarm: watch::Receiver<Option<Alarm>>,
+    ) -> Self {
+        let (rota, absent, warning) = Default::default();
+        Self { id, share, cluster, alarm, rota, absent, warning }
+    }
+
+    /// The followers, if this node is one of them and audits.
+    pub fn colleagues(&self) -> Option<Vec<NodeId>> {
+        let followers = self.is_on().then(|| self.cluster.followers())?;
+        followers.contains(&self.id).then_some(followers)
+    }
+
+    fn is_on(&self) -> bool {
+        self.share > 0.0 && self.alarm.borrow().is_none()
+    }
+
+    pub fn is_ours(&self, block: u64, followers: &[NodeId]) -> bool {
+        follower_for(block, followers, &self.absent.read()) == Some(self.id)
+    }
+
+    /// By its hash, so that no rhythm in the traffic can fall between audits.
+    pub fn is_drawn(&self, block: &Block) -> bool {
+        let draw = u32::from_be_bytes(*block.hash.first_chunk().expect("a hash has 32 bytes"));
+        f64::from(draw) < self.share * 2f64.powi(32) || block.correction().is_some()
+    }
+
+    /// A node that has become the leader still executes what it deferred.
+    pub fn next(&self, head: u64) -> Option<Job> {
+        let followers = self.is_on().then(|| self.cluster.followers())?;
+        self.rota.lock().next(head, |block| self.is_ours(block, &followers))
+    }
+
+    pub fn warning(&self) -> Option<String> {
+        self.warning.read().clone()
+    }
+}
+
+struct Saved {
+    head: u64,
+    hash: B256,
+    coverage: Coverage,
+}
+
+impl Wire for Saved {
+    fn encode(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.head);
+        out.extend_from_slice(self.hash.as_slice());
+        self.coverage.encode(out);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self { head: reader.varint()?, hash: reader.array()?.into(), coverage: reader.read()? })
+    }
+}
+
+/// Does the rota's I/O.
+pub(super) struct Clerk {
+    turns: Arc<Turns>,
+    ledger: Ledger,
+    path: PathBuf,
+    disk: Disk,
+    /// What the file held, until the chain is long enough to show that it speaks of these blocks.
+    unproven: Option<Saved>,
+    saved: Option<Coverage>,
+    ticks: u64,
+}
+
+impl Clerk {
+    pub fn open(data_dir: &Path, disk: Disk, ledger: Ledger, turns: Arc<Turns>) -> Self {
+        let path = data_dir.join(FILE_NAME);
+        let unproven = file::read(MAGIC, &path).unwrap_or_else(|error| {
+            tracing::warn!("{}: {error}; peers will say how far the audit is", path.display());
+            None
+        });
+        let mut clerk = Self { turns, ledger, path, disk, unproven, saved: None, ticks: 0 };
+        clerk.prove();
+        clerk
+    }
+
+    fn prove(&mut self) {
+        let Some(Saved { head, hash, coverage }) = &self.unproven else { return };
+        let Ok(Some(block)) = self.ledger.block(*head) else { return };
+        if block.hash == *hash {
+            self.turns.rota.lock().merge(coverage.clone());
+        }
+        self.unproven = None;
+    }
+
+    pub fn hear(&self, peer: NodeId, head: u64, coverage: Option<&Coverage>) {
+        let coverage = coverage.and_then(|it| it.up_to(self.ledger.head_number()));
+        let mut rota = self.turns.rota.lock();
+        rota.hear(peer, head);
+        coverage.into_iter().for_each(|coverage| rota.merge(coverage));
+    }
+
+    pub fn tick(&mut self, members: &[NodeId]) {
+        self.prove();
+        let (turns, head) = (&*self.turns, self.ledger.head_number());
+        let peers: Vec<_> = members.iter().copied().filter(|id| *id != turns.id).collect();
+        let (absent, is_behind, coverage) = {
+            let mut rota = turns.rota.lock();
+            (rota.tick(head, &peers), rota.is_behind(), rota.coverage().cloned())
+        };
+        *turns.absent.write() = absent;
+        let checked = coverage.as_ref().map(Coverage::checked);
+        self.report(checked, is_behind && turns.is_on(), head);
+        if turns.is_on() {
+            let message = Message::Audited { head, coverage: coverage.map(Box::new) }.to_bytes();
+            peers.into_iter().for_each(|to| turns.cluster.send(to, message.clone()));
+        }
+        self.ticks += 1;
+        if self.ticks.is_multiple_of(SAVE_TICKS) {
+            self.save();
+        }
+    }
+
+    fn report(&self, checked: Option<u64>, is_behind: bool, head: u64) {
+        gauge!("forewarn_audit_checked_block").set(checked.unwrap_or(0) as f64);
+        let warning = checked.filter(|_| is_behind).map(|checked| {
+            format!(
+                "the audit is over a minute behind: it has checked up to block {checked} of {head}"
+            )
+        });
+        let earlier = std::mem::replace(&mut *self.turns.warning.write(), warning.clone());
+        match (earlier, warning) {
+            (None, Some(warning)) => tracing::warn!("{warning}"),
+            (Some(_), None) => tracing::info!("the audit is no longer behind"),
+            _ => {}
+        }
+    }
+
+    /// If the disk fails, the next call tries again.
+    pub fn save(&mut self) {
+        let head = self.ledger.head();
+        let coverage = self.turns.rota.lock().coverage().and_then(|it| it.up_to(head.number()));
+        let Some(coverage) = coverage.filter(|it| Some(it) != self.saved.as_ref()) else { return };
+        let saved = Saved { head: head.number(), hash: head.hash, coverage };
+        match self.disk.replace(&self.path, &file::encode(MAGIC, &saved)) {
+            Ok(()) => self.saved = Some(saved.coverage),
+            Err(error) => tracing::warn!("could not save how far the audit is: {error}"),
+        }
+    }
+}
