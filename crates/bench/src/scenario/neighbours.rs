@@ -60,8 +60,11 @@ const ROWS: &[Row] = {
         (Bank, "after-600ms", OVERLOAD, "--resend-after 600", SERVED_AGAIN),
         // To catch up, it must have three seconds of calls waiting: more requests than it has connections.
         (Bank, "after-3s", OVERLOAD, "--resend-after 3000 --streamed", SERVED_AGAIN),
+        (Bank, "after-3s-http", OVERLOAD, "--resend-after 3000", SERVED_AGAIN),
         (Flood, "in-order", CHECKOUT, "--beside bulk:80000 --lone --queue 8000", SHED),
         (Flood, "far-nonce", CHECKOUT, "--beside bulk:80000 --lone --queue 8000 --ahead 16000", SHED),
+        (Flood, "uncapped", CHECKOUT, "--beside bulk:80000 --lone", SHED),
+        (Flood, "uncapped-far-nonce", CHECKOUT, "--beside bulk:80000 --lone --ahead 16000", SHED),
         (Neighbours, "early-nonces", CHECKOUT, "--beside penniless:8000 --ahead 1 --apart", HARMLESS),
         (Neighbours, "authorizations-unfunded", CHECKOUT, "--beside authorizations-unfunded:600 --apart", HARMLESS),
         (Neighbours, "authorizations-funded", CHECKOUT, "--beside authorizations:150 --apart", SERVED),

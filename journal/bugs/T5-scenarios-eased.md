@@ -1,0 +1,17 @@
+# T5: the HTTP bank and the uncapped flood had left their scenarios
+
+Status: partly fixed
+
+**Found** when the project's history was read for weakened tests.
+
+**Cause.** The bank that resends after 3 s failed over HTTP. It was given more connections, and then WebSockets, so no run had it over HTTP.
+The flooding sender was given `--queue 8000` in a commit about something else, so it dropped what it could not send.
+
+**Fix.** `bank` has `after-3s-http`, and `flood` has `uncapped` and `uncapped-far-nonce`, with the flags and conditions that they first had.
+The eased runs stay beside them, since the manual's figures are theirs, and it now says which client each figure had.
+
+**Not done.** None of the three was run: they need a machine or a cluster to themselves, and none was free. `every_scenario_is_a_valid_command_line`
+shows only that they parse. When it was last run the HTTP bank never caught up, since calls that wait at a gap filled its 2,285 connections
+([parking](../parking.md#left)). Nothing here changes that, so expect `--scenario bank` to fail. The manual lists it as a miss.
+
+**Cost.** None.
