@@ -180,3 +180,18 @@ fn a_corrupt_follower_withdraws_and_rejoins_once_it_is_emptied() {
     devnet.wait_until_serving(CORRUPT);
     assert_eq!(devnet.client(CORRUPT).balance(payee, &json!("latest")), U256::from(2));
 }
+
+#[test]
+fn the_leader_reports_blocks_as_checked_although_a_follower_is_down() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let client = devnet.client(devnet.leader());
+    let checked = |block: u64| {
+        let is_checked = || client.metric("forewarn_audit_checked_block") >= block as f64;
+        eventually("the audit gets there", || is_checked().then_some(()));
+    };
+    let mut pay = || number(&client.send(&wallet.pay(PAYEE, 1)));
+    checked(pay());
+    devnet.end_node(devnet.follower(), Signal::KILL);
+    checked((0..12).map(|_| pay()).max().unwrap());
+    assert!(devnet.ids().into_iter().all(|id| alarm(&devnet, id).is_none()));
+}

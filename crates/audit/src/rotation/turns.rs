@@ -123,6 +123,7 @@ impl Clerk {
         });
         let mut clerk = Self { turns, ledger, path, disk, unproven, saved: None, ticks: 0 };
         clerk.prove();
+        clerk.report(None, false, 0);
         clerk
     }
 
