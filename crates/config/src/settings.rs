@@ -223,5 +223,5 @@ fn default_programs() -> bool {
 }
 
 fn default_audit_share() -> f64 {
-    1.0 / 32.0
+    1.0 / 8.0
 }
