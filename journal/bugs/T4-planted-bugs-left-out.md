@@ -21,9 +21,9 @@ The judge is unchanged.
 Each has one run, on one seed, and must break the one promise that the manual names, where it had eight runs and a choice of two.
 `clients_that_aim_at_*_break_no_promise` run the same flags with no bug, so a catch is the bug's and not the workload's.
 
-| Wrong answers in one run | Before, at worst | 32 busy cores |
-|---|---|---|
-| `no-lease-check` | 0 | 733 |
-| `uncommitted-refusal` | 0 | 62 |
+| Wrong answers in one run | Before, at worst | 32 busy cores | Two busy cores, twice |
+|---|---|---|---|
+| `no-lease-check` | 0 | 733 | 426, 445 |
+| `uncommitted-refusal` | 0 | 62 | 114, 70 |
 
 **Cost.** Four more fault runs in `scripts/test`, of 15 to 50 s each.
