@@ -36,10 +36,15 @@ const WIDE_POSTINGS_BYTES_MAX: u64 = 256 << 20;
 /// A large run has larger parts, so that open files do not grow in step with history.
 const RUN_PARTS_MAX: u64 = 32;
 
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 /// What poor filters may add to the reads of a cold key, before the oldest run is rewritten early.
 const EXTRA_READS_MAX: f64 = 0.05;
+
+/// Rewriting an oldest run that is shared multiplies the space taken, so it waits until it is at
+/// most this many times the size of the newer ones.
+const SHARED_RATIO: u64 = 4;
 
 /// A merge under way.
 struct Claim {
@@ -56,7 +61,8 @@ pub fn run(shared: &Shared) {
         let mut progress = shared.progress.lock();
         while !shared.is_closing() {
             let Some(job) = claim(shared, &mut claims.lock()) else {
-                shared.changed.wait(&mut progress);
+                // Reads pay for merges too, and announce nothing.
+                shared.changed.wait_for(&mut progress, LOOK_EVERY);
                 continue;
             };
             progress.merges += 1;
@@ -94,8 +100,16 @@ fn claim(shared: &Shared, claims: &mut Vec<Claim>) -> Option<Job> {
         let width = |oldest: usize, bytes| width(&shared.budget, table, runs[oldest].id, bytes);
         let chosen = if table == Entries::NUMBER {
             let extra_reads = extra_reads(&version.tables);
-            let shared = extra_reads > EXTRA_READS_MAX && is_shared(runs.last()?);
-            choose_entries(&sizes, extra_reads, shared, width, may_start)
+            let is_linked = extra_reads > EXTRA_READS_MAX && is_shared(runs.last()?);
+            let paid_for = |sizes| shared.crowding.choose(runs, sizes, WIDTH.end - 1, may_start);
+            choose_entries(&sizes, extra_reads, is_linked, width, may_start).or_else(|| {
+                let chosen = paid_for(&sizes)?;
+                let (oldest, newer) = runs.split_last()?;
+                let is_put_off = chosen.end == runs.len()
+                    && newer.iter().map(Run::bytes).sum::<u64>() * SHARED_RATIO < oldest.bytes()
+                    && is_shared(oldest);
+                if is_put_off { paid_for(&sizes[..newer.len()]) } else { Some(chosen) }
+            })
         } else {
             choose(&sizes, width, may_start)
         }?;
@@ -156,7 +170,7 @@ fn choose_entries(
     let is_strained = extra_reads > EXTRA_READS_MAX;
     let ratio = match (is_strained, shared) {
         (false, _) => 1,
-        (true, true) => 4,
+        (true, true) => SHARED_RATIO,
         (true, false) => 64,
     };
     let (_, newer) = sizes.split_last()?;

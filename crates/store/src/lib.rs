@@ -16,6 +16,7 @@
 mod buffer;
 mod checkpoint;
 mod compaction;
+mod crowding;
 mod entries;
 mod error;
 mod filter;

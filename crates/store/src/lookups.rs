@@ -148,7 +148,7 @@ impl Store {
 }
 
 /// A bucket takes a read from each run that has some of it, where its key alone takes one. So as
-/// the disk fills, the dearest buckets are left out.
+/// the disk fills, the dearest buckets are left out, until [`crate::crowding`] has had the runs merged.
 fn bucket_reads_max(load: f32) -> usize {
     match load {
         ..0.7 => usize::MAX,
@@ -164,7 +164,7 @@ impl Lookups {
         if asks.is_empty() {
             return;
         }
-        let (held, mut reads_max) = (Arc::new(Held(self.shared.version())), None);
+        let (held, mut load) = (Arc::new(Held(self.shared.version())), None);
         let version = &*held.0;
         for asks in asks.chunks(GROUP) {
             let keys = asks.iter().map(|ask| Placed::with_prefix(prefix(ask.place), &ask.key));
@@ -182,9 +182,8 @@ impl Lookups {
                 let job = Job { tag, version: held.clone(), priority, search, gathering: None };
                 let at = self.jobs.insert(job);
                 if let Some(bits) = ask.bucket_bits.filter(|bits| *bits <= 32 && !key.is_code()) {
-                    let max =
-                        reads_max.get_or_insert_with(|| bucket_reads_max(self.shared.disk.load()));
-                    if self.start_bucket(at, ask, Bucket::of(ask.place, bits), *max) {
+                    let load = *load.get_or_insert_with(|| self.shared.disk_load());
+                    if self.start_bucket(at, ask, Bucket::of(ask.place, bits), load) {
                         continue;
                     }
                 }
@@ -196,14 +195,16 @@ impl Lookups {
     }
 
     /// False if it is too dear.
-    fn start_bucket(&mut self, at: usize, ask: &Ask, bucket: Bucket, reads_max: usize) -> bool {
+    fn start_bucket(&mut self, at: usize, ask: &Ask, bucket: Bucket, load: f32) -> bool {
         let job = &mut self.jobs[at];
         let (version, prefixes) =
             (&*job.version.0, prefix_range(bucket.number.into(), bucket.bits.into()));
         let reads: SmallVec<[_; 8]> = holders(&self.shared, version, prefixes.clone()).collect();
+        let runs = reads.iter().map(|(spot, _)| spot.run(version).id);
+        self.shared.crowding.charge(load, ask.place, runs);
         let bytes =
             |(spot, some): &(Spot, Prefixes)| length(&spot.part(version).span::<Entries>(some));
-        if !(1..=reads_max).contains(&reads.len())
+        if !(1..=bucket_reads_max(load)).contains(&reads.len())
             || reads.iter().map(bytes).sum::<usize>() > BUCKET_BYTES_MAX
         {
             return false;

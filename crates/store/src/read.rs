@@ -36,8 +36,13 @@ impl Spot {
     }
 
     #[inline]
+    pub fn run(self, version: &Version) -> &Run {
+        &version.tables[Entries::NUMBER][self.run as usize]
+    }
+
+    #[inline]
     pub fn part(self, version: &Version) -> &Part {
-        &version.tables[Entries::NUMBER][self.run as usize].parts[self.part as usize]
+        &self.run(version).parts[self.part as usize]
     }
 }
 

@@ -18,6 +18,7 @@ use metrics::gauge;
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::buffer::Buffer;
+use crate::crowding::Crowding;
 use crate::entries::Entries;
 use crate::filter::Directory;
 use crate::options::Budget;
@@ -103,6 +104,10 @@ pub struct Shared {
     /// Memory that flushes and merges are using.
     pub working_bytes: AtomicU64,
     pub damage: Mutex<Damage>,
+    pub crowding: Crowding,
+    /// Stands in for the disk's.
+    #[cfg(test)]
+    pub load: Mutex<Option<f32>>,
     #[cfg(test)]
     pub fault: Mutex<Option<Fault>>,
 }
@@ -120,6 +125,14 @@ impl Shared {
     #[inline]
     pub fn is_closing(&self) -> bool {
         self.closing.load(Relaxed)
+    }
+
+    pub fn disk_load(&self) -> f32 {
+        #[cfg(test)]
+        if let Some(load) = *self.load.lock() {
+            return load;
+        }
+        self.disk.load()
     }
 
     /// Changes the progress, and wakes every waiter.

@@ -91,6 +91,9 @@ impl Store {
             saved: Saved::new(manifest).into(),
             working_bytes: Default::default(),
             damage: Default::default(),
+            crowding: Default::default(),
+            #[cfg(test)]
+            load: Default::default(),
             #[cfg(test)]
             fault: Default::default(),
         });

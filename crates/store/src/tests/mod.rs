@@ -1,6 +1,7 @@
 //! Tests of the whole store, against a model.
 
 mod bounds;
+mod crowding;
 mod damage;
 mod faults;
 mod format;
