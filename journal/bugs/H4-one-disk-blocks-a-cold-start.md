@@ -1,6 +1,6 @@
 # H4: one slow or full disk kept the cluster down after a stop
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the consensus and storage testers. With syncs of 1.1 s on one node, nine went through 56 terms and elected nobody. With one full disk they said that its node did not answer.
 
@@ -17,6 +17,6 @@ Writing the term in place, and doubling the timeouts without end, were the other
 
 **Tests.** `a_cold_start_does_not_wait_for_room_on_one_disk`, in `crates/cli/tests/recovery/waits.rs`, fails on 0.3.0. The simulation's `a_cold_start_does_not_wait_for_disks_that_store_nothing` has four hung or failing disks. All three scripts exit 0.
 
-**Left.** If a full or hung disk alone has the newest log, the cluster still waits for it, and says so. [A node that copies](H6-cold-start-waits-for-a-copy.md) has the same wait, and the same cure.
+If such a disk alone has the newest log, the others [take its end](H6-cold-start-waits-for-a-copy.md) (`a_cold_start_takes_the_newest_entries_from_a_disk_that_stores_nothing`). One that cannot even be read is waited for, since it may hold the only copy.
 
 **Cost.** Two flags in the peer protocol.

@@ -1,6 +1,6 @@
 # H6: a cold start waited for one member's whole copy
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the consensus tester. A member that was far behind, or had a flipped bit in its store, kept nine nodes down for as long as it copied. With its `data/` deleted, they were back in 0.3 s.
 
@@ -11,12 +11,11 @@ The operator tester found a wait that never ended: in a halted cluster no copied
 **Fix.** A stand-in now starts before any copy, and answers with the log's true last entry. It stores no term, which [a muster now allows](H4-one-disk-blocks-a-cold-start.md) any minority. It is silent while the log is being mended, and while
 the store shows entries that neither the log nor `remembered` names. A node no longer copies from a recovering peer for being far behind, unless that peer has more than its own log.
 
-**Tests.** In `crates/cli/tests/recovery/waits.rs`, `a_cold_start_does_not_wait_while_a_node_with_a_whole_log_copies_a_store` fails on 0.3.0, and its neighbour shows that the only holder of a block is still waited for.
+That left a wait when the copying node alone had the newest log, as the last leader often has. Letting it vote as an empty disk would trade a loss for the wait, since the other holders may be old. So the others now
+take that end from it, if it only lengthens their logs, and one of them leads. A forced start takes none, since the operator may have to choose against it.
+
+**Tests.** In `crates/cli/tests/recovery/waits.rs`, `a_cold_start_does_not_wait_while_a_node_with_a_whole_log_copies_a_store` fails on 0.3.0, and `a_cold_start_takes_the_last_blocks_from_a_node_that_copies_a_store` waited until the ends were taken.
 A hundred storms run with such stand-ins. Both modes of the script exit 0. The operator tester's cluster has a leader again at once. Its script still exits 1, because `clear-halt` now wants the emptied node
 stopped and named in `--emptied`. With that one step changed, payments go on.
 
-**Left.** A node that alone has the newest log is still waited for, and the alarm says so. After a power cut under load that is often the last leader. Letting it vote as an empty disk would
-trade a loss for the wait, since the other holders may be old. The cure is for another member to take that end from it, which needs a way to send entries without a leader.
-`a_cold_start_does_not_wait_for_a_copy_by_the_node_with_the_newest_log` is expected to fail.
-
-**Cost.** None.
+**Cost.** One idle thread. The wait remains, with a true alarm, in a forced start, or if no other log is a part of the newest.

@@ -305,7 +305,11 @@ fn option<T>(
     reader.flag()?.then(|| read(reader)).transpose()
 }
 
-fn check_sequence(mut previous: LogId, entries: &[Entry], term: u64) -> Result<(), DecodeError> {
+pub(crate) fn check_sequence(
+    mut previous: LogId,
+    entries: &[Entry],
+    term: u64,
+) -> Result<(), DecodeError> {
     for Entry { id, .. } in entries {
         if id.index != previous.index + 1 || !(previous.term..=term).contains(&id.term) {
             return Err(DecodeError("entries are out of sequence"));

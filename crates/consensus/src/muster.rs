@@ -16,12 +16,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use forewarn_types::{LogId, Members, NodeId};
+use forewarn_types::{Entry, LogId, Members, NodeId};
 
 use crate::Wait;
-use crate::core::Core;
+use crate::core::{Core, Seat};
 use crate::election::Poll;
-use crate::message::Answer;
+use crate::message::{Answer, check_sequence};
 
 /// A cluster of nine tolerates four old disks, which could be all the members that it once had.
 pub(crate) const UNVOUCHED_MEMBERS_MIN: usize = 5;
@@ -74,6 +74,24 @@ impl Core {
     /// It lapses once there is a leader, or after [`Force::LAPSE_MS`].
     pub fn force(&mut self, now_ms: u64, force: Force) {
         self.campaign.force = Some((force, now_ms + Force::LAPSE_MS));
+    }
+
+    /// Answers a [`Wait::NewestUnable`] with the `entries` that follow `last` in that node's log, so
+    /// that this one can lead in its place. A log that only grows along another is as good a vote as that
+    /// one. A forced start may have to leave that end out, and so takes none.
+    pub fn extend_log(&mut self, now_ms: u64, last: LogId, entries: Vec<Entry>) {
+        self.now_ms = now_ms;
+        let is_wanted = matches!(self.campaign.waiting, Some(Wait::NewestUnable(_)))
+            && matches!(self.seat, Seat::Follower | Seat::Polling(_))
+            && self.forced_by().is_none()
+            && self.is_healthy();
+        let Some(term) = entries.last().map(|entry| entry.id.term) else { return };
+        if is_wanted && last == self.log.last() && check_sequence(last, &entries, term).is_ok() {
+            if term > self.term {
+                self.raise_term(term);
+            }
+            self.append(entries);
+        }
     }
 
     fn forced_by(&self) -> Option<&Force> {

@@ -6,6 +6,7 @@ mod admin;
 mod applier;
 mod audit;
 mod backend;
+mod borrow;
 mod clock;
 mod correction;
 mod gauges;

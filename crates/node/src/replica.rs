@@ -77,6 +77,7 @@ impl Replica {
         );
         let (replication, events) =
             Replication::start(writer, &reader, peers.clone(), ledger.position(), options);
+        crate::borrow::start(site.clone(), replication.clone())?;
         let store = forewarn_ledger::Folders::new(&node.folder.data()).store;
         let vitals = Vitals::start(
             config.id,

@@ -116,7 +116,7 @@ fn is_refusal(error: &anyhow::Error) -> bool {
 }
 
 impl Donor {
-    fn call(peers: &Peers, id: NodeId, applied: u64, bytes_per_second: u64) -> Result<Self> {
+    pub fn call(peers: &Peers, id: NodeId, applied: u64, bytes_per_second: u64) -> Result<Self> {
         Self::over(peers.call(id)?, id, applied, bytes_per_second)
     }
 

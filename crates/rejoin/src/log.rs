@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::io;
 
 use anyhow::{Context, Result, bail, ensure};
+use forewarn_consensus::Piece;
 use forewarn_log::{LogReader, LogWriter};
-use forewarn_types::Entry;
+use forewarn_types::{Entry, LogId, NodeId};
 use metrics::counter;
 
 use crate::donor::{self, Donor, Reach};
@@ -80,6 +81,19 @@ fn copy_described(
         report.show(held);
     }
     Ok(bytes)
+}
+
+impl Site {
+    /// Some of the entries that follow `last` in the log of node `id`, committed or not.
+    pub fn entries_after(&self, id: NodeId, last: LogId) -> Result<Vec<Entry>> {
+        let mut donor = Donor::call(&self.peers, id, u64::MAX, self.upkeep.copy_rate.as_u64())?;
+        let entries = donor.entries(last.index + 1, false)?;
+        // One log that holds both ends shows that they fit.
+        let end = entries.last().context("it has no more")?.id;
+        let joins = |piece: &Piece| piece.holds(last) && piece.holds(end);
+        ensure!(donor.pieces()?.first().is_some_and(joins), "its log ends differently");
+        Ok(entries)
+    }
 }
 
 /// Mends the segment that holds `index`. What one donor lacks is asked of the next.

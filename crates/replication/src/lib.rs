@@ -40,7 +40,7 @@ use forewarn_consensus::{Boot, Core};
 use forewarn_disk::Priority;
 use forewarn_log::{LogReader, LogWriter};
 use forewarn_peers::{Channel, Peers};
-use forewarn_types::{LogId, Member, Niceness, NodeId, Position, Register};
+use forewarn_types::{Entry, LogId, Member, Niceness, NodeId, Position, Register};
 use parking_lot::Mutex;
 #[cfg(feature = "fuzzing")]
 pub use relay::Frame;
@@ -216,6 +216,15 @@ impl Replication {
                 return Err(ChangeError::Interrupted);
             }
         }
+    }
+
+    /// See [`Core::extend_log`].
+    pub fn extend_log(&self, last: LogId, entries: Vec<Entry>) {
+        self.driver.step(&mut self.driver.state.lock(), |state, now_ms| {
+            if !state.writes.is_full() {
+                state.core.extend_log(now_ms, last, entries);
+            }
+        });
     }
 
     /// Passes on the operator's word that the cluster has no members but these.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forewarn_block::Block;
-use forewarn_consensus::{Alarm, Core, Event, LogWrite, Message, Output, StandIn, Wait};
+use forewarn_consensus::{Alarm, Core, Event, LogWrite, Message, Output, StandIn, Status, Wait};
 use forewarn_replication::apply::{Applier, Herald, Mailbox};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, LogId, NodeId, Payload};
@@ -89,6 +89,7 @@ impl World {
         let now_ms = self.now_ms;
         match (&input, self.copying.get(&id)) {
             (Input::Mend, _) => self.mend(id),
+            (Input::Timer, _) => self.borrow_end(id),
             (Input::Copied(done), Some(stand_in)) if done == stand_in => {
                 self.copying.remove(&id);
                 self.boot(id);
@@ -154,6 +155,18 @@ impl World {
             Input::Payments { from, bytes } => self.deliver(id, from, &bytes)?,
         }
         self.drain(id)
+    }
+
+    /// Takes a few entries from the newest log, if its node cannot lead.
+    fn borrow_end(&mut self, id: NodeId) {
+        let Some(Status { waiting: Some(Wait::NewestUnable(from)), last, .. }) = self.status(id)
+        else {
+            return;
+        };
+        let (log, now_ms) = (&self.nodes[usize::from(from)].disk.durable.log, self.now_ms);
+        let rest = log.iter().skip_while(|entry| entry.id != last).skip(1);
+        let entries = rest.take(8).cloned().collect();
+        self.process(id).expect("it runs").core.extend_log(now_ms, last, entries);
     }
 
     /// Does all that a core asks for.

@@ -166,7 +166,7 @@ fn a_cold_start_does_not_wait_while_a_node_with_a_whole_log_copies_a_store() {
 }
 
 #[test]
-fn a_node_that_copies_a_store_is_waited_for_if_only_its_log_has_the_last_blocks() {
+fn a_cold_start_takes_the_last_blocks_from_a_node_that_copies_a_store() {
     let mut cluster = Cluster::start(5);
     (0..2).for_each(|id| cluster.save(id));
     cluster.kill(3..5);
@@ -177,8 +177,7 @@ fn a_node_that_copies_a_store_is_waited_for_if_only_its_log_has_the_last_blocks(
     fs::remove_file(cluster.data(2).join("store/manifest")).unwrap();
     fs::write(cluster.data(2).join("rejoin"), "").unwrap();
     cluster.run(0..5);
-    cluster.await_alarm(4, "node 2 has the newest log");
-    cluster.assert_stopped();
+    [0, 1, 3, 4].iter().for_each(|&id| cluster.nodes.wait_until_serving(id));
     fs::remove_file(cluster.data(2).join("rejoin")).unwrap();
     cluster.check();
 }
@@ -235,21 +234,4 @@ fn a_lost_log_waits_for_members_that_only_the_best_log_names() {
     cluster.await_alarm(4, "the members [5, 6] do not answer");
     cluster.run(5..7);
     cluster.check();
-}
-
-/// Another member could take that entry from it, and lead.
-#[test]
-#[should_panic(expected = "known bug H6")]
-fn a_cold_start_does_not_wait_for_a_copy_by_the_node_with_the_newest_log() {
-    let mut cluster = Cluster::start(5);
-    cluster.pay(3);
-    cluster.kill(0..5);
-    let id = (0..5).max_by_key(|&id| cluster.log(id).shape().last()).unwrap();
-    let last = cluster.log(id).shape().last();
-    let newest = Entry { id: LogId { index: last.index + 1, ..last }, payload: Payload::Blank };
-    cluster.writer(id).append(&[newest]).unwrap();
-    fs::remove_file(cluster.data(id).join("store/manifest")).unwrap();
-    fs::write(cluster.data(id).join("rejoin"), "").unwrap();
-    cluster.run(0..5);
-    assert!(cluster.starts_without((id + 1) % 5, "has the newest log"), "known bug H6: it waits");
 }

@@ -323,6 +323,22 @@ fn a_cold_start_does_not_wait_for_disks_that_store_nothing() -> Checked {
 }
 
 #[test]
+fn a_cold_start_takes_the_newest_entries_from_a_disk_that_stores_nothing() -> Checked {
+    let mut world = World::new(Setup::nine(0));
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    relapse(&mut world, &[1, 2, 3, 4], 0, |world| {
+        (5..9).for_each(|id| world.isolate(id));
+        Ok(())
+    })?;
+    world.ids().for_each(|id| world.start(id));
+    world.stall_disk(0, 60_000, true);
+    let committed = world.committed();
+    world.run_until(20_000, |world| world.committed() > committed + 5)?.expect("it goes on");
+    Ok(())
+}
+
+#[test]
 fn slow_disks_do_not_pass_for_unused_when_a_first_start_is_cut_short() -> Checked {
     let mut world = World::new(Setup::nine(0));
     let first = world.backup(1);
