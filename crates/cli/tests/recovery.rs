@@ -430,7 +430,8 @@ fn old_disks_do_not_tell_a_member_that_it_has_been_removed() {
     cluster.check();
     assert!(!cluster.nodes.node_dir(5).join("keys/removed").exists());
     let log = fs::read_to_string(cluster.nodes.node_dir(5).join("node.log")).unwrap();
-    assert!(!log.contains("removed"), "{log}");
+    // It may have turned away the node that really was.
+    assert!(!log.replace("node 4 has been removed", "").contains("removed"), "{log}");
 }
 
 #[test]
