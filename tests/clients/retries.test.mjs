@@ -197,3 +197,23 @@ test("the manual's first example gets its receipt when a proxy retries at once",
   assert.deepEqual([receipt.transactionHash, receipt.status], [keccak256([...seen][0]), "success"]);
   assert.equal(await paid(), 1n);
 });
+
+test("the manual's first example calls a payment invalid only if no copy of it went unanswered", async (context) => {
+  const [{ connect: payer }, { key, to }] = [await example("api.md", "pay.mjs"), await newPayer()];
+  for (const [first, words] of [
+    [5, /^Missing or invalid parameters/],
+    [4, /^0x02\w+ may still be applied$/],
+  ]) {
+    const errors = [first, -32000].map((code) => ({ code, message: "no" }));
+    const server = http.createServer(async (request, response) => {
+      const body = (await request.toArray()).join("");
+      const { id, method } = JSON.parse(body);
+      const ask = async () => (await fetch(balancer, { method: "POST", body })).text();
+      const reply = method.startsWith("eth_sendRaw") ? JSON.stringify({ id, error: errors.shift() }) : await ask();
+      response.setHeader("content-type", "application/json").end(reply);
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    context.after(() => server.close().closeAllConnections());
+    await assert.rejects(payer(`http://127.0.0.1:${server.address().port}`, key)(to, 1n), { message: words });
+  }
+});

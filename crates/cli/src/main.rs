@@ -38,7 +38,7 @@ enum Command {
     Init(init::Args),
     /// Run one node. With an empty data folder, it rejoins its cluster by itself.
     Node(node::Args),
-    /// Show each node's role and height. Fails if none leads.
+    /// Show each node's role and height. Fails if none leads, or a member is not serving.
     Status(status::StatusArgs),
     /// Hand leadership to another node.
     MoveLeader(status::MoveLeaderArgs),
