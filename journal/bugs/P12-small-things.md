@@ -10,7 +10,7 @@ Status: partly fixed
 | A bad `Sec-WebSocket-Key` got 101 | 400 | `websocket::a_handshake_of_another_version_…` |
 | `sendAll` never ended on malformed bytes | It stops at -32602 too | "stops at stored bytes that are not hex" |
 | `export` could not use `https://` | It still cannot, and says what to do. TLS in the command is a feature | `an_address_that_needs_tls_…` |
-| web3.js gives up after 50 blocks, on payments that are made | Not fixed: the limit is the library's, and the block number is true. The manual gives the setting | |
+| web3.js gives up after 50 blocks, on payments that are made | Not fixed: the limit is the library's, and the block number is true. The manual gives the setting | Expected to fail: "known bug: web3.js gives up…" |
 
 The tests were seen to fail first, but for `sendAll`'s, whose old form never ends.
 

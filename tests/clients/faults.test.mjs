@@ -291,3 +291,23 @@ test("HAProxy finds a request a node, though each of the first two that it reach
     for (const node of dead) cluster.revive(node);
   }
 });
+
+test("known bug: web3.js gives up on a payment that takes over 50 blocks", async (context) => {
+  const [{ key, to, paid }, other, { leader }] = [await newPayer(), await newPayer(), await cluster.whole()];
+  const url = await steer(context, async (methods) => {
+    if (!methods.includes("eth_sendRawTransaction")) return leader;
+    for (let nonce = 0; nonce < 100; nonce++) await rpc(leader.rpc, SYNC, await other.sign(nonce));
+    await Promise.race([outcome, sleep(10_000, null, { ref: false })]);
+    return leader;
+  });
+  const web3 = new Web3(url);
+  const outcome = web3.eth.sendTransaction({ from: web3.eth.accounts.wallet.add(key)[0].address, to, value: 1 }).then(
+    () => "a receipt",
+    (error) => error.name,
+  );
+  const told = await outcome;
+  await until("the payment", paid);
+  // Expected to fail, and so itself fails once the bug is gone.
+  assert.throws(() => assert.equal(told, "a receipt", "known bug P12"), /known bug P12/);
+  assert.equal(told, "TransactionBlockTimeoutError");
+});

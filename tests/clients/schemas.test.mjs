@@ -21,7 +21,6 @@ const NOT_SERVED = {
   eth_getBlockAccessList: "it belongs to a later fork",
   eth_config: "it describes fork schedules and system contracts, and there are none",
   eth_capabilities: "not written",
-  eth_fillTransaction: "not written",
   eth_simulateV1: "not written",
 };
 
@@ -75,6 +74,8 @@ async function calls() {
     ...["eth_getBalance", "eth_getTransactionCount", "eth_getCode"].map((method) => [method, token.address, "latest"]),
     ...["eth_call", "eth_estimateGas", "eth_createAccessList"].map((method) => [method, { from, ...transfer(1n) }]),
     ["eth_createAccessList", { from, ...transfer(999n) }],
+    ...["0x0", "0x1", "0x2"].map((type) => ["eth_fillTransaction", { from, type, ...transfer(1n) }]),
+    ["eth_fillTransaction", { from, data: "0x00" }],
     ...[...receipts, missing].flatMap(({ transactionHash, blockHash, blockNumber }) => [
       ["eth_getTransactionByHash", transactionHash],
       ["eth_getTransactionReceipt", transactionHash],

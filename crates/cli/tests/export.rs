@@ -18,6 +18,9 @@ fn serve(fails_at: (&'static str, u64)) -> String {
         Some(match serde_json::from_value::<U64>(request["params"][0].clone()) {
             // Its own head is behind the chain's.
             Err(_) if request["method"] == "eth_blockNumber" => json!({"result": U64::from(9)}),
+            Err(_) if request["params"][0] != "pending" => {
+                json!({"result": {"number": U64::from(9)}})
+            }
             Err(_) if fails_at.0 == "pending" => json!({"error": {"message": "no leader"}}),
             Err(_) => json!({"result": {"number": U64::from(HEAD)}}),
             Ok(number) if request["method"] == fails_at.0 && number == U64::from(fails_at.1) => {

@@ -6,7 +6,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use alloy_consensus::{SignableTransaction, TxEnvelope};
+use alloy_consensus::{SignableTransaction, Transaction, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Bytes, Signature, TxKind, U256};
 use alloy_rpc_types_eth::TransactionRequest;
@@ -73,7 +73,10 @@ pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<J
     // As in geth, the bytes have a signature of zeros.
     let blank = Signature::new(U256::ZERO, U256::ZERO, false);
     let raw = Bytes::from(TxEnvelope::from(tx.clone().into_signed(blank)).encoded_2718());
-    Ok(Json::of(json!({"raw": raw, "tx": tx})))
+    let mut filled = json!({"raw": raw, "tx": tx});
+    // The specification gives every type the price that it will pay.
+    filled["tx"]["gasPrice"] = json!(U256::from(tx.effective_gas_price(Some(spec.base_fee))));
+    Ok(Json::of(filled))
 }
 
 /// How far a transaction's limits may be raised, with no risk that it is refused for that.
