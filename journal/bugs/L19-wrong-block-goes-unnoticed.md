@@ -29,6 +29,13 @@ That block is now made before the audit begins, and the assertions are the same.
 
 `full_audit_falls_behind` gave 80% on 0.3.0, and gives 101% now: a few blocks from just before its window are audited within it.
 
+Two trials on five real nodes, which are not in the tests:
+
+- At 4,000 `checkout` a second, a follower was killed, and later the leader. 24 and 29 blocks were audited late, and each time the audit had caught up within 15 s.
+  A late block of about 18 payments took a thread over a second, so a larger debt will raise the alarm.
+- With every follower's share set to 0, the leader showed the alarm in `forewarn status` after a minute, and passed `/health`. `restart` worked
+  under the alarm, and with the share put back the audit caught up and the alarm ended.
+
 ## The share
 
 These are single runs of `checkout` on four nodes, so three followers, in a test build on a 32-core machine whose load average was 50-140. They bound
@@ -58,4 +65,5 @@ So a follower audited 1,200 payments a second at best, and 500-600 when starved 
 
 - **A wrong block is still receipted before anyone checks it.** To prevent that, followers would have to execute every block before they acknowledge it.
 - A wrong result from true old values, or from a stale value that the block only read, is found in one block of eight.
+  `a_wrong_result_in_a_block_that_is_not_drawn_halts_the_cluster` is expected to fail.
 - A retirement covers one selector although the bug may be shared, and a wrong old value retires no program. This was not tried.

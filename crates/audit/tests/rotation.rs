@@ -169,6 +169,19 @@ fn an_old_value_that_a_followers_memory_contradicts_halts_every_node_in_a_block_
 }
 
 #[test]
+#[should_panic(expected = "known bug L19")]
+fn a_wrong_result_in_a_block_that_is_not_drawn_halts_the_cluster() {
+    let mut replicas = Replicas::auditing(1.0 / 8.0);
+    replicas.commit(MISTAKES[3].1);
+    assert!(replicas.chains[0].ledger.head().hash[0] >= 0x20, "it is drawn");
+    let is_halted = |_| {
+        thread::sleep(Duration::from_millis(100));
+        matches!(replicas.alarm(0), Some(Alarm::Halted(_)))
+    };
+    assert!((0..60).any(is_halted), "known bug L19: the wrong block is never noticed");
+}
+
+#[test]
 fn the_turn_of_a_follower_that_is_down_is_taken_late_by_another() {
     for (words, mistake) in [MISTAKES[0], MISTAKES[6]] {
         let mut replicas = Replicas::new();
