@@ -12,6 +12,6 @@ The last beat would not do: the pause can fall between the look and the beat's s
 A lower threshold for hold-ups was rejected by reasoning. It leaves a shorter hold-up unseen, and on a busy machine each hold-up would prolong the 150 ms of general doubt after the one before.
 
 **Test.** `bytes_are_no_younger_than_they_are_after_a_brief_hold_up` in `rpc/src/server/arrival.rs` failed before the fix, at its first hold-up of 1 ms.
-`check --seed 3 --seconds 90 --faults slow` found no violation. It showed the fault only now and then, so one run proves little.
+`check --seconds 90 --faults slow` found no violation with the seeds 3 and 5. It showed the fault only now and then, so two runs prove little.
 
 **Cost.** A repeat that comes up to about 10 ms after the 2 s gets `undated` and not the original answer. The API wakes 200 times a second and not 20. Each read of a socket takes two looks at the clock less.

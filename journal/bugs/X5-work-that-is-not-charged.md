@@ -15,7 +15,7 @@ Status: fixed
 The first version ended any ordinary draft whose pass had taken 0.4 ms, even if the pass had reached its end. An existing test, whose clock is coarse, then sent payments to the large tier. Only a pass that was stopped counts now.
 
 **Tests.** Four in `pipeline/tests/pipeline/costly.rs`, and `nor_is_a_modexp_that_is_slow_for_its_price` in `evm`, all failed before the fix. All six scripts and their controls exit 0.
-On a busy machine, other wallets' p99 was 86 ms beside the wide calls and 145 ms beside the logs. The promise is 100 ms.
+On a busy machine, other wallets' p99 was 86 ms beside the wide calls and 145 ms beside the logs. Beside a batch of new functions every second it was 213 ms, with none refused. The promise is 100 ms.
 
 **What remains, by reading.** Calls of ever new functions each take one pass of 0.4 ms among payments, a thousand in a row. A program is charged for the path that its preparer took, and a hot value can send the executor down a longer one.
 

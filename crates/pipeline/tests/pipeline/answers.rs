@@ -106,3 +106,33 @@ fn a_node_that_restarts_says_only_what_it_is_sure_of() {
         assert_eq!(answer(&mut cluster, node, payment), None);
     }
 }
+
+#[test]
+fn a_repeat_succeeds_once_an_equal_call_has_had_its_whole_time() {
+    let mut cluster = Cluster::new(&[0], 1);
+    let early = pay_at(3)(&mut cluster.wallets[0]);
+    let first = cluster.submit(0, early.clone());
+    cluster.fates[first].has_gone.set(true);
+    for nonce in 0..2 {
+        (0..160).for_each(|_| cluster.tick_by(ms(25)));
+        cluster.send(0, pay_at(nonce));
+    }
+    let repeat = cluster.submit(1, early);
+    (0..120).for_each(|_| cluster.tick_by(ms(25)));
+    cluster.send(0, pay_at(2));
+    cluster.settle();
+    assert!(cluster.fates[repeat].receipt().is_some(), "{:?}", cluster.fates[repeat]);
+}
+
+#[test]
+#[should_panic(expected = "known bug P9")]
+fn a_repeat_succeeds_if_an_equal_call_ended_while_its_copy_ran() {
+    let mut cluster = Cluster::new(&[0], 1);
+    let payment = pay(&mut cluster.wallets[0]);
+    let [first, repeat] = [0, 1].map(|node| cluster.submit(node, payment.clone()));
+    cluster.tick();
+    assert!(cluster.fates[first].end.is_none());
+    cluster.fates[first].has_gone.set(true);
+    cluster.settle();
+    assert!(cluster.fates[repeat].receipt().is_some(), "known bug P9: no call succeeded");
+}

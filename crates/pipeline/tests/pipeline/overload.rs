@@ -459,3 +459,20 @@ fn work_that_waits_for_a_follower_does_not_lower_the_capacity() {
     crowd.run(&mut cluster, 10, 500);
     cluster.settle_receipted();
 }
+
+#[test]
+#[should_panic(expected = "known bug H18")]
+fn the_pile_of_a_short_cut_shuts_newcomers_out_for_at_most_a_second() {
+    let (mut cluster, mut crowd) = start_mature(&[0]);
+    // The leader can do a sixth of what it assumes, which no queue has yet shown.
+    cluster.reads_per_tick = CAPACITY / 2;
+    cluster.gateways.iter_mut().for_each(|gateway| gateway.link_broke(LEADER));
+    (0..2 * CROWD_FIRST).for_each(|n| _ = cluster.send(n % CROWD_FIRST, pay));
+    cluster.run_for(ms(150));
+    let (returned, newcomers) = (cluster.now(), crowd.run(&mut cluster, 1, 3000));
+    cluster.settle();
+    let is_served = |fate: &&Fate| fate.receipt().is_some_and(|took| took <= ms(1000));
+    let first = crowd.fates(&cluster, newcomers).into_iter().find(is_served);
+    let shut_out = first.map_or(ms(3000), |fate| fate.sent_at - returned);
+    assert!(shut_out <= ms(1000), "known bug H18: shut out for {shut_out:?}");
+}
