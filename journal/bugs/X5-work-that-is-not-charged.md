@@ -14,6 +14,9 @@ Status: fixed
 
 The first version ended any ordinary draft whose pass had taken 0.4 ms, even if the pass had reached its end. An existing test, whose clock is coarse, then sent payments to the large tier. Only a pass that was stopped counts now.
 
+It also added a program's time and every log to the cost. The benchmark's paths take 2-16 µs, and `bulk`'s lists 94-444, so that moved lists of 184 reads to the large tier, and nearly doubled the price of the largest payment.
+A program's time is now only a floor for the cost, and the first kilobyte of output is free, which leaves those as they were.
+
 **Tests.** Four in `pipeline/tests/pipeline/costly.rs`, and `nor_is_a_modexp_that_is_slow_for_its_price` in `evm`, all failed before the fix. All six scripts and their controls exit 0.
 On a busy machine, other wallets' p99 was 86 ms beside the wide calls and 145 ms beside the logs. Beside a batch of new functions every second it was 213 ms, with none refused. The promise is 100 ms.
 

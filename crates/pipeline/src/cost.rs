@@ -16,6 +16,8 @@ use forewarn_types::Transaction;
 const MICROS_PER_KEY: usize = 4;
 /// Every node seals, stores or applies them.
 const BYTES_PER_MICRO: usize = 16;
+/// A payment's logs, which the price of its keys covers.
+const OUTPUT_BYTES_FREE: usize = 1 << 10;
 /// The time of a run counts this many times, since it may be spent on the one executor.
 const RUN_FACTOR: u128 = 3;
 /// Costly functions that a node remembers. They share these places by a hash.
@@ -31,8 +33,14 @@ impl Cost {
 
     /// Of a transaction that reads so many keys, makes so many bytes of logs and code, and runs for so long.
     pub fn measured(transaction: &Transaction, keys: usize, output: usize, run: Duration) -> Self {
-        let besides = MICROS_PER_KEY * keys + (transaction.raw.len() + output) / BYTES_PER_MICRO;
+        let bytes = transaction.raw.len() + output.saturating_sub(OUTPUT_BYTES_FREE);
+        let besides = MICROS_PER_KEY * keys + bytes / BYTES_PER_MICRO;
         Self::of_micros(RUN_FACTOR * run.as_micros() + besides as u128)
+    }
+
+    /// With a program's time on the executor. What most take is already in the price of their keys.
+    pub fn with_program(self, run: Duration) -> Self {
+        self.max(Self::of_micros(RUN_FACTOR * run.as_micros()))
     }
 
     /// With time under revm that was not the executor's, and so counts once.

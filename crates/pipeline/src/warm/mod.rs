@@ -573,9 +573,9 @@ impl<T> Draft<T> {
             let keys = self.values.len() + self.level.len();
             return Cost::measured(transaction, keys, self.output_bytes, time);
         };
-        let (keys, time) = (run.reads().len(), time + run.time_at_turn());
         let tier = if run.bytes() > RUN_BYTES_ORDINARY { Tier::Large } else { Tier::Ordinary };
-        Cost::measured(transaction, keys, run.output_bytes(), time).max(tier.cost_min())
+        let cost = Cost::measured(transaction, run.reads().len(), run.output_bytes(), time);
+        cost.with_program(run.time_at_turn()).max(tier.cost_min())
     }
 
     /// Whether it is too large to be among payments, of which a thousand are under way at once.
