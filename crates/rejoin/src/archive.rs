@@ -6,7 +6,7 @@
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use alloy_primitives::{hex, keccak256};
@@ -79,7 +79,7 @@ impl Site {
         hex::encode(&keccak256(authority)[..8])
     }
 
-    /// A volume that is not mounted looks like a new one, so this may be a disk that others need.
+    /// This may be a disk that others need.
     fn ensure_room(&self, dir: &Path) -> Result<()> {
         let volume = rustix::fs::statvfs(dir)?;
         let reserve = self.upkeep.archive_after.max(self.upkeep.segment);
@@ -91,14 +91,35 @@ impl Site {
         Ok(())
     }
 
+    /// A mount point whose volume is away looks like a new volume. So one that is seen mounted is noted.
+    fn ensure_mounted(&self, volume: &Path) -> Result<()> {
+        let (note, path) = (self.data.join("archive-mount"), volume.as_os_str().as_encoded_bytes());
+        let is_noted = fs::read(&note).is_ok_and(|noted| noted == path);
+        let device = |path: &Path| path.metadata().map(|folder| folder.dev());
+        let above = std::path::absolute(volume)?.parent().map(device).transpose()?;
+        let is_mounted = above != Some(device(volume)?);
+        ensure!(
+            is_mounted || !is_noted,
+            "its volume is not mounted. If it is a plain folder from now on, remove {}",
+            note.display()
+        );
+        if is_mounted && !is_noted {
+            // A full disk is no reason not to archive.
+            let _ = self.disk.replace(note, path);
+        }
+        Ok(())
+    }
+
     /// This node's folder there, so that several can share a volume.
     fn archive(&self) -> Result<Option<PathBuf>> {
         let Some(volume) = &self.upkeep.archive else { return Ok(None) };
+        let unusable = || format!("the archive {} is unusable", volume.display());
+        self.ensure_mounted(volume).with_context(unusable)?;
         let dir = volume.join(format!("node-{}", self.peers.id()));
         // Not its parents: they are the operator's word that the volume is there.
         match fs::create_dir(&dir) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => {
-                Err(error).with_context(|| format!("the archive {} is unusable", volume.display()))
+                Err(error).with_context(unusable)
             }
             _ => Ok(Some(dir)),
         }

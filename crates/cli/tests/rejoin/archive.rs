@@ -124,3 +124,31 @@ fn files_without_a_tag_are_served_found_again_and_never_written() {
     assert_eq!(sound.canonicalize().unwrap(), untagged(sound).canonicalize().unwrap());
     assert!(fs::read(untagged(damaged)).unwrap() == theirs);
 }
+
+/// A link to another file system stands in for a mount, which needs root.
+#[test]
+fn the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume() {
+    let volume = tempfile::tempdir_in("/dev/shm").unwrap();
+    let mount = |point: &Path| std::os::unix::fs::symlink(volume.path(), point);
+    let mut cluster = Cluster::start(|upkeep, scratch| {
+        _ = mount(&scratch.join("archive"));
+        upkeep.archive = Some(scratch.join("archive"));
+        upkeep.archive_after = ByteSize::kib(8);
+    });
+    for id in 0..5 {
+        eventually("segments move", || (own_segments(&cluster, id) <= 4).then_some(()));
+    }
+    let (id, point) = (cluster.devnet.follower(), cluster.devnet.scratch().join("archive"));
+    (0..5).for_each(|id| cluster.devnet.end_node(id, Signal::KILL));
+    fs::remove_file(&point).and_then(|()| fs::create_dir(&point)).unwrap();
+    (0..5).for_each(|id| cluster.devnet.start_node(id));
+    let is_unused = || point.read_dir().unwrap().next().is_none();
+    eventually("every node warns", || {
+        assert!(is_unused(), "the disk under the mount point is written");
+        let alarms = cluster.devnet.problems();
+        (alarms.lines().filter(|it| it.contains("is not mounted")).count() == 5).then_some(())
+    });
+    fs::remove_dir(&point).and_then(|()| mount(&point)).unwrap();
+    await_return(&cluster, &[]);
+    cluster.check(id);
+}
