@@ -1,5 +1,5 @@
 # X7: a payment shaped like a log record kept a node down
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of known bugs, a model. The journal had admitted a milder form.
 
@@ -9,14 +9,17 @@ around it, the node believed that its log had reached that entry, and never came
 **Cause.** Past a lost header the remains are searched byte by byte. What is found there was in doubt when it was copied, but not when
 it was counted in the claim, or described to peers.
 
-**Fix.** A record in doubt is kept only up to an entry that is proven: by the commit mark, by a record that is not in doubt, or by one that ends
-exactly where the file does. A block ends with its parent's hash, its root and its own hash, so a client's bytes cannot end there. Dropping
-the rest is safe because of L3: a segment that does not end in a proven record makes the disk count as empty.
+**A first fix lost receipts.** It dropped records in doubt unless they led to the very end of the file, and argued that this was safe because the disk then counted as empty.
+The mending tester, a model, broke it with one old header and a short last write. Beside a minority of old disks that disk was the only holder of a receipt, and its sound
+record was deleted. It also made a cluster wait that 0.3.0 started. It is undone.
 
-The report proposed a secret in each header's checksum. That needs a second format of segment, and helps no segment that is already written.
+**Fix.** A record in doubt counts until it is refuted. When the claim cannot be met, the node asks its peers for the entries at each lost header, and lays them at that offset. A record whose very
+bytes lie inside one of them is forgotten (`Remains::refute`), and the disk counts as empty, since its true end is unreadable.
 
-What is left: a forged record that ends exactly where a torn write was cut, under a lost header.
+**Still open.** If no peer has the block, as when it never committed, nothing refutes the record. The node waits, and `resume --lost` ends that without losing a receipt. The report's secret in each header's checksum would close
+this for new segments, and needs a second format. The expected failure is `bytes_that_are_shaped_like_a_record_claim_nothing_if_no_peer_has_their_block`.
 
-**Test.** `bytes_of_the_last_block_that_are_shaped_like_a_record_claim_nothing` failed before the fix. `shaped-payment-keeps-node-down` exits 0, also `cold` and its control.
+**Tests.** `a_node_that_loses_the_header_around_it_comes_back`, on real nodes, fails on 0.3.0. `bytes_that_are_shaped_like_a_record_claim_nothing_once_a_peer_shows_their_block` checks that a rival block refutes nothing, and
+`sound_records_between_a_lost_header_and_a_short_write_are_all_kept` is the first fix's loss. `shaped-payment-keeps-node-down` exits 0, also `cold` and its control, and so do all modes of `mending-1-bad-sector-and-short-write`.
 
-**Cost.** A disk with both a lost header and a torn last write now counts as empty, and gives peers only the entries up to its mark. No format changed.
+**Cost.** While a claim cannot be met, each attempt asks each peer for up to eight more runs of entries. No format changed.

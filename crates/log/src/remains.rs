@@ -175,7 +175,6 @@ impl End {
             files => files?,
         };
         let (mut segments, mut reach) = (Vec::new(), None);
-        let mut proven = mark::read(dir).unwrap_or_default();
         for after in files.into_iter().filter(|after| after.index >= index) {
             reach = None;
             let mut walk = match Walk::new(disk, folder, after, Priority::Needed) {
@@ -184,21 +183,11 @@ impl End {
                 walk => walk?,
             };
             let records = walk.sound_records()?;
-            // A block ends with its hash, so nothing that a client put in it ends with the file.
-            let size = walk.size;
-            let last = records.iter().rfind(|it| !it.in_doubt || it.end() == size);
-            proven = proven.max(last.map(|it| it.id).unwrap_or_default());
+            let last = records.last();
             let first = (SEGMENT_MAGIC.len() as u64, after.index);
             let (offset, before) = last.map_or(first, |it| (it.end(), it.id.index));
             reach = walk.count_from(offset, mark::is_readable(dir))?.map(|count| before + count);
             segments.push((after.index, walk.segment.file, records));
-        }
-        // The rest would claim entries that may never have been. Where they are true, `reach` is
-        // unknown or past them, so the disk does not pass for whole.
-        for (.., records) in &mut segments {
-            records.retain(|it| {
-                !it.in_doubt || it.id.term <= proven.term && it.id.index <= proven.index
-            });
         }
         Ok(Some(Self { after: LogId { term, index }, segments, reach }))
     }

@@ -46,11 +46,11 @@ impl<'a> Mender<'a> {
     }
 
     /// Succeeds once the log is as good as the disk shows that it was.
-    pub fn mend(&self, writer: &mut LogWriter, applied: u64) -> Result<()> {
+    pub fn mend(&self, writer: &mut LogWriter, store_index: u64) -> Result<()> {
         let claim = self.remains.read().claim();
         let is_met = || claim.is_met(&self.reader.shape());
         // A log that never reached the store is an old one, and may end in entries that never committed.
-        let applied = if claim.best().index < applied { 0 } else { applied };
+        let applied = if claim.best().index < store_index { 0 } else { store_index };
         if !is_met() {
             // This node's own records first, so that its peers need send only the rest. What
             // fails here is tried again with them.
@@ -58,7 +58,11 @@ impl<'a> Mender<'a> {
             let _ = self.follow(claim, writer, applied, &mut []);
             if !is_met() {
                 let mut sources = self.sources();
-                self.follow(claim, writer, applied, &mut sources)?;
+                let followed = self.follow(claim, writer, applied, &mut sources);
+                if !is_met() && self.refute(&mut sources)? {
+                    return self.mend(writer, store_index);
+                }
+                followed?;
                 if !is_met() {
                     ensure!(self.reader.shape().last() == before, "the log is being mended");
                     return self.give_up_if_forced(claim, &sources);
@@ -68,6 +72,24 @@ impl<'a> Mender<'a> {
             tracing::warn!(entry = self.reader.end().index, "repaired the log");
         }
         Ok(self.remains.write().discard()?)
+    }
+
+    /// Shows the remains what peers hold where they have lost a header.
+    fn refute(&self, sources: &mut [Source]) -> Result<bool> {
+        let gaps = self.remains.read().gaps();
+        for index in gaps {
+            for Source { donor, .. } in &mut *sources {
+                let Ok(entries) = donor.entries(index, false) else { continue };
+                let mut remains = self.remains.read().clone();
+                if remains.refute(&entries)? {
+                    // A false record may have hidden that the true end is unreadable.
+                    self.site.mark_emptied()?;
+                    *self.remains.write() = remains;
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// None of `sources` has a sound copy of the entry that the log needs next.

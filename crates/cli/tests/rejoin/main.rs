@@ -7,6 +7,7 @@ mod harness;
 mod history;
 mod members;
 mod missing;
+mod shaped;
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};

@@ -1,5 +1,7 @@
 //! What damaged records still show of the entries that they held.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use forewarn_disk::{Priority, ReadFile};
 use forewarn_types::{Entry, LogId, Payload};
@@ -8,6 +10,9 @@ use super::Remains;
 use crate::Result;
 use crate::format::{self, HEADER_BYTES, SEGMENT_MAGIC};
 use crate::segment::Record;
+
+/// More than this are not worth a peer's time at each attempt: a client may have shaped thousands.
+const GAPS_MAX: usize = 8;
 
 pub struct Traces {
     /// Whether the damaged record held the entry. `None` if too little of it is left to tell.
@@ -38,6 +43,41 @@ impl Remains {
         Ok(Some(Traces { matches: self.matches(entry, file, &records[0])?, next_block }))
     }
 
+    /// The index of the first entry in each stretch of damage that a record in doubt follows.
+    pub fn gaps(&self) -> Vec<u64> {
+        let segments = self.ends.iter().flat_map(|end| &end.segments);
+        let gaps = segments.flat_map(|(after, _, records)| gaps(*after, records));
+        gaps.map(|(index, _)| index).take(GAPS_MAX).collect()
+    }
+
+    /// `entries` are a peer's, from the start of one of the [`Self::gaps`]. Forgets the records that
+    /// they show to be only bytes inside a block, and returns whether there were any. Nothing less
+    /// will do, since a record that is true may be the last copy.
+    pub fn refute(&mut self, entries: &[Entry]) -> Result<bool> {
+        let (disk, mut has_refuted) = (&self.log.shared.disk, false);
+        let first = entries.first().map(|entry| entry.id.index);
+        for (after, file, records) in self.ends.iter_mut().flat_map(|end| &mut end.segments) {
+            let gap = gaps(*after, records).find(|(index, _)| Some(*index) == first);
+            let Some((_, mut start)) = gap else { continue };
+            let mut false_ones = BTreeSet::new();
+            for entry in entries {
+                let mut host = Vec::new();
+                let end = start + format::put_record(&mut host, entry, 0, start) as u64;
+                let later = &records[records.partition_point(|it| it.offset <= start)..];
+                for it in later.iter().take_while(|it| it.in_doubt && it.end() <= end) {
+                    let found = disk.read_blocking(file, it.offset, it.bytes, Priority::Needed)?;
+                    if host[(it.offset - start) as usize..].starts_with(&found) {
+                        false_ones.insert(it.offset);
+                    }
+                }
+                start = end;
+            }
+            records.retain(|record| !false_ones.contains(&record.offset));
+            has_refuted |= !false_ones.is_empty();
+        }
+        Ok(has_refuted)
+    }
+
     fn matches(&self, entry: &Entry, file: &ReadFile, next: &Record) -> Result<Option<bool>> {
         let mut expected = Vec::new();
         let length = format::put_record(&mut expected, entry, 0, 0);
@@ -57,4 +97,13 @@ impl Remains {
     fn read(&self, file: &ReadFile, offset: u64, length: usize) -> Result<Bytes> {
         Ok(self.log.shared.disk.read_blocking(file, offset, length, Priority::Needed)?.into())
     }
+}
+
+/// The index and the offset at which each begins, in a segment that follows the entry `after`.
+fn gaps(after: u64, records: &[Record]) -> impl Iterator<Item = (u64, u64)> {
+    let next = records.iter().map(|record| (record.id.index.saturating_add(1), record.end()));
+    let starts = [(after + 1, SEGMENT_MAGIC.len() as u64)].into_iter().chain(next);
+    let is_gap =
+        |((_, start), record): &((u64, u64), &Record)| record.in_doubt && record.offset > *start;
+    starts.zip(records).filter(is_gap).map(|(start, _)| start)
 }
