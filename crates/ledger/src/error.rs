@@ -36,6 +36,11 @@ pub enum Error {
         .0.block, .0.index
     )]
     OtherHistory(Position),
+    #[error(
+        "the log's block {0} does not follow the one before, so one of its files is from another \
+         time or cluster. Move this node's data aside, and start it again"
+    )]
+    Seam(u64),
     #[error("the log's block {0} is of another chain, and will be copied again")]
     Foreign(u64),
     #[error("block {number} is damaged: {cause}")]

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use crate::doubt::Doubt;
 use crate::old::OldBlocks;
 use crate::recent::{Kept, Recent};
+use crate::tie::check_last_seam;
 use crate::{Error, Folders, Result, check_tie, holds_block, postings, read_genesis};
 
 /// Loaded at the start, so that `BLOCKHASH` never waits for the disk.
@@ -87,6 +88,7 @@ impl Ledger {
         let doubt = Doubt::new(data_dir, disk.clone());
         let store = State::open_store(&folders.store, disk.clone(), options.cache_bytes)?;
         check_tie(&genesis.spec, &store, &log)?;
+        check_last_seam(&store, &log)?;
         let state = State::start(store, disk, options.cache_bytes, witnessing)?;
         let position = state.store().position();
         let old_bytes = options.blocks_bytes / OLD_BLOCKS_SHARE;

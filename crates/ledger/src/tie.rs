@@ -58,3 +58,17 @@ pub fn check_tie(spec: &ChainSpec, store: &Store, log: &LogReader) -> Result<()>
                 && holds_block(store, &decode_block(spec, block, &log.block(block)?)?)?);
     if fits { Ok(()) } else { Err(Error::OtherHistory(position)) }
 }
+
+/// The log takes its terms from its newest sealed segment, so they cannot show that one to be an old
+/// copy, with blocks that never committed. The first block after it can, where the store does not.
+pub(crate) fn check_last_seam(store: &Store, log: &LogReader) -> Result<()> {
+    for index in log.segments().pop().unwrap_or(1)..=log.end().index {
+        let payload = log.entries(index, 1)?.pop().map(|entry| entry.payload);
+        if let Some(Payload::Block { number, bytes }) = payload {
+            let follows = number - 1 <= store.position().block
+                || Block::follows(&bytes, &log.block(number - 1)?) != Ok(false);
+            return if follows { Ok(()) } else { Err(Error::Seam(number)) };
+        }
+    }
+    Ok(())
+}

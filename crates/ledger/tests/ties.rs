@@ -92,3 +92,23 @@ fn another_clusters_segment_is_not_served_or_sent_and_is_mended_only_from_this_c
     assert_eq!(ledger.committed_block(5).unwrap().hash, hash);
     log.verify().unwrap();
 }
+
+/// The terms of the newest sealed segment come from its own footer, so they cannot show it to be stale.
+#[test]
+fn a_log_whose_last_segment_does_not_follow_the_one_before_does_not_open() {
+    let [own, other] = [1, 2].map(|wei| {
+        let mut chain = TestChain::default();
+        let (transactions, writes) = chain.execute([Wallet::new(0).pay(Address::ZERO, wei)]);
+        let entries = [chain.seal(transactions, writes), chain.seal(Vec::new(), Vec::new())];
+        chain.append(&entries[..1]);
+        chain.log.set_segment_bytes(1);
+        chain.append(&entries[1..]);
+        chain.stop()
+    });
+    let disk = Disk::cached().unwrap();
+    let log = |of: &StoppedChain| Log::read_only(&Folders::new(&of.data_dir()).log, disk.clone());
+    let open = || Ledger::open(&own.data_dir(), disk.clone(), log(&own)?, TestChain::OPTIONS);
+    open().unwrap();
+    fs::copy(log(&other).unwrap().segment_path(1), log(&own).unwrap().segment_path(1)).unwrap();
+    assert!(open().is_err_and(|error| error.to_string().contains("does not follow")));
+}
