@@ -186,7 +186,7 @@ impl Leader {
         let label =
             Label { gateway, bytes, since: self.now, ..Label::new(source, sender, seat, cost) };
         let expects_hint = self.wishes.hints && hinting != Hinting::No;
-        let parcel = Parcel { label, function, raw, proof, hint: Hint::default() };
+        let parcel = Parcel { label, function, raw, proof, hint: Hint::default(), checked: None };
         if self.windows.must_park(seat, self.reach()) {
             return self.park(Parked { parcel, expects_hint });
         } else if hinting == Hinting::IfAdmitted {
@@ -420,9 +420,10 @@ impl Leader {
     fn queue_again(&mut self, mut job: Box<Job>, turn: u64) {
         job.drop_pack(&mut self.intake, &mut self.origins, &mut self.pending);
         self.intake.leave_pool(&mut job.label);
-        let Job { label, transaction, .. } = *job;
+        let Job { label, transaction, sender, .. } = *job;
         let (function, raw) = (Function::of(&transaction), transaction.raw.clone());
-        let parcel = Parcel { label, function, raw, proof: None, hint: Hint::default() };
+        let checked = Some(Box::new((transaction, sender)));
+        let parcel = Parcel { label, function, raw, proof: None, hint: Hint::default(), checked };
         self.intake.queue.push(parcel, turn, false);
     }
 

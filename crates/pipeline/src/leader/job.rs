@@ -88,6 +88,8 @@ pub struct Parcel {
     pub(super) raw: Bytes,
     pub(super) proof: Option<Proof>,
     pub(super) hint: Hint,
+    /// The transaction and its sender, if it has passed its checks and is queued again.
+    pub(super) checked: Option<Box<(Arc<Transaction>, Address)>>,
 }
 
 pub struct Job {

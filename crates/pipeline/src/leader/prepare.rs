@@ -70,6 +70,9 @@ impl<B: Backing> Preparer<B> {
         let (mut parcels, mut out) = (Vec::with_capacity(tasks.len()), Vec::new());
         for task in tasks {
             match task {
+                Task::New(Parcel { label, hint, checked: Some(checked), .. }) => {
+                    self.take_up(Job::new(label, checked.0, checked.1), hint, &mut out);
+                }
                 Task::New(parcel) => parcels.push(parcel),
                 Task::Again(job, hint) => self.warm(job, hint, false, &mut out),
             }
@@ -114,14 +117,17 @@ impl<B: Backing> Preparer<B> {
         let senders = check_senders(signed.collect(), out);
         for ((label, transaction, _, hint), sender) in valid.into_iter().zip(senders) {
             match sender {
-                // Its verdict needs only its sender's account.
-                Ok(sender) if label.overdue_for.is_some() => {
-                    let job = Job::new(label, transaction, sender);
-                    out.push(Prepared::Warm(job, Tally::default()));
-                }
-                Ok(sender) => self.warm(Job::new(label, transaction, sender), hint, true, out),
+                Ok(sender) => self.take_up(Job::new(label, transaction, sender), hint, out),
                 Err(refusal) => out.push(Prepared::Invalid(Box::new(label), refusal)),
             }
+        }
+    }
+
+    fn take_up(&mut self, job: Box<Job>, hint: Hint, out: &mut Vec<Prepared>) {
+        match job.label.overdue_for {
+            // Its verdict needs only its sender's account.
+            Some(_) => out.push(Prepared::Warm(job, Tally::default())),
+            None => self.warm(job, hint, true, out),
         }
     }
 
