@@ -16,3 +16,5 @@ and `damage_is_reported_and_the_next_run_mends_it`, failed on 0.3.0. The three s
 `an_older_segment_is_mended_too` covers a bad record, a bad footer and a lost file in a sealed segment.
 
 **Cost.** A restore writes the log by entries, with a sync for each 16 MiB, where it copied files.
+
+Once sound records could be read without their footer, that test failed, since it expected a restore to be refused for a bad footer. It now requires the whole chain in that case, and that `verify` passes after each mending.

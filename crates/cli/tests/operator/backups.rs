@@ -203,7 +203,7 @@ fn an_older_segment_is_mended_too() {
     let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     let early = pay(&devnet, &mut wallet, 2);
     pay(&devnet, &mut wallet, 40);
-    succeeds(&mut backup(&devnet, &[]));
+    let mut end = last_number(&succeeds(&mut backup(&devnet, &[])));
     // Cuts the log into segments, as a long one would be.
     let (dir, disk) = (backup_dir(&devnet).join("data/log"), Disk::cached().unwrap());
     let (mut writer, log) = forewarn_log::Log::open(&dir, disk).unwrap();
@@ -213,17 +213,24 @@ fn an_older_segment_is_mended_too() {
     entries.chunks(10).for_each(|some| writer.append(some).unwrap());
     let segment = log.segment_path(log.index_of_block(early + 20).unwrap());
 
-    let damages: [&dyn Fn(); 3] =
-        [&|| flip(&segment, |length| length / 2), &|| flip(&segment, |length| length - 1), &|| {
-            fs::remove_file(&segment).unwrap()
-        }];
-    for damage in damages {
+    // Each with whether it takes a record. Sound ones are read without their footer.
+    let damages: [(&dyn Fn(), bool); 3] = [
+        (&|| flip(&segment, |length| length / 2), true),
+        (&|| flip(&segment, |length| length - 1), false),
+        (&|| fs::remove_file(&segment).unwrap(), true),
+    ];
+    for (damage, takes_record) in damages {
         damage();
         fails(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
-        let error = fails(&mut restore(&devnet, &Devnet::unstarted(), &[]));
-        assert!(error.contains("restored only up to block"), "{error}");
+        if takes_record {
+            let error = fails(&mut restore(&devnet, &Devnet::unstarted(), &[]));
+            assert!(error.contains("restored only up to block"), "{error}");
+        } else {
+            assert_eq!(restored_head(&devnet, &[]), end);
+        }
         assert_eq!(restored_head(&devnet, &["--to-block", &early.to_string()]), early);
-        let end = last_number(&succeeds(&mut backup(&devnet, &[])));
+        end = last_number(&succeeds(&mut backup(&devnet, &[])));
+        succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
         assert_eq!(restored_head(&devnet, &[]), end);
     }
 }
