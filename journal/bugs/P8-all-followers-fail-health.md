@@ -1,7 +1,7 @@
 # P8: with every follower's store hung, all fail `/health` together
-Status: open
+Status: no bug
 
-It appears to be no bug, and nothing was changed for it. It waits for a second reader to close it.
+Nothing was changed for it. A second model, which wrote none of the API, ran the script again and agreed: every 503 was true, and is what the manual promises.
 
 **Found by** the tester of known bugs, who asked why lag has no cap like that for starved followers, of which at most two fail.
 
