@@ -10,7 +10,7 @@ use crate::follower::Following;
 use crate::leader::Leadership;
 use crate::message::Body;
 use crate::writes::{Stored, Writes};
-use crate::{Boot, Config, Event, LogShape, LogWrite, Message, Output, Role, Status};
+use crate::{Boot, Config, Event, LogShape, LogWrite, Message, Origin, Output, Role, Status};
 
 /// More than 2,000 forced starts skip. A term never falls, so one wild message could otherwise use
 /// up all that there are.
@@ -22,7 +22,7 @@ pub struct Core {
     pub(crate) id: NodeId,
     pub(crate) nonce: u64,
     pub(crate) copied: bool,
-    pub(crate) put_back: bool,
+    pub(crate) origin: Origin,
     pub(crate) remembered: LogId,
     /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
     pub(crate) clock_agreed: bool,
@@ -76,8 +76,7 @@ pub(crate) enum Seat {
 impl Core {
     /// `now_ms` is any monotonic clock, the same one in every call.
     pub fn new(config: Config, boot: Boot, now_ms: u64) -> Self {
-        let Boot { id, nonce, term, log, applied, commit_mark, copied, put_back, remembered } =
-            boot;
+        let Boot { id, nonce, term, log, applied, commit_mark, copied, origin, remembered } = boot;
         let term = term.max(log.last().term);
         let commit = applied.min(log.last_index);
         let marked = commit_mark.filter(|id| log.contains(*id)).map_or(0, |id| id.index);
@@ -87,7 +86,7 @@ impl Core {
             id,
             nonce,
             copied: copied || log.last() < remembered,
-            put_back,
+            origin,
             remembered,
             clock_agreed: true,
             heir: None,

@@ -10,7 +10,7 @@ use forewarn_types::{LogId, Members, NodeId};
 
 use crate::core::{Core, Seat};
 use crate::message::{Answer, Body};
-use crate::{Force, Wait};
+use crate::{Force, Origin, Wait};
 
 /// Timeouts double with each election that brings no leader, so that slow disks can finish one.
 const DOUBLINGS_MAX: u32 = 2;
@@ -298,7 +298,7 @@ impl Core {
             unused: self.term == 0,
             led: hears_leader || matches!(self.seat, Seat::Leading(_)),
             unable: !self.is_healthy(),
-            put_back: self.put_back && !self.is_trusted(),
+            origin: if self.is_trusted() { Origin::Original } else { self.origin },
             member: self.log.voters().contains(self.id),
         }
     }

@@ -22,12 +22,20 @@ pub struct Boot {
     /// It may lack what this node once promised, so a muster counts the disk as empty until the node
     /// is trusted again.
     pub copied: bool,
-    /// The node's folder is a copy, of any age. A muster counts the disk as empty, unless every
-    /// folder is a copy, as when a whole cluster has been moved.
-    pub put_back: bool,
+    pub origin: Origin,
     /// An entry that an earlier run saw commit, by a record that outlasts the log. A log that is worse
     /// counts as copied, and only a forced muster goes on if every log is.
     pub remembered: LogId,
+}
+
+/// Whether a node's folder is the one that it last ran in. A muster counts a copy, of any age, as an
+/// empty disk. But where no folder is an original, the whole cluster has been moved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Origin {
+    #[default]
+    Unknown,
+    Original,
+    Copy,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -70,7 +70,7 @@ pub use self::core::Core;
 pub use config::Bug;
 pub use config::Config;
 pub use io::{
-    Alarm, Boot, ChangeError, Event, FollowerStatus, LogWrite, Output, Role, Status, Wait,
+    Alarm, Boot, ChangeError, Event, FollowerStatus, LogWrite, Origin, Output, Role, Status, Wait,
 };
 pub use mend::{Claim, Joint, Piece, Route, Run};
 pub use message::Message;

@@ -9,6 +9,8 @@
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{Entry, LogId, NodeId};
 
+use crate::Origin;
+
 /// Far above any real term or index, and low enough that arithmetic on them cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
 
@@ -115,8 +117,7 @@ pub(crate) struct Answer {
     pub member: bool,
     /// It can store nothing for now: it is a stand-in, or its disk is full or hung.
     pub unable: bool,
-    /// As [`Boot::put_back`](crate::Boot::put_back).
-    pub put_back: bool,
+    pub origin: Origin,
 }
 
 impl Message {
@@ -187,16 +188,15 @@ impl Wire for Message {
                 led,
                 member,
                 unable,
-                put_back,
+                origin,
             }) => {
                 out.push(7);
                 out.extend(nonce.to_le_bytes());
                 last.encode(out);
                 committed.encode(out);
                 remembered.encode(out);
-                out.extend(
-                    [*trusted, *emptied, *unused, *led, *member, *unable, *put_back].map(u8::from),
-                );
+                out.extend([*trusted, *emptied, *unused, *led, *member, *unable].map(u8::from));
+                out.push(*origin as u8);
             }
             Body::Canvass { candidate, last, muster } => {
                 out.push(8);
@@ -259,7 +259,7 @@ impl Wire for Message {
                 led: reader.flag()?,
                 member: reader.flag()?,
                 unable: reader.flag()?,
-                put_back: reader.flag()?,
+                origin: origin(reader)?,
             }),
             8 => Body::Canvass {
                 candidate: nonce(reader)?,
@@ -292,6 +292,11 @@ fn log_id(reader: &mut Reader) -> Result<LogId, DecodeError> {
 
 fn nonce(reader: &mut Reader) -> Result<u64, DecodeError> {
     reader.array().map(u64::from_le_bytes)
+}
+
+fn origin(reader: &mut Reader) -> Result<Origin, DecodeError> {
+    let all = [Origin::Unknown, Origin::Original, Origin::Copy];
+    all.get(usize::from(reader.byte()?)).copied().ok_or(DecodeError("unknown origin"))
 }
 
 fn admission(reader: &mut Reader) -> Result<Admission, DecodeError> {

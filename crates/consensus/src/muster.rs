@@ -18,10 +18,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use forewarn_types::{Entry, LogId, Members, NodeId};
 
-use crate::Wait;
 use crate::core::{Core, Seat};
 use crate::election::Poll;
 use crate::message::{Answer, check_sequence};
+use crate::{Origin, Wait};
 
 /// A cluster of nine tolerates four old disks, which could be all the members that it once had.
 pub(crate) const UNVOUCHED_MEMBERS_MIN: usize = 5;
@@ -144,8 +144,10 @@ impl Core {
         let trusted = those(&|answer| answer.trusted).len();
         if !forced {
             // A first start finds every disk unused.
-            let (has_run, is_moved) = (self.log.last_index > 1, present().all(|it| it.1.put_back));
-            let empty = those(&|it| it.emptied || it.unused && has_run || it.put_back && !is_moved);
+            let has_run = self.log.last_index > 1;
+            let is_moved = those(&|it| it.origin == Origin::Original).is_empty();
+            let is_put_back = |it: &Answer| it.origin == Origin::Copy && !is_moved;
+            let empty = those(&|it| it.emptied || it.unused && has_run || is_put_back(it));
             if empty.len() > minority {
                 return Err(Wait::EmptyDisks(empty));
             }

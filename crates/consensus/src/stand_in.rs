@@ -6,8 +6,8 @@
 
 use forewarn_types::LogId;
 
-use crate::Message;
 use crate::message::{Answer, Body};
+use crate::{Message, Origin};
 
 /// Only until a [`Core`](crate::Core) starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -16,8 +16,7 @@ pub struct StandIn {
     pub nonce: u64,
     /// As [`Boot::remembered`](crate::Boot::remembered).
     pub remembered: LogId,
-    /// As [`Boot::put_back`](crate::Boot::put_back).
-    pub put_back: bool,
+    pub origin: Origin,
 }
 
 /// What a stand-in's disk shows at the moment. Its log meets its [`Claim`](crate::Claim).
@@ -51,7 +50,7 @@ impl StandIn {
                     led: false,
                     member: false,
                     unable: true,
-                    put_back: self.put_back,
+                    origin: self.origin,
                 };
                 Some(Message { term: disk.term, body: Body::Answer(answer) })
             }

@@ -15,10 +15,17 @@ use std::path::Path;
 
 use forewarn_types::LogId;
 
-use crate::{LogReader, Result};
+use crate::{Log, LogReader, Result};
 
 pub const MARK_FILE: &str = "committed";
 const MAGIC: [u8; 8] = *b"FWCOMMT\x01";
+
+impl Log {
+    /// Whether the log in `dir` has ever seen an entry commit, as far as its mark shows.
+    pub fn has_commit_mark(dir: &Path) -> bool {
+        read(dir).is_some()
+    }
+}
 
 impl LogReader {
     pub fn commit_mark(&self) -> Option<LogId> {

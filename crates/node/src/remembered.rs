@@ -5,7 +5,7 @@
 //! entry. A note that is stale, torn or missing only claims less.
 //!
 //! When the whole folder goes back, the note does too. So it also says when its own file was made, which
-//! no copy of the file can imitate.
+//! no copy of the file can imitate. A copy that leaves the note out shows itself by that.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -13,9 +13,10 @@ use std::{io, thread};
 
 use alloy_primitives::keccak256;
 use forewarn_config::NodeFolder;
-use forewarn_ledger::Ledger;
-use forewarn_log::LogReader;
+use forewarn_ledger::{Folders, Ledger};
+use forewarn_log::{Log, LogReader};
 use forewarn_peers::Credentials;
+use forewarn_replication::Origin;
 use forewarn_types::{LogId, Niceness};
 
 use crate::note_file;
@@ -23,17 +24,29 @@ use crate::note_file;
 const INTERVAL: Duration = Duration::from_millis(100);
 /// Seldom enough that the log's own syncs hardly ever queue behind one.
 const SYNC_INTERVAL: Duration = Duration::from_secs(5);
+const SETTLING: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub(crate) struct Remembered {
     path: PathBuf,
     /// In the checksum, since a restored cluster's folder may be copied over one of the lost cluster's.
     cluster: String,
+    /// As this run found it.
+    pub origin: Origin,
+    /// Until then a folder that came as a copy does not call itself an original. The rest of a moved
+    /// cluster may not have caught up yet, and would pass for old copies beside it.
+    settled_at: Option<Instant>,
 }
 
 impl Remembered {
     pub fn new(folder: &NodeFolder, credentials: &Credentials) -> Self {
-        Self { path: folder.remembered_file(), cluster: credentials.authority().into() }
+        let mut this = Self::at(folder.remembered_file(), credentials.authority());
+        this.origin = this.find_origin(Log::has_commit_mark(&Folders::new(&folder.data()).log));
+        this
+    }
+
+    fn at(path: PathBuf, cluster: &str) -> Self {
+        Self { path, cluster: cluster.into(), origin: Origin::Unknown, settled_at: None }
     }
 
     /// The default if there is no sound note.
@@ -45,18 +58,27 @@ impl Remembered {
         if text.starts_with(&self.note(id)) { id } else { LogId::default() }
     }
 
-    /// Whether the note was written to another file than the one that it is in.
-    pub fn is_put_back(&self) -> bool {
+    /// `has_run` if the rest of the folder shows that there was once a note.
+    fn find_origin(&self, has_run: bool) -> Origin {
+        if has_run && matches!(self.path.try_exists(), Ok(false)) {
+            return Origin::Copy;
+        }
         let text = note_file::read(&self.path);
         let line = text.split_inclusive('\n').nth(1).unwrap_or_default();
         let noted = line.split(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0);
-        let is_sound = noted != 0 && line == self.line(format!("{noted:020}"));
-        is_sound && ![0, noted].contains(&self.birth_ns())
+        let is_settling = [false, true].into_iter().find(|it| line == self.dating(noted, *it));
+        match (is_settling, self.birth_ns()) {
+            (None, _) | (_, 0) => Origin::Unknown,
+            (_, birth) if ![0, birth].contains(&noted) => Origin::Copy,
+            (Some(false), birth) if birth == noted => Origin::Original,
+            _ => Origin::Unknown,
+        }
     }
 
     /// For a node that has just caught up. What it remembered until now, the cluster either holds or
     /// was forced to give up.
-    pub fn keep(self, log: LogReader, ledger: Ledger) {
+    pub fn keep(mut self, log: LogReader, ledger: Ledger) {
+        self.settled_at = (self.origin == Origin::Copy).then(|| Instant::now() + SETTLING);
         // Before the node serves, so that no copy of its folder lacks the note. The first write may make
         // the file, and only the second can then date it. A failure is met again, and reported, below.
         for _ in 0..2 {
@@ -89,6 +111,10 @@ impl Remembered {
         self.line(format!("{term:020} {index:020}"))
     }
 
+    fn dating(&self, birth_ns: u64, is_settling: bool) -> String {
+        self.line(format!("{birth_ns:020} {}", u8::from(is_settling)))
+    }
+
     fn line(&self, numbers: String) -> String {
         format!("{numbers} {}\n", keccak256(format!("{numbers}{}", self.cluster)))
     }
@@ -100,7 +126,8 @@ impl Remembered {
     }
 
     fn overwrite(&self, id: LogId, syncs: bool) -> io::Result<()> {
-        let note = self.note(id) + &self.line(format!("{:020}", self.birth_ns()));
+        let is_settling = self.settled_at.is_some_and(|at| Instant::now() < at);
+        let note = self.note(id) + &self.dating(self.birth_ns(), is_settling);
         let file = note_file::overwrite(&self.path, &note)?;
         if syncs { file.sync_data() } else { Ok(()) }
     }
@@ -109,7 +136,7 @@ impl Remembered {
 #[test]
 fn a_note_that_is_damaged_or_of_another_cluster_claims_nothing() {
     let dir = tempfile::tempdir().unwrap();
-    let of = |cluster: &str| Remembered { path: dir.path().join("note"), cluster: cluster.into() };
+    let of = |cluster: &str| Remembered::at(dir.path().join("note"), cluster);
     let (own, id) = (of("own"), LogId { term: 3, index: 77 });
     assert_eq!(own.recall(), LogId::default());
     own.overwrite(id, true).unwrap();

@@ -45,8 +45,8 @@ impl Replica {
             history_blocks: config.history_blocks,
             ..Default::default()
         };
-        let (remembered, put_back) = (node.remembered.recall(), node.remembered.is_put_back());
-        let past = forewarn_replication::Options { remembered, put_back, ..Default::default() };
+        let (remembered, origin) = (node.remembered.recall(), node.remembered.origin);
+        let past = forewarn_replication::Options { remembered, origin, ..Default::default() };
         let mut stand_in = None;
         let Opened { writer, reader, ledger, copied } =
             site.open(&options, remembered, |disk| {

@@ -34,7 +34,7 @@ pub use events::Events;
 #[cfg(feature = "planted-bugs")]
 pub use forewarn_consensus::Bug;
 pub use forewarn_consensus::{
-    Alarm, ChangeError, Config, FollowerStatus, Force, Role, Status, Wait,
+    Alarm, ChangeError, Config, FollowerStatus, Force, Origin, Role, Status, Wait,
 };
 use forewarn_consensus::{Boot, Core};
 use forewarn_disk::Priority;
@@ -54,8 +54,7 @@ pub struct Options {
     pub config: Config,
     /// The log is a peer's copy, and this node has not caught up since it was made.
     pub copied: bool,
-    /// As [`Boot::put_back`].
-    pub put_back: bool,
+    pub origin: Origin,
     /// See [`Boot::remembered`].
     pub remembered: LogId,
 }
@@ -85,7 +84,7 @@ impl Replication {
             applied: applied.index,
             commit_mark: reader.commit_mark(),
             copied: options.copied,
-            put_back: options.put_back,
+            origin: options.origin,
             remembered: options.remembered,
         };
         let core = Core::new(options.config, boot, 0);

@@ -21,15 +21,12 @@ impl StandIn {
     /// It is silent while `shown` gives nothing, and calls `dismissed` if its node has been removed.
     pub fn start(
         peers: &Peers,
-        Options { remembered, put_back, .. }: &Options,
+        Options { remembered, origin, .. }: &Options,
         shown: impl Fn() -> Option<Shown> + Send + Sync + 'static,
         dismissed: impl Fn() + Send + Sync + 'static,
     ) -> Self {
-        let voter = consensus::StandIn {
-            nonce: rand::random(),
-            remembered: *remembered,
-            put_back: *put_back,
-        };
+        let voter =
+            consensus::StandIn { nonce: rand::random(), remembered: *remembered, origin: *origin };
         let links = Arc::new(peers.clone());
         let (while_alive, asker) = (Arc::downgrade(&links), Arc::downgrade(&links));
         let dismissals = Mutex::new(Dismissals::default());

@@ -151,7 +151,7 @@ impl Cluster {
             applied: 0,
             commit_mark: None,
             copied: false,
-            put_back: false,
+            origin: Default::default(),
             remembered: LogId::default(),
         };
         let core = Core::new(self.config.clone(), boot, 0);
@@ -312,7 +312,8 @@ impl State {
             for (from, to, message) in std::mem::take(&mut wave) {
                 let Node { copying, nonce, .. } = *self.nodes[usize::from(to)];
                 if copying {
-                    let stand_in = StandIn { nonce, remembered: LogId::default(), put_back: false };
+                    let stand_in =
+                        StandIn { nonce, remembered: LogId::default(), origin: Default::default() };
                     wave.extend(
                         stand_in.reply(&message, Default::default()).map(|it| (to, from, it)),
                     );

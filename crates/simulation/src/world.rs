@@ -234,8 +234,11 @@ impl World {
         if !copies || self.setup.copy_ms_max == 0 || !is_idle {
             self.boot(id);
         } else if !self.copying.contains_key(&id) {
-            let stand_in =
-                StandIn { nonce: self.rng.random(), remembered: node.remembered, put_back: false };
+            let stand_in = StandIn {
+                nonce: self.rng.random(),
+                remembered: node.remembered,
+                origin: Default::default(),
+            };
             self.copying.insert(id, stand_in);
             let at_ms = self.now_ms + self.rng.random_range(0..=self.setup.copy_ms_max);
             self.schedule(at_ms, id, Input::Copied(stand_in));
@@ -263,7 +266,7 @@ impl World {
             applied,
             commit_mark: image.commit_mark,
             copied: image.copied,
-            put_back: false,
+            origin: Default::default(),
             remembered: node.remembered,
         };
         // Its replica is in memory, so it applies from the first entry.

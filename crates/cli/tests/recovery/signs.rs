@@ -67,6 +67,15 @@ impl Cluster {
 
 #[test]
 fn folders_from_copies_and_an_empty_disk_that_make_a_majority_wait() {
+    put_two_back_and_empty_one(true);
+}
+
+#[test]
+fn copies_that_leave_the_note_out_are_known_for_copies() {
+    put_two_back_and_empty_one(false);
+}
+
+fn put_two_back_and_empty_one(with_notes: bool) {
     let mut cluster = Cluster::start(5);
     cluster.kill(0..5);
     (0..2).for_each(|id| cluster.copy_folder(id));
@@ -76,6 +85,7 @@ fn folders_from_copies_and_an_empty_disk_that_make_a_majority_wait() {
     cluster.pay(5);
     cluster.kill(0..3);
     (0..2).for_each(|id| cluster.put_folder_back(id));
+    (0..2).filter(|_| !with_notes).for_each(|id| fs::remove_file(cluster.note(id)).unwrap());
     fs::remove_dir_all(cluster.data(2)).unwrap();
     fs::remove_file(cluster.note(2)).unwrap();
     cluster.run(0..5);
@@ -95,6 +105,28 @@ fn a_cluster_starts_by_itself_when_a_minority_of_its_folders_or_all_have_been_mo
         cluster.run(0..5);
         cluster.check();
     }
+}
+
+#[test]
+fn a_moved_cluster_starts_by_itself_beside_an_empty_disk_and_after_an_early_power_cut() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(1);
+    cluster.kill(0..5);
+    let notes = [2, 3, 4].map(|id| fs::read(cluster.note(id)).unwrap());
+    for id in 0..5 {
+        cluster.copy_folder(id);
+        cluster.put_folder_back(id);
+    }
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    fs::remove_file(cluster.note(0)).unwrap();
+    cluster.run(0..5);
+    cluster.nodes.wait_until_serving(1);
+    // As if only node 1 had renewed its note.
+    cluster.kill(0..5);
+    fs::write(cluster.note(0), "").unwrap();
+    (2..).zip(notes).for_each(|(id, note)| fs::write(cluster.note(id), note).unwrap());
+    cluster.run(0..5);
+    cluster.check();
 }
 
 /// A snapshot of a volume keeps its files' ages. These disks are the same as after a power cut at the

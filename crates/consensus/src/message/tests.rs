@@ -52,7 +52,8 @@ fn any_message() -> impl Strategy<Value = Message> {
                 led: c,
                 member: d,
                 unable: c != d,
-                put_back: a != c,
+                origin: [Origin::Unknown, Origin::Original, Origin::Copy]
+                    [usize::from(a) + usize::from(c)],
             }),
             8 => Body::Canvass { candidate: nonce, last: id, muster: a.then_some(!nonce) },
             9 => Body::Vote { candidate: nonce, granted: a, stored: b },
