@@ -12,7 +12,7 @@ The time of the last change would also catch a copy over the old file, but `chow
 
 The mending tester then broke the first version twice. A copy that left the note out, as the manual advised, showed nothing, and lost 20 of 20 receipts. A commit mark with no note now counts as a copy. And a move had to leave *every* folder
 a copy, so one empty disk, one damaged note, or a power cut after the first node had renewed its note kept a moved cluster down. Now only a proven original speaks against a move, and a folder that came as a copy
-is none for its first minute. Both have tests in the same file, and all modes of both scripts exit 0.
+is none for its first minute. Both have tests in the same file, which failed before. The scripts exit 0, except that the power cut never came soon enough to show anything, so only the project's test covers that.
 
 **Tried and dropped:** waiting when no log reaches past an unreadable write. We stopped nine simulated nodes at 500 instants, with syncs of 1 to 2 ms, and counted those at which a write was under way that no disk had finished:
 

@@ -27,6 +27,7 @@ mod model;
 mod network;
 mod node;
 mod payments;
+mod rivals;
 mod storm;
 mod tests;
 mod traffic;

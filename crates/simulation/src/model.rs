@@ -240,6 +240,7 @@ impl Cluster {
                 state.nodes[usize::from(id)].core.status().waiting
             {
                 let log = &state.nodes[usize::from(newest)].disk.shape();
+                assert!(!log.contains(state.nodes[usize::from(rival)].disk.shape().last()));
                 let loser =
                     if state.committed.iter().all(|id| log.contains(*id)) { rival } else { newest };
                 state.restart(self, loser, |disk| *disk = Image::default());

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forewarn_block::Block;
-use forewarn_consensus::{Alarm, Core, Event, LogWrite, Message, Output, StandIn, Status, Wait};
+use forewarn_consensus::{
+    Alarm, Core, Event, LogWrite, Message, Origin, Output, StandIn, Status, Wait,
+};
 use forewarn_replication::apply::{Applier, Herald, Mailbox};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, LogId, NodeId, Payload};
@@ -25,6 +27,7 @@ pub struct Node {
     pub removed: bool,
     /// An entry that it has applied, by a note that likewise outlasts its disk.
     pub remembered: LogId,
+    pub origin: Origin,
     pub memory: Memory,
 }
 
@@ -288,7 +291,7 @@ impl World {
                 require(has >= needs, Promise::CaughtUpFirst, || {
                     format!("node {id} recovered at entry {has}, but {needs} predates its boot")
                 })?;
-                node.disk.durable.copied = false;
+                (node.disk.durable.copied, node.origin) = (false, Origin::Original);
                 self.recovered.insert(id);
             }
             Event::MembersChanged(result) => self.changes_reported += u64::from(result.is_ok()),

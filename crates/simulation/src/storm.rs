@@ -20,6 +20,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
+use forewarn_consensus::Origin;
 use forewarn_types::NodeId;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -287,13 +288,8 @@ impl Storm {
             let gap_ms = *gap_ms.choose(&mut world.rng).expect("there are options");
             world.run_for(if world.leader().is_none() { gap_ms } else { 0 })?;
         }
-        if world
-            .run_until(SETTLE_MS_MAX, |it| it.leader().is_some() || it.waits_for_a_side())?
-            .is_some()
-            && world.waits_for_a_side()
-        {
-            world.choose_a_side();
-        }
+        world.run_until(SETTLE_MS_MAX, |it| it.leader().is_some() || it.rivals().is_some())?;
+        world.choose_a_side()?;
         let settled = world.settle(world.setup.consensus.forced_patience_ms + SETTLE_MS_MAX);
         match settled {
             Err(Violation { promise: Promise::Live, .. }) if is_hopeless => {
@@ -420,6 +416,9 @@ impl Storm {
         }
         self.report.old_disks += 1;
         self.old.insert(id);
+        if self.world.setup.remembers {
+            self.world.nodes[usize::from(id)].origin = Origin::Copy;
+        }
         self.world.restore(id, image);
     }
 

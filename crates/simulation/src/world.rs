@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use forewarn_consensus::{
-    Alarm, Boot, Config, Core, Event, Force, LogWrite, Role, StandIn, Status, Wait,
+    Alarm, Boot, Config, Core, Event, Force, LogWrite, Role, StandIn, Status,
 };
 use forewarn_pipeline::planted::PLANTED;
 use forewarn_replication::apply::{Applier, Herald, Mailbox};
@@ -200,31 +200,6 @@ impl World {
         }
     }
 
-    /// The operator answers a [`Wait::Rival`], by the receipts that the clients hold. The nodes of the
-    /// other side lose their ends.
-    pub fn choose_a_side(&mut self) {
-        let committed = Vec::from_iter(self.history.entries().cloned());
-        let logs = self.ids().filter(|&id| self.is_up(id)).map(|id| self.backup(id).log);
-        let chosen = logs
-            .filter(|log| log.starts_with(&committed))
-            .max_by_key(|it| it.last().map(|it| it.id));
-        let Some(chosen) = chosen else { return };
-        for id in self.ids() {
-            let mut disk = self.backup(id);
-            let shared = disk.log.iter().zip(&chosen).take_while(|(own, it)| own == it).count();
-            if self.is_up(id) && shared < disk.log.len() {
-                disk.cut_after(shared as u64);
-                self.restore(id, disk);
-                self.boot(id);
-            }
-        }
-    }
-
-    pub fn waits_for_a_side(&self) -> bool {
-        self.ids()
-            .any(|id| matches!(self.status(id).and_then(|it| it.waiting), Some(Wait::Rival { .. })))
-    }
-
     pub fn start(&mut self, id: NodeId) {
         let node = &self.nodes[usize::from(id)];
         let (disk, is_idle) = (&node.disk.durable, node.process.is_none() && !node.removed);
@@ -237,7 +212,7 @@ impl World {
             let stand_in = StandIn {
                 nonce: self.rng.random(),
                 remembered: node.remembered,
-                origin: Default::default(),
+                origin: node.origin,
             };
             self.copying.insert(id, stand_in);
             let at_ms = self.now_ms + self.rng.random_range(0..=self.setup.copy_ms_max);
@@ -266,7 +241,7 @@ impl World {
             applied,
             commit_mark: image.commit_mark,
             copied: image.copied,
-            origin: Default::default(),
+            origin: node.origin,
             remembered: node.remembered,
         };
         // Its replica is in memory, so it applies from the first entry.

@@ -301,7 +301,7 @@ fn a_forced_start_does_not_choose_between_rival_ends() {
         world.run_for(60_000)?;
         let waiting = world.status(2).expect("it runs").waiting;
         assert_eq!(waiting, Some(Wait::Rival { newest: 2, rival: 1 }));
-        world.choose_a_side();
+        world.choose_a_side()?;
         world.settle(5_000).map(drop)
     });
 }
