@@ -13,7 +13,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use forewarn_consensus::{Claim, Piece};
+use forewarn_consensus::{Claim, LogShape, Piece};
 use forewarn_disk::{Priority, ReadFile};
 use forewarn_types::{Entry, LogId};
 
@@ -86,14 +86,14 @@ impl Remains {
     /// The log as it is, and as it was before each cut.
     pub fn pieces(&self) -> Vec<Piece> {
         let shape = self.log.shape();
-        let before_cut = |end: &End| {
-            let mut start = shape.clone();
-            start.truncate_after(if shape.contains(end.after) { end.after.index } else { 0 });
-            let mut piece = Piece::of(&start);
-            end.ids().for_each(|id| piece.push(id));
-            piece
-        };
-        [Piece::of(&shape)].into_iter().chain(self.ends.iter().map(before_cut)).collect()
+        let before_cuts = self.ends.iter().flat_map(|end| end.pieces(&shape));
+        [Piece::of(&shape)].into_iter().chain(before_cuts).collect()
+    }
+
+    /// The best entry that is known to continue the log as it was. The claim may lie beyond it.
+    pub fn unbroken_end(&self) -> LogId {
+        let shape = self.log.shape();
+        self.ends.iter().map(|end| end.pieces(&shape)[0].last()).max().unwrap_or_default()
     }
 
     /// The entry `first` and some that follow it in its term, up to about `bytes_max`. None if there
@@ -190,6 +190,28 @@ impl End {
             segments.push((after.index, walk.segment.file, records));
         }
         Ok(Some(Self { after: LogId { term, index }, segments, reach }))
+    }
+
+    /// A piece says that its entries were in one log, and peers mend theirs by that. But a file may
+    /// be an old copy, which ends in entries that never committed. So the next file goes on the
+    /// same piece only if it goes on in the same term. The first piece begins with the `log`.
+    fn pieces(&self, log: &LogShape) -> Vec<Piece> {
+        let mut start = log.clone();
+        start.truncate_after(if log.contains(self.after) { self.after.index } else { 0 });
+        let (mut pieces, mut piece) = (Vec::new(), Piece::of(&start));
+        for (after, _, records) in &self.segments {
+            let (last, Some(first)) = (piece.last(), records.first().map(|it| it.id)) else {
+                continue;
+            };
+            // The segment before the first has a sound footer, so it is whole.
+            let may_start_term = *after == self.after.index;
+            if first <= last || first.term > last.term && !may_start_term {
+                pieces.push(std::mem::take(&mut piece));
+            }
+            records.iter().for_each(|record| piece.push(record.id));
+        }
+        pieces.push(piece);
+        pieces
     }
 
     fn last(&self) -> LogId {

@@ -64,6 +64,12 @@ impl<'a> Mender<'a> {
                 }
                 followed?;
                 if !is_met() {
+                    // Files that cannot be joined to the claim are not given up with it.
+                    let last = self.remains.read().unbroken_end();
+                    if self.site.forced_by().is_some() && last > self.reader.shape().last() {
+                        let lesser = Claim { last, ..Claim::default() };
+                        self.follow(lesser, writer, applied, &mut sources)?;
+                    }
                     ensure!(self.reader.shape().last() == before, "the log is being mended");
                     return self.give_up_if_forced(claim, &sources);
                 }

@@ -403,7 +403,7 @@ fn manifest(dir: &Path) -> Result<Option<Checkpoint>> {
     }
 }
 
-/// Whether the disk is full or failing. A folder that is set up wrongly stays so.
+/// Whether the disk is full or failing, or the archive hangs. A folder that is set up wrongly stays so.
 fn may_pass(error: &anyhow::Error) -> bool {
     use {ErrorKind as Kind, forewarn_log::Error as LogError, forewarn_store::Error as StoreError};
     let of_ledger = error.downcast_ref::<ledger::Error>();
@@ -418,7 +418,8 @@ fn may_pass(error: &anyhow::Error) -> bool {
     };
     // The kind of `EIO` has no name.
     let failing = io::Error::from(rustix::io::Errno::IO).kind();
-    let passing = [Kind::StorageFull, Kind::QuotaExceeded, Kind::FileTooLarge, failing];
+    let passing =
+        [Kind::StorageFull, Kind::QuotaExceeded, Kind::FileTooLarge, Kind::TimedOut, failing];
     cause.is_some_and(|it| passing.contains(&it.kind()))
 }
 

@@ -1,5 +1,7 @@
 //! Records that are sound, and are not this log's. Also segments that have lost their footers.
 
+use forewarn_consensus::{Piece, Run};
+
 use super::*;
 
 /// The first segment goes back to a copy from when it ended with `dead`, which a new term replaced.
@@ -77,4 +79,32 @@ fn a_bad_footer_after_a_lost_archive_does_not_end_the_start() {
     flip(&newest, fs::read(&newest).unwrap().len() - 12);
     subject.salvage();
     subject.check();
+}
+
+/// The copy is put back over the newest sealed segment, so it becomes remains with the open one.
+#[test]
+fn a_stale_segments_dead_end_is_not_offered_as_the_past_of_a_later_term() {
+    let mut subject = Subject::new();
+    subject.append(1, &[100, 100, 0, 100]);
+    let path = subject.segments().remove(0);
+    let stale = fs::read(&path).unwrap();
+    subject.expected.truncate(3);
+    subject.writer.truncate_after(3).unwrap();
+    subject.append(2, &[0, 100, 100, 2000]);
+    subject.append(2, &[100, 100]);
+    let peer = Piece::of(&subject.reader.shape());
+    fs::write(&path, stale).unwrap();
+
+    let (_, log) = Log::salvage(subject.dir.path(), subject.disk.clone()).unwrap();
+    let remains = Remains::open(&log).unwrap();
+    let route = |pieces: Vec<Piece>| {
+        let runs = remains.claim().route(&log.shape(), 0, &pieces).runs;
+        let ids =
+            |run: Run| (run.first..=run.last).map(move |index| LogId { term: run.term, index });
+        Vec::from_iter(runs.into_iter().flat_map(ids))
+    };
+    let true_ids = Vec::from_iter(subject.expected.iter().map(|entry| entry.id));
+    assert_eq!(route([remains.pieces(), vec![peer]].concat()), true_ids);
+    assert!(true_ids.starts_with(&route(remains.pieces())));
+    assert_eq!(remains.unbroken_end(), LogId { term: 1, index: 5 });
 }
