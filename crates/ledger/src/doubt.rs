@@ -80,8 +80,8 @@ impl Ledger {
         let written = |block: Arc<Block>| Some(block.write(key)?.new.clone());
         let kept_from = self.store().keys_kept_from().max(1);
         let last = self.find_last(self.0.salt.key_tag(key), kept_from..number, written)?;
-        // Afterwards, because the postings may have been dropped during the search.
-        let kept_from = self.store().keys_kept_from().max(1);
+        // During the search, postings may have been dropped, or restored below where it began.
+        let kept_from = self.store().keys_kept_from().max(kept_from);
         match last {
             Some((at, value)) if at >= kept_from => Ok(value),
             None if kept_from == 1 => Ok(self.0.doubt.genesis()?.get_blocking(key, priority)?),

@@ -276,3 +276,32 @@ fn a_doubted_value_last_written_before_the_history_window_is_refused() {
     let read = chain.ledger.at(2).unwrap().value(&register_slot(2));
     assert!(matches!(read, Err(Error::Doubted { number: 2 })), "{read:?}");
 }
+
+#[test]
+fn the_genesis_is_not_taken_for_the_last_write_while_history_is_restored() {
+    let write = Write { key: register_slot(1), old: slot(0), new: slot(5) };
+    for _ in 0..8 {
+        let mut chain = TestChain::new([], Options { history_blocks: Some(1), ..FORGETFUL });
+        for writes in [vec![write.clone()], vec![], vec![], vec![]] {
+            chain.commit_results(Vec::new(), writes);
+        }
+        chain.ledger.store().flush().unwrap();
+        let chain = chain.stop().start(FORGETFUL);
+        let (ledger, started) = (&chain.ledger, std::sync::Barrier::new(5));
+        let read = || match ledger.written_before(&write.key, 4, Priority::Query) {
+            Err(Error::Doubted { .. }) => None,
+            value => Some(value.unwrap()),
+        };
+        assert_eq!(read(), None);
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| {
+                    started.wait();
+                    assert_eq!(std::iter::repeat_with(read).flatten().next(), Some(slot(5)));
+                });
+            }
+            started.wait();
+            ledger.restore_history(drop).unwrap();
+        });
+    }
+}
