@@ -15,5 +15,6 @@ Status: partly fixed
 All three scripts and their controls exit 0.
 
 **Not changed.** A call of over 250 ms on state that other traffic keeps changing is still refused under that traffic, with `transaction takes too long`, as the manual says. Applying it would hold up payments for longer than is promised.
+`a_longer_one_on_state_that_traffic_keeps_changing_is_applied_in_the_end` in `pipeline/tests/pipeline/slow.rs` is expected to fail: a call of 400 ms is refused three times running, and is applied once the traffic ends.
 
 **Cost.** None measured.

@@ -13,4 +13,6 @@ Newcomers then wait behind it, and are refused as the credit is spent.
 **Test**, expected to fail: `the_pile_of_a_short_cut_shuts_newcomers_out_for_at_most_a_second` in `pipeline/tests/pipeline/overload.rs`.
 
 **The bank** fills all its connections with calls that wait for a nonce that it then cannot send. They are refused after 5 s, as the manual says. A node cannot see that a client has no connection left, and a shorter wait would fail senders whose nonce is only late.
-Nothing was changed or run. The scenario `bank` has [a run for it](T5-scenarios-eased.md), and there is no expected-to-fail test.
+Nothing was changed. The scenario `bank` has [a run for it](T5-scenarios-eased.md), which was not run.
+**Test**, expected to fail: `a_bank_whose_connections_fill_at_a_gap_catches_up` in `pipeline/tests/pipeline/holds.rs`. It models the bank at a tenth of its size, with no HTTP: 100 payments a second, of which the first is lost.
+With 228 connections, 3,719 of 6,000 have no receipt after a minute. With 500 it catches up.

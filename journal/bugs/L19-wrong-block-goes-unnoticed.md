@@ -61,9 +61,20 @@ So a follower audited 1,200 payments a second at best, and 500-600 when starved 
 - A late turn may open the genesis state, which stays open. Until now only a dispute or a halt did.
 - A node's `forewarn.toml` names its share, so an upgraded cluster stays at 1/32 until that line is changed.
 
+## What the fix broke
+
+The costs tester widened `history_blocks` and restarted. Three of four healthy followers then held themselves damaged, and the cluster stopped.
+
+A late turn looks up the write before each old value. That search began at the oldest indexed block, and read that bound again when it ended. If history had meanwhile been indexed
+back to block 1, a search that had found nothing was taken for one of the whole chain, and answered with the genesis value. The race was old, but only disputes, sweeps and reads after a halt had reached it.
+
+The higher of the two bounds now counts, at no cost. `the_genesis_is_not_taken_for_the_last_write_while_history_is_restored` in `crates/ledger/tests/ledger.rs` failed before that.
+
 ## Still open
 
 - **A wrong block is still receipted before anyone checks it.** To prevent that, followers would have to execute every block before they acknowledge it.
 - A wrong result from true old values, or from a stale value that the block only read, is found in one block of eight.
   `a_wrong_result_in_a_block_that_is_not_drawn_halts_the_cluster` is expected to fail.
-- A retirement covers one selector although the bug may be shared, and a wrong old value retires no program. This was not tried.
+- A retirement covers one selector although the bug may be shared, and a wrong old value retires no program. No fix was tried, and both are expected to fail:
+  `a_wrong_result_has_the_same_contracts_other_functions_checked_too` and `a_wrong_old_value_of_a_slot_retires_the_program_that_read_it`.
+  A block does not say what ran, so a fix for the second would also retire sound programs, for good, whenever a leader's store is at fault.

@@ -13,5 +13,6 @@ What remains is a call that ends sooner, or between its copy's turn and the comm
 **Test**, expected to fail: `a_repeat_succeeds_if_an_equal_call_ended_while_its_copy_ran`.
 
 **`undated` on a full connection.** Bytes that wait behind others are dated with those. Once a socket is full the rest wait at the client, and the node cannot tell a repeat written inside the 2 s from one written after.
-The original answer could then be a second success, so `undated` is the only safe one. Sampling the length of a socket that is not yet full would date more of its bytes; that was not built, and has no test.
+The original answer could then be a second success, so `undated` is the only safe one. Sampling the length of a socket that is not yet full would date more of its bytes; that was not built.
+**Test**, expected to fail: `a_late_repeat_that_waits_behind_other_bytes_is_known_to_be_late` in `rpc/src/server/arrival.rs`. It checks the date that a real socket's bytes get, from which the answer follows.
 [The fix for a brief hold-up](W11-second-success-after-a-brief-hold-up.md) added about 10 ms of the same doubt to every call.

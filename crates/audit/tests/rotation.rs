@@ -12,7 +12,7 @@ use forewarn_audit::{Alarm, Auditor, Cluster, Message, inherit_retirements};
 use forewarn_block::{Lattice, seal_correction};
 use forewarn_disk::{Disk, Priority};
 use forewarn_evm::Programs;
-use forewarn_ledger::testing::{TestChain, Wallet, register_slot};
+use forewarn_ledger::testing::{REGISTER, TestChain, Wallet, register_slot};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Account, Entry, Key, LogId, NodeId, Payload, Value, Write};
 use parking_lot::RwLock;
@@ -304,6 +304,37 @@ fn a_wrong_result_retires_its_program_and_the_followers_that_are_up_find_the_fir
     assert!(replicas.program_alarm(0).is_some_and(|alarm| alarm.contains("found is 6")));
     replicas.start(3);
     replicas.await_program_alarm(3, &found);
+}
+
+#[test]
+#[should_panic(expected = "known bug L19")]
+fn a_wrong_result_has_the_same_contracts_other_functions_checked_too() {
+    let mut replicas = Replicas::new();
+    // Block 1 comes before the audit begins, and has the same mistake under another selector.
+    (0..NODES).for_each(|id| replicas.stop(id));
+    let other = Wallet::new(1).sign(REGISTER.into(), U256::ZERO, &[1; 64]);
+    let (mut transactions, mut writes) = replicas.chains[0].execute([other]);
+    MISTAKES[0].1(&mut transactions[0], &mut writes);
+    let entry = replicas.chains[0].seal(transactions, writes);
+    replicas.commit_entry(entry);
+    (2..40).for_each(|_| replicas.commit(SOUND));
+    (0..NODES).for_each(|id| replicas.start(id));
+    replicas.commit(MISTAKES[0].1);
+    replicas.await_program_alarm(0, &["has checked its calls up to block 40"]);
+    let alarm = replicas.program_alarm(0).unwrap();
+    assert!(alarm.ends_with("found is 1"), "known bug L19: {alarm}");
+}
+
+#[test]
+#[should_panic(expected = "known bug L19")]
+fn a_wrong_old_value_of_a_slot_retires_the_program_that_read_it() {
+    let (words, mistake) = MISTAKES[6];
+    let mut replicas = Replicas::new();
+    [SOUND, mistake].into_iter().for_each(|mistake| replicas.commit(mistake));
+    // The follower that confirms a difference retires its suspects before it halts anyone.
+    (0..NODES).for_each(|id| replicas.await_halt(id, 2, words));
+    let is_retired = (0..NODES).any(|id| replicas.program_alarm(id).is_some());
+    assert!(is_retired, "known bug L19: no program is retired");
 }
 
 #[test]

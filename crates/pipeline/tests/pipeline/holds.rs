@@ -1,5 +1,7 @@
 //! Early nonces, and rivals for one nonce.
 
+use std::collections::BTreeMap;
+
 use alloy_primitives::{U256, hex};
 use forewarn_ledger::testing::{Wallet, contract};
 use forewarn_pipeline::gateway::{Batch, Call, Checked, Effects};
@@ -252,4 +254,37 @@ fn an_old_repeat_does_not_shut_out_the_next_nonce() {
     let [_, new] = [0, 20_000].map(|nonce| cluster.send(0, pay_at(nonce)));
     cluster.settle();
     assert!(cluster.fates[new].receipt().is_some(), "{:?}", cluster.fates[new]);
+}
+
+/// A bank pays 100 times a second, and each call takes a connection until it is answered. A payment
+/// that fails is sent again 3 s later, the lowest nonce first, and its first one is lost on the way.
+/// Returns how many payments lack a receipt after a minute.
+fn bank_arrears(connections: usize) -> u64 {
+    let mut cluster = Cluster::new(&[0], 1);
+    let (mut due, mut calls) = (BTreeMap::from([(0, ms(3000))]), Vec::<(u64, usize)>::new());
+    let (began, mut receipts) = (cluster.now(), 0);
+    for next in 1..6000 {
+        let now = cluster.now() - began;
+        due.insert(next, now);
+        for (nonce, id) in calls.extract_if(.., |(_, id)| cluster.fates[*id].end.is_some()) {
+            match cluster.fates[id].receipt() {
+                Some(_) => receipts += 1,
+                None => _ = due.insert(nonce, now + ms(3000)),
+            }
+        }
+        let free = connections - calls.len();
+        for (nonce, _) in due.extract_if(.., |_, at| *at <= now).take(free) {
+            calls.push((nonce, cluster.send(0, pay_at(nonce))));
+        }
+        (0..2).for_each(|_| cluster.tick_by(ms(5)));
+    }
+    6000 - receipts
+}
+
+#[test]
+#[should_panic(expected = "known bug H18")]
+fn a_bank_whose_connections_fill_at_a_gap_catches_up() {
+    assert!(bank_arrears(500) < 100, "it catches up if it has connections to spare");
+    let arrears = bank_arrears(228);
+    assert!(arrears < 100, "known bug H18: {arrears} of 6,000 payments have no receipt");
 }

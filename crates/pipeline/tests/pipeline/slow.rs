@@ -1,10 +1,10 @@
 //! Transactions that take long, beside ordinary payments.
 
-use alloy_primitives::hex;
+use alloy_primitives::{U256, hex};
 use forewarn_pipeline::cost::{Function, Tier};
 use forewarn_types::Refusal;
 
-use crate::cluster::{call, ms};
+use crate::cluster::{CONTRACT, Cluster, call, check, ms};
 use crate::execution::burn;
 use crate::overload::start_mature;
 
@@ -45,6 +45,37 @@ fn more_of_them_are_refused_for_load() {
 #[test]
 fn a_longer_one_is_told_that_traffic_keeps_it_out() {
     assert_eq!(beside_payments(600, 1, 10_000), [(None, Some(Refusal::TooLong))]);
+}
+
+#[test]
+#[should_panic(expected = "known bug H14")]
+fn a_longer_one_on_state_that_traffic_keeps_changing_is_applied_in_the_end() {
+    // It counts up. Given any data, it then spends 400 ms on powers of the count.
+    let count = hex!("5f54 6001 01 80 5f55 36 600d 57 00 5b");
+    let powers = hex!("611770 5b 90 5f19 90 0a 90 6001 90 03 80 6011 57 50 33 55");
+    let mut cluster = Cluster::new(&[&count[..], &powers].concat(), 2).mature();
+    (cluster.rig.desk.cpu_tick, cluster.rig.desk.rehearsal_time) = (ms(1), Some(ms(400)));
+    cluster.rig.desk.lull_max = Some(ms(5));
+    let wallet = &mut cluster.wallets[0];
+    wallet.gas_limit = 1 << 24;
+    let raw = wallet.sign(CONTRACT.into(), U256::ZERO, &[1]);
+    let long = check(wallet, raw);
+    let is_applied = (0..3).any(|_| {
+        let id = cluster.submit(0, long.clone());
+        while cluster.fates[id].end.is_none() {
+            cluster.send(1, call);
+            cluster.run_for(ms(10));
+        }
+        cluster.fates[id].receipt().is_some()
+    });
+    if !is_applied {
+        assert_eq!(cluster.fates[0].refusal(), Some(&Refusal::TooLong));
+        cluster.rig.desk.lull_max = None;
+        let id = cluster.submit(0, long);
+        cluster.settle();
+        assert!(cluster.fates[id].receipt().is_some(), "it is applied once the traffic ends");
+    }
+    assert!(is_applied, "known bug H14: it was refused three times");
 }
 
 #[test]

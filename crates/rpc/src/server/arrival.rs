@@ -215,6 +215,46 @@ mod tests {
         assert_eq!(queue.accept(&listener).await.unwrap().1, first);
     }
 
+    #[tokio::test]
+    #[should_panic(expected = "known bug P9")]
+    async fn a_late_repeat_that_waits_behind_other_bytes_is_known_to_be_late() {
+        use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut stream, vigil) = (listener.accept().await.unwrap().0, Vigil::new());
+        let mut arrivals = Arrivals::new(&vigil);
+        let mut read_one = async || {
+            let mut byte = [0];
+            let read = poll_fn(|context| {
+                arrivals.poll(context, |context| {
+                    let mut space = ReadBuf::new(&mut byte);
+                    let read = std::pin::Pin::new(&mut stream).poll_read(context, &mut space);
+                    read.map_ok(|()| space.remaining() > 0)
+                })
+            });
+            read.await.unwrap();
+            (byte[0], arrivals.last)
+        };
+        let talk = async {
+            // The connection has room for one request, so the second stays in its socket.
+            client.write_all(b"ab").await.unwrap();
+            read_one().await;
+            let answered = Instant::now();
+            tokio::time::sleep(Duration::from_millis(2500)).await;
+            client.write_all(b"r").await.unwrap();
+            read_one().await;
+            let (repeat, earliest) = read_one().await;
+            assert_eq!(repeat, b'r');
+            let is_late = earliest > answered + Duration::from_secs(2);
+            assert!(is_late, "known bug P9: it may have come within the 2 s, so it is undated");
+        };
+        tokio::select! {
+            () = vigil.keep() => {}
+            () = talk => {}
+        }
+    }
+
     #[test]
     fn bytes_that_wait_behind_others_are_as_old_as_those() {
         let vigil = Vigil::new();
