@@ -83,6 +83,7 @@ impl Ledger {
         let witnessing = (options.sums_bytes_max > 0).then(|| Witnessing {
             file: folders.sums,
             bytes_max: options.sums_bytes_max,
+            bits_min: Witnessing::BITS_MIN,
             history: history(genesis.clone(), log.with_priority(Priority::Background)),
         });
         let doubt = Doubt::new(data_dir, disk.clone());

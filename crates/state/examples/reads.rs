@@ -200,7 +200,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("two nodes' sums took {:.1?} of CPU", process_cpu_time() - started);
     let open = |node: usize| -> Result<State, Box<dyn std::error::Error>> {
         let history = Box::new(|_| io::Result::Ok((B256::ZERO, Vec::new())));
-        let witnessing = Witnessing { file: sums[node].clone(), bytes_max, history };
+        let (file, bits_min) = (sums[node].clone(), Witnessing::BITS_MIN);
+        let witnessing = Witnessing { file, bytes_max, bits_min, history };
         Ok(State::open(&stores[node], Disk::new(model)?, CACHE_BYTES, Some(witnessing))?)
     };
     let (leader, follower, mut model) = (open(0)?, open(1)?, Model::default());

@@ -166,8 +166,8 @@ impl Node {
             let writes = log.blocks.get(number as usize - 1).ok_or(io::ErrorKind::NotFound)?;
             Ok((B256::repeat_byte(log.fork) ^ B256::from(U256::from(number)), writes.clone()))
         });
-        let witnessing =
-            Witnessing { file: dir.path().join("sums"), bytes_max: 8 << bits, history };
+        let (file, bits_min) = (dir.path().join("sums"), Witnessing::BITS_MIN);
+        let witnessing = Witnessing { file, bytes_max: 8 << bits, bits_min, history };
         let (store, disk) = (dir.path().join("store"), Disk::new(DiskModel::Io2).unwrap());
         let state = State::open(&store, disk, 1 << 20, Some(witnessing)).unwrap();
         Self { state, dir, chain, bits, blocks_read }
@@ -684,4 +684,33 @@ fn families_that_share_a_label_do_not_share_values() {
     }
     assert_eq!(answers[&0], (value(&keys[0], 7), Source::Witness));
     assert_eq!(answers[&1].0, Value::Absent);
+}
+
+#[test]
+#[should_panic(expected = "known bug H18")]
+fn a_state_that_outgrows_its_buckets_gets_witnesses_without_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = dir.path().join("store");
+    Store::create(&store, SALT).unwrap();
+    let open = || {
+        let (file, history) = (dir.path().join("sums"), Box::new(|_| Ok((B256::ZERO, Vec::new()))));
+        let witnessing = Witnessing { file, bytes_max: 1 << 16, bits_min: 2, history };
+        let state =
+            State::open(&store, Disk::cached().unwrap(), 1 << 20, Some(witnessing)).unwrap();
+        wait_until(|| state.bucket_bits().is_some());
+        state
+    };
+    let state = open();
+    let write =
+        |number| Write { key: key(number * 8), old: Value::Absent, new: Value::slot(U256::MAX) };
+    let writes: Vec<_> = (0..KEYS).map(write).collect();
+    state.apply(Position { index: 1, block: 1 }, &writes, &[]).unwrap();
+    state.store().flush().unwrap();
+    let takes_witnesses = (0..300).any(|_| {
+        thread::sleep(Duration::from_millis(10));
+        state.bucket_bits().is_some()
+    });
+    drop(state);
+    assert!(open().bucket_bits() > Some(2), "a restart makes more buckets");
+    assert!(takes_witnesses, "known bug H18: it takes no witnesses until it restarts");
 }

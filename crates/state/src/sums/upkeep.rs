@@ -25,8 +25,6 @@ use crate::Result;
 const BUCKET_BYTES_WANTED: u64 = 256;
 /// Past this a witness has over a hundred tokens, and costs the leader several times a read.
 const BUCKET_BYTES_MAX: u64 = 6 << 10;
-/// Leaves a small state room to grow to 1.6 GB, and few of its witnesses are overtaken by writes.
-const BITS_WANTED_MIN: u8 = 18;
 const THREADS: usize = 4;
 /// Saved sums that need more blocks than this from the log take longer to move than to build.
 const GAP_BLOCKS_MAX: u64 = 200_000;
@@ -44,7 +42,14 @@ pub struct Witnessing {
     pub file: PathBuf,
     /// The most that the sums may take out of the cache.
     pub bytes_max: usize,
+    /// The fewest buckets that are wanted, however small the state: [`Self::BITS_MIN`] on a node.
+    pub bits_min: u8,
     pub history: History,
+}
+
+impl Witnessing {
+    /// Leaves a small state room to grow to 1.6 GB, and few of its witnesses are overtaken by writes.
+    pub const BITS_MIN: u8 = 18;
 }
 
 fn bits_max(bytes_max: usize) -> u8 {
@@ -52,9 +57,9 @@ fn bits_max(bytes_max: usize) -> u8 {
 }
 
 /// The buckets for a state of this size. `None` if the sums would be of no use in their memory.
-pub(super) fn bits(bytes_max: usize, state_bytes: u64) -> Option<u8> {
+pub(super) fn bits(bits_min: u8, bytes_max: usize, state_bytes: u64) -> Option<u8> {
     let wanted = (state_bytes / BUCKET_BYTES_WANTED).max(1).ilog2() as u8;
-    let bits = wanted.max(BITS_WANTED_MIN).min(bits_max(bytes_max));
+    let bits = wanted.max(bits_min).min(bits_max(bytes_max));
     are_small_enough(state_bytes, bits).then_some(bits)
 }
 
@@ -71,7 +76,7 @@ enum Opening {
 
 /// Call it before anything is applied. `None` if the sums would be of no use in that memory.
 pub(crate) fn start(store: &Store, disk: Disk, options: Witnessing) -> Result<Option<Arc<Sums>>> {
-    let Some(bits) = bits(options.bytes_max, store.entry_bytes()) else {
+    let Some(bits) = bits(options.bits_min, options.bytes_max, store.entry_bytes()) else {
         tracing::warn!("witnessed hints are off: the state is too large for their share of cache");
         return Ok(None);
     };
