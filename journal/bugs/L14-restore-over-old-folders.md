@@ -17,3 +17,9 @@ and its twin for a newcomer without the fix. The script exits 0, with
 `election` and `control` too.
 
 **Cost.** One more file until the first start.
+
+**A regression, found by the backups tester.** The operator's copy keeps its list. Pushing settings with `rsync --exclude data` brought it back, `restart`'s trial passed,
+and the node then took its own data for leftovers. The list now lies in `data/`, and the trial checks it. A newcomer's folder has no data to exclude, so a node keeps
+its list as `unpacked`, and passes over that same list if it names no files. A second copy that did replace data is still refused.
+`a_folder_that_is_copied_again_does_not_end_its_node` failed without the fix, and `a_newcomer_takes_its_own_data_for_no_leftovers` without its rule.
+The script and its control exit 0, as do those of that tester's find that newcomers had no list at first.

@@ -5,9 +5,10 @@
 //! keys/             the node's certificate and key; keys/for-testing allows fault switches
 //! keys/removed      the node has been removed, and never votes again
 //! lock              held with flock by the process that has the folder open
-//! packing-list      until the first start: what data/ held when the folder was made
 //! remembered        a recent entry that the node has applied, which shows if data/ goes back
 //! settled           a block that the node has known of for 2 s, and its hash
+//! unpacked          the packing list that the first start found in order
+//! data/packing-list until the first start: what data/ held when the folder was made
 //! data/             everything else; empty it and the node fetches it again from its peers
 //! ```
 

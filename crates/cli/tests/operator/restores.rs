@@ -109,6 +109,48 @@ fn a_newcomers_folder_that_is_copied_over_an_old_one_is_refused() {
     assert!(start_fails(&devnet.node_dir(4)).contains("copied over"));
 }
 
+#[test]
+fn a_folder_that_is_copied_again_does_not_end_its_node() {
+    let mut old = Devnet::start(5, &[]);
+    succeeds(&mut backup(&old, &[]));
+    old.stop();
+    let mut new = Devnet::unstarted();
+    succeeds(&mut restore(&old, &new, &[]));
+    let [whole, settings] = ["whole", "settings"].map(|it| new.scratch().join(it));
+    for copy in [&whole, &settings] {
+        copy_over(&new.node_dir(1), copy);
+    }
+    fs::remove_dir_all(settings.join("data")).unwrap();
+    (0..5).for_each(|id| new.start_node(id));
+    (0..5).for_each(|id| new.wait_until_serving(id));
+
+    copy_over(&settings, &new.node_dir(1));
+    succeeds(&mut new.command(&["restart", "1", "--timeout", "60s"]));
+    // This replaces some of its data, so it could not start again.
+    copy_over(&whole, &new.node_dir(1));
+    let error = fails(&mut new.command(&["restart", "1"]));
+    assert!(error.contains("could not take over") && error.contains("copied over"), "{error}");
+}
+
+#[test]
+fn a_newcomer_takes_its_own_data_for_no_leftovers() {
+    let mut devnet = Devnet::start(5, &[]);
+    succeeds(&mut devnet.command(&["add-node", "--create-only", "--host", &devnet.host(5)]));
+    let (folder, copy) = (NodeFolder::new(devnet.node_dir(5)), devnet.scratch().join("copy"));
+    copy_over(folder.dir(), &copy);
+    folder.unpack().unwrap();
+    devnet.end_node(4, Signal::TERM);
+    copy_over(&devnet.node_dir(4).join("data"), &folder.data());
+    copy_over(&copy, folder.dir());
+    folder.unpack().unwrap();
+
+    // Another newcomer does not inherit that.
+    let next = NodeFolder::new(copy);
+    next.pack().unwrap();
+    copy_over(next.dir(), folder.dir());
+    assert!(start_fails(folder.dir()).contains("copied over"));
+}
+
 fn start_fails(folder: &Path) -> String {
     fails(Command::new("timeout").arg("20").arg(program()).args(["node", "--dir"]).arg(folder))
 }
