@@ -15,3 +15,7 @@ damaged or wrong, which also saves a backup that 0.3.0 has spoilt.
 0.3.0. The script exits 0, with `no-verify` and `control` too.
 
 **Cost.** The old state's files keep their room until the check ends.
+
+**A regression, found by the backups tester.** The new state reached the log by a symbolic link, so `backup` failed on a volume that has none. It now has hard links to
+the log's files, one for each segment in each run. `a_backups_volume_needs_no_symbolic_links` failed without this. The script and its control exit 0.
+Both refuse the call through `strace`; no such volume was tried.

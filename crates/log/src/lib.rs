@@ -121,9 +121,12 @@ impl Log {
     }
 
     /// The same, but the log ends where any damage near its end begins, which is also returned.
+    /// A last write that is unreadable, and not merely short, counts as damage.
     pub fn read_sound(dir: &Path, disk: Disk) -> Result<(LogReader, Option<Error>)> {
-        let found = Self::find_sound(dir, &disk)?;
-        Ok((LogReader::new(Shared::new(dir, disk, found.catalog)), found.damage))
+        let Found { catalog, damage, is_garbled, .. } = Self::find_sound(dir, &disk)?;
+        let next = catalog.shape.last().index + 1;
+        let garbled = is_garbled.then(|| segment::damaged(dir, next, "its end is unreadable"));
+        Ok((LogReader::new(Shared::new(dir, disk, catalog)), damage.or(garbled)))
     }
 
     fn find_sound(dir: &Path, disk: &Disk) -> Result<Found> {

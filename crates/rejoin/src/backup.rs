@@ -9,18 +9,17 @@
 //!
 //! ```text
 //! data/incoming/     parts gathered so far
-//! data/candidate/    a node's folder with the new state, and a link to the log
+//! data/candidate/    a node's folder with the new state, and hard links to the log's files
 //! ```
 
 mod restore;
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use alloy_primitives::B256;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_block::Genesis;
 use forewarn_config::{NodeFolder, Upkeep};
 use forewarn_disk::Disk;
@@ -74,13 +73,15 @@ pub fn back_up(
     bytes_per_second: u64,
 ) -> Result<Update> {
     let (disk, folders) = (Disk::cached()?, Folders::new(data));
-    let (held, bad_end) = match Log::read_sound(&folders.log, disk.clone()) {
-        Err(forewarn_log::Error::Missing(_)) => Log::create_empty(&folders.log)
-            .and_then(|()| Log::read_sound(&folders.log, disk.clone())),
+    let (held, bad_end) = match read_backup_log(&folders, &disk) {
+        Err(forewarn_log::Error::Missing(_)) => {
+            Log::create_empty(&folders.log).and_then(|()| read_backup_log(&folders, &disk))
+        }
         opened => opened,
     }
     .context("cannot open the backup's log")?;
-    if let (Some(damage), None) = (bad_end, noted) {
+    // Until a run has finished there is no backup to lose.
+    if let (Some(damage), None, true) = (bad_end, noted, folders.genesis_record().exists()) {
         bail!("{damage}. Nothing shows that the cluster has what follows, so choose a new folder");
     }
     let damage = if mends { Damage::find(&disk, &folders, &held)? } else { Damage::default() };
@@ -126,6 +127,19 @@ pub fn back_up(
     Ok(Update { disk, data: data.into(), donor, offer, genesis, writer, reader, damage, builds })
 }
 
+/// A backup's log as far as it is sound, and any sign that it once reached further. Versions before
+/// 0.4.0 left no mark of its end, but none wrote the state before its blocks.
+pub fn read_backup_log(
+    folders: &Folders,
+    disk: &Disk,
+) -> forewarn_log::Result<(LogReader, Option<anyhow::Error>)> {
+    let (log, damage) = Log::read_sound(&folders.log, disk.clone())?;
+    let stored = Checkpoint::read(&folders.store).map_or(0, |it| it.position.block);
+    let loss = (stored > log.end().block)
+        .then(|| anyhow!("the log has lost its end: the backup's state is at block {stored}"));
+    Ok((log, damage.map(Into::into).or(loss)))
+}
+
 impl Update {
     /// The log's block `number`, if it reaches that far.
     pub fn tip_at(&self, number: u64) -> Result<Tip> {
@@ -165,7 +179,10 @@ impl Update {
 
         let staged = Folders::new(&candidate.data());
         self.assemble(&staged)?;
-        symlink("../../log", &staged.log).context("cannot link to the backup's log")?;
+        fs::create_dir(&staged.log).context("cannot link to the backup's log")?;
+        for file in files(&folders.log)?.iter().filter(|path| path.is_file()) {
+            restore::copy(file, &staged.log, true)?;
+        }
         if self.builds {
             restore::apply_log(&candidate.data(), &self.reader, self.reader.end().index)?;
             self.offer.store = folder::listing(&staged.store)?;

@@ -42,7 +42,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
-pub use backup::{back_up, restore};
+pub use backup::{back_up, read_backup_log, restore};
 use forewarn_config::Upkeep;
 use forewarn_consensus::Force;
 use forewarn_disk::Disk;

@@ -234,3 +234,46 @@ fn an_older_segment_is_mended_too() {
         assert_eq!(restored_head(&devnet, &[]), end);
     }
 }
+
+#[test]
+fn a_backup_with_no_noted_head_does_not_pass_for_a_shorter_one() {
+    let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let (dir, early) = (backup_dir(&devnet), pay(&devnet, &mut wallet, 2));
+    pay(&devnet, &mut wallet, 30);
+    succeeds(&mut backup(&devnet, &[]));
+    // As earlier versions left it.
+    let (path, segment) = (dir.join("notes.json"), last_segment(&dir));
+    let mut notes: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    notes.as_object_mut().unwrap().retain(|key, _| key != "head" && key != "digest");
+    fs::write(&path, notes.to_string()).unwrap();
+    fs::remove_file(dir.join("data/log/committed")).unwrap();
+
+    let whole = fs::read(&segment).unwrap();
+    let damages: [&dyn Fn(); 2] = [&|| flip(&segment, |length| length - 1), &|| {
+        fs::write(&segment, &whole[..whole.len() * 3 / 4]).unwrap()
+    }];
+    for damage in damages {
+        damage();
+        let error = fails(&mut restore(&devnet, &Devnet::unstarted(), &[]));
+        assert!(error.contains("With --to-block"), "{error}");
+        assert_eq!(restored_head(&devnet, &["--to-block", &early.to_string()]), early);
+
+        let held = || [&path, &segment, &dir.join("data/store/manifest")].map(fs::read);
+        let before = held().map(Result::unwrap);
+        assert!(fails(&mut backup(&devnet, &[])).contains("choose a new folder"));
+        assert!(held().map(Result::unwrap) == before);
+    }
+}
+
+#[test]
+fn a_backups_volume_needs_no_symbolic_links() {
+    let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    for _ in 0..2 {
+        let receipted = pay(&devnet, &mut wallet, 3);
+        let (command, mut refused) = (backup(&devnet, &[]), Command::new("strace"));
+        refused.args(["-f", "-e", "trace=/symlink", "-e", "inject=/symlink:error=EOPNOTSUPP"]);
+        let said = succeeds(refused.arg(command.get_program()).args(command.get_args()));
+        assert!(last_number(&said) >= receipted, "{said}");
+        succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
+    }
+}

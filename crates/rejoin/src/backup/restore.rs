@@ -118,7 +118,7 @@ fn copy_store(from: &Path, to: &Path, genesis: &Path) -> Result<()> {
     copy(&from.join(folder::MANIFEST), to, false)
 }
 
-fn copy(file: &Path, dir: &Path, may_link: bool) -> Result<()> {
+pub(super) fn copy(file: &Path, dir: &Path, may_link: bool) -> Result<()> {
     let to = dir.join(file.file_name().unwrap_or_default());
     if !may_link || fs::hard_link(file, &to).is_err() {
         fs::copy(file, &to)

@@ -7,7 +7,6 @@ use forewarn_block::Genesis;
 use forewarn_config::{FolderLock, Logging, NodeConfig, NodeFolder};
 use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
-use forewarn_log::Log;
 use forewarn_types::Members;
 
 use super::CLUSTER_FILE;
@@ -51,7 +50,7 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
             "{dir} has no {NOTES_FILE}: settings, retired programs and any halt are unknown"
         ));
     }
-    let (log, damage) = Log::read_sound(&folders.log, Disk::cached()?)?;
+    let (log, damage) = forewarn_rejoin::read_backup_log(&folders, &Disk::cached()?)?;
     let (sound, noted) = (log.end().block, notes.as_ref().and_then(Notes::tip));
     // A log of an earlier version that is damaged may have reached any block.
     let last = noted.map(|(at, _)| at.block).or(damage.is_none().then_some(sound));
