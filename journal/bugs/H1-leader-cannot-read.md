@@ -18,6 +18,10 @@ Background reads and the archive are left out. Otherwise one bad sector that onl
 
 **Tests.** `cli/tests/unreadable.rs`, on a real cluster, and `a_part_that_is_cut_short_under_an_open_store_is_damaged` both failed before the fix. All three scripts and their controls exit 0.
 
+**What the fix broke.** The costs tester put a sound copy in place of a log file with a bad sector. The node read the copy, but went on retrying the old file, and stayed out of service until a restart.
+A failed read is now forgotten once its path leads to another file. The store does not open a new file, though. So a read that fails in a file that is already replaced counts until its owner closes it.
+`a_failed_read_of_a_replaced_file_counts_only_while_the_old_one_is_still_read` in `disk/tests/files.rs` failed before. The tester's script and its control exit 0.
+
 **What remains.** A read that gives EIO is not repaired from a peer. A hang is seen only if it also holds up the store's largest file.
 
 **Cost.** A node with one bad sector that a client needs takes no payments until that read works, or its file is replaced. Each read that ends is tested for an error once more.

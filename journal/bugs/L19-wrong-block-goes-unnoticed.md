@@ -68,7 +68,7 @@ The costs tester widened `history_blocks` and restarted. Three of four healthy f
 A late turn looks up the write before each old value. That search began at the oldest indexed block, and read that bound again when it ended. If history had meanwhile been indexed
 back to block 1, a search that had found nothing was taken for one of the whole chain, and answered with the genesis value. The race was old, but only disputes, sweeps and reads after a halt had reached it.
 
-The higher of the two bounds now counts, at no cost. `the_genesis_is_not_taken_for_the_last_write_while_history_is_restored` in `crates/ledger/tests/ledger.rs` failed before that.
+The higher of the two bounds now counts, at no cost. `the_genesis_is_not_taken_for_the_last_write_while_history_is_restored` in `crates/ledger/tests/ledger.rs` failed before that. The tester's script and its control exit 0.
 
 ## Still open
 

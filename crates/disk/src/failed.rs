@@ -9,7 +9,10 @@ use crate::{Disk, Priority, ReadFile};
 /// What is inside the error of a read.
 #[derive(Clone, Debug)]
 pub struct FailedRead {
-    file: ReadFile,
+    /// Clones of this count as one holder of the file.
+    file: Arc<ReadFile>,
+    /// Its owner read it although it had been removed or replaced.
+    was_displaced: bool,
     pub offset: u64,
     length: usize,
     /// It names the file.
@@ -18,8 +21,9 @@ pub struct FailedRead {
 
 impl FailedRead {
     pub(crate) fn wrap(file: &ReadFile, offset: u64, length: usize, cause: io::Error) -> io::Error {
-        let kind = cause.kind();
-        io::Error::new(kind, Self { file: file.clone(), offset, length, cause: cause.into() })
+        let (kind, file, cause) = (cause.kind(), Arc::new(file.clone()), cause.into());
+        let was_displaced = matches!(file.is_in_place(), Ok(false));
+        io::Error::new(kind, Self { file, was_displaced, offset, length, cause })
     }
 
     pub fn of(error: &io::Error) -> Option<&Self> {
@@ -35,10 +39,11 @@ impl FailedRead {
         self.cause.kind() == io::ErrorKind::UnexpectedEof
     }
 
-    /// Makes the read again, unless its file has been removed.
+    /// Makes the read again, unless its file has been removed or replaced, and is read no more.
     pub fn still_fails(&self) -> bool {
         let fails = |error: io::Error| error.kind() != io::ErrorKind::UnexpectedEof;
-        !matches!(self.path().try_exists(), Ok(false))
+        let is_still_read = self.was_displaced && self.file.is_shared();
+        (is_still_read || self.file.is_in_place().unwrap_or(true))
             && self.file.read_exact(self.offset, self.length).is_err_and(fails)
     }
 }

@@ -74,6 +74,11 @@ impl ReadFile {
         }
     }
 
+    /// Whether a clone of this is held elsewhere.
+    pub(crate) fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
     pub(crate) fn descriptor(&self) -> RawFd {
         self.0.file.as_raw_fd()
     }

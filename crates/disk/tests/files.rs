@@ -147,3 +147,26 @@ fn rings_share_the_models_ceiling_and_its_priorities() {
     assert!(guesses < 400_000 && disk.load() > 0.9, "the needed reads passed five seconds' worth");
     assert!(started.elapsed() >= Duration::from_secs(8000 + guesses) / 80_000);
 }
+
+#[test]
+fn a_failed_read_of_a_replaced_file_counts_only_while_the_old_one_is_still_read() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::cached().unwrap());
+    // A folder can be opened, and every read of it fails.
+    let path = dir.path().join("bad");
+    std::fs::create_dir(&path).unwrap();
+    let file = disk.open(&path).unwrap();
+    let fail = || {
+        disk.read_blocking(&file, 0, 1, Priority::Query).unwrap_err();
+        disk.take_failed_read().unwrap()
+    };
+    let before = fail();
+    assert!(before.still_fails());
+    std::fs::remove_dir(&path).unwrap();
+    std::fs::write(&path, "sound").unwrap();
+    assert!(!before.still_fails());
+    drop(before);
+    let after = fail();
+    assert!(after.clone().still_fails(), "its owner has not opened the new file");
+    drop(file);
+    assert!(!after.still_fails());
+}
