@@ -20,6 +20,8 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [overload](overload.md) | Replaced. The leader decides every refusal, by sender and weight |
 | [rpc-server](rpc-server.md) | A server of our own on hyper, not jsonrpsee; reads kept away from payments |
 | [load-balancer](load-balancer.md) | `latest` asks the leader, which proves that it leads, and a filter's id names its node |
+| [second-tries](second-tries.md) | A balancer marks a request that it sends again, so that no second node refuses it falsely |
+| [filter-cursors](filter-cursors.md) | A filter's node keeps only its cursor, and the node that is polled searches |
 | [api-cost](api-cost.md) | HTTP without hyper; one budget for running calls too; freed memory goes back near the bound |
 | [duplicates](duplicates.md) | A block names the gateway of each copy, so that equal bytes succeed once; claims did not |
 | [arguments](arguments.md) | Our own readers for arguments, which follow geth, and refuse an unknown field only where ignoring it would mislead |
@@ -50,6 +52,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [short-cuts-review](short-cuts-review.md) | An independent review of joins, settled sections, stretches, digests and retirement, and what planted bugs showed of their tests |
 | [wrong-program](wrong-program.md) | Retire it everywhere and check its blocks; restoring to a block; the second generator |
 | [audit](audit.md) | Followers execute a share of the blocks again; correcting a wrong root; replay in parallel |
+| [audit-coverage](audit-coverage.md) | Remembering which turns of the audit are left |
 | [genesis-import](genesis-import.md) | Streaming a state that does not fit in memory |
 
 | Replication | Decision |
@@ -60,6 +63,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [commit-quorum](commit-quorum.md) | Commit on the leader and four followers |
 | [old-and-empty-disks](old-and-empty-disks.md) | No node trusts its disk after a start, nor the members that it names, and a damaged log is mended before it votes |
 | [lost-and-removed-nodes](lost-and-removed-nodes.md) | A forced start names the lost and needs all the rest; a removed node falls silent for good; what no rule can detect |
+| [who-holds-an-id](who-holds-an-id.md) | The log names the one certificate that holds an id, and none for a removed one |
 | [slow-leader](slow-leader.md) | A leader whose machine measures much worse than the others' hands over, whatever the traffic |
 | [fittest-leader](fittest-leader.md) | The fittest machine leads, by a probe that traffic cannot move, and a starved follower fails `/health` |
 | [block-log](block-log.md) | Plain appends, a footer in each segment, and no thread for the core |
@@ -89,3 +93,106 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [fault-testing](fault-testing.md) | Judging real processes by the final chain, and the bugs that it found |
 | [separate-machines](separate-machines.md) | The closing checks on nine machines: power cuts, slow leaders, an upgrade and a restore |
 | [review](review.md) | What models that wrote none of the code found in it |
+
+## Bugs
+
+One file for each bug that was found in 0.3.0, or in a fix since. The classes: **L**, the ledger or its backup is lost or corrupted; **W**, a client is told something false;
+**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **T**, a weakened test or figure.
+The testers were models, and their scripts are not in this repository. [What the fixes cost](cost-of-0.4.0.md) was timed for all together.
+
+| Class | Bug | State |
+|---|---|---|
+| L1 | [Witness sums described blocks that a forced start had given up](bugs/L1-sums-of-given-up-blocks.md) | Fixed |
+| L2 | [A store of a given-up history was opened over the new history's log](bugs/L2-store-of-another-history.md) | Fixed |
+| L3 | [Further damage hid an unreadable last write](bugs/L3-damage-hides-a-lost-write.md) | Fixed |
+| L4 | [One flipped bit at the end of a term cost the whole next term](bugs/L4-forced-start-drops-a-term.md) | Partly fixed |
+| L5 | [A forced start gave entries up after any failed attempt](bugs/L5-forced-start-gives-up-after-any-failure.md) | Fixed |
+| L6 | [A node id went to two machines](bugs/L6-one-id-for-two-machines.md) | Fixed |
+| L7 | [Two clusters with one archive folder overwrote each other's log](bugs/L7-shared-archive.md) | Fixed |
+| L8 | [Log repair kept records that never committed](bugs/L8-repair-keeps-foreign-records.md) | Fixed |
+| L8 | [Mending spliced a stale segment's dead end under a later term](bugs/L8-stale-segment-is-spliced.md) | Fixed |
+| L9 | [A backup succeeded without receipted blocks](bugs/L9-backup-lacks-receipts.md) | Fixed |
+| L10 | [A flipped bit in a backup passed `verify`, and `restore` dropped blocks](bugs/L10-damaged-backup-verifies.md) | Fixed |
+| L11 | [After a rollback, `backup` spoilt the earlier backup](bugs/L11-backup-spoils-the-only-copy.md) | Fixed |
+| L12 | [A power cut soon after deployment lost the cluster](bugs/L12-power-cut-after-deploying.md) | Fixed |
+| L13 | [Copying a log erased the signs of an unused or old disk](bugs/L13-copying-hides-an-old-disk.md) | Fixed |
+| L14 | [A restore that was copied over the old folders was undone](bugs/L14-restore-over-old-folders.md) | Fixed |
+| L15 | [A backup that spanned a halt restored the wrong block as sound](bugs/L15-halt-during-a-backup.md) | Fixed |
+| L16 | [`clear-halt` passed over a member at another block](bugs/L16-clear-halt-passes-over-a-member.md) | Fixed |
+| L17 | [A forced start took a rival branch, and kept no copy of what it cut](bugs/L17-forced-start-takes-a-rival.md) | Fixed |
+| L18 | [Four old folders and one empty disk started without receipted blocks](bugs/L18-old-folders-and-one-empty-disk.md) | Partly fixed |
+| L19 | [A wrong block is receipted, and mostly never noticed](bugs/L19-wrong-block-goes-unnoticed.md) | Partly fixed |
+| L | [A cut-off minority advised a forced start, which forked the chain](bugs/forced-start-beside-a-working-majority.md) | Fixed |
+| L | [A deposed leader's uncommitted end was put under a store that had lost its log](bugs/rival-tail-under-a-store.md) | Fixed |
+| W1 | [A node that is not current answered from its own head](bugs/W1-stale-node-answers-as-if-current.md) | Fixed |
+| W2 | [viem gave ten receipts for ten equal payments, of which one was made](bugs/W2-ten-receipts-for-one-payment.md) | Fixed |
+| W3 | [ethers and web3.py threw "try another" for a payment that was made](bugs/W3-trivial-read-fails-beside-a-payment.md) | Fixed |
+| W4 | [Through HAProxy, a payment that was applied got error 5](bugs/W4-balancers-retry-denies-a-payment.md) | Fixed |
+| W5 | [`forewarn pay` advised paying twice, and the manual's example threw for a payment that was made](bugs/W5-advice-that-pays-twice.md) | Fixed |
+| W6 | [`forewarn pay --value 1.000_000ether` paid 0.1 ether](bugs/W6-pay-misreads-an-amount.md) | Fixed |
+| W7 | [`callTracer` showed a reverted payment's logs, and a self-destruct with no addresses](bugs/W7-call-traces.md) | Fixed |
+| W8 | [A filter whose node was removed or stuck gave `[]` for ever](bugs/W8-filter-of-a-stuck-node.md) | Fixed |
+| W9 | [A poll that was sent again skipped logs](bugs/W9-poll-loses-its-changes.md) | Fixed |
+| W10 | [Valid payments were refused while their sender's next nonce was unknown](bugs/W10-refusals-for-an-unknown-nonce.md) | Fixed |
+| W11 | [Equal bytes succeeded twice at a node that was briefly held up](bugs/W11-second-success-after-a-brief-hold-up.md) | Fixed |
+| W12 | [A genesis balance or nonce of zero on one line and something else on another was no conflict](bugs/W12-genesis-zero-is-no-conflict.md) | Fixed |
+| X1 | [A removed node's keys could read the chain and stop the cluster](bugs/X1-removed-keys-still-work.md) | Partly fixed |
+| X2 | [Early nonces, sent once, made the leader refuse every payment](bugs/X2-early-nonces-fill-the-leader.md) | Fixed |
+| X3 | [Pipelined `GET /metrics` took a node to 3.5 GB](bugs/X3-pipelined-metrics-escape-the-budget.md) | Fixed |
+| X4 | [Valid calls took nodes past their memory bound](bugs/X4-calls-pass-the-memory-bound.md) | Fixed |
+| X5 | [Work that was not charged let one sender stall all payments](bugs/X5-work-that-is-not-charged.md) | Fixed |
+| X6 | [One follower's hints could exhaust the leader](bugs/X6-one-followers-hints.md) | Fixed |
+| X7 | [A payment shaped like a log record kept a node down](bugs/X7-shaped-payment-keeps-node-down.md) | Partly fixed |
+| X8 | [Silent connections aborted a node that had a thread limit](bugs/X8-silent-connections-abort-a-node.md) | Fixed |
+| H1 | [A leader that could not read its disk went on leading](bugs/H1-leader-cannot-read.md) | Fixed |
+| H2 | [A leader that is heard but cannot commit never left](bugs/H2-leader-that-cannot-commit.md) | Fixed |
+| H3 | [A function stayed slow for good after a dozen costly calls](bugs/H3-function-stays-slow.md) | Fixed |
+| H4 | [One slow or full disk kept the cluster down after a stop](bugs/H4-one-disk-blocks-a-cold-start.md) | Fixed |
+| H5 | [A node asked one bad or near donor for ever](bugs/H5-one-donor-for-ever.md) | Fixed |
+| H6 | [A cold start waited for one member's whole copy](bugs/H6-cold-start-waits-for-a-copy.md) | Fixed |
+| H6 | [A kill during a seal made every disk count as lost](bugs/H6-crash-in-a-seal.md) | Fixed |
+| H6 | [A node that had lost its log waited for a removed node](bugs/H6-lost-log-waits-for-a-removed-node.md) | Fixed |
+| H7 | [Damaged footers, a lost archive, and files that go missing](bugs/H7-footers-and-missing-files.md) | Fixed |
+| H7 | [An old log under a newer store never recovered](bugs/H7-old-log-under-a-newer-store.md) | Fixed |
+| H8 | [Failed syncs ended a node](bugs/H8-failed-sync-ends-node.md) | Fixed |
+| H8 | [A restart in place could abort the node](bugs/H8-restart-in-place-aborts.md) | Fixed |
+| H9 | [A hung archive stopped a node's other reads](bugs/H9-hung-archive.md) | Fixed |
+| H9 | [A stalled reader of a node's log hung the node](bugs/H9-stalled-log-reader.md) | Fixed |
+| H10 | [`replace-node` by an existing member shrank the cluster](bugs/H10-member-passes-for-a-replacement.md) | Fixed |
+| H10 | [`remove-node` and `restart` counted nearly full disks and wrong clocks as able](bugs/H10-weak-members-count-as-able.md) | Fixed |
+| H11 | [`restart`'s trial passed what then ended the node](bugs/H11-restart-trial.md) | Fixed |
+| H12 | [A full or read-only volume, or one bad record, blocked every restore](bugs/H12-backup-cannot-be-restored.md) | Fixed |
+| H13 | [Witnesses fell off as the store's runs piled up](bugs/H13-witnesses-fall-off.md) | Fixed |
+| H14 | [Valid calls were refused on an idle or calm cluster](bugs/H14-valid-calls-refused-when-calm.md) | Partly fixed |
+| H15 | [A cut-off node kept every call for its whole timeout](bugs/H15-cut-off-node-keeps-calls.md) | Fixed |
+| H16 | [Large filter answers were dropped between healthy nodes](bugs/H16-large-polls-end-filters.md) | Fixed |
+| H17 | [Through HAProxy, calls and WebSockets stayed on a dead node, and large requests were not retried](bugs/H17-balancer-waits-on-a-dead-node.md) | Fixed |
+| H18 | [Cheap transfers with much gas wait up to 1.2 s, and the 8 s sweep may hide a lost job](bugs/H18-cheap-transfers-wait-and-lost-jobs.md) | Open |
+| H18 | [The pile of a short cut shuts newcomers out, and an HTTP bank fills its connections](bugs/H18-pile-after-a-short-cut.md) | Open |
+| H18 | [An unmounted archive, a failed read, and a state that outgrows its buckets](bugs/H18-storage-limits.md) | Partly fixed |
+| H | [HAProxy gave up when four of nine nodes died together](bugs/H-balancer-gives-up-at-four-dead-nodes.md) | Fixed |
+| H | [H-batch: ethers' nonce manager gets valid payments refused, and then never pays again](bugs/H-batch-waits-for-itself.md) | Open |
+| H | [A backup failed after each part that took 30 s to check](bugs/operator-4-slow-volume-fails-every-backup.md) | Fixed |
+| P1 | [`status` exited 0 while restarted members were cut off](bugs/P1-status-with-members-cut-off.md) | Fixed |
+| P2 | [`restart` kept the old program behind a symbolic link](bugs/P2-restart-behind-a-link.md) | Fixed |
+| P3 | [ethers' `contract.on` never fired again after `forewarn restart`](bugs/P3-filters-die-at-a-restart.md) | Fixed |
+| P4 | [A cluster whose host names are IPv6 only never started](bugs/P4-ipv6-host-names.md) | Fixed |
+| P5 | [`verify` as root locked the service out](bugs/P5-verify-as-root.md) | Fixed |
+| P6 | [A wrong clock on the heir kept a slow leader in office](bugs/P6-heir-with-a-wrong-clock.md) | Fixed |
+| P7 | [A read at `pending` waited 5 s twice](bugs/P7-pending-read-waits-twice.md) | Fixed |
+| P8 | [With every follower's store hung, all fail `/health` together](bugs/P8-all-followers-fail-health.md) | No bug |
+| P9 | [A repeat can get `undated` with no fault, and no equal call succeeds if one timed out](bugs/P9-repeats-get-neither-answer.md) | Partly fixed |
+| P10 | [A build from outside the source's folder lost the memory bound](bugs/P10-build-loses-the-allocators-flag.md) | Fixed |
+| P11 | [The manual named deadlines, and contradicted itself in 16 places](bugs/P11-documents-contradict-each-other.md) | Fixed |
+| P12 | [Six small things, each seen once](bugs/P12-small-things.md) | Partly fixed |
+| P | [A replacement on its predecessor's host blocked every other addition](bugs/P-replacement-blocks-other-changes.md) | Fixed |
+| P | [A second backup copied all state again](bugs/operator-3-second-backup-copies-all-state.md) | Fixed |
+| P | [An interrupted check pinned a store's files](bugs/operator-6-interrupted-check-pins-the-store.md) | Fixed |
+| P | [A `--state` of only a line end made a chain without the accounts](bugs/operator-7-blank-state-is-imported.md) | Fixed |
+| P | [A flipped bit in a backup's `notes.json` passed `verify`](bugs/operator-8-damaged-notes-pass-verify.md) | Fixed |
+| T1 | [The test of a duplicate across a restart accepted a second success](bugs/T1-restart-test-took-a-second-success.md) | Fixed |
+| T2 | [The judge excused `undated` for far longer than the manual](bugs/T2-judge-excused-undated.md) | Fixed |
+| T3 | [No script ran `a_retired_call_is_not_left_to_a_preparer`](bugs/T3-test-that-never-ran.md) | Fixed |
+| T4 | [The planted stale fill and the planted uncommitted refusal were not run](bugs/T4-planted-bugs-left-out.md) | Fixed |
+| T5 | [The HTTP bank and the uncapped flood had left their scenarios](bugs/T5-scenarios-eased.md) | Partly fixed |
+| T6 | [Measured misses left the manual with no new run](bugs/T6-misses-dropped.md) | Fixed |

@@ -11,7 +11,7 @@ The node now notes in `data/archive-mount` that the folder is a mount point, and
 
 ## A read that the device fails is not repaired: open
 
-Shown on real nodes with failing reads of one old log file: 20 of 20 receipted blocks stay unreadable on that node, though its peers have them (`bad-sector-is-never-repaired`; its control passes).
+Shown on real nodes with failing reads of one old log file: 20 of 20 receipted blocks stay unreadable on that node, though its peers have them.
 Nothing is lost or answered wrongly, and since H1 such a node raises an alarm and does not lead.
 `a_file_with_a_bad_sector_is_replaced_from_peers` in `cli/tests/unreadable.rs` shows it for a store's files, and is expected to fail.
 

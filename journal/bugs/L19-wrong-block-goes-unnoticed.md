@@ -55,7 +55,7 @@ So a follower audited 1,200 payments a second at best, and 500-600 when starved 
 
 ## Cost
 
-- On a payment's path: a follower's applier names each written key twice, and looks it up in the cache once more. Not timed.
+- On a payment's path: a follower's applier names each written key twice, and looks it up in the cache once more. With the larger share, that is about 5% of a follower's CPU, [timed with the other fixes](../cost-of-0.4.0.md).
 - Four times the audit's CPU and background reads on followers, at low priority. Three more threads.
 - A message of up to 0.4 KB to each peer each second, and `data/audited`, written every 10 s. A folder without it opens as before.
 - A late turn may open the genesis state, which stays open. Until now only a dispute or a halt did.

@@ -1,6 +1,6 @@
 # L4: one flipped bit at the end of a term cost the whole next term
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the recovery tester. The only holder of a term had a bit flipped in the last entry of the term before. It said that no member had a sound copy, though four had, and the forced start that it advised dropped 30 of 30 receipts.
 
@@ -17,5 +17,7 @@ A node that sees the gap in another's remains waits for that node to decide. The
 Taking an unproven blank by force was considered, as it holds no payment. But two logs could then share an entry and differ before it, which all else relies on.
 
 **Tests.** In `crates/cli/tests/recovery/forced.rs`: a flipped bit in a block, one in a blank's header, a block that is zeroed, and a blank that is zeroed. All four fail on 0.3.0. The script loses 0 of 30, with no forced start.
+
+**Still open.** Nothing is lost any more, but the wait in the third case stays. `a_destroyed_blank_at_a_terms_end_is_mended` is expected to fail.
 
 **Cost.** None in a running node. The simulation has no bytes, and still lets such a node wait.

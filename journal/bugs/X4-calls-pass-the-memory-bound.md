@@ -18,5 +18,5 @@ Status: fixed
 **Tests.** In `pipeline/tests/pipeline/costly.rs`, which counts the heap: `runs_that_wait_for_a_nonce_keep_a_bounded_amount_of_memory` (507 MiB before the fix) and `wide_calls_are_warmed_a_few_at_a_time` (968 MiB).
 Both scripts and their controls exit 0. With wide calls the leader peaked at 699 MiB, and the follower at 452; with a new function for each call, at 845 and 509.
 
-**Cost.** It is on every payment's path, though only as arithmetic, and was not timed here. A function's first large calls have their signatures recovered again. Fewer large calls are warmed at once.
+**Cost.** It is on every payment's path, though only as arithmetic, and was [timed with the other fixes](../cost-of-0.4.0.md). Fewer large calls are warmed at once.
 The bounds are by count, at about 3 MB a job: filling every one of the leader's rooms at the same moment was not tried.

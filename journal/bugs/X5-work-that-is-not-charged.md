@@ -22,7 +22,7 @@ On a busy machine, other wallets' p99 was 86 ms beside the wide calls and 145 ms
 
 **What remains, by reading.** Calls of ever new functions each take one pass of 0.4 ms among payments, a thousand in a row. A program is charged for the path that its preparer took, and a hot value can send the executor down a longer one.
 
-**Cost.** It is on every payment's path, and was not timed here. Long programs cost more, so fewer are admitted at once. Before Osaka, a MODEXP of over 2,000 gas leaves the ordinary tier, and `eth_call` refuses one of over 25 million.
+**Cost.** It is on every payment's path, and was [timed with the other fixes](../cost-of-0.4.0.md). Long programs cost more, so fewer are admitted at once. Before Osaka, a MODEXP of over 2,000 gas leaves the ordinary tier, and `eth_call` refuses one of over 25 million.
 
 **A slip in this fix.** A job that went back to the fair queue was decoded and checked a second time. That cost a signature's recovery, and failed 474 of Ethereum's
 state tests, which hand the leader transactions that no client could send. The job now keeps its checked transaction.

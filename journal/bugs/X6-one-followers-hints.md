@@ -20,4 +20,4 @@ And a hint's witnesses kept their whole message in memory; those of a message ov
 
 **What remains.** Useless hints in messages under 8 MiB are read as fast as they come, and dropped. A limit on that rate was not built: an honest follower's late hints look the same, and its payments share the link.
 
-**Cost.** It is on every payment's path, and was not timed here: a shared count is read for each witness, and a lock is taken twice for each message. A hint carries at most 1.5 MiB of witnesses.
+**Cost.** It is on every payment's path, and was [timed with the other fixes](../cost-of-0.4.0.md): a shared count is read for each witness, and a lock is taken twice for each message. A hint carries at most 1.5 MiB of witnesses.

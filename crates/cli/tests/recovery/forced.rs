@@ -126,6 +126,14 @@ fn a_term_is_not_given_up_for_an_entry_that_others_may_hold() {
     assert!(!cluster.data(2).join("log/given-up-1").exists());
 }
 
+#[test]
+#[should_panic(expected = "known bug L4")]
+fn a_destroyed_blank_at_a_terms_end_is_mended() {
+    let cluster = lose_the_end_of_a_term(true, |record| record.fill(0));
+    let has_started = cluster.starts_without(2, "whether the members [");
+    assert!(has_started, "known bug L4: the node cannot tell its peers' copy from a rival");
+}
+
 /// The disks are as after a block of one term has committed two terms later. Node 1 holds the block, and
 /// node 2 the first entry of the term between. Only the lost knew of the commit.
 #[test]
