@@ -112,7 +112,12 @@ for (const method of ["sendTransaction", "sendTransactionSync"]) {
   }
 }
 
-for (const [fixed, fields] of Object.entries({ nothing: {}, gas: { gas: 21_000n }, fees: { gasPrice: 1_000n } })) {
+for (const [fixed, fields] of Object.entries({
+  nothing: {},
+  gas: { gas: 21_000n },
+  fees: { gasPrice: 1_000n },
+  "gas and the legacy type": { gas: 21_000n, type: "legacy" },
+})) {
   test(`viem reports one receipt for each of ten equal payments that is made, with ${fixed} fixed`, async () => {
     const { key, to, paid } = await newPayer();
     const pay = () => connect(balancer, privateKeyToAccount(key)).sendTransactionSync({ to, value: 1n, ...fields });

@@ -2,7 +2,8 @@
 //!
 //! Fees are fixed here, so equal payments that are prepared at once would be signed as equal bytes.
 //! Those pay once, and viem would give each caller the one receipt. So every answer differs a little,
-//! in a limit that is not charged: the fee cap, or else the gas.
+//! in a limit that is not charged: the fee cap, or else the gas. Only if there is neither does a price
+//! differ that is charged.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -22,6 +23,8 @@ use crate::request::Request;
 /// The most that is added to a fee cap, in wei, and to a gas limit.
 const CAP_SPREAD: u128 = 1 << 24;
 const GAS_SPREAD: u128 = 1 << 16;
+/// The most that is added to a price that is charged, in wei. It is never doubled.
+const PRICE_SPREAD: u128 = 1 << 10;
 /// Nodes take their marks from different residues, and each counts through its own.
 const MARK_STRIDE: u64 = 16;
 
@@ -44,14 +47,19 @@ pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<J
     let price = given_price.unwrap_or(tip.saturating_add(spec.base_fee.into()));
     let nonce = call.nonce.unwrap_or(sender.nonce);
     let funds = sender.balance.saturating_sub(call.value.unwrap_or_default()).saturating_to();
+    // Libraries add to what they are told.
+    let wei = api.limits.fee_max().map_or(funds, |most| most.min(funds)) / 2;
+    let twice_the_fee = price.saturating_mul(gas.into()).saturating_mul(2);
     let room = Room {
-        // Libraries add to what they are told.
-        wei: api.limits.fee_max().map_or(funds, |most| most.min(funds)) / 2,
+        // Earlier payments that are on their way may spend nearly all of the funds.
+        wei: if nonce > sender.nonce { wei.min(twice_the_fee) } else { wei },
         gas_max: call.gas.unwrap_or(TRANSACTION_GAS_MAX.min(spec.block_gas_limit)),
-        // Where gas is free, earlier payments that are on their way may leave nothing to cover a cap.
-        may_raise_price: given_price.is_none()
-            && !has_one_price
-            && (price > 0 || call.gas.is_some() && nonce == sender.nonce),
+        price_spread: match (given_price, call.gas) {
+            (Some(_), _) => 0,
+            (None, Some(_)) if has_one_price => PRICE_SPREAD.min(price),
+            (None, None) if has_one_price || price == 0 => 0,
+            (None, _) => CAP_SPREAD,
+        },
     };
     let mark = api.fills.fetch_add(1, Relaxed).wrapping_mul(MARK_STRIDE);
     let (gas, price) = room.vary(gas, price, mark + u64::from(api.id) % MARK_STRIDE);
@@ -84,7 +92,8 @@ struct Room {
     /// For its gas times its price.
     wei: u128,
     gas_max: u64,
-    may_raise_price: bool,
+    /// The most that may be added to its price.
+    price_spread: u128,
 }
 
 impl Room {
@@ -92,10 +101,15 @@ impl Room {
         let spread = |limit: u128, other: u128, most: u128| {
             self.wei.checked_div(other).map_or(most, |top| top.saturating_sub(limit).min(most))
         };
-        let prices = if self.may_raise_price { spread(price, gas.into(), CAP_SPREAD) } else { 0 };
+        let prices = spread(price, gas.into(), self.price_spread);
         let gases =
             spread(gas.into(), price, GAS_SPREAD).min(self.gas_max.saturating_sub(gas).into());
-        let within = |spread: u128| u128::from(mark).checked_rem(spread).unwrap_or(0);
+        let within = |spread: u128| {
+            // Whole strides keep the nodes' residues apart.
+            let stride = u128::from(MARK_STRIDE);
+            let spread = if spread < stride * stride { spread } else { spread - spread % stride };
+            u128::from(mark).checked_rem(spread).unwrap_or(0)
+        };
         match prices >= gases {
             true => (gas, price.saturating_add(within(prices))),
             false => (gas + within(gases) as u64, price),
@@ -105,7 +119,7 @@ impl Room {
 
 #[test]
 fn where_gas_is_free_a_payer_with_no_ether_gets_different_gas_limits() {
-    let room = Room { wei: 0, gas_max: 1 << 24, may_raise_price: true };
+    let room = Room { wei: 0, gas_max: 1 << 24, price_spread: CAP_SPREAD };
     assert_eq!([5, 21].map(|mark| room.vary(21_000, 0, mark)), [(21_005, 0), (21_021, 0)]);
     assert_eq!(Room { gas_max: 21_000, ..room }.vary(21_000, 0, 5), (21_000, 0));
 }

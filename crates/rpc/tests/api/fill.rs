@@ -72,3 +72,36 @@ async fn a_payer_with_nothing_to_spare_can_afford_what_is_filled_in() {
     let reverts = json!([{"from": from, "input": "0x5f5ffd"}]);
     assert_error(&node.error(FILL, reverts).await, 3, "reverted");
 }
+
+#[tokio::test]
+async fn a_payment_that_follows_others_on_their_way_needs_at_most_twice_its_fee() {
+    let cluster = Cluster::start(1).await;
+    let (node, from, to) = (&cluster.nodes[0], Wallet::new(0).address, Wallet::new(1).address);
+    let price = u128::from(SPEC.base_fee);
+    for mut call in [json!({}), json!({"gas": "0x5208"}), json!({"gasPrice": quantity(price)})] {
+        (call["from"], call["to"], call["nonce"]) = (json!(from), json!(to), json!("0x9"));
+        for _ in 0..100 {
+            let tx = node.ask(FILL, json!([call])).await["tx"].take();
+            let cap = number(tx.get("maxFeePerGas").unwrap_or(&tx["gasPrice"]));
+            assert!(number(&tx["gas"]) * cap <= 2 * 21_000 * price, "{tx}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn with_one_price_and_a_given_gas_the_price_differs_a_little() {
+    let cluster = Cluster::start(1).await;
+    let (node, from, to) = (&cluster.nodes[0], Wallet::new(0).address, Wallet::new(1).address);
+    let least = u128::from(SPEC.base_fee);
+    for kind in ["0x0", "0x1"] {
+        let call = json!([{"from": from, "to": to, "gas": "0x5208", "type": kind}]);
+        let mut prices = HashSet::new();
+        for _ in 0..least {
+            let tx = node.ask(FILL, call.clone()).await["tx"].take();
+            assert_eq!([&tx["gas"], &tx["type"]], ["0x5208", kind]);
+            let price = number(&tx["gasPrice"]);
+            assert!((least..2 * least).contains(&price), "{tx}");
+            assert!(prices.insert(price), "{tx}");
+        }
+    }
+}
