@@ -311,3 +311,28 @@ test("known bug: web3.js gives up on a payment that takes over 50 blocks", async
   assert.throws(() => assert.equal(told, "a receipt", "known bug P12"), /known bug P12/);
   assert.equal(told, "TransactionBlockTimeoutError");
 });
+
+test("known bug: through HAProxy, a poll whose client has gone takes the changes", async (context) => {
+  const [{ sign }, { leader }] = [await newPayer(), await cluster.whole()];
+  const [signed, id] = [await sign(0), await rpc(leader.rpc, "eth_newPendingTransactionFilter")];
+  await rpc(leader.rpc, SYNC, signed);
+  // Stands before the node, and holds the poll up until its client has gone.
+  let isOver = false;
+  const server = http.createServer(async (request, response) => {
+    const body = (await request.toArray()).join("");
+    if (!body.includes(id)) return response.end(JSON.stringify({ jsonrpc: "2.0", id: 1, result: "0x1" }));
+    client.destroy();
+    await sleep(1_000);
+    if (!request.socket.destroyed) response.end(await (await fetch(leader.rpc, { method: "POST", body })).text());
+    isOver = true;
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const url = await cluster.balance([{ id: 0, rpc: `http://127.0.0.1:${server.address().port}` }]);
+  const client = http.request(url, { method: "POST" }).on("error", () => {});
+  client.end(JSON.stringify({ jsonrpc: "2.0", id: 1, method: "eth_getFilterChanges", params: [id] }));
+  await until("the poll's end", () => isOver);
+  const changes = await rpc(leader.rpc, "eth_getFilterChanges", id);
+  // Expected to fail, and so itself fails once the bug is gone.
+  assert.throws(() => assert.ok(changes.includes(keccak256(signed)), "known bug W9"), /known bug W9/);
+});

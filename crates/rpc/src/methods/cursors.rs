@@ -22,7 +22,7 @@ use crate::limits::{FILTER_LIFETIME, WATCH_TERMS, WATCHES_MAX};
 
 /// How long a poll that has taken changes may be silent.
 pub(super) const SILENCE_MAX: Duration = Duration::from_secs(5);
-/// The tries of a balancer that a filter remembers.
+/// How many of a balancer's first tries a filter remembers, and how many of its second tries.
 const ATTEMPTS_KEPT: usize = 16;
 
 /// What a filter or a subscription follows.
@@ -115,8 +115,10 @@ struct Cursor {
     last: Option<Poll>,
     /// Whether it has yet to say what became of them.
     is_unsettled: bool,
-    /// First tries that have taken changes, and second tries that have come.
-    attempts: VecDeque<Attempt>,
+    /// First tries that have taken changes.
+    firsts: VecDeque<Attempt>,
+    /// Second tries that have come. Kept apart, so that ordinary polls do not push them out.
+    seconds: VecDeque<Attempt>,
 }
 
 pub(super) fn not_found() -> Error {
@@ -144,8 +146,8 @@ impl Filters {
     }
 
     pub(super) fn install(&self, id: U128, topic: Topic, next: Place) -> Result<()> {
-        let (last, is_unsettled, attempts) = Default::default();
-        self.keep(id, Cursor { topic, next, last, is_unsettled, attempts })
+        let (last, is_unsettled, firsts, seconds) = Default::default();
+        self.keep(id, Cursor { topic, next, last, is_unsettled, firsts, seconds })
     }
 
     fn keep(&self, id: U128, cursor: Cursor) -> Result<()> {
@@ -228,19 +230,27 @@ impl Cursor {
 
     /// A first try may come after the second, from a node that was frozen. Nobody reads its reply.
     fn may_take(&self, Poll { from, attempt, .. }: Poll) -> bool {
-        self.is_free_at(from) && (attempt.is_second || !self.attempts.contains(&attempt.twin()))
+        self.is_free_at(from) && self.second_try_of(attempt).is_none_or(|it| it == attempt)
+    }
+
+    fn second_try_of(&self, attempt: Attempt) -> Option<Attempt> {
+        self.seconds.iter().copied().find(|second| second.request == attempt.request)
     }
 
     fn give_back(&mut self, poll: Poll) {
         (self.next, self.last, self.is_unsettled) = (poll.from, None, false);
-        self.attempts.retain(|attempt| attempt.is_second || *attempt != poll.attempt);
+        self.firsts.retain(|first| *first != poll.attempt);
     }
 
-    /// The client has had nothing from the first try. `None` if later changes have been taken since.
+    /// The client has had nothing from the first try. `None` if later changes have been taken since,
+    /// or if another second try has come: either may be the late one, whose reply nobody reads.
     fn replace_first_try(&mut self, attempt: Attempt) -> Option<()> {
         if attempt.is_second {
-            if self.attempts.contains(&attempt.twin()) {
-                self.give_back(self.last.filter(|last| last.attempt == attempt.twin())?);
+            if self.second_try_of(attempt).is_some_and(|other| other != attempt) {
+                return None;
+            }
+            if self.firsts.contains(&attempt.first()) {
+                self.give_back(self.last.filter(|last| last.attempt == attempt.first())?);
             }
             self.remember(attempt);
         }
@@ -248,9 +258,10 @@ impl Cursor {
     }
 
     fn remember(&mut self, attempt: Attempt) {
-        if attempt.request.is_some() && !self.attempts.contains(&attempt) {
-            self.attempts.truncate(ATTEMPTS_KEPT - 1);
-            self.attempts.push_front(attempt);
+        let kept = if attempt.is_second { &mut self.seconds } else { &mut self.firsts };
+        if attempt.request.is_some() && !kept.contains(&attempt) {
+            kept.truncate(ATTEMPTS_KEPT - 1);
+            kept.push_front(attempt);
         }
     }
 }

@@ -118,6 +118,7 @@ impl Server {
                     Ok(Incoming::Ping(data)) => frames::send_control(outbox, Control::Pong, data),
                     Ok(Incoming::Close(code, reason)) => {
                         (ending, has_read_all) = (Some(Ok((code, reason))), true);
+                        outbox.is_abandoned = true;
                     }
                     Err(error) => {
                         (ending, has_read_all, outbox.is_abandoned) = (Some(Err(error)), true, true)

@@ -4,15 +4,18 @@ use std::sync::Arc;
 
 use alloy_primitives::U256;
 use forewarn_ledger::testing::Wallet;
+use futures::SinkExt;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Barrier;
+use tokio_tungstenite::tungstenite::Message;
 
 use crate::balancer::balanced;
 use crate::cluster::{Cluster, Node, assert_error, call, eventually, hex};
 use crate::logs::values;
+use crate::websocket::Client;
 
 const CHANGES: &str = "eth_getFilterChanges";
 
@@ -82,6 +85,55 @@ async fn a_poll_that_a_balancer_sends_again_gets_the_changes_of_its_first_try() 
     cluster.commit([wallet.register(0, 5)]);
     assert_eq!(ask(1, "d", "first").await, Ok(vec![5]));
     assert_error(&ask(1, "c", "again").await.unwrap_err(), -32000, "filter not found");
+}
+
+/// Polls as a balancer does.
+async fn try_poll(node: &Node, id: &Value, request: &str, attempt: &str) -> Value {
+    balanced(node, request, attempt, &call(1, CHANGES, id.clone())).await.1
+}
+
+#[tokio::test]
+async fn a_filter_ends_if_two_later_tries_of_one_poll_reach_it() {
+    let cluster = Cluster::start(3).await;
+    let nodes = &cluster.nodes;
+    let id = json!([nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    assert_eq!(values(&try_poll(&nodes[1], &id, "a", "again").await["result"]), [1]);
+    let reply = try_poll(&nodes[2], &id, "a", "again").await;
+    assert_eq!(reply.get("result"), None);
+    assert_error(&reply["error"], -32000, "filter not found");
+}
+
+#[tokio::test]
+async fn a_first_try_takes_nothing_however_many_polls_late_it_comes() {
+    let cluster = Cluster::start(2).await;
+    let (nodes, mut wallet) = (&cluster.nodes, Wallet::new(0));
+    let id = json!([nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    for value in 0..40 {
+        cluster.commit([wallet.register(0, value)]);
+        let attempt = if value == 0 { "again" } else { "first" };
+        let reply = try_poll(&nodes[0], &id, &value.to_string(), attempt).await;
+        assert_eq!(values(&reply["result"]), [value]);
+    }
+    cluster.commit([wallet.register(0, 40)]);
+    assert_eq!(try_poll(&nodes[1], &id, "0", "first").await.get("result"), None);
+    assert_eq!(values(&poll(&nodes[0], &id).await.unwrap()), [40]);
+}
+
+#[tokio::test]
+async fn a_poll_whose_client_has_closed_its_websocket_and_gone_takes_nothing() {
+    let cluster = Cluster::start(2).await;
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    let mut client = Client::connect(&cluster.nodes[1]).await;
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    let before = cluster.script().messages;
+    // One write, so the node reads the two together.
+    client.0.feed(Message::text(call(1, CHANGES, id.clone()).to_string())).await.unwrap();
+    client.0.send(Message::Close(None)).await.unwrap();
+    drop(client);
+    // Two questions to the filter's node, and their answers.
+    eventually(async || cluster.script().messages >= before + 4).await;
+    assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), [1]);
 }
 
 /// Polls through node 1, in a batch whose payment then waits at the returned gate.
