@@ -125,14 +125,14 @@ The testers were models, and their scripts are not in this repository. [What the
 | L | [A cut-off minority advised a forced start, which forked the chain](bugs/forced-start-beside-a-working-majority.md) | Fixed |
 | L | [A deposed leader's uncommitted end was put under a store that had lost its log](bugs/rival-tail-under-a-store.md) | Fixed |
 | W1 | [A node that is not current answered from its own head](bugs/W1-stale-node-answers-as-if-current.md) | Fixed |
-| W2 | [viem gave ten receipts for ten equal payments, of which one was made](bugs/W2-ten-receipts-for-one-payment.md) | Fixed |
+| W2 | [viem gave ten receipts for ten equal payments, of which one was made](bugs/W2-ten-receipts-for-one-payment.md) | Partly fixed |
 | W3 | [ethers and web3.py threw "try another" for a payment that was made](bugs/W3-trivial-read-fails-beside-a-payment.md) | Fixed |
 | W4 | [Through HAProxy, a payment that was applied got error 5](bugs/W4-balancers-retry-denies-a-payment.md) | Fixed |
 | W5 | [`forewarn pay` advised paying twice, and the manual's example threw for a payment that was made](bugs/W5-advice-that-pays-twice.md) | Fixed |
 | W6 | [`forewarn pay --value 1.000_000ether` paid 0.1 ether](bugs/W6-pay-misreads-an-amount.md) | Fixed |
 | W7 | [`callTracer` showed a reverted payment's logs, and a self-destruct with no addresses](bugs/W7-call-traces.md) | Fixed |
 | W8 | [A filter whose node was removed or stuck gave `[]` for ever](bugs/W8-filter-of-a-stuck-node.md) | Fixed |
-| W9 | [A poll that was sent again skipped logs](bugs/W9-poll-loses-its-changes.md) | Fixed |
+| W9 | [A poll that was sent again skipped logs](bugs/W9-poll-loses-its-changes.md) | Partly fixed |
 | W10 | [Valid payments were refused while their sender's next nonce was unknown](bugs/W10-refusals-for-an-unknown-nonce.md) | Fixed |
 | W11 | [Equal bytes succeeded twice at a node that was briefly held up](bugs/W11-second-success-after-a-brief-hold-up.md) | Fixed |
 | W12 | [A genesis balance or nonce of zero on one line and something else on another was no conflict](bugs/W12-genesis-zero-is-no-conflict.md) | Fixed |

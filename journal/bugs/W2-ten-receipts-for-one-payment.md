@@ -32,3 +32,4 @@ Both scripts exit 0. The manual did not in fact say that a failed fill brings eq
 
 **What is left**, and why this is only partly fixed: equal bytes still share a receipt if both gas and fees are given, if nothing is to spare, or if the fill fails. And with a given gas, both new rules have only as many
 prices as the base fee has wei: a node repeats itself after 62 fills at 1,000 wei, and after 7 at 7 wei.
+The first of these has a test in `tests/clients/retries.test.mjs` that is expected to fail.

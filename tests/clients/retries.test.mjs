@@ -128,6 +128,25 @@ for (const [fixed, fields] of Object.entries({
   });
 }
 
+test("known bug: with gas and fees fixed, viem gives two receipts for one payment", async () => {
+  const { key, to, paid } = await newPayer();
+  // Neither is sent until both have read their nonce.
+  const waiting = [];
+  const onFetchRequest = async (_, { body }) => {
+    if (!body.includes("eth_sendRawTransaction")) return;
+    await new Promise((resolve) => {
+      if (waiting.push(resolve) >= 2) for (const go of waiting) go();
+    });
+  };
+  const account = privateKeyToAccount(key);
+  const client = createWalletClient({ account, chain, transport: transport(balancer, { onFetchRequest }) });
+  const pay = () => client.sendTransactionSync({ to, value: 1n, gas: 21_000n, gasPrice: 1_000n });
+  const receipts = (await Promise.allSettled([pay(), pay()])).filter(({ status }) => status === "fulfilled");
+  const made = await paid();
+  assert.throws(() => assert.equal(BigInt(receipts.length), made, "known bug W2"), /known bug W2/);
+  assert.deepEqual([receipts.length, made], [2, 1n]);
+});
+
 test("viem's equal payments differ where gas is free, though the payer has no ether", async (context) => {
   const genesis = join(scratch, "free.json");
   writeFileSync(genesis, JSON.stringify({ config: { chainId: chain.id, zeroBaseFee: true } }));
