@@ -14,6 +14,10 @@ the store shows entries that neither the log nor `remembered` names. A node no l
 That left a wait when the copying node alone had the newest log, as the last leader often has. Letting it vote as an empty disk would trade a loss for the wait, since the other holders may be old. So the others now
 take that end from it, if it only lengthens their logs, and one of them leads. A forced start takes none, since the operator may have to choose against it.
 
+**That lost receipts**, as the tester of the second fixes showed. Three of five machines were deployed again from `init`'s folders. Each judged by its own log that the cluster had never run, took the
+survivor's end, and so got a term and passed for sound. Any answer now shows that the cluster has run, and an unused disk takes no entries.
+`unused_disks_do_not_pass_for_sound_by_taking_the_end_of_a_node_that_cannot_lead`, in `signs.rs`, failed before. The first rule alone passes it; the second has no test of its own.
+
 **Tests.** In `crates/cli/tests/recovery/waits.rs`, `a_cold_start_does_not_wait_while_a_node_with_a_whole_log_copies_a_store` fails on 0.3.0, and `a_cold_start_takes_the_last_blocks_from_a_node_that_copies_a_store` waited until the ends were taken.
 A hundred storms run with such stand-ins. Both modes of the script exit 0. The operator tester's cluster has a leader again at once. Its script still exits 1, because `clear-halt` now wants the emptied node
 stopped and named in `--emptied`. With that one step changed, payments go on.

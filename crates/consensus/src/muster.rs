@@ -78,12 +78,14 @@ impl Core {
 
     /// Answers a [`Wait::NewestUnable`] with the `entries` that follow `last` in that node's log, so
     /// that this one can lead in its place. A log that only grows along another is as good a vote as that
-    /// one. A forced start may have to leave that end out, and so takes none.
+    /// one. A forced start may have to leave that end out, and so takes none. Nor does an
+    /// unused disk, which its term would then no longer show to be one.
     pub fn extend_log(&mut self, now_ms: u64, last: LogId, entries: Vec<Entry>) {
         self.now_ms = now_ms;
         let is_wanted = matches!(self.campaign.waiting, Some(Wait::NewestUnable(_)))
             && matches!(self.seat, Seat::Follower | Seat::Polling(_))
             && self.forced_by().is_none()
+            && self.term > 0
             && self.is_healthy();
         let Some(term) = entries.last().map(|entry| entry.id.term) else { return };
         if is_wanted && last == self.log.last() && check_sequence(last, &entries, term).is_ok() {
@@ -144,7 +146,7 @@ impl Core {
         let trusted = those(&|answer| answer.trusted).len();
         if !forced {
             // A first start finds every disk unused.
-            let has_run = self.log.last_index > 1;
+            let has_run = present().any(|(_, answer)| answer.last.index > 1);
             let is_moved = those(&|it| it.origin == Origin::Original).is_empty();
             let is_put_back = |it: &Answer| it.origin == Origin::Copy && !is_moved;
             let empty = those(&|it| it.emptied || it.unused && has_run || is_put_back(it));

@@ -54,6 +54,29 @@ fn disks_that_are_older_than_their_notes_do_not_pass_for_sound_once_they_have_co
     go_far_back(true);
 }
 
+#[test]
+fn unused_disks_do_not_pass_for_sound_by_taking_the_end_of_a_node_that_cannot_lead() {
+    let mut cluster = Cluster::create(5);
+    for id in 0..3 {
+        succeeds(Command::new("cp").arg("-a").args([cluster.data(id), cluster.saved(id)]));
+    }
+    cluster.run(0..5);
+    cluster.check();
+    for lagging in [4, 3] {
+        cluster.pay(2);
+        cluster.kill([lagging]);
+    }
+    cluster.pay(2);
+    cluster.kill(0..3);
+    (0..3).for_each(|id| cluster.roll_back(id));
+    fs::remove_file(cluster.data(3).join("store/manifest")).unwrap();
+    // No copy can be finished while this is in the way.
+    fs::write(cluster.data(3).join("rejoin"), "").unwrap();
+    cluster.run(0..5);
+    assert!(!cluster.starts_without(0, LOST), "the cluster started without receipted blocks");
+    cluster.assert_stopped();
+}
+
 impl Cluster {
     fn copy_folder(&self, id: u8) {
         succeeds(Command::new("cp").arg("-a").args([self.nodes.node_dir(id), self.saved(id)]));
