@@ -25,3 +25,6 @@ A failed read is now forgotten once its path leads to another file. The store do
 **What remains.** A read that gives EIO is not repaired from a peer. A hang is seen only if it also holds up the store's largest file.
 
 **Cost.** A node with one bad sector that a client needs takes no payments until that read works, or its file is replaced. Each read that ends is tested for an error once more.
+
+**A failing archive took the node out of payments**, which the control of the hung archive's script showed once both fixes were together. The alarm passed over files outside `data/`, but archived ones are read through
+links in it. Links are now passed over too. `a_read_that_fails_in_the_archive_is_no_fault_of_the_nodes_disk`, in `crates/node/src/vitals/disk.rs`, failed before.

@@ -2,7 +2,7 @@
 //!
 //! An old copy of `data/` looks like a clean restart, and a majority of them like a power cut. Beside
 //! this note such a log shows that it is old, and one note is enough to stop a muster that lacks its
-//! entry. A note that is stale, torn or missing only claims less.
+//! entry. A note that is stale or torn only claims less.
 //!
 //! When the whole folder goes back, the note does too. So it also says when its own file was made, which
 //! no copy of the file can imitate. A copy that leaves the note out shows itself by that.

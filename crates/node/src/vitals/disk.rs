@@ -53,9 +53,10 @@ impl DiskProbe {
         self.failing.lock().as_ref().map(FailedRead::to_string).or_else(hung)
     }
 
-    /// The archive is not this node's own disk.
+    /// The archive is not this node's own disk, though its files are read through links in `data`.
     fn retry_failed(&self, disk: &Disk, data: &Path) {
-        let newest = disk.take_failed_read().filter(|read| read.path().starts_with(data));
+        let is_own = |path: &Path| path.starts_with(data) && !path.is_symlink();
+        let newest = disk.take_failed_read().filter(|read| is_own(read.path()));
         let earlier = self.failing.lock().clone();
         let failing = earlier.into_iter().chain(newest).find(FailedRead::still_fails);
         *self.failing.lock() = failing;
@@ -164,5 +165,21 @@ impl Pages {
     pub fn since(self, before: Self) -> Self {
         let read = self.read.saturating_sub(before.read);
         Self { read, written: self.written.saturating_sub(before.written) }
+    }
+}
+
+#[test]
+fn a_read_that_fails_in_the_archive_is_no_fault_of_the_nodes_disk() {
+    let (data, archive) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (own, archived) = (data.path().join("own"), data.path().join("archived"));
+    // A folder can be opened, and every read of it fails.
+    std::fs::create_dir(&own).unwrap();
+    std::os::unix::fs::symlink(archive.path(), &archived).unwrap();
+    let (disk, probe) = (Disk::cached().unwrap(), DiskProbe::default());
+    for (path, is_fault) in [(archived, false), (own, true)] {
+        disk.read_blocking(&disk.open(&path).unwrap(), 0, 1, forewarn_disk::Priority::Query)
+            .unwrap_err();
+        probe.retry_failed(&disk, data.path());
+        assert_eq!(probe.fault().is_some(), is_fault, "{path:?}");
     }
 }
