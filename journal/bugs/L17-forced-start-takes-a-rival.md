@@ -17,3 +17,6 @@ known to be committed, which is the usual case of a deposed leader. The rule doe
 Storms now also end with the loss of a whole majority, or all but one of it, and the lost nodes then return (`simulation/src/storm/loss.rs`). One that knew of a commit that was given up must stop, and the rest must go on.
 
 **Cost.** A forced start within about a second of an election may need the operator's choice.
+
+**The simulation was eased by mistake.** A tester found that the wait for the operator's choice had doubled the time that a forced start may take, and that every old disk in the storms with notes had become a visible copy.
+The limit and those storms are as they were, and storms with visible copies run beside them. The simulated operator still cuts every rival log after checking only one pair.

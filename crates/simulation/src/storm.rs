@@ -288,9 +288,11 @@ impl Storm {
             let gap_ms = *gap_ms.choose(&mut world.rng).expect("there are options");
             world.run_for(if world.leader().is_none() { gap_ms } else { 0 })?;
         }
+        // The operator's choice between rivals counts against the one limit.
+        let deadline_ms = world.now_ms + world.setup.consensus.forced_patience_ms + SETTLE_MS_MAX;
         world.run_until(SETTLE_MS_MAX, |it| it.leader().is_some() || it.rivals().is_some())?;
         world.choose_a_side()?;
-        let settled = world.settle(world.setup.consensus.forced_patience_ms + SETTLE_MS_MAX);
+        let settled = world.settle(deadline_ms.saturating_sub(world.now_ms));
         match settled {
             Err(Violation { promise: Promise::Live, .. }) if is_hopeless => {
                 self.report.stayed_stopped = true
@@ -416,7 +418,7 @@ impl Storm {
         }
         self.report.old_disks += 1;
         self.old.insert(id);
-        if self.world.setup.remembers {
+        if self.world.setup.shows_copies {
             self.world.nodes[usize::from(id)].origin = Origin::Copy;
         }
         self.world.restore(id, image);

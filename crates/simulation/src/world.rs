@@ -31,6 +31,8 @@ pub struct Setup {
     pub copies_stores: bool,
     /// Whether nodes keep their notes when their disks go back. Without them the rules have less to go by.
     pub remembers: bool,
+    /// Whether an old disk shows that it is a copy.
+    pub shows_copies: bool,
     pub load: Load,
     pub consensus: Config,
     pub wiring_bug: Option<WiringBug>,
@@ -49,6 +51,7 @@ impl Setup {
             copy_ms_max: 0,
             copies_stores: false,
             remembers: false,
+            shows_copies: false,
             load: Load::LIGHT,
             consensus,
             wiring_bug: None,

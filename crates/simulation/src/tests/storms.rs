@@ -47,6 +47,14 @@ fn stand_ins_for_disks_that_have_a_log_lose_nothing() {
 }
 
 #[test]
+fn old_disks_that_show_themselves_as_copies_stop_no_cluster_that_may_go_on() {
+    check_seeds(|seed, trace| {
+        let run = [run, run_forced][seed as usize % 2];
+        run(seed, |it: &mut Setup| (it.trace, it.remembers, it.shows_copies) = (trace, true, true))
+    });
+}
+
+#[test]
 fn notes_that_outlast_their_disks_stop_no_cluster_that_may_go_on() {
     check_seeds(|seed, trace| {
         let run = [run, run_forced][seed as usize % 2];
