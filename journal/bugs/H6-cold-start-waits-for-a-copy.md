@@ -20,6 +20,6 @@ survivor's end, and so got a term and passed for sound. Any answer now shows tha
 
 **Tests.** In `crates/cli/tests/recovery/waits.rs`, `a_cold_start_does_not_wait_while_a_node_with_a_whole_log_copies_a_store` fails on 0.3.0, and `a_cold_start_takes_the_last_blocks_from_a_node_that_copies_a_store` waited until the ends were taken.
 A hundred storms run with such stand-ins. Both modes of the script exit 0. The operator tester's cluster has a leader again at once. Its script still exits 1, because `clear-halt` now wants the emptied node
-stopped and named in `--emptied`. With that one step changed, payments go on.
+stopped and named in `--emptied`. With that one step changed, payments go on, as `a_halted_cluster_starts_again_beside_a_node_that_was_emptied_for_it` in `crates/cli/tests/operator/halts.rs` requires.
 
 **Cost.** One idle thread. The wait remains, with a true alarm, in a forced start, or if no other log is a part of the newest.

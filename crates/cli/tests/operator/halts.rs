@@ -22,3 +22,27 @@ fn a_halt_is_not_cleared_past_a_member_that_is_behind_or_down() {
     assert!(unemptied.contains("node 2 holds another state"), "{unemptied}");
     assert!(alarm(&devnet, 0).unwrap().contains("halted"));
 }
+
+/// While the halt lasts, no copy of the state passes its check, and only a leader can end the halt.
+#[test]
+fn a_halted_cluster_starts_again_beside_a_node_that_was_emptied_for_it() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    invent(&mut devnet, 2, &[PAYEE]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
+    devnet.client(2).send(&wallet.pay(PAYEE, 1));
+    (0..5).for_each(|id| drop(eventually("it halts", || alarm(&devnet, id))));
+    devnet.end_node(2, Signal::TERM);
+    std::fs::remove_dir_all(devnet.node_dir(2).join("data")).unwrap();
+    devnet.start_node(2);
+    let is_refused = |alarm: &String| alarm.contains("state root");
+    eventually("it has the log, and refuses the state", || alarm(&devnet, 2).filter(is_refused));
+
+    devnet.stop();
+    (0..5).for_each(|id| devnet.start_node(id));
+    [0, 1, 3, 4].into_iter().for_each(|id| devnet.wait_until_serving(id));
+    devnet.end_node(2, Signal::TERM);
+    succeeds(&mut devnet.command(&["clear-halt", "--emptied", "2"]));
+    devnet.start_node(2);
+    devnet.wait_until_serving(2);
+    devnet.client(2).send(&wallet.pay(PAYEE, 1));
+}
