@@ -57,7 +57,9 @@ test("hears each event once, by a polled filter and over a WebSocket", async (co
   const listeners = [contract, contract.connect(socket)];
   context.after(async () => {
     await Promise.all(listeners.map((listener) => listener.removeAllListeners()));
-    await socket.getBlockNumber();
+    // ethers does not wait for its `eth_unsubscribe`, and throws if the socket ends first.
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+    await socket.send("eth_blockNumber", []);
     await socket.destroy();
   });
   const heard = listeners.map(() => []);
