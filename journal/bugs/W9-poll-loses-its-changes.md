@@ -30,3 +30,6 @@ Each of these lost events with no error. The three tests in `polls.rs` were seen
 **Open: through HAProxy, a poll whose client has gone takes its changes.** HAProxy does not pass the client's close on, so the node writes to a live connection. viem, with a timeout shorter than a node's pause, repeated the poll
 and missed 15 of 15 events. `option abortonclose` cured that in the tester's run, but it also ends the requests of clients that only shut their sending side, payments among them, so it is not set. The manual states the loss.
 Expected-to-fail test: "known bug: through HAProxy, a poll whose client has gone takes the changes" in `tests/clients/faults.test.mjs`.
+
+**A race is left.** `a_poll_whose_client_has_gone_takes_nothing_and_one_that_only_sends_no_more_does` failed once in CI, and once in 340 runs under load, both times for a request with `connection: close`.
+The poll took its changes although its client had gone. The likely cause, not shown, is that the reply is written before the end of the input is read. The test is unchanged, and no fix has been tried.
