@@ -3,7 +3,7 @@
 mod harness;
 
 use std::fs;
-use std::io::{BufRead, BufReader, ErrorKind};
+use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -201,9 +201,22 @@ const DISMISSED: [u8; 1] = [13];
 
 #[test]
 fn a_removed_nodes_keys_get_nothing_and_change_nothing() {
-    let (mut devnet, mut wallet) = (Devnet::start(6, &[]), Wallet::new(0));
+    let mut devnet = Devnet::start(6, &[]);
     succeeds(&mut devnet.command(&["remove-node", "5"]));
     devnet.end_node(5, Signal::KILL);
+    assert_node_5_is_shut_out(devnet);
+}
+
+#[test]
+fn the_keys_of_a_node_that_is_removed_before_it_joins_get_nothing() {
+    let devnet = Devnet::start(5, &[]);
+    succeeds(add_node(&devnet.dir(), &devnet.host(5)).arg("--create-only"));
+    succeeds(&mut devnet.command(&["remove-node", "5"]));
+    assert_node_5_is_shut_out(devnet);
+}
+
+fn assert_node_5_is_shut_out(mut devnet: Devnet) {
+    let mut wallet = Wallet::new(0);
     let stolen = links_of(&NodeFolder::new(devnet.node_dir(5)));
     let assert_shut_out = |id: u8| {
         let is_told = |reason: String| reason.contains("node 5 has been removed").then_some(());
@@ -259,23 +272,6 @@ fn one_peers_word_does_not_end_a_member_that_has_missed_a_removal() {
     stolen.stop();
     [0, 3, 4, 5].into_iter().for_each(|id| devnet.start_node(id));
     (0..6).for_each(|id| devnet.wait_until_serving(id));
-}
-
-#[test]
-#[should_panic(expected = "known bug")]
-fn the_keys_of_a_node_that_is_removed_before_it_joins_get_nothing() {
-    let devnet = Devnet::start(5, &[]);
-    succeeds(add_node(&devnet.dir(), &devnet.host(5)).arg("--create-only"));
-    succeeds(&mut devnet.command(&["remove-node", "5"]));
-    let stolen = links_of(&NodeFolder::new(devnet.node_dir(5)));
-    let is_refused = eventually("the leader takes a call, or refuses it", || {
-        match stolen.call(devnet.leader()) {
-            Ok(_) => Some(false),
-            Err(error) => (error.kind() == ErrorKind::PermissionDenied).then_some(true),
-        }
-    });
-    stolen.stop();
-    assert!(is_refused, "known bug: the log does not record such a removal");
 }
 
 #[test]

@@ -53,7 +53,7 @@ impl Core {
         if self.log.voters().0.len() >= Members::VOTERS_MAX {
             return Err(ChangeError::TooMany);
         }
-        if self.log.rosters().iter().any(|(_, members)| members.contains(member.id)) {
+        if self.log.used_ids().any(|id| id == member.id) {
             return Err(ChangeError::Removed(member.id));
         }
         self.check_none_outgrown(self.log.voters().0.len() + 1)?;
@@ -87,6 +87,20 @@ impl Core {
             return Err(ChangeError::NoMajority);
         }
         self.change_to(members);
+        Ok(())
+    }
+
+    /// Starts removing a node that was never a member, so no majority changes.
+    /// [`Event::MembersChanged`] tells how it ended.
+    pub fn bar(&mut self, now_ms: u64, id: NodeId) -> Result<(), ChangeError> {
+        self.now_ms = now_ms;
+        self.check_no_change()?;
+        if self.log.voters().contains(id) {
+            return Err(ChangeError::AlreadyMember(id));
+        } else if self.log.used_ids().any(|used| used == id) {
+            return Err(ChangeError::NotMember(id));
+        }
+        self.commit_change(Payload::Bar(id));
         Ok(())
     }
 
@@ -186,9 +200,15 @@ impl Core {
     fn change_to(&mut self, members: Members) {
         if let Seat::Leading(leadership) = &mut self.seat {
             leadership.followers.retain(|id, _| members.contains(*id));
+        }
+        self.commit_change(Payload::Members(members));
+    }
+
+    fn commit_change(&mut self, change: Payload) {
+        if let Seat::Leading(leadership) = &mut self.seat {
             leadership.change = Some(Change::Committing { index: self.log.last_index + 1 });
         }
-        self.append_own(Payload::Members(members));
+        self.append_own(change);
     }
 
     fn check_no_change(&self) -> Result<(), ChangeError> {

@@ -3,6 +3,7 @@
 //! It is never sent the entry that removes it, and its peers' lists of members may be old. So it
 //! believes only a node that has caught up, and has seen both the removal and the entry that repeats
 //! it commit. From then on no muster waits for the removed node, and it can fall silent for good.
+//! For a node that was never a member, the commit of its bar is enough.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +12,7 @@ use forewarn_types::{Members, NodeId, Register};
 use crate::core::{Core, Seat, Standing};
 use crate::election::Campaign;
 use crate::message::Body;
-use crate::{Event, Output};
+use crate::{Event, Output, StandIn};
 
 impl Core {
     /// Ends this node's part. [`Event::Removed`] follows.
@@ -33,8 +34,8 @@ impl Core {
 
     /// Who holds each id, unless this log may not be this cluster's yet.
     pub fn register(&self) -> Option<Register> {
-        let named = self.log.rosters().iter().flat_map(|(_, members)| members.ids());
-        let removed = BTreeSet::from_iter(named).into_iter().filter(|&id| self.has_removed(id));
+        let used = BTreeSet::from_iter(self.log.used_ids());
+        let removed = used.into_iter().filter(|&id| self.has_removed(id));
         self.knows_cluster()
             .then(|| Register { members: Members(self.peers()), removed: removed.collect() })
     }
@@ -53,8 +54,11 @@ impl Core {
             || self.remembered.index > 0 && self.log.last() >= self.remembered
     }
 
-    /// The index of the entry that follows the removal of `id`, and repeats it.
+    /// The index of the entry that follows the removal of `id`, and repeats it, or of its bar.
     fn removal_proof(&self, id: NodeId) -> Option<u64> {
+        if let Some((at, _)) = self.log.barred().find(|(_, barred)| *barred == id) {
+            return Some(at);
+        }
         let rosters = self.log.rosters();
         let last_named = rosters.iter().rposition(|(_, members)| members.contains(id))?;
         match planted!(self.config, DismissBeforeCommit) {
@@ -80,10 +84,8 @@ impl Core {
     /// For a node that cannot stand, and so would not poll. An emptied one may have copied its own
     /// removal, from a member that did not yet know it to be committed.
     pub(crate) fn ask_if_removed(&mut self) {
-        let was_member = self.log.rosters().iter().any(|(_, members)| members.contains(self.id));
-        if was_member && !self.log.voters().contains(self.id) {
-            // With no log to show, it passes for no rival.
-            let poll = Body::Poll { last: Default::default() };
+        if !self.log.voters().contains(self.id) && self.log.used_ids().any(|id| id == self.id) {
+            let poll = StandIn::ask_if_removed().body;
             self.others().into_iter().for_each(|id| self.send(id, poll.clone()));
         }
     }

@@ -1,6 +1,6 @@
 //! What consensus knows of a log: where each term starts, and where the members change.
 
-use forewarn_types::{Entry, LogId, Members, Payload};
+use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
 
 use crate::Force;
 
@@ -13,6 +13,8 @@ pub struct LogShape {
     pub term_starts: Vec<LogId>,
     /// Every `Members` entry with its index, ascending.
     pub members: Vec<(u64, Members)>,
+    /// Every `Bar` entry with its index, ascending.
+    pub bars: Vec<(u64, NodeId)>,
     pub last_index: u64,
 }
 
@@ -23,8 +25,10 @@ impl LogShape {
         if last.index == 0 || entry.id.term > last.term {
             self.term_starts.push(entry.id);
         }
-        if let Payload::Members(members) = &entry.payload {
-            self.members.push((entry.id.index, members.clone()));
+        match &entry.payload {
+            Payload::Members(members) => self.members.push((entry.id.index, members.clone())),
+            Payload::Bar(id) => self.bars.push((entry.id.index, *id)),
+            Payload::Blank | Payload::Block { .. } => {}
         }
         self.last_index = entry.id.index;
     }
@@ -32,6 +36,7 @@ impl LogShape {
     pub fn truncate_after(&mut self, index: u64) {
         self.term_starts.retain(|start| start.index <= index);
         self.members.retain(|(at, _)| *at <= index);
+        self.bars.retain(|(at, _)| *at <= index);
         self.last_index = self.last_index.min(index);
     }
 
@@ -51,6 +56,18 @@ impl LogShape {
             self.term_starts.binary_search_by_key(at, |start| start.index).is_ok()
         };
         &self.members[self.members.iter().rposition(founds).unwrap_or(0)..]
+    }
+
+    /// The bars since the cluster was made.
+    pub(crate) fn barred(&self) -> impl Iterator<Item = (u64, NodeId)> {
+        let made_at = self.rosters().first().map_or(0, |(at, _)| *at);
+        self.bars.iter().copied().filter(move |(at, _)| *at > made_at)
+    }
+
+    /// The ids that this cluster has given to a member or has barred, some more than once.
+    pub(crate) fn used_ids(&self) -> impl Iterator<Item = NodeId> {
+        let named = self.rosters().iter().flat_map(|(_, members)| members.ids());
+        named.chain(self.barred().map(|(_, id)| id))
     }
 
     /// The index of the entry that names the [`Self::voters`].

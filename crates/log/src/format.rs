@@ -7,7 +7,7 @@
 //! footer    table, shape, their length (u32), CRC-32 of them
 //! table     list of varints, one a record: its whole length times two, plus one for a block
 //! shape     the log up to the segment's end: last index, list of each term's first `LogId`,
-//!           list of (index, `Members`)
+//!           list of (index, `Members`), and up to the end, the index and id of each bar
 //! term      "FWTERM\0" and the version (1), the term (u64), CRC-32 of both
 //! ```
 //!
@@ -152,6 +152,10 @@ pub fn encode_footer(table: &Table, shape: &LogShape) -> Vec<u8> {
         put_varint(&mut out, *index);
         members.encode(&mut out);
     }
+    for &(index, id) in &shape.bars {
+        put_varint(&mut out, index);
+        out.push(id);
+    }
     let trailer = [out.len() as u32, crc32fast::hash(&out)];
     out.extend(trailer.into_iter().flat_map(u32::to_le_bytes));
     out
@@ -179,8 +183,11 @@ pub fn decode_footer(footer: &[u8]) -> Result<(Table, LogShape), DecodeError> {
     let members = (0..reader.count()?)
         .map(|_| Ok((reader.varint()?, reader.read()?)))
         .collect::<Result<_, _>>()?;
-    reader.finish()?;
-    Ok((table, LogShape { term_starts, members, last_index }))
+    let mut bars = Vec::new();
+    while reader.remaining() > 0 {
+        bars.push((reader.varint()?, reader.byte()?));
+    }
+    Ok((table, LogShape { term_starts, members, bars, last_index }))
 }
 
 /// A file of one number, such as the term.
@@ -232,11 +239,14 @@ mod tests {
 
         #[test]
         fn a_footer_round_trips_and_a_changed_one_is_rejected(
-            records: Vec<(u16, bool)>, term: u64, bit: usize,
+            records: Vec<(u16, bool)>, term: u64, barred: Option<u8>, bit: usize,
         ) {
             let (mut table, mut shape) = (Table::default(), LogShape::default());
             records.iter().for_each(|&(bytes, is_block)| table.push_length(bytes.into(), is_block));
             shape.push(&block(term, Vec::new()));
+            if let Some(id) = barred {
+                shape.push(&Entry { id: LogId { term, index: 2 }, payload: Payload::Bar(id) });
+            }
             let mut footer = encode_footer(&table, &shape);
             prop_assert_eq!(decode_footer(&footer), Ok((table, shape)));
             let at = bit / 8 % footer.len();

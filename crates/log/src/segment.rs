@@ -78,7 +78,7 @@ pub fn advance(position: Position, entry: &Entry) -> Option<Position> {
     let block = match entry.payload {
         Payload::Block { number, .. } if number == position.block + 1 => number,
         Payload::Block { .. } => return None,
-        Payload::Blank | Payload::Members(_) => position.block,
+        Payload::Blank | Payload::Members(_) | Payload::Bar(_) => position.block,
     };
     (entry.id.index == position.index + 1).then_some(Position { index: entry.id.index, block })
 }

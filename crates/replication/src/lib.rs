@@ -254,9 +254,12 @@ impl Replication {
         self.change_members(|core, now_ms| core.add_member(now_ms, member))
     }
 
-    /// Removes a follower, and waits for that to commit.
+    /// Removes a follower, or a node that has not joined, and waits for that to commit.
     pub fn remove_member(&self, id: NodeId) -> Result<(), ChangeError> {
-        self.change_members(|core, now_ms| core.remove_member(now_ms, id))
+        self.change_members(|core, now_ms| match core.remove_member(now_ms, id) {
+            Err(ChangeError::NotMember(_)) => core.bar(now_ms, id),
+            started => started,
+        })
     }
 
     /// Hands over if this node leads, then ends the threads and closes the log. The links stay up.

@@ -36,6 +36,8 @@ pub enum Payload {
     /// Opens a term, or proves to a recovering node that the leader is current.
     Blank,
     Members(Members),
+    /// Removes a node that never became a member, so that its id and its keys are used up.
+    Bar(NodeId),
     /// An encoded block, opaque to the log and to consensus.
     Block {
         number: u64,
@@ -75,7 +77,7 @@ impl Entry {
         const OVERHEAD_BYTES: usize = 64;
         match &self.payload {
             Payload::Block { bytes, .. } => OVERHEAD_BYTES + bytes.len(),
-            Payload::Blank | Payload::Members(_) => OVERHEAD_BYTES,
+            Payload::Blank | Payload::Members(_) | Payload::Bar(_) => OVERHEAD_BYTES,
         }
     }
 }
@@ -189,6 +191,7 @@ impl Wire for Entry {
                 put_varint(out, *number);
                 put_bytes(out, bytes);
             }
+            Payload::Bar(id) => out.extend([3, *id]),
         }
     }
 
@@ -198,6 +201,7 @@ impl Wire for Entry {
             0 => Payload::Blank,
             1 => Payload::Members(reader.read()?),
             2 => Payload::Block { number: reader.varint()?, bytes: reader.shared_bytes()? },
+            3 => Payload::Bar(reader.byte()?),
             _ => return Err(DecodeError("unknown kind of entry")),
         };
         Ok(Self { id, payload })

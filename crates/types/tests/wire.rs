@@ -65,6 +65,7 @@ fn entry() -> impl Strategy<Value = Entry> {
         .prop_map(|(id, address, key)| Member { id, address, key: key.map(Into::into) });
     let payload = prop_oneof![
         Just(Payload::Blank),
+        any::<u8>().prop_map(Payload::Bar),
         vec(member, 0..9).prop_map(|members| Payload::Members(Members(members))),
         (number(), vec(any::<u8>(), 0..200))
             .prop_map(|(number, bytes)| Payload::Block { number, bytes: bytes.into() }),

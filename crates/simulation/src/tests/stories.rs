@@ -277,6 +277,24 @@ fn a_new_node_counts_only_once_it_has_caught_up() -> Checked {
 }
 
 #[test]
+fn a_barred_id_is_refused_by_later_leaders_too() -> Checked {
+    let (mut world, leader) = running(Setup { spares: 1, ..Setup::nine(7) })?;
+    let member = others(leader)[0];
+    let refusal = world.command(leader, |core, now| core.bar(now, member))?;
+    assert_eq!(refusal, Some(Err(ChangeError::AlreadyMember(member))));
+    assert_eq!(world.command(leader, |core, now| core.bar(now, 9))?, Some(Ok(())));
+    world.run_for(500)?;
+    world.crash(leader, Crash::PowerLoss);
+    succession_ms(&mut world, leader)?;
+    let leader = world.leader().expect("one took over");
+    let addition = world.command(leader, |core, now| core.add_member(now, World::member(9)))?;
+    assert_eq!(addition, Some(Err(ChangeError::Removed(9))));
+    let again = world.command(leader, |core, now| core.bar(now, 9))?;
+    assert_eq!(again, Some(Err(ChangeError::NotMember(9))));
+    Ok(())
+}
+
+#[test]
 fn members_are_removed_down_to_four_and_no_further() -> Checked {
     let (mut world, leader) = running(Setup::nine(8))?;
     for (count, id) in others(leader).into_iter().enumerate().take(6) {
