@@ -18,4 +18,6 @@ mod suspects;
 pub use error::{Difference, Error, Result};
 pub use offline::{Report, check_store, replay, scan_state, verify};
 pub use progress::Progress;
-pub use rotation::{Alarm, Auditor, Cluster, Message, damaged_alarm_file, inherit_retirements};
+pub use rotation::{
+    Alarm, Auditor, Cluster, Message, check_retirements, damaged_alarm_file, inherit_retirements,
+};

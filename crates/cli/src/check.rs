@@ -6,8 +6,18 @@ use anyhow::Result;
 use forewarn_audit::{Progress, Report};
 use indicatif::HumanCount;
 
-use crate::operate::backup::check_reach;
+use crate::operate::backup::check_if_backup;
+use crate::process::print;
 use crate::progress::ProgressLine;
+
+/// The same as [`run`] for a folder that an operator names. A backup must also be fit to restore.
+pub fn command(
+    check: impl FnOnce(&Path, &Progress) -> forewarn_audit::Result<Report>,
+    dir: &Path,
+) -> Result<()> {
+    let report = run(check, dir)?;
+    check_if_backup(dir).map(|()| print(report))
+}
 
 /// Shows the check's progress, and fails on any difference.
 pub fn run(
@@ -20,7 +30,5 @@ pub fn run(
         let total = total.map(|total| format!(" of {}", HumanCount(total))).unwrap_or_default();
         format!("{stage}: {}{total}", HumanCount(done))
     };
-    let report = ProgressLine::during(describe, || check(dir, &progress))?;
-    check_reach(dir, report.blocks)?;
-    Ok(report)
+    Ok(ProgressLine::during(describe, || check(dir, &progress))?)
 }

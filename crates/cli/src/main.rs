@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use clap::Parser;
 
 use crate::operate::{backup, halt, init, members, restart, resume, status};
-use crate::process::{print, say};
+use crate::process::say;
 
 #[global_allocator]
 static ALLOCATOR: memory::Allocator = memory::Allocator;
@@ -102,9 +102,9 @@ fn main() {
         Command::Restore(args) => backup::restore(&args),
         Command::Export(args) => export::run(&args),
         Command::Replay { stopped: StoppedDir { dir }, from } => {
-            check::run(|dir, progress| forewarn_audit::replay(dir, from, progress), &dir).map(print)
+            check::command(|dir, progress| forewarn_audit::replay(dir, from, progress), &dir)
         }
-        Command::Verify(StoppedDir { dir }) => check::run(forewarn_audit::verify, &dir).map(print),
+        Command::Verify(StoppedDir { dir }) => check::command(forewarn_audit::verify, &dir),
     };
     if let Err(error) = &result {
         say(format_args!("error: {error:#}"));

@@ -45,7 +45,7 @@ use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
 pub use message::Message;
-pub use recall::inherit_retirements;
+pub use recall::{check_retirements, inherit_retirements};
 use tokio::sync::watch;
 
 use self::alarm::{AlarmFile, Halt};

@@ -97,8 +97,17 @@ impl Recall {
 pub fn inherit_retirements(exported: &[u8], data_dir: &Path, head: u64) -> Result<()> {
     let path = data_dir.join(FILE_NAME);
     let write = || {
-        let old: Retirements = file::decode(MAGIC, exported).map_err(std::io::Error::other)?;
+        let old = import(exported)?;
         std::fs::write(&path, file::encode(MAGIC, &old.inherit(head)))
     };
     write().map_err(Error::io(&path))
+}
+
+/// Fails if [`inherit_retirements`] could not read `exported`.
+pub fn check_retirements(exported: &[u8]) -> std::io::Result<()> {
+    import(exported).map(drop)
+}
+
+fn import(exported: &[u8]) -> std::io::Result<Retirements> {
+    file::decode(MAGIC, exported).map_err(std::io::Error::other)
 }

@@ -8,6 +8,7 @@
 
 mod notes;
 mod restore;
+mod source;
 
 use std::fs;
 use std::path::PathBuf;
@@ -20,8 +21,8 @@ use forewarn_config::{ByteSize, FolderLock, Host, Logging, NodeFolder, make_fold
 use forewarn_types::NodeId;
 
 use self::notes::Notes;
-pub use self::notes::check_reach;
 pub use self::restore::{Restoration, RestoreArgs, restore};
+pub use self::source::check_if_backup;
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
 use crate::check;
 use crate::process::{print, say, start_logging};
@@ -129,8 +130,10 @@ impl Cluster {
         let lock = FolderLock::take(to)?;
         NodeFolder::new(to).clear_scratch();
         // Two clusters may share a genesis, and blocks too. Only their keys tell them apart.
+        let is_noted = || Notes::read(to).ok()??.is_of(own.as_bytes());
         match fs::read_to_string(to.join(CLUSTER_FILE)) {
-            Ok(found) if found == own => {}
+            Ok(found) if found == own && is_noted() != Some(false) => {}
+            _ if is_noted() == Some(true) => replace_file(&to.join(CLUSTER_FILE), own)?,
             Ok(_) => bail!("{dir} is a backup of another cluster; choose a new folder"),
             Err(_) if NodeFolder::new(to).data().exists() => {
                 bail!("{dir} has a data folder, and is not a backup; choose a new folder")
@@ -150,7 +153,8 @@ impl Cluster {
     ) -> Result<u64> {
         let (data, rate) = (NodeFolder::new(&args.to).data(), args.rate.as_u64());
         let old = Notes::read(&args.to).context("choose a new folder")?;
-        let noted = old.as_ref().and_then(Notes::tip);
+        let (noted, certificate) =
+            (old.as_ref().and_then(Notes::tip), self.authority.certificate());
         let call = || {
             let call = self.call::<()>(donor, &Request::Backup);
             Ok(call.with_context(|| format!("cannot copy from node {}", donor.id))?.1)
@@ -166,7 +170,7 @@ impl Cluster {
         // If this run ends early, the blocks that it adds stay unnoted. A halt may be for an older one.
         let is_old = noted.is_none() && forewarn_ledger::Folders::new(&data).store.exists();
         let held = if is_old { Some(update.tip()?) } else { noted };
-        Notes::new(ask_notes(false)?, held).save(&args.to)?;
+        Notes::new(ask_notes(false)?, held, certificate).save(&args.to)?;
 
         let candidate = update.copy()?;
         if let Some((number, hash)) = head {
@@ -185,7 +189,7 @@ impl Cluster {
             (None, Some(report)) => say(report?),
             (None, None) => {}
         }
-        Notes::new(notes, Some(tip)).save(&args.to)?;
+        Notes::new(notes, Some(tip), certificate).save(&args.to)?;
         update.keep()?;
         Ok(tip.0.block)
     }

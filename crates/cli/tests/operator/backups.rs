@@ -199,6 +199,54 @@ fn damage_is_reported_and_the_next_run_mends_it() {
 }
 
 #[test]
+fn a_check_fails_on_a_lost_or_damaged_file_beside_the_chain_and_the_next_run_mends_it() {
+    let devnet = Devnet::start(5, &[]);
+    let dir = backup_dir(&devnet);
+    pay(&devnet, &mut Wallet::new(0), 3);
+    succeeds(&mut backup(&devnet, &[]));
+    let lose: fn(&Path) = |path| fs::remove_file(path).unwrap();
+    let damage: fn(&Path) = |path| flip(path, |length| length / 2);
+    for (name, harm) in [("cluster.pem", lose), ("cluster.pem", damage), ("notes.json", lose)] {
+        harm(&dir.join(name));
+        for check in ["verify", "replay"] {
+            let error = fails(forewarn([check, "--dir"]).arg(&dir));
+            assert!(error.contains(name), "{error}");
+        }
+        let end = last_number(&succeeds(&mut backup(&devnet, &[])));
+        succeeds(forewarn(["verify", "--dir"]).arg(&dir));
+        assert_eq!(restored_head(&devnet, &[]), end);
+    }
+}
+
+#[test]
+fn notes_without_a_digest_pass_a_check_only_if_a_restore_takes_them() {
+    let devnet = Devnet::start(5, &[]);
+    succeeds(&mut backup(&devnet, &[]));
+    let (dir, sound) = (backup_dir(&devnet), as_earlier_versions_left_it(&backup_dir(&devnet)));
+    succeeds(forewarn(["verify", "--dir"]).arg(&dir));
+    for (field, damaged) in [("settings", json!("cachd = 1")), ("retirements", json!([1, 2]))] {
+        let mut notes = sound.clone();
+        notes[field] = damaged;
+        fs::write(dir.join("notes.json"), notes.to_string()).unwrap();
+        fails(&mut restore(&devnet, &Devnet::unstarted(), &[]));
+        assert!(fails(forewarn(["verify", "--dir"]).arg(&dir)).contains("notes.json"));
+    }
+}
+
+/// Takes from a backup what 0.4.0 added, and returns its notes.
+fn as_earlier_versions_left_it(dir: &Path) -> Value {
+    let path = dir.join("notes.json");
+    let mut notes: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    notes
+        .as_object_mut()
+        .unwrap()
+        .retain(|key, _| !["head", "cluster", "digest"].contains(&&**key));
+    fs::write(&path, notes.to_string()).unwrap();
+    fs::remove_file(dir.join("data/log/committed")).unwrap();
+    notes
+}
+
+#[test]
 fn an_older_segment_is_mended_too() {
     let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     let early = pay(&devnet, &mut wallet, 2);
@@ -241,12 +289,8 @@ fn a_backup_with_no_noted_head_does_not_pass_for_a_shorter_one() {
     let (dir, early) = (backup_dir(&devnet), pay(&devnet, &mut wallet, 2));
     pay(&devnet, &mut wallet, 30);
     succeeds(&mut backup(&devnet, &[]));
-    // As earlier versions left it.
+    as_earlier_versions_left_it(&dir);
     let (path, segment) = (dir.join("notes.json"), last_segment(&dir));
-    let mut notes: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    notes.as_object_mut().unwrap().retain(|key, _| key != "head" && key != "digest");
-    fs::write(&path, notes.to_string()).unwrap();
-    fs::remove_file(dir.join("data/log/committed")).unwrap();
 
     let whole = fs::read(&segment).unwrap();
     let damages: [&dyn Fn(); 2] = [&|| flip(&segment, |length| length - 1), &|| {
@@ -254,6 +298,7 @@ fn a_backup_with_no_noted_head_does_not_pass_for_a_shorter_one() {
     }];
     for damage in damages {
         damage();
+        fails(forewarn(["verify", "--dir"]).arg(&dir));
         let error = fails(&mut restore(&devnet, &Devnet::unstarted(), &[]));
         assert!(error.contains("With --to-block"), "{error}");
         assert_eq!(restored_head(&devnet, &["--to-block", &early.to_string()]), early);

@@ -21,6 +21,9 @@ pub struct Notes {
     pub wrong_block: Option<u64>,
     /// The last block of the last run that finished.
     head: Option<Head>,
+    /// The hash of the cluster's certificate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    cluster: Option<B256>,
     /// Of this JSON, with `null` here.
     digest: Option<B256>,
 }
@@ -34,10 +37,16 @@ struct Head {
 }
 
 impl Notes {
-    pub fn new(notes: BackupNotes, tip: Option<(Position, B256)>) -> Self {
+    pub fn new(notes: BackupNotes, tip: Option<(Position, B256)>, certificate: &str) -> Self {
         let BackupNotes { settings, retirements, wrong_block } = notes;
         let head = tip.map(|(Position { index, block }, hash)| Head { index, block, hash });
-        Self { settings, retirements, wrong_block, head, digest: None }
+        let cluster = Some(keccak256(certificate));
+        Self { settings, retirements, wrong_block, head, cluster, digest: None }
+    }
+
+    /// Whether these are of the cluster with that certificate, if they say.
+    pub fn is_of(&self, certificate: &[u8]) -> Option<bool> {
+        self.cluster.map(|noted| noted == keccak256(certificate))
     }
 
     pub fn tip(&self) -> Option<(Position, B256)> {
@@ -66,11 +75,4 @@ impl Notes {
         let bare = serde_json::to_vec(&Self { digest: None, ..self.clone() });
         keccak256(bare.expect("notes are strings and numbers"))
     }
-}
-
-/// Fails if `dir` is a backup whose notes are damaged, or name a block after its log's last.
-pub fn check_reach(dir: &Path, last: u64) -> Result<()> {
-    let noted = Notes::read(dir)?.and_then(|notes| notes.head).map_or(0, |head| head.block);
-    ensure!(noted <= last, "the backup held {noted} blocks, and its log now ends at block {last}");
-    Ok(())
 }

@@ -2,15 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, ensure};
 use forewarn_block::Genesis;
-use forewarn_config::{FolderLock, Logging, NodeConfig, NodeFolder};
-use forewarn_disk::Disk;
-use forewarn_ledger::Folders;
+use forewarn_config::{Logging, NodeConfig, NodeFolder};
 use forewarn_types::Members;
 
-use super::CLUSTER_FILE;
-use super::notes::{NOTES_FILE, Notes};
+use super::source::Source;
 use crate::check;
 use crate::operate::init::NewCluster;
 use crate::process::{print, say, start_logging};
@@ -36,39 +33,9 @@ pub struct RestoreArgs {
 
 pub fn restore(args: &RestoreArgs) -> Result<()> {
     let (dir, data) = (args.from.display(), NodeFolder::new(&args.from).data());
-    ensure!(
-        args.from.join(CLUSTER_FILE).exists(),
-        "{dir} is not a backup: it has no {CLUSTER_FILE}"
-    );
-    let (_lock, folders) = (FolderLock::take_to_read(&args.from)?, Folders::new(&data));
-    ensure!(folders.genesis_record().exists(), "the first backup into {dir} never finished");
-    let notes = Notes::read(&args.from).map_err(|error| {
-        anyhow!("{error:#}. Without it the chain can be restored, but not its settings or any halt")
-    })?;
-    if notes.is_none() {
-        say(format_args!(
-            "{dir} has no {NOTES_FILE}: settings, retired programs and any halt are unknown"
-        ));
-    }
-    let (log, damage) = forewarn_rejoin::read_backup_log(&folders, &Disk::cached()?)?;
-    let (sound, noted) = (log.end().block, notes.as_ref().and_then(Notes::tip));
-    // A log of an earlier version that is damaged may have reached any block.
-    let last = noted.map(|(at, _)| at.block).or(damage.is_none().then_some(sound));
-    let head = match (args.to_block.or(last), damage) {
-        (Some(head), _) if head <= sound => head,
-        (Some(head), None) if last <= Some(sound) => {
-            bail!("the backup ends at block {sound}, before block {head}")
-        }
-        (_, damage) => bail!(
-            "{}. With --to-block {sound} the blocks before that can be restored",
-            damage.map_or("the log has lost its end".into(), |it| it.to_string())
-        ),
-    };
-    let last = last.unwrap_or(sound).max(head);
-    if last < sound {
-        say(format_args!("a run that did not finish added blocks, which --to-block {sound} takes"));
-    }
-    if let Some(wrong) = notes.as_ref().and_then(|notes| notes.wrong_block) {
+    let mut source = Source::open(&args.from, args.to_block)?;
+    let Source { head, last, .. } = source;
+    if let Some(wrong) = source.wrong_block() {
         ensure!(
             head < wrong,
             "the audit found block {wrong} wrong, and an earlier one may be. `forewarn replay --dir \
@@ -81,10 +48,7 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
          {head}, and gives their block numbers to other blocks. If any node of the old cluster has its data, recover \
          from that instead. Otherwise stop the old cluster for good, and run again with --lose-later-blocks"
     );
-    let settings = notes.as_ref().map(|notes| NodeConfig::parse(&notes.settings, false));
-    let mut settings = settings
-        .transpose()
-        .map_err(|mistake| anyhow!("the settings in {dir}/{NOTES_FILE}, {mistake}"))?;
+    let mut settings = source.settings.take();
     // The old cluster's files there have the names that the new one's would.
     if let Some(archive) = settings.as_mut().and_then(|it| it.upkeep.archive.take()) {
         say(format_args!("upkeep.archive was {}: give the new nodes another", archive.display()));
@@ -93,7 +57,7 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
         data: &data,
         head,
         verifies: !args.no_verify,
-        retirements: notes.map(|notes| notes.retirements),
+        retirements: source.notes.take().map(|notes| notes.retirements),
         settings,
     }))?;
     print(format_args!(
