@@ -126,8 +126,10 @@ fn a_folder_that_is_copied_again_does_not_end_its_node() {
 
     copy_over(&settings, &new.node_dir(1));
     succeeds(&mut new.command(&["restart", "1", "--timeout", "60s"]));
-    // This replaces some of its data, so it could not start again.
-    copy_over(&whole, &new.node_dir(1));
+    // A copy of its data brings this back, so it could not start again. The rest would replace its
+    // log's last file, and it would restart unasked within a second.
+    let list = "data/packing-list";
+    copy_over(&whole.join(list), &new.node_dir(1).join(list));
     let error = fails(&mut new.command(&["restart", "1"]));
     assert!(error.contains("could not take over") && error.contains("copied over"), "{error}");
 }
