@@ -7,7 +7,7 @@ and its cursor moved before the client had anything. Each had a patch of its own
 |---|---|---|
 | Look | Catches up, and asks for the filter | Gives its terms and its place |
 | Take | Has searched its own chain | Moves the place, unless another poll was first |
-| Hold | Each second, until the reply is written | Ends the filter after 5 s of silence |
-| Settle | Says whether it was written | Moves the place back if not |
+| Hold | Each second, until the reply has [its fate](acknowledged-replies.md) | Ends the filter after 5 s of silence |
+| Settle | Says whether it arrived, or nothing if it cannot tell | Moves the place back if not |
 
 Nothing is locked during the search, so a node that dies before it takes anything costs the filter nothing. Every order may be given twice, so it is simply repeated until it is answered, which also bridges the keeper's restart.

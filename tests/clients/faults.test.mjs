@@ -5,6 +5,7 @@ import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { rmSync, writeFileSync } from "node:fs";
 import http from "node:http";
+import net from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -312,7 +313,7 @@ test("known bug: web3.js gives up on a payment that takes over 50 blocks", async
   assert.equal(told, "TransactionBlockTimeoutError");
 });
 
-test("known bug: through HAProxy, a poll whose client has gone takes the changes", async (context) => {
+test("through HAProxy, a poll whose client has gone takes nothing", async (context) => {
   const [{ sign }, { leader }] = [await newPayer(), await cluster.whole()];
   const [signed, id] = [await sign(0), await rpc(leader.rpc, "eth_newPendingTransactionFilter")];
   await rpc(leader.rpc, SYNC, signed);
@@ -333,6 +334,50 @@ test("known bug: through HAProxy, a poll whose client has gone takes the changes
   client.end(JSON.stringify({ jsonrpc: "2.0", id: 1, method: "eth_getFilterChanges", params: [id] }));
   await until("the poll's end", () => isOver);
   const changes = await rpc(leader.rpc, "eth_getFilterChanges", id);
-  // Expected to fail, and so itself fails once the bug is gone.
-  assert.throws(() => assert.ok(changes.includes(keccak256(signed)), "known bug W9"), /known bug W9/);
+  assert.ok(changes.includes(keccak256(signed)));
+});
+
+for (const [how, send] of Object.entries({
+  HTTP: (url, body) =>
+    http
+      .request(url, { method: "POST" })
+      .on("error", () => {})
+      .end(body),
+  WebSocket: async (url, body) => {
+    const socket = new WebSocket(url.replace("http", "ws"));
+    await once(socket, "open");
+    socket.send(body);
+    return { destroy: () => socket.terminate() };
+  },
+})) {
+  test(`through HAProxy, a batch whose ${how} client has gone makes its payment, and its poll takes nothing`, async () => {
+    const [{ sign, paid }, { leader, followers }] = [await newPayer(), await cluster.whole()];
+    const signed = [await sign(0), await sign(1), await sign(2)];
+    const id = await rpc(leader.rpc, "eth_newPendingTransactionFilter");
+    await rpc(leader.rpc, SYNC, signed[0]);
+    const [url, before] = [await cluster.balance([followers[0]]), await callsAt(followers[0])];
+    // It waits for nonce 1.
+    const calls = [
+      { jsonrpc: "2.0", id: 1, method: "eth_getFilterChanges", params: [id] },
+      { jsonrpc: "2.0", id: 2, method: SYNC, params: [signed[2]] },
+    ];
+    const client = await send(url, JSON.stringify(calls));
+    await until("the batch", async () => (await callsAt(followers[0])) >= before + calls.length);
+    client.destroy();
+    await sleep(1_000);
+    await rpc(leader.rpc, SYNC, signed[1]);
+    await until("its payment", async () => (await paid()) === 3);
+    assert.deepEqual(await rpc(leader.rpc, "eth_getFilterChanges", id), signed.map((raw) => keccak256(raw)));
+  });
+}
+
+test("through HAProxy, a client that only sends no more gets its receipt", async () => {
+  const [{ sign }, { hostname, port }] = [await newPayer(), new URL(cluster.url)];
+  await balanced();
+  const signed = await sign(0);
+  const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: SYNC, params: [signed] });
+  const socket = net.connect(port, hostname);
+  socket.end(`POST / HTTP/1.1\r\nhost: n\r\ncontent-length: ${body.length}\r\n\r\n${body}`);
+  const reply = (await socket.toArray()).join("");
+  assert.equal(JSON.parse(reply.split("\r\n\r\n")[1]).result.transactionHash, keccak256(signed));
 });

@@ -9,6 +9,7 @@ use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
 use metrics::{Counter, counter};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use crate::budget::{Budget, Pinned};
 use crate::error::{Error, Result};
@@ -38,6 +39,8 @@ pub(crate) struct Api {
     pub calls: Counter,
     /// Cancelled when connections must finish what they have and close.
     pub closing: CancellationToken,
+    /// What a stop waits for: connections, and the polls that have yet to be settled.
+    pub tasks: TaskTracker,
 }
 
 impl Api {
@@ -62,6 +65,7 @@ impl Api {
             fills: rand::random::<u64>().into(),
             calls: counter!("forewarn_rpc_calls_total"),
             closing: CancellationToken::new(),
+            tasks: TaskTracker::new(),
             backend,
         }))
     }

@@ -15,7 +15,7 @@
 //! is not in memory goes to a bounded, low-priority pool, and is refused at once when that is full.
 //! A connection with much to parse or send leaves those threads meanwhile (`seat`).
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod api;
 mod args;

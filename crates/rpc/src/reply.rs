@@ -76,11 +76,20 @@ impl<T> AsRef<[u8]> for Last<T> {
     }
 }
 
+/// What has become of a reply. One that is dropped before it is wholly written tells nothing, and is lost.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// The other end of its connection has it all.
+    Received,
+    Lost,
+    Unknown,
+}
+
 #[derive(Default)]
 pub(crate) struct Reply {
     parts: SmallVec<[Bytes; 1]>,
-    /// To be told once its last byte has been written.
-    pub awaiting: Vec<oneshot::Sender<()>>,
+    /// To be told what becomes of it.
+    pub awaiting: Vec<oneshot::Sender<Fate>>,
     /// The request has done nothing, and another node may answer it better.
     pub is_for_another: bool,
 }

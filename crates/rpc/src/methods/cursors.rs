@@ -1,7 +1,7 @@
 //! The filters that this node keeps: what each follows, and how far it has been delivered.
 //!
 //! The node that is polled does the search, and gives [`Order`]s to the node that keeps the cursor.
-//! It takes the changes before it writes them to its client, and then says whether it could. No other
+//! It takes the changes before it writes them to its client, and then says whether they arrived. No other
 //! poll runs between the two. If it falls silent nobody knows, so the filter ends. Any order may be
 //! given twice.
 

@@ -27,6 +27,7 @@ use crate::json::Json;
 use crate::limits::POLL_BYTES_MAX;
 use crate::objects::transaction_bytes;
 use crate::protocol::Params;
+use crate::reply::Fate;
 use crate::request::Request;
 use crate::room::Room;
 
@@ -170,22 +171,25 @@ async fn deliver(
     let changes = request.admit(changes)?;
     let poll = Poll { ticket: rand::random(), from, attempt: request.attempt };
     // Begun first, since an order whose answer is lost may have been carried out.
-    let (sent, fate) = oneshot::channel();
-    tokio::spawn(settle(api.clone(), id, poll, fate));
+    let (teller, fate) = oneshot::channel();
+    api.tasks.spawn(settle(api.clone(), id, poll, fate));
     let Outcome::Done = give(api, id, Order::Take { poll, next }).await? else { return Ok(None) };
-    request.tell_when_sent(sent);
+    request.tell_fate(teller);
     Ok(Some(changes))
 }
 
 /// Tells the keeper what becomes of a poll's changes. A batch or a slow client may take long.
-async fn settle(api: Arc<Api>, id: U128, poll: Poll, mut fate: oneshot::Receiver<()>) {
-    let is_sent = loop {
+async fn settle(api: Arc<Api>, id: U128, poll: Poll, mut fate: oneshot::Receiver<Fate>) {
+    let fate = loop {
         match timeout(SILENCE_MAX / 5, &mut fate).await {
-            Ok(fate) => break fate.is_ok(),
+            Ok(fate) => break fate.unwrap_or(Fate::Lost),
             Err(_) => _ = give(&api, id, Order::Hold(poll)).await,
         }
     };
-    let _ = give(&api, id, Order::Settle { poll, is_sent }).await;
+    // Silence ends the filter, unless a balancer's second try has taken this poll's place.
+    if fate != Fate::Unknown {
+        let _ = give(&api, id, Order::Settle { poll, is_sent: fate == Fate::Received }).await;
+    }
 }
 
 /// The first blocks of `range`, or their transactions, less those `given` of the first,

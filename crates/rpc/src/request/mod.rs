@@ -29,7 +29,7 @@ use crate::limits::{
 };
 use crate::methods::{self, Subscriber};
 use crate::protocol::{Body, Call};
-use crate::reply::{Reply, ReplyWriter};
+use crate::reply::{Fate, Reply, ReplyWriter};
 use crate::seat::{Aside, Seat};
 
 const RECOVERING: &str = "the node is recovering and serves nothing yet; try another";
@@ -71,7 +71,7 @@ struct Held {
     /// The size of its reads' results.
     results: usize,
     aside: Option<Aside>,
-    awaiting: Vec<oneshot::Sender<()>>,
+    awaiting: Vec<oneshot::Sender<Fate>>,
 }
 
 impl<'a> Request<'a> {
@@ -137,9 +137,9 @@ impl<'a> Request<'a> {
         reply
     }
 
-    /// `sent` is told once the whole reply has been written, and dropped if it never is.
-    pub fn tell_when_sent(&self, sent: oneshot::Sender<()>) {
-        self.held.lock().awaiting.push(sent);
+    /// `fate` is told what becomes of the reply.
+    pub fn tell_fate(&self, fate: oneshot::Sender<Fate>) {
+        self.held.lock().awaiting.push(fate);
     }
 
     async fn take_on(&self, body: &Body<'_>) -> Result<()> {

@@ -17,7 +17,7 @@ use super::http::{Broken, Head, Manner, OVERRUN_MAX, Target, in_time};
 use super::intake::{Intake, too_large};
 use super::outbox::Outbox;
 use super::response::Response;
-use super::socket::{Input, Output};
+use super::socket::{Input, Output, Wire};
 use super::turns::Turns;
 use crate::budget::Hold;
 use crate::error::Error;
@@ -52,11 +52,11 @@ impl Server {
         if has_waited {
             input.arrivals.backdate(came);
         }
-        self.talk(input, Output::new(&mut output), seat).await;
+        self.talk(input, &mut output, seat).await;
     }
 
-    pub(super) async fn talk(&self, mut input: Input<'_>, output: Output<'_>, seat: &Seat) {
-        let mut outbox = Outbox::new(output);
+    pub(super) async fn talk(&self, mut input: Input<'_>, output: &mut dyn Wire, seat: &Seat) {
+        let mut outbox = Outbox::new(Output::new(output, &input));
         let mut turns = Turns::new(self, &mut outbox);
         let ending = self.requests(&mut input, &mut turns, seat).await.unwrap_or_else(|broken| {
             if let Broken::Refused(status, error) = broken {
@@ -64,18 +64,15 @@ impl Server {
             }
             Ending::Last
         });
-        let has_closed = async {
-            let is_last = !matches!(ending, Ending::Upgrade);
-            is_last && input.unread().is_empty() && input.more().await.is_err()
-        };
-        turns.finish(has_closed).await;
+        turns.finish().await;
         let is_over = turns.is_over;
         drop(turns);
         match ending {
-            Ending::Quiet if !is_over && !outbox.is_abandoned => {}
+            Ending::Quiet if !is_over => {}
             Ending::Last | Ending::Quiet => _ = Box::pin(close(&mut input, &mut outbox)).await,
             Ending::Upgrade => Box::pin(self.websocket(&mut input, &mut outbox, seat)).await,
         }
+        outbox.settle().await;
     }
 
     async fn requests<'a>(
@@ -193,7 +190,7 @@ impl Server {
         if let Ok(Ok(())) = timeout(LINGER, input.more()).await {
             let error = Error::limit(format_args!("too many connections: limit {limit}"));
             let refusal = Response::refusal(StatusCode::SERVICE_UNAVAILABLE, error);
-            let mut outbox = Outbox::new(Output::new(&mut output));
+            let mut outbox = Outbox::new(Output::new(&mut output, &input));
             refusal.with("connection", "close").send(&mut outbox, None);
             let _ = close(&mut input, &mut outbox).await;
         }

@@ -197,6 +197,11 @@ pub(super) fn send_control(outbox: &mut Outbox, kind: Control, payload: Bytes) {
 /// One message, in frames that no client finds too large.
 pub(super) fn send_reply(outbox: &mut Outbox, mut reply: Reply) {
     let awaiting = std::mem::take(&mut reply.awaiting);
+    // No WebSocket reads on once it has closed its connection. If this were written, the closing frame
+    // would follow, and a reset would leave its fate unknown.
+    if !awaiting.is_empty() && outbox.peer_has_closed() {
+        return;
+    }
     let (mut left, mut kind) = (reply.len(), Data::Text);
     for mut part in reply.into_parts() {
         while !part.is_empty() {
@@ -206,7 +211,7 @@ pub(super) fn send_reply(outbox: &mut Outbox, mut reply: Reply) {
             kind = Data::Continue;
         }
     }
-    outbox.tell_when_written(awaiting);
+    outbox.tell_fate(awaiting);
 }
 
 pub(super) fn send_messages(outbox: &mut Outbox, messages: Vec<Json>, hold: Hold) {

@@ -1,6 +1,7 @@
 //! The HTTP server over bytes in memory, for the fuzzer.
 
 use std::io::Cursor;
+use std::os::fd::BorrowedFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -10,7 +11,7 @@ use tokio::io::{self, AsyncRead, ReadBuf};
 use super::Server;
 use super::http::Head;
 use super::intake::Intake;
-use super::socket::{Input, Output};
+use super::socket::{Input, Wire};
 use crate::methods::Filters;
 use crate::seat::Seat;
 use crate::{Backend, Limits};
@@ -28,6 +29,12 @@ impl AsyncRead for Pieces<'_> {
         out.put_slice(piece);
         self.0 = rest;
         Poll::Ready(Ok(()))
+    }
+}
+
+impl Wire for Cursor<Vec<u8>> {
+    fn socket(&self) -> Option<BorrowedFd<'_>> {
+        None
     }
 }
 
@@ -62,7 +69,7 @@ impl Fuzzed {
         let connection = Box::pin(async move {
             let (mut pieces, mut output) = (Pieces(&bytes, piece), Cursor::new(Vec::new()));
             let input = Input::new(&mut pieces, &server);
-            server.talk(input, Output::new(&mut output), &own_seat).await;
+            server.talk(input, &mut output, &own_seat).await;
             let _ = done.send(output.into_inner());
         });
         seat.run(connection, self.0.bulk.handle().clone()).await;

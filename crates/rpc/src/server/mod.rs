@@ -2,6 +2,7 @@
 
 mod arrival;
 mod conversation;
+mod delivery;
 mod files;
 mod flight;
 mod frames;
@@ -28,7 +29,6 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use tokio_util::task::TaskTracker;
 
 use self::arrival::{Arrivals, Vigil};
 use self::files::Share;
@@ -55,7 +55,6 @@ const BULK_THREADS: usize = 2;
 struct Server {
     api: Arc<Api>,
     bulk: Background,
-    tasks: TaskTracker,
     vigil: Vigil,
     progress: Progress,
     /// Set when a stop begins.
@@ -67,7 +66,6 @@ impl Server {
         Ok(Arc::new(Self {
             api: Api::start(backend, limits, filters)?,
             bulk: Background::start("bulk", BULK_THREADS)?,
-            tasks: TaskTracker::new(),
             vigil: Vigil::new(),
             progress: Progress::default(),
             stopping: AtomicBool::new(false),
@@ -116,7 +114,7 @@ pub async fn serve(
                     open.decrement(1);
                     drop(slot);
                 });
-                server.tasks.spawn(seat.run(connection, server.bulk.handle().clone()));
+                server.api.tasks.spawn(seat.run(connection, server.bulk.handle().clone()));
             } else if let Ok(slot) = refusals.clone().try_acquire_owned() {
                 tokio::spawn(async move {
                     own.turn_away(stream, share.connections).await;
@@ -135,11 +133,11 @@ pub async fn serve(
 
     drop(listener);
     server.stopping.store(true, Relaxed);
-    server.tasks.close();
-    let _ = timeout(CLOSE_NOTICE, server.tasks.wait()).await;
+    server.api.tasks.close();
+    let _ = timeout(CLOSE_NOTICE, server.api.tasks.wait()).await;
     server.api.closing.cancel();
-    if timeout(DRAIN_TIMEOUT, server.tasks.wait()).await.is_err() {
-        tracing::warn!(connections = server.tasks.len(), "stopping with API calls unanswered");
+    if timeout(DRAIN_TIMEOUT, server.api.tasks.wait()).await.is_err() {
+        tracing::warn!(connections = server.api.tasks.len(), "stopping with API calls unanswered");
     }
     if let Some(filters) = server.api.filters.hand_over() {
         let _ =

@@ -2,17 +2,18 @@
 //! large one leaves a slice at a time, with other connections' turns between.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
 
+use super::delivery::{Deliveries, Peer};
 use super::socket::Output;
+use crate::reply::Fate;
 
 /// What is written before other connections get a turn: a tenth of a millisecond or so.
 pub(super) const TURN_BYTES: usize = 128 << 10;
@@ -20,8 +21,6 @@ pub(super) const TURN_BYTES: usize = 128 << 10;
 const COPIED_BYTES_MAX: usize = 16 << 10;
 /// Room for this many parts is kept while the connection is idle.
 const IDLE_PARTS_MAX: usize = 8;
-/// Longer than a round trip to any client.
-const RESET_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) struct Outbox<'a> {
     output: Output<'a>,
@@ -29,18 +28,15 @@ pub(super) struct Outbox<'a> {
     parts: VecDeque<Bytes>,
     bytes: usize,
     written: u64,
-    /// Each is told once so many bytes have been written.
-    awaiting: VecDeque<(u64, oneshot::Sender<()>)>,
-    /// The client has closed its side. If it has gone, a write succeeds all the same.
-    pub is_abandoned: bool,
+    deliveries: Deliveries,
     /// From then on everything is dropped, so that the calls which were read still run to their end.
     failure: Option<io::ErrorKind>,
 }
 
 impl<'a> Outbox<'a> {
     pub fn new(output: Output<'a>) -> Self {
-        let (parts, awaiting) = Default::default();
-        Self { output, parts, bytes: 0, written: 0, awaiting, is_abandoned: false, failure: None }
+        let (parts, deliveries) = Default::default();
+        Self { output, parts, bytes: 0, written: 0, deliveries, failure: None }
     }
 
     pub fn bytes(&self) -> usize {
@@ -65,17 +61,30 @@ impl<'a> Outbox<'a> {
         }
     }
 
-    /// Tells `awaiting` once all that has been pushed is written. They are dropped if it never is.
-    pub fn tell_when_written(&mut self, awaiting: Vec<oneshot::Sender<()>>) {
+    pub fn peer_has_closed(&self) -> bool {
+        self.output.peer().is_some_and(Peer::has_closed)
+    }
+
+    /// Tells `awaiting` what becomes of all that has been pushed.
+    pub fn tell_fate(&mut self, awaiting: Vec<oneshot::Sender<Fate>>) {
         if self.failure.is_none() && !awaiting.is_empty() {
-            let end = self.written + self.bytes as u64;
-            self.awaiting.extend(awaiting.into_iter().map(|sent| (end, sent)));
-            self.advance(0);
+            self.deliveries.add(self.written + self.bytes as u64, self.peer_has_closed(), awaiting);
         }
+    }
+
+    /// Waits until all that has been written has its fate.
+    pub async fn settle(&mut self) {
+        poll_fn(|context| self.deliveries.poll(context, self.output.peer(), self.written)).await;
     }
 
     /// Writes for one turn. Ready once nothing is left.
     pub fn poll_send(&mut self, context: &mut Context) -> Poll<()> {
+        let sent = self.poll_turn(context);
+        let _ = self.deliveries.poll(context, self.output.peer(), self.written);
+        sent
+    }
+
+    fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
         let end = self.bytes.saturating_sub(TURN_BYTES);
         while self.bytes > end {
             match std::task::ready!(self.poll_write(context)) {
@@ -110,11 +119,6 @@ impl<'a> Outbox<'a> {
     fn advance(&mut self, mut bytes: usize) {
         self.bytes -= bytes;
         self.written += bytes as u64;
-        while !self.is_abandoned
-            && let Some((_, sent)) = self.awaiting.pop_front_if(|(end, _)| *end <= self.written)
-        {
-            let _ = sent.send(());
-        }
         while let Some(part) = self.parts.pop_front_if(|part| part.len() <= bytes) {
             bytes -= part.len();
         }
@@ -123,20 +127,15 @@ impl<'a> Outbox<'a> {
 
     fn fail(&mut self, cause: io::ErrorKind) {
         (self.parts, self.bytes, self.failure) = (VecDeque::new(), 0, Some(cause));
-        self.awaiting.clear();
+        self.deliveries.cut(self.written);
     }
 
     /// Writes what is left, and ends the output.
     pub async fn close(&mut self) -> io::Result<()> {
-        std::future::poll_fn(|context| self.poll_send(context)).await;
+        poll_fn(|context| self.poll_send(context)).await;
         self.failure.map_or(Ok(()), |cause| Err(io::Error::from(cause)))?;
-        // A client that has gone answers with a reset, which even an empty write reports.
-        let end = Instant::now() + RESET_WAIT;
-        while !self.awaiting.is_empty() && Instant::now() < end {
-            sleep(RESET_WAIT / 10).await;
-            let _ = self.output.write(&[]).await?;
-        }
-        self.awaiting.drain(..).for_each(|(_, sent)| _ = sent.send(()));
+        // First, since a socket that has been shut down looks like one that has been reset.
+        self.settle().await;
         self.output.shutdown().await
     }
 }

@@ -62,7 +62,7 @@ impl Response {
         if let Some((_, mut body)) = content.filter(|_| body_wanted) {
             let awaiting = std::mem::take(&mut body.awaiting);
             body.into_parts().for_each(|part| outbox.push(part));
-            outbox.tell_when_written(awaiting);
+            outbox.tell_fate(awaiting);
         }
     }
 }

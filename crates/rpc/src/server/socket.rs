@@ -4,15 +4,18 @@
 use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::tcp::WriteHalf;
 use tokio::time::{Sleep, sleep};
 
 use super::Server;
 use super::arrival::Arrivals;
+use super::delivery::{Abort, Peer};
 use crate::budget::{Claim, Hold};
 use crate::limits::STALL_TIMEOUT;
 
@@ -28,12 +31,13 @@ pub(super) struct Input<'a> {
     consumed: usize,
     hold: Hold,
     pub arrivals: Arrivals,
+    abort: Abort,
 }
 
 impl<'a> Input<'a> {
     pub fn new(stream: &'a mut (dyn AsyncRead + Send + Unpin), server: &Server) -> Self {
         let (hold, arrivals) = (server.api.budget.hold(), Arrivals::new(&server.vigil));
-        Self { stream, buffer: Vec::new(), consumed: 0, hold, arrivals }
+        Self { stream, buffer: Vec::new(), consumed: 0, hold, arrivals, abort: Abort::default() }
     }
 
     /// The earliest that the bytes which have just been read can have come.
@@ -59,7 +63,8 @@ impl<'a> Input<'a> {
         ready!(self.arrivals.poll(context, |context| {
             let read = Pin::new(&mut self.stream).poll_read(context, &mut arrived);
             read.map_ok(|()| arrived.remaining() > 0)
-        }))?;
+        }))
+        .inspect_err(|error| self.abort.note(error))?;
         (self.buffer, self.consumed) = ([self.unread(), arrived.filled()].concat(), 0);
         let more = self.buffer.len().saturating_sub(UNCOUNTED_BYTES + self.hold.bytes());
         if more > 0 && !self.hold.grow(more, Claim::Input) {
@@ -101,15 +106,31 @@ impl AsyncRead for Input<'_> {
     }
 }
 
+pub(super) trait Wire: AsyncWrite + Send + Sync + Unpin {
+    /// `None` if what is written has thereby arrived.
+    fn socket(&self) -> Option<BorrowedFd<'_>>;
+}
+
+impl Wire for WriteHalf<'_> {
+    fn socket(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.as_ref().as_fd())
+    }
+}
+
 pub(super) struct Output<'a> {
-    stream: &'a mut (dyn AsyncWrite + Send + Unpin),
+    stream: &'a mut dyn Wire,
+    abort: Abort,
     /// Runs while a write is blocked.
     stall: Option<Pin<Box<Sleep>>>,
 }
 
 impl<'a> Output<'a> {
-    pub fn new(stream: &'a mut (dyn AsyncWrite + Send + Unpin)) -> Self {
-        Self { stream, stall: None }
+    pub fn new(stream: &'a mut dyn Wire, input: &Input) -> Self {
+        Self { stream, abort: input.abort.clone(), stall: None }
+    }
+
+    pub fn peer(&self) -> Option<Peer<'_>> {
+        self.stream.socket().map(|socket| Peer { socket, abort: &self.abort })
     }
 
     fn watch(
@@ -117,9 +138,9 @@ impl<'a> Output<'a> {
         context: &mut Context,
         written: Poll<io::Result<usize>>,
     ) -> Poll<io::Result<usize>> {
-        if written.is_ready() {
+        if let Poll::Ready(written) = written {
             self.stall = None;
-            return written;
+            return Poll::Ready(written.inspect_err(|error| self.abort.note(error)));
         }
         let stall = self.stall.get_or_insert_with(|| Box::pin(sleep(STALL_TIMEOUT)));
         stall.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))

@@ -117,10 +117,8 @@ impl<'a, 'o> Turns<'a, 'o> {
     }
 
     /// Answers all that has been read, whether or not the client is still there.
-    pub async fn finish(&mut self, has_closed: impl Future<Output = bool>) {
-        let mut has_closed = pin!(has_closed.fuse());
+    pub async fn finish(&mut self) {
         poll_fn(|context| {
-            self.outbox.is_abandoned |= has_closed.poll_unpin(context) == Poll::Ready(true);
             let _ = self.poll(context);
             if self.is_idle() { Poll::Ready(()) } else { Poll::Pending }
         })

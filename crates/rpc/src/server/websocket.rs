@@ -118,11 +118,8 @@ impl Server {
                     Ok(Incoming::Ping(data)) => frames::send_control(outbox, Control::Pong, data),
                     Ok(Incoming::Close(code, reason)) => {
                         (ending, has_read_all) = (Some(Ok((code, reason))), true);
-                        outbox.is_abandoned = true;
                     }
-                    Err(error) => {
-                        (ending, has_read_all, outbox.is_abandoned) = (Some(Err(error)), true, true)
-                    }
+                    Err(error) => (ending, has_read_all) = (Some(Err(error)), true),
                 }
             }
             if is_open && ending.is_none() {

@@ -8,7 +8,7 @@ use futures::SinkExt;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Barrier;
 use tokio_tungstenite::tungstenite::Message;
 
@@ -136,6 +136,83 @@ async fn a_poll_whose_client_has_closed_its_websocket_and_gone_takes_nothing() {
     assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), [1]);
 }
 
+#[tokio::test]
+async fn a_poll_that_is_read_on_a_closing_websocket_is_not_given_again() {
+    let cluster = Cluster::start(2).await;
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    let mut client = Client::connect(&cluster.nodes[1]).await;
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    let gate = Arc::new(Barrier::new(2));
+    cluster.script().barrier = Some(gate.clone());
+    let raw = hex(Wallet::new(1).pay(Wallet::new(0).address, 1));
+    for call in [call(1, "eth_sendRawTransaction", json!([raw])), call(2, CHANGES, id.clone())] {
+        client.0.feed(Message::text(call.to_string())).await.unwrap();
+    }
+    client.0.send(Message::Close(None)).await.unwrap();
+    assert_eq!(values(&client.next().await["result"]), [1]);
+    drop(client);
+    // The payment's reply draws a reset.
+    gate.wait().await;
+    assert_eq!(poll(&cluster.nodes[0], &id).await, Ok(json!([])));
+}
+
+fn post(body: &Value) -> String {
+    let body = body.to_string();
+    format!("POST / HTTP/1.1\r\nhost: n\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+}
+
+#[tokio::test]
+async fn a_poll_takes_nothing_if_its_client_has_gone_after_sending_more() {
+    let cluster = Cluster::start(2).await;
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    let before = cluster.script().messages;
+    // The node reads no further than the last request, and so does not come to the end of its input.
+    let request = post(&call(1, CHANGES, id.clone())).replace("host", "connection: close\r\nhost");
+    let mut stream = std::net::TcpStream::connect(cluster.nodes[1].address).unwrap();
+    std::io::Write::write_all(&mut stream, (request + "\r\n").as_bytes()).unwrap();
+    drop(stream);
+    // Two questions to the filter's node, and their answers.
+    eventually(async || cluster.script().messages >= before + 4).await;
+    assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), [1]);
+}
+
+#[tokio::test]
+async fn a_poll_that_is_read_is_not_given_again_though_a_reset_comes_in_place_of_its_acknowledgement()
+ {
+    let cluster = Cluster::start(1).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let id = json!([node.ask("eth_newFilter", json!([{}])).await]);
+    for value in 0..5 {
+        cluster.commit([wallet.register(0, value)]);
+        let mut stream = TcpStream::connect(node.address).await.unwrap();
+        stream.set_quickack(false).unwrap();
+        stream.set_zero_linger().unwrap();
+        stream.write_all(post(&call(1, CHANGES, id.clone())).as_bytes()).await.unwrap();
+        let mut reply = Vec::new();
+        while !reply.ends_with(b"}]}") {
+            assert_ne!(stream.read_buf(&mut reply).await.unwrap(), 0);
+        }
+        drop(stream);
+        assert_eq!(poll(node, &id).await, Ok(json!([])));
+    }
+}
+
+#[tokio::test]
+async fn a_filter_ends_if_its_changes_are_written_and_never_acknowledged() {
+    let cluster = Cluster::start(2).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let id = json!([node.ask("eth_newFilter", json!([{}])).await]);
+    cluster.commit((0..15).map(|value| wallet.register(0, value)));
+    // The reply fits in the node's buffer and not in this one, so it is as if the link were cut.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(1).unwrap();
+    let mut stream = socket.connect(cluster.nodes[1].address).await.unwrap();
+    stream.write_all(post(&call(1, CHANGES, id.clone())).as_bytes()).await.unwrap();
+    stream.readable().await.unwrap();
+    assert_error(&poll(node, &id).await.unwrap_err(), -32000, "filter not found");
+}
+
 /// Polls through node 1, in a batch whose payment then waits at the returned gate.
 async fn poll_in_a_waiting_batch(cluster: &Cluster, id: &Value) -> (TcpStream, Arc<Barrier>) {
     let gate = Arc::new(Barrier::new(2));
@@ -143,11 +220,9 @@ async fn poll_in_a_waiting_batch(cluster: &Cluster, id: &Value) -> (TcpStream, A
     let raw = hex(Wallet::new(1).pay(Wallet::new(0).address, 1));
     let body =
         json!([call(1, CHANGES, id.clone()), call(2, "eth_sendRawTransaction", json!([raw]))]);
-    let (body, mut stream) =
-        (body.to_string(), TcpStream::connect(cluster.nodes[1].address).await.unwrap());
-    let head = format!("POST / HTTP/1.1\r\nhost: n\r\ncontent-length: {}\r\n\r\n", body.len());
+    let mut stream = TcpStream::connect(cluster.nodes[1].address).await.unwrap();
     let before = cluster.script().messages;
-    stream.write_all((head + &body).as_bytes()).await.unwrap();
+    stream.write_all(post(&body).as_bytes()).await.unwrap();
     // Two questions to the filter's node, and their answers.
     eventually(async || cluster.script().messages >= before + 4).await;
     (stream, gate)
