@@ -33,7 +33,7 @@ pub use restore::restore;
 
 use crate::donor::Donor;
 use crate::pool::Pool;
-use crate::protocol::{Listing, Offer, Part};
+use crate::protocol::{CHUNK_BYTES, Listing, Offer, Part};
 use crate::{folder, log};
 
 /// A block's place in the log, and its hash.
@@ -58,6 +58,7 @@ pub struct Update {
 struct Damage {
     /// The first index of each.
     segments: Vec<u64>,
+    /// They stay until [`Update::keep`] has checked copies: their reads may only have failed for a while.
     parts: Vec<PathBuf>,
 }
 
@@ -124,6 +125,10 @@ pub fn back_up(
     }
     let (mut writer, reader) = Log::salvage(&folders.log, disk.clone())?;
     writer.set_segment_bytes(Upkeep::default().segment.as_u64());
+    // A damaged segment has been set aside whole, and `restore` reads nothing there.
+    while reader.end().index < held.end().index {
+        writer.append(&held.entries(reader.end().index + 1, CHUNK_BYTES)?)?;
+    }
     Ok(Update { disk, data: data.into(), donor, offer, genesis, writer, reader, damage, builds })
 }
 
@@ -156,11 +161,12 @@ impl Update {
         let (candidate, pool) = (NodeFolder::new(self.candidate()), self.pool());
         let Self { disk, data, donor, offer, writer, reader, damage, .. } = self;
         folder::remove_all(candidate.dir())?;
-        damage.parts.iter().try_for_each(|part| folder::remove(part))?;
         let wanted: BTreeSet<Part> =
             offer.genesis.parts.iter().chain(&offer.store.parts).cloned().collect();
         let folders = Folders::new(data);
-        Pool::open(disk, pool, &folders, &wanted)?.fill(donor, &wanted, Vec::new)?;
+        let pool = Pool::open(disk, pool, &folders, &wanted)?;
+        pool.distrust(&damage.parts)?;
+        pool.fill(donor, &wanted, Vec::new)?;
         for &segment in &damage.segments {
             reader.repair(segment, |first| donor.entries(first, true).map_err(io::Error::other))?;
         }
@@ -232,7 +238,7 @@ impl Damage {
         }
         let dirs = [&folders.genesis, &folders.store, &folders.log.with_file_name("incoming")];
         for path in dirs.into_iter().flat_map(|dir| files(dir).unwrap_or_default()) {
-            let is_part = path.extension().is_some_and(|extension| extension != "partial");
+            let is_part = path.extension().is_some_and(|it| it != "partial" && it != "tmp");
             if is_part && let Err(error) = forewarn_store::check_part(disk, &path, drop) {
                 tracing::warn!("{error}; it is copied again");
                 found.parts.push(path);

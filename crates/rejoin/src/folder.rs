@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -30,17 +31,29 @@ pub fn lacking(dir: &Path, parts: &[Part]) -> Vec<Part> {
     parts.iter().filter(|part| !holds(dir, part)).cloned().collect()
 }
 
-/// Durably gives `dir` those of `parts` that it lacks, as hard links to the files in `from`.
+/// Durably gives `dir` hard links to the `parts` in `from`. Another file of that name may be unsound,
+/// or the last copy, so it is replaced in one step.
 pub fn link(disk: &Disk, from: &Path, dir: &Path, parts: &[Part]) -> Result<()> {
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
-    for Part { name, .. } in lacking(dir, parts) {
-        let path = dir.join(&name);
-        remove(&path)?;
-        fs::hard_link(from.join(&name), &path)
-            .with_context(|| format!("cannot link {}", path.display()))?;
+    let draft = dir.join("link.tmp");
+    for Part { name, .. } in parts {
+        let (source, path) = (from.join(name), dir.join(name));
+        if !is_same_file(&source, &path) {
+            remove(&draft)?;
+            fs::hard_link(source, &draft)
+                .and_then(|()| fs::rename(&draft, &path))
+                .with_context(|| format!("cannot link {}", path.display()))?;
+        }
     }
+    // A rename onto the same file leaves it, and not every volume can tell that beforehand.
+    remove(&draft)?;
     disk.sync_dir(dir)?;
     Ok(disk.sync_dir(dir.join(".."))?)
+}
+
+pub fn is_same_file(one: &Path, other: &Path) -> bool {
+    let id = |path: &Path| path.metadata().map(|file| (file.dev(), file.ino())).ok();
+    id(one).is_some_and(|one| Some(one) == id(other))
 }
 
 /// Makes `dir` the listed store. The manifest goes last, so it never names a part that is absent.

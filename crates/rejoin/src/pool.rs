@@ -55,10 +55,22 @@ impl<'a> Pool<'a> {
             }
         }
         for own in [&own.genesis, &own.store] {
-            let held: Vec<Part> = wanted.iter().filter(|part| holds(own, part)).cloned().collect();
+            let is_taken = |part: &&Part| holds(own, part) && !holds(&dir, part);
+            let held: Vec<Part> = wanted.iter().filter(is_taken).cloned().collect();
             folder::link(disk, own, &dir, &held)?;
         }
         Ok(Self { disk, dir })
+    }
+
+    /// Gives up its links to these files, so that they are fetched again. The files stay.
+    pub fn distrust(&self, files: &[PathBuf]) -> Result<()> {
+        for file in files {
+            let link = self.dir.join(file.file_name().unwrap_or_default());
+            if folder::is_same_file(file, &link) {
+                folder::remove(&link)?;
+            }
+        }
+        Ok(())
     }
 
     /// Fetches what it lacks of `wanted`, all of which `donor` offers. In a long copy, other donors

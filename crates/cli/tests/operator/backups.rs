@@ -6,6 +6,7 @@ use std::process::Stdio;
 use alloy_primitives::{Address, keccak256};
 
 use crate::harness::{Devnet, Signal, Wallet, eventually, fails, forewarn, succeeds};
+use crate::read_faults::ReadFaults;
 use crate::*;
 
 #[test]
@@ -244,6 +245,53 @@ fn as_earlier_versions_left_it(dir: &Path) -> Value {
     fs::write(&path, notes.to_string()).unwrap();
     fs::remove_file(dir.join("data/log/committed")).unwrap();
     notes
+}
+
+#[test]
+fn a_run_whose_reads_fail_removes_nothing() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    pay(&devnet, &mut wallet, 3);
+    let end = last_number(&succeeds(&mut backup(&devnet, &[])));
+    pay(&devnet, &mut wallet, 3);
+    let mut faults = ReadFaults::new(&mut devnet);
+    faults.fail(".entries");
+    fails(backup(&devnet, &[]).envs(devnet.env.clone()));
+    faults.end();
+    succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
+    assert_eq!(restored_head(&devnet, &[]), end);
+
+    let part = parts(&backup_dir(&devnet).join("data/genesis")).remove(0);
+    faults.spoil(&part, 0..u64::MAX);
+    succeeds(backup(&devnet, &[]).envs(devnet.env.clone()));
+    assert!(faults.is_replaced(&part));
+}
+
+#[test]
+fn the_copy_of_a_part_that_was_checked_is_the_one_that_is_kept() {
+    let devnet = Devnet::start(5, &[]);
+    succeeds(&mut backup(&devnet, &[]));
+    let data = backup_dir(&devnet).join("data");
+    let part = parts(&data.join("genesis")).remove(0);
+    // As a run leaves it that has fetched the part again, and is then killed.
+    fs::create_dir(data.join("incoming")).unwrap();
+    fs::copy(&part, data.join("incoming").join(part.file_name().unwrap())).unwrap();
+    flip(&part, |length| length / 2);
+    succeeds(&mut backup(&devnet, &[]));
+    succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
+}
+
+#[test]
+fn a_run_that_fails_to_mend_the_log_leaves_the_blocks_before_the_damage() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let early = pay(&devnet, &mut wallet, 3);
+    pay(&devnet, &mut wallet, 30);
+    succeeds(&mut backup(&devnet, &[]));
+    flip(&last_segment(&backup_dir(&devnet)), |length| length * 3 / 4);
+    // It must fetch a part before the log, and cannot check it.
+    fs::remove_dir_all(backup_dir(&devnet).join("data/store")).unwrap();
+    ReadFaults::new(&mut devnet).fail(".partial");
+    fails(backup(&devnet, &[]).envs(devnet.env.clone()));
+    assert_eq!(restored_head(&devnet, &["--to-block", &early.to_string()]), early);
 }
 
 #[test]

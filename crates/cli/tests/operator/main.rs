@@ -7,6 +7,8 @@ mod halts;
 mod harness;
 mod hosts;
 mod logs;
+#[path = "../harness/read_faults.rs"]
+mod read_faults;
 mod restarts;
 mod restores;
 mod strength;

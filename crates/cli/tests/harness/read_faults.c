@@ -1,0 +1,48 @@
+// Makes reads fail or hang, as the files in the folder RULES say. See read_faults.rs.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#define REAL(name) ((__typeof__(name) *)dlsym(RTLD_NEXT, #name))
+
+// A rule is the target of a link, so that looking at it takes no read.
+static int rule(const char *name, char text[static 4096]) {
+    char link[4096];
+    snprintf(link, sizeof link, "%s/%s", RULES, name);
+    ssize_t length = readlink(link, text, 4095);
+    if (length > 0) text[length] = 0;
+    return length > 0;
+}
+
+static int fails(int fd, off_t at, size_t count) {
+    char name[40], path[4096] = {0}, text[4096];
+    struct stat file;
+    if (fstat(fd, &file) || !S_ISREG(file.st_mode)) return 0;
+    sprintf(name, "/proc/self/fd/%d", fd);
+    if (readlink(name, path, sizeof path - 1) < 0) return 0;
+    while (rule("hang", text) && strstr(path, text)) usleep(20000);
+    unsigned long long start, end, from = at < 0 ? lseek(fd, 0, SEEK_CUR) : at;
+    sprintf(name, "%llu-%llu", (unsigned long long)file.st_dev, (unsigned long long)file.st_ino);
+    int is_bad = rule(name, text) && sscanf(text, "%llu %llu", &start, &end) == 2
+        && from < end && start < from + count;
+    if (!is_bad && !(rule("fail", text) && strstr(path, text))) return 0;
+    errno = EIO;
+    return 1;
+}
+
+ssize_t read(int fd, void *to, size_t count) {
+    return fails(fd, -1, count) ? -1 : REAL(read)(fd, to, count);
+}
+
+ssize_t pread64(int fd, void *to, size_t count, off64_t at) {
+    return fails(fd, at, count) ? -1 : REAL(pread64)(fd, to, count, at);
+}
+
+ssize_t preadv2(int fd, const struct iovec *to, int count, off_t at, int flags) {
+    return fails(fd, at, to->iov_len) ? -1 : REAL(preadv2)(fd, to, count, at, flags);
+}
