@@ -1,4 +1,4 @@
-//! More that can be done to a node's disk.
+//! What can be done to a node's disk.
 
 use forewarn_log::{LogReader, LogWriter};
 use rustix::process::{Resource, Rlimit, prlimit};
@@ -8,7 +8,71 @@ use super::*;
 const SEGMENT: &str = "log/0000000000000001-0000000000000001.log";
 pub const HEADER_BYTES: usize = 16;
 
+pub fn copy(from: &Path, to: &Path) {
+    succeeds(Command::new("cp").arg("-a").args([from, to]));
+}
+
 impl Cluster {
+    pub fn data(&self, id: u8) -> PathBuf {
+        self.nodes.node_dir(id).join("data")
+    }
+
+    pub fn saved(&self, id: u8) -> PathBuf {
+        self.nodes.scratch().join(format!("saved{id}"))
+    }
+
+    /// For a node that is stopped.
+    pub fn save_data(&self, id: u8) {
+        copy(&self.data(id), &self.saved(id));
+    }
+
+    pub fn save(&mut self, id: u8) {
+        self.kill([id]);
+        self.save_data(id);
+        self.run([id]);
+        self.nodes.wait_until_serving(id);
+    }
+
+    pub fn note(&self, id: u8) -> PathBuf {
+        NodeFolder::new(self.nodes.node_dir(id)).remembered_file()
+    }
+
+    /// As if the whole folder went back, so that nothing shows it.
+    pub fn roll_back(&self, id: u8) {
+        self.roll_back_data(id);
+        fs::write(self.note(id), "").unwrap();
+    }
+
+    pub fn roll_back_data(&self, id: u8) {
+        fs::remove_dir_all(self.data(id)).unwrap();
+        fs::rename(self.saved(id), self.data(id)).unwrap();
+    }
+
+    /// Flips a bit in a stopped node's copy of the block that gave the `nth` receipt.
+    pub fn damage(&self, ids: impl IntoIterator<Item = u8>, nth: impl Fn(u8) -> usize) {
+        self.damage_at(5, ids, nth);
+    }
+
+    /// The same, `offset` bytes from the block's start.
+    pub fn damage_at(
+        &self,
+        offset: isize,
+        ids: impl IntoIterator<Item = u8>,
+        nth: impl Fn(u8) -> usize,
+    ) {
+        for id in ids {
+            let dir = self.data(id).join("log");
+            let number = self.receipts[nth(id)]["blockNumber"].as_str().unwrap();
+            let log = Log::read_only(&dir, Disk::cached().unwrap()).unwrap();
+            let block = log.block(u64::from_str_radix(&number[2..], 16).unwrap()).unwrap();
+            let path = dir.join("0000000000000001-0000000000000001.log");
+            let mut bytes = fs::read(&path).unwrap();
+            let at = bytes.windows(block.len()).position(|it| it == block).unwrap();
+            bytes[at.strict_add_signed(offset)] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+
     pub fn log(&self, id: u8) -> LogReader {
         Log::read_only(&self.data(id).join("log"), Disk::cached().unwrap()).unwrap()
     }

@@ -89,9 +89,7 @@ fn lose_the_end_of_a_term(ends_in_a_blank: bool, harm: impl Fn(&mut [u8])) -> Cl
         let blank = [Entry { id: last, payload: Payload::Blank }];
         (0..5).for_each(|id| cluster.writer(id).append(&blank).unwrap());
     }
-    for id in 3..5 {
-        succeeds(Command::new("cp").arg("-a").args([cluster.data(id), cluster.saved(id)]));
-    }
+    (3..5).for_each(|id| cluster.save_data(id));
     cluster.run(0..5);
     cluster.check();
     cluster.pay(5);
@@ -200,4 +198,68 @@ fn a_store_that_holds_blocks_which_were_given_up_waits_with_an_alarm() {
     cluster.run([0]);
     cluster.await_alarm(0, "of another history");
     assert_eq!(cluster.nodes.client(0).role().unwrap(), "recovering");
+}
+
+#[test]
+fn a_forced_start_needs_every_member_that_it_does_not_name() {
+    let mut cluster = Cluster::start(7);
+    cluster.kill(4..7);
+    cluster.pay(10);
+    cluster.kill(0..4);
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    cluster.run([1, 4, 5, 6]);
+    cluster.await_alarm(1, "the members [0, 2, 3] do not answer");
+    let problems = cluster.nodes.problems();
+    assert!(problems.contains("node 1 waits (its disk may have lost entries, and its log ends"));
+    let end = Log::read_only(&cluster.data(4).join("log"), Disk::cached().unwrap()).unwrap().end();
+    let line = format!("node 4 waits (its log ends at entry {} of term", end.index);
+    assert!(problems.contains(&line), "{problems}");
+
+    let mut force = cluster.nodes.command(&["resume", "--lost", "0"]);
+    assert!(fails(&mut force).contains("the members [2, 3] do not answer"));
+    cluster.assert_stopped();
+    cluster.run(2..4);
+    succeeds(&mut force);
+    cluster.check();
+    cluster.run([0]);
+    cluster.check();
+}
+
+#[test]
+fn a_forced_start_keeps_a_damaged_entry_until_every_other_member_has_been_asked_for_it() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill(3..5);
+    cluster.pay(10);
+    cluster.kill(0..3);
+    cluster.damage([1], |_| 3);
+    cluster.damage([2], |_| 6);
+    cluster.run([1, 3, 4]);
+    let mut force = cluster.nodes.command(&["resume", "--lost", "0"]);
+    assert!(fails(&mut force).contains("Start the members [2]"));
+    cluster.run([2]);
+    succeeds(&mut force);
+    cluster.check();
+}
+
+/// Of the five holders one is lost, one empty, one old and one damaged.
+#[test]
+fn a_forced_start_that_power_cuts_interrupt_keeps_what_one_sound_disk_holds() {
+    let mut cluster = Cluster::start(9);
+    cluster.save(2);
+    cluster.kill(5..9);
+    cluster.pay(10);
+    cluster.kill(0..5);
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    cluster.roll_back(2);
+    cluster.damage([3], |_| 4);
+    // First without the sound one, and then around the end of the 3 s that a forced start listens.
+    for (absent, after_ms) in [(4, 4_500), (0, 1_000), (0, 3_300), (0, 3_600), (0, 4_000)] {
+        cluster.run((1..9).filter(|id| *id != absent));
+        interrupt(&mut cluster, &["resume", "--lost", "0"], after_ms);
+    }
+    cluster.run(1..9);
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", "0"]));
+    cluster.check();
+    cluster.run([0]);
+    cluster.check();
 }

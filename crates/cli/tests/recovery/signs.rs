@@ -15,7 +15,7 @@ fn go_far_back(keeps_notes: bool) {
         config.upkeep.segment = ByteSize::kib(4);
         folder.save_config(&config).unwrap();
         if !keeps_notes {
-            succeeds(Command::new("cp").arg("-a").args([cluster.data(id), cluster.saved(id)]));
+            cluster.save_data(id);
         }
     }
     cluster.run(0..5);
@@ -57,9 +57,7 @@ fn disks_that_are_older_than_their_notes_do_not_pass_for_sound_once_they_have_co
 #[test]
 fn unused_disks_do_not_pass_for_sound_by_taking_the_end_of_a_node_that_cannot_lead() {
     let mut cluster = Cluster::create(5);
-    for id in 0..3 {
-        succeeds(Command::new("cp").arg("-a").args([cluster.data(id), cluster.saved(id)]));
-    }
+    (0..3).for_each(|id| cluster.save_data(id));
     cluster.run(0..5);
     cluster.check();
     for lagging in [4, 3] {
@@ -79,7 +77,7 @@ fn unused_disks_do_not_pass_for_sound_by_taking_the_end_of_a_node_that_cannot_le
 
 impl Cluster {
     fn copy_folder(&self, id: u8) {
-        succeeds(Command::new("cp").arg("-a").args([self.nodes.node_dir(id), self.saved(id)]));
+        copy(&self.nodes.node_dir(id), &self.saved(id));
     }
 
     fn put_folder_back(&self, id: u8) {
@@ -172,4 +170,23 @@ fn snapshots_and_an_empty_disk_that_make_a_majority_wait() {
     cluster.run(0..5);
     let has_started = cluster.starts_without(4, LOST);
     assert!(!has_started, "known bug L18: the cluster started without receipted blocks");
+}
+
+/// Of the three holders two go back whole, and one loses only its `data/`.
+#[test]
+fn old_disks_and_an_empty_one_that_make_a_majority_wait_for_the_entries_that_it_remembers() {
+    let mut cluster = Cluster::start(5);
+    (0..2).for_each(|id| cluster.save(id));
+    cluster.kill(3..5);
+    cluster.pay(10);
+    cluster.kill(0..3);
+    (0..2).for_each(|id| cluster.roll_back(id));
+    fs::rename(cluster.data(2), cluster.saved(2)).unwrap();
+    cluster.run(0..5);
+    cluster.await_alarm(4, "node 2 once saw entry");
+    cluster.assert_stopped();
+    cluster.kill([2]);
+    cluster.roll_back_data(2);
+    cluster.run([2]);
+    cluster.check();
 }

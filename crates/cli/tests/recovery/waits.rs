@@ -103,7 +103,7 @@ fn put_back_a_log_with_dead_entries(count: u64) {
     cluster.kill(0..5);
     let id = (0..5).max_by_key(|&id| cluster.log(id).shape().last()).unwrap();
     let (last, log) = (cluster.log(id).shape().last(), cluster.data(id).join("log"));
-    succeeds(Command::new("cp").arg("-a").args([&log, &cluster.saved(id)]));
+    copy(&log, &cluster.saved(id));
     let dead = |n| Entry { id: LogId { index: last.index + n, ..last }, payload: Payload::Blank };
     let dead = Vec::from_iter((1..=count).map(dead));
     Log::open(&cluster.saved(id), Disk::cached().unwrap()).unwrap().0.append(&dead).unwrap();
@@ -114,7 +114,7 @@ fn put_back_a_log_with_dead_entries(count: u64) {
         cluster.kill(stopped.clone());
         cluster.flush_store(id);
         fs::remove_dir_all(&log).unwrap();
-        succeeds(Command::new("cp").arg("-a").args([&cluster.saved(id), &log]));
+        copy(&cluster.saved(id), &log);
         cluster.run(stopped);
     }
     cluster.check();
@@ -216,9 +216,7 @@ fn a_lost_log_waits_for_members_that_only_the_best_log_names() {
     cluster.kill(0..7);
     let id = (0..7).max_by_key(|&id| cluster.log(id).shape().last()).unwrap();
     let (log, last) = (cluster.log(id), cluster.log(id).shape().last());
-    (0..4).for_each(|id| {
-        drop(succeeds(Command::new("cp").arg("-a").args([cluster.data(id), cluster.saved(id)])))
-    });
+    (0..4).for_each(|id| cluster.save_data(id));
     let mut dead = log.entries(cluster.log(0).end().index + 1, usize::MAX).unwrap();
     let blank = |n| Entry { id: LogId { index: last.index + n, ..last }, payload: Payload::Blank };
     dead.extend((1..500).map(blank));
@@ -233,5 +231,42 @@ fn a_lost_log_waits_for_members_that_only_the_best_log_names() {
     cluster.run(0..5);
     cluster.await_alarm(4, "the members [5, 6] do not answer");
     cluster.run(5..7);
+    cluster.check();
+}
+
+#[test]
+fn a_late_node_is_waited_for_past_a_minute() {
+    let mut cluster = Cluster::start(5);
+    (0..2).for_each(|id| cluster.save(id));
+    cluster.kill(3..5);
+    cluster.pay(10);
+    cluster.kill(0..3);
+    (0..2).for_each(|id| cluster.roll_back(id));
+    cluster.run([0, 1, 3, 4]);
+    cluster.await_alarm(3, "the members [2] do not answer");
+    std::thread::sleep(Duration::from_secs(65));
+    cluster.assert_stopped();
+    cluster.run([2]);
+    cluster.check();
+}
+
+#[test]
+fn a_cold_start_does_not_wait_while_empty_disks_copy_the_chain() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill(3..5);
+    cluster.pay(10);
+    cluster.kill(0..3);
+    let folders = [0, 1].map(|id| NodeFolder::new(cluster.nodes.node_dir(id)));
+    for folder in &folders {
+        fs::remove_dir_all(folder.data()).unwrap();
+        // No copy can be finished while this is in the way.
+        fs::create_dir(folder.data()).unwrap();
+        fs::write(folder.data().join("rejoin"), "").unwrap();
+    }
+    cluster.run(0..5);
+    (2..5).for_each(|id| cluster.nodes.wait_until_serving(id));
+    cluster.receipts.push(cluster.nodes.client(4).send(&cluster.wallet.pay(Address::ZERO, 1)));
+    (0..2).for_each(|id| cluster.await_alarm(id, "not whole yet"));
+    folders.iter().for_each(|folder| fs::remove_file(folder.data().join("rejoin")).unwrap());
     cluster.check();
 }

@@ -1,0 +1,75 @@
+//! What a repeated payment is told by a node that has restarted, or was paused.
+
+use super::*;
+
+#[test]
+fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
+    let mut cluster = Cluster::start(5);
+    let (id, raw) = (cluster.nodes.follower(), cluster.wallet.pay(Address::repeat_byte(0x77), 1));
+    let (client, path) = (cluster.nodes.client(id), cluster.nodes.node_dir(id).join("settled"));
+    let receipt = client.send(&raw);
+    let number = u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap();
+    let noted = || fs::read_to_string(&path).ok()?.split_once(' ')?.0.parse::<u64>().ok();
+    eventually("the block is noted", || noted().filter(|noted| *noted >= number));
+    let first_answer = || {
+        let params = json!([alloy_primitives::hex::encode_prefixed(&raw)]);
+        let is_untaken = |error: &Value| error["code"] != 4;
+        eventually("the node answers", || {
+            Some(client.try_call("eth_sendRawTransactionSync", params.clone()))
+                .filter(|answer| !answer.as_ref().is_err_and(is_untaken))
+        })
+    };
+
+    succeeds(&mut cluster.nodes.command(&["restart", &id.to_string()]));
+    assert_eq!(first_answer(), Ok(receipt.clone()));
+    for is_emptied in [false, true] {
+        cluster.kill([id]);
+        if is_emptied {
+            fs::remove_dir_all(cluster.data(id)).unwrap();
+        }
+        cluster.run([id]);
+        assert_eq!(first_answer(), Ok(receipt.clone()));
+    }
+
+    // A note from another chain settles nothing.
+    cluster.kill([id]);
+    fs::write(&path, format!("{number:020} 0x{:064}\n", 0)).unwrap();
+    let started = Instant::now();
+    cluster.run([id]);
+    match first_answer() {
+        Ok(_) => assert!(started.elapsed() >= Duration::from_secs(2)),
+        Err(error) => assert!(error["message"].as_str().unwrap().starts_with("undated: applied")),
+    }
+    assert_eq!(client.send(&raw), receipt);
+}
+
+#[test]
+fn equal_bytes_do_not_both_succeed_because_their_node_was_paused() {
+    let mut cluster = Cluster::start(5);
+    let (id, mut tried) = (cluster.nodes.follower(), 0);
+    // Once on the first call's connection, and once on a new one.
+    while tried < 2 {
+        let (client, raw) = (cluster.nodes.client(id), cluster.wallet.pay(Address::ZERO, 1));
+        let (began, receipt) = (Instant::now(), client.send(&raw));
+        cluster.nodes.signal(id, Signal::STOP);
+        let client = if tried == 0 { client } else { cluster.nodes.client(id) };
+        let params = json!([alloy_primitives::hex::encode_prefixed(&raw)]);
+        let repeat = || (began.elapsed(), client.try_call("eth_sendRawTransaction", params));
+        let (sent_after, answer) = std::thread::scope(|scope| {
+            let repeat = scope.spawn(repeat);
+            std::thread::sleep(Duration::from_millis(2500));
+            cluster.nodes.signal(id, Signal::CONT);
+            repeat.join().unwrap()
+        });
+        // Only a repeat that left within the 2 s, and that the node took, shows anything.
+        let is_untaken = answer.as_ref().is_err_and(|error| error["code"] != 4);
+        if sent_after < Duration::from_secs(1) && !is_untaken {
+            assert_eq!(answer.unwrap_err()["data"], receipt["transactionHash"]);
+            tried += 1;
+        }
+        eventually("a later one gets the original answer", || {
+            let params = json!([alloy_primitives::hex::encode_prefixed(&raw)]);
+            client.try_call("eth_sendRawTransactionSync", params).ok().filter(|it| *it == receipt)
+        });
+    }
+}
