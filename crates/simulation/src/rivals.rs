@@ -3,45 +3,63 @@
 use forewarn_consensus::Wait;
 use forewarn_types::NodeId;
 
-use crate::checkers::{Checked, Promise, require};
-use crate::world::World;
+use crate::checkers::{Checked, Promise, Violation, require};
+use crate::disk::Image;
+use crate::world::{Crash, World};
 
 impl World {
-    /// The nodes that a [`Wait::Rival`] names, the newest first.
-    pub fn rivals(&self) -> Option<(NodeId, NodeId)> {
-        self.ids().find_map(|id| match self.status(id)?.waiting? {
-            Wait::Rival { newest, rival } => Some((newest, rival)),
-            _ => None,
+    /// Does what each alarm says until a node leads: stops and names one of the two rivals, or starts
+    /// a new machine in the place of a lost one. Those that were stopped then return with their disks.
+    pub fn choose_sides(&mut self, limit_ms: u64) -> Checked {
+        let (deadline_ms, mut stopped) = (self.now_ms + limit_ms, Vec::new());
+        loop {
+            let has_chosen = !stopped.is_empty();
+            let is_asked = |it: &World| it.question(has_chosen).is_some();
+            let left_ms = deadline_ms.saturating_sub(self.now_ms);
+            self.run_until(left_ms, |it| it.leader().is_some() || is_asked(it))?;
+            match self.question(has_chosen) {
+                Some(Wait::Rival { newest, rival }) => {
+                    let id = self.choose_loser(newest, rival)?;
+                    self.crash(id, Crash::Kill);
+                    self.force.as_mut().expect("it is being forced").lost.push(id);
+                    stopped.push(id);
+                }
+                Some(Wait::NoMajority(lost)) => {
+                    self.restore(lost[0], Image::default());
+                    self.start(lost[0]);
+                }
+                _ => break,
+            }
+        }
+        stopped.into_iter().for_each(|id| self.start(id));
+        Ok(())
+    }
+
+    /// An alarm that the operator has not acted on yet.
+    fn question(&self, has_chosen: bool) -> Option<Wait> {
+        let runs = |id: &NodeId| self.is_up(*id) || self.copying.contains_key(id);
+        self.force.as_ref()?;
+        self.ids().filter_map(|id| self.status(id)?.waiting).find(|wait| match wait {
+            Wait::Rival { rival, .. } => runs(rival),
+            Wait::NoMajority(lost) => has_chosen && !lost.is_empty() && !lost.iter().any(runs),
+            _ => false,
         })
     }
 
-    /// Goes by the receipts that the clients hold. The nodes of the other side lose their ends. The
-    /// question must have been one that no running member's disk could answer.
-    pub fn choose_a_side(&mut self) -> Checked {
-        let Some((newest, rival)) = self.rivals() else { return Ok(()) };
-        let (log, end) = (self.backup(newest).shape(), self.backup(rival).shape().last());
+    /// Goes by the receipts that the clients hold. The question must have been one that no running
+    /// member's disk could answer.
+    fn choose_loser(&self, newest: NodeId, rival: NodeId) -> Result<NodeId, Violation> {
+        let (disk, end) = (self.backup(newest), self.backup(rival).shape().last());
+        let log = disk.shape();
         let running = self.history.members.ids().filter(|&id| self.is_up(id));
-        let marks = Vec::from_iter(running.filter_map(|id| self.backup(id).commit_mark));
-        let is_dead = marks.into_iter().any(|mark| log.contains(mark) && mark.term > end.term);
+        let mut marks = running.filter_map(|id| self.backup(id).commit_mark);
+        let is_dead = marks.any(|mark| log.contains(mark) && mark.term > end.term);
         require(!log.contains(end) && !is_dead, Promise::Live, || {
             format!(
                 "node {newest} asks the operator about node {rival}'s end, {end:?}, for nothing"
             )
         })?;
-
-        let committed = Vec::from_iter(self.history.entries().cloned());
-        let logs = self.ids().filter(|&id| self.is_up(id)).map(|id| self.backup(id).log);
-        let whole = logs.filter(|log| log.starts_with(&committed));
-        let chosen = whole.max_by_key(|it| it.last().map(|it| it.id)).unwrap_or(committed.clone());
-        for id in self.ids() {
-            let mut disk = self.backup(id);
-            let shared = disk.log.iter().zip(&chosen).take_while(|(own, it)| own == it).count();
-            if self.is_up(id) && shared < disk.log.len() {
-                disk.cut_after(shared as u64);
-                self.restore(id, disk);
-                self.boot(id);
-            }
-        }
-        Ok(())
+        let has_receipts = self.history.entries().all(|entry| log.contains(entry.id));
+        Ok(if has_receipts { rival } else { newest })
     }
 }

@@ -290,8 +290,7 @@ impl Storm {
         }
         // The operator's choice between rivals counts against the one limit.
         let deadline_ms = world.now_ms + world.setup.consensus.forced_patience_ms + SETTLE_MS_MAX;
-        world.run_until(SETTLE_MS_MAX, |it| it.leader().is_some() || it.rivals().is_some())?;
-        world.choose_a_side()?;
+        world.choose_sides(deadline_ms - world.now_ms)?;
         let settled = world.settle(deadline_ms.saturating_sub(world.now_ms));
         match settled {
             Err(Violation { promise: Promise::Live, .. }) if is_hopeless => {

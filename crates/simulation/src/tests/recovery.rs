@@ -301,9 +301,36 @@ fn a_forced_start_does_not_choose_between_rival_ends() {
         world.run_for(60_000)?;
         let waiting = world.status(2).expect("it runs").waiting;
         assert_eq!(waiting, Some(Wait::Rival { newest: 2, rival: 1 }));
-        world.choose_a_side()?;
-        world.settle(5_000).map(drop)
+        let deadline_ms = world.now_ms + 5_000;
+        world.choose_sides(5_000)?;
+        world.settle(deadline_ms - world.now_ms).map(drop)
     });
+}
+
+/// With a term it would pass for sound in a later muster, though it has not recovered.
+#[test]
+fn an_unused_disk_takes_no_entries_from_a_node_that_cannot_lead() -> Checked {
+    let mut world = World::new(Setup { members: 5, ..Setup::nine(0) });
+    let unused = world.backup(0);
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    relapse(&mut world, &[], 0, |world| {
+        world.isolate(3);
+        world.run_for(2_000)
+    })?;
+    let (newest, behind) = (world.backup(0), world.backup(3));
+    world.restore(0, unused.clone());
+    (1..4).for_each(|id| world.restore(id, behind.clone()));
+    world.restore(4, newest);
+    let stand_in = StandIn { nonce: 1, remembered: LogId::default(), origin: Origin::Unknown };
+    world.copying.insert(4, stand_in);
+    (0..4).for_each(|id| world.start(id));
+    let status = |world: &World, id| world.status(id).expect("it runs");
+    world.run_until(5_000, |world| status(world, 1).last.index > behind.log.len() as u64 + 8)?;
+    assert_eq!(status(&world, 0).waiting, Some(Wait::NewestUnable(4)));
+    assert_eq!(world.backup(0), unused);
+    assert!(world.run_until(5_000, |world| world.leader().is_some())?.is_some());
+    Ok(())
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::Command;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{env, thread};
 
 use forewarn_consensus::Bug;
@@ -64,8 +64,22 @@ fn notes_that_outlast_their_disks_stop_no_cluster_that_may_go_on() {
 
 #[test]
 fn a_forced_start_by_a_bare_majority_is_caught() {
-    let broken = |seed| run_with_loss(seed, in_core(Bug::ForceOfMajority)).err();
-    (0..2_000).filter_map(broken).find(|it| it.promise == Promise::NeverLost).expect("no seed");
+    for run in [run_with_loss, run_forced] {
+        let loses = |seed| {
+            run(seed, in_core(Bug::ForceOfMajority))
+                .is_err_and(|it| it.promise == Promise::NeverLost)
+        };
+        // Few seeds show it, so each thread takes the next until one has.
+        let (next, is_caught) = (AtomicU64::new(0), AtomicBool::new(false));
+        let search = || {
+            while let seed @ ..2_000 = next.fetch_add(1, Ordering::Relaxed)
+                && !is_caught.fetch_or(loses(seed), Ordering::Relaxed)
+            {}
+        };
+        thread::scope(|scope| (0..crate::threads()).for_each(|_| drop(scope.spawn(search))));
+        println!("{} seeds were tried", next.into_inner());
+        assert!(is_caught.into_inner(), "no seed caught the bug");
+    }
 }
 
 #[test]
