@@ -99,6 +99,14 @@ impl From<Joint> for Piece {
     }
 }
 
+impl Route {
+    /// As much as can be had of the log that ended with `end`. It replaces nothing.
+    pub fn towards(end: LogId, log: &LogShape, pieces: &[Piece]) -> Self {
+        let Self { kept, runs } = Lineage::of(end, pieces).route(log, pieces);
+        Self { kept: log.last_index, runs: if kept == log.last_index { runs } else { vec![] } }
+    }
+}
+
 impl Claim {
     pub fn best(&self) -> LogId {
         self.last.max(self.committed)
@@ -133,10 +141,16 @@ impl Claim {
             let reached = route.runs.last().is_some_and(|run| run.holds(end));
             (reached && committed.iter().all(|id| lineage.holds(*id))).then_some(route)
         };
-        [self.best()].into_iter().chain(better).find_map(arrives).unwrap_or_else(|| {
-            let Route { kept, runs } = own.route(log, pieces);
-            Route { kept: log.last_index, runs: if kept == log.last_index { runs } else { vec![] } }
-        })
+        [self.best()]
+            .into_iter()
+            .chain(better)
+            .find_map(arrives)
+            .unwrap_or_else(|| Route::towards(self.best(), log, pieces))
+    }
+
+    /// How much of `log` the commit mark shows to be committed, though it may not reach the mark.
+    pub fn committed_within(&self, log: &LogShape, pieces: &[Piece]) -> u64 {
+        Lineage::of(self.committed, pieces).route(log, pieces).kept
     }
 
     /// The joints that could close the first gap on the way back to the log as it was.

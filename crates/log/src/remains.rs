@@ -140,16 +140,21 @@ impl Remains {
         unless_absent(fs::remove_dir_all(self.log.shared.dir.join(REMAINS_DIR)))
     }
 
-    /// Drops their claim, and returns the folder that they are kept in from now on.
-    pub fn give_up(&mut self) -> Result<PathBuf> {
+    /// Drops their claim, and returns the folder that they are kept in from now on. The commit mark
+    /// goes back to the log's entry `committed`, so that what is left cannot be replaced in silence.
+    pub fn give_up(&mut self, committed: u64) -> Result<PathBuf> {
         let dir = &self.log.shared.dir;
         let kept = unused(dir, "given-up");
         fs::create_dir(&kept)?;
         for name in [REMAINS_DIR, mark::MARK_FILE] {
             unless_absent(fs::rename(dir.join(name), kept.join(name)))?;
         }
-        self.log.shared.disk.sync_dir(dir)?;
         self.ends.clear();
+        if committed > 0 {
+            self.log.set_commit_mark(committed)?;
+            self.log.sync_commit_mark()?;
+        }
+        self.log.shared.disk.sync_dir(dir)?;
         Ok(kept)
     }
 }

@@ -65,13 +65,15 @@ impl<'a> Mender<'a> {
                 followed?;
                 if !is_met() {
                     // Files that cannot be joined to the claim are not given up with it.
-                    let last = self.remains.read().unbroken_end();
-                    if self.site.forced_by().is_some() && last > self.reader.shape().last() {
-                        let lesser = Claim { last, ..Claim::default() };
-                        self.follow(lesser, writer, applied, &mut sources)?;
+                    let force = self.site.forced_by();
+                    if force.is_some() {
+                        let (end, pieces) =
+                            (self.remains.read().unbroken_end(), self.pieces(&sources));
+                        let route = Route::towards(end, &self.reader.shape(), &pieces);
+                        self.take(route, writer, &mut sources)?;
                     }
                     ensure!(self.reader.shape().last() == before, "the log is being mended");
-                    return self.give_up_if_forced(claim, &sources);
+                    return self.give_up_if_forced(claim, &sources, force);
                 }
             }
             counter!("forewarn_log_repairs_total").increment(1);
@@ -99,12 +101,18 @@ impl<'a> Mender<'a> {
     }
 
     /// None of `sources` has a sound copy of the entry that the log needs next.
-    fn give_up_if_forced(&self, claim: Claim, sources: &[Source]) -> Result<()> {
-        let (end, force) = (self.reader.end(), self.site.forced_by());
+    fn give_up_if_forced(
+        &self,
+        claim: Claim,
+        sources: &[Source],
+        force: Option<Force>,
+    ) -> Result<()> {
+        let end = self.reader.end();
         let absent = self.absent(sources, force.as_ref());
         if force.is_some() && absent.is_empty() {
             self.site.mark_emptied()?;
-            let kept = self.remains.write().give_up()?;
+            let committed = claim.committed_within(&self.reader.shape(), &self.pieces(sources));
+            let kept = self.remains.write().give_up(committed)?;
             let (index, block, kept) = (end.index, end.block, kept.display());
             tracing::error!(
                 "gave up the entries after {index}, and so the blocks after {block}; what remains \
@@ -192,16 +200,26 @@ impl<'a> Mender<'a> {
         applied: u64,
         sources: &mut [Source],
     ) -> Result<()> {
-        let remains = self.remains.read();
-        let mut pieces = remains.pieces();
-        pieces.extend(sources.iter().flat_map(|it| &it.pieces).cloned());
-        let joined = self.join(claim, &remains, sources, &mut pieces);
-        let Route { kept, runs } = claim.route(&self.reader.shape(), applied, &pieces);
+        let mut pieces = self.pieces(sources);
+        let joined = self.join(claim, &self.remains.read(), sources, &mut pieces);
+        self.take(claim.route(&self.reader.shape(), applied, &pieces), writer, sources)?;
+        if claim.is_met(&self.reader.shape()) { Ok(()) } else { joined }
+    }
+
+    fn pieces(&self, sources: &[Source]) -> Vec<Piece> {
+        let theirs = sources.iter().flat_map(|it| &it.pieces).cloned();
+        self.remains.read().pieces().into_iter().chain(theirs).collect()
+    }
+
+    /// Stops at the first entry of which no copy is sound.
+    fn take(&self, route: Route, writer: &mut LogWriter, sources: &mut [Source]) -> Result<()> {
+        let (remains, Route { kept, runs }) = (self.remains.read(), route);
         if kept < self.reader.end().index {
             self.reader.keep_if_forced_out(kept, runs.last().map_or(0, |run| run.term))?;
             writer.truncate_after(kept)?;
         }
-        let mut report = Report::new("mending the log", "entries", claim.best().index);
+        let mut report =
+            Report::new("mending the log", "entries", runs.last().map_or(0, |run| run.last));
         for run in runs {
             while let index = self.reader.end().index + 1
                 && index <= run.last
@@ -209,13 +227,13 @@ impl<'a> Mender<'a> {
                 let mut entries = fetch(&remains, sources, LogId { term: run.term, index })?;
                 entries.retain(|entry| run.holds(entry.id));
                 if entries.is_empty() {
-                    return joined;
+                    return Ok(());
                 }
                 writer.append(&entries).context("cannot write the mended log")?;
                 report.show(index);
             }
         }
-        if claim.is_met(&self.reader.shape()) { Ok(()) } else { joined }
+        Ok(())
     }
 
     /// Adds to `pieces` the joints that are true. Fails if a gap is left that one might close.

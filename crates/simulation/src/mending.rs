@@ -49,8 +49,7 @@ impl Image {
     /// One attempt, which ends after `entries_max`. Returns the entries that it wrote.
     pub fn mend(&mut self, peers: &[&Image], entries_max: usize) -> Vec<Entry> {
         let disks = || [&*self].into_iter().chain(peers.iter().copied());
-        let piece = |entries: &[Entry]| entries.iter().map(|entry| entry.id).collect();
-        let pieces: Vec<Piece> = disks().flat_map(Image::sound).map(piece).collect();
+        let pieces = self.pieces(peers);
         let Route { kept, runs } = self.claim().route(&self.shape(), self.applied, &pieces);
         let ids = runs
             .iter()
@@ -66,9 +65,17 @@ impl Image {
     }
 
     /// A store that has applied more than is left must be copied again.
-    fn give_up(&mut self) {
-        (self.remains, self.commit_mark) = (Vec::new(), None);
+    fn give_up(&mut self, peers: &[&Image]) {
+        let log = self.shape();
+        let committed = self.claim().committed_within(&log, &self.pieces(peers));
+        (self.remains, self.commit_mark) =
+            (Vec::new(), (committed > 0).then(|| log.id_at(committed)));
         self.cut_after(self.log.len() as u64);
+    }
+
+    fn pieces(&self, peers: &[&Image]) -> Vec<Piece> {
+        let piece = |entries: &[Entry]| entries.iter().map(|entry| entry.id).collect();
+        [self].iter().chain(peers).flat_map(|it| it.sound()).map(piece).collect()
     }
 
     fn claim(&self) -> Claim {
@@ -119,7 +126,7 @@ impl World {
         let has_heard_all = needed.is_some_and(|it| it.iter().all(|it| *it == id || answers(it)));
         let entries = image.mend(&peers, 1 << self.rng.random_range(0..14));
         if has_heard_all && entries.is_empty() && !image.is_whole() {
-            image.give_up();
+            image.give_up(&peers);
         }
         self.history.flushed(id, &entries);
         let is_whole = image.is_whole();

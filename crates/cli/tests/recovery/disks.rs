@@ -5,7 +5,7 @@ use rustix::process::{Resource, Rlimit, prlimit};
 
 use super::*;
 
-const SEGMENT: &str = "log/0000000000000001-0000000000000001.log";
+pub const SEGMENT: &str = "log/0000000000000001-0000000000000001.log";
 pub const HEADER_BYTES: usize = 16;
 
 pub fn copy(from: &Path, to: &Path) {
@@ -98,6 +98,13 @@ impl Cluster {
     pub fn index_of(&self, id: u8, nth: usize) -> u64 {
         let number = self.receipts[nth]["blockNumber"].as_str().unwrap();
         self.log(id).index_of_block(u64::from_str_radix(&number[2..], 16).unwrap()).unwrap()
+    }
+
+    /// As if a stopped node had never had the entries after `index`.
+    pub fn cut_back(&self, id: u8, index: u64) {
+        fs::remove_file(self.data(id).join("log/committed")).unwrap();
+        fs::write(self.note(id), "").unwrap();
+        self.writer(id).truncate_after(index).unwrap();
     }
 
     /// Hands `harm` the record of each of these entries, in a stopped node's log.

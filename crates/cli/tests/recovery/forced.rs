@@ -78,12 +78,8 @@ fn lose_the_end_of_a_term(ends_in_a_blank: bool, harm: impl Fn(&mut [u8])) -> Cl
     cluster.pay(3);
     cluster.kill(0..5);
     let mut last = cluster.log(0).shape().id_at(cluster.index_of(0, 2));
-    for id in 0..5 {
-        // Any entry after that block is an idle one.
-        fs::remove_file(cluster.data(id).join("log/committed")).unwrap();
-        fs::write(cluster.note(id), "").unwrap();
-        cluster.writer(id).truncate_after(last.index).unwrap();
-    }
+    // Any entry after that block is an idle one.
+    (0..5).for_each(|id| cluster.cut_back(id, last.index));
     if ends_in_a_blank {
         last.index += 1;
         let blank = [Entry { id: last, payload: Payload::Blank }];
@@ -162,6 +158,52 @@ fn the_operator_chooses_between_rival_ends_and_the_other_is_kept() {
     cluster.check();
     let cut = cluster.data(2).join(format!("log/given-up-{}-{index}.cut", term + 1));
     assert!(fs::read(cut).unwrap().len() > disks::HEADER_BYTES);
+}
+
+/// Node 1 knows that its blocks committed, and one of them has no sound copy. Node 2 has a dead end
+/// of a later term, which parts from them earlier.
+#[test]
+fn committed_blocks_before_the_damage_do_not_give_way_to_a_rival() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(6);
+    cluster.kill(0..5);
+    let (term, index) = (cluster.writer(1).term(), cluster.index_of(2, 1));
+    (2..5).for_each(|id| cluster.cut_back(id, index - 1));
+    let rival = Entry { id: LogId { term: term + 1, index }, payload: Payload::Blank };
+    cluster.writer(2).append(&[rival]).unwrap();
+    let sound = cluster.index_of(1, 4) - 1;
+    cluster.damage([1], |_| 4);
+    cluster.run(1..5);
+    cluster.await_alarm(1, "no member that answers has a sound copy");
+    let refusal = fails(&mut cluster.nodes.command(&["resume", "--lost", "0"]));
+    assert!(refusal.contains(&format!("entry {sound} is committed on node 1")), "{refusal}");
+
+    cluster.kill([2]);
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", "0,2"]));
+    cluster.run([2]);
+    cluster.receipts.truncate(4);
+    cluster.check();
+}
+
+/// The only holder has lost the end of a sealed segment, and its last segment begins a term.
+#[test]
+fn a_file_that_nothing_joins_to_the_next_is_not_given_up_with_it() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill(3..5);
+    cluster.pay(6);
+    cluster.kill(0..3);
+    let (lost, LogId { term, index }) = (cluster.index_of(2, 5), cluster.log(2).shape().last());
+    let mut writer = cluster.writer(2);
+    writer.set_segment_bytes(1);
+    let id = LogId { term: term + 1, index: index + 1 };
+    writer.append(&[Entry { id, payload: Payload::Blank }]).unwrap();
+    cluster.harm(2, &Vec::from_iter(lost..=index), |record| record.fill(0));
+    let path = cluster.data(2).join(disks::SEGMENT);
+    fs::write(&path, fs::read(&path).unwrap().split_last().unwrap().1).unwrap();
+    cluster.run(2..5);
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", "0,1"]));
+    cluster.receipts.truncate(5);
+    cluster.check();
 }
 
 #[test]
