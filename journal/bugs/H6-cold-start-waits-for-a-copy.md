@@ -16,7 +16,7 @@ take that end from it, if it only lengthens their logs, and one of them leads. A
 
 **That lost receipts**, as the tester of the second fixes showed. Three of five machines were deployed again from `init`'s folders. Each judged by its own log that the cluster had never run, took the
 survivor's end, and so got a term and passed for sound. Any answer now shows that the cluster has run, and an unused disk takes no entries.
-`unused_disks_do_not_pass_for_sound_by_taking_the_end_of_a_node_that_cannot_lead`, in `signs.rs`, failed before. The first rule alone passes it; the second has no test of its own.
+`unused_disks_do_not_pass_for_sound_by_taking_the_end_of_a_node_that_cannot_lead`, in `signs.rs`, failed before. The first rule alone passes it; `an_unused_disk_takes_no_entries_from_a_node_that_cannot_lead`, in the simulation, fails without the second.
 
 **Tests.** In `crates/cli/tests/recovery/waits.rs`, `a_cold_start_does_not_wait_while_a_node_with_a_whole_log_copies_a_store` fails on 0.3.0, and `a_cold_start_takes_the_last_blocks_from_a_node_that_copies_a_store` waited until the ends were taken.
 A hundred storms run with such stand-ins. Both modes of the script exit 0. The operator tester's cluster has a leader again at once. Its script still exits 1, because `clear-halt` now wants the emptied node

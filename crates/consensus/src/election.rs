@@ -208,8 +208,8 @@ impl Core {
         }
         if term == self.term && self.following.voted_for == Some((from, candidate)) {
             // A muster needs every member, and so cannot wait for a disk that is slow or full. A
-            // first start does: once it has begun, a disk without a term counts as an old one.
-            if self.is_term_durable() || muster.is_some() && last.index > 1 {
+            // first start does: once it has begun, a disk without the term counts as an old one.
+            if self.is_term_durable() || muster.is_some() && last > self.log.founding() {
                 self.send_vote();
             }
         } else if entitled {
@@ -295,7 +295,7 @@ impl Core {
             remembered: if self.is_trusted() { LogId::default() } else { self.remembered },
             trusted: self.is_trusted(),
             emptied: self.is_emptied(),
-            unused: self.term == 0,
+            unused: self.log.is_unused(self.term),
             led: hears_leader || matches!(self.seat, Seat::Leading(_)),
             unable: !self.is_healthy(),
             origin: if self.is_trusted() { Origin::Original } else { self.origin },

@@ -85,7 +85,7 @@ impl Core {
         let is_wanted = matches!(self.campaign.waiting, Some(Wait::NewestUnable(_)))
             && matches!(self.seat, Seat::Follower | Seat::Polling(_))
             && self.forced_by().is_none()
-            && self.term > 0
+            && !self.log.is_unused(self.term)
             && self.is_healthy();
         let Some(term) = entries.last().map(|entry| entry.id.term) else { return };
         if is_wanted && last == self.log.last() && check_sequence(last, &entries, term).is_ok() {
@@ -146,7 +146,7 @@ impl Core {
         let trusted = those(&|answer| answer.trusted).len();
         if !forced {
             // A first start finds every disk unused.
-            let has_run = present().any(|(_, answer)| answer.last.index > 1);
+            let has_run = present().any(|(_, answer)| answer.last > self.log.founding());
             let is_moved = those(&|it| it.origin == Origin::Original).is_empty();
             let is_put_back = |it: &Answer| it.origin == Origin::Copy && !is_moved;
             let empty = those(&|it| it.emptied || it.unused && has_run || is_put_back(it));

@@ -58,9 +58,19 @@ impl LogShape {
         &self.members[self.members.iter().rposition(founds).unwrap_or(0)..]
     }
 
+    /// The entry with which `init` or `restore` ended the log.
+    pub(crate) fn founding(&self) -> LogId {
+        self.id_at(self.rosters().first().map_or(0, |(at, _)| *at))
+    }
+
+    /// Whether a disk with this log, that has stored `term`, is still as `init` or `restore` made it.
+    pub fn is_unused(&self, term: u64) -> bool {
+        self.last() == self.founding() && term <= self.last().term
+    }
+
     /// The bars since the cluster was made.
     pub(crate) fn barred(&self) -> impl Iterator<Item = (u64, NodeId)> {
-        let made_at = self.rosters().first().map_or(0, |(at, _)| *at);
+        let made_at = self.founding().index;
         self.bars.iter().copied().filter(move |(at, _)| *at > made_at)
     }
 

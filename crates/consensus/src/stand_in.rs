@@ -27,6 +27,8 @@ pub struct Shown {
     pub committed: LogId,
     /// As [`Boot::copied`](crate::Boot::copied).
     pub copied: bool,
+    /// See [`LogShape::is_unused`](crate::LogShape::is_unused).
+    pub unused: bool,
 }
 
 impl StandIn {
@@ -46,7 +48,7 @@ impl StandIn {
                     remembered: self.remembered,
                     trusted: false,
                     emptied: disk.copied || disk.last.index == 0,
-                    unused: disk.term == 0,
+                    unused: disk.unused,
                     led: false,
                     member: false,
                     unable: true,

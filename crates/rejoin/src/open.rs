@@ -262,7 +262,9 @@ impl Site {
         tracing::info!(donor = donor.id, block = donor.description.position.block, "copying");
         let applied = survey.applied();
         // A folder that has never been used, in a cluster that has run.
-        if writer.term() == 0 && donor.description.position.index > reader.end().index {
+        if reader.shape().is_unused(writer.term())
+            && donor.description.position.index > reader.end().index
+        {
             self.mark_emptied()?;
         }
         // Applying a byte of log takes longer than copying and checking a byte of store.

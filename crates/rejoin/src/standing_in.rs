@@ -18,6 +18,7 @@ impl OpeningLog {
         let (shape, term, copied) = (self.reader.shape(), self.term, self.copied);
         let mark = self.reader.commit_mark().filter(|mark| shape.contains(*mark));
         let (last, committed) = (shape.last(), mark.unwrap_or_default());
-        (last.index >= self.unnoted).then_some(Shown { term, last, committed, copied })
+        let unused = shape.is_unused(term);
+        (last.index >= self.unnoted).then_some(Shown { term, last, committed, copied, unused })
     }
 }

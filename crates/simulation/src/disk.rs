@@ -38,7 +38,7 @@ impl Image {
         let last = self.log.last().map(|entry| entry.id).unwrap_or_default();
         let committed = self.commit_mark.filter(|mark| self.copy_of(*mark).is_some());
         let (term, committed) = (self.term.max(last.term), committed.unwrap_or_default());
-        Shown { term, last, committed, copied: self.copied }
+        Shown { term, last, committed, copied: self.copied, unused: self.shape().is_unused(term) }
     }
 
     pub fn apply(&mut self, write: &LogWrite) {

@@ -34,6 +34,18 @@ impl Cluster {
         Self { nodes, wallet: Wallet::new(0), receipts: Vec::new() }
     }
 
+    /// The folders as `restore` leaves them, from the backup of a cluster that has run.
+    pub fn restore(size: u8) -> Self {
+        let (mut old, nodes) = (Self::start(size), Devnet::unstarted());
+        old.pay(2);
+        let backup = nodes.scratch().join("backup");
+        succeeds(old.nodes.command(&["backup"]).arg("--to").arg(&backup));
+        let hosts = Vec::from_iter((0..size).map(|id| nodes.host(id))).join(",");
+        let mut restore = nodes.command(&["restore", "--lose-later-blocks", "--hosts", &hosts]);
+        succeeds(restore.args(["--cache=64MiB", "--worker-threads=2", "--from"]).arg(backup));
+        Self { nodes, ..old }
+    }
+
     pub fn run(&mut self, ids: impl IntoIterator<Item = u8>) {
         ids.into_iter().for_each(|id| self.nodes.start_node(id));
     }

@@ -7,8 +7,7 @@ use super::*;
 const LOST: &str = "the members [0, 1, 2] have lost their disks";
 
 /// Nodes 0 to 2 go back to before a chain of several segments, and only they held its end.
-fn go_far_back(keeps_notes: bool) {
-    let mut cluster = Cluster::create(5);
+fn go_far_back(mut cluster: Cluster, keeps_notes: bool) {
     for id in 0..5 {
         let folder = NodeFolder::new(cluster.nodes.node_dir(id));
         let mut config = folder.load_config().unwrap();
@@ -46,17 +45,30 @@ fn go_far_back(keeps_notes: bool) {
 
 #[test]
 fn unused_disks_do_not_pass_for_sound_once_they_have_copied_a_log() {
-    go_far_back(false);
+    go_far_back(Cluster::create(5), false);
+}
+
+#[test]
+fn a_restored_clusters_unused_disks_do_not_pass_for_sound_once_they_have_copied_a_log() {
+    go_far_back(Cluster::restore(5), false);
 }
 
 #[test]
 fn disks_that_are_older_than_their_notes_do_not_pass_for_sound_once_they_have_copied_a_log() {
-    go_far_back(true);
+    go_far_back(Cluster::create(5), true);
 }
 
 #[test]
 fn unused_disks_do_not_pass_for_sound_by_taking_the_end_of_a_node_that_cannot_lead() {
-    let mut cluster = Cluster::create(5);
+    deploy_again_beside_a_node_that_cannot_lead(Cluster::create(5));
+}
+
+#[test]
+fn a_restored_clusters_unused_disks_do_not_pass_for_sound_by_taking_that_end() {
+    deploy_again_beside_a_node_that_cannot_lead(Cluster::restore(5));
+}
+
+fn deploy_again_beside_a_node_that_cannot_lead(mut cluster: Cluster) {
     (0..3).for_each(|id| cluster.save_data(id));
     cluster.run(0..5);
     cluster.check();

@@ -1,7 +1,7 @@
 //! Histories too particular for a storm to draw often. Each loses nothing, and is shown to lose a
 //! committed entry once the rule that it is about is taken away.
 
-use forewarn_consensus::{Bug, ChangeError, Force, Wait};
+use forewarn_consensus::{Bug, ChangeError, Force, Origin, StandIn, Wait};
 use forewarn_types::{Entry, LogId, NodeId, Payload};
 
 use crate::checkers::{Checked, Promise, Violation};
