@@ -34,8 +34,11 @@ pub enum Request {
     /// To the leader. Answered once the change has committed. Declined unless a majority of those
     /// that would remain show that they can commit.
     RemoveMember(NodeId),
-    /// To the leader. Granted once a majority without this node have shown that they can commit.
+    /// To the leader. Granted once a majority without this node have shown that they can commit. Other
+    /// commands then do not count on the node for a while. The reply is the number of that leave.
     Spare(NodeId),
+    /// To the node that gave this leave: it is no longer needed.
+    EndLeave(u64),
     /// The operator's word that the cluster has no members but these.
     Resume {
         members: Vec<NodeId>,

@@ -83,6 +83,30 @@ fn a_replacement_on_its_predecessors_host_holds_up_no_other_change() {
     succeeds(&mut devnet.command(&["status"]));
 }
 
+/// As 0.3.0 left it after giving up a newcomer, or a forced start that gave up a removal.
+#[test]
+fn a_member_that_the_roster_has_retired_is_listed_again_and_can_be_removed() {
+    let devnet = Devnet::start(6, &[]);
+    let folder = OperatorFolder::new(devnet.dir());
+    let mut roster = folder.load_roster().unwrap();
+    [4, 5].into_iter().for_each(|id| roster.retire(id));
+    roster.silence(4);
+    folder.save_roster(&roster).unwrap();
+    succeeds(&mut devnet.command(&["remove-node", "5", "--destroyed"]));
+    assert_eq!(members(&devnet), [0, 1, 2, 3, 4]);
+    assert_eq!(listed(&devnet.dir()), [0, 1, 2, 3, 4]);
+    assert_eq!(folder.load_roster().unwrap().silenced, [5]);
+}
+
+#[test]
+fn an_addition_ends_when_its_newcomer_is_removed() {
+    let devnet = Devnet::start(5, &[]);
+    let mut adding = begin(&mut add_node(&devnet.dir(), &devnet.host(5)));
+    succeeds(&mut devnet.command(&["remove-node", "5"]));
+    assert!(!eventually("the addition ends", || adding.try_wait().unwrap()).success());
+    assert_eq!(members(&devnet), [0, 1, 2, 3, 4]);
+}
+
 #[test]
 fn an_old_roster_follows_the_log() {
     let mut devnet = Devnet::start(5, &[]);

@@ -125,10 +125,12 @@ impl Roster {
         Members(self.nodes.iter().map(Host::member).collect())
     }
 
-    /// Lists the members that another copy of this file has added.
+    /// Lists all these members, such as those that another copy of this file has added.
     pub fn learn_of(&mut self, members: &Members) {
+        self.retired.retain(|id| !members.contains(*id));
+        self.silenced.retain(|id| !members.contains(*id));
         for member in &members.0 {
-            if !self.retired.contains(&member.id) && !self.members().contains(member.id) {
+            if !self.members().contains(member.id) {
                 self.nodes.extend(Host::of(member));
             }
         }

@@ -15,7 +15,7 @@ use forewarn_types::{Entry, Payload};
 use serde_json::{Value, json};
 
 use crate::replica::Replica;
-use crate::strength::{Absence, can_spare};
+use crate::strength::{Absence, spare};
 use crate::{Node, successor, workers};
 
 /// For a leader to hear from a majority, and apply what has committed.
@@ -95,8 +95,12 @@ impl Node {
                 return self.try_successor().map(|()| Value::Null).map_err(for_good);
             }
             Request::Spare(id) => {
-                let spared = can_spare(replica()?, self.config.id, *id, Absence::Restart);
-                return spared.map(|()| Value::Null);
+                let leave = spare(replica()?, &self.leaves, self.config.id, *id, Absence::Restart);
+                return leave.map(Value::from);
+            }
+            Request::EndLeave(leave) => {
+                self.leaves.end(*leave);
+                return Ok(Value::Null);
             }
             Request::Backup => return replica().map(|_| Value::Null),
             Request::Resume { members } => {
@@ -152,8 +156,10 @@ impl Node {
             }
             Request::RemoveMember(id) => {
                 let replication = &replica()?.replication;
-                can_spare(replica()?, self.config.id, *id, Absence::Removal)?;
-                replication.remove_member(*id).map(Value::from)
+                let leave = spare(replica()?, &self.leaves, self.config.id, *id, Absence::Removal)?;
+                let removed = replication.remove_member(*id);
+                self.leaves.end(leave);
+                removed.map(Value::from)
             }
         };
         changed.or_else(|error| match (request, &error) {

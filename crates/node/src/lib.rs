@@ -69,6 +69,7 @@ struct Node {
     /// Set when a restart begins. New connections then wait for the next run.
     is_restarting: Arc<AtomicBool>,
     removed: Arc<AtomicBool>,
+    leaves: strength::Leaves,
     remembered: Remembered,
     /// The cluster's certificate.
     authority: String,
@@ -107,6 +108,7 @@ pub enum Exit {
 pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exit> {
     let folder = NodeFolder::new(dir);
     let (config, lock) = folder.open()?;
+    check_memory(&config)?;
     folder.unpack()?;
     folder.clear_scratch();
     // Only the end of the process closes the store, so only that may let another process in.
@@ -128,6 +130,18 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
     // A slow read for a client that has gone must not hold up the exit.
     runtime.shutdown_background();
     result
+}
+
+/// The system may grant more than it has, and the node would then end as it fills its cache.
+fn check_memory(NodeConfig { cache, .. }: &NodeConfig) -> anyhow::Result<()> {
+    let system = rustix::system::sysinfo();
+    let memory = system.totalram * u64::from(system.mem_unit);
+    anyhow::ensure!(
+        cache.as_u64() <= memory,
+        "cache is {cache}, which is more than this machine's memory of {} MiB",
+        memory >> 20
+    );
+    Ok(())
 }
 
 impl Node {
@@ -164,6 +178,7 @@ impl Node {
             restart_asked,
             is_restarting: Arc::default(),
             removed,
+            leaves: strength::Leaves::numbered_from(started_ms),
             remembered,
             authority,
             program,

@@ -3,15 +3,18 @@
 //! A member's own account does not show that: it may be cut off from the leader, or have a full
 //! disk that nothing has yet been written to. So the leader appends an entry, and counts who stores it.
 //! Nor does one entry show that a member could carry payments, so its [`Means`] count too.
+//! A node that has been spared still answers for a moment, so it is on *leave*, and does not count.
 //!
 //! [`Means`]: crate::vitals::Means
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use forewarn_admin::Declined;
 use forewarn_replication::{ChangeError, Role};
 use forewarn_types::{Members, NodeId};
+use parking_lot::Mutex;
 
 use crate::replica::Replica;
 use crate::vitals::MEANS_DELAY;
@@ -19,6 +22,30 @@ use crate::vitals::MEANS_DELAY;
 /// A member that takes longer than this to store an entry could not carry payments.
 const PATIENCE: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(5);
+/// For a command that never ends its leave. By then the node has tried its program and has stopped.
+const LEAVE_MAX: Duration = Duration::from_secs(30);
+
+pub(crate) struct Leaves {
+    open: Mutex<Vec<Leave>>,
+    next: AtomicU64,
+}
+
+struct Leave {
+    number: u64,
+    node: NodeId,
+    given: Instant,
+}
+
+impl Leaves {
+    /// An earlier run's numbers must be below `first`.
+    pub fn numbered_from(first: u64) -> Self {
+        Self { open: Mutex::default(), next: first.into() }
+    }
+
+    pub fn end(&self, number: u64) {
+        self.open.lock().retain(|leave| leave.number != number);
+    }
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Absence {
@@ -29,12 +56,14 @@ pub(crate) enum Absence {
 
 /// Succeeds once enough of the other members have stored an entry appended after this call, and have
 /// the means that the spared one has. So a cluster in which all are short of room can be restarted.
-pub(crate) fn can_spare(
+/// Returns the number of its leave.
+pub(crate) fn spare(
     Replica { replication, vitals, .. }: &Replica,
+    Leaves { open, next }: &Leaves,
     own: NodeId,
     spared: NodeId,
     absence: Absence,
-) -> Result<(), Declined> {
+) -> Result<u64, Declined> {
     let before = replication.status();
     let others = before.members.0.iter().filter(|member| member.id != spared);
     let others = Members(others.cloned().collect());
@@ -55,8 +84,19 @@ pub(crate) fn can_spare(
         let wanted = vitals.means(spared).unwrap_or_default();
         let has_means = |id: &NodeId| vitals.means(*id).unwrap_or_default().covers(wanted);
         let (strong, weak): (Vec<_>, Vec<_>) = able.iter().copied().partition(has_means);
-        if strong.len() >= needed {
-            return Ok(());
+        let mut leaves = open.lock();
+        leaves.retain(|leave| leave.given.elapsed() < LEAVE_MAX);
+        let is_away = |id: &NodeId| leaves.iter().any(|leave| leave.node == *id);
+        let (away, staying): (Vec<_>, Vec<_>) = strong.iter().copied().partition(is_away);
+        if staying.len() >= needed {
+            let number = next.fetch_add(1, Ordering::Relaxed);
+            leaves.push(Leave { number, node: spared, given: Instant::now() });
+            return Ok(number);
+        } else if Instant::now() > deadline && strong.len() >= needed {
+            return Err(Declined::ForGood(format!(
+                "without node {spared} there would be no majority, since another command is taking \
+                 {away:?} away. Try again once that has ended, or {LEAVE_MAX:?} after it was interrupted"
+            )));
         } else if Instant::now() > deadline {
             let weak = (!weak.is_empty()).then(|| {
                 format!(". Of the first, {weak:?} have a nearly full disk or a wrong clock")
@@ -67,6 +107,7 @@ pub(crate) fn can_spare(
                 weak.unwrap_or_default()
             )));
         }
+        drop(leaves);
         thread::sleep(POLL);
     }
 }

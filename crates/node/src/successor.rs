@@ -124,6 +124,7 @@ pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
     );
     let folder = NodeFolder::new(dir);
     let config = folder.load_config()?;
+    crate::check_memory(&config)?;
     folder.check_packing()?;
     let keys = Credentials::load(&folder.keys()).context("cannot load the node's keys")?;
     keys.check(config.id).context("cannot load the node's keys")?;

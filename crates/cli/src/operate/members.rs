@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use forewarn_admin::{Declined, Error, Report, Request, Role};
+use forewarn_admin::{Declined, Report, Request};
 use forewarn_config::{Host, Roster};
 use forewarn_types::{Member, Members, NodeId, Register};
 
@@ -163,16 +163,16 @@ fn await_copy(cluster: &Cluster, host: &Host) -> Result<Member> {
     let mut check_at = Instant::now();
     let is_against = |it: Register| host.has_rival(&it.members) || it.removed.contains(&host.id);
     retry(&format!("waiting for node {} at {}", host.id, host.admin), Duration::MAX, || {
-        let (report, call) = cluster.call::<Report>(host, &Request::Status)?;
-        let member = Member { key: call.peer_key(), ..host.member() };
-        let mut is_refused = false;
         if check_at <= Instant::now() {
-            is_refused = cluster.register().ok().flatten().is_some_and(is_against);
+            if cluster.register().ok().flatten().is_some_and(is_against) {
+                return Ok(Member { key: host.key, ..host.member() });
+            }
             check_at = Instant::now() + RIVAL_CHECK_INTERVAL;
         }
-        match report.members.0.is_empty() && !is_refused {
+        let (report, call) = cluster.call::<Report>(host, &Request::Status)?;
+        match report.members.0.is_empty() {
             true => Err(Declined::ForNow("it is copying the chain".into()).into()),
-            false => Ok(member),
+            false => Ok(Member { key: call.peer_key(), ..host.member() }),
         }
     })
 }
@@ -185,7 +185,7 @@ fn dismiss(cluster: &mut Cluster, id: NodeId) -> Result<()> {
             report.members.0.len() > fewest,
             "a cluster needs at least {fewest} nodes; add one first"
         );
-    } else {
+    } else if !cluster.roster.retired.contains(&id) {
         cluster.host(id)?;
     }
     if leader.id == id {
@@ -203,65 +203,4 @@ fn dismiss(cluster: &mut Cluster, id: NodeId) -> Result<()> {
         }
     }
     Ok(())
-}
-
-impl Cluster {
-    fn change_roster(&mut self, change: impl FnOnce(&mut Roster)) -> Result<()> {
-        (self.roster, ()) = self.folder.change_roster(|roster| {
-            change(roster);
-            anyhow::Ok(())
-        })?;
-        Ok(())
-    }
-
-    fn retire(&mut self, id: NodeId) -> Result<()> {
-        // The copy that is kept here could be deployed again.
-        let kept = self.folder.node(id);
-        if kept.keys().is_dir() {
-            kept.note_removed()?;
-        }
-        self.change_roster(|roster| roster.retire(id))
-    }
-
-    /// That of the leader, or of a follower that hears one: the roster may not list the leader.
-    fn register(&self) -> Result<Option<Register>> {
-        let survey = self.survey();
-        let led = survey.reports().filter(|(_, it)| it.role == Role::Follower && !it.leaderless);
-        for (host, Report { version, .. }) in survey.leader().into_iter().chain(led) {
-            match self.ask(host, &Request::Register) {
-                Ok(register) => return Ok(Some(register)),
-                // It would add a newcomer without its key, and refuse it after the upgrade.
-                Err(Error::Declined(Declined::ForGood(_))) => bail!(
-                    "node {} runs version {version}: use that version's program, or upgrade first",
-                    host.id
-                ),
-                Err(_) => {}
-            }
-        }
-        Ok(None)
-    }
-
-    /// Brings the roster up to date, and returns the members, if the cluster runs. The node that is
-    /// `leaving` stays listed, since it has yet to be told. Fails, once, if a listed newcomer turns out
-    /// to have lost its id, which the command may have meant.
-    fn follow_log(&mut self, leaving: Option<NodeId>) -> Result<Option<Members>> {
-        let Some(Register { members, removed }) = self.register()? else { return Ok(None) };
-        for id in removed {
-            let is_to_be_told = Some(id) == leaving && self.host(id).is_ok();
-            if !is_to_be_told && !self.roster.retired.contains(&id) {
-                self.retire(id)?;
-            }
-        }
-        let mut losers = Vec::new();
-        self.change_roster(|roster| {
-            losers.extend(roster.nodes.extract_if(.., |host| host.has_rival(&members)));
-            roster.learn_of(&members);
-        })?;
-        let Some(Host { id, rpc, .. }) = losers.first() else { return Ok(Some(members)) };
-        bail!(
-            "another copy of operator/ has given the id {id} to another machine. The newcomer at \
-             {rpc} is no longer listed: stop it, and delete its folder there. `forewarn add-node` \
-             makes it a new one"
-        )
-    }
 }

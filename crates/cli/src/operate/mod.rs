@@ -7,6 +7,7 @@ pub mod init;
 pub mod members;
 pub mod restart;
 pub mod resume;
+mod roster;
 pub mod status;
 
 use std::path::PathBuf;
@@ -97,9 +98,19 @@ impl Cluster {
 
     /// Sends a request that is safe to repeat to whoever leads, until it is granted or refused.
     fn ask_leader<T: DeserializeOwned>(&self, doing: &str, request: &Request) -> Result<T> {
+        self.ask_whoever_leads(doing, request).map(|(_, reply)| reply)
+    }
+
+    /// The same, with the node that granted it.
+    fn ask_whoever_leads<T: DeserializeOwned>(
+        &self,
+        doing: &str,
+        request: &Request,
+    ) -> Result<(Host, T)> {
         retry(doing, LEADER_PATIENCE, || {
             let (leader, _) = self.find_leader()?;
-            ProgressLine::during(|| doing.into(), || self.ask(&leader, request))
+            let reply = ProgressLine::during(|| doing.into(), || self.ask(&leader, request))?;
+            Ok((leader, reply))
         })
     }
 

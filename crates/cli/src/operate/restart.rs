@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use forewarn_admin::{Report, Request, Role};
+use forewarn_config::Host;
 use forewarn_node::successor;
 use forewarn_types::NodeId;
 use humantime_serde::re::humantime::parse_duration;
@@ -38,23 +39,43 @@ pub fn run(args: &Args) -> Result<()> {
     let (leader, _) = cluster.leader()?;
     hosts.sort_by_key(|host| host.id == leader.id);
     for host in hosts {
-        let doing = format!("checking that node {} can be spared", host.id);
-        let check_strength = || cluster.ask_leader::<()>(&doing, &Request::Spare(host.id));
-        check_strength()?;
-        if cluster.leader()?.0.id == host.id {
-            cluster.ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
-            // The new leader may reach other nodes than the old one did.
-            check_strength()?;
+        let mut leaves = Vec::new();
+        let restarted = cluster
+            .spare(host.id, &mut leaves)
+            .and_then(|()| cluster.restart(host, &restart, args.timeout));
+        for (giver, leave) in leaves {
+            // Otherwise it runs out by itself.
+            let _ = cluster.ask::<()>(&giver, &Request::EndLeave(leave));
         }
-        let failed = || format!("cannot restart node {}", host.id);
-        let before: Report = cluster.ask(host, &Request::Status).with_context(failed)?;
-        cluster.ask::<()>(host, &restart).with_context(failed)?;
-        cluster.wait_for(host, args.timeout, |report| match report {
-            _ if report.started_ms == before.started_ms => Err("it is stopping".into()),
-            Report { role: Role::Recovering, .. } => Err("it is recovering".into()),
-            _ => Ok(()),
-        })?;
+        restarted?;
         print(format_args!("node {} is serving again", host.id));
     }
     Ok(())
+}
+
+impl Cluster {
+    /// Gets leave for a node, which then does not lead. Notes each leave, and who gave it.
+    fn spare(&self, id: NodeId, leaves: &mut Vec<(Host, u64)>) -> Result<()> {
+        let doing = format!("checking that node {id} can be spared");
+        let mut ask =
+            || self.ask_whoever_leads(&doing, &Request::Spare(id)).map(|leave| leaves.push(leave));
+        ask()?;
+        if self.leader()?.0.id == id {
+            self.ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
+            // The new leader may reach other nodes than the old one did.
+            ask()?;
+        }
+        Ok(())
+    }
+
+    fn restart(&self, host: &Host, request: &Request, timeout: Duration) -> Result<()> {
+        let failed = || format!("cannot restart node {}", host.id);
+        let before: Report = self.ask(host, &Request::Status).with_context(failed)?;
+        self.ask::<()>(host, request).with_context(failed)?;
+        self.wait_for(host, timeout, |report| match report {
+            _ if report.started_ms == before.started_ms => Err("it is stopping".into()),
+            Report { role: Role::Recovering, .. } => Err("it is recovering".into()),
+            _ => Ok(()),
+        })
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::os::unix::fs::PermissionsExt;
 
+use rustix::process::{Pid, kill_process};
+
 use crate::harness::{fails, program};
 use crate::*;
 
@@ -46,6 +48,35 @@ fn no_node_is_taken_away_from_members_that_are_nearly_full() {
     }
     fs::remove_file(&fillers[0]).unwrap();
     succeeds(&mut devnet.command(&["remove-node", "4"]));
+}
+
+#[test]
+fn commands_that_run_at_once_do_not_count_on_each_others_nodes() {
+    let mut devnet = Devnet::start(5, &[]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
+    devnet.end_node(4, Signal::KILL);
+    // Node 2 stays in the trial of this program, and answers the leader, until the mark is removed.
+    let (script, mark) = (devnet.scratch().join("script"), devnet.scratch().join("mark"));
+    let installed = devnet.scratch().join("installed");
+    succeeds(Command::new("install").args([&program(), &installed]));
+    devnet.end_node(2, Signal::TERM);
+    devnet.start_node_as(2, &installed, &[]);
+    devnet.wait_until_serving(2);
+    let text = format!("#!/bin/sh\ntouch {mark:?}\nwhile [ -e {mark:?} ]; do sleep 0.1; done\n");
+    fs::write(&script, text).unwrap();
+    succeeds(Command::new("install").args([&script, &installed]));
+
+    let mut first = devnet.command(&["restart", "2", "--any-program"]).spawn().unwrap();
+    eventually("the trial has begun", || mark.exists().then_some(()));
+    // So the trial's own deadline does not end the command.
+    kill_process(Pid::from_child(&first), Signal::STOP).unwrap();
+    let second = devnet.command(&["restart", "3"]).output().unwrap();
+    kill_process(Pid::from_child(&first), Signal::CONT).unwrap();
+    let error = String::from_utf8_lossy(&second.stderr);
+    assert!(error.contains("another command is taking [2] away"), "{error}");
+    fs::remove_file(mark).unwrap();
+    assert!(!first.wait().unwrap().success());
+    succeeds(&mut devnet.command(&["restart", "3"]));
 }
 
 #[test]

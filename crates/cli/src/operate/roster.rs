@@ -1,0 +1,78 @@
+//! Keeps `operator/cluster.toml` in step with the log, which decides who is a member.
+
+use anyhow::{Result, bail};
+use forewarn_admin::{Declined, Error, Report, Request, Role};
+use forewarn_config::{Host, Roster};
+use forewarn_types::{Members, NodeId, Register};
+
+use super::Cluster;
+
+impl Cluster {
+    pub(super) fn change_roster(&mut self, change: impl FnOnce(&mut Roster)) -> Result<()> {
+        (self.roster, ()) = self.folder.change_roster(|roster| {
+            change(roster);
+            anyhow::Ok(())
+        })?;
+        Ok(())
+    }
+
+    pub(super) fn retire(&mut self, id: NodeId) -> Result<()> {
+        (self.roster, ()) = self.folder.change_roster(|roster| self.retire_in(roster, id))?;
+        Ok(())
+    }
+
+    fn retire_in(&self, roster: &mut Roster, id: NodeId) -> Result<()> {
+        // The copy that is kept here could be deployed again.
+        let kept = self.folder.node(id);
+        if kept.keys().is_dir() {
+            kept.note_removed()?;
+        }
+        roster.retire(id);
+        Ok(())
+    }
+
+    /// That of the leader, or of a follower that hears one: the roster may not list the leader.
+    pub(super) fn register(&self) -> Result<Option<Register>> {
+        let survey = self.survey();
+        let led = survey.reports().filter(|(_, it)| it.role == Role::Follower && !it.leaderless);
+        for (host, Report { version, .. }) in survey.leader().into_iter().chain(led) {
+            match self.ask(host, &Request::Register) {
+                Ok(register) => return Ok(Some(register)),
+                // It would add a newcomer without its key, and refuse it after the upgrade.
+                Err(Error::Declined(Declined::ForGood(_))) => bail!(
+                    "node {} runs version {version}: use that version's program, or upgrade first",
+                    host.id
+                ),
+                Err(_) => {}
+            }
+        }
+        Ok(None)
+    }
+
+    /// Brings the roster up to date, and returns the members, if the cluster runs. The node that is
+    /// `leaving` stays listed, since it has yet to be told. Fails, once, if a listed newcomer turns out
+    /// to have lost its id, which the command may have meant.
+    pub(super) fn follow_log(&mut self, leaving: Option<NodeId>) -> Result<Option<Members>> {
+        let mut losers = Vec::new();
+        let (roster, members) = self.folder.change_roster(|roster| {
+            // Asked only now, or a removal that another command has just noted would be undone.
+            let Some(Register { members, removed }) = self.register()? else { return Ok(None) };
+            for id in removed {
+                let is_to_be_told = Some(id) == leaving && roster.members().contains(id);
+                if !is_to_be_told && !roster.retired.contains(&id) {
+                    self.retire_in(roster, id)?;
+                }
+            }
+            losers.extend(roster.nodes.extract_if(.., |host| host.has_rival(&members)));
+            roster.learn_of(&members);
+            anyhow::Ok(Some(members))
+        })?;
+        self.roster = roster;
+        let Some(Host { id, rpc, .. }) = losers.first() else { return Ok(members) };
+        bail!(
+            "another copy of operator/ has given the id {id} to another machine. The newcomer at \
+             {rpc} is no longer listed: stop it, and delete its folder there. `forewarn add-node` \
+             makes it a new one"
+        )
+    }
+}

@@ -1,0 +1,15 @@
+# Two `restart` commands at once stopped a cluster that had a member down
+Status: fixed
+
+**Found by** the operator tester, with five nodes of which one was down. Both commands passed their check, and the two nodes that were left could not lead.
+
+**Cause.** The check that a node can be spared reserved nothing, and a node answers the leader until it really stops.
+
+**Fix.** The leader notes a *leave* for each node that it spares, for a restart or a removal, and does not count that node for another. The command ends the leave.
+If the command is interrupted, the leave runs out after 30 s. A lock on the roster would not have covered other copies of `operator/`.
+
+**Limit.** Leaves are in the leader's memory. An election between a check and the node's stop forgets them.
+
+**Test.** `commands_that_run_at_once_do_not_count_on_each_others_nodes`, in `crates/cli/tests/operator/strength.rs`, failed without the fix.
+
+**Cost.** In a cluster with no node to spare besides, a command that follows an interrupted one is refused for up to 30 s.
