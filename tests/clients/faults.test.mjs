@@ -211,6 +211,14 @@ test("HAProxy takes its payments away from a machine that has died", { timeout: 
   }
 });
 
+test("of equal payments, the one that HAProxy takes away from a dead machine is no second success", async () => {
+  const [{ sign }, [victim]] = [await newPayer(), (await balanced()).followers];
+  const signed = await sign(0);
+  const replies = await whilePaused(victim, () => Promise.all(cluster.nodes.map(() => post([[SYNC, signed]]))));
+  assert.ok(replies.filter(([{ result }]) => result).length <= 1, JSON.stringify(replies));
+  for (const [{ result, error }] of replies) assert.equal(result?.transactionHash ?? error.data, keccak256(signed));
+});
+
 test("HAProxy does not leave a WebSocket on a node that is stuck", async (context) => {
   const { frail, hang } = await frailFollower(context);
   const socket = await until("a socket to that node", async () => {

@@ -1,6 +1,12 @@
 //! What a load balancer says of a request that it may send twice.
 
+use std::time::{Duration, Instant, SystemTime};
+
 use serde::{Deserialize, Serialize};
+
+/// Longer than a balancer looks for a node that takes a request, and than all of its tries together.
+const SEARCH_MAX: Duration = Duration::from_secs(30);
+const TRIES_MAX: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Attempt {
@@ -23,6 +29,24 @@ impl Attempt {
                 .map(u64::from_le_bytes),
             is_second,
             arrival: if is_second { rand::random() } else { 0 },
+        }
+    }
+
+    /// The earliest that the request can have come to the balancer, if it `arrived` here then. Dated
+    /// here, an equal payment that a dead node had held up would pass for a late repeat, and succeed too.
+    ///
+    /// `time_ms` is from the header `Forewarn-Time`. It is by another clock, so it only adds doubt.
+    pub fn began(self, arrived: Instant, time_ms: Option<u64>) -> Instant {
+        let before = |at: Instant, age| at.checked_sub(age).unwrap_or(at);
+        match time_ms {
+            _ if self.is_second => before(arrived, TRIES_MAX),
+            Some(time_ms) => {
+                let now = Instant::now();
+                let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                let age = wall.saturating_sub(Duration::from_millis(time_ms));
+                before(now, age).clamp(before(arrived, SEARCH_MAX), arrived)
+            }
+            None => arrived,
         }
     }
 

@@ -47,7 +47,7 @@ pub(crate) enum Origin<'a> {
 pub(crate) struct Request<'a> {
     pub api: &'a Arc<Api>,
     pub origin: Origin<'a>,
-    /// The earliest that it can have reached this machine.
+    /// The earliest that it can have reached this machine, or its load balancer.
     pub arrived: Instant,
     pub attempt: Attempt,
     /// If it has several calls.

@@ -106,7 +106,7 @@ impl Server {
                     return Ok(Ending::Upgrade);
                 }
                 (target, Ok((body, hold))) => {
-                    let is_call = matches!(target, Target::Post(_));
+                    let is_call = matches!(target, Target::Post(..));
                     let share = if is_call { Share::of(&body) } else { Share::read(&body) };
                     let kept = target.bytes();
                     turns.push(

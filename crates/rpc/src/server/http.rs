@@ -46,7 +46,8 @@ impl Manner {
 }
 
 pub(super) enum Target {
-    Post(Attempt),
+    /// With the time that a balancer gives it.
+    Post(Attempt, Option<u64>),
     /// A `POST` whose body is compressed.
     Encoded,
     Get(String),
@@ -189,10 +190,10 @@ impl Head {
             .map_err(|_| Broken::malformed("the request's target is no URI"))?;
         let target = match request.method.unwrap_or_default() {
             "POST" if values("content-encoding").any(is_encoding) => Target::Encoded,
-            "POST" => Target::Post(Attempt::of(
-                values("forewarn-request").next(),
-                values("forewarn-try").next(),
-            )),
+            "POST" => Target::Post(
+                Attempt::of(values("forewarn-request").next(), values("forewarn-try").next()),
+                values("forewarn-time").next().and_then(decimal).map(|ms| ms as u64),
+            ),
             "GET" if let Some(key) = text("sec-websocket-key") => Target::WebSocket(match () {
                 _ if is_old
                     || !lists("connection", "upgrade")

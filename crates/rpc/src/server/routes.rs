@@ -31,7 +31,8 @@ impl Server {
         seat: &Seat,
     ) -> Response {
         match target {
-            Target::Post(attempt) => {
+            Target::Post(attempt, time_ms) => {
+                let arrived = attempt.began(arrived, time_ms);
                 let mut request = Request::new(&self.api, Origin::Http(seat), hold, arrived);
                 request.attempt = attempt;
                 let reply = request.reply(&body).await;

@@ -1,12 +1,14 @@
 //! Requests that a load balancer sends, and may send again.
 
+use std::time::{Duration, Instant, SystemTime};
+
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::SubmitError::{Refused, Unavailable};
 use forewarn_types::Refusal;
 use futures::future::join_all;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, Node, assert_error, call, hex};
+use crate::cluster::{Cluster, Node, assert_error, call, eventually, hex};
 
 /// The status and the reply. `attempt` is `first` or `again`.
 pub async fn balanced(node: &Node, request: &str, attempt: &str, body: &Value) -> (u16, Value) {
@@ -44,6 +46,32 @@ async fn a_second_try_is_refused_only_if_the_first_cannot_be_applied_either() {
         let used = Refusal::NonceTooLow { sender, nonce: 0, expected: 16 };
         cluster.script().verdict = Some(Refused(used));
         assert_error(&error("again").await, -32000, "nonce too low");
+    }
+}
+
+#[tokio::test]
+async fn a_payment_is_dated_from_when_it_came_to_the_balancer() {
+    let cluster = Cluster::start(1).await;
+    let (node, raw) = (&cluster.nodes[0], hex(Wallet::new(0).register(1, 1)));
+    let send = call(1, "eth_sendRawTransactionSync", json!([raw]));
+    // A new server takes its first bytes for old ones.
+    eventually(async || {
+        node.exchange(&send).await;
+        cluster.script().last_arrival.unwrap().elapsed() < Duration::from_secs(1)
+    })
+    .await;
+    for (attempt, lag_ms, ages) in [
+        ("first", 3_000, 2_900..30_000),
+        ("again", 0, 500_000..u128::MAX),
+        // The balancer's clock is wrong.
+        ("first", -3_600_000, 0..30_000),
+        ("first", 3_600_000, 29_000..100_000),
+    ] {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+        let post = node.http.post(node.url("/")).json(&send).header("forewarn-try", attempt);
+        post.header("forewarn-time", now_ms - lag_ms).send().await.unwrap();
+        let age = (Instant::now() - cluster.script().last_arrival.unwrap()).as_millis();
+        assert!(ages.contains(&age), "{attempt}, {lag_ms}: {age}");
     }
 }
 
