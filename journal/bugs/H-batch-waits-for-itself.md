@@ -10,7 +10,15 @@ manual advised, never takes back a refused payment's nonce, so every later payme
 
 **What was done.** viem had the same fault, and no longer does: with `eth_fillTransaction` each of its payments needs one read. The manual no longer advises a nonce manager, and gives the settings for those who keep one.
 
-**Why it is open.** The node cannot answer the read without the send, nor the send with success. It could answer error 4 early and keep the payment, but ethers would then throw for a payment that is made, which is worse than a
-true refusal. That was reasoned, not built. The nonce manager's count is ethers' own.
+**Why no node can fix it.** ethers 6 parses a batch's reply only when it is whole, so the read is answered only together with the send, and the send cannot be committed before the read is answered. That leaves four replies:
+
+| The send gets | ethers |
+|---|---|
+| Its hash | Works. But success would no longer mean committed, and a payment held only in memory is lost at a failover with no error |
+| A refusal, as now | Throws, truly |
+| Error 4, or no element, while the node keeps it | Throws, for a payment that is then made |
+| HTTP 429 or a redirect | Sends the same batch again, and is no further |
+
+This is from its source; none of the others was built. The nonce manager's count is ethers' own, and no answer of a node's resets it.
 
 **Test**, expected to fail: "known bug: ethers' payments wait for each other…" in `tests/clients/retries.test.mjs`.

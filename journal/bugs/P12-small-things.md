@@ -14,4 +14,7 @@ Status: partly fixed
 
 The tests were seen to fail first, but for `sendAll`'s, whose old form never ends.
 
+**Why no node can fix web3.js's.** Each second while a send waits, it subtracts one `eth_blockNumber` from another, and throws at 50. Those calls name no payment and may reach any node. So only a false number, or at most
+a few blocks a second, would stop it. Its error has the hash, and says that the payment might still be mined, which is true.
+
 **Cost.** A node with an `idle_timeout` of under a second no longer starts.

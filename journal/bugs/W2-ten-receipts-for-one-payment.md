@@ -30,6 +30,22 @@ Tests: `fill::with_one_price_and_a_given_gas_the_price_differs_a_little`, seen t
 
 Both scripts exit 0. The manual did not in fact say that a failed fill brings equal bytes back; now it does.
 
-**What is left**, and why this is only partly fixed: equal bytes still share a receipt if both gas and fees are given, if nothing is to spare, or if the fill fails. And with a given gas, both new rules have only as many
-prices as the base fee has wei: a node repeats itself after 62 fills at 1,000 wei, and after 7 at 7 wei.
-The first of these has a test in `tests/clients/retries.test.mjs` that is expected to fail.
+## Two more ways to equal bytes
+**A node's one counter came round again.** With a given gas and one price it had 62 prices at 1,000 wei, and 64 at any higher base fee. Other payers' fills moved it too, so on a busy node two equal payments met once in 62 times.
+Now it counts for each payment, goes on to the other nodes' numbers once its own are used, and may add a thousandth of a higher price.
+
+**The tip was never varied.** So a caller who gave the gas and only the cap, or had nothing to spare, signed equal bytes. A tip needs no funds beyond the cap, so it now differs where the limits have under 256 values.
+
+Tests, seen to fail first: `fill::equal_payments_differ_whatever_is_filled_in_between_…`, and the viem test "with gas and the fee cap fixed". The cost is that such a payment is charged up to 16 wei more for each gas.
+
+## What is left, and why no node can fix it
+[The manual](../../docs/api.md) lists the cases: every field is given, the fill fails, the payer can afford only one set of terms, or the numbers run out. In each, the node gets the same bytes twice.
+That is also all that it gets when a proxy or viem's `fallback` sends one payment again, so both must have one answer.
+
+| The repeat's answer | Two equal payments | One payment, sent again |
+|---|---|---|
+| Success | Two receipts, from every library | Right |
+| Error 4, as now | Two receipts from viem's `sendTransactionSync`; an error elsewhere | Right |
+| Any other error | Right | It means that nothing has changed, so the caller pays twice |
+
+The last is worse, and the tester's trial showed it. So equal bytes are one payment, and the manual says so. The case of given gas and fees has a test in `tests/clients/retries.test.mjs` that is expected to fail.

@@ -10,7 +10,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { JsonRpcProvider, NonceManager, Wallet } from "ethers";
-import { createWalletClient, fallback, http as transport, keccak256, parseEther } from "viem";
+import { createWalletClient, fallback, http as transport, keccak256, nonceManager, parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
 import { startDevnet } from "./support/devnet.mjs";
@@ -117,6 +117,7 @@ for (const [fixed, fields] of Object.entries({
   gas: { gas: 21_000n },
   fees: { gasPrice: 1_000n },
   "gas and the legacy type": { gas: 21_000n, type: "legacy" },
+  "gas and the fee cap": { gas: 21_000n, maxFeePerGas: 2_000n },
 })) {
   test(`viem reports one receipt for each of ten equal payments that is made, with ${fixed} fixed`, async () => {
     const { key, to, paid } = await newPayer();
@@ -127,6 +128,16 @@ for (const [fixed, fields] of Object.entries({
     assert.equal(await paid(), BigInt(10 - errors.length));
   });
 }
+
+test("viem's second payment at once needs hardly more than the fee and viem's fifth", async () => {
+  const fee = 21_000n * BigInt(await rpc(balancer, "eth_gasPrice"));
+  for (let round = 0; round < 8; round++) {
+    const [account, to] = [privateKeyToAccount(generatePrivateKey(), { nonceManager }), newAccount().address];
+    await connect(balancer).sendTransactionSync({ to: account.address, value: parseEther("1") + fee + (fee * 5n) / 4n });
+    const pay = (value) => connect(balancer, account).sendTransactionSync({ to, value, gas: 21_000n });
+    await Promise.all([pay(parseEther("1")), pay(0n)]);
+  }
+});
 
 test("known bug: with gas and fees fixed, viem gives two receipts for one payment", async () => {
   const { key, to, paid } = await newPayer();

@@ -1,7 +1,6 @@
 //! What all requests to one node share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use forewarn_block::Block;
@@ -15,7 +14,7 @@ use crate::budget::{Budget, Pinned};
 use crate::error::{Error, Result};
 use crate::leader_head::LeaderHead;
 use crate::limits::WORK_TIMEOUT;
-use crate::methods::{Feeds, Filters, SubmitMetrics};
+use crate::methods::{Feeds, Filters, Marks, SubmitMetrics};
 use crate::pool::{Pool, Pools};
 use crate::relay::Relay;
 use crate::room::{Lanes, Room};
@@ -34,8 +33,7 @@ pub(crate) struct Api {
     pub budget: Budget,
     lanes: Arc<Lanes>,
     pub leader_head: LeaderHead,
-    /// Counts `eth_fillTransaction`, from anywhere.
-    pub fills: AtomicU64,
+    pub marks: Marks,
     pub calls: Counter,
     /// Cancelled when connections must finish what they have and close.
     pub closing: CancellationToken,
@@ -62,7 +60,7 @@ impl Api {
             leader_head: LeaderHead::start(backend.clone()),
             budget: Budget::default(),
             lanes: Arc::default(),
-            fills: rand::random::<u64>().into(),
+            marks: Marks::default(),
             calls: counter!("forewarn_rpc_calls_total"),
             closing: CancellationToken::new(),
             tasks: TaskTracker::new(),

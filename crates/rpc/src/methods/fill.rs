@@ -3,17 +3,16 @@
 //! Fees are fixed here, so equal payments that are prepared at once would be signed as equal bytes.
 //! Those pay once, and viem would give each caller the one receipt. So every answer differs a little,
 //! in a limit that is not charged: the fee cap, or else the gas. Only if there is neither does a price
-//! differ that is charged.
-
-use std::sync::atomic::Ordering::Relaxed;
+//! or a tip differ, which is charged.
 
 use alloy_consensus::{SignableTransaction, Transaction, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Bytes, Signature, TxKind, U256};
 use alloy_rpc_types_eth::TransactionRequest;
-use forewarn_types::{Key, TRANSACTION_GAS_MAX};
+use forewarn_types::{Key, NodeId, TRANSACTION_GAS_MAX};
 use serde_json::json;
 
+use super::marks::{Mark, STRIDE};
 use super::{execute, state};
 use crate::error::{Error, Result};
 use crate::json::Json;
@@ -23,10 +22,8 @@ use crate::request::Request;
 /// The most that is added to a fee cap, in wei, and to a gas limit.
 const CAP_SPREAD: u128 = 1 << 24;
 const GAS_SPREAD: u128 = 1 << 16;
-/// The most that is added to a price that is charged, in wei. It is never doubled.
+/// The most that is added to a price that is charged is this, in wei, or else that part of it.
 const PRICE_SPREAD: u128 = 1 << 10;
-/// Nodes take their marks from different residues, and each counts through its own.
-const MARK_STRIDE: u64 = 16;
 
 pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let mut call: TransactionRequest = params.at_most(1)?.required(0)?;
@@ -49,20 +46,29 @@ pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<J
     let funds = sender.balance.saturating_sub(call.value.unwrap_or_default()).saturating_to();
     // Libraries add to what they are told.
     let wei = api.limits.fee_max().map_or(funds, |most| most.min(funds)) / 2;
-    let twice_the_fee = price.saturating_mul(gas.into()).saturating_mul(2);
+    // Earlier payments that are on their way may spend nearly all of the funds.
+    let is_ahead = nonce > sender.nonce;
+    // With the fifth that viem adds, this is under twice the fee.
+    let wei_ahead = price.saturating_mul(gas.into()).saturating_mul(8) / 5;
+    let charged_spread = |price: u128| PRICE_SPREAD.max(price / PRICE_SPREAD).min(price);
     let room = Room {
-        // Earlier payments that are on their way may spend nearly all of the funds.
-        wei: if nonce > sender.nonce { wei.min(twice_the_fee) } else { wei },
+        wei: if is_ahead { wei.min(wei_ahead) } else { wei },
         gas_max: call.gas.unwrap_or(TRANSACTION_GAS_MAX.min(spec.block_gas_limit)),
         price_spread: match (given_price, call.gas) {
             (Some(_), _) => 0,
-            (None, Some(_)) if has_one_price => PRICE_SPREAD.min(price),
+            (None, Some(_)) if has_one_price => charged_spread(price),
             (None, None) if has_one_price || price == 0 => 0,
             (None, _) => CAP_SPREAD,
         },
+        tip_spread: match call.max_priority_fee_per_gas {
+            None if !has_one_price => charged_spread(price.min(spec.base_fee.into())),
+            _ => 0,
+        },
+        is_price_charged: has_one_price,
     };
-    let mark = api.fills.fetch_add(1, Relaxed).wrapping_mul(MARK_STRIDE);
-    let (gas, price) = room.vary(gas, price, mark + u64::from(api.id) % MARK_STRIDE);
+    let mark = api.marks.next((from, nonce, call.to, call.value, call.input.input()));
+    let mark = if is_ahead { mark.lowest_first() } else { mark };
+    let (gas, price, tip) = room.vary((gas, price, tip), mark, api.id);
 
     if has_one_price {
         call.gas_price = Some(price);
@@ -94,32 +100,40 @@ struct Room {
     gas_max: u64,
     /// The most that may be added to its price.
     price_spread: u128,
+    is_price_charged: bool,
+    /// The same for its tip, which needs no more funds.
+    tip_spread: u128,
 }
 
+/// A transaction's gas, its price or fee cap, and its tip.
+type Terms = (u64, u128, u128);
+
 impl Room {
-    fn vary(&self, gas: u64, price: u128, mark: u64) -> (u64, u128) {
+    fn vary(&self, (gas, price, tip): Terms, mark: Mark, node: NodeId) -> Terms {
         let spread = |limit: u128, other: u128, most: u128| {
             self.wei.checked_div(other).map_or(most, |top| top.saturating_sub(limit).min(most))
         };
         let prices = spread(price, gas.into(), self.price_spread);
         let gases =
             spread(gas.into(), price, GAS_SPREAD).min(self.gas_max.saturating_sub(gas).into());
-        let within = |spread: u128| {
-            // Whole strides keep the nodes' residues apart.
-            let stride = u128::from(MARK_STRIDE);
-            let spread = if spread < stride * stride { spread } else { spread - spread % stride };
-            u128::from(mark).checked_rem(spread).unwrap_or(0)
-        };
-        match prices >= gases {
-            true => (gas, price.saturating_add(within(prices))),
-            false => (gas + within(gases) as u64, price),
+        let charged = mark.lowest_first();
+        if prices.max(gases) < self.tip_spread.min(STRIDE * STRIDE) {
+            (gas, price, tip + charged.within(self.tip_spread, node))
+        } else if prices >= gases {
+            let mark = if self.is_price_charged { charged } else { mark };
+            (gas, price.saturating_add(mark.within(prices, node)), tip)
+        } else {
+            (gas + mark.within(gases, node) as u64, price, tip)
         }
     }
 }
 
 #[test]
 fn where_gas_is_free_a_payer_with_no_ether_gets_different_gas_limits() {
-    let room = Room { wei: 0, gas_max: 1 << 24, price_spread: CAP_SPREAD };
-    assert_eq!([5, 21].map(|mark| room.vary(21_000, 0, mark)), [(21_005, 0), (21_021, 0)]);
-    assert_eq!(Room { gas_max: 21_000, ..room }.vary(21_000, 0, 5), (21_000, 0));
+    let (wei, gas_max, price_spread) = (0, 1 << 24, CAP_SPREAD);
+    let room = Room { wei, gas_max, price_spread, is_price_charged: false, tip_spread: 0 };
+    let (marks, terms) = (super::Marks::default(), (21_000, 0, 0));
+    let vary = |room: &Room| room.vary(terms, marks.next("a").lowest_first(), 4);
+    assert_eq!([vary(&room), vary(&room)], [(21_005, 0, 0), (21_021, 0, 0)]);
+    assert_eq!(vary(&Room { gas_max: 21_000, ..room }), terms);
 }

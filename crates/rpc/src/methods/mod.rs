@@ -7,6 +7,7 @@ mod fees;
 mod fill;
 mod filters;
 mod logs;
+mod marks;
 mod node;
 mod prefetch;
 mod sleepers;
@@ -18,6 +19,7 @@ use alloy_eips::BlockId;
 use alloy_primitives::{Bytes, keccak256};
 
 pub(crate) use self::cursors::Filters;
+pub(crate) use self::marks::Marks;
 pub(crate) use self::submit::{SubmitMetrics, unknown_outcome};
 pub(crate) use self::subscribe::{Feeds, Notice, Subscriber, Subscriptions};
 use crate::error::{Error, Result};

@@ -83,7 +83,8 @@ async fn a_payment_that_follows_others_on_their_way_needs_at_most_twice_its_fee(
         for _ in 0..100 {
             let tx = node.ask(FILL, json!([call])).await["tx"].take();
             let cap = number(tx.get("maxFeePerGas").unwrap_or(&tx["gasPrice"]));
-            assert!(number(&tx["gas"]) * cap <= 2 * 21_000 * price, "{tx}");
+            // viem adds a fifth.
+            assert!(number(&tx["gas"]) * (cap * 6 / 5) <= 2 * 21_000 * price, "{tx}");
         }
     }
 }
@@ -102,6 +103,42 @@ async fn with_one_price_and_a_given_gas_the_price_differs_a_little() {
             let price = number(&tx["gasPrice"]);
             assert!((least..2 * least).contains(&price), "{tx}");
             assert!(prices.insert(price), "{tx}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_payment_that_follows_others_and_has_no_equal_needs_hardly_more_than_its_fee() {
+    let cluster = Cluster::start(1).await;
+    let (node, from, to) = (&cluster.nodes[0], Wallet::new(0).address, Wallet::new(1).address);
+    for nonce in 1..50u8 {
+        let call = json!([{"from": from, "to": to, "nonce": quantity(nonce)}]);
+        let tx = node.ask(FILL, call).await["tx"].take();
+        assert!(number(&tx["gas"]) <= 21_016, "{tx}");
+        assert_eq!(number(&tx["maxFeePerGas"]), u128::from(SPEC.base_fee));
+    }
+}
+
+#[tokio::test]
+async fn equal_payments_differ_whatever_is_filled_in_between_and_whichever_field_is_left() {
+    let cluster = Cluster::start(1).await;
+    let (node, from, to) = (&cluster.nodes[0], Wallet::new(0).address, Wallet::new(1).address);
+    let least = u128::from(SPEC.base_fee);
+    let all = quantity(BALANCE - 21_000 * least);
+    for mut call in [
+        json!({"gas": "0x5208", "type": "0x0"}),
+        json!({"gas": "0x5208", "maxFeePerGas": quantity(3 * least)}),
+        json!({"value": all}),
+    ] {
+        (call["from"], call["to"]) = (json!(from), json!(to));
+        let mut raws = HashSet::new();
+        for _ in 0..least {
+            let filled = node.ask(FILL, json!([call])).await;
+            assert!(number(&filled["tx"]["gasPrice"]) < 2 * least, "{filled}");
+            assert!(raws.insert(filled["raw"].to_string()), "{call}");
+            for _ in 1..least {
+                node.ask(FILL, json!([{"from": to, "to": from}])).await;
+            }
         }
     }
 }

@@ -1,0 +1,91 @@
+//! What makes equal payments differ when they are filled in: a count for each payment, and the node's id.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, Hash, RandomState};
+use std::mem::take;
+
+use forewarn_types::NodeId;
+use parking_lot::Mutex;
+
+/// A payment is remembered until at least so many others have been filled in.
+const PAYMENTS_KEPT: usize = 28_000;
+/// Each node takes the numbers of its own residue first.
+pub(super) const STRIDE: u128 = 16;
+
+#[derive(Default)]
+pub(crate) struct Marks {
+    hasher: RandomState,
+    /// The newer and the older. Two payments that share a key only make each other skip numbers.
+    kept: Mutex<[HashMap<u32, Mark>; 2]>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Mark {
+    /// Random, so that a payment which has been forgotten is unlikely to get its old numbers.
+    start: u32,
+    /// How often it has been filled in before.
+    count: u32,
+}
+
+impl Marks {
+    pub(super) fn next(&self, payment: impl Hash) -> Mark {
+        let key = self.hasher.hash_one(payment) as u32;
+        let [newer, older] = &mut *self.kept.lock();
+        if newer.len() == PAYMENTS_KEPT {
+            *older = take(newer);
+        }
+        let first = Mark { start: rand::random(), count: 0 };
+        let next = newer.entry(key).or_insert_with(|| older.remove(&key).unwrap_or(first));
+        let mark = *next;
+        next.count = next.count.wrapping_add(1);
+        mark
+    }
+}
+
+impl Mark {
+    /// For a number that costs the payer something, or that it may not be able to afford.
+    pub fn lowest_first(self) -> Self {
+        Self { start: 0, ..self }
+    }
+
+    /// A number below `spread`, or else zero. A node gives each whole stride's before any twice.
+    pub fn within(self, spread: u128, node: NodeId) -> u128 {
+        let stride = spread.clamp(1, STRIDE);
+        let (strides, count) = ((spread / stride).max(1), u128::from(self.count));
+        let residue = (u128::from(node) + count / strides) % stride;
+        // Zero comes last, since a library that gets no answer signs just that.
+        ((u128::from(self.start) + count) % strides * stride + residue + 1) % (strides * stride)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn nodes_share_no_number_until_one_has_used_up_its_own_and_repeat_none_until_all_are_used() {
+        let numbers = |spread, nodes: NodeId, each| {
+            let of_node = |node| {
+                let marks = Marks::default();
+                (0..each).map(move |_| marks.next("a").within(spread, node))
+            };
+            HashSet::<u128>::from_iter((0..nodes).flat_map(of_node))
+        };
+        assert_eq!(numbers(1_000, 16, 62), HashSet::from_iter(0..992));
+        assert_eq!(numbers(1_000, 1, 992), HashSet::from_iter(0..992));
+        assert_eq!(numbers(8, 1, 8), HashSet::from_iter(0..8));
+        assert_eq!(numbers(0, 2, 2), HashSet::from([0]));
+    }
+
+    #[test]
+    fn a_payment_is_remembered_through_a_flood_of_others_whose_memory_is_bounded() {
+        let marks = Marks::default();
+        for round in 0..4 {
+            assert!(marks.next("a").count >= round);
+            (1..PAYMENTS_KEPT).for_each(|other| _ = marks.next((round, other)));
+        }
+        assert!(marks.kept.lock().iter().all(|kept| kept.len() <= PAYMENTS_KEPT));
+    }
+}
