@@ -16,8 +16,7 @@ passed it on to an emptied node. With another tail it repaired the file five tim
 
 A repair also opens the footer that it wrote, and fails, with an alarm, if that is unsound.
 
-The newest sealed segment is where the terms come from, so a stale copy of it with exactly as many entries and blocks as the true one has no wrong term. A start therefore checks that the next block follows
-its last, and otherwise stops (`a_log_whose_last_segment_does_not_follow_the_one_before_does_not_open`, which failed before). That shows nothing while the last segment has no block yet.
+The newest sealed segment is where the terms come from, so a stale copy of it with exactly as many entries and blocks as the true one has no wrong term. That has [its own checks](stale-segment-with-equal-counts.md).
 
 **Tests.** `records_that_never_committed_are_neither_served_nor_kept`, `a_segment_that_was_sealed_over_a_dead_term_is_not_served` and
 `another_clusters_segment_is_not_served_or_sent_and_is_mended_only_from_this_chain` fail without the fix. `stale-segment-is-served` exits 0, also `alone`, `spread` and its control.

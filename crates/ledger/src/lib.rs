@@ -33,4 +33,4 @@ pub use ledger::{Ledger, Options, check_parent, decode_block};
 pub use logs::BlocksWithLogs;
 pub use overlay::Overlay;
 pub use postings::{correction_tag, postings, posts_corrections};
-pub use tie::{check_tie, holds_block};
+pub use tie::{check_seam_past, check_tie, holds_block};

@@ -59,13 +59,18 @@ pub fn check_tie(spec: &ChainSpec, store: &Store, log: &LogReader) -> Result<()>
     if fits { Ok(()) } else { Err(Error::OtherHistory(position)) }
 }
 
-/// The log takes its terms from its newest sealed segment, so they cannot show that one to be an old
-/// copy, with blocks that never committed. The first block after it can, where the store does not.
+/// The log takes its terms from its newest sealed segment, so they cannot show that one to be another
+/// cluster's. The first block after it can, where the store does not.
 pub(crate) fn check_last_seam(store: &Store, log: &LogReader) -> Result<()> {
+    check_seam_past(store.position().block, log)
+}
+
+/// Fails with [`Error::Seam`] unless the last segment's first block follows its parent, or that is `applied`.
+pub fn check_seam_past(applied: u64, log: &LogReader) -> Result<()> {
     for index in log.segments().pop().unwrap_or(1)..=log.end().index {
         let payload = log.entries(index, 1)?.pop().map(|entry| entry.payload);
         if let Some(Payload::Block { number, bytes }) = payload {
-            let follows = number - 1 <= store.position().block
+            let follows = number - 1 <= applied
                 || Block::follows(&bytes, &log.block(number - 1)?) != Ok(false);
             return if follows { Ok(()) } else { Err(Error::Seam(number)) };
         }

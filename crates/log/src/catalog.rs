@@ -141,17 +141,25 @@ impl Catalog {
     }
 
     /// Reads the newest sound footer, and walks the segments after it: normally just the open one.
+    /// The log's terms come from that footer, so only the next segment can show it to be an old copy's.
     pub fn find(dir: &Path, disk: &Disk) -> Result<Found> {
         let (mark, mut segments) = (mark::read(dir), segment::list(dir)?);
         let (mut at, mut shape) = (0, LogShape::default());
+        let follows = |next, shape: &LogShape| {
+            match Walk::new(disk, dir, next, Priority::Needed) {
+                // It is met again when its turn comes.
+                Err(Error::Damaged { .. }) => Ok(true),
+                walk => walk?.follows(shape.last().term).map(|it| it != Some(false)),
+            }
+        };
         for next in (1..segments.len()).rev() {
             let span = (segments[next - 1], segments[next]);
             match Segment::open_sealed(disk, dir, span, Priority::Needed) {
-                Ok((_, sealed_shape)) => {
+                Ok((_, sealed_shape)) if follows(span.1, &sealed_shape)? => {
                     (at, shape) = (next, sealed_shape);
                     break;
                 }
-                Err(Error::Damaged { .. }) => {}
+                Ok(_) | Err(Error::Damaged { .. }) => {}
                 Err(error) => return Err(error),
             }
         }
@@ -166,11 +174,12 @@ impl Catalog {
             let end = walk.segment.end();
             let cause = match segments.get(at + 1) {
                 _ if !has_magic => Some("the magic is wrong"),
-                Some(&next) if next == end => {
+                Some(&next) if next != end => Some("the segment ends early"),
+                Some(&next) if follows(next, &shape)? => {
                     at += 1;
                     continue;
                 }
-                Some(_) => Some("the segment ends early"),
+                Some(_) => Some("the next segment is not known to follow it"),
                 None => {
                     // What looks like a torn write was not one if it had committed.
                     let committed = walk.has_more() && mark > Some(shape.last());

@@ -9,7 +9,7 @@ use forewarn_consensus::Force;
 use forewarn_disk::Priority;
 use forewarn_types::LogId;
 
-use crate::format::{self, SEGMENT_MAGIC};
+use crate::format::{self, Link, SEGMENT_MAGIC};
 use crate::{Error, LogReader, Result};
 
 const READ_BYTES: usize = 1 << 20;
@@ -34,7 +34,7 @@ impl LogReader {
             let mut bytes = Vec::new();
             for entry in &entries {
                 let at = offset + bytes.len() as u64;
-                format::put_record(&mut bytes, entry, 0, at);
+                format::put_record(&mut bytes, entry, Link::default(), at);
             }
             file.write_all_at(&bytes, offset)?;
             (next, offset) = (next + entries.len().max(1) as u64, offset + bytes.len() as u64);

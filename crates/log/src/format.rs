@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! segment   "FWLOG\0\0" and the version (1), records, and once it is sealed, a footer
-//! record    body length (u32), place (u32), CRC-32 of the body, CRC-32 of those twelve bytes and
-//!           the record's offset (u64); then the body: an `Entry` in its wire encoding
+//! record    body length (u32), place (u16), step (u16), CRC-32 of the body, CRC-32 of those twelve
+//!           bytes and the record's offset (u64); then the body: an `Entry` in its wire encoding
 //! footer    table, shape, their length (u32), CRC-32 of them
 //! table     list of varints, one a record: its whole length times two, plus one for a block
 //! shape     the log up to the segment's end: last index, list of each term's first `LogId`,
@@ -13,6 +13,9 @@
 //!
 //! A record's *place* counts the records before it in the same write. All before those were
 //! durable by then, which is how damage is told from a torn write.
+//!
+//! Its *step* names the entry before it, which may be destroyed, or in a file that is an old copy: 1
+//! plus the difference of their terms, modulo 65,535. Releases before 0.4.0 wrote 0.
 
 use bytes::Bytes;
 use forewarn_consensus::LogShape;
@@ -27,8 +30,15 @@ pub const TRAILER_BYTES: usize = 8;
 /// A record's header, checked.
 pub struct Header {
     pub body_bytes: usize,
-    pub place: u32,
+    pub link: Link,
     body_checksum: u32,
+}
+
+/// What a record says of those before it. The default says nothing.
+#[derive(Clone, Copy, Default)]
+pub struct Link {
+    pub place: u16,
+    step: u16,
 }
 
 /// Where a segment's records are.
@@ -41,19 +51,19 @@ pub struct Table {
 }
 
 /// Appends the record for `entry`, to be written at `offset`, and returns its length.
-pub fn put_record(out: &mut Vec<u8>, entry: &Entry, place: u32, offset: u64) -> usize {
+pub fn put_record(out: &mut Vec<u8>, entry: &Entry, link: Link, offset: u64) -> usize {
     let start = out.len();
     out.extend([0; HEADER_BYTES]);
     entry.encode(out);
-    fill_header(&mut out[start..], place, offset);
+    fill_header(&mut out[start..], link, offset);
     out.len() - start
 }
 
-pub fn fill_header(record: &mut [u8], place: u32, offset: u64) {
+pub fn fill_header(record: &mut [u8], link: Link, offset: u64) {
     let (header, body) = record.split_at_mut(HEADER_BYTES);
     let body_bytes = u32::try_from(body.len()).expect("an entry is smaller than 4 GiB");
     header[..4].copy_from_slice(&body_bytes.to_le_bytes());
-    header[4..8].copy_from_slice(&place.to_le_bytes());
+    header[4..8].copy_from_slice([link.place, link.step].map(u16::to_le_bytes).as_flattened());
     header[8..12].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
     let checksum = header_checksum(header, offset);
     header[12..].copy_from_slice(&checksum.to_le_bytes());
@@ -67,12 +77,25 @@ pub fn parse_record(record: &Bytes, offset: u64) -> Option<Entry> {
     sound.then(|| Entry::from_bytes(&body).ok())?
 }
 
+impl Link {
+    /// For the entry `id`, which follows one of `term_before`.
+    pub fn new(place: usize, term_before: u64, id: LogId) -> Self {
+        let step = 1 + id.term.wrapping_sub(term_before) % u64::from(u16::MAX);
+        Self { place: place.try_into().unwrap_or(u16::MAX), step: step as u16 }
+    }
+
+    /// Whether the entry before `id` was of `term_before`. `None` if the record does not say.
+    pub fn follows(self, term_before: u64, id: LogId) -> Option<bool> {
+        (self.step > 0).then(|| self.step == Self::new(0, term_before, id).step)
+    }
+}
+
 impl Header {
     pub fn parse(bytes: &[u8], offset: u64) -> Option<Self> {
         let bytes = bytes.get(..HEADER_BYTES)?;
         (word(bytes, 3) == header_checksum(bytes, offset)).then(|| Self {
             body_bytes: word(bytes, 0) as usize,
-            place: word(bytes, 1),
+            link: Link { place: word(bytes, 1) as u16, step: (word(bytes, 1) >> 16) as u16 },
             body_checksum: word(bytes, 2),
         })
     }
@@ -217,7 +240,11 @@ mod tests {
     #[test]
     fn the_record_format_is_pinned() {
         let mut record = Vec::new();
-        put_record(&mut record, &block(2, b"ab".into()), 3, 8);
+        let entry = block(2, b"ab".into());
+        put_record(&mut record, &entry, Link::new(3, 0, entry.id), 8);
+        assert_eq!(record[4..8], [3, 0, 3, 0]);
+        record.clear();
+        put_record(&mut record, &entry, Link { place: 3, step: 0 }, 8);
         assert_eq!(record, b"\x07\x00\x00\x00\x03\x00\x00\x00\x0b\xa7\x0d\xdf\xc4\x9c\x28\x83\x02\x01\x02\x01\x02ab");
     }
 
@@ -227,7 +254,7 @@ mod tests {
             term: u64, bytes: Vec<u8>, offset in 0..1u64 << 32, bit: usize,
         ) {
             let (entry, mut record) = (block(term, bytes), Vec::new());
-            put_record(&mut record, &entry, 0, offset);
+            put_record(&mut record, &entry, Link::default(), offset);
             let whole = Bytes::from(record.clone());
             prop_assert_eq!(parse_record(&whole, offset), Some(entry));
             prop_assert_eq!(parse_record(&whole, offset + 1), None);

@@ -7,7 +7,7 @@ use std::path::Path;
 use forewarn_disk::Disk;
 use forewarn_types::Position;
 
-use crate::format::{self, HEADER_BYTES, SEGMENT_MAGIC};
+use crate::format::{self, HEADER_BYTES, Link, SEGMENT_MAGIC};
 use crate::{Log, segment};
 
 /// Panics if a decoder does, or if a log that opens does not serve all that it claims. `dir` is an
@@ -22,9 +22,10 @@ pub fn decode(bytes: &[u8], dir: &Path, disk: &Disk) {
     while let [length, place, after @ ..] = rest
         && let Some((body, after)) = after.split_at_checked(usize::from(*length))
     {
-        let start = file.len();
+        let (start, mut link) = (file.len(), Link::default());
+        link.place = (*place).into();
         file.extend([0; HEADER_BYTES].iter().chain(body));
-        format::fill_header(&mut file[start..], u32::from(*place), start as u64);
+        format::fill_header(&mut file[start..], link, start as u64);
         rest = after;
     }
     let path = segment::path(dir, Position::default());

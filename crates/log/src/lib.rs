@@ -89,9 +89,9 @@ impl Log {
                 // Only a file that is missing, or a link that leads nowhere, stops the search. As an
                 // empty file it can be set aside.
                 Err(Error::Damaged { path, .. }) => disk.replace(path, b"")?,
-                Ok(ref found @ Found { damage: Some(ref damage), .. }) => {
+                Ok(Found { damage: Some(damage), catalog, beyond, .. }) => {
                     tracing::error!("{damage}; it will be rebuilt from the sound copies");
-                    remains::set_aside(dir, &disk, found)?;
+                    remains::set_aside(dir, &disk, &catalog.shape, catalog.open.after, &beyond)?;
                 }
                 found => break found?,
             }
@@ -151,7 +151,12 @@ impl Log {
     fn create_with(dir: &Path, entry: Option<&Entry>) -> Result<()> {
         let mut bytes = format::SEGMENT_MAGIC.to_vec();
         if let Some(entry) = entry {
-            format::put_record(&mut bytes, entry, 0, format::SEGMENT_MAGIC.len() as u64);
+            format::put_record(
+                &mut bytes,
+                entry,
+                format::Link::new(0, 0, entry.id),
+                format::SEGMENT_MAGIC.len() as u64,
+            );
         }
         fs::create_dir_all(dir)?;
         let mut file = File::create_new(segment::path(dir, Position::default()))?;

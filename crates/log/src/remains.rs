@@ -15,9 +15,9 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use forewarn_consensus::{Claim, LogShape, Piece};
 use forewarn_disk::{Priority, ReadFile};
-use forewarn_types::{Entry, LogId};
+use forewarn_types::{Entry, LogId, Position};
 
-use crate::catalog::Found;
+use crate::catalog::{Catalog, Shared};
 use crate::format::{self, SEGMENT_MAGIC};
 use crate::segment::{self, Record, Walk};
 use crate::{Disk, Error, LogReader, Result, mark, unless_absent};
@@ -42,10 +42,15 @@ struct End {
     reach: Option<u64>,
 }
 
-/// Moves the log's last segment, and those past it, out of the log.
-pub fn set_aside(dir: &Path, disk: &Disk, Found { catalog, beyond, .. }: &Found) -> Result<()> {
-    let first = catalog.open.after;
-    let LogId { term, index } = catalog.shape.id_at(first.index);
+/// Moves the segment `first` of the log `shape`, and those `beyond` it, out of the log.
+pub fn set_aside(
+    dir: &Path,
+    disk: &Disk,
+    shape: &LogShape,
+    first: Position,
+    beyond: &[Position],
+) -> Result<()> {
+    let LogId { term, index } = shape.id_at(first.index);
     let kept = unused(&dir.join(REMAINS_DIR), &format!("{term}-{index}"));
     fs::create_dir_all(&kept)?;
     for &after in [&first].into_iter().chain(beyond) {
@@ -69,6 +74,21 @@ pub fn may_hide_entries(dir: &Path, disk: &Disk, last: LogId) -> Result<bool> {
     // What cut the log short of its mark may have taken more.
     let shows_mark = |end: &End| end.last() >= mark || end.reach == Some(mark.index);
     Ok(ends.iter().any(hides) || last < mark && !ends.iter().any(shows_mark))
+}
+
+impl LogReader {
+    /// For a log whose blocks show that its last segment does not follow the one before. If that can
+    /// be for an old copy of either, both become remains, and the log must be opened again.
+    pub fn set_aside_if_stale(self) -> Result<bool> {
+        let Shared { dir, disk, catalog, .. } = &*self.shared;
+        let Catalog { sealed, open, shape } = &*catalog.read();
+        let Some(&first) = sealed.last() else { return Ok(false) };
+        let mut walk = Walk::new(disk, dir, open.after, Priority::Needed)?;
+        if walk.follows(shape.id_at(open.after.index).term)?.is_some() {
+            return Ok(false);
+        }
+        set_aside(dir, disk, shape, first, &[open.after]).map(|()| true)
+    }
 }
 
 impl Remains {
@@ -208,7 +228,7 @@ impl End {
             let (last, Some(first)) = (piece.last(), records.first().map(|it| it.id)) else {
                 continue;
             };
-            // The segment before the first has a sound footer, so it is whole.
+            // The segment before the first has a sound footer, and the first is known to follow it.
             let may_start_term = *after == self.after.index;
             if first <= last || first.term > last.term && !may_start_term {
                 pieces.push(std::mem::take(&mut piece));

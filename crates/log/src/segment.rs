@@ -178,6 +178,16 @@ impl<'a> Walk<'a> {
         }
     }
 
+    /// False if the segment, of which nothing has been walked yet, may have followed another entry
+    /// than one of `term`. `None` if it begins a later term, and an earlier release wrote it.
+    pub fn follows(&mut self, term: u64) -> Result<Option<bool>> {
+        Ok(match self.record(self.segment.table.end())? {
+            Some((Entry { id, .. }, _)) if id.term == term => Some(true),
+            Some((Entry { id, .. }, header)) => header.link.follows(term, id),
+            None => Some(self.sound_records()?.first().is_none_or(|it| it.id.term <= term)),
+        })
+    }
+
     pub fn has_more(&self) -> bool {
         self.size > self.segment.table.end()
     }
@@ -247,7 +257,9 @@ impl<'a> Walk<'a> {
         let mut offset = self.segment.table.end();
         while offset < self.size {
             offset += match self.record(offset)? {
-                Some((entry, header)) if entry.id.index > stopped_at + u64::from(header.place) => {
+                Some((entry, header))
+                    if entry.id.index > stopped_at + u64::from(header.link.place) =>
+                {
                     return Ok(true);
                 }
                 Some((_, header)) => (HEADER_BYTES + header.body_bytes) as u64,

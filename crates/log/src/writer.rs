@@ -10,7 +10,7 @@ use forewarn_disk::{Priority, WriteFile};
 use forewarn_types::{Entry, Position};
 
 use crate::catalog::Shared;
-use crate::format::{self, SEGMENT_MAGIC, Table};
+use crate::format::{self, Link, SEGMENT_MAGIC, Table};
 use crate::segment::{self, Segment};
 use crate::{Error, Result, TERM_FILE, unless_absent};
 
@@ -68,13 +68,17 @@ impl LogWriter {
         if self.check_order(entries)? >= self.segment_bytes {
             self.seal()?;
         }
-        let start = self.shared.catalog.read().open.table.end();
+        let (start, mut term) = {
+            let catalog = self.shared.catalog.read();
+            (catalog.open.table.end(), catalog.shape.last().term)
+        };
         self.buffer.clear();
         self.buffer.shrink_to(BUFFER_BYTES_KEPT);
         let mut lengths = Vec::with_capacity(entries.len());
         for (place, entry) in (0..).zip(entries) {
             let offset = start + self.buffer.len() as u64;
-            lengths.push(format::put_record(&mut self.buffer, entry, place, offset));
+            let link = Link::new(place, std::mem::replace(&mut term, entry.id.term), entry.id);
+            lengths.push(format::put_record(&mut self.buffer, entry, link, offset));
         }
         let file = self.take_file()?;
         file.write_all_at(&self.buffer, start)?;

@@ -14,11 +14,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_audit::{Progress, check_store, damaged_alarm_file};
 use forewarn_block::Genesis;
-use forewarn_ledger::{self as ledger, Ledger, decode_block, read_genesis};
+use forewarn_ledger::{self as ledger, Ledger, check_seam_past, decode_block, read_genesis};
 use forewarn_log::{Log, LogReader, LogWriter, Remains};
 use forewarn_store::{Checkpoint, Store};
 use forewarn_types::wire::Wire;
-use forewarn_types::{LogId, Niceness};
+use forewarn_types::{LogId, Niceness, Position};
 use parking_lot::RwLock;
 
 use crate::donor::{self, Donor, Turns};
@@ -53,7 +53,7 @@ struct Survey {
 }
 
 struct OwnStore {
-    applied: u64,
+    position: Position,
     bytes: u64,
     lacking: Vec<Part>,
 }
@@ -70,7 +70,7 @@ impl Site {
     ) -> Result<Opened> {
         folder::remove_all(&self.offers())?;
         let survey = self.patiently(|| self.survey())?;
-        let (mut writer, reader, remains) = self.patiently(|| self.open_log())?;
+        let (mut writer, reader, remains) = self.patiently(|| self.open_log(survey.block()))?;
         // Judged now, since a log that has been mended or copied would no longer show it.
         let reach = remains.claim().best().max(reader.shape().last());
         if reach < remembered || reach.index < survey.applied() {
@@ -214,9 +214,9 @@ impl Site {
             && genesis_parts
                 .is_some_and(|it| folder::lacking(&self.folders.genesis, &it).is_empty());
         let store = manifest(&self.folders.store)?.map(|checkpoint| {
-            let (applied, parts) = (checkpoint.position.index, folder::parts(checkpoint));
+            let (position, parts) = (checkpoint.position, folder::parts(checkpoint));
             let bytes = parts.iter().map(|part| part.bytes).sum();
-            OwnStore { applied, bytes, lacking: folder::lacking(&self.folders.store, &parts) }
+            OwnStore { position, bytes, lacking: folder::lacking(&self.folders.store, &parts) }
         });
         Ok(Survey { genesis, genesis_is_whole, store })
     }
@@ -230,7 +230,8 @@ impl Site {
         Ok(genesis)
     }
 
-    fn open_log(&self) -> Result<(LogWriter, LogReader, Remains)> {
+    /// The store vouches for the blocks up to `applied`.
+    fn open_log(&self, applied: u64) -> Result<(LogWriter, LogReader, Remains)> {
         let dir = &self.folders.log;
         let opened = match Log::salvage(dir, self.disk.clone()) {
             Err(forewarn_log::Error::Missing(_)) => {
@@ -239,6 +240,16 @@ impl Site {
             opened => opened,
         };
         let (writer, reader) = opened.context("cannot open the log")?;
+        // Before any peer can mend its log by this one. Any other failure is met again later.
+        if let Err(seam @ ledger::Error::Seam(number)) = check_seam_past(0, &reader) {
+            if reader.clone().set_aside_if_stale()? {
+                tracing::error!(
+                    "block {number} does not follow the one before; both segments will be rebuilt"
+                );
+                return self.open_log(applied);
+            }
+            ensure!(number - 1 <= applied, seam);
+        }
         let remains = Remains::open(&reader).context("cannot read the log's remains")?;
         if reader.end().index == 0 && remains.claim().last.index == 0 {
             tracing::warn!("there is no log: this node will copy its data from a peer");
@@ -385,13 +396,17 @@ impl Site {
 
 impl Survey {
     fn applied(&self) -> u64 {
-        self.store.as_ref().map_or(0, |store| store.applied)
+        self.store.as_ref().map_or(0, |store| store.position.index)
+    }
+
+    fn block(&self) -> u64 {
+        self.store.as_ref().map_or(0, |store| store.position.block)
     }
 
     /// The index that the store has applied, if the ledger has all that it needs to open.
     fn applied_if_whole(&self, log: &LogReader) -> Option<u64> {
-        let store = self.store.as_ref().filter(|store| store.lacking.is_empty())?;
-        (self.genesis_is_whole && log.end().index >= store.applied.max(1)).then_some(store.applied)
+        let applied = self.store.as_ref().filter(|store| store.lacking.is_empty())?.position.index;
+        (self.genesis_is_whole && log.end().index >= applied.max(1)).then_some(applied)
     }
 }
 
@@ -406,6 +421,7 @@ fn manifest(dir: &Path) -> Result<Option<Checkpoint>> {
 }
 
 /// Whether the disk is full or failing, or the archive hangs. A folder that is set up wrongly stays so.
+/// One with a stranger's segment does too, but a node that has ended shows no alarm.
 fn may_pass(error: &anyhow::Error) -> bool {
     use {ErrorKind as Kind, forewarn_log::Error as LogError, forewarn_store::Error as StoreError};
     let of_ledger = error.downcast_ref::<ledger::Error>();
@@ -423,6 +439,7 @@ fn may_pass(error: &anyhow::Error) -> bool {
     let passing =
         [Kind::StorageFull, Kind::QuotaExceeded, Kind::FileTooLarge, Kind::TimedOut, failing];
     cause.is_some_and(|it| passing.contains(&it.kind()))
+        || matches!(of_ledger, Some(ledger::Error::Seam(_)))
 }
 
 fn store_error(error: &forewarn_audit::Error) -> Option<&forewarn_store::Error> {

@@ -122,6 +122,23 @@ impl Cluster {
         fs::write(path, bytes).unwrap();
     }
 
+    /// Makes the records of a stopped node's segment at `path` say nothing of the entries before them.
+    pub fn as_of_earlier_release(path: &Path) {
+        let (mut bytes, mut start) = (fs::read(path).unwrap(), 8);
+        let checksum = |header: &[u8], start: usize| {
+            crc32fast::hash(&[&header[..12], &(start as u64).to_le_bytes()].concat()).to_le_bytes()
+        };
+        while let Some(header) = bytes.get_mut(start..start + HEADER_BYTES)
+            && header[12..] == checksum(header, start)
+        {
+            header[6..8].fill(0);
+            let checksum = checksum(header, start);
+            header[12..].copy_from_slice(&checksum);
+            start += HEADER_BYTES + u32::from_le_bytes(*header.first_chunk().unwrap()) as usize;
+        }
+        fs::write(path, bytes).unwrap();
+    }
+
     /// No file of a running node can be written past its first byte, as on a full disk.
     pub fn set_full(&self, id: u8, is_full: bool) {
         let limit = Rlimit { current: is_full.then_some(1), maximum: None };

@@ -72,8 +72,13 @@ fn the_order_reaches_a_node_that_asks_for_it_while_the_rest_go_on() {
     cluster.check();
 }
 
-/// Nodes 3 and 4 hold the last entry of one term, and only node 2 holds the next term.
-fn lose_the_end_of_a_term(ends_in_a_blank: bool, harm: impl Fn(&mut [u8])) -> Cluster {
+/// Nodes 3 and 4 hold the last entry of one term, and only node 2 holds the next term. If its log
+/// `is_old`, an earlier release wrote it.
+fn lose_the_end_of_a_term(
+    ends_in_a_blank: bool,
+    is_old: bool,
+    harm: impl Fn(&mut [u8]),
+) -> Cluster {
     let mut cluster = Cluster::start(5);
     cluster.pay(3);
     cluster.kill(0..5);
@@ -92,6 +97,9 @@ fn lose_the_end_of_a_term(ends_in_a_blank: bool, harm: impl Fn(&mut [u8])) -> Cl
     cluster.kill(0..5);
     (3..5).for_each(|id| cluster.roll_back(id));
     (0..2).for_each(|id| fs::remove_dir_all(cluster.data(id)).unwrap());
+    if is_old {
+        Cluster::as_of_earlier_release(&cluster.data(2).join(disks::SEGMENT));
+    }
     cluster.harm(2, &[last.index], harm);
     cluster.run(0..5);
     cluster
@@ -99,33 +107,33 @@ fn lose_the_end_of_a_term(ends_in_a_blank: bool, harm: impl Fn(&mut [u8])) -> Cl
 
 #[test]
 fn a_flipped_bit_in_the_last_block_of_a_term_is_mended() {
-    lose_the_end_of_a_term(false, |record| *record.last_mut().unwrap() ^= 1).check();
+    lose_the_end_of_a_term(false, true, |record| *record.last_mut().unwrap() ^= 1).check();
 }
 
 #[test]
 fn a_flipped_bit_in_the_header_of_a_blank_that_ends_a_term_is_mended() {
-    lose_the_end_of_a_term(true, |record| record[0] ^= 1).check();
+    lose_the_end_of_a_term(true, true, |record| record[0] ^= 1).check();
 }
 
 #[test]
 fn the_last_block_of_a_term_is_known_by_its_child_when_nothing_is_left_of_it() {
-    lose_the_end_of_a_term(false, |record| record.fill(0)).check();
+    lose_the_end_of_a_term(false, true, |record| record.fill(0)).check();
 }
 
 #[test]
 fn a_term_is_not_given_up_for_an_entry_that_others_may_hold() {
-    let cluster = lose_the_end_of_a_term(true, |record| record.fill(0));
+    let cluster = lose_the_end_of_a_term(true, true, |record| record.fill(0));
     cluster.await_alarm(2, "whether the members [");
     assert!(fails(&mut cluster.nodes.command(&["resume", "--lost", "2"])).contains("resuming"));
     assert!(!cluster.data(2).join("log/given-up-1").exists());
 }
 
 #[test]
-#[should_panic(expected = "known bug L4")]
 fn a_destroyed_blank_at_a_terms_end_is_mended() {
-    let cluster = lose_the_end_of_a_term(true, |record| record.fill(0));
+    let cluster = lose_the_end_of_a_term(true, false, |record| record.fill(0));
     let has_started = cluster.starts_without(2, "whether the members [");
-    assert!(has_started, "known bug L4: the node cannot tell its peers' copy from a rival");
+    assert!(has_started, "the node cannot tell its peers' copy from a rival");
+    cluster.check();
 }
 
 /// The disks are as after a block of one term has committed two terms later. Node 1 holds the block, and

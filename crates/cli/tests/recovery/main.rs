@@ -8,6 +8,7 @@ mod forced;
 mod harness;
 mod members;
 mod repeats;
+mod seams;
 mod signs;
 mod waits;
 

@@ -8,7 +8,7 @@ use forewarn_types::{Entry, LogId, Payload};
 
 use super::Remains;
 use crate::Result;
-use crate::format::{self, HEADER_BYTES, SEGMENT_MAGIC};
+use crate::format::{self, HEADER_BYTES, Header, Link, SEGMENT_MAGIC};
 use crate::segment::Record;
 
 /// More than this are not worth a peer's time at each attempt: a client may have shaped thousands.
@@ -40,7 +40,13 @@ impl Remains {
                 break;
             }
         }
-        Ok(Some(Traces { matches: self.matches(entry, file, &records[0])?, next_block }))
+        let Record { offset, .. } = records[0];
+        let header = Header::parse(&self.read(file, offset, HEADER_BYTES)?, offset);
+        let matches = match header.and_then(|it| it.link.follows(entry.id.term, next)) {
+            Some(false) => Some(false),
+            named => self.matches(entry, file, &records[0])?.or(named),
+        };
+        Ok(Some(Traces { matches, next_block }))
     }
 
     /// The index of the first entry in each stretch of damage that a record in doubt follows.
@@ -62,7 +68,8 @@ impl Remains {
             let mut false_ones = BTreeSet::new();
             for entry in entries {
                 let mut host = Vec::new();
-                let end = start + format::put_record(&mut host, entry, 0, start) as u64;
+                let end =
+                    start + format::put_record(&mut host, entry, Link::default(), start) as u64;
                 let later = &records[records.partition_point(|it| it.offset <= start)..];
                 for it in later.iter().take_while(|it| it.in_doubt && it.end() <= end) {
                     let found = disk.read_blocking(file, it.offset, it.bytes, Priority::Needed)?;
@@ -80,7 +87,7 @@ impl Remains {
 
     fn matches(&self, entry: &Entry, file: &ReadFile, next: &Record) -> Result<Option<bool>> {
         let mut expected = Vec::new();
-        let length = format::put_record(&mut expected, entry, 0, 0);
+        let length = format::put_record(&mut expected, entry, Link::default(), 0);
         let room = next.offset - SEGMENT_MAGIC.len() as u64;
         if room < length as u64 {
             // With no room at all, the record is in the segment before.

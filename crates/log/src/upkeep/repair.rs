@@ -7,7 +7,7 @@ use forewarn_types::Entry;
 
 use super::Bounds;
 use crate::catalog::Shared;
-use crate::format::{self, SEGMENT_MAGIC};
+use crate::format::{self, Link, SEGMENT_MAGIC};
 use crate::segment::{self, Walk};
 use crate::{LogReader, Result};
 
@@ -90,7 +90,8 @@ impl LogReader {
                 .filter(|entry| segment::advance(walk.segment.end(), entry).is_some())
                 .ok_or_else(|| io::Error::other(format!("the peer lacks entry {index}")))?;
             let (mut record, offset) = (Vec::new(), walk.segment.table.end());
-            let length = format::put_record(&mut record, &entry, 0, offset);
+            let link = Link::new(0, shape.id_at(index - 1).term, entry.id);
+            let length = format::put_record(&mut record, &entry, link, offset);
             unless_truncated(&mut || file.write_all_at(&record, offset))?;
             walk.segment.table.push(&entry, length);
             *replaced += 1;

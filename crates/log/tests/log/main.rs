@@ -108,7 +108,9 @@ impl Subject {
         let (mut remains, mut fetched) = (Remains::open(&self.reader).unwrap(), 0);
         while !remains.claim().is_met(&self.reader.shape()) {
             let next = &self.expected[self.reader.end().index as usize..][..1];
-            let own = remains.entries(next[0].id, 500).unwrap();
+            let mut own = remains.entries(next[0].id, 500).unwrap();
+            // A node's route says where each term ends.
+            own.retain(|it| self.expected.iter().any(|entry| entry.id == it.id));
             fetched += u64::from(own.is_empty());
             self.writer.append(if own.is_empty() { next } else { &own }).unwrap();
         }

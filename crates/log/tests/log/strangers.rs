@@ -108,3 +108,44 @@ fn a_stale_segments_dead_end_is_not_offered_as_the_past_of_a_later_term() {
     assert!(true_ids.starts_with(&route(remains.pieces())));
     assert_eq!(remains.unbroken_end(), LogId { term: 1, index: 5 });
 }
+
+#[test]
+fn a_stale_sealed_segment_with_equal_counts_is_no_part_of_the_log() {
+    for loses_first_record in [false, true] {
+        let mut subject = Subject::new();
+        subject.append(1, &[100, 0, 2000]);
+        subject.append(1, &[0]);
+        let path = subject.segments().remove(0);
+        let stale = fs::read(&path).unwrap();
+        subject.expected.truncate(2);
+        subject.writer.truncate_after(2).unwrap();
+        subject.append(2, &[0, 2000]);
+        (0..3).for_each(|_| subject.append(2, &[0]));
+        fs::write(&path, stale).unwrap();
+        if loses_first_record {
+            flip(&subject.segments()[1], 8);
+        }
+        assert!(Log::read_only(subject.dir.path(), subject.disk.clone()).is_err());
+        subject.salvage();
+        subject.check();
+    }
+}
+
+#[test]
+fn a_record_tells_a_copy_of_the_destroyed_entry_before_it_from_a_rival() {
+    let mut subject = Subject::new();
+    subject.append(1, &[100]);
+    let path = subject.segments().remove(0);
+    let start = fs::read(&path).unwrap().len();
+    subject.append(2, &[0]);
+    (0..2).for_each(|_| subject.append(4, &[0]));
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[start..][..19].fill(0);
+    fs::write(&path, bytes).unwrap();
+    let (_, log) = Log::salvage(subject.dir.path(), subject.disk.clone()).unwrap();
+    for term in 1..=4 {
+        let entry = Entry { id: LogId { term, index: 3 }, payload: Payload::Blank };
+        let traces = Remains::open(&log).unwrap().traces(&entry, subject.expected[3].id);
+        assert_eq!(traces.unwrap().unwrap().matches, Some(term == 2));
+    }
+}
