@@ -19,7 +19,7 @@ there is one way to halt. The options below were weighed by argument, and only t
 | What is retired? | One selector, length and code hash | Everything. The bug is in shared code, so that is safer, but one odd contract would then slow every payment for good. The setting leaves that choice to the operator |
 | What runs its calls then? | Plain revm | The quick machine, as at first. It shares its arithmetic and batched digests with programs, so [the bug could come straight back](short-cuts-review.md#fixed) |
 | Does a mismatch halt? | Only if a committed block is wrong | Always. A mismatch on probation has spoiled nothing, and a client who knew of such a bug could stop the cluster with it |
-| Which blocks? | All that have a call of that shape | Those since this leader learnt the program. Earlier leaders had the same bug, and nothing records what they ran. The test moves leadership between the wrong block and the finding |
+| Which blocks? | All that the audit has not found sound | Those with a call of that shape, as at first: other calls may share the bug. Or those since this leader learnt the program. Earlier leaders had the same bug, and nothing records what they ran. The test moves leadership between the wrong block and the finding |
 | In what order? | Newest first, and on through the halt | Oldest first. That finds the first wrong block first, but on a long chain the cluster would go on for days on wrong balances |
 | Who checks? | Followers, on 16 stripes; their own first, then any | Each node everything: no shared progress, but as slow as one thread |
 
@@ -27,10 +27,9 @@ there is one way to halt. The options below were weighed by argument, and only t
 end of its log and to the last block for which its executor concluded a run. The executor writes that number before it looks at the
 library's version, and the retirement reads it after changing the version, so no result falls between.
 
-**The audit does not know which program made a block.** It retires those of the calls that write a wrong key or have a wrong result. It
-retires none when an old value is wrong, which is what a leader's damaged store gives: otherwise one flipped bit would cost the main
-payment its program for good. So a program whose only fault is a stale read halts the cluster each time, until the leader's sample
-meets it or programs are turned off.
+**The audit does not know which program made a block.** It retires those of the calls that write a wrong key or have a wrong result. A wrong
+old value is also what a leader's damaged store gives, and one flipped bit must not cost the main payment its program for good. So only the
+leader retires for that, and only if its own cache held the true value.
 
 **A wrong guess:** the first check only executed the blocks again. History is served from the blocks' own old values, so it agreed with
 a block made on a stale value. It now looks up the write before, as a second follower does, and a test has such a block.
@@ -58,8 +57,8 @@ Five nodes, the audit off, a build without full optimisation, and a shared machi
 | `restore --to-block` of those, with its check | 1.0 s |
 
 The check is slow: 0.7 ms of CPU a payment. It was not profiled, but in a halt every read searches the index for the write before. It is
-quick to find a recent wrong block, and no way to go through a long chain, for which `replay` on a backup is the tool. Once followers
-check every block as it comes, it need only start from the last block that they have checked.
+quick to find a recent wrong block, and no way to go through a long chain, for which `replay` on a backup is the tool. So it
+passes over the blocks that the audit has found sound.
 
 ## The generators
 

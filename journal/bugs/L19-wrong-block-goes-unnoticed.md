@@ -1,6 +1,6 @@
 # L19: a wrong block is receipted, and mostly never noticed
 
-Status: partly fixed
+Status: fixed
 
 **Found** in the project's own documents, which admitted it. The script `full_audit_falls_behind` showed that even `audit_share = 1` audited only
 58-80% of blocks. L1, L2 and L16 each made a wrong block that no node noticed.
@@ -12,8 +12,9 @@ Status: partly fixed
 | Old values were compared only in the audited blocks | Every follower compares every block's old values with its cache, before it applies the block. A difference goes to a second follower, as any other |
 | A turn was dropped if its follower's queue was full, if a read failed, or if it was down or catching up. Nodes that disagreed about the leader could all pass a block by. Only the first two were counted | The nodes share a record of which turns are left, and take those late. [Why it has this form](../audit-coverage.md) |
 | Nothing said how far the audit was | `forewarn_audit_checked_block`, and an alarm once a turn has been left for a minute |
-| One thread waited for each cold key in turn | Four share the turns |
-| The share was 1/32 | It is 1/8 |
+| The share was 1/32, and after a first fix 1/8 | Every block is audited. [What that took](#every-block) |
+| A retirement had only calls of one selector and length checked, though the bug may be shared | The check covers every block that the audit has not found sound. The record of turns notes the last block that was passed over, so on a chain that was always audited it ends at once |
+| A wrong old value retired no program, since the leader's store gives one too | The leader compares its own blocks with its cache. If that held the true value, the store was not at fault, and it retires the programs of the calls that wrote the key |
 
 ## Tests
 
@@ -22,6 +23,10 @@ In `crates/audit/tests/rotation.rs`, each seen to fail before the fix:
 - `an_old_value_that_a_followers_memory_contradicts_halts_every_node_in_a_block_that_is_not_drawn`
 - `the_turn_of_a_follower_that_is_down_is_taken_late_by_another`
 - `turns_that_every_follower_missed_are_taken_after_a_restart`
+- `by_default_a_wrong_result_halts_the_cluster_in_a_block_that_a_lesser_share_would_not_draw`. As an expected failure it named the share of 1/8, and it now takes the default
+- `a_wrong_result_has_the_same_contracts_other_functions_checked_too`
+- `a_wrong_old_value_of_a_slot_retires_the_program_that_read_it`. Its leader now has the slot in its cache, as a real one does. `a_program_that_reads_a_wrong_value_is_retired`
+  in `crates/cli/tests/programs.rs` shows that on real nodes, with a planted bug
 
 The alarm's timing and the merging of records have unit tests in `rota.rs` and `coverage.rs`. `the_leader_reports_blocks_as_checked_although_a_follower_is_down`
 runs real nodes. The test of the sweep after a retirement needed a wrong block that the audit misses, and got one from a follower that was down.
@@ -36,29 +41,33 @@ Two trials on five real nodes, which are not in the tests:
 - With every follower's share set to 0, the leader showed the alarm in `forewarn status` after a minute, and passed `/health`. `restart` worked
   under the alarm, and with the share put back the audit caught up and the alarm ended.
 
-## The share
+## Every block
 
-These are single runs of `checkout` on four nodes, so three followers, in a test build on a 32-core machine whose load average was 50-140. They bound
-what a follower can carry, and are no measure of speed.
+With only the setting changed, three followers audited 15% of the blocks at 7,500 `checkout` a second, which is each one's part of 20,000 on nine nodes. They now keep up.
+These were single runs of a release build without LTO, on a 32-core machine whose load average was 60-200, so they are no measure of speed.
 
-| Share | Payments a second | Blocks audited in that time | Audit's CPU, µs for each payment of the chain |
-|---|---|---|---|
-| 1 (the script) | 3,600 | All | |
-| 1 | 7,500 | 25% | 126 |
-| 1/2 | 6,800 | 22% | 139 |
-| 1/4 | 3,900 | All | 129 |
-| 1/8 | 6,200 | All | 68 |
-| 1/32 | 4,400 | All | 26 |
+| What held it back | Change |
+|---|---|
+| A block's root was hashed from the last block that carries a lattice, which was a quarter of the audit's CPU | The block that carries one checks all roots since the one before. A wrong root with right writes is so found up to 128 blocks later |
+| Four threads waited for each cold key that a block only reads | Sixteen do, of which three may run at once. Those that wait may hold 96 MiB between them |
+| History was searched for the keys that the block itself wrote, and the further from the head, the longer | Those come from the block. The newest block goes first |
+| Old values waited for a thread that was executing, and are far slower to check late | They have a thread of their own |
+| A late turn decoded a block at each step of its search for the write before | It decodes only the last |
+| On a saturated disk, a flush would have queued behind 100,000 of the audit's reads (reasoned) | They have the lowest priority |
 
-So a follower audited 1,200 payments a second at best, and 500-600 when starved of CPU, at about 0.5 ms each. With eight followers, 1/8 asks each for
-310 a second at 20,000, and 940 in a burst of 60,000. 1/4 would fall behind in every burst. A release build on idle machines may carry more; that was not measured.
+Two wrong turns:
+
+- Asking the postings from 32 blocks back, to keep the lock of the recent blocks short, made the audit slower with a 50 MiB cache: their runs had no filters. It asks from 256.
+- An examiner could take a block before the applier had published it. One in 200 failed so, and was taken late.
 
 ## Cost
 
-- On a payment's path: a follower's applier names each written key twice, and looks it up in the cache once more. With the larger share, that is about 5% of a follower's CPU, [timed with the other fixes](../cost-of-0.4.0.md).
-- Four times the audit's CPU and background reads on followers, at low priority. Three more threads.
-- A message of up to 0.4 KB to each peer each second, and `data/audited`, written every 10 s. A folder without it opens as before.
-- A late turn may open the genesis state, which stays open. Until now only a dispute or a halt did.
+- A follower's audit takes 0.35 to 0.4 ms for each payment of its turns on that busy machine, where recovering a sender took twice its usual time. With eight followers at 20,000 a second that is half a core to one core each.
+- Each follower reads the cold keys of an eighth of all payments, which about doubles its reads. Its applier starts those of the written keys, at about 3 µs each.
+- Every node's applier names each written key twice, and looks it up in the cache once more.
+- A burst that saturates the followers leaves a backlog, and the alarm if that lasts a minute. Turns that a saturated disk made late take some milliseconds a payment.
+- After a retirement, blocks that were not audited are all executed, where only those with one kind of call were.
+- Sixteen more threads, a message of up to 0.4 KB to each peer each second, and `data/audited`, written every 10 s. A folder without it opens as before.
 - A node's `forewarn.toml` names its share, so an upgraded cluster stays at 1/32 until that line is changed.
 
 ## What the fix broke
@@ -70,11 +79,6 @@ back to block 1, a search that had found nothing was taken for one of the whole 
 
 The higher of the two bounds now counts, at no cost. `the_genesis_is_not_taken_for_the_last_write_while_history_is_restored` in `crates/ledger/tests/ledger.rs` failed before that. The tester's script and its control exit 0.
 
-## Still open
+## What remains
 
-- **A wrong block is still receipted before anyone checks it.** To prevent that, followers would have to execute every block before they acknowledge it.
-- A wrong result from true old values, or from a stale value that the block only read, is found in one block of eight.
-  `a_wrong_result_in_a_block_that_is_not_drawn_halts_the_cluster` is expected to fail.
-- A retirement covers one selector although the bug may be shared, and a wrong old value retires no program. No fix was tried, and both are expected to fail:
-  `a_wrong_result_has_the_same_contracts_other_functions_checked_too` and `a_wrong_old_value_of_a_slot_retires_the_program_that_read_it`.
-  A block does not say what ran, so a fix for the second would also retire sound programs, for good, whenever a leader's store is at fault.
+A wrong block is receipted before anyone checks it. To prevent that, followers would have to execute every block before they acknowledge it.

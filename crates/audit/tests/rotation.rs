@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use alloy_primitives::U256;
 use bytes::Bytes;
 use forewarn_audit::{Alarm, Auditor, Cluster, Message, inherit_retirements};
-use forewarn_block::{Lattice, seal_correction};
+use forewarn_block::{Block, Body, Lattice, Tip, seal_correction};
+use forewarn_config::NodeConfig;
 use forewarn_disk::{Disk, Priority};
 use forewarn_evm::Programs;
 use forewarn_ledger::testing::{REGISTER, TestChain, Wallet, register_slot};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Account, Entry, Key, LogId, NodeId, Payload, Value, Write};
+use forewarn_types::{Account, BlockEnv, Entry, Key, LogId, NodeId, Payload, Value, Write};
 use parking_lot::RwLock;
 use proptest::prelude::*;
 use support::{MISTAKES, Mistake};
@@ -169,16 +170,30 @@ fn an_old_value_that_a_followers_memory_contradicts_halts_every_node_in_a_block_
 }
 
 #[test]
-#[should_panic(expected = "known bug L19")]
-fn a_wrong_result_in_a_block_that_is_not_drawn_halts_the_cluster() {
-    let mut replicas = Replicas::auditing(1.0 / 8.0);
-    replicas.commit(MISTAKES[3].1);
-    assert!(replicas.chains[0].ledger.head().hash[0] >= 0x20, "it is drawn");
-    let is_halted = |_| {
-        thread::sleep(Duration::from_millis(100));
-        matches!(replicas.alarm(0), Some(Alarm::Halted(_)))
-    };
-    assert!((0..60).any(is_halted), "known bug L19: the wrong block is never noticed");
+fn by_default_a_wrong_result_halts_the_cluster_in_a_block_that_a_lesser_share_would_not_draw() {
+    let (words, mistake) = MISTAKES[3];
+    let mut replicas = Replicas::auditing(NodeConfig::AUDIT_SHARE);
+    replicas.commit(mistake);
+    assert!(replicas.chains[0].ledger.head().hash[0] >= 0x20, "one in eight would draw it");
+    (0..NODES).for_each(|id| replicas.await_halt(id, 1, words));
+}
+
+#[test]
+fn a_wrong_state_root_in_a_block_without_a_lattice_halts_every_node() {
+    let mut replicas = Replicas::new();
+    let ledger = replicas.chains[0].ledger.clone();
+    // The leader has lost its lattice.
+    let mut genesis = Block::clone(&ledger.head());
+    genesis.header.state_root = Lattice::default().digest();
+    let mut tip = Tip::new(ledger.spec(), &genesis, Lattice::default());
+    while ledger.head_number() == 0 || ledger.head().lattice.is_none() {
+        let (head, index) = (ledger.head(), ledger.position().index + 1);
+        let env = BlockEnv { number: head.number() + 1, ..head.env() };
+        let (_, bytes) = tip.seal(Body::new(env, head.timestamp_ms, Vec::new(), Vec::new()));
+        let payload = Payload::Block { number: env.number, bytes };
+        replicas.commit_entry(Entry { id: LogId { term: 1, index }, payload });
+    }
+    (0..NODES).for_each(|id| replicas.await_halt(id, 1, "does not lead to its state root"));
 }
 
 #[test]
@@ -307,7 +322,6 @@ fn a_wrong_result_retires_its_program_and_the_followers_that_are_up_find_the_fir
 }
 
 #[test]
-#[should_panic(expected = "known bug L19")]
 fn a_wrong_result_has_the_same_contracts_other_functions_checked_too() {
     let mut replicas = Replicas::new();
     // Block 1 comes before the audit begins, and has the same mistake under another selector.
@@ -322,19 +336,46 @@ fn a_wrong_result_has_the_same_contracts_other_functions_checked_too() {
     replicas.commit(MISTAKES[0].1);
     replicas.await_program_alarm(0, &["has checked its calls up to block 40"]);
     let alarm = replicas.program_alarm(0).unwrap();
-    assert!(alarm.ends_with("found is 1"), "known bug L19: {alarm}");
+    assert!(alarm.ends_with("found is 1"), "{alarm}");
+}
+
+/// The leader's cache holds the slot, as it does whatever the leader has just run on.
+fn leader_that_has_read_the_slot() -> Replicas {
+    let mut replicas = Replicas::new();
+    replicas.commit(SOUND);
+    let state = replicas.chains[0].ledger.state();
+    state.load_blocking(register_slot(1), Priority::Needed).unwrap();
+    replicas
 }
 
 #[test]
-#[should_panic(expected = "known bug L19")]
 fn a_wrong_old_value_of_a_slot_retires_the_program_that_read_it() {
     let (words, mistake) = MISTAKES[6];
-    let mut replicas = Replicas::new();
-    [SOUND, mistake].into_iter().for_each(|mistake| replicas.commit(mistake));
-    // The follower that confirms a difference retires its suspects before it halts anyone.
+    let mut replicas = leader_that_has_read_the_slot();
+    let calls = [replicas.wallet.register(1, 2), Wallet::new(2).pay(Wallet::new(3).address, 1)];
+    let (mut transactions, mut writes) = replicas.chains[0].execute(calls);
+    mistake(&mut transactions[0], &mut writes);
+    let entry = replicas.chains[0].seal(transactions, writes);
+    replicas.commit_entry(entry);
+    for id in 0..NODES {
+        replicas.await_halt(id, 2, words);
+        replicas.await_program_alarm(id, &["with 64 bytes of data", "is retired (block 2", words]);
+    }
+}
+
+#[test]
+fn a_wrong_old_value_that_the_leaders_own_state_held_retires_no_program() {
+    let mut replicas = leader_that_has_read_the_slot();
+    let ledger = &replicas.chains[0].ledger;
+    let new = Value::slot(U256::from(667));
+    let rot = Write { key: register_slot(1), old: Value::Absent, new };
+    ledger.state().apply(ledger.position(), &[rot], &[]).unwrap();
+    let (words, mistake) = MISTAKES[6];
+    replicas.commit(mistake);
     (0..NODES).for_each(|id| replicas.await_halt(id, 2, words));
-    let is_retired = (0..NODES).any(|id| replicas.program_alarm(id).is_some());
-    assert!(is_retired, "known bug L19: no program is retired");
+    (0..NODES).for_each(|id| replicas.stop(id));
+    (0..NODES).for_each(|id| replicas.start(id));
+    assert!((0..NODES).all(|id| replicas.program_alarm(id).is_none()));
 }
 
 #[test]

@@ -70,8 +70,10 @@ pub struct Settings {
     /// The most of the cache for checking witnessed hints, up to 0.5; 0 leaves plain key hints [default: 0.28]
     #[arg(long, value_name = "SHARE", value_parser = parse_witness_share)]
     witness_share: Option<f64>,
-    /// The share of blocks that followers execute again, from 0 to 1 [default: 0.03125]
-    #[arg(long, value_name = "SHARE", value_parser = parse_share)]
+    #[arg(long, value_name = "SHARE", value_parser = parse_share, help = format!(
+        "The share of blocks that followers execute again, from 0 to 1 [default: {}]",
+        NodeConfig::AUDIT_SHARE
+    ))]
     audit_share: Option<f64>,
     /// Whether common calls run as programs; with false, revm runs everything [default: true]
     #[arg(long, value_name = "true|false")]

@@ -15,6 +15,8 @@ use serde_json::{Value, json};
 const PAYEE: Address = Address::repeat_byte(0x77);
 const UNSAMPLED: u64 = 777;
 const SAMPLED: u64 = 999;
+/// The program takes the payee to have held one more.
+const MISREAD: u64 = 555;
 const BUG: (&str, &str) = ("FOREWARN_PLANTED_BUG", "wrong-program");
 const BY_PROGRAM: &str = r#"forewarn_executions_total{by="program"}"#;
 
@@ -172,6 +174,17 @@ fn an_audit_retires_the_program_and_a_backup_leads_back_to_before_its_block() {
     new.assert_revm_serves();
     new.devnet.stop();
     succeeds(&mut new.devnet.node_command(0, &["replay"]));
+}
+
+#[test]
+fn a_program_that_reads_a_wrong_value_is_retired() {
+    let mut bank = Bank::start(&[]);
+    bank.teach();
+    let wrong = bank.pay(MISREAD);
+    let found = format!("has found is {wrong}");
+    bank.await_alarms(&["halted", "the block takes it to hold", "is retired", &found]);
+    bank.clear();
+    bank.assert_revm_serves();
 }
 
 #[test]

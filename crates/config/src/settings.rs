@@ -121,6 +121,9 @@ pub struct Faults {
 }
 
 impl NodeConfig {
+    /// The default: a wrong result in a block that is not audited is never noticed.
+    pub const AUDIT_SHARE: f64 = 1.0;
+
     /// A node with every default.
     pub fn new(id: NodeId, listen: Listen, cluster: Cluster) -> Self {
         Self {
@@ -223,5 +226,5 @@ fn default_programs() -> bool {
 }
 
 fn default_audit_share() -> f64 {
-    1.0 / 8.0
+    NodeConfig::AUDIT_SHARE
 }

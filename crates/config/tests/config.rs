@@ -27,7 +27,7 @@ fn faulty() -> NodeConfig {
         warming: Warming::Own,
         worker_threads: Some(3),
         witness_share: 0.25,
-        audit_share: 1.0,
+        audit_share: 0.125,
         ..example()
     }
 }
@@ -49,7 +49,7 @@ fn a_mistake_is_named_with_its_line() {
         ("cache = \"1GiB\"", "cache = 512", "give a unit"),
         ("warming = \"hints\"", "warming = hints", "quote"),
         ("disk = \"none\"", "disk = \"ssd\"", "`io2`"),
-        ("audit_share = 0.125", "audit_share = 5", "from 0 to 1"),
+        ("audit_share = 1.0", "audit_share = 5", "from 0 to 1"),
         ("# worker_threads = 4", "worker_threads = 0", "from 1 to"),
         ("idle_timeout = \"11m\"", "idle_timeout = \"0s\"", "from 1s"),
         ("id = 2\n", "id = 9\n", "not in cluster.members"),

@@ -64,7 +64,7 @@ struct Inner {
 
 impl Inner {
     fn draw_delay_ns(&self, priority: Priority) -> u64 {
-        let delayed = self.delay_max_ns > 0 && priority != Priority::Background;
+        let delayed = self.delay_max_ns > 0 && priority < Priority::Background;
         if delayed { rand::random_range(0..self.delay_max_ns) } else { 0 }
     }
 }

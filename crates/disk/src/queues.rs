@@ -15,14 +15,16 @@ pub enum Priority {
     Query,
     /// Flushes, compaction and scans.
     Background,
+    /// The audit's reads. They come in tens of thousands, and a flush must not queue behind them.
+    Audit,
 }
 
 impl Priority {
-    pub const ALL: [Self; 5] =
-        [Self::Log, Self::Needed, Self::Guess, Self::Query, Self::Background];
+    pub const ALL: [Self; 6] =
+        [Self::Log, Self::Needed, Self::Guess, Self::Query, Self::Background, Self::Audit];
 
     pub fn name(self) -> &'static str {
-        ["log", "needed", "guess", "query", "background"][self as usize]
+        ["log", "needed", "guess", "query", "background", "audit"][self as usize]
     }
 }
 
@@ -52,6 +54,7 @@ impl<T> Queues<T> {
     pub fn pop(&mut self) -> Option<(Priority, T)> {
         let favoured = match self.turn {
             0 => Priority::Query,
+            1 if self.queues[Priority::Background as usize].is_empty() => Priority::Audit,
             1 => Priority::Background,
             _ => Priority::Needed,
         };

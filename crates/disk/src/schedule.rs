@@ -284,5 +284,6 @@ mod tests {
         assert_eq!(count(Priority::Guess), 0);
         assert_near(count(Priority::Query), 2000, 2);
         assert_near(count(Priority::Background), 2000, 2);
+        assert_eq!(count(Priority::Audit), 0);
     }
 }

@@ -1,7 +1,7 @@
 //! History where a block's old values cannot be believed.
 //!
 //! A leader that executed on a wrong value commits it as that key's old value. Once the audit has
-//! found such a block there may be others, since it sees only a share. So up to the point where the
+//! found such a block there may be others, since it stops at the halt. So up to the point where the
 //! state was scanned, a value comes from the write before it, which is what every replica stored.
 
 use std::path::{Path, PathBuf};

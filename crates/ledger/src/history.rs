@@ -17,6 +17,9 @@ use crate::{Error, Ledger, Result, postings};
 
 /// Of the log. Each step ends with a flush, and a restart repeats at most one.
 const RESTORE_STEP_BYTES: usize = 256 << 20;
+/// From further back than this, the audit asks the postings, and does not look through the recent blocks.
+/// It searches without pause when it is behind, and would often lose its core under their lock.
+const AUDIT_SEARCH_BLOCKS_MAX: u64 = 256;
 
 /// The state after one block. Its reads may wait for the disk, and leave the cache as it is.
 pub struct View {
@@ -92,12 +95,19 @@ impl Ledger {
     }
 
     /// Searches all blocks from `from` on, a staged one included.
-    fn before(&self, key: &Key, tag: u64, mut from: u64) -> Result<Before> {
+    fn before(&self, key: &Key, tag: u64, mut from: u64, priority: Priority) -> Result<Before> {
+        let span = if priority == Priority::Audit { AUDIT_SEARCH_BLOCKS_MAX } else { u64::MAX };
         loop {
-            let reach = match self.0.recent.read().before(key, tag, from) {
-                Ok(before) => return Ok(before),
-                Err(reach) => reach,
+            let recent = self.0.recent.read();
+            let head = recent.position().block;
+            let reach = match head.saturating_sub(from) > span {
+                true => head,
+                false => match recent.before(key, tag, from) {
+                    Ok(before) => return Ok(before),
+                    Err(reach) => reach,
+                },
             };
+            drop(recent);
             let written = self.find(tag, from..=reach - 1, |block| Before::of(&block, key))?;
             // Afterwards, because the postings may have been dropped during the search.
             self.check_window(from - 1)?;
@@ -122,7 +132,7 @@ impl View {
         let ledger = &self.ledger;
         let tag = ledger.0.salt.key_tag(key);
         // Searching first as well saves reading a newest value that is of no use.
-        let next = match ledger.before(key, tag, self.number + 1)? {
+        let next = match ledger.before(key, tag, self.number + 1, self.priority)? {
             Before::Written { block, old } => return self.value_before(key, block, old),
             Before::Unwritten { next } => next,
         };
@@ -130,7 +140,7 @@ impl View {
             Some(value) => value,
             None => ledger.store().get_blocking(key, self.priority)?,
         };
-        match ledger.before(key, tag, next)? {
+        match ledger.before(key, tag, next, self.priority)? {
             Before::Written { block, old } => self.value_before(key, block, old),
             Before::Unwritten { .. } => Ok(newest),
         }
@@ -138,7 +148,8 @@ impl View {
 
     /// The value, if a later block has written the key. It reads no state, only history.
     pub fn overwritten(&self, key: &Key) -> Option<Value> {
-        match self.ledger.before(key, self.ledger.0.salt.key_tag(key), self.number + 1).ok()? {
+        let tag = self.ledger.0.salt.key_tag(key);
+        match self.ledger.before(key, tag, self.number + 1, self.priority).ok()? {
             Before::Written { block, old } => self.value_before(key, block, old).ok(),
             Before::Unwritten { .. } => None,
         }

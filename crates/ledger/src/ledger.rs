@@ -354,19 +354,31 @@ impl Ledger {
         Ok(None)
     }
 
-    /// The last such answer, and its block's number. Postings are searched forwards, so this bisects.
+    /// The last such answer, and its block's number.
     pub(crate) fn find_last<T>(
         &self,
         tag: u64,
         mut range: Range<u64>,
         check: impl Fn(Arc<Block>) -> Option<T>,
     ) -> Result<Option<(u64, T)>> {
-        let numbered = |block: Arc<Block>| Some((block.number(), check(block)?));
-        // Most tags have no posting at all, which the first search shows.
+        while let Some(number) = self.last_posting(tag, range.clone())? {
+            if let Some(answer) = check(self.committed_block(number)?) {
+                return Ok(Some((number, answer)));
+            }
+            range.end = number;
+        }
+        Ok(None)
+    }
+
+    /// Postings are searched forwards, so this bisects. Most tags have so few that one search will do.
+    fn last_posting(&self, tag: u64, mut range: Range<u64>) -> Result<Option<u64>> {
+        const FEW: usize = 16;
         let (mut middle, mut last) = (range.start, None);
         while !range.is_empty() {
-            match self.find(tag, middle..=range.end - 1, numbered)? {
-                Some(found) => (range.start, last) = (found.0 + 1, Some(found)),
+            let found = self.store().postings(tag, middle..=range.end - 1, FEW)?;
+            match found.last() {
+                Some(&number) if found.len() < FEW => return Ok(Some(number)),
+                Some(&number) => (range.start, last) = (number + 1, Some(number)),
                 None => range.end = middle,
             }
             middle = range.start.midpoint(range.end);

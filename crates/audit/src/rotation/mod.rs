@@ -1,28 +1,30 @@
-//! The rotating audit: followers take turns executing a share of the committed blocks again.
+//! The rotating audit: followers take turns executing the committed blocks again.
 //!
 //! ```text
-//! applier ---- a block whose turn is ours ---> examiner ---- a difference ----> dispute
-//!              (starts reading our own         (low priority)                   (asks a second
-//!               values of the keys it writes)      ^                             follower; keeps
-//!                                                  +---- a peer's question ----- the alarm)
+//! applier -- a block whose turn is ours --> reader --> examiners -- a difference --> dispute
+//!            (starts reading our own        (old       (execute)                     (asks a second
+//!             values of the keys it writes)  values)       ^                         follower; keeps
+//!                                                          +--- a peer's question --- the alarm)
 //! ```
 //!
 //! A difference that a second follower also finds is the leader's, and halts the cluster. One that
 //! it does not find is this replica's own, which then holds itself damaged. Both alarms survive a
-//! restart. Every follower also compares each block's old values with those in its cache.
+//! restart. Every node also compares each block's old values with those in its cache.
 //!
 //! The audit never holds up the applier. A turn that is missed is taken late (`rota`), and the nodes
 //! tell each other which turns are left (`coverage`, `turns`).
 //!
 //! A program that disagrees with revm, in a node's own sample or in a confirmed difference, is
-//! retired on every node (`recall`). The followers then check its calls between them (`sweeper`).
+//! retired on every node (`recall`). The followers then check earlier blocks between them (`sweeper`).
 
 mod alarm;
+mod cores;
 mod coverage;
 mod dispute;
 mod examiner;
 mod file;
 mod message;
+mod old_values;
 mod recall;
 mod retirements;
 mod rota;
@@ -50,7 +52,9 @@ use tokio::sync::watch;
 
 use self::alarm::{AlarmFile, Halt};
 use self::dispute::{Dispute, Event, Output};
-use self::examiner::{Examiner, Questions, Queue, check_against_memory};
+use self::examiner::{EXAMINERS, Errand, Examiner};
+use self::message::Question;
+use self::old_values::{Queue, Reader, check_against_memory};
 use self::recall::Recall;
 use self::sweeper::Sweeper;
 use self::turns::{Clerk, Turns};
@@ -59,8 +63,6 @@ use crate::{Difference, Error, Result};
 /// Every message is sent again until it has its effect, so one that finds the queue full is
 /// dropped.
 const EVENTS_MAX: usize = 256;
-/// An examiner waits for the keys that a block only reads one at a time, so several share the turns.
-const EXAMINERS: usize = 4;
 /// How long a question waits for its answer before another follower is asked, and how often a halt
 /// and the retired programs are announced again.
 const TICK: Duration = Duration::from_secs(1);
@@ -92,6 +94,7 @@ pub struct Auditor {
     recall: Arc<Recall>,
     turns: Arc<Turns>,
     queue: Queue,
+    errands: Sender<Errand>,
     /// What the applier finds. It has a queue of its own, since it is never found again.
     contradictions: Sender<Event>,
     events: Sender<Event>,
@@ -123,12 +126,14 @@ impl Auditor {
         let waker = events.clone();
         programs.watch(move || drop(waker.try_send(Event::Retired)));
         let recall = Arc::new(Recall::open(data_dir, disk, ledger.clone(), programs));
-        let (examiner, queue, questions) =
+        let (examiner, errands) =
             Examiner::new(ledger.clone(), recall.clone(), turns.clone(), events.clone());
+        let (reader, queue) = Reader::new(examiner.clone());
         let sweeper = Sweeper {
             id,
             ledger: ledger.clone(),
             recall: recall.clone(),
+            turns: turns.clone(),
             cluster: cluster.clone(),
             alarm: alarm.clone(),
             events: events.clone(),
@@ -141,7 +146,7 @@ impl Auditor {
             clerk,
             recall: recall.clone(),
             cluster: peers,
-            questions,
+            errands: errands.clone(),
             ledger: ledger.clone(),
             distant: BTreeMap::new(),
         };
@@ -151,7 +156,8 @@ impl Auditor {
             for (examiner, stopped) in vec![(examiner, stopped.clone()); EXAMINERS] {
                 threads.push(named("audit").spawn(move || examiner.run(&stopped))?);
             }
-            let sweeper_stopped = stopped.clone();
+            let (reader_stopped, sweeper_stopped) = (stopped.clone(), stopped.clone());
+            threads.push(named("audit-read").spawn(move || reader.run(&reader_stopped))?);
             threads.push(named("audit-sweep").spawn(move || sweeper.run(&sweeper_stopped))?);
             let drive = move || driver.run(&inbox, &contradicted, &stopped);
             threads.push(named("audit-dispute").spawn(drive)?);
@@ -159,17 +165,36 @@ impl Auditor {
         };
         let threads = spawn().map_err(Error::io(data_dir))?;
         let stop = Some(stop);
-        Ok(Self { ledger, recall, turns, queue, contradictions, events, alarm, threads, stop })
+        Ok(Self {
+            ledger,
+            recall,
+            turns,
+            queue,
+            errands,
+            contradictions,
+            events,
+            alarm,
+            threads,
+            stop,
+        })
     }
 
     /// Call on the applier's thread, just before it applies `block`: afterwards this replica has
     /// only the block's own word for the values that it replaced.
     pub fn before_apply(&self, block: &Arc<Block>) {
-        let Some(followers) = self.turns.colleagues() else { return };
-        if let Some(found) = check_against_memory(&self.ledger, block) {
-            let _ = self.contradictions.try_send(found);
+        let (followers, is_leader) = (self.turns.colleagues(), self.turns.checks_own_blocks());
+        if (followers.is_some() || is_leader)
+            && let Some((key, held, difference)) = check_against_memory(&self.ledger, block)
+        {
+            if is_leader {
+                let (block, difference) = (block.clone(), difference.clone());
+                let _ = self.errands.try_send(Errand::Misread { block, key, held, difference });
+            }
+            let (number, doubted) = (block.number(), Some(key));
+            let question = Question { block: number, hash: block.hash, head: number, doubted };
+            let _ = self.contradictions.try_send(Event::Found { question, difference });
         }
-        if self.turns.is_ours(block.number(), &followers) {
+        if followers.is_some_and(|followers| self.turns.is_ours(block.number(), &followers)) {
             self.queue.offer(&self.ledger, block, self.turns.is_drawn(block));
         }
     }
@@ -253,7 +278,7 @@ struct Driver {
     clerk: Clerk,
     recall: Arc<Recall>,
     cluster: Arc<dyn Cluster>,
-    questions: Questions,
+    errands: Sender<Errand>,
     ledger: Ledger,
     /// Each peer's last halt, while it is too far ahead.
     distant: BTreeMap<NodeId, Halt>,
@@ -297,7 +322,7 @@ impl Driver {
                 match output {
                     Output::Send { to, message } => self.cluster.send(to, message.to_bytes()),
                     Output::Examine { asker, question } => {
-                        let _ = self.questions.try_send((asker, question));
+                        let _ = self.errands.try_send(Errand::Answer { asker, question });
                     }
                 }
             }

@@ -41,7 +41,8 @@ struct Reason {
 /// What revm made of a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    Sound,
+    /// As is each block before it, from this one on.
+    SoundFrom(u64),
     Wrong,
     /// It needs a value that this node no longer keeps.
     Unreadable,
@@ -95,7 +96,7 @@ impl Retirements {
             self.programs.pop_last();
         }
         new.retain(|it| self.programs.contains_key(&it.program));
-        // A block is executed only if it has a call that one of the programs could serve.
+        // Up to 0.3.0, a block was executed only if it had a call that one of the programs could serve.
         if !new.is_empty() {
             self.checked = Default::default();
         }
@@ -129,14 +130,18 @@ impl Retirements {
     /// `programs` is how many were retired when the block was looked at.
     pub fn note(&mut self, block: u64, verdict: Verdict, programs: usize) {
         match verdict {
-            Verdict::Sound => {}
+            Verdict::SoundFrom(_) => {}
             Verdict::Wrong => self.first_wrong = self.first_wrong.into_iter().chain([block]).min(),
             Verdict::Unreadable | Verdict::TooOld => {
                 self.beyond_history = self.beyond_history.max(block);
             }
         }
         let (stripe, place) = (block as usize % STRIPES, block / STRIPES as u64);
-        let start = if verdict == Verdict::TooOld { 0 } else { place };
+        let start = match verdict {
+            Verdict::SoundFrom(first) => place - (block - first) / STRIPES as u64,
+            Verdict::TooOld => 0,
+            Verdict::Wrong | Verdict::Unreadable => place,
+        };
         if programs == self.programs.len() {
             join(&mut self.checked[stripe], start..place + 1);
         }
@@ -252,6 +257,20 @@ mod tests {
         assert!(rising.merge(&retired(99)).is_empty());
     }
 
+    #[test]
+    fn blocks_that_the_audit_found_sound_are_passed_at_once_and_no_others() {
+        let (mut all, mut executed) = (retired(0), BTreeSet::new());
+        all.reach(200);
+        for stripe in 0..STRIPES {
+            while let Some(block) = all.next_in(stripe, 200) {
+                let first = if (50..=150).contains(&block) { 50 } else { block };
+                all.note(block, Verdict::SoundFrom(first), 1);
+                executed.insert(block);
+            }
+        }
+        assert!(executed.into_iter().eq((0..50).chain(151 - STRIPES as u64..=200)));
+    }
+
     proptest! {
         /// Three nodes find programs, check blocks and hear from each other, in any order.
         #[test]
@@ -264,7 +283,7 @@ mod tests {
             let mut check = |node: &mut Retirements, stripe| {
                 let block = node.next_in(stripe, HEAD)?;
                 seen.extend(node.programs().into_iter().map(|program| (program, block)));
-                node.note(block, Verdict::Sound, node.programs().len());
+                node.note(block, Verdict::SoundFrom(block), node.programs().len());
                 Some(())
             };
             nodes[0] = retired(0);

@@ -16,8 +16,10 @@ const NEWS_TICKS: usize = 3;
 const BEHIND_TICKS: usize = 60;
 /// Of each set of block numbers. What does not fit is done again later.
 const NUMBERS_MAX: usize = 1 << 18;
-/// Blocks this near the head are quick to execute, so they go before any backlog.
+/// The nearer a block is to the head, the quicker it is to execute. So the newest of these go first.
 const FRESH_BLOCKS: u64 = 1024;
+/// A late turn is slow, so most examiners are kept for the others.
+const LATE_JOBS_MAX: usize = 4;
 
 /// A stripe keeps its follower while others come and go.
 pub fn follower_for(block: u64, followers: &[NodeId], absent: &[NodeId]) -> Option<NodeId> {
@@ -46,6 +48,8 @@ pub struct Rota {
     /// Waiting for [`Job::Execute`].
     deferred: BTreeSet<u64>,
     busy: BTreeSet<u64>,
+    /// Those of them that are a [`Job::Late`].
+    late: BTreeSet<u64>,
     /// Failed since the last tick.
     resting: BTreeSet<u64>,
     /// This node's head at each of the last ticks, newest first.
@@ -100,23 +104,30 @@ impl Rota {
         self.busy.insert(block);
     }
 
-    /// The job must be ended by [`Self::finish`] or [`Self::fail`].
+    /// The job must be ended by [`Self::finish`], [`Self::pass_over`] or [`Self::fail`].
     pub fn next(&mut self, head: u64, is_ours: impl Fn(u64) -> bool) -> Option<Job> {
-        let fresh = self.deferred.range(head.saturating_sub(FRESH_BLOCKS)..).next();
-        if let Some(block) = fresh.or(self.deferred.first()).copied() {
+        // The newest may not have been applied yet.
+        let mut applied = self.deferred.range(..=head).copied();
+        let fresh = applied.clone().next_back().filter(|block| block + FRESH_BLOCKS >= head);
+        if let Some(block) = fresh.or(applied.next()) {
             self.deferred.remove(&block);
             self.busy.insert(block);
             return Some(Job::Execute(block));
+        }
+        self.late.retain(|block| self.busy.contains(block));
+        if self.late.len() >= LATE_JOBS_MAX {
+            return None;
         }
         let (coverage, late) = (self.coverage.as_ref()?, self.head_before(NEWS_TICKS));
         let is_free = |block: &u64| !self.busy.contains(block) && !self.resting.contains(block);
         let left = (0..STRIPES).map(|stripe| coverage.next_in(stripe));
         let block = left.filter(|it| *it <= late && is_free(it) && is_ours(*it)).min()?;
         self.busy.insert(block);
+        self.late.insert(block);
         Some(Job::Late(block))
     }
 
-    /// Leaves the execution of a block that has been applied for later.
+    /// Leaves the execution of a block for an examiner.
     pub fn defer(&mut self, block: u64) {
         self.busy.remove(&block);
         if self.deferred.len() < NUMBERS_MAX {
@@ -131,6 +142,12 @@ impl Rota {
         if !coverage.covers(block) && self.done.len() < NUMBERS_MAX {
             self.done.insert(block);
         }
+    }
+
+    /// Ends the turn of a block that is not audited.
+    pub fn pass_over(&mut self, block: u64) {
+        self.coverage.as_mut().expect("a turn has begun").pass_over(block);
+        self.finish(block);
     }
 
     /// The turn is left, and is taken again after the next tick.
@@ -165,6 +182,21 @@ mod tests {
         assert_eq!((rota.is_behind(), rota.coverage().unwrap().checked()), (true, 6));
         rota.finish(7);
         assert_eq!((rota.is_behind(), rota.coverage().unwrap().checked()), (false, 200));
+    }
+
+    #[test]
+    fn new_blocks_go_before_a_backlog_once_applied_and_late_turns_leave_examiners_for_them() {
+        let (mut rota, head) = (Rota::default(), 2 * FRESH_BLOCKS);
+        for block in [1, 2, head - 1, head, head + 1] {
+            rota.begin(block);
+            rota.defer(block);
+        }
+        (0..=NEWS_TICKS).for_each(|_| drop(rota.tick(head, &[])));
+        let jobs = [head, head - 1, 1, 2].map(Job::Execute).into_iter();
+        let jobs = jobs.chain((3..).take(LATE_JOBS_MAX).map(Job::Late));
+        assert!(std::iter::from_fn(|| rota.next(head, |_| true)).eq(jobs));
+        rota.finish(3);
+        assert!(matches!(rota.next(head, |_| true), Some(Job::Late(_))));
     }
 
     #[test]

@@ -1,23 +1,26 @@
-//! Executes again, on a thread of low priority, every block that a retired program may have served.
+//! Executes again, on a thread of low priority, every block that a retired program's bug may have spoiled.
 //!
-//! Any earlier leader may have derived the same program, so that is every block with such a call.
+//! Any earlier leader may have had the bug, and any other program may share it. So that is every
+//! block which the audit has not found sound.
 //! A difference goes the way of any other. The sweep goes on through the halt, to find the first.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use forewarn_block::Block;
-use forewarn_evm::{Machine, ProgramId, Programs};
+use forewarn_evm::Machine;
 use forewarn_ledger::Ledger;
-use forewarn_types::{Niceness, NodeId, Transaction};
+use forewarn_types::{Niceness, NodeId};
 use tokio::sync::watch;
 
+use super::coverage::Coverage;
 use super::dispute::Event;
-use super::examiner::{check_old_values, execute_again};
+use super::examiner::execute_again;
 use super::message::Question;
+use super::old_values::check_old_values;
 use super::recall::Recall;
 use super::retirements::{STRIPES, Verdict};
+use super::turns::Turns;
 use super::{Alarm, Cluster, TICK};
 use crate::{Error, Result};
 
@@ -28,6 +31,7 @@ pub(super) struct Sweeper {
     pub id: NodeId,
     pub ledger: Ledger,
     pub recall: Arc<Recall>,
+    pub turns: Arc<Turns>,
     pub cluster: Arc<dyn Cluster>,
     pub alarm: watch::Receiver<Option<Alarm>>,
     pub events: Sender<Event>,
@@ -40,10 +44,10 @@ impl Sweeper {
         while stopped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
             pause = match self.next() {
                 None => IDLE,
-                Some((number, programs)) => match self.judge(&mut machine, number, &programs) {
+                Some((number, programs)) => match self.judge(&mut machine, number) {
                     None => TICK,
                     Some(verdict) => {
-                        self.recall.retirements.lock().note(number, verdict, programs.len());
+                        self.recall.retirements.lock().note(number, verdict, programs);
                         Duration::ZERO
                     }
                 },
@@ -51,8 +55,9 @@ impl Sweeper {
         }
     }
 
-    /// From this follower's own stripes, and then from those that others have not finished.
-    fn next(&self) -> Option<(u64, Vec<ProgramId>)> {
+    /// From this follower's own stripes, and then from those that others have not finished. It
+    /// comes with the number of retired programs.
+    fn next(&self) -> Option<(u64, usize)> {
         let head = self.ledger.head_number();
         if self.recall.retirements.lock().unchecked(head) == 0
             || matches!(*self.alarm.borrow(), Some(Alarm::Damaged(_)))
@@ -65,12 +70,16 @@ impl Sweeper {
         let candidates = (0..STRIPES).filter_map(|stripe| {
             Some((stripe % followers.len() == rank, retirements.next_in(stripe, head)?))
         });
-        Some((candidates.max()?.1, retirements.programs()))
+        Some((candidates.max()?.1, retirements.programs().len()))
     }
 
     /// `None` if the block must be looked at again.
-    fn judge(&self, machine: &mut Machine, number: u64, programs: &[ProgramId]) -> Option<Verdict> {
+    fn judge(&self, machine: &mut Machine, number: u64) -> Option<Verdict> {
         use forewarn_ledger::Error::{Doubted, OutsideWindow};
+        let sound = self.turns.rota.lock().coverage().map(Coverage::sound);
+        if let Some(sound) = sound.filter(|sound| sound.contains(&number)) {
+            return Some(Verdict::SoundFrom(*sound.start()));
+        }
         // Block 0 has no transactions, and no state before it.
         if number > 0 && number <= self.ledger.oldest_state() {
             return Some(Verdict::TooOld);
@@ -79,14 +88,14 @@ impl Sweeper {
         let mut check = || -> Result<()> {
             let block = self.ledger.committed_block(number)?;
             hash = block.hash;
-            if may_have_served(programs, &block) {
+            if number > 0 {
                 check_old_values(&self.ledger, &block, &mut doubted)?;
-                execute_again(&self.ledger, machine, &block)?;
+                execute_again(&self.ledger, machine, &block, None)?;
             }
             Ok(())
         };
         match check() {
-            Ok(()) => Some(Verdict::Sound),
+            Ok(()) => Some(Verdict::SoundFrom(number)),
             // The cluster has halted, or an operator has accepted the block.
             Err(Error::Difference(difference)) if self.ledger.is_doubted_by_audit(number) => {
                 tracing::error!("a retired program may have served a wrong block: {difference}");
@@ -106,12 +115,4 @@ impl Sweeper {
             }
         }
     }
-}
-
-fn may_have_served(programs: &[ProgramId], block: &Block) -> bool {
-    block.transactions.iter().any(|included| {
-        programs.len() >= Programs::RETIRED_MAX
-            || Transaction::decode(included.raw.clone())
-                .map_or(true, |call| programs.iter().any(|program| program.may_serve(&call)))
-    })
 }

@@ -1,7 +1,7 @@
 //! Keeps this node's [`Rota`] in step with the chain, its peers and `data/audited`.
 //!
 //! ```text
-//! magic "FWAUDITS", version 1
+//! magic "FWAUDITS", version 2
 //! varint, 32   the number and hash of the head when it was saved
 //! coverage     up to that block
 //! 32           the BLAKE3 digest of all the above
@@ -26,7 +26,7 @@ use super::rota::{Job, Rota, follower_for};
 use super::{Alarm, Cluster, Message};
 
 const FILE_NAME: &str = "audited";
-const MAGIC: Magic = *b"FWAUDITS\x01";
+const MAGIC: Magic = *b"FWAUDITS\x02";
 /// If every node crashes at once, this much is audited again.
 const SAVE_TICKS: u64 = 10;
 
@@ -57,6 +57,11 @@ impl Turns {
     pub fn colleagues(&self) -> Option<Vec<NodeId>> {
         let followers = self.is_on().then(|| self.cluster.followers())?;
         followers.contains(&self.id).then_some(followers)
+    }
+
+    /// Even in a halt, which a follower may raise before the leader has applied the block.
+    pub fn checks_own_blocks(&self) -> bool {
+        self.share > 0.0 && self.cluster.leader() == Some(self.id)
     }
 
     fn is_on(&self) -> bool {

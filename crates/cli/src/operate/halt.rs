@@ -1,7 +1,7 @@
 //! `forewarn clear-halt`.
 //!
 //! The state root is summed from the write sets, so a wrong old value in one leaves it wrong in
-//! every later block. Only a scan can show that, since most blocks are not audited. So before
+//! every later block. Only a scan can show that, since the audit stops at the halt. So before
 //! commits resume the nodes scan their state, and a root that a majority contradicts is corrected.
 //! A member that holds another state would serve it, and as leader spread it, so none is passed over.
 

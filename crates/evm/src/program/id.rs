@@ -27,11 +27,6 @@ impl ProgramId {
         };
         Some(Self { shape: Shape::of(transaction), code_hash })
     }
-
-    /// False if it could not serve `transaction` on any state.
-    pub fn may_serve(&self, transaction: &Transaction) -> bool {
-        Shape::of(transaction) == self.shape
-    }
 }
 
 impl fmt::Display for ProgramId {

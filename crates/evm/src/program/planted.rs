@@ -1,6 +1,6 @@
 //! The planted bug `wrong-program`, which only test builds have: a program that pays 777 or 999 wei
 //! credits one more. The sample always misses the first and always draws the second, so that a test
-//! can choose who finds the bug.
+//! can choose who finds the bug. One that pays 555 takes the payee to have held one more.
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::U256;
@@ -11,7 +11,7 @@ use super::run::Conclusion;
 /// Also gives the draw that decides whether it is compared.
 pub fn spoil(mut conclusion: Conclusion, draw: u64, call: &Transaction) -> (Conclusion, u64) {
     let amount: u64 = call.envelope.value().saturating_to();
-    if !planted("wrong-program") || ![777, 999].contains(&amount) {
+    if !planted("wrong-program") || ![555, 777, 999].contains(&amount) {
         return (conclusion, draw);
     }
     if let Conclusion::Exact(executed) = &mut conclusion {
@@ -20,7 +20,10 @@ pub fn spoil(mut conclusion: Conclusion, draw: u64, call: &Transaction) -> (Conc
             if let Value::Account(account) = &mut write.new {
                 account.balance += U256::ONE;
             }
+            if let (555, Value::Account(account)) = (amount, &mut write.old) {
+                account.balance += U256::ONE;
+            }
         }
     }
-    (conclusion, (amount == 777).into())
+    (conclusion, (amount != 999).into())
 }
