@@ -52,6 +52,19 @@ byte stays checked.
 - A call whose nonce is found used stays in its gateway until that block arrives, since the block may credit it.
 - The 2 s run on each node's own monotonic clock, from when it learnt of the commit.
 
+## Passing the credit on
+
+**Problem.** The block credits one gateway. If its call had timed out, or its client had gone, every equal call at another node was told `duplicate`, and none succeeded.
+
+| Option | Verdict |
+|---|---|
+| The leader credits a copy whose client still waits | Reasoned. The client may go after the block is cut |
+| The credited gateway tells the leader of what it could not spend | Reasoned. A repeat can get there first, so the leader would have to know how far each gateway has reported |
+| **A gateway with an equal call asks the credited one** | Chosen. Only duplicates pay: two round trips through the leader, which passes the letters on and keeps nothing |
+
+The credited gateway keeps its newest 16,384 unspent credits, and hands each over once. Letters travel in the numbered messages of a round, and are never sent again. So a failure can lose a credit, and cannot double it.
+A call that has had no answer for 0.5 s is a duplicate, as it was before.
+
 ## Across a restart
 
 **Problem.** A node counted the 2 s afresh at every start, and meanwhile called even an old transaction a duplicate. A fault run (`bench --faults 60 --rate 4000`, seed 305962276) failed on

@@ -9,8 +9,12 @@ Status: partly fixed
 The usual case is gone with [recalls](X2-early-nonces-fill-the-leader.md): an early nonce timed out, its client sent it to another node, and the old copy, which had come first, was applied. The old copy is now dropped within half a second of its call's 10 s.
 `a_repeat_succeeds_once_an_equal_call_has_had_its_whole_time` in `pipeline/tests/pipeline/answers.rs` covers that. It was written after the fix, and was not run without it.
 
-What remains is a call that ends sooner, or between its copy's turn and the commit. The other gateway could succeed only if the credited one passed its credit on, so every duplicate would have to wait for a message that a failure can lose. That was reasoned, not built.
-**Test**, expected to fail: `a_repeat_succeeds_if_an_equal_call_ended_while_its_copy_ran`.
+That left a call that ends sooner, or between its copy's turn and the commit. Now a gateway [asks the credited one](../duplicates.md#passing-the-credit-on) before it says `duplicate`, and is handed the credit if that is unspent.
+`a_repeat_succeeds_if_an_equal_call_ended_while_its_copy_ran` failed before, and so does `a_repeat_at_another_node_succeeds_if_the_call_whose_copy_was_applied_timed_out` in `cli/tests/repeats.rs`, on real nodes.
+The simulation catches a gateway that hands over a credit that it has spent, as a planted bug.
+
+A credit is still lost if a node or a link fails while it is held or on its way, or if the call that gets it ends in that same moment. Sending it again could give a second success.
+**Cost.** `duplicate` comes two round trips later, and 0.5 s later if the credited node has just failed. Gateways' messages have one more list.
 
 **`undated` on a full connection.** Bytes that wait behind others are dated with those. Once a socket is full the rest wait at the client, and the node cannot tell a repeat written inside the 2 s from one written after.
 The original answer could then be a second success, so `undated` is the only safe one. Sampling the length of a socket that is not yet full would date more of its bytes; that was not built.

@@ -81,3 +81,29 @@ fn a_duplicate_that_waits_out_a_restart_does_not_succeed() {
         });
     }
 }
+
+#[test]
+fn a_repeat_at_another_node_succeeds_if_the_call_whose_copy_was_applied_timed_out() {
+    let (nodes, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let [first, second, third] = [0, 1, 2].map(|at| nodes.ids()[at]);
+    // The repeat comes before the commit, or after it.
+    for is_waiting in [true, false] {
+        // Only answers that came within the 2 s show anything.
+        let answers = eventually("the calls end within the 2 s", || {
+            let began = Instant::now();
+            let [gap, raw] = [(); 2].map(|()| wallet.pay(Address::repeat_byte(0x77), 1));
+            let params = json!([hex::encode_prefixed(&raw), 100]);
+            let ended = nodes.client(first).try_call("eth_sendRawTransactionSync", params);
+            assert_eq!(ended.unwrap_err()["code"], 4);
+            let repeat = || [second, third].map(|id| write_call(&nodes, id, &raw));
+            let waiting = is_waiting.then(repeat);
+            nodes.client(first).send_unrefused(&gap);
+            let filled = Instant::now();
+            let answers = waiting.unwrap_or_else(repeat).map(read_answer);
+            (began.elapsed() < WINDOW && filled.elapsed() < WINDOW / 5).then_some(answers)
+        });
+        let count = |is: fn(&Value) -> bool| answers.iter().filter(|it| is(it)).count();
+        assert_eq!(count(|it| it["result"]["status"] == "0x1"), 1, "{answers:?}");
+        assert_eq!(count(|it| it["error"]["code"] == 4), 1, "{answers:?}");
+    }
+}

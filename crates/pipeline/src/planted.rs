@@ -16,6 +16,8 @@ pub enum Bug {
     IgnoreProgress,
     /// A gateway lets a call succeed although another gateway's copy was applied.
     CreditAnyCopy,
+    /// A gateway hands over a credit that it has spent.
+    GiveSpentCredit,
     /// A gateway takes every block for news, though its node may have known it before a restart.
     ForgetEarlierRuns,
     /// A job waits for as long as the thread, the read or the turn that it needs does not come.

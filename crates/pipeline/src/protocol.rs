@@ -6,9 +6,9 @@
 //! the only live copy.
 //!
 //! A transaction leaves its gateway at once, and its hint follows. Success needs no message: the
-//! gateway finds the transaction in a committed block.
+//! gateway finds the transaction in a committed block. Only for a duplicate does it write to another gateway.
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, B256};
 use bytes::Bytes;
 use forewarn_evm::Inputs;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
@@ -113,6 +113,30 @@ pub struct Recall {
     pub nonce: u64,
 }
 
+/// From one gateway to another, by way of the leader, about the right to let one of a committed
+/// transaction's calls succeed. Gateways are named by their [`Round::boot`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Letter {
+    pub from: u64,
+    pub to: u64,
+    pub block: u64,
+    pub hash: B256,
+    pub word: Word,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Word {
+    Ask,
+    Give,
+    Deny,
+}
+
+impl Letter {
+    pub fn answer(self, word: Word) -> Self {
+        Self { from: self.to, to: self.from, word, ..self }
+    }
+}
+
 /// From a gateway to the leader. A ticket's [`Forward`] comes before anything else about it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Upward {
@@ -123,6 +147,7 @@ pub struct Upward {
     pub hints: Vec<(u64, Hint)>,
     pub stranded: Vec<Stranded>,
     pub recalls: Vec<Recall>,
+    pub letters: Vec<Letter>,
 }
 
 impl Upward {
@@ -133,6 +158,7 @@ impl Upward {
         forwards.chain(hints).sum::<usize>()
             + size_of_val(&*self.stranded)
             + size_of_val(&*self.recalls)
+            + size_of_val(&*self.letters)
     }
 }
 
@@ -173,6 +199,7 @@ pub struct Downward {
     pub sequence: u64,
     /// Each with its ticket.
     pub replies: Vec<(u64, Reply)>,
+    pub letters: Vec<Letter>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -284,6 +311,26 @@ impl Wire for Recall {
     }
 }
 
+impl Wire for Letter {
+    fn encode(&self, out: &mut Vec<u8>) {
+        [self.from, self.to, self.block].into_iter().for_each(|it| put_varint(out, it));
+        out.extend_from_slice(self.hash.as_slice());
+        out.push(self.word as u8);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            from: reader.varint()?,
+            to: reader.varint()?,
+            block: reader.varint()?,
+            hash: reader.array()?.into(),
+            word: *[Word::Ask, Word::Give, Word::Deny]
+                .get(usize::from(reader.byte()?))
+                .ok_or(DecodeError("unknown kind of letter"))?,
+        })
+    }
+}
+
 impl Wire for Wishes {
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend([self.hints, self.is_wary].map(u8::from));
@@ -354,7 +401,8 @@ impl Wire for Message {
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Upward(message) => {
-                let Upward { round, sequence, forwards, hints, stranded, recalls } = message;
+                let Upward { round, sequence, forwards, hints, stranded, recalls, letters } =
+                    message;
                 out.reserve(message.bytes());
                 out.push(0);
                 round.encode(out);
@@ -363,14 +411,16 @@ impl Wire for Message {
                 put_ticketed(out, hints);
                 stranded.encode(out);
                 recalls.encode(out);
+                letters.encode(out);
             }
-            Self::Downward(Downward { term, wishes, round, sequence, replies }) => {
+            Self::Downward(Downward { term, wishes, round, sequence, replies, letters }) => {
                 out.push(1);
                 put_varint(out, *term);
                 wishes.encode(out);
                 round.encode(out);
                 put_varint(out, *sequence);
                 put_ticketed(out, replies);
+                letters.encode(out);
             }
             Self::AskHead { term, question } => {
                 out.push(2);
@@ -392,6 +442,7 @@ impl Wire for Message {
                 hints: read_ticketed(reader)?,
                 stranded: reader.list(ITEMS_MAX)?,
                 recalls: reader.list(ITEMS_MAX)?,
+                letters: reader.list(ITEMS_MAX)?,
             }),
             1 => Self::Downward(Downward {
                 term: reader.varint()?,
@@ -399,6 +450,7 @@ impl Wire for Message {
                 round: reader.read()?,
                 sequence: reader.varint()?,
                 replies: read_ticketed(reader)?,
+                letters: reader.list(ITEMS_MAX)?,
             }),
             2 => Self::AskHead { term: reader.varint()?, question: reader.varint()? },
             3 => Self::Head { question: reader.varint()?, number: reader.varint()? },

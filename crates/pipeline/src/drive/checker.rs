@@ -47,7 +47,7 @@ pub(super) fn turn(shared: &Shared, batch: Vec<Work>) -> bool {
             }
         });
     }
-    shared.flush() | shared.watch_unsent()
+    shared.flush() | shared.watch_waits()
 }
 
 /// Each transaction with its sender, if it has one, and whether any state would make it valid.

@@ -23,7 +23,9 @@ use super::heads::HeadQuestion;
 use super::hinter::{Hinter, Wanted};
 use super::pool::{Pool, Shape};
 use crate::cost::{Function, Tier};
-use crate::gateway::{Answer, Batch, Call, Client, Effects, Gateway, Search, SubmitError, Verdict};
+use crate::gateway::{
+    Answer, Batch, Call, Client, Committed, Effects, Gateway, Search, SubmitError, Verdict,
+};
 use crate::protocol::{Downward, Hint, Message};
 use crate::room::has_room;
 use crate::stage::Stage;
@@ -110,7 +112,11 @@ impl Shared {
                 });
             }
         }
+        let has_letters = gateway.has_letters();
         drop(gateway);
+        if has_letters {
+            self.flush_later();
+        }
         // A client may have stopped waiting.
         effects
             .verdicts
@@ -120,13 +126,28 @@ impl Shared {
         wanted.for_each(|(pool, wanted)| pool.push(wanted));
     }
 
-    /// Turns away the calls that have waited too long for a leader. Returns whether any were waiting.
-    pub fn watch_unsent(&self) -> bool {
-        let has_unsent = self.gateway.lock().has_unsent();
-        if has_unsent {
-            self.with_gateway(Gateway::turn_away_unsent);
+    /// Ends the calls that have waited too long for a leader or a credit. Returns whether any were waiting.
+    pub fn watch_waits(&self) -> bool {
+        let has_waits = self.gateway.lock().has_waits();
+        if has_waits {
+            self.with_gateway(Gateway::end_waits);
         }
-        has_unsent
+        has_waits
+    }
+
+    /// Answers a call whose nonce was used. `None` if the search itself failed, which proves nothing.
+    async fn search(&self, searches: &Semaphore, search: Search) -> Option<Answer> {
+        let found = find(self.ledger.clone(), searches, &search).await?;
+        let found = match (search.answer(found.clone()), found) {
+            (Err(SubmitError::Duplicate), Some(found)) => found,
+            (answer, _) => return Some(answer),
+        };
+        let (sender, verdict) = oneshot::channel();
+        self.with_gateway(|gateway, now, out| gateway.claim(Waiting(sender), found, now, out));
+        match verdict.await.ok()?.0 {
+            Verdict::Answer(answer) => Some(answer),
+            Verdict::Search(_) => unreachable!("a claim ends in an answer"),
+        }
     }
 
     /// Has a checker send the outbox when its time comes.
@@ -265,9 +286,7 @@ impl GatewayDriver {
                 shared.waking.add(given.elapsed(), 1);
                 match verdict {
                     Verdict::Answer(answer) => Some(answer),
-                    Verdict::Search(search) => {
-                        Box::pin(find(shared.ledger.clone(), &searches, search)).await
-                    }
+                    Verdict::Search(search) => Box::pin(shared.search(&searches, search)).await,
                 }
             };
             let answer = tokio::time::timeout_at(deadline.into(), answer).await;
@@ -302,7 +321,7 @@ impl GatewayDriver {
     }
 
     pub fn hear(&self, from: NodeId, message: Downward) {
-        let is_beacon = message.replies.is_empty();
+        let is_beacon = message.replies.is_empty() && message.letters.is_empty();
         self.shared.with_gateway(|gateway, now, out| gateway.hear(from, message, now, out));
         if self.shared.gateway.lock().has_outbox() {
             self.shared.flush_later();
@@ -349,8 +368,7 @@ impl GatewayDriver {
     }
 }
 
-/// `None` if the search itself failed, which proves nothing.
-async fn find(ledger: Ledger, searches: &Semaphore, search: Search) -> Option<Answer> {
+async fn find(ledger: Ledger, searches: &Semaphore, search: &Search) -> Option<Option<Committed>> {
     let hash = search.hash;
     ledger.heads().wait_for(|head| *head >= search.through).await.ok()?;
     let mut found = ledger.recent_transaction(hash);
@@ -362,5 +380,5 @@ async fn find(ledger: Ledger, searches: &Semaphore, search: Search) -> Option<An
         }
         found = read.ok()?;
     }
-    Some(search.answer(found))
+    Some(found)
 }

@@ -3,7 +3,7 @@
 //! Each call has a copy of its own, even if another has the same bytes, and ends in one of three ways:
 //!
 //! - Its transaction is in a committed block. The block says which gateway's copy was applied, and
-//!   only that gateway lets a call succeed, and only one.
+//!   that gateway lets one call succeed: its own, or else another's that asks (`credit`).
 //! - The leader judges it against the state. That covers every earlier copy.
 //! - The leader drops it. That is a refusal, unless an earlier round (see [`crate::protocol`]) left
 //!   a copy that may yet be applied.
@@ -15,6 +15,7 @@
 
 mod answer;
 mod batch;
+mod credit;
 mod kept;
 mod outbox;
 mod recall;
@@ -34,6 +35,8 @@ use self::answer::Learnt;
 pub use self::answer::{Answer, Committed, REPEAT_WINDOW, Search, SubmitError, Verdict};
 pub use self::batch::Batch;
 use self::batch::Gap;
+pub use self::credit::CLAIM_WAIT_MAX;
+use self::credit::Credits;
 use self::kept::{HintState, Kept, size};
 use self::outbox::Outbox;
 use crate::planted::{self, Bug};
@@ -97,6 +100,7 @@ pub struct Gateway<C> {
     tickets: HashMap<B256, SmallVec<[u64; 1]>>,
     /// Tickets, each with its refusal and the block that it rests on.
     outdone: Vec<(u64, Refusal, u64)>,
+    credits: Credits<C>,
     next_ticket: u64,
     bytes: usize,
     room: Room<u64>,
@@ -131,6 +135,7 @@ impl<C: Client> Gateway<C> {
             kept: HashMap::default(),
             tickets: HashMap::default(),
             outdone: Vec::new(),
+            credits: Credits::default(),
             next_ticket: 0,
             bytes: 0,
             room: Room::default(),
@@ -180,12 +185,15 @@ impl<C: Client> Gateway<C> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.kept.is_empty() && self.tickets.is_empty() && self.bytes == 0
+        self.kept.is_empty()
+            && self.tickets.is_empty()
+            && self.bytes == 0
+            && !self.credits.has_claims()
     }
 
     /// Takes a call whose transaction is valid in some state.
     pub fn submit(&mut self, checked: Checked, call: Call<C>, out: &mut Effects<C>) {
-        let is_led = self.leader.is_some() && (!self.is_leader_lost || call.at < self.heard_until);
+        let is_led = self.is_led(call.at);
         if !is_led && call.at > *self.unled_since.get_or_insert(call.at) + UNLED_MAX {
             return out.fail(call.client, SubmitError::Unavailable);
         }
@@ -209,13 +217,15 @@ impl<C: Client> Gateway<C> {
         self.kept.insert(ticket, kept);
     }
 
-    /// Whether calls wait for a leader, and so for [`Self::turn_away_unsent`].
-    pub fn has_unsent(&self) -> bool {
-        !self.unsent.is_empty()
+    /// Whether calls wait for a leader or a credit, and so for [`Self::end_waits`].
+    pub fn has_waits(&self) -> bool {
+        !self.unsent.is_empty() || self.credits.has_claims()
     }
 
     /// Sends the calls that have no copy to another node, once the first has waited for [`UNLED_MAX`].
-    pub fn turn_away_unsent(&mut self, now: Duration, out: &mut Effects<C>) {
+    /// Those that have asked for a credit for [`CLAIM_WAIT_MAX`] are duplicates.
+    pub fn end_waits(&mut self, now: Duration, out: &mut Effects<C>) {
+        self.give_up_claims(now, out);
         if self.unled_since.is_some_and(|since| now > since + UNLED_MAX) {
             for ticket in take(&mut self.unsent) {
                 // An equal transaction may have been committed meanwhile.
@@ -302,6 +312,7 @@ impl<C: Client> Gateway<C> {
             for (ticket, reply) in message.replies {
                 self.take_reply(ticket, reply, now, out);
             }
+            message.letters.into_iter().for_each(|letter| self.take_letter(letter, out));
             self.release_outdone(out);
         }
         self.recall_abandoned(now);
@@ -316,19 +327,34 @@ impl<C: Client> Gateway<C> {
         self.learnt.push(block.number(), now);
         self.learnt_at = now;
         for (index, included) in block.transactions.iter().enumerate() {
-            let Some(tickets) = self.tickets.get(&included.hash).cloned() else { continue };
-            self.answered = block.number();
-            let mut is_owed = block.gateways.get(index) == Some(&self.round.boot)
-                || planted::has(Bug::CreditAnyCopy);
-            for ticket in tickets {
-                let client = self.forget(ticket).call.client;
-                let is_credited = is_owed && !client.has_gone();
-                is_owed &= !is_credited;
-                let answer = is_credited.then(|| (block.clone(), index));
-                out.verdicts.push((client, Verdict::Answer(answer.ok_or(SubmitError::Duplicate))));
+            let mut has_credit = block.gateways.get(index) == Some(&self.round.boot);
+            if let Some(tickets) = self.tickets.get(&included.hash).cloned() {
+                self.answered = block.number();
+                if has_credit || planted::has(Bug::CreditAnyCopy) {
+                    let clients = tickets.into_iter().map(|it| self.forget(it).call.client);
+                    has_credit = credit::answer(clients, (block, index), true, out);
+                } else {
+                    for ticket in tickets {
+                        let client = self.forget(ticket).call.client;
+                        self.claim(client, (block.clone(), index), now, out);
+                    }
+                }
+            }
+            if has_credit {
+                self.credits.keep((block.number(), included.hash));
             }
         }
+        self.answer_early_claims(out);
         self.release_outdone(out);
+    }
+
+    /// Whether a letter about a credit waits in the outbox.
+    pub fn has_letters(&self) -> bool {
+        !self.outbox.letters.is_empty()
+    }
+
+    fn is_led(&self, now: Duration) -> bool {
+        self.leader.is_some() && (!self.is_leader_lost || now < self.heard_until)
     }
 
     /// The leader's own gateway would only read everything twice.

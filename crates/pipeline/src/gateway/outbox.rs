@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::protocol::{Forward, Hint, ITEMS_MAX, Recall, Round, Stranded, Upward};
+use crate::protocol::{Forward, Hint, ITEMS_MAX, Letter, Recall, Round, Stranded, Upward};
 
 /// The least time between messages, each of which costs the leader as much as several payments.
 const INTERVAL: Duration = Duration::from_micros(700);
@@ -21,6 +21,7 @@ pub(super) struct Outbox {
     pub hints: VecDeque<(u64, Hint)>,
     pub stranded: Vec<Stranded>,
     pub recalls: Vec<Recall>,
+    pub letters: Vec<Letter>,
     sent: u64,
     due: Duration,
     /// The leader is owed a message, even an empty one.
@@ -40,7 +41,7 @@ impl Outbox {
     pub fn is_empty(&self) -> bool {
         let items =
             self.forwards.len() + self.hints.len() + self.stranded.len() + self.recalls.len();
-        items == 0 && !self.must_write
+        items == 0 && self.letters.is_empty() && !self.must_write
     }
 
     /// The next message, if its time has come.
@@ -57,6 +58,7 @@ impl Outbox {
         let count =
             self.forwards.iter().take(ITEMS_MAX).take_while(|it| fits(it.raw.len())).count();
         message.forwards.extend(self.forwards.drain(..count));
+        message.letters.extend(self.letters.drain(..self.letters.len().min(ITEMS_MAX)));
         // Nothing may overtake its own forward.
         if self.forwards.is_empty() {
             let count = self

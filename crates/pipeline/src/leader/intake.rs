@@ -147,6 +147,7 @@ impl Leader {
                 self.end(seat, Outcome::Dropped(Cause::EarlierNonce));
             }
         }
+        message.letters.into_iter().for_each(|letter| self.origins.relay(letter));
         for Recall { ticket, sender, nonce } in message.recalls {
             let Some(seat) = self.windows.seat_of(&sender, nonce, source(ticket)) else { continue };
             // A slow job that has had its turn ends by itself, however long its call waited.

@@ -13,7 +13,7 @@ use metrics::{Counter, counter};
 
 use super::Tries;
 use super::windows::Source;
-use crate::protocol::{Downward, Hint, ITEMS_MAX, Reply, Round, Wishes};
+use crate::protocol::{Downward, Hint, ITEMS_MAX, Letter, Reply, Round, Wishes, Word};
 use crate::warm::Tally;
 
 /// A follower that spoils a batch of signatures has its proofs ignored for this long.
@@ -45,6 +45,8 @@ pub(super) struct Origin {
     received: u64,
     sent: u64,
     replies: Vec<(u64, Reply)>,
+    /// At most a message's worth.
+    letters: Vec<Letter>,
     /// Keys that it may have the leader read in vain. Each that is used earns an eighth of another.
     /// Eight followers that are all false waste 2.5% of a slow disk.
     keys: Allowance,
@@ -74,6 +76,7 @@ impl Origin {
             received: 0,
             sent: 0,
             replies: Vec::new(),
+            letters: Vec::new(),
             keys: Allowance { left: 4096.0, min: -256.0, max: 16_384.0, per_second: 250.0 },
             unjudged: 0,
             sends_long_hints: false,
@@ -203,6 +206,7 @@ impl Origins {
             self.has_withdrawn |= origin.epoch.replace(self.epochs).is_some();
             (origin.round, origin.received, origin.sent) = (round, 0, 0);
             origin.replies.clear();
+            origin.letters.clear();
         }
         if sequence != origin.received {
             self.has_withdrawn |= origin.epoch.take().is_some();
@@ -222,10 +226,23 @@ impl Origins {
         }
     }
 
+    /// Passes a letter on. A question that cannot be delivered is denied.
+    pub fn relay(&mut self, letter: Letter) {
+        let is_receiver = |it: &&mut Origin| it.round.boot == letter.to && it.epoch.is_some();
+        match self.by_node.values_mut().find(is_receiver) {
+            Some(origin) if origin.letters.len() < ITEMS_MAX => {
+                origin.letters.push(letter);
+                self.has_replies = true;
+            }
+            _ if letter.word == Word::Ask => self.relay(letter.answer(Word::Deny)),
+            _ => {}
+        }
+    }
+
     /// The gateways that are owed a message.
     pub fn take_owed(&mut self) -> Vec<NodeId> {
         self.has_replies = false;
-        let is_owed = |origin: &Origin| !origin.replies.is_empty() || origin.must_be_told();
+        let is_owed = |it: &Origin| it.replies.len() + it.letters.len() > 0 || it.must_be_told();
         self.by_node.iter().filter(|(_, origin)| is_owed(origin)).map(|(node, _)| *node).collect()
     }
 
@@ -246,7 +263,8 @@ impl Origins {
             let (round, sequence) = (origin.round, origin.epoch.map_or(u64::MAX, |_| origin.sent));
             origin.sent += 1;
             let replies = owed.by_ref().take(ITEMS_MAX).collect();
-            send(Downward { term, wishes, round, sequence, replies });
+            let letters = take(&mut origin.letters);
+            send(Downward { term, wishes, round, sequence, replies, letters });
             if owed.len() == 0 {
                 return;
             }

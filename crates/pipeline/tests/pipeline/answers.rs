@@ -1,7 +1,7 @@
 //! Equal bytes pay once, and one call is told so.
 
 use forewarn_pipeline::SubmitError::{Duplicate, Undated};
-use forewarn_pipeline::gateway::{Checked, Gateway};
+use forewarn_pipeline::gateway::{CLAIM_WAIT_MAX, Checked, Gateway};
 use forewarn_types::NodeId;
 
 use crate::cluster::{Cluster, GATEWAYS, LEADER, ms, pay};
@@ -124,15 +124,74 @@ fn a_repeat_succeeds_once_an_equal_call_has_had_its_whole_time() {
     assert!(cluster.fates[repeat].receipt().is_some(), "{:?}", cluster.fates[repeat]);
 }
 
-#[test]
-#[should_panic(expected = "known bug P9")]
-fn a_repeat_succeeds_if_an_equal_call_ended_while_its_copy_ran() {
-    let mut cluster = Cluster::new(&[0], 1);
+/// A payment whose call at node 0 ends while its copy runs, and equal calls at `nodes`.
+fn abandon(cluster: &mut Cluster, nodes: &[usize]) -> Checked {
     let payment = pay(&mut cluster.wallets[0]);
-    let [first, repeat] = [0, 1].map(|node| cluster.submit(node, payment.clone()));
+    [0].iter().chain(nodes).for_each(|node| _ = cluster.submit(*node, payment.clone()));
     cluster.tick();
-    assert!(cluster.fates[first].end.is_none());
-    cluster.fates[first].has_gone.set(true);
-    cluster.settle();
-    assert!(cluster.fates[repeat].receipt().is_some(), "known bug P9: no call succeeded");
+    assert!(cluster.fates[0].end.is_none());
+    cluster.fates[0].has_gone.set(true);
+    payment
+}
+
+#[test]
+fn a_repeat_succeeds_if_an_equal_call_ended_while_its_copy_ran() {
+    for nodes in [&[1][..], &[1, 1, 2, 3]] {
+        let mut cluster = Cluster::new(&[0], 1);
+        abandon(&mut cluster, nodes);
+        assert!(cluster.settle() < 30);
+        assert_one_success(&cluster, 1 + nodes.len());
+    }
+}
+
+#[test]
+fn of_repeats_after_a_commit_that_nobody_was_told_of_one_succeeds() {
+    for nodes in [[0, 0, 1], [1, 2, 0], [1, 1, 2]] {
+        for pause in [0, 300] {
+            let mut cluster = Cluster::new(&[0], 1);
+            let payment = abandon(&mut cluster, &[]);
+            cluster.settle();
+            for node in nodes {
+                cluster.submit(node, payment.clone());
+                cluster.run_for(ms(pause));
+            }
+            cluster.settle();
+            assert_one_success(&cluster, 4);
+        }
+    }
+}
+
+#[test]
+fn no_broken_link_lets_two_repeats_succeed_or_keeps_one_waiting() {
+    let mut lost = 0;
+    for (ticks, node) in (0..14).flat_map(|ticks| (0..3).map(move |node| (ticks, node))) {
+        let mut cluster = Cluster::new(&[0], 1);
+        let payment = abandon(&mut cluster, &[1, 2]);
+        cluster.run_for(ms(ticks));
+        cluster.gateways[node].link_broke(LEADER);
+        assert!(ms(cluster.settle() as u64) < CLAIM_WAIT_MAX + ms(150));
+        (0..GATEWAYS).for_each(|node| _ = cluster.submit(node, payment.clone()));
+        cluster.settle();
+        match cluster.fates.iter().all(|fate| fate.error() == Some(&Duplicate)) {
+            true => lost += 1,
+            false => assert_one_success(&cluster, cluster.fates.len()),
+        }
+    }
+    assert!((1..10).contains(&lost), "a credit is lost only on its way: {lost}");
+}
+
+#[test]
+fn a_gateway_that_lags_answers_for_a_credit_once_it_has_the_block() {
+    for has_gone in [false, true] {
+        let mut cluster = Cluster::new(&[0], 1);
+        cluster.lagging = Some(0);
+        abandon(&mut cluster, &[1]);
+        cluster.fates[0].has_gone.set(has_gone);
+        cluster.run_for(ms(200));
+        assert!(cluster.fates.iter().all(|fate| fate.end.is_none()));
+        cluster.lagging = None;
+        assert!(cluster.settle() < 10);
+        assert_one_success(&cluster, 2);
+        assert_eq!(cluster.fates[1].receipt().is_some(), has_gone);
+    }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256, U256, keccak256};
 use bytes::Bytes;
-use forewarn_block::{Genesis, GenesisHeader, Lattice, Tip};
+use forewarn_block::{Block, Genesis, GenesisHeader, Lattice, Tip};
 use forewarn_disk::Priority;
 use forewarn_evm::{Checks, Machine, MemoryState, StateView};
 use forewarn_ledger::testing::{SPEC, Wallet, contract};
@@ -107,6 +107,9 @@ pub struct Cluster {
     /// How long a gateway's message takes to reach the leader.
     pub distance: Duration,
     travelling: VecDeque<(Duration, (NodeId, Upward))>,
+    /// This gateway learns of no commit meanwhile.
+    pub lagging: Option<usize>,
+    unlearnt: Vec<(usize, Arc<Block>)>,
     pub has_block_time_stopped: bool,
     pub counters: &'static Counters,
     pub plain: MemoryState,
@@ -202,6 +205,8 @@ impl Cluster {
             hint: Box::new(|_, _| Hint::default()),
             distance: Duration::ZERO,
             travelling: VecDeque::new(),
+            lagging: None,
+            unlearnt: Vec::new(),
             has_block_time_stopped: false,
             counters,
             plain,
@@ -291,6 +296,7 @@ impl Cluster {
                 self.fates[*id].was_hinted = true;
                 gateway.hinted(ticket, (self.hint)(node, &checked), now);
             }
+            gateway.end_waits(now, out);
             while let Some((_, message)) = gateway.take_upward(now) {
                 assert_decodes(Message::Upward(message.clone()));
                 self.travelling.push_back((now + self.distance, (node, message)));
@@ -304,6 +310,9 @@ impl Cluster {
         while self.rig.step() {}
         if !self.rig.is_executing() {
             take(&mut self.rig.desk.cuts).into_iter().for_each(|cut| self.commit(cut));
+            for (node, block) in self.unlearnt.extract_if(.., |it| self.lagging != Some(it.0)) {
+                self.gateways[node].committed(&block, now, &mut self.effects[node]);
+            }
             if take(&mut self.rig.desk.wants_confirmation) {
                 self.rig.leader.confirmed();
             }
@@ -326,15 +335,27 @@ impl Cluster {
 
     fn note_verdicts(&mut self) {
         let now = self.now();
-        for (Caller(id, _), verdict) in self.effects.iter_mut().flat_map(|it| it.verdicts.drain(..))
-        {
-            let answer = match verdict {
-                Verdict::Answer(answer) => answer,
-                Verdict::Search(search) => {
-                    let found = self.committed.get(&search.hash).cloned();
-                    search.answer(found)
+        let mut answers = Vec::new();
+        for (gateway, out) in self.gateways.iter_mut().zip(&mut self.effects) {
+            while !out.verdicts.is_empty() {
+                for (caller, verdict) in take(&mut out.verdicts) {
+                    let (answer, found) = match verdict {
+                        Verdict::Answer(answer) => (answer, None),
+                        Verdict::Search(search) => {
+                            let found = self.committed.get(&search.hash).cloned();
+                            (search.answer(found.clone()), found)
+                        }
+                    };
+                    match (answer, found) {
+                        (Err(SubmitError::Duplicate), Some(found)) => {
+                            gateway.claim(caller, found, now, out)
+                        }
+                        (answer, _) => answers.push((caller.0, answer)),
+                    }
                 }
-            };
+            }
+        }
+        for (id, answer) in answers {
             self.included.extend(answer.is_ok().then_some(id));
             let (fate, end) = (&mut self.fates[id], answer.map(|(block, _)| block.number()));
             assert!(fate.end.replace((now - fate.sent_at, end)).is_none(), "answered twice");
@@ -370,8 +391,6 @@ impl Cluster {
         let position = Position { index: block.number(), block: block.number() };
         self.rig.desk.state.apply(position, &block.writes, &[]).unwrap();
         self.rig.leader.applied(block.number());
-        for (gateway, out) in self.gateways.iter_mut().zip(&mut self.effects) {
-            gateway.committed(&block, self.rig.desk.now, out);
-        }
+        self.unlearnt.extend((0..GATEWAYS).map(|node| (node, block.clone())));
     }
 }

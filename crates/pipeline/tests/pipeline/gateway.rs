@@ -70,7 +70,7 @@ impl Subject {
         let (round, sequence) = (self.round, self.written);
         let wishes = Wishes { hints: true, is_wary: self.is_wary, ..Wishes::default() };
         (self.written, self.now) = (sequence + 1, self.now + ms(100));
-        let message = Downward { term, wishes, round, sequence, replies };
+        let message = Downward { term, wishes, round, sequence, replies, letters: Vec::new() };
         self.gateway.hear(leader, message, self.now, &mut self.effects);
     }
 
@@ -155,10 +155,10 @@ fn a_node_that_is_cut_off_turns_away_the_calls_that_have_no_copy() {
         subject.submit(1);
         subject.now += UNLED_MAX;
         subject.submit(2);
-        subject.gateway.turn_away_unsent(subject.now, &mut subject.effects);
+        subject.gateway.end_waits(subject.now, &mut subject.effects);
         assert_eq!((subject.told(), subject.gateway.take_upward(subject.now)), (vec![], None));
         subject.now += ms(1);
-        subject.gateway.turn_away_unsent(subject.now, &mut subject.effects);
+        subject.gateway.end_waits(subject.now, &mut subject.effects);
         subject.submit(3);
         subject.submit(4);
         assert_eq!(subject.told(), [1, 2, 3, 4].map(|client| (client, Unavailable)));
@@ -180,7 +180,7 @@ fn a_last_beacon_from_a_leader_that_is_lost_keeps_no_calls_for_long() {
     subject.now += ms(301);
     subject.submit(1);
     subject.now += UNLED_MAX + ms(1);
-    subject.gateway.turn_away_unsent(subject.now, &mut subject.effects);
+    subject.gateway.end_waits(subject.now, &mut subject.effects);
     subject.submit(2);
     assert_eq!(subject.told(), [(1, Unavailable), (2, Unavailable)]);
 }

@@ -4,8 +4,8 @@ use alloy_primitives::{Address, B256, U256};
 use bytes::Bytes;
 use forewarn_pipeline::cost::{Cost, Function};
 use forewarn_pipeline::protocol::{
-    Downward, Forward, HINT_KEYS_MAX, Hint, Hinting, Message, Recall, Reply, Round, Stranded,
-    Upward, Wishes,
+    Downward, Forward, HINT_KEYS_MAX, Hint, Hinting, Letter, Message, Recall, Reply, Round,
+    Stranded, Upward, Wishes, Word,
 };
 use forewarn_types::wire::Wire;
 use forewarn_types::{Key, Proof, Refusal, Value, Witness};
@@ -42,10 +42,27 @@ fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 4] 
     let forwards = vec![Forward { ticket, sender, nonce, function, proof, hinting, raw }];
     let stranded = vec![Stranded { ticket, sender, nonce, missing: number / 2 }];
     let recalls = vec![Recall { ticket, sender, nonce }];
+    let word = [Word::Ask, Word::Give, Word::Deny][number as usize % 3];
+    let letter = || vec![Letter { from: number, to: !number, block: number / 9, hash, word }];
     let (hints, replies) = (vec![(ticket, hint)], replies.map(|it| (number, it)).into());
     [
-        Message::Upward(Upward { round, sequence: number / 5, forwards, hints, stranded, recalls }),
-        Message::Downward(Downward { term: number, wishes, round, sequence: !number, replies }),
+        Message::Upward(Upward {
+            round,
+            sequence: number / 5,
+            forwards,
+            hints,
+            stranded,
+            recalls,
+            letters: letter(),
+        }),
+        Message::Downward(Downward {
+            term: number,
+            wishes,
+            round,
+            sequence: !number,
+            replies,
+            letters: letter(),
+        }),
         Message::AskHead { term: number, question: !number },
         Message::Head { question: !number, number },
     ]

@@ -192,7 +192,7 @@ impl Station {
                 self.gateway.hinted(warmed.tag, warmed.hint(), pipeline_time(now_ms));
             });
         }
-        self.gateway.turn_away_unsent(pipeline_time(now_ms), &mut self.effects);
+        self.gateway.end_waits(pipeline_time(now_ms), &mut self.effects);
         std::iter::from_fn(|| self.gateway.take_upward(pipeline_time(now_ms))).collect()
     }
 
@@ -245,7 +245,6 @@ impl Station {
     /// Judges what clients have been told since the last call.
     pub fn check_verdicts(&mut self, books: &mut Books, memory: &Memory, now_ms: u64) -> Checked {
         for (Caller { submission, at, has_gone }, verdict) in take(&mut self.effects.verdicts) {
-            self.waiting -= usize::from(!has_gone);
             let known = self.known.get(&submission.transaction.hash);
             let number = known.map(|((block, _), _)| block.number());
             let is_late = number
@@ -261,9 +260,18 @@ impl Station {
                 Verdict::Search(search) => {
                     let found = known.map(|(found, _)| found.clone());
                     let found = found.filter(|(block, _)| block.number() <= search.through);
-                    (search.through, search.answer(found))
+                    match (search.through, search.answer(found.clone()), found) {
+                        (_, Err(SubmitError::Duplicate), Some(found)) => {
+                            let caller = Caller { submission, at, has_gone };
+                            let now = pipeline_time(now_ms);
+                            self.gateway.claim(caller, found, now, &mut self.effects);
+                            continue;
+                        }
+                        (through, answer, _) => (through, answer),
+                    }
                 }
             };
+            self.waiting -= usize::from(!has_gone);
             let is_unused = books.nonce(submission.sender) <= submission.transaction.nonce();
             let is_read = known.is_some_and(|((block, _), _)| block.number() <= read_at);
             let is_told =
