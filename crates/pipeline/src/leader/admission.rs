@@ -11,7 +11,7 @@ use forewarn_types::Refusal;
 use super::job::{Job, Label};
 use super::windows::{Ahead, Seat};
 use super::{Leader, Verdict};
-use crate::cost::Cost;
+use crate::cost::{Cost, Tier};
 use crate::protocol::Reply;
 
 /// In overload, windows are kept this much narrower than the limit. A refusal reaches its client only
@@ -67,14 +67,18 @@ impl Leader {
         let fullness = self.meter.fullness(self.windows.backlog()).max(self.intake.fullness());
         let weight = (fullness * fullness).max(ABSENT_WEIGHT_PRESSED * self.meter.pressure());
         let wait = ahead.own + ahead.others + (ahead.absent as f32 * weight) as u64;
+        let cost = self.windows.place(seat)?.cost;
         if !self.windows.is_open(seat) {
-            if wait <= self.meter.limit() && !self.windows.is_overfull(seat) {
+            let is_in_time = wait <= self.meter.limit();
+            if ahead.own + ahead.absent == 0 && cost.tier() == Tier::Ordinary {
+                self.meter.note_newcomer(is_in_time);
+            }
+            if is_in_time && !self.windows.is_overfull(seat) {
                 self.windows.open(seat);
             } else if self.refuse_highest(seat) == seat {
                 return None;
             }
         }
-        let cost = self.windows.place(seat)?.cost;
         Some(self.turn_of(&ahead, cost))
     }
 
@@ -101,6 +105,15 @@ impl Leader {
     /// Takes a job out of the backlog, since it waits for something other than the leader.
     pub(super) fn set_aside(&mut self, seat: Seat) {
         self.windows.charge(seat, None, false);
+    }
+
+    /// Takes the queued payments out of the backlog, so that newcomers get a share beside them.
+    pub(super) fn pile_up(&mut self) {
+        for seat in self.intake.queue.pile_up() {
+            if self.windows.place(seat).is_some() {
+                self.set_aside(seat);
+            }
+        }
     }
 
     /// Ends a job, wherever it is, unless it has ended already.

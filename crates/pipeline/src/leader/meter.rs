@@ -4,6 +4,7 @@ use std::mem::take;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::queue::PILE_WEIGHT;
 use crate::cost::Cost;
 
 /// The delay that a standing queue is held to, in seconds.
@@ -13,6 +14,9 @@ const CREDIT_CALM: f32 = 0.3;
 const CREDIT_NEW: f32 = 1.2;
 /// Seconds of credit that a second of overload spends, or a second of calm gives back.
 const CREDIT_PACE: f32 = 0.25;
+/// The credit is reckoned in a capacity that no queue may have tested, so what it admits can be seconds of
+/// work. That may shut out senders who have nothing waiting for only so many seconds.
+const SHUT_OUT_MAX: f32 = 0.5;
 /// Cost a second that is assumed until a queue shows less.
 pub const CAPACITY_ASSUMED: u32 = 40_000 * Cost::PAYMENT.0;
 const CAPACITY_MIN: f32 = 64.0 * Cost::PAYMENT.0 as f32;
@@ -33,6 +37,11 @@ pub(super) struct Meter {
     had_slack: bool,
     arrived: u64,
     completed: u64,
+    /// Whether a newcomer was admitted, if any came.
+    has_let_in: Option<bool>,
+    shut_out_for: f32,
+    /// As of the last turn.
+    has_pile: bool,
     /// Offered in a second, lately, whether it was admitted or not.
     offered: f32,
     lately_full: f32,
@@ -57,6 +66,9 @@ impl Meter {
             had_slack: false,
             arrived: 0,
             completed: 0,
+            has_let_in: None,
+            shut_out_for: 0.0,
+            has_pile: false,
             offered: 0.0,
             lately_full: 0.0,
             rate: 0.0,
@@ -69,12 +81,15 @@ impl Meter {
     }
 
     pub fn limit(&self) -> u64 {
+        if self.has_pile {
+            return (self.capacity * DELAY) as u64 / u64::from(PILE_WEIGHT + 1);
+        }
         (self.capacity * DELAY + self.calm_capacity * self.credit) as u64
     }
 
     /// A backlog's share of what may stand, up to one.
     pub fn fullness(&self, backlog: u64) -> f32 {
-        (backlog as f32 / (self.capacity * DELAY)).min(1.0)
+        if self.has_pile { 1.0 } else { (backlog as f32 / (self.capacity * DELAY)).min(1.0) }
     }
 
     pub fn time_of(&self, amount: u64) -> Duration {
@@ -85,8 +100,19 @@ impl Meter {
         self.since_refusal = 0.0;
     }
 
+    /// Of a payment whose sender has no earlier nonce undecided.
+    pub fn note_newcomer(&mut self, is_admitted: bool) {
+        *self.has_let_in.get_or_insert(false) |= is_admitted;
+    }
+
+    /// Whether newcomers have been shut out for too long, so that the line must become a [pile](super::queue).
+    pub fn take_shut_out(&mut self) -> bool {
+        self.shut_out_for >= SHUT_OUT_MAX && take(&mut self.shut_out_for) > 0.0
+    }
+
     /// `has_slack` if the executor had nothing to do, and no payment waited for a preparer.
-    pub fn note_turn(&mut self, backlog: u64, has_slack: bool) {
+    pub fn note_turn(&mut self, backlog: u64, has_slack: bool, has_pile: bool) {
+        self.has_pile = has_pile;
         self.backlog_min = self.backlog_min.min(backlog);
         self.had_slack |= has_slack;
     }
@@ -114,7 +140,8 @@ impl Meter {
         smooth(&mut self.offered, take(&mut self.arrived) as f32 / seconds);
         // Work that waits for a follower or a sender says nothing of the leader. Taken for a queue,
         // it would lower the limit, and so the rate, and so the limit again.
-        if !take(&mut self.had_slack) && self.backlog_min as f32 > self.rate * DELAY / 2.0 {
+        let has_queue = self.has_pile || self.backlog_min as f32 > self.rate * DELAY / 2.0;
+        if !take(&mut self.had_slack) && has_queue {
             smooth(&mut self.capacity, self.rate.max(CAPACITY_MIN));
         } else {
             let recovered = (self.capacity + self.calm_capacity * seconds)
@@ -123,6 +150,10 @@ impl Meter {
         }
         self.lately_full +=
             (self.fullness(backlog) - self.lately_full) * (seconds / FULL_OVER).min(1.0);
+        let is_still_shut = self.shut_out_for > 0.0 && backlog > self.limit();
+        let is_shut = take(&mut self.has_let_in).map_or(is_still_shut, |it| !it);
+        self.shut_out_for =
+            if is_shut && !self.has_pile { self.shut_out_for + seconds } else { 0.0 };
         let step = CREDIT_PACE * seconds;
         if self.fullness(backlog) == 1.0 || self.since_refusal == 0.0 {
             self.credit = (self.credit - step).max(0.0);

@@ -252,6 +252,7 @@ impl Leader {
     /// Whether something will fall due within a millisecond or so, with no further input.
     pub fn is_busy(&self) -> bool {
         self.windows.backlog() > 0
+            || self.intake.queue.has_pile()
             || self.pending.open_len() > 0
             || !self.verdicts.is_empty()
             || self.origins.has_replies
@@ -268,7 +269,10 @@ impl Leader {
         worked |= may_work && self.run_stuck(!worked, host);
         self.dispatch(host);
         let has_slack = may_work && !worked && !self.intake.has_queued_payments();
-        self.meter.note_turn(self.windows.backlog(), has_slack);
+        if self.meter.take_shut_out() {
+            self.pile_up();
+        }
+        self.meter.note_turn(self.windows.backlog(), has_slack, self.intake.queue.has_pile());
         let interval = BLOCK_INTERVAL + BLOCK_INTERVAL_STEP * self.pending.open_len() as u32;
         if self.now >= self.cut_at + interval.min(BLOCK_INTERVAL_MAX) {
             self.end_block(host);

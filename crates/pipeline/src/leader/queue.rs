@@ -1,5 +1,7 @@
 //! Admitted transactions that have yet to be prepared. Each waits for its hint, for as long as that
 //! is worth it, and then for its turn.
+//!
+//! A line of payments that has shut newcomers out becomes the *pile*, and shares the preparers with a new line.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -10,6 +12,7 @@ use foldhash::HashMap;
 use slab::Slab;
 
 use super::job::Parcel;
+use super::windows::Seat;
 use crate::cost::Cost;
 
 /// Without its hint the leader makes a transaction's reads itself, which doubles its work. So it waits
@@ -20,6 +23,11 @@ const WAIT_MIN: Duration = Duration::from_millis(12);
 const WAIT_MAX: Duration = Duration::from_millis(100);
 /// How far each hint moves the estimate of their median time, as a part of it.
 const MEDIAN_STEP_PART: u32 = 64;
+
+/// Its place among the lines, after the pools'.
+const PILE: usize = 2;
+/// The pile gets so many times what newcomers do, so that little of it is left to be overdue.
+pub(super) const PILE_WEIGHT: u32 = 2;
 
 /// An epoch and a ticket.
 type Name = (u64, u64);
@@ -57,8 +65,10 @@ pub(super) struct Queue {
     /// Those whose hints have yet to come. One that comes late is still of use before its turn.
     unhinted: HashMap<Name, usize>,
     awaited: [Awaited; 2],
-    /// By pool: each one's turn, a serial number and its slot.
-    lines: [BinaryHeap<Reverse<(u64, u64, usize)>>; 2],
+    /// By pool, and then the pile: each one's turn, a serial number and its slot.
+    lines: [BinaryHeap<Reverse<(u64, u64, usize)>>; 3],
+    /// The cost that the pile gets before the next newcomer.
+    pile_owed: u32,
     serial: u64,
     /// The cost of all that has left for each pool. Turns are reckoned in this and not in time, so that jobs which
     /// take longer than they were charged for do not all fall due at once, ahead of every newcomer.
@@ -80,7 +90,20 @@ impl Queue {
 
     /// How many wait only for their turn.
     pub fn lined_up(&self, pool: usize) -> usize {
-        self.lines[pool].len()
+        self.lines[pool].len() + if pool == 0 { self.lines[PILE].len() } else { 0 }
+    }
+
+    pub fn has_pile(&self) -> bool {
+        !self.lines[PILE].is_empty()
+    }
+
+    /// Makes a pile of the payments that wait for their turn, and returns their seats.
+    pub fn pile_up(&mut self) -> Vec<Seat> {
+        let [line, _, pile] = &mut self.lines;
+        let seats = line.iter().map(|Reverse((.., slot))| self.waiting[*slot].parcel.label.seat);
+        let seats = seats.collect();
+        pile.append(line);
+        seats
     }
 
     /// The turn of a job of this cost that is to wait for so much.
@@ -143,17 +166,24 @@ impl Queue {
 
     /// The parcel whose turn is first, and whether its hint has yet to come.
     pub fn pop(&mut self, pool: usize) -> Option<(Parcel, bool)> {
-        let slot = loop {
-            let Reverse((_, serial, slot)) = self.lines[pool].pop()?;
+        let (line, slot) = loop {
+            let is_piles_turn = self.has_pile() && (self.pile_owed > 0 || self.lines[0].is_empty());
+            let line = if pool == 0 && is_piles_turn { PILE } else { pool };
+            let Reverse((_, serial, slot)) = self.lines[line].pop()?;
             // A late hint may have shown that it belongs to the other pool.
             let Waiting { parcel, turn, .. } = &self.waiting[slot];
             match self::pool(parcel) {
-                own if own == pool => break slot,
+                own if own == pool => break (line, slot),
                 own => self.lines[own].push(Reverse((*turn, serial, slot))),
             }
         };
         let parcel = self.waiting.remove(slot).parcel;
         self.served[pool] += u64::from(parcel.label.cost.0);
+        match line {
+            0 => self.pile_owed = PILE_WEIGHT * parcel.label.cost.0,
+            PILE => self.pile_owed = self.pile_owed.saturating_sub(parcel.label.cost.0),
+            _ => {}
+        }
         let is_unhinted = self.unhinted.get(&name(&parcel)) == Some(&slot);
         if is_unhinted {
             self.unhinted.remove(&name(&parcel));

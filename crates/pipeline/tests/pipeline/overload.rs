@@ -461,18 +461,33 @@ fn work_that_waits_for_a_follower_does_not_lower_the_capacity() {
 }
 
 #[test]
-#[should_panic(expected = "known bug H18")]
 fn the_pile_of_a_short_cut_shuts_newcomers_out_for_at_most_a_second() {
-    let (mut cluster, mut crowd) = start_mature(&[0]);
-    // The leader can do a sixth of what it assumes, which no queue has yet shown.
-    cluster.reads_per_tick = CAPACITY / 2;
-    cluster.gateways.iter_mut().for_each(|gateway| gateway.link_broke(LEADER));
-    (0..2 * CROWD_FIRST).for_each(|n| _ = cluster.send(n % CROWD_FIRST, pay));
-    cluster.run_for(ms(150));
-    let (returned, newcomers) = (cluster.now(), crowd.run(&mut cluster, 1, 3000));
-    cluster.settle();
-    let is_served = |fate: &&Fate| fate.receipt().is_some_and(|took| took <= ms(1000));
-    let first = crowd.fates(&cluster, newcomers).into_iter().find(is_served);
-    let shut_out = first.map_or(ms(3000), |fate| fate.sent_at - returned);
-    assert!(shut_out <= ms(1000), "known bug H18: shut out for {shut_out:?}");
+    // A newcomer every so many milliseconds: half of what the leader can do, or a trickle.
+    for apart in [1, 100] {
+        let (mut cluster, mut crowd) = start_mature(&[0]);
+        // The leader can do a sixth of what it assumes, which no queue has yet shown.
+        cluster.reads_per_tick = CAPACITY / 2;
+        cluster.gateways.iter_mut().for_each(|gateway| gateway.link_broke(LEADER));
+        (0..2 * CROWD_FIRST).for_each(|n| _ = cluster.send(n % CROWD_FIRST, pay));
+        cluster.run_for(ms(150));
+        let mut served = vec![cluster.now()];
+        for _ in 0..5000 / apart {
+            crowd.run(&mut cluster, 1, 1);
+            cluster.run_for(ms(apart - 1));
+        }
+        let end = cluster.now();
+        let after = crowd.run(&mut cluster, 1, 200);
+        cluster.settle();
+
+        let newcomers = crowd.fates(&cluster, 0..after.start).into_iter();
+        let prompt = newcomers.filter(|fate| fate.receipt().is_some_and(|took| took <= ms(1000)));
+        served.extend(prompt.map(|fate| fate.sent_at).chain([end]));
+        let shut_out = served.windows(2).map(|pair| pair[1] - pair[0]).max();
+        assert!(shut_out <= Some(ms(1000)), "shut out for {shut_out:?}");
+        // Nothing that was admitted pays for that with a refusal.
+        assert_eq!(cluster.counters.get("forewarn_overloads_total", &["overdue"]), 0);
+        let mut failed = cluster.fates.iter().filter(|fate| fate.receipt().is_none());
+        assert!(failed.all(|fate| fate.is_shed() && fate.end.as_ref().unwrap().0 <= ms(150)));
+        assert!(crowd.slowest(&cluster, after) <= ms(15));
+    }
 }
