@@ -39,7 +39,7 @@ calls that a patient client would have had answered. The round is kept, since a 
 In one run the leader passed the line for [eager purging](memory.md) during this, and sealing took up to 100 ms. A variant that first returns what is free, and is eager only if that gives no room, avoided
 it three times out of three. Recovery was no faster, so it was dropped.
 
-**A cut of under 1.8 s still ends in a pile.** If its calls cost several times the leader's guess, it shuts out newcomers. On one busy machine, 30,000 calls of 0.2 ms
+**A cut of under 1.8 s still ends in a pile.** If its calls cost several times the leader's guess, it shut out newcomers, until they were [given a share](bugs/H18-pile-after-a-short-cut.md). On one busy machine, 30,000 calls of 0.2 ms
 each did so for 2.2-4.1 s, as they did for 3.1 s in the baseline after a longer cut. Admitting a queued job again once its function's guess has doubled changed nothing (2.8 and 3.3 s).
 
 ## Every node restarts

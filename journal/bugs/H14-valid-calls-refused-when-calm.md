@@ -14,7 +14,9 @@ Status: partly fixed
 `others_tips_fell_no_rehearsal_whatever_it_pays_or_creates` in `evm`, fail without the fixes. The test of clones at first asked only for receipts, and passed without its fix; it now counts the warmings.
 All three scripts and their controls exit 0.
 
-**Not changed.** A call of over 250 ms on state that other traffic keeps changing is still refused under that traffic, with `transaction takes too long`, as the manual says. Applying it would hold up payments for longer than is promised.
+**Not changed.** A call of over 250 ms on state that other traffic keeps changing is still refused under that traffic, with `transaction takes too long`, as the manual says.
+No fix keeps the other promise, that such a call holds up payments for at most 250 ms. Its result depends on its place in the order, so it cannot run before that place is fixed. A payment that changes what it read must come after it,
+and gets no receipt until the call has run. Holding back only those payments, while the call is rehearsed, was considered: where all add to one total, that is all of them, and any sender could stop them for as long as its gas lasts.
 `a_longer_one_on_state_that_traffic_keeps_changing_is_applied_in_the_end` in `pipeline/tests/pipeline/slow.rs` is expected to fail: a call of 400 ms is refused three times running, and is applied once the traffic ends.
 
 **Cost.** None measured.

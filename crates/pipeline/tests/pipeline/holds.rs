@@ -257,9 +257,9 @@ fn an_old_repeat_does_not_shut_out_the_next_nonce() {
 }
 
 /// A bank pays 100 times a second, and each call takes a connection until it is answered. A payment
-/// that fails is sent again 3 s later, the lowest nonce first, and its first one is lost on the way.
-/// Returns how many payments lack a receipt after a minute.
-fn bank_arrears(connections: usize) -> u64 {
+/// that fails is sent again 3 s later, the lowest nonce first, and its first one is lost on the way. If it
+/// `heeds_gaps`, it sends a nonce that an error names at once. Returns how many payments lack a receipt after a minute.
+fn bank_arrears(connections: usize, heeds_gaps: bool) -> u64 {
     let mut cluster = Cluster::new(&[0], 1);
     let (mut due, mut calls) = (BTreeMap::from([(0, ms(3000))]), Vec::<(u64, usize)>::new());
     let (began, mut receipts) = (cluster.now(), 0);
@@ -270,6 +270,11 @@ fn bank_arrears(connections: usize) -> u64 {
             match cluster.fates[id].receipt() {
                 Some(_) => receipts += 1,
                 None => _ = due.insert(nonce, now + ms(3000)),
+            }
+            if let Some(Refusal::NonceTooHigh { expected, .. }) = cluster.fates[id].refusal()
+                && heeds_gaps
+            {
+                due.range_mut(*expected..=nonce).for_each(|(_, at)| *at = now);
             }
         }
         let free = connections - calls.len();
@@ -282,9 +287,14 @@ fn bank_arrears(connections: usize) -> u64 {
 }
 
 #[test]
+fn a_bank_that_sends_a_missing_nonce_at_once_catches_up_over_few_connections() {
+    assert!(bank_arrears(228, true) < 100);
+}
+
+#[test]
 #[should_panic(expected = "known bug H18")]
 fn a_bank_whose_connections_fill_at_a_gap_catches_up() {
-    assert!(bank_arrears(500) < 100, "it catches up if it has connections to spare");
-    let arrears = bank_arrears(228);
+    assert!(bank_arrears(500, false) < 100, "it catches up if it has connections to spare");
+    let arrears = bank_arrears(228, false);
     assert!(arrears < 100, "known bug H18: {arrears} of 6,000 payments have no receipt");
 }
