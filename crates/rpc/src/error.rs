@@ -79,7 +79,8 @@ impl Error {
 
     pub fn out_of_memory() -> Self {
         Self::limit(
-            "server busy: requests, running calls and unsent replies fill its memory; retry",
+            "server busy: requests, running calls and unsent replies fill its memory; retry, and do not \
+             sign again",
         )
     }
 

@@ -1,8 +1,10 @@
 //! `eth_sendRawTransaction` and EIP-7966's `eth_sendRawTransactionSync`.
 //!
-//! Either succeeds only once its transaction is committed. Code 4 alone means "do not sign again":
-//! the transaction has been applied, or may yet be. Every other error says that this call changed nothing.
+//! Either succeeds only once its transaction is committed. Code 4 says that it has been applied, or may yet
+//! be. Every other error says that this call changed nothing. But a library may have sent the same bytes
+//! before, so a refusal that is not final also says not to sign again.
 
+use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{U64, keccak256};
@@ -154,7 +156,12 @@ async fn unless_stopped(request: &Request<'_>, answer: impl Future<Output = Answ
 }
 
 fn explain(error: SubmitError, raw: &[u8], method: Method) -> Error {
-    const UNAVAILABLE: &str = "the node is recovering, halted, stopping or cut off, and did not take the transaction; try another";
+    const UNAVAILABLE: &str = "the node is recovering, halted, stopping or cut off, and did not take this copy of the transaction; try another";
+    let for_now = |cause: &dyn Display| {
+        format!(
+            "{cause}. An earlier copy may be applied, so send the same signed bytes, and do not sign again"
+        )
+    };
     let hash = || keccak256(raw);
     match error {
         SubmitError::Unknown => unknown_outcome().with_data(hash()),
@@ -175,17 +182,19 @@ fn explain(error: SubmitError, raw: &[u8], method: Method) -> Error {
             );
             Error::new(UNSETTLED, message).with_data(hash)
         }
-        SubmitError::Unavailable if method == Method::Plain => Error::unavailable(UNAVAILABLE),
-        SubmitError::Unavailable => Error::new(NOT_READY, UNAVAILABLE).with_data(hash()),
+        SubmitError::Unavailable if method == Method::Plain => {
+            Error::unavailable(for_now(&UNAVAILABLE))
+        }
+        SubmitError::Unavailable => Error::new(NOT_READY, for_now(&UNAVAILABLE)).with_data(hash()),
         SubmitError::Refused(refusal) => match refusal {
-            _ if method == Method::Plain => Error::failed(refusal),
+            Refusal::Invalid(_) | Refusal::NonceTooLow { .. } => Error::failed(refusal),
+            _ if method == Method::Plain => Error::failed(for_now(&refusal)),
             Refusal::Overloaded | Refusal::TooLong | Refusal::Stranded => {
-                Error::new(NOT_READY, refusal).with_data(hash())
+                Error::new(NOT_READY, for_now(&refusal)).with_data(hash())
             }
             Refusal::NonceTooHigh { expected, .. } => {
-                Error::new(NONCE_GAP, refusal).with_data(U64::from(expected))
+                Error::new(NONCE_GAP, for_now(&refusal)).with_data(U64::from(expected))
             }
-            Refusal::Invalid(_) | Refusal::NonceTooLow { .. } => Error::failed(refusal),
         },
     }
 }

@@ -32,7 +32,7 @@ use crate::protocol::{Body, Call};
 use crate::reply::{Fate, Reply, ReplyWriter};
 use crate::seat::{Aside, Seat};
 
-const RECOVERING: &str = "the node is recovering and serves nothing yet; try another";
+pub(crate) const RECOVERING: &str = "the node is recovering and serves nothing yet; try another";
 const CLOSING: &str =
     "the node is stopping or cut off, and is closing this connection; try another";
 

@@ -21,6 +21,7 @@ use super::socket::{Input, Output, Wire};
 use super::turns::Turns;
 use crate::budget::Hold;
 use crate::error::Error;
+use crate::request::RECOVERING;
 use crate::seat::Seat;
 
 /// How long a client may go on sending after its last reply.
@@ -96,6 +97,13 @@ impl Server {
             match (target, body) {
                 (_, Err((status, error))) => {
                     turns.push_ready(Response::refusal(status, error), Some(manner));
+                }
+                // A library that reconnects repeats the payments that were in flight, and would hand
+                // its caller this node's refusal of one that is made. Turned away, it tries again.
+                (Target::WebSocket(Ok(_)), _) if self.api.backend.ledger().is_none() => {
+                    let error = Error::unavailable(RECOVERING);
+                    let refusal = Response::refusal(StatusCode::SERVICE_UNAVAILABLE, error);
+                    turns.push_ready(refusal, Some(manner));
                 }
                 (Target::WebSocket(Ok(key)), _) => {
                     let accepted = Response::empty(StatusCode::SWITCHING_PROTOCOLS)

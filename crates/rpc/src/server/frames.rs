@@ -197,8 +197,7 @@ pub(super) fn send_control(outbox: &mut Outbox, kind: Control, payload: Bytes) {
 /// One message, in frames that no client finds too large.
 pub(super) fn send_reply(outbox: &mut Outbox, mut reply: Reply) {
     let awaiting = std::mem::take(&mut reply.awaiting);
-    // No WebSocket reads on once it has closed its connection. If this were written, the closing frame
-    // would follow, and a reset would leave its fate unknown.
+    // The socket is over by RFC 6455. A proxy would acknowledge the changes, and send no reset.
     if !awaiting.is_empty() && outbox.peer_has_closed() {
         return;
     }

@@ -46,6 +46,8 @@ impl Server {
         seat: &Seat,
     ) {
         let Ok((code, reason)) = self.exchange(input, outbox, seat).await else { return };
+        // First, or a reset might be the answer to the closing frame alone.
+        outbox.settle().await;
         let payload = [&u16::from(code).to_be_bytes(), reason.as_bytes()].concat();
         frames::send_control(outbox, Control::Close, payload.into());
         if outbox.close().await.is_err() {

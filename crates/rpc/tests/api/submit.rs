@@ -65,6 +65,8 @@ async fn each_verdict_has_its_code_wording_and_data() {
         let error = node.error(SYNC, json!([hex(&raw)])).await;
         assert_error(&error, sync_code, words);
         assert_eq!(error["data"], sync_data);
+        // A library may have sent the bytes before, unknown to its caller.
+        assert_eq!(error.to_string().contains("do not sign again"), sync_code != -32000, "{error}");
     }
 }
 

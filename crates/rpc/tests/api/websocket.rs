@@ -11,9 +11,9 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::Barrier;
 use tokio::time::{sleep, timeout};
-use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
 use tokio_tungstenite::tungstenite::protocol::frame::{CloseFrame, Frame};
+use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async};
 
 use crate::cluster::{Cluster, Node, PATIENT, assert_error, call, eventually, hex};
@@ -48,6 +48,16 @@ impl Client {
         let Message::Close(Some(frame)) = self.message().await else { panic!("not closed") };
         frame.code
     }
+}
+
+#[tokio::test]
+async fn a_recovering_node_takes_no_websocket_on_which_a_library_would_repeat_its_payments() {
+    let cluster = Cluster::start(1).await;
+    cluster.script().recovering = true;
+    let refusal = connect_async(format!("ws://{}", cluster.nodes[0].address)).await.err();
+    assert!(matches!(refusal, Some(Error::Http(response)) if response.status() == 503));
+    cluster.script().recovering = false;
+    Client::connect(&cluster.nodes[0]).await;
 }
 
 #[tokio::test]

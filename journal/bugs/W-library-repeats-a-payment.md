@@ -1,0 +1,16 @@
+# W: `cast` was told "did not take the transaction; try another" of a payment that was made
+Status: fixed
+
+**Found by** the clients tester, who killed all nodes under `cast send` over WebSockets: five such payments in four rounds.
+
+**Cause.** alloy connects again by itself, and repeats the calls that were in flight. A recovering node took the socket and refused the repeat. That was true of the call, but the caller knew of only one, and the advice made it pay twice.
+Only HAProxy [marks its repeats](../second-tries.md).
+
+**Fix.** A recovering node answers the handshake with 503, so alloy goes on trying until a node can answer.
+
+No node can recognise an unmarked repeat without the chain, and a node that is overloaded or cut off refuses one too. So each refusal that is not final now says that an earlier copy may be applied, and not to sign again.
+Error 4 for all of them was rejected: viem would wait for the receipt of each payment that was refused for load.
+
+**Tests**, seen to fail first: `websocket::a_recovering_node_takes_no_websocket_…` and `submit::each_verdict_has_its_code_wording_and_data` in `crates/rpc/tests/api`.
+
+**Cost.** A WebSocket cannot be opened to a recovering node, even to ask for its status. Refusals are about 90 bytes longer.
