@@ -125,6 +125,10 @@ impl Backend for Node {
         }
     }
 
+    fn has_peer(&self, id: NodeId) -> bool {
+        self.peers.known().contains(&id)
+    }
+
     fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool {
         self.peers.send(to, Channel::Rpc, message)
     }

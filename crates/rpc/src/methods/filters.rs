@@ -89,6 +89,9 @@ async fn give(api: &Api, id: U128, order: Order) -> Result<Outcome> {
     if keeper == api.id || !id.bit(127) {
         return api.filters.obey(id, order);
     }
+    if !api.backend.has_peer(keeper) {
+        return Err(not_found());
+    }
     let answer = api.relay.insist(keeper, ORDER, (id, order), KEEPER_WAIT).await;
     serde_json::from_slice(&answer.ok_or_else(not_found)??.0).map_err(Error::internal)
 }

@@ -59,6 +59,7 @@ pub struct Script {
     pub recovering: bool,
     pub only_recovering: Option<NodeId>,
     pub partitioned: bool,
+    pub removed: Option<NodeId>,
     /// What this node sends to others is lost on the way, unknown to it.
     pub muted: Option<NodeId>,
     /// So many messages between nodes meet a full queue, and so does any over this size.
@@ -222,6 +223,10 @@ impl Backend for Member {
     fn leader_head(&self) -> BoxFuture<'static, Option<u64>> {
         let led = !self.shared.script.lock().leaderless;
         std::future::ready(led.then(|| self.shared.ledgers[0].head_number())).boxed()
+    }
+
+    fn has_peer(&self, id: NodeId) -> bool {
+        self.shared.script.lock().removed != Some(id)
     }
 
     fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool {

@@ -318,3 +318,13 @@ async fn a_node_that_is_recovering_says_that_it_has_lost_a_filter() {
         assert_error(&cluster.nodes[0].error(method, id.clone()).await, -32000, "filter not found");
     }
 }
+
+#[tokio::test]
+async fn a_removed_node_is_not_asked_for_its_filters() {
+    let cluster = Cluster::start(2).await;
+    let id = json!([cluster.nodes[1].ask("eth_newFilter", json!([{}])).await]);
+    cluster.script().removed = Some(1);
+    let before = cluster.script().messages;
+    assert_error(&cluster.nodes[0].error(CHANGES, id).await, -32000, "filter not found");
+    assert_eq!(cluster.script().messages, before);
+}
