@@ -14,7 +14,7 @@ use crate::budget::{Budget, Pinned};
 use crate::error::{Error, Result};
 use crate::leader_head::LeaderHead;
 use crate::limits::WORK_TIMEOUT;
-use crate::methods::{Feeds, Filters, Marks, SubmitMetrics};
+use crate::methods::{Feeds, Filters, Marks, SubmitMetrics, Unapplied};
 use crate::pool::{Pool, Pools};
 use crate::relay::Relay;
 use crate::room::{Lanes, Room};
@@ -34,6 +34,7 @@ pub(crate) struct Api {
     lanes: Arc<Lanes>,
     pub leader_head: LeaderHead,
     pub marks: Marks,
+    pub unapplied: Unapplied,
     pub calls: Counter,
     /// Cancelled when connections must finish what they have and close.
     pub closing: CancellationToken,
@@ -61,6 +62,7 @@ impl Api {
             budget: Budget::default(),
             lanes: Arc::default(),
             marks: Marks::default(),
+            unapplied: Unapplied::default(),
             calls: counter!("forewarn_rpc_calls_total"),
             closing: CancellationToken::new(),
             tasks: TaskTracker::new(),

@@ -5,7 +5,7 @@ use alloy_primitives::U64;
 use forewarn_block::Block;
 
 use crate::budget::{Claim, Pinned};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::SMALL_BYTES_MAX;
 use crate::objects::{block_bytes, receipt_bytes, transaction_bytes};
@@ -73,7 +73,16 @@ pub(super) async fn transaction_at(
 }
 
 async fn by_hash(request: &Request<'_>, params: &Params<'_>) -> Result<Place> {
-    request.find_transaction(params.at_most(1)?.required(0)?).await
+    let hash = params.at_most(1)?.required(0)?;
+    let unapplied = request.ledger().map(|it| request.api.unapplied.find(hash, it.head_number()));
+    if let Ok(Some((block, index))) = unapplied {
+        return Ok(Some((Pinned::recent(block), index)));
+    }
+    // The caller may have just paid, and be shown nothing but this.
+    request.find_transaction(hash).await.map_err(|error| {
+        let message = format!("{}. {hash} may be applied, so do not sign again", error.message);
+        Error { message, ..error }
+    })
 }
 
 async fn render_transaction(request: &Request<'_>, place: Place) -> Result<Json> {

@@ -14,6 +14,7 @@ mod sleepers;
 mod state;
 mod submit;
 mod subscribe;
+mod unapplied;
 
 use alloy_eips::BlockId;
 use alloy_primitives::{Bytes, keccak256};
@@ -22,6 +23,7 @@ pub(crate) use self::cursors::Filters;
 pub(crate) use self::marks::Marks;
 pub(crate) use self::submit::{SubmitMetrics, unknown_outcome};
 pub(crate) use self::subscribe::{Feeds, Notice, Subscriber, Subscriptions};
+pub(crate) use self::unapplied::Unapplied;
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::protocol::Params;

@@ -40,7 +40,11 @@ enum Method {
 pub(super) async fn send(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let raw = raw_transaction(params.at_most(1)?)?;
     let (block, index) = submit(request, raw, Method::Plain, SUBMIT_TIMEOUT).await?;
-    Ok(Json::of_data(block.transactions[index].hash))
+    let hash = block.transactions[index].hash;
+    if let Ok(ledger) = request.ledger() {
+        request.api.unapplied.note((block, index), ledger.head_number());
+    }
+    Ok(Json::of_data(hash))
 }
 
 /// Refuses what could pay more in fees than the node's cap, as geth does, and anything while the

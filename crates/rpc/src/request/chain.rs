@@ -152,7 +152,7 @@ impl Request<'_> {
                         found.map(|block| Pinned::new(block, &budget)).transpose()
                     })
                 };
-                self.find(search, Unknown("block", block_hash, "")).await
+                self.find(search, Unknown("block", block_hash)).await
             }
             BlockId::Number(tag) => match self.number(tag).await? {
                 number if self.has_block(number).await? => {
@@ -182,7 +182,7 @@ impl Request<'_> {
             };
             self.api.pools.lookups.run(find).await
         };
-        self.find(search, Unknown("transaction", hash, ", which may be applied,")).await
+        self.find(search, Unknown("transaction", hash)).await
     }
 
     /// What is found is final, so only "none" has to wait for the leader.
@@ -199,12 +199,12 @@ impl Request<'_> {
     }
 }
 
-/// Names a hash in an error: its kind, and a remark.
-struct Unknown(&'static str, B256, &'static str);
+/// Names a hash in an error, after its kind.
+struct Unknown(&'static str, B256);
 
 impl Display for Unknown {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
-        write!(out, "{} {}{}", self.0, self.1, self.2)
+        write!(out, "{} {}", self.0, self.1)
     }
 }
 

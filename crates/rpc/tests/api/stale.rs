@@ -124,6 +124,29 @@ async fn the_reads_beside_a_payment_are_answered_by_a_node_that_cannot_apply_it(
     assert_eq!(node.ask("eth_chainId", json!([])).await, replies[2]["result"]);
 }
 
+/// `cast send` asks at once, and shows only the error if that fails.
+#[tokio::test]
+async fn a_node_that_cannot_apply_a_payment_gives_its_receipt_or_else_its_hash() {
+    let cluster = Cluster::start(2).await;
+    let (nodes, mut wallet) = (&cluster.nodes, Wallet::new(0));
+    cluster.hold(1, true);
+    let raw = hex(wallet.register(1, 1));
+    let hash = json!([nodes[1].ask("eth_sendRawTransaction", json!([raw])).await]);
+    cluster.script().answered = 1;
+    for method in ["eth_getTransactionReceipt", "eth_getTransactionByHash"] {
+        let answer = nodes[1].ask(method, hash.clone()).await;
+        assert_eq!(answer["blockNumber"], "0x1");
+        assert_eq!(answer, nodes[0].ask(method, hash.clone()).await);
+    }
+
+    let other = cluster.commit([wallet.register(1, 2)]).transactions[0].hash;
+    for is_recovering in [false, true] {
+        cluster.script().recovering = is_recovering;
+        let error = nodes[1].error("eth_getTransactionReceipt", json!([other])).await;
+        assert_error(&error, -32002, &format!("{other} may be applied, so do not sign again"));
+    }
+}
+
 #[tokio::test]
 async fn a_node_that_applies_every_block_late_fails_its_health_check_throughout() {
     let cluster = Cluster::start(1).await;
