@@ -155,3 +155,23 @@ fn no_node_is_taken_away_from_members_with_wrong_clocks() {
     succeeds(&mut devnet.command(&["remove-node", "3"]));
     devnet.client(0).send(&Wallet::new(0).pay(PAYEE, 1));
 }
+
+#[test]
+#[ignore = "needs libfaketime"]
+fn a_newcomer_with_a_wrong_clock_is_not_added_if_the_majority_would_need_it() {
+    let mut devnet = Devnet::start(5, &[]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
+    [3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    let add = ["add-node", "--host", &devnet.host(5)];
+    succeeds(devnet.command(&add).arg("--create-only"));
+    devnet.shift_clock(5, -3600);
+    devnet.start_node(5);
+    let error = fails(&mut devnet.command(&add));
+    assert!(error.contains("node 5 has a nearly full disk or a wrong clock"), "{error}");
+    let mut wallet = Wallet::new(0);
+    devnet.client(1).send(&wallet.pay(PAYEE, 1));
+
+    devnet.shift_clock(5, 0);
+    succeeds(&mut devnet.command(&add));
+    devnet.client(1).send(&wallet.pay(PAYEE, 1));
+}

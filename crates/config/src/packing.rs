@@ -64,7 +64,7 @@ impl NodeFolder {
         let name = |path: &Path| Some(path.strip_prefix(self.dir()).ok()?.display().to_string());
         Ok(paths
             .iter()
-            .filter(|it| !it.ends_with("lost+found") && **it != self.packing_list())
+            .filter(|it| !holds_nothing(it) && **it != self.packing_list())
             .filter_map(|it| name(it))
             .collect())
     }
@@ -76,4 +76,12 @@ impl NodeFolder {
     fn unpacked_list(&self) -> PathBuf {
         self.dir().join("unpacked")
     }
+}
+
+/// A new volume, or its own folder for lost files.
+fn holds_nothing(path: &Path) -> bool {
+    let is_volumes_own = |path: &Path| path.ends_with("lost+found");
+    let is_empty =
+        |mut dir: fs::ReadDir| dir.all(|it| it.is_ok_and(|it| is_volumes_own(&it.path())));
+    is_volumes_own(path) || fs::read_dir(path).is_ok_and(is_empty)
 }

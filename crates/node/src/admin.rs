@@ -15,7 +15,7 @@ use forewarn_types::{Entry, Payload};
 use serde_json::{Value, json};
 
 use crate::replica::Replica;
-use crate::strength::{Absence, spare};
+use crate::strength::{Absence, check_newcomer, spare};
 use crate::{Node, successor, workers};
 
 /// For a leader to hear from a majority, and apply what has committed.
@@ -152,6 +152,7 @@ impl Node {
                 replica()?.replication.transfer_leadership(*to).map(Value::from)
             }
             Request::AddMember(member) => {
+                check_newcomer(replica()?, &self.leaves, self.config.id, member.id)?;
                 replica()?.replication.add_member(member.clone()).map(Value::from)
             }
             Request::RemoveMember(id) => {

@@ -1,4 +1,4 @@
-//! Whether the cluster can commit without one of its members.
+//! Whether the cluster can commit without one of its members, or with one more.
 //!
 //! A member's own account does not show that: it may be cut off from the leader, or have a full
 //! disk that nothing has yet been written to. So the leader appends an entry, and counts who stores it.
@@ -47,11 +47,13 @@ impl Leaves {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub(crate) enum Absence {
     /// It stays a member, so the majority stays as large.
     Restart,
     Removal,
+    /// It makes the majority larger, and cannot be counted on.
+    WeakNewcomer,
 }
 
 /// Succeeds once enough of the other members have stored an entry appended after this call, and have
@@ -67,7 +69,12 @@ pub(crate) fn spare(
     let before = replication.status();
     let others = before.members.0.iter().filter(|member| member.id != spared);
     let others = Members(others.cloned().collect());
-    let needed = if absence == Absence::Removal { &others } else { &before.members }.majority();
+    let (size, model) = match absence {
+        Absence::Restart => (before.members.0.len(), spared),
+        Absence::Removal => (others.0.len(), spared),
+        Absence::WeakNewcomer => (others.0.len() + 1, own),
+    };
+    let needed = size / 2 + 1;
     replication.confirm(before.term, Box::new(|| {}));
     let deadline = Instant::now() + PATIENCE;
     thread::sleep(MEANS_DELAY);
@@ -81,7 +88,7 @@ pub(crate) fn spare(
             *id == own || followers.any(|follower| follower.durable > before.last.index)
         };
         let (able, unable): (Vec<_>, Vec<_>) = others.ids().partition(has_stored);
-        let wanted = vitals.means(spared).unwrap_or_default();
+        let wanted = vitals.means(model).unwrap_or_default();
         let has_means = |id: &NodeId| vitals.means(*id).unwrap_or_default().covers(wanted);
         let (strong, weak): (Vec<_>, Vec<_>) = able.iter().copied().partition(has_means);
         let mut leaves = open.lock();
@@ -110,4 +117,26 @@ pub(crate) fn spare(
         drop(leaves);
         thread::sleep(POLL);
     }
+}
+
+/// Fails if the larger majority would need a newcomer that lacks the means that the leader has.
+pub(crate) fn check_newcomer(
+    replica: &Replica,
+    leaves: &Leaves,
+    own: NodeId,
+    id: NodeId,
+) -> Result<(), Declined> {
+    let means = |id| replica.vitals.means(id).unwrap_or_default();
+    thread::sleep(MEANS_DELAY);
+    if replica.replication.status().members.contains(id) || means(id).covers(means(own)) {
+        return Ok(());
+    }
+    // Only for now, since one that has just opened its data has yet to learn the time.
+    let leave = spare(replica, leaves, own, id, Absence::WeakNewcomer).map_err(|why| {
+        Declined::ForNow(format!(
+            "node {id} has a nearly full disk or a wrong clock, or is not heard; {why}"
+        ))
+    })?;
+    leaves.end(leave);
+    Ok(())
 }

@@ -28,3 +28,16 @@ fn a_host_that_is_given_by_name_is_reached_by_both_families() {
         }
     }
 }
+
+/// As they are when each is the mount point of a new volume.
+#[test]
+fn a_newcomer_starts_among_empty_folders() {
+    let mut devnet = Devnet::start(5, &[]);
+    let add = ["add-node", "--host", &devnet.host(5)];
+    succeeds(devnet.command(&add).arg("--create-only"));
+    fs::create_dir_all(devnet.node_dir(5).join("data/log/lost+found")).unwrap();
+    NodeFolder::new(devnet.node_dir(5)).check_packing().unwrap();
+    devnet.start_node(5);
+    succeeds(&mut devnet.command(&add));
+    devnet.wait_until_serving(5);
+}
