@@ -108,6 +108,15 @@ fn an_addition_ends_when_its_newcomer_is_removed() {
 }
 
 #[test]
+fn a_restart_from_an_old_roster_leaves_no_member_out() {
+    let mut devnet = Devnet::start(5, &[]);
+    let copy = copy_operator(&devnet);
+    devnet.add_node(5);
+    let said = succeeds(forewarn(["restart", "--dir"]).arg(&copy));
+    assert!((0..6).all(|id| said.contains(&format!("node {id} is serving again"))), "{said}");
+}
+
+#[test]
 fn an_old_roster_follows_the_log() {
     let mut devnet = Devnet::start(5, &[]);
     let copy = copy_operator(&devnet);

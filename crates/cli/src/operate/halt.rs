@@ -32,8 +32,8 @@ pub struct Args {
 }
 
 pub fn clear(args: &Args) -> Result<()> {
-    let cluster = Cluster::open(&args.cluster)?;
-    let (_, leader) = cluster.leader()?;
+    let mut cluster = Cluster::open(&args.cluster)?;
+    let (_, leader) = cluster.list_members()?;
     if leader.alarm.is_none() {
         ensure!(cluster.acknowledge_programs()?, "commits are not halted");
         return Ok(());

@@ -27,7 +27,8 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let cluster = Cluster::open(&args.cluster)?;
+    let mut cluster = Cluster::open(&args.cluster)?;
+    let (leader, _) = cluster.list_members()?;
     let mut hosts = match args.ids.is_empty() {
         true => cluster.roster.nodes.iter().collect(),
         false => args.ids.iter().map(|id| cluster.host(*id)).collect::<Result<Vec<_>>>()?,
@@ -36,7 +37,6 @@ pub fn run(args: &Args) -> Result<()> {
         (!args.any_program).then(|| successor::digest(successor::RUNNING_PROGRAM.as_ref()));
     let restart = Request::Restart { program: program.transpose()? };
     // The leader goes last, so that leadership moves once.
-    let (leader, _) = cluster.leader()?;
     hosts.sort_by_key(|host| host.id == leader.id);
     for host in hosts {
         let mut leaves = Vec::new();

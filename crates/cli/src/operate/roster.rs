@@ -49,6 +49,14 @@ impl Cluster {
         Ok(None)
     }
 
+    /// For a command that must reach every member. Returns the leader.
+    pub(super) fn list_members(&mut self) -> Result<(Host, Report)> {
+        self.follow_log(None)?;
+        let (leader, report) = self.leader()?;
+        report.members.ids().try_for_each(|id| self.host(id).map(drop))?;
+        Ok((leader, report))
+    }
+
     /// Brings the roster up to date, and returns the members, if the cluster runs. The node that is
     /// `leaving` stays listed, since it has yet to be told. Fails, once, if a listed newcomer turns out
     /// to have lost its id, which the command may have meant.

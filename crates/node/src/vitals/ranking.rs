@@ -69,7 +69,7 @@ pub(super) struct Ranking {
 
 impl Ranking {
     pub fn new(id: NodeId) -> Self {
-        let (spells, own, others, strain, handovers_ms) = Default::default();
+        let (spells, own, others, means, strain, handovers_ms) = Default::default();
         let (leader, relieved_max, weak_since_ms, heir_since_ms, excused_until_ms) =
             Default::default();
         Self {
@@ -77,6 +77,7 @@ impl Ranking {
             spells,
             own,
             others,
+            means,
             leader,
             relieved_max,
             strain,
