@@ -9,6 +9,7 @@ pub mod differences;
 mod digests;
 mod environment;
 mod machine;
+mod modexp;
 mod planted;
 mod program;
 mod refusal;

@@ -6,7 +6,6 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use alloy_primitives::Address;
 use revm::bytecode::opcode::{JUMP, JUMPI, SSTORE};
 use revm::context_interface::cfg::GasParams;
 use revm::handler::{EvmTr, FrameResult, ItemOrResult};
@@ -17,9 +16,9 @@ use revm::interpreter::{
     FrameInput, GasTable, Host, InstructionContext, InstructionTable, Interpreter,
 };
 use revm::precompile::u64_to_address;
-use revm::primitives::hardfork::SpecId;
 
 use crate::environment::{Context, MachineEvm as Evm};
+use crate::modexp;
 use crate::steering::Steering;
 use crate::stretch::{Code, End, Outside, Stretches};
 use crate::view::{StateView, Unavailable};
@@ -28,11 +27,8 @@ type Error = revm::context::result::EVMError<Unavailable>;
 
 /// Between looks at the clock. The slowest opcodes take about 0.2 ms for this much.
 const CHECK_GAS: u64 = 25_000;
-/// About what the slowest precompiles take for a unit of gas.
+/// About what the slowest precompiles take for a unit of gas, but for the old [`modexp`].
 const PRECOMPILE_NANOS_PER_GAS: u128 = 60;
-/// And MODEXP before Osaka raised its price. A long even modulus takes about 160.
-const OLD_MODEXP_NANOS_PER_GAS: u128 = 200;
-pub(crate) const MODEXP: Address = u64_to_address(5);
 /// A precompile cannot be stopped halfway. One call of these is short whatever its input.
 const SHORT_PRECOMPILES: [u64; 7] = [1, 2, 3, 4, 6, 7, 0x100];
 /// What changing a slot that holds a value costs, once it has been read.
@@ -83,13 +79,6 @@ fn time_left(view: &mut impl StateView) -> Result<Duration, Unavailable> {
         .ok_or(Unavailable)
 }
 
-/// The gas that a precompile is sure to get through in this time.
-pub(crate) fn gas_in(time: Duration, precompile: &Address, spec: SpecId) -> u64 {
-    let is_old_modexp = *precompile == MODEXP && spec < SpecId::OSAKA;
-    let nanos = if is_old_modexp { OLD_MODEXP_NANOS_PER_GAS } else { PRECOMPILE_NANOS_PER_GAS };
-    (time.as_nanos() / nanos).try_into().unwrap_or(u64::MAX)
-}
-
 /// Fails if `init` calls a precompile that could outlast the time left. A precompile checks its
 /// price before it works, so trying it with only the gas that there is time for is safe.
 fn afford_precompile<V: StateView>(evm: &mut Evm<V>, init: &FrameInit) -> Result<(), Unavailable> {
@@ -98,15 +87,22 @@ fn afford_precompile<V: StateView>(evm: &mut Evm<V>, init: &FrameInit) -> Result
         return Ok(());
     };
     let left = time_left(&mut evm.ctx.journaled_state.database.0)?;
-    let gas = gas_in(left, &call.bytecode_address, evm.ctx.cfg.spec);
-    if gas >= call.gas_limit || SHORT_PRECOMPILES.map(u64_to_address).contains(precompile.address())
-    {
+    let gas = (left.as_nanos() / PRECOMPILE_NANOS_PER_GAS).try_into().unwrap_or(u64::MAX);
+    let input = call.input.as_bytes_local(&evm.ctx.local);
+    let is_old_modexp = modexp::is_old(&call.bytecode_address, evm.ctx.cfg.spec);
+    let is_quick = match is_old_modexp {
+        true => !modexp::outlasts(&input, call.gas_limit, left),
+        false => gas >= call.gas_limit,
+    };
+    if is_quick || SHORT_PRECOMPILES.map(u64_to_address).contains(precompile.address()) {
         return Ok(());
     }
-    let input = call.input.as_bytes_local(&evm.ctx.local);
     let digests = evm.ctx.journaled_state.database.0.digests();
     if digests.is_some_and(|digests| digests.has(&call.bytecode_address, &input)) {
         return Ok(());
+    }
+    if is_old_modexp {
+        return Err(Unavailable);
     }
     let tried = precompile.execute(&input, gas, call.reservoir).ok();
     if tried.as_ref().and_then(|output| output.halt_reason()).is_some_and(|why| why.is_oog()) {

@@ -8,11 +8,9 @@ use revm::Inspector;
 use revm::bytecode::opcode::CREATE;
 use revm::interpreter::interpreter_types::{Jumps, MemoryTr, ReturnData};
 use revm::interpreter::{CallInputs, CallOutcome, InstructionResult, Interpreter};
-use revm::precompile::modexp;
-use revm::primitives::hardfork::SpecId;
 
 use super::{CallError, Context, Result};
-use crate::supervision::{MODEXP, gas_in};
+use crate::modexp;
 
 /// The memory that one sandbox may use.
 const MEMORY_BYTES_MAX: usize = 144 << 20;
@@ -151,19 +149,11 @@ impl Inspector<Context<'_, '_>> for Watch {
 
     /// Nothing can stop a precompile halfway, and only this one can take many seconds.
     fn call(&mut self, context: &mut Context, call: &mut CallInputs) -> Option<CallOutcome> {
-        let spec = context.cfg.spec;
-        if call.bytecode_address != MODEXP || spec >= SpecId::OSAKA {
+        if !modexp::is_old(&call.bytecode_address, context.cfg.spec) {
             return None;
         }
-        let mut price = 0;
-        // A price over the limit ends it before any work.
-        let _ =
-            modexp::run_inner::<_, false>(&call.input.as_bytes(context), 0, 0, |b, e, m, top| {
-                price = modexp::berlin_gas_calc(b, e, m, top);
-                u64::MAX
-            });
         let left = meter(context).deadline.saturating_duration_since(Instant::now());
-        if price <= call.gas_limit && price > gas_in(left, &MODEXP, spec) {
+        if modexp::outlasts(&call.input.as_bytes(context), call.gas_limit, left) {
             meter(context).stopped.get_or_insert(CallError::TimedOut);
             call.gas_limit = 0;
         }

@@ -124,6 +124,31 @@ fn nor_is_a_modexp_that_is_slow_for_its_price() {
 }
 
 #[test]
+fn a_modexp_is_begun_if_its_input_shows_that_there_is_time() {
+    let (spec, to) = (ChainSpec { fork: Fork::Prague, ..SPEC }, Address::with_last_byte(5));
+    let run = |lengths: [u64; 3], byte: u8| {
+        let numbers = vec![byte; lengths.iter().sum::<u64>().min(5000) as usize];
+        let lengths = lengths.map(|length| U256::from(length).to_be_bytes::<32>());
+        let input = [lengths.as_flattened(), &numbers].concat().into();
+        let transaction = encoded(TxEip1559 { input, ..call(to) });
+        // As long as the leader will hold up payments.
+        let mut view = Supervisor::new(state_with(&[]), 250_000);
+        let result =
+            Machine::new(&spec).execute(&mut view, &ENV, &transaction, SENDER, Checks::All);
+        result.map(|it| (it.outcome.success, it.outcome.gas_used / 100_000))
+    };
+    // These take about 15, 25 and 25 ms.
+    assert_eq!(run([384, 256, 384], 0xa7), Ok((true, 16)));
+    assert_eq!(run([512, 256, 512], 0xa7), Ok((true, 28)));
+    assert_eq!(run([512, 256, 512], 0xa6), Ok((true, 28)));
+    // These end at once: one has no numbers, and the other cannot pay.
+    assert_eq!(run([0, 1 << 40, 0], 0xa7).map(|it| it.0), Ok(true));
+    assert_eq!(run([1 << 20, 32, 1 << 20], 0xa7).map(|it| it.0), Ok(false));
+    // One word is slow for its price: this costs 2.7 million gas, and takes half a second.
+    assert_eq!(run([8, 1 << 20, 8], 0xa7), Err(Failure::Unavailable));
+}
+
+#[test]
 fn a_guess_that_trips_a_check_does_not_hide_the_keys_behind_it() {
     // Requires slot 1, and then reads slot 2. As in Solidity, the way to the revert has a helper
     // with a check of its own.
