@@ -72,7 +72,8 @@ impl NodeFolder {
     /// Removes what an interrupted check has left, whose links would keep old files' room. For the
     /// holder of the lock. What cannot be removed does no other harm.
     pub fn clear_scratch(&self) {
-        for name in ["scratch-store", "scratch-genesis"] {
+        // Up to 0.3.0, a running node made the last.
+        for name in ["scratch-store", "scratch-genesis", "data/scratch-genesis"] {
             let _ = fs::remove_dir_all(self.0.join(name));
         }
     }

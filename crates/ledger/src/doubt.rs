@@ -10,19 +10,23 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use forewarn_block::Block;
 use forewarn_disk::{Disk, Priority};
-use forewarn_store::{Scratch, Store};
+use forewarn_store::Sparse;
 use forewarn_types::{Key, Payload, Value};
 use parking_lot::Mutex;
 
 use crate::{Error, Folders, Ledger, Result, correction_tag, posts_corrections};
+
+/// It is outside the cache, so it must not grow with the state. A look-up reads one page of a genesis
+/// of up to 8 GB, and ten of 80 GB.
+const GENESIS_INDEX_BYTES: usize = 16 << 20;
 
 pub(crate) struct Doubt {
     /// The last block that corrected the state root.
     corrected: AtomicU64,
     /// The last block that the audit doubts.
     audited: AtomicU64,
-    /// Opened on first use, which most nodes never see.
-    genesis: Mutex<Option<Scratch>>,
+    /// Opened on first use.
+    genesis: Mutex<Option<Arc<Sparse>>>,
     data_dir: PathBuf,
     disk: Disk,
 }
@@ -42,16 +46,14 @@ impl Doubt {
         self.corrected.store(number, SeqCst);
     }
 
-    fn genesis(&self) -> Result<Store> {
+    fn genesis(&self) -> forewarn_store::Result<Arc<Sparse>> {
         let mut genesis = self.genesis.lock();
-        let scratch = match &mut *genesis {
-            Some(scratch) => scratch,
-            none => {
-                let Folders { genesis, genesis_copy, .. } = Folders::new(&self.data_dir);
-                none.insert(Scratch::copy(&genesis, genesis_copy, &self.disk)?)
-            }
-        };
-        Ok(scratch.store.clone())
+        if let Some(open) = &*genesis {
+            return Ok(open.clone());
+        }
+        let dir = Folders::new(&self.data_dir).genesis;
+        let open = Sparse::open(&dir, self.disk.clone(), GENESIS_INDEX_BYTES)?;
+        Ok(genesis.insert(open.into()).clone())
     }
 }
 
@@ -84,7 +86,10 @@ impl Ledger {
         let kept_from = self.store().keys_kept_from().max(kept_from);
         match last {
             Some((at, value)) if at >= kept_from => Ok(value),
-            None if kept_from == 1 => Ok(self.0.doubt.genesis()?.get_blocking(key, priority)?),
+            None if kept_from == 1 => {
+                let value = self.0.doubt.genesis().and_then(|it| it.get_blocking(key, priority));
+                Ok(value.map_err(|error| self.store().notice(error))?)
+            }
             _ => Err(Error::Doubted { number: number - 1 }),
         }
     }

@@ -16,8 +16,6 @@ use crate::{Error, Result};
 pub struct Folders {
     /// A store at block 0, and the genesis record. Never changes; kept for replay and rejoin.
     pub genesis: PathBuf,
-    /// Hard links to it, through which a running node reads it.
-    pub genesis_copy: PathBuf,
     pub store: PathBuf,
     pub log: PathBuf,
     /// The file of sums that check witnesses. It and a folder beside it hold a secret, so they are never copied.
@@ -28,7 +26,6 @@ impl Folders {
     pub fn new(data_dir: &Path) -> Self {
         Self {
             genesis: data_dir.join("genesis"),
-            genesis_copy: data_dir.join("scratch-genesis"),
             store: data_dir.join("store"),
             log: data_dir.join("log"),
             sums: data_dir.join("sums"),

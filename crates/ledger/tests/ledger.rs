@@ -305,3 +305,20 @@ fn the_genesis_is_not_taken_for_the_last_write_while_history_is_restored() {
         });
     }
 }
+
+#[test]
+fn damage_that_a_search_meets_in_the_genesis_raises_the_stores_alarm() {
+    let chain = TestChain::default();
+    let (alarm, alarms) = std::sync::mpsc::channel();
+    chain.ledger.store().on_damage(move |error| drop(alarm.send(error.to_string())));
+    for file in std::fs::read_dir(chain.data_dir().join("genesis")).unwrap() {
+        let path = file.unwrap().path();
+        if path.extension().is_some_and(|it| it == "entries") {
+            let noise = vec![0x5a; path.metadata().unwrap().len() as usize];
+            // The store keeps its own, as it does once it has rewritten that run.
+            std::fs::remove_file(&path).and_then(|()| std::fs::write(&path, noise)).unwrap();
+        }
+    }
+    assert!(chain.ledger.written_before(&register_slot(1), 1, Priority::Audit).is_err());
+    assert!(alarms.try_recv().unwrap().contains("/genesis/"));
+}

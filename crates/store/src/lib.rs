@@ -37,6 +37,7 @@ mod save;
 mod scratch;
 mod shared;
 mod snapshot;
+mod sparse;
 mod store;
 mod table;
 #[cfg(test)]
@@ -52,4 +53,5 @@ pub use postings::Posting;
 pub use salt::{Salt, TagKind};
 pub use scratch::Scratch;
 pub use snapshot::Snapshot;
+pub use sparse::Sparse;
 pub use store::Store;

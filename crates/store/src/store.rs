@@ -238,6 +238,11 @@ impl Store {
         }
     }
 
+    /// Has [`Self::on_damage`] hear of damage that another reader found among this node's files.
+    pub fn notice(&self, error: Error) -> Error {
+        self.shared().noticed(error)
+    }
+
     /// About how large the state is on disk.
     pub fn entry_bytes(&self) -> u64 {
         self.shared().version().tables[Entries::NUMBER].iter().map(Run::bytes).sum()

@@ -27,6 +27,26 @@ fn unsorted_input_many_times_the_memory_is_imported_whole() {
         .for_each(|(key, value)| assert_eq!(&get(&store, key).unwrap(), value));
 }
 
+#[test]
+fn a_closed_store_is_read_exactly_in_however_little_memory() {
+    let (dir, random) = (tempfile::tempdir().unwrap(), &mut seeded(8));
+    let entries: BTreeMap<_, _> = (0..10_000).map(key).map(|it| (it, value(&it, random))).collect();
+    let importer = Importer::new(dir.path(), SALT, 1 << 30).unwrap();
+    let mut writer = importer.writer();
+    entries.iter().for_each(|(key, value)| writer.put(key, value).unwrap());
+    drop(writer);
+    importer.finish(|_, _, _| None, |(), _, _| {}).unwrap();
+    for memory_bytes in [64, 1 << 10, 1 << 20] {
+        let sparse =
+            crate::Sparse::open(dir.path(), Disk::cached().unwrap(), memory_bytes).unwrap();
+        assert!(sparse.memory_bytes() <= memory_bytes);
+        for key in (0..12_000).map(key) {
+            let value = sparse.get_blocking(&key, Priority::Query).unwrap();
+            assert_eq!(&value, entries.get(&key).unwrap_or(&Value::Absent));
+        }
+    }
+}
+
 fn import_three_values(dir: &Path, resolve: bool) -> crate::Result<Vec<()>> {
     let importer = Importer::new(dir, SALT, 1 << 30)?;
     for word in [1, 0, 4, 1] {
