@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.**
 
-- The disk keeps the last read that failed, whoever made it. The thread that probes the disk makes that read again four times a second. While it fails, or while the probe's own read has been out for 10 s,
+- The disk keeps the reads that failed, whoever made them. The thread that probes the disk makes them again four times a second. While one fails, or while the probe's own read has been out for 10 s,
   the node logs the cause, raises the disk's alarm, fails `/health`, hands over, and is the last choice to lead. It still stores entries and votes.
 - A part that is cut short is damaged, and is replaced from a peer.
 
@@ -22,9 +22,9 @@ Background reads and the archive are left out. Otherwise one bad sector that onl
 A failed read is now forgotten once its path leads to another file. The store does not open a new file, though. So a read that fails in a file that is already replaced counts until its owner closes it.
 `a_failed_read_of_a_replaced_file_counts_only_while_the_old_one_is_still_read` in `disk/tests/files.rs` failed before. The tester's script and its control exit 0.
 
-**What remains.** A read that gives EIO is not repaired from a peer. A hang is seen only if it also holds up the store's largest file.
+**What remains.** A hang is seen only if it also holds up the store's largest file.
 
-**Cost.** A node with one bad sector that a client needs takes no payments until that read works, or its file is replaced. Each read that ends is tested for an error once more.
+**Cost.** A node with one bad sector that a client needs takes no payments until that read works, or its file [is replaced](../bad-sectors.md). Each read that ends is tested for an error once more.
 
 **A failing archive took the node out of payments**, which the control of the hung archive's script showed once both fixes were together. The alarm passed over files outside `data/`, but archived ones are read through
 links in it. Links are now passed over too. `a_read_that_fails_in_the_archive_is_no_fault_of_the_nodes_disk`, in `crates/node/src/vitals/disk.rs`, failed before.

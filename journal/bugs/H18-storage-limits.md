@@ -1,5 +1,5 @@
 # H18: an unmounted archive, a failed read, and a state that outgrows its buckets
-Status: partly fixed
+Status: fixed
 
 **Found by** the project's own documents, which admitted them. No tester had shown them.
 
@@ -9,19 +9,25 @@ With `upkeep.archive` naming a mount point, a volume that was away looked like a
 The node now notes in `data/archive-mount` that the folder is a mount point, and refuses it, with an alarm, while it is not. The note is lost with `data/`.
 `the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume` failed before the fix. It costs two `stat` calls a second, and one small file.
 
-## A read that the device fails is not repaired: open
+## A read that the device failed was not repaired: fixed
 
-Shown on real nodes with failing reads of one old log file: 20 of 20 receipted blocks stay unreadable on that node, though its peers have them.
-Nothing is lost or answered wrongly, and since H1 such a node raises an alarm and does not lead.
-`a_file_with_a_bad_sector_is_replaced_from_peers` in `cli/tests/unreadable.rs` shows it for a store's files, and is expected to fail.
+With failing reads of one old log file, 20 of 20 receipted blocks stayed unreadable on that node, though its peers had them. It took no payments until the file was replaced by hand.
+The disk also remembered only the last read that failed, so a passing failure could hide a lasting one.
 
-No fix was written. Treating the error as damage is wrong twice. A repair in place writes part of a page, which must first read the bad sector. And the store unlinks a damaged part, so a passing fault
-of storage that all nodes share would take every copy out of use. A fix should build a new file beside the old one, from what is readable and from peers, and rename it only once it is whole.
+[Bad sectors](../bad-sectors.md) has the design. `a_file_with_a_bad_sector_is_replaced_from_peers` in `cli/tests/unreadable.rs`, the tests in `cli/tests/rejoin/bad_sectors.rs` and
+`an_archived_segment_with_a_bad_sector_is_replaced_in_the_archive` all failed before the fix. `a_read_that_goes_on_failing_is_not_forgotten_for_later_ones` covers the disk's list.
 
-## Witnesses stop once the state outgrows its buckets: open
+It costs each append one atomic load, and each node a thread that wakes five times a second.
 
-The buckets are fixed at a start, for 12 to 24 times the state of that time, or 1.6 GB. Past that the leader reads for itself until it restarts, which is slower and never wrong.
+## Witnesses stopped once the state outgrew its buckets: fixed
 
-No fix was written. Larger sums need memory that the cache has been given by then, and it cannot shrink. Nor can a node restart itself for it: all outgrow their buckets at about the same block, and would
-stop the cluster together. `forewarn restart` mends it, one node at a time.
-`a_state_that_outgrows_its_buckets_gets_witnesses_without_a_restart` in `state/tests/witnesses.rs` is expected to fail. It starts with four buckets, where a node has at least 2^18.
+The buckets were fixed at a start, for 12 to 24 times the state of that time, or 1.6 GB. Past that the leader read for itself until it restarted, which was slower and never wrong.
+A node could not restart itself for it, since all outgrow their buckets at about the same block.
+
+The sums' thread now puts larger ones in place between two blocks, and scans for them as a start does. Its snapshot may be a few blocks later, which are then taken out again, from the log.
+The memory comes from the cache, which gives up whole ways.
+
+`a_state_that_outgrows_its_buckets_gets_witnesses_without_a_restart` failed before the fix. It and `larger_sums_that_are_built_beside_writes_are_exact_and_the_cache_makes_room` are in
+`state/tests/witnesses/growth.rs`, and start with a few buckets, where a node has at least 2^18.
+
+It costs a read lock for each block and for each batch of witnesses, and one load for each new entry of the cache.

@@ -2,9 +2,14 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use crate::{Disk, Priority, ReadFile};
+
+/// In each folder: of needed reads, and again of the rest. One that is left out is noted when it next fails.
+const NOTED_MAX: usize = 64;
+const NOTED_PER_FILE_MAX: usize = 4;
 
 /// What is inside the error of a read.
 #[derive(Clone, Debug)]
@@ -15,6 +20,9 @@ pub struct FailedRead {
     was_displaced: bool,
     pub offset: u64,
     length: usize,
+    /// Somebody waited for it. Known only of those from [`Disk::failing_reads`].
+    pub is_needed: bool,
+    at: Instant,
     /// It names the file.
     cause: Arc<io::Error>,
 }
@@ -23,7 +31,8 @@ impl FailedRead {
     pub(crate) fn wrap(file: &ReadFile, offset: u64, length: usize, cause: io::Error) -> io::Error {
         let (kind, file, cause) = (cause.kind(), Arc::new(file.clone()), cause.into());
         let was_displaced = matches!(file.is_in_place(), Ok(false));
-        io::Error::new(kind, Self { file, was_displaced, offset, length, cause })
+        let (is_needed, at) = (false, Instant::now());
+        io::Error::new(kind, Self { file, was_displaced, offset, length, is_needed, at, cause })
     }
 
     pub fn of(error: &io::Error) -> Option<&Self> {
@@ -34,13 +43,18 @@ impl FailedRead {
         self.file.path()
     }
 
+    /// The time since it first failed.
+    pub fn age(&self) -> Duration {
+        self.at.elapsed()
+    }
+
     /// Then the device works, and the file's owner must judge what that means.
     pub fn is_past_the_end(&self) -> bool {
         self.cause.kind() == io::ErrorKind::UnexpectedEof
     }
 
     /// Makes the read again, unless its file has been removed or replaced, and is read no more.
-    pub fn still_fails(&self) -> bool {
+    fn still_fails(&self) -> bool {
         let fails = |error: io::Error| error.kind() != io::ErrorKind::UnexpectedEof;
         let is_still_read = self.was_displaced && self.file.is_shared();
         (is_still_read || self.file.is_in_place().unwrap_or(true))
@@ -57,17 +71,43 @@ impl fmt::Display for FailedRead {
 impl std::error::Error for FailedRead {}
 
 impl Disk {
-    /// The last read that the device failed since the call before. Those in the background are left
-    /// out: nobody waits for them, and whoever makes them reports them.
-    pub fn take_failed_read(&self) -> Option<FailedRead> {
-        self.0.failed_read.lock().take()
+    /// Makes again, as it is asked for more, each `wanted` read that the device has failed. It gives
+    /// those that still fail, and forgets the rest.
+    pub fn failing_reads(
+        &self,
+        wanted: impl Fn(&FailedRead) -> bool,
+    ) -> impl Iterator<Item = FailedRead> {
+        let noted = Vec::from_iter(self.0.failed_reads.lock().iter().cloned());
+        noted.into_iter().filter(wanted).filter(|read| {
+            let fails = read.still_fails();
+            if !fails {
+                self.0.failed_reads.lock().retain(|it| !Arc::ptr_eq(&it.cause, &read.cause));
+            }
+            fails
+        })
     }
 
+    /// A file behind a link is another volume's, and even closing it may hang.
     #[cold]
     pub(crate) fn note_failure(&self, error: &io::Error, priority: Priority) {
-        let failed = FailedRead::of(error).filter(|failed| !failed.is_past_the_end());
-        if failed.is_some() && priority != Priority::Background {
-            *self.0.failed_read.lock() = failed.cloned();
+        let is_own = |read: &&FailedRead| !read.is_past_the_end() && !read.path().is_symlink();
+        let Some(read) = FailedRead::of(error).filter(is_own) else { return };
+        let mut read = FailedRead { is_needed: priority < Priority::Background, ..read.clone() };
+        let mut noted = self.0.failed_reads.lock();
+        if let Some(same) = noted.iter().find(|it| it.file.is(&read.file)) {
+            read.file = same.file.clone();
+        }
+        let kind = (read.is_needed, read.path().parent());
+        let of_its_kind = || noted.iter().filter(|it| (it.is_needed, it.path().parent()) == kind);
+        let alike = || {
+            of_its_kind()
+                .filter(|it| (it.path(), it.was_displaced) == (read.path(), read.was_displaced))
+        };
+        if of_its_kind().count() < NOTED_MAX
+            && alike().count() < NOTED_PER_FILE_MAX
+            && alike().all(|it| it.offset != read.offset)
+        {
+            noted.push(read);
         }
     }
 }

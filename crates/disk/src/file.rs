@@ -74,6 +74,11 @@ impl ReadFile {
         }
     }
 
+    /// Whether one is a clone of the other.
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     /// Whether a clone of this is held elsewhere.
     pub(crate) fn is_shared(&self) -> bool {
         Arc::strong_count(&self.0) > 1

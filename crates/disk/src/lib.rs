@@ -78,7 +78,7 @@ struct Inner {
     direct_reads: bool,
     device: Device,
     freeing: Freeing,
-    failed_read: Mutex<Option<FailedRead>>,
+    failed_reads: Mutex<Vec<FailedRead>>,
     operations: [Counter; Priority::ALL.len()],
 }
 
@@ -120,7 +120,7 @@ impl Disk {
             direct_reads,
             device,
             freeing: Freeing::default(),
-            failed_read: Mutex::default(),
+            failed_reads: Mutex::default(),
             operations,
         })))
     }

@@ -155,18 +155,33 @@ fn a_failed_read_of_a_replaced_file_counts_only_while_the_old_one_is_still_read(
     let path = dir.path().join("bad");
     std::fs::create_dir(&path).unwrap();
     let file = disk.open(&path).unwrap();
-    let fail = || {
-        disk.read_blocking(&file, 0, 1, Priority::Query).unwrap_err();
-        disk.take_failed_read().unwrap()
-    };
-    let before = fail();
-    assert!(before.still_fails());
+    let fail = |offset| drop(disk.read_blocking(&file, offset, 1, Priority::Query).unwrap_err());
+    let failing = || disk.failing_reads(|_| true).count();
+    fail(0);
+    assert_eq!(failing(), 1);
     std::fs::remove_dir(&path).unwrap();
     std::fs::write(&path, "sound").unwrap();
-    assert!(!before.still_fails());
-    drop(before);
-    let after = fail();
-    assert!(after.clone().still_fails(), "its owner has not opened the new file");
+    assert_eq!(failing(), 0);
+    (0..2).for_each(fail);
+    assert_eq!(failing(), 2, "its owner has not opened the new file");
     drop(file);
-    assert!(!after.still_fails());
+    assert_eq!(failing(), 0);
+}
+
+#[test]
+fn a_read_that_goes_on_failing_is_not_forgotten_for_later_ones() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::cached().unwrap());
+    let fail = |name: &str, priority| {
+        let path = dir.path().join(name);
+        std::fs::create_dir(&path).unwrap();
+        let file = disk.open(&path).unwrap();
+        (0..100).for_each(|at| drop(disk.read_blocking(&file, at, 1, priority).unwrap_err()));
+        path
+    };
+    (0..100).for_each(|name| drop(fail(&name.to_string(), Priority::Background)));
+    let [first, lasting, last] = ["first", "lasting", "last"].map(|it| fail(it, Priority::Query));
+    [first, last].iter().for_each(|path| std::fs::remove_dir(path).unwrap());
+    let needed = Vec::from_iter(disk.failing_reads(|read| read.is_needed));
+    assert!(!needed.is_empty() && needed.iter().all(|read| read.path() == lasting));
+    assert!(disk.failing_reads(|_| true).count() < 100);
 }

@@ -116,9 +116,14 @@ impl Ledger {
         Ok(ledger)
     }
 
+    /// The first block that [`Self::open`] reads, with a store that is at `position`.
+    pub fn first_to_open(position: Position) -> u64 {
+        position.block.saturating_sub(BLOCKS_PRELOADED)
+    }
+
     fn preload(&self, position: Position) -> Result<()> {
         let mut recent = self.0.recent.write();
-        let first = position.block.saturating_sub(BLOCKS_PRELOADED);
+        let first = Self::first_to_open(position);
         for number in first..=position.block {
             let block = self.read_block(number)?;
             if number > first {

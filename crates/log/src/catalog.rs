@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use forewarn_consensus::LogShape;
@@ -39,6 +40,8 @@ pub struct Shared {
     pub truncations: Mutex<u64>,
     /// The first index of each segment in which a read met damage.
     pub damage: Mutex<BTreeSet<u64>>,
+    /// See [`crate::LogReader::next_to_rebuild`].
+    pub wants_seal: AtomicBool,
     /// See [`crate::LogReader::judge_by`].
     pub judge: RwLock<Option<Judge>>,
     pub far: Arc<Far>,
@@ -77,6 +80,7 @@ impl Shared {
             walking: Mutex::default(),
             truncations: Mutex::default(),
             damage: Mutex::default(),
+            wants_seal: false.into(),
             judge: RwLock::default(),
             far: Arc::default(),
             moving_since: Mutex::default(),
@@ -94,9 +98,11 @@ impl Shared {
         }
     }
 
-    /// The same, if `result` is damage.
+    /// The same, if `result` is damage, or a read that the device failed.
     pub fn noting_damage<T>(&self, after: Position, result: Result<T>) -> Result<T> {
-        if let Err(error @ Error::Damaged { .. }) = &result {
+        if let Err(error) = &result
+            && (matches!(error, Error::Damaged { .. }) || error.is_failed_read())
+        {
             self.note_damage(after, error);
         }
         result

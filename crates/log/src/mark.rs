@@ -53,9 +53,12 @@ pub fn read(dir: &Path) -> Option<LogId> {
     decode(&fs::read(dir.join(MARK_FILE)).ok()?)
 }
 
-/// False if there is a mark, and it is damaged.
+/// False if there is a mark, and it is damaged or the device fails its read.
 pub fn is_readable(dir: &Path) -> bool {
-    !fs::read(dir.join(MARK_FILE)).is_ok_and(|bytes| !bytes.is_empty() && decode(&bytes).is_none())
+    match fs::read(dir.join(MARK_FILE)) {
+        Ok(bytes) => bytes.is_empty() || decode(&bytes).is_some(),
+        Err(error) => error.kind() == std::io::ErrorKind::NotFound,
+    }
 }
 
 fn encode(id: LogId) -> Vec<u8> {

@@ -1,16 +1,20 @@
 //! Work on whole segments while the log is in use: checking, repairing and archiving.
 
 mod archive;
+mod rebuild;
 mod repair;
 
+use std::io;
 use std::path::PathBuf;
 
-use forewarn_types::Position;
+use forewarn_types::{Entry, Position};
 
 use crate::catalog::Shared;
 use crate::reader::{FOREIGN, UNSOUND};
 use crate::segment::{self, Walk, damaged};
 use crate::{LogReader, Result};
+
+const TRUNCATED: &str = "the log was truncated during the repair";
 
 /// Where a segment begins and ends.
 struct Bounds {
@@ -89,6 +93,20 @@ impl LogReader {
         let error = damaged(&self.segment_path(index), index, FOREIGN);
         self.shared.note_damage(self.bounds(index).after, &error);
         Ok(())
+    }
+
+    /// Those of a peer's `entries`, from `first` on, that are this log's too. Fails if none is.
+    pub fn own_among(&self, first: u64, mut entries: Vec<Entry>) -> Result<Vec<Entry>> {
+        let shape = self.shape();
+        let is_own =
+            |(entry, index): &(&Entry, u64)| entry.id.index == *index && shape.contains(entry.id);
+        entries.truncate(entries.iter().zip(first..).take_while(is_own).count());
+        let cause = match entries.is_empty() {
+            true => format!("the peer lacks entry {first}"),
+            false if self.shared.is_of_chain(&entries)? => return Ok(entries),
+            false => format!("the peer's entry {first} is of another chain"),
+        };
+        Err(io::Error::other(cause).into())
     }
 
     /// The file, or the link to the archive, of the segment that holds `index`.

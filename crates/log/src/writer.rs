@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use forewarn_disk::{Priority, WriteFile};
 use forewarn_types::{Entry, Position};
@@ -65,6 +66,8 @@ impl LogWriter {
     /// Adds all of `entries` or none, with one write and one sync. Their indexes, and their blocks'
     /// numbers, must continue the log's.
     pub fn append(&mut self, entries: &[Entry]) -> Result<()> {
+        // A file that cannot be read may take no footer either, and that must not stop the log.
+        let _ = self.seal_if_asked();
         if self.check_order(entries)? >= self.segment_bytes {
             self.seal()?;
         }
@@ -96,6 +99,20 @@ impl LogWriter {
         Ok(())
     }
 
+    /// Whether a repair waits for the open segment to be sealed.
+    pub fn is_asked_to_seal(&self) -> bool {
+        self.shared.wants_seal.load(Relaxed)
+    }
+
+    /// Every append does this first.
+    pub fn seal_if_asked(&mut self) -> Result<()> {
+        let is_asked = self.is_asked_to_seal() && self.shared.wants_seal.swap(false, Relaxed);
+        if is_asked && self.shared.catalog.read().open.table.records() > 0 {
+            self.seal()?;
+        }
+        Ok(())
+    }
+
     /// Removes every entry after `index`.
     pub fn truncate_after(&mut self, index: u64) -> Result<()> {
         let shared = self.shared.clone();
@@ -105,6 +122,9 @@ impl LogWriter {
             .transpose()?;
 
         let mut truncations = shared.truncations.lock();
+        if reopened.as_ref().is_some_and(|it| matches!(it.file.is_in_place(), Ok(false))) {
+            return Err(std::io::Error::other("a repair has just replaced the segment").into());
+        }
         *truncations += 1;
         let mut catalog = shared.catalog.write();
         if let Some(segment) = reopened {

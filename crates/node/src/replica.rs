@@ -77,7 +77,7 @@ impl Replica {
         );
         let (replication, events) =
             Replication::start(writer, &reader, peers.clone(), ledger.position(), options);
-        crate::borrow::start(site.clone(), replication.clone())?;
+        crate::borrow::start(site.clone(), replication.clone(), reader.clone())?;
         let store = forewarn_ledger::Folders::new(&node.folder.data()).store;
         let vitals = Vitals::start(
             config.id,

@@ -11,7 +11,10 @@ use std::path::{Path, PathBuf};
 
 use alloy_primitives::{hex, keccak256};
 use anyhow::{Context, Result, ensure};
+use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
+use forewarn_store::Checkpoint;
+use forewarn_types::Position;
 
 use crate::pace::Pace;
 use crate::{Site, folder};
@@ -23,13 +26,46 @@ const LINKS_PER_ROUND: usize = 64;
 impl Site {
     /// Moves every segment that is due, and ends before the `committed` index.
     pub(crate) fn archive_old(&self, log: &LogReader, committed: u64) -> Result<()> {
+        self.archive_while(log, committed, |_| Ok(true))
+    }
+
+    /// The same, but what the ledger reads to open stays, so that a start does not need the archive.
+    pub(crate) fn archive_applied(&self, log: &LogReader, ledger: &Ledger) -> Result<()> {
+        let is_needed = |end: Position, store: Position| end.block >= Ledger::first_to_open(store);
+        let saved = || Checkpoint::read(&self.folders.store).map(|store| store.position);
+        self.archive_while(log, ledger.position().index, |end| {
+            if is_needed(end, saved()?) && !is_needed(end, ledger.position()) {
+                ledger.store().flush()?;
+            }
+            Ok(!is_needed(end, saved()?))
+        })
+    }
+
+    /// `may_go` is told where each segment ends.
+    fn archive_while(
+        &self,
+        log: &LogReader,
+        committed: u64,
+        may_go: impl Fn(Position) -> Result<bool>,
+    ) -> Result<()> {
         let Some(archive) = self.archive()? else { return Ok(()) };
         // Opening the log needs the newest sealed segment, so that must not depend on the archive.
-        let kept = (self.upkeep.archive_after.as_u64() / self.upkeep.segment.as_u64()).max(1);
+        let kept =
+            (self.upkeep.archive_after.as_u64() / self.upkeep.segment.as_u64()).max(1) as usize;
         let mut pace = Pace::new(self.upkeep.copy_rate.as_u64());
         let tag = self.tag();
-        while log.archive_one(&archive, &tag, committed, kept as usize, |it| pace.pay(it))? {}
+        while let Some((_, end)) = log.next_to_archive(kept)
+            && may_go(end)?
+            && log.archive_one(&archive, &tag, committed, kept, |it| pace.pay(it))?
+        {}
         Ok(())
+    }
+
+    /// Where a new file for the segment at `path` belongs.
+    pub(crate) fn place_for(&self, path: &Path) -> Result<PathBuf> {
+        let archive = if path.is_symlink() { self.archive()? } else { None };
+        let archived = |dir: PathBuf| dir.join(LogReader::archived_name(&self.tag(), path));
+        Ok(archive.map_or(path.into(), archived))
     }
 
     /// The volume may have been mounted elsewhere, with the segment that holds `index` still on it
@@ -169,7 +205,7 @@ fn draft(link: &Path) -> Result<PathBuf> {
     folder::remove(&draft).map(|()| draft)
 }
 
-fn relink(link: &Path, file: &Path) -> Result<()> {
+pub(crate) fn relink(link: &Path, file: &Path) -> Result<()> {
     let draft = draft(link)?;
     symlink(file.canonicalize()?, &draft)?;
     Ok(fs::rename(draft, link)?)

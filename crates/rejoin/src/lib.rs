@@ -9,6 +9,8 @@
 //! | Any other part of the store, or its manifest | The donor's checkpoint, less the parts held here |
 //! | Log entries | Those entries |
 //!
+//! A file that cannot be read is another matter: see `unreadable.rs`.
+//!
 //! Each part is checked against its checksums, and a new store is scanned against its block's state
 //! root before it is used. Donors are followers where possible, and send only what is committed.
 //!
@@ -26,6 +28,7 @@ mod archive;
 mod backup;
 mod donor;
 mod folder;
+mod lender;
 mod log;
 mod mend;
 mod open;
@@ -34,6 +37,7 @@ mod pool;
 mod protocol;
 mod serve;
 mod standing_in;
+mod unreadable;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -50,6 +54,7 @@ use forewarn_ledger::Folders;
 use forewarn_log::Log;
 use forewarn_peers::Peers;
 use forewarn_types::LogId;
+pub use lender::Lender;
 pub use open::Opened;
 use parking_lot::Mutex;
 pub use protocol::Standing;
@@ -127,9 +132,7 @@ impl Site {
     fn discard_damaged(&self, error: &forewarn_store::Error) -> bool {
         let forewarn_store::Error::Damaged { path, .. } = error else { return false };
         tracing::error!("{error}; it will be replaced from a peer");
-        // If every node finds the same fault, this may be the last copy of the rest of the file.
-        let kept = self.set_aside().join(path.file_name().unwrap_or_default());
-        let _ = fs::create_dir_all(self.set_aside()).and_then(|()| fs::hard_link(path, kept));
+        self.keep_aside(path);
         let mut links = vec![path.to_path_buf()];
         if let Some(name) = path.file_name().filter(|&name| name != folder::MANIFEST) {
             let dirs = [&self.folders.genesis, &self.folders.store, &self.pool()];
@@ -137,6 +140,12 @@ impl Site {
         }
         let removed = links.iter().try_for_each(|link| folder::remove(link));
         removed.inspect_err(|error| tracing::error!("{error:#}")).is_ok()
+    }
+
+    /// If every node finds the same fault, this may be the last copy of the rest of the file.
+    fn keep_aside(&self, path: &Path) {
+        let kept = self.set_aside().join(path.file_name().unwrap_or_default());
+        let _ = fs::create_dir_all(self.set_aside()).and_then(|()| fs::hard_link(path, kept));
     }
 
     fn staging(&self) -> PathBuf {

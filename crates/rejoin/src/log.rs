@@ -9,6 +9,7 @@ use forewarn_log::{LogReader, LogWriter};
 use forewarn_types::{Entry, LogId, NodeId};
 use metrics::counter;
 
+use crate::archive::relink;
 use crate::donor::{self, Donor, Reach};
 use crate::{Report, Site};
 
@@ -101,11 +102,12 @@ pub fn repair(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
     if site.find_untagged(reader, index)? {
         return Ok(());
     }
+    if reader.is_unreadable(index) {
+        return rebuild(site, reader, reader.next_to_rebuild(index)?);
+    }
     site.stand_in_if_lost(&reader.segment_path(index))?;
     let mut failure = None;
-    let searches = [Reach::Near, Reach::All].into_iter();
-    let (donors, mut asked) = (searches.flat_map(|it| donor::find_logs(site, it)), BTreeSet::new());
-    for mut donor in donors.filter(|it| asked.insert(it.id)) {
+    for mut donor in each_log(site) {
         let fetch = |first| {
             donor.entries(first, false).map_err(|error| io::Error::other(format!("{error:#}")))
         };
@@ -122,4 +124,43 @@ pub fn repair(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
         Some(error) => Err(error.into()),
         None => bail!("no peer answers"),
     }
+}
+
+fn rebuild(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
+    let (path, mut donor) = (reader.segment_path(index), None);
+    let target = site.place_for(&path)?;
+    let fetch = |first| borrow(site, &mut donor, reader, first).map_err(io::Error::other);
+    let link =
+        || if target == path { Ok(()) } else { relink(&path, &target).map_err(io::Error::other) };
+    (reader.rebuild(index, &target, fetch, link))
+        .with_context(|| format!("{} cannot be read", path.display()))?;
+    counter!("forewarn_log_repairs_total").increment(1);
+    tracing::warn!(segment = index, "repaired the log, in a new file");
+    Ok(())
+}
+
+/// Some of the `log`'s entries from `first` on, from the `donor`, or else from any peer, which then
+/// becomes the donor.
+pub fn borrow(
+    site: &Site,
+    donor: &mut Option<Donor>,
+    log: &LogReader,
+    first: u64,
+) -> Result<Vec<Entry>> {
+    for mut asked in donor.take().into_iter().chain(each_log(site)) {
+        match asked.entries(first, false).and_then(|it| Ok(log.own_among(first, it)?)) {
+            Ok(entries) => {
+                *donor = Some(asked);
+                return Ok(entries);
+            }
+            Err(error) => tracing::debug!(peer = asked.id, "no entries: {error:#}"),
+        }
+    }
+    bail!("no peer gives entry {first}")
+}
+
+/// Every peer that can give entries, the near ones first.
+fn each_log(site: &Site) -> impl Iterator<Item = Donor> {
+    let (searches, mut asked) = ([Reach::Near, Reach::All].into_iter(), BTreeSet::new());
+    searches.flat_map(|it| donor::find_logs(site, it)).filter(move |it| asked.insert(it.id))
 }

@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_audit::{Progress, check_store, damaged_alarm_file};
@@ -27,6 +27,7 @@ use crate::mend::Mender;
 use crate::pool::Pool;
 use crate::protocol::{Offer, Part, Standing};
 use crate::serve::serve_log;
+use crate::unreadable::parts::Suspects;
 use crate::upkeep::ARCHIVING;
 use crate::{OpeningLog, Report, Site, log};
 
@@ -50,6 +51,8 @@ struct Survey {
     genesis: Option<Genesis>,
     genesis_is_whole: bool,
     store: Option<OwnStore>,
+    /// They are there, and stay until they have been replaced.
+    unreadable: Vec<Part>,
 }
 
 struct OwnStore {
@@ -105,10 +108,11 @@ impl Site {
                 tracing::warn!("the leader will have to send the log: {error:#}");
             }
         }
-        let mut turns = Turns::default();
+        let (mut turns, mut suspects) = (Turns::default(), Suspects::noted(self));
         loop {
-            let survey = self.patiently(|| self.survey())?;
-            let attempt = if survey.applied_if_whole(&reader).is_none() {
+            let unreadable = suspects.confirm(self);
+            let survey = Survey { unreadable, ..self.patiently(|| self.survey())? };
+            let attempt = if survey.applied_if_whole(&reader).is_none() || suspects.take_attempt() {
                 begin_copying();
                 let applied = survey.applied();
                 let fetch = |donor| self.fetch(donor, &survey, &mut writer, &reader);
@@ -116,7 +120,7 @@ impl Site {
                     Err(first) if reader.end().index < applied => {
                         mender.reach_store(&mut writer, applied).context(format!("{first:#}"))
                     }
-                    fetched => fetched,
+                    fetched => fetched.inspect_err(|it| self.make_room(it, &survey.unreadable)),
                 }
             } else {
                 match Ledger::open(&self.data, self.disk.clone(), reader.clone(), options.clone()) {
@@ -126,10 +130,16 @@ impl Site {
                     Ok(ledger) => {
                         folder::remove_all(&self.staging())?;
                         folder::remove_all(&self.set_aside())?;
+                        suspects.settle(self)?;
                         let copied = self.is_emptied();
                         return Ok(Opened { writer, reader, ledger, copied });
                     }
                     Err(ledger::Error::Log(error @ forewarn_log::Error::Damaged { index, .. })) => {
+                        log::repair(self, &reader, index).context(error)
+                    }
+                    Err(ledger::Error::Log(error))
+                        if let Some(index) = reader.damage().filter(|_| error.is_failed_read()) =>
+                    {
                         log::repair(self, &reader, index).context(error)
                     }
                     Err(error @ ledger::Error::OtherHistory(_)) => {
@@ -154,7 +164,15 @@ impl Site {
             };
             match attempt {
                 Ok(()) => drop(self.waiting.lock().take()),
-                Err(error) => self.wait_out(&error, &reader),
+                Err(error) => {
+                    // A repair that needs it asks again.
+                    let _ = writer.seal_if_asked();
+                    // The archive may be away for long, and a cold start waits for every node.
+                    if unnoted == 0 {
+                        begin_copying();
+                    }
+                    self.wait_out(&error, &reader)
+                }
             }
         }
     }
@@ -182,9 +200,13 @@ impl Site {
 
     /// Repeats `attempt` while the disk is full or failing.
     fn patiently<T>(&self, attempt: impl Fn() -> Result<T>) -> Result<T> {
+        let began = Instant::now();
         loop {
             match attempt() {
-                Err(error) if may_pass(&error) => self.pause(&error),
+                Err(error) if may_pass(&error) => match self.blank_bad_sectors(&error, began) {
+                    Ok(()) => self.pause(&error),
+                    Err(cause) => self.pause(&cause.context(format!("{error:#}"))),
+                },
                 outcome => return outcome,
             }
         }
@@ -218,7 +240,7 @@ impl Site {
             let bytes = parts.iter().map(|part| part.bytes).sum();
             OwnStore { position, bytes, lacking: folder::lacking(&self.folders.store, &parts) }
         });
-        Ok(Survey { genesis, genesis_is_whole, store })
+        Ok(Survey { genesis, genesis_is_whole, store, unreadable: Vec::new() })
     }
 
     fn own_genesis(&self, genesis: Genesis) -> Result<Genesis> {
@@ -283,6 +305,7 @@ impl Site {
             !self.is_far_behind(&donor) || donor.description.unapplied_bytes < store.bytes
         });
         let whole = survey.genesis_is_whole && kept.is_some_and(|store| store.lacking.is_empty());
+        let whole = whole && survey.unreadable.is_empty();
         let candidate = if whole { None } else { self.fetch_parts(&mut donor, survey, kept)? };
         // The node's own volume may have no room for the whole log.
         let archive = |copied| self.note(ARCHIVING, self.archive_old(reader, copied));
@@ -313,14 +336,19 @@ impl Site {
     ) -> Result<Option<Genesis>> {
         let Offer { genesis_record, genesis: first, store } = donor.offer()?;
         let genesis = self.own_genesis(Genesis::from_bytes(&genesis_record)?)?;
-        let offered = |part| first.parts.contains(part) || store.parts.contains(part);
-        let kept = kept.filter(|kept| kept.lacking.iter().all(offered));
-        let for_store = kept.map_or(&store.parts, |kept| &kept.lacking);
+        let offered = |part: &Part| first.parts.contains(part) || store.parts.contains(part);
+        let mends = |kept: &OwnStore| {
+            let held = survey.unreadable.iter().filter(|it| folder::holds(&self.folders.store, it));
+            Vec::from_iter(kept.lacking.iter().chain(held).cloned())
+        };
+        let mends = kept.map(mends).filter(|parts| parts.iter().all(offered));
+        let for_store = mends.as_ref().unwrap_or(&store.parts);
         let wanted: BTreeSet<Part> = first.parts.iter().chain(for_store).cloned().collect();
 
         folder::remove_all(&self.candidate())?;
         let pool = Pool::open(&self.disk, self.pool(), &self.folders, &wanted)?;
-        if kept.is_none() && survey.store.as_ref().is_none_or(|own| !own.lacking.is_empty()) {
+        pool.distrust(&Vec::from_iter(survey.unreadable.iter().flat_map(|it| self.files_of(it))))?;
+        if mends.is_none() && survey.store.as_ref().is_none_or(|own| !own.lacking.is_empty()) {
             // It can never be opened again, and the copy may need its room.
             folder::remove_all(&self.folders.store)?;
         }
@@ -328,17 +356,17 @@ impl Site {
         let is_other = |it: &Donor| it.id != id && it.description.standing != Standing::Leader;
         let find_others = || donor::find(self, u64::MAX).into_iter().filter(is_other).collect();
         pool.fill(donor, &wanted, find_others)?;
-        if !survey.genesis_is_whole {
+        if !survey.genesis_is_whole || !survey.unreadable.is_empty() {
             folder::assemble(&self.disk, &pool.dir, &self.folders.genesis, &first)?;
         }
         if survey.genesis.is_none() {
             self.disk.replace(self.folders.genesis_record(), &genesis_record)?;
         }
-        match kept {
-            Some(kept) => folder::link(&self.disk, &pool.dir, &self.folders.store, &kept.lacking)?,
+        match &mends {
+            Some(parts) => folder::link(&self.disk, &pool.dir, &self.folders.store, parts)?,
             None => folder::assemble(&self.disk, &pool.dir, &self.candidate(), &store)?,
         }
-        Ok(kept.is_none().then_some(genesis))
+        Ok(mends.is_none().then_some(genesis))
     }
 
     /// Removes a damaged alarm file, and with it the store unless a scan shows that to be sound.

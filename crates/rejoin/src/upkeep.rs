@@ -21,6 +21,7 @@ use crate::archive::Patrol;
 use crate::pace::Pace;
 use crate::protocol::{Part, Standing};
 use crate::serve::Server;
+use crate::unreadable::parts::Watch;
 use crate::{Site, folder, log};
 
 const REPAIR_POLL: Duration = Duration::from_millis(200);
@@ -63,7 +64,7 @@ impl Site {
         must_reopen: impl Fn() + Send + Sync + 'static,
     ) -> std::io::Result<()> {
         let (site, must_reopen) = (self.clone(), Arc::new(must_reopen));
-        let reopen = must_reopen.clone();
+        let (reopen, restart) = (must_reopen.clone(), must_reopen.clone());
         let on_damage = Arc::new(move |error: &forewarn_store::Error| {
             if site.discard_damaged(error) {
                 must_reopen();
@@ -79,6 +80,10 @@ impl Site {
             }
             Ok(())
         })?;
+        let mut watch = Watch::new(self);
+        self.repeat("bad-sectors", "replacing a file", REPAIR_POLL, move |site| {
+            watch.look(site).map(|is_due| is_due.then(&*restart).unwrap_or_default())
+        })?;
         let log = log.with_priority(Priority::Background);
         let (reader, report) = (log.clone(), on_damage.clone());
         self.repeat("roll-call", "looking for missing files", POLL, move |site| {
@@ -93,7 +98,7 @@ impl Site {
         if self.upkeep.archive.is_some() {
             let (ledger, log) = (ledger.clone(), log.clone());
             self.repeat("log-archive", ARCHIVING, POLL, move |site| {
-                site.archive_old(&log, ledger.position().index)
+                site.archive_applied(&log, &ledger)
             })?;
         }
         if ledger.history_lacking() > 0 {

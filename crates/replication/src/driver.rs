@@ -4,6 +4,8 @@
 //! its outputs on, which saves two wake-ups for each block on every node. So nothing done under the
 //! lock may block.
 
+mod loader;
+
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::SyncSender;
@@ -17,6 +19,7 @@ use forewarn_types::wire::Wire;
 use forewarn_types::{Members, NodeId, Register};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use self::loader::{Load, Unread};
 use crate::apply::Mailbox;
 use crate::dismissals::Dismissals;
 use crate::events::Done;
@@ -56,6 +59,8 @@ pub struct State {
     pub writes: WriteQueue,
     /// Reads that the tail could not answer: at most one for each follower.
     loads: VecDeque<Load>,
+    /// Takes those that the log cannot answer either.
+    unread: Option<SyncSender<Unread>>,
     pub mailbox: Mailbox<Done>,
     /// Waits for the end of the membership change under way.
     pub changer: Option<SyncSender<Result<(), ChangeError>>>,
@@ -73,12 +78,6 @@ impl State {
     }
 }
 
-struct Load {
-    to: NodeId,
-    first: u64,
-    bytes_max: usize,
-}
-
 impl Driver {
     /// `core` must have been made at time 0.
     pub fn new(core: Core, peers: Peers, log: LogReader, applied: u64) -> Self {
@@ -88,6 +87,7 @@ impl Driver {
             tail: Tail::default(),
             writes: WriteQueue::default(),
             loads: VecDeque::new(),
+            unread: None,
             mailbox: Mailbox::new(applied),
             changer: None,
             register: Register::default(),
@@ -229,44 +229,6 @@ impl Driver {
             if self.now_ms() > state.alarm_ms + OVERSLEPT_MS {
                 MutexGuard::unlocked(&mut state, || std::thread::sleep(GRACE));
             }
-        }
-    }
-
-    /// Reads old entries for followers that lag, and keeps the commit mark, which must delay no
-    /// thread on a receipt's path.
-    pub fn run_loader(&self) {
-        const MARK_INTERVAL: Duration = Duration::from_millis(100);
-        /// Seldom enough that the log's own syncs hardly ever queue behind one.
-        const MARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
-        let mut state = self.state.lock();
-        let (mut marked, mut synced, mut synced_at) = (0, 0, Instant::now());
-        while !state.stopped {
-            let Some(Load { to, first, bytes_max }) = state.loads.pop_front() else {
-                let committed = state.core.status().committed;
-                if committed > marked
-                    && MutexGuard::unlocked(&mut state, || self.log.set_commit_mark(committed))
-                        .is_ok()
-                {
-                    marked = committed;
-                }
-                if marked > synced && synced_at.elapsed() >= MARK_SYNC_INTERVAL {
-                    synced_at = Instant::now();
-                    if MutexGuard::unlocked(&mut state, || self.log.sync_commit_mark()).is_ok() {
-                        synced = marked;
-                    }
-                }
-                if state.loads.is_empty() && !state.stopped {
-                    self.wake.loader.wait_for(&mut state, MARK_INTERVAL);
-                }
-                continue;
-            };
-            let entries = MutexGuard::unlocked(&mut state, || {
-                self.log.entries(first, bytes_max).unwrap_or_else(|error| {
-                    tracing::debug!(to, "cannot read entries for a follower: {error}");
-                    Vec::new()
-                })
-            });
-            self.step(&mut state, |state, _| state.core.loaded(to, entries));
         }
     }
 

@@ -21,6 +21,7 @@ const QUEUE_BYTES_MAX: usize = 64 << 20;
 /// Far longer than a leader waits before it resigns, because a stalled node turns clients away.
 pub const HUNG_MS: u64 = 10_000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const IDLE_POLL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct WriteQueue {
@@ -67,6 +68,15 @@ impl WriteQueue {
 }
 
 impl Driver {
+    /// The next append would do it, but there may be none.
+    fn seal_if_asked(&self, log: &mut LogWriter) {
+        if log.is_asked_to_seal() {
+            self.stalled_at_ms.store(self.now_ms() + HUNG_MS, Relaxed);
+            log.seal_if_asked().unwrap_or_else(|error| tracing::warn!("cannot seal: {error}"));
+            self.stalled_at_ms.store(u64::MAX, Relaxed);
+        }
+    }
+
     /// A write that fails is tried until it works, so a full disk only makes this node lag.
     pub fn run_writer(&self, mut log: LogWriter) {
         let durations = histogram!("forewarn_log_write_seconds");
@@ -75,7 +85,9 @@ impl Driver {
         let mut state = self.state.lock();
         while !state.stopped {
             let Some(group) = state.writes.groups.pop_front() else {
-                self.wake.writer.wait(&mut state);
+                if self.wake.writer.wait_for(&mut state, IDLE_POLL).timed_out() {
+                    MutexGuard::unlocked(&mut state, || self.seal_if_asked(&mut log));
+                }
                 continue;
             };
             let result = MutexGuard::unlocked(&mut state, || {

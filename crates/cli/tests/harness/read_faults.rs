@@ -39,10 +39,11 @@ impl ReadFaults {
         symlink(words, self.rules.join("hang")).unwrap();
     }
 
-    /// Gives the file that is now at `path` bad sectors.
+    /// Gives the file that is now at `path` bad sectors, unless a merge has just removed it.
     pub fn spoil(&mut self, path: &Path, bytes: Range<u64>) {
-        let file = File::open(path).unwrap();
+        let Ok(file) = File::open(path) else { return };
         let name = file.metadata().map(|it| format!("{}-{}", it.dev(), it.ino())).unwrap();
+        let _ = fs::remove_file(self.rules.join(&name));
         symlink(format!("{} {}", bytes.start, bytes.end), self.rules.join(name)).unwrap();
         self.spoilt.push(file);
     }

@@ -3,16 +3,32 @@
 use super::*;
 
 fn start() -> Cluster {
-    let cluster = Cluster::start(|upkeep, scratch| {
+    let mut cluster = Cluster::start(|upkeep, scratch| {
         let volume = scratch.join("archive");
         fs::create_dir_all(&volume).unwrap();
         upkeep.archive = Some(volume);
         upkeep.archive_after = ByteSize::kib(8);
     });
-    for id in 0..5 {
-        eventually("segments move", || (own_segments(&cluster, id) <= 4).then_some(()));
-    }
+    await_archiving(&mut cluster);
     cluster
+}
+
+/// Until no node's own volume has a segment that ends before the blocks that a start reads.
+fn await_archiving(cluster: &mut Cluster) {
+    const READ_AT_A_START: u64 = 256;
+    cluster.pay(READ_AT_A_START);
+    let first_block = |path: &PathBuf| -> u64 {
+        path.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap().1.parse().unwrap()
+    };
+    for id in 0..5 {
+        eventually("segments move", || {
+            let head =
+                cluster.devnet.client(id).call("forewarn_status", json!([]))["head"].as_u64()?;
+            let second =
+                segments(&cluster.data(id)).into_iter().filter(|it| !it.is_symlink()).nth(1)?;
+            (head >= cluster.paid && first_block(&second) + READ_AT_A_START > head).then_some(())
+        });
+    }
 }
 
 fn own_segments(cluster: &Cluster, id: u8) -> usize {
@@ -66,7 +82,6 @@ fn a_lost_file_or_folder_is_copied_again_unasked() {
     fs::remove_file(before[1].0.canonicalize().unwrap()).unwrap();
     await_return(&cluster, &before);
 
-    // The start needs some of these, for the newest blocks.
     cluster.devnet.end_node(id, Signal::KILL);
     fs::remove_dir_all(archive(&cluster, id)).unwrap();
     cluster.devnet.start_node(id);
@@ -135,9 +150,7 @@ fn the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume() {
         upkeep.archive = Some(scratch.join("archive"));
         upkeep.archive_after = ByteSize::kib(8);
     });
-    for id in 0..5 {
-        eventually("segments move", || (own_segments(&cluster, id) <= 4).then_some(()));
-    }
+    await_archiving(&mut cluster);
     let (id, point) = (cluster.devnet.follower(), cluster.devnet.scratch().join("archive"));
     (0..5).for_each(|id| cluster.devnet.end_node(id, Signal::KILL));
     fs::remove_file(&point).and_then(|()| fs::create_dir(&point)).unwrap();
@@ -150,5 +163,96 @@ fn the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume() {
     });
     fs::remove_dir(&point).and_then(|()| mount(&point)).unwrap();
     await_return(&cluster, &[]);
+    cluster.check(id);
+}
+
+/// Stops a follower, and writes until what it lacks is in every archive and no leader's memory. It
+/// comes back with segments so large that it does not copy the log for itself.
+fn leave_behind(cluster: &mut Cluster) -> u8 {
+    let behind = cluster.stop_follower();
+    let links = |cluster: &Cluster, id| archived(cluster, id).len();
+    let held = segments(&cluster.data(behind)).len();
+    for id in cluster.devnet.ids() {
+        while links(cluster, id) < held + 5 {
+            cluster.pay(10);
+        }
+    }
+    for id in cluster.devnet.ids() {
+        cluster.devnet.end_node(id, Signal::TERM);
+        cluster.devnet.start_node(id);
+        cluster.devnet.wait_until_serving(id);
+    }
+    configure(&cluster.devnet, behind, |upkeep| upkeep.segment = ByteSize::mib(64));
+    behind
+}
+
+#[test]
+fn a_follower_catches_up_with_a_leader_that_cannot_read_its_archive() {
+    let mut cluster = start();
+    let faults = ReadFaults::new(&mut cluster.devnet);
+    let behind = leave_behind(&mut cluster);
+    let leader = cluster.devnet.leader();
+    faults.fail(&format!("/archive/node-{leader}/"));
+    cluster.devnet.start_node(behind);
+    cluster.devnet.wait_until_serving(behind);
+    assert!(cluster.log(leader).contains("peers' copies"), "it needed no archived block");
+    assert_eq!(cluster.devnet.client(leader).health_problem(), None);
+    faults.end();
+    cluster.check(behind);
+}
+
+#[test]
+fn a_leader_raises_an_alarm_while_no_archive_gives_what_a_follower_needs() {
+    let mut cluster = start();
+    let faults = ReadFaults::new(&mut cluster.devnet);
+    let behind = leave_behind(&mut cluster);
+    faults.fail("/archive/");
+    cluster.devnet.start_node(behind);
+    let is_alarmed = || cluster.devnet.problems().contains("reading the log for a follower fails");
+    eventually("the leader says so", || is_alarmed().then_some(()));
+    cluster.pay(3);
+    faults.end();
+    await_return(&cluster, &[]);
+    cluster.check(behind);
+}
+
+#[test]
+fn an_archived_segment_with_a_bad_sector_is_replaced_in_the_archive() {
+    let (mut cluster, mut faults) = bad_sectors::with_faults(start());
+    let link = archived(&cluster, 0).remove(1).0;
+    faults.spoil(&link, 100..101);
+    eventually("it is replaced", || faults.is_replaced(&link).then_some(()));
+    assert!(link.is_symlink());
+    cluster.check(0);
+}
+
+#[test]
+fn a_cluster_starts_and_pays_while_every_archive_is_away() {
+    let mut cluster = start();
+    let volume = cluster.devnet.scratch().join("archive");
+    (0..5).for_each(|id| cluster.devnet.end_node(id, Signal::KILL));
+    fs::rename(&volume, volume.with_extension("away")).unwrap();
+    (0..5).for_each(|id| cluster.devnet.start_node(id));
+    (0..5).for_each(|id| cluster.devnet.wait_until_serving(id));
+    cluster.pay(3);
+    fs::rename(volume.with_extension("away"), &volume).unwrap();
+    cluster.check(0);
+}
+
+/// A node that has just copied its log has archived some of what its next start reads.
+#[test]
+fn a_start_that_needs_a_hung_archive_waits_for_it_and_holds_up_no_other_node() {
+    let mut cluster = start();
+    let (id, faults) = (cluster.devnet.follower(), ReadFaults::new(&mut cluster.devnet));
+    cluster.wipe(id);
+    cluster.devnet.start_node(id);
+    cluster.check(id);
+    cluster.devnet.stop();
+    faults.hang(&format!("/archive/node-{id}/"));
+    (0..5).for_each(|id| cluster.devnet.start_node(id));
+    cluster.await_log(id, "the archive's volume does not answer");
+    cluster.pay(3);
+    assert_eq!(cluster.devnet.client(id).role().unwrap(), "recovering");
+    faults.end();
     cluster.check(id);
 }

@@ -1,12 +1,15 @@
 //! Real nodes that lose or damage their data, and get it back from their peers.
 
 mod archive;
+mod bad_sectors;
 mod damage;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod history;
 mod members;
 mod missing;
+#[path = "../harness/read_faults.rs"]
+mod read_faults;
 mod shaped;
 
 use std::fs;
@@ -20,6 +23,7 @@ use forewarn_log::Log;
 use forewarn_store::Store;
 use forewarn_types::{Entry, Key, LogId, Payload, Value, Write};
 use harness::{Devnet, Signal, Wallet, eventually, succeeds};
+use read_faults::ReadFaults;
 use serde_json::json;
 
 const PAYEE: Address = Address::repeat_byte(0x77);

@@ -32,12 +32,7 @@ impl LogReader {
         mut pace: impl FnMut(u64),
     ) -> Result<bool> {
         let shared = &*self.shared;
-        let sealed = shared.catalog.read().sealed.clone();
-        // Segments move in order, so the links are a prefix.
-        let movable = &sealed[..sealed.len().saturating_sub(kept)];
-        let moved = movable.partition_point(|&after| shared.is_archived(after));
-        let Some(&after) = movable.get(moved) else { return Ok(false) };
-        let end = self.bounds(after.index + 1).end;
+        let Some((after, end)) = self.next_to_archive(kept) else { return Ok(false) };
         if end.index >= committed {
             return Ok(false);
         }
@@ -52,6 +47,16 @@ impl LogReader {
         });
         step(false);
         moved.map(|()| true)
+    }
+
+    /// Where the oldest segment in the log's own folder begins and ends, if `kept` sealed ones follow it.
+    pub fn next_to_archive(&self, kept: usize) -> Option<(Position, Position)> {
+        let sealed = self.shared.catalog.read().sealed.clone();
+        // Segments move in order, so the links are a prefix.
+        let movable = &sealed[..sealed.len().saturating_sub(kept)];
+        let after =
+            *movable.get(movable.partition_point(|&after| self.shared.is_archived(after)))?;
+        Some((after, self.bounds(after.index + 1).end))
     }
 
     /// What the segment at `path` is called in the archive.

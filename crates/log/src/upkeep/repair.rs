@@ -5,7 +5,7 @@ use std::io;
 
 use forewarn_types::Entry;
 
-use super::Bounds;
+use super::{Bounds, TRUNCATED};
 use crate::catalog::Shared;
 use crate::format::{self, Link, SEGMENT_MAGIC};
 use crate::segment::{self, Walk};
@@ -48,7 +48,7 @@ impl LogReader {
         let unless_truncated = |change: &mut dyn FnMut() -> io::Result<()>| {
             let truncations = may_be_cut.then(|| truncations.lock());
             if truncations.as_ref().is_some_and(|now| **now != truncations_before) {
-                return Err(io::Error::other("the log was truncated during the repair"));
+                return Err(io::Error::other(TRUNCATED));
             }
             change()
         };
@@ -77,16 +77,11 @@ impl LogReader {
             }
             while fetched.pop_front_if(|entry| entry.id.index < index).is_some() {}
             if fetched.is_empty() {
-                let mut entries = fetch(index)?;
-                entries.retain(|entry| shape.contains(entry.id));
-                if !shared.is_of_chain(&entries)? {
-                    let cause = format!("the peer's entry {index} is of another chain");
-                    return Err(io::Error::other(cause).into());
-                }
-                fetched = entries.into();
+                fetched = self.own_among(index, fetch(index)?)?.into();
             }
             let entry = fetched
                 .pop_front()
+                .filter(|entry| shape.contains(entry.id))
                 .filter(|entry| segment::advance(walk.segment.end(), entry).is_some())
                 .ok_or_else(|| io::Error::other(format!("the peer lacks entry {index}")))?;
             let (mut record, offset) = (Vec::new(), walk.segment.table.end());

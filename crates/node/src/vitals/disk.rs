@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use forewarn_disk::{Disk, FailedRead};
+use forewarn_disk::Disk;
 use parking_lot::Mutex;
 
 use super::PERIOD;
@@ -37,7 +37,7 @@ pub(super) struct DiskProbe {
     read: Mutex<(Duration, Option<Instant>)>,
     pub pages_wanted: AtomicU64,
     /// A read that somebody needed, and that fails each time that it is made again.
-    failing: Mutex<Option<FailedRead>>,
+    failing: Mutex<Option<String>>,
 }
 
 impl DiskProbe {
@@ -50,16 +50,13 @@ impl DiskProbe {
     pub fn fault(&self) -> Option<String> {
         let is_hung = self.read.lock().1.is_some_and(|began| began.elapsed() >= HUNG);
         let hung = || is_hung.then(|| format!("a read has not ended in {HUNG:?}"));
-        self.failing.lock().as_ref().map(FailedRead::to_string).or_else(hung)
+        self.failing.lock().clone().or_else(hung)
     }
 
-    /// The archive is not this node's own disk, though its files are read through links in `data`.
+    /// A bad sector that only background work meets must not take a node from its clients.
     fn retry_failed(&self, disk: &Disk, data: &Path) {
-        let is_own = |path: &Path| path.starts_with(data) && !path.is_symlink();
-        let newest = disk.take_failed_read().filter(|read| is_own(read.path()));
-        let earlier = self.failing.lock().clone();
-        let failing = earlier.into_iter().chain(newest).find(FailedRead::still_fails);
-        *self.failing.lock() = failing;
+        let failing = disk.failing_reads(|it| it.is_needed && it.path().starts_with(data)).next();
+        *self.failing.lock() = failing.map(|read| read.to_string());
     }
 
     /// One read in each period, and a trial in those for which the leader wants one.

@@ -1,0 +1,109 @@
+//! Files of which the device fails reads.
+
+use super::*;
+
+/// Every node runs with the faults' library, and has no block or state in memory but the newest.
+pub fn with_faults(mut cluster: Cluster) -> (Cluster, ReadFaults) {
+    let faults = ReadFaults::new(&mut cluster.devnet);
+    cluster.devnet.stop();
+    (0..5).for_each(|id| cluster.devnet.start_node(id));
+    (0..5).for_each(|id| cluster.devnet.wait_until_serving(id));
+    (cluster, faults)
+}
+
+fn await_replaced(faults: &ReadFaults, files: &[PathBuf]) {
+    eventually("each is replaced", || files.iter().all(|it| faults.is_replaced(it)).then_some(()));
+}
+
+fn await_calm(cluster: &Cluster) {
+    eventually("nothing is wrong", || cluster.devnet.problems().is_empty().then_some(()));
+}
+
+/// A part of the store that no other node has.
+fn own_part(cluster: &Cluster, id: u8) -> PathBuf {
+    let genesis = cluster.data(id).join("genesis");
+    let mut parts = parts(&cluster.data(id).join("store")).into_iter();
+    parts.find(|part| !genesis.join(part.file_name().unwrap()).exists()).unwrap()
+}
+
+#[test]
+fn segments_with_bad_sectors_are_replaced_on_every_node_while_it_serves() {
+    let (mut cluster, mut faults) = with_faults(Cluster::start(|_, _| {}));
+    let mut spoilt = Vec::new();
+    for id in 0..5 {
+        let mut segments = segments(&cluster.data(id));
+        spoilt.push(segments.remove(usize::from(id)));
+        spoilt.extend(segments.pop().filter(|_| id == 0));
+    }
+    let starts = |cluster: &Cluster| cluster.log(0).matches("caught up").count();
+    let before = starts(&cluster);
+    spoilt.iter().for_each(|segment| faults.spoil(segment, 100..101));
+    await_replaced(&faults, &spoilt);
+    await_calm(&cluster);
+    assert_eq!(starts(&cluster), before);
+    cluster.check(0);
+}
+
+#[test]
+fn a_start_replaces_what_it_cannot_read() {
+    let (mut cluster, mut faults) = with_faults(Cluster::start(|_, _| {}));
+    let id = cluster.stop_follower();
+    type Choose = fn(&Cluster, u8) -> PathBuf;
+    let files: [Choose; 8] = [
+        |cluster, id| segments(&cluster.data(id)).pop().unwrap(),
+        |cluster, id| segments(&cluster.data(id)).into_iter().nth_back(1).unwrap(),
+        |cluster, id| segments(&cluster.data(id)).remove(1),
+        |cluster, id| cluster.data(id).join("log/term"),
+        |cluster, id| cluster.data(id).join("store/manifest"),
+        |cluster, id| cluster.data(id).join("genesis/manifest"),
+        |cluster, id| parts(&cluster.data(id).join("genesis")).remove(0),
+        own_part,
+    ];
+    for choose in files {
+        let file = choose(&cluster, id);
+        eprintln!("spoiling {}", file.display());
+        faults.spoil(&file, 0..u64::MAX);
+        cluster.devnet.start_node(id);
+        cluster.devnet.wait_until_serving(id);
+        eventually("it is gone", || (!file.exists() || faults.is_replaced(&file)).then_some(()));
+        cluster.check(id);
+    }
+}
+
+#[test]
+fn a_part_that_no_peer_has_is_replaced_by_a_peers_store() {
+    let (mut cluster, mut faults) = with_faults(Cluster::start(|_, _| {}));
+    let id = cluster.devnet.leader();
+    let part = eventually("a part is spoilt before a merge takes it", || {
+        let part = own_part(&cluster, id);
+        // The first page, which a start does not read.
+        faults.spoil(&part, 0..1);
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        part.exists().then_some(part)
+    });
+    cluster.await_log(id, "the copy matches its state root");
+    cluster.check(id);
+    assert!(!part.exists() && !cluster.data(id).join("unreadable").exists());
+}
+
+#[test]
+fn a_fault_of_every_nodes_files_that_passes_costs_none_of_them() {
+    let (mut cluster, mut faults) = with_faults(Cluster::start(|_, _| {}));
+    let of_node = |id| {
+        let data = cluster.data(id);
+        [segments(&data), parts(&data.join("genesis")), parts(&data.join("store"))].concat()
+    };
+    let files = Vec::from_iter((0..5).flat_map(of_node));
+    files.iter().for_each(|file| faults.spoil(file, 0..u64::MAX));
+    for id in 0..5 {
+        cluster.await_log(id, "replacing a file fails");
+        cluster.await_log(id, "repairing the log fails");
+    }
+    (0..5).for_each(|id| cluster.devnet.end_node(id, Signal::KILL));
+    (0..5).for_each(|id| cluster.devnet.start_node(id));
+    (0..5).for_each(|id| cluster.await_log(id, "it is replaced only while"));
+    faults.end();
+    (0..5).for_each(|id| cluster.devnet.wait_until_serving(id));
+    assert!((0..5).all(|id| !cluster.log(id).contains("copying")));
+    cluster.check(0);
+}

@@ -1,0 +1,142 @@
+//! Mending a segment of which the device fails reads. A write in place would have to read the bad
+//! sector, and the failure may pass, so the file stays as it is until a new one is whole.
+//!
+//! ```text
+//! NAME.log.new/NAME.log   the new file, beside the old one
+//! ```
+
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use forewarn_disk::FailedRead;
+use forewarn_types::Entry;
+
+use super::{Bounds, TRUNCATED};
+use crate::catalog::Shared;
+use crate::format::{self, Link, SEGMENT_MAGIC, Table};
+use crate::segment::{self, Segment};
+use crate::{Error, LogReader, Result};
+
+const READ_BYTES: usize = 1 << 20;
+const SEAL_PATIENCE: Duration = Duration::from_secs(2);
+
+impl Error {
+    /// Whether the device failed a read.
+    pub fn is_failed_read(&self) -> bool {
+        matches!(self, Self::Io(error) if FailedRead::of(error).is_some_and(|it| !it.is_past_the_end()))
+    }
+}
+
+impl LogReader {
+    /// Whether the device fails a read of the segment that holds `index`.
+    pub fn is_unreadable(&self, index: u64) -> bool {
+        let (disk, after) = (&self.shared.disk, self.bounds(index).after);
+        let read = || {
+            let file = segment::open_file(disk, &self.shared.dir, after)?;
+            let size = file.size()?;
+            for offset in (0..size).step_by(READ_BYTES) {
+                let length = READ_BYTES.min((size - offset) as usize);
+                disk.read_blocking(&file, offset, length, self.priority)?;
+            }
+            Ok(())
+        };
+        read().is_err_and(|error: Error| error.is_failed_read())
+    }
+
+    /// The segment to rebuild for the sake of the one that holds `index`. The writer keeps its file,
+    /// so it is asked to seal that: see [`crate::LogWriter::seal_if_asked`]. But the one before goes
+    /// first, or a device that fails every read would get a new segment for each entry.
+    pub fn next_to_rebuild(&self, index: u64) -> Result<u64> {
+        let Bounds { after, sealed, .. } = self.bounds(index);
+        let previous = self.bounds(after.index).after.index + 1;
+        if sealed {
+            return Ok(index);
+        } else if after.index > 0 && self.shared.damage.lock().contains(&previous) {
+            return Ok(previous);
+        }
+        self.shared.wants_seal.store(true, Relaxed);
+        let asked = Instant::now();
+        while !self.bounds(index).sealed {
+            if asked.elapsed() > SEAL_PATIENCE {
+                return Err(io::Error::other("the log's last file is not sealed yet").into());
+            }
+            thread::sleep(Duration::from_millis(10));
+        }
+        Ok(index)
+    }
+
+    /// Writes the sealed segment that holds `index` anew, renames that to `target`, and calls `link`
+    /// to make the segment's name lead there. `fetch` gives what is not readable here, as
+    /// [`Self::own_among`] returns it.
+    pub fn rebuild(
+        &self,
+        index: u64,
+        target: &Path,
+        fetch: impl FnMut(u64) -> io::Result<Vec<Entry>>,
+        link: impl FnOnce() -> io::Result<()>,
+    ) -> Result<()> {
+        let shared @ Shared { dir, disk, truncations, .. } = &*self.shared;
+        let truncations_before = *truncations.lock();
+        let bounds @ Bounds { after, sealed, .. } = self.bounds(index);
+        let drafts = target.with_added_extension("new");
+        let replace = || {
+            fs::create_dir_all(&drafts)?;
+            self.write_anew(&bounds, &drafts, fetch)?;
+            // What is archived is committed, and a rename that hangs there must not hold the writer's lock.
+            let now = (!shared.is_archived(after)).then(|| truncations.lock());
+            if !sealed || now.as_ref().is_some_and(|now| **now != truncations_before) {
+                return Err(io::Error::other(TRUNCATED).into());
+            }
+            fs::rename(segment::path(&drafts, after), target)?;
+            drop(now);
+            disk.sync_dir(drafts.join(".."))?;
+            link()?;
+            Result::Ok(disk.sync_dir(dir)?)
+        };
+        let replaced = replace();
+        let _ = fs::remove_dir_all(&drafts);
+        shared.forget(after);
+        replaced.map(|()| _ = shared.damage.lock().remove(&(after.index + 1)))
+    }
+
+    fn write_anew(
+        &self,
+        &Bounds { after, end, .. }: &Bounds,
+        dir: &Path,
+        mut fetch: impl FnMut(u64) -> io::Result<Vec<Entry>>,
+    ) -> Result<()> {
+        let (disk, mut table) = (&self.shared.disk, Table::default());
+        let mut shape = self.shape();
+        if shape.last_index < end.index {
+            return Err(io::Error::other(TRUNCATED).into());
+        }
+        shape.truncate_after(end.index);
+        let file = disk.create(segment::path(dir, after), self.priority)?;
+        file.write_all_at(SEGMENT_MAGIC, 0)?;
+        while let first = after.index + 1 + table.records() as u64
+            && first <= end.index
+        {
+            // Peers may have bad sectors nearby, so in the end this one's is approached record by record.
+            let entries = (self.entries(first, READ_BYTES))
+                .or_else(|_| fetch(first))
+                .or_else(|error| self.entries(first, 1).map_err(|_| error))?;
+            let (start, mut records) = (table.end(), Vec::new());
+            for entry in entries.iter().take_while(|entry| shape.contains(entry.id)) {
+                let link = Link::new(0, shape.id_at(entry.id.index - 1).term, entry.id);
+                let length = format::put_record(&mut records, entry, link, table.end());
+                table.push(entry, length);
+            }
+            if records.is_empty() {
+                return Err(io::Error::other(TRUNCATED).into());
+            }
+            file.write_all_at(&records, start)?;
+            file.sync()?;
+        }
+        file.write_all_at(&format::encode_footer(&table, &shape), table.end())?;
+        file.sync()?;
+        // On a device that fails every read, a new file would be no better.
+        Segment::open_sealed(disk, dir, (after, end), self.priority).map(drop)
+    }
+}
