@@ -17,6 +17,9 @@ A credit is still lost if a node or a link fails while it is held or on its way,
 **Cost.** `duplicate` comes two round trips later, and 0.5 s later if the credited node has just failed. Gateways' messages have one more list.
 
 **`undated` on a full connection.** Bytes that wait behind others are dated with those. Once a socket is full the rest wait at the client, and the node cannot tell a repeat written inside the 2 s from one written after.
-The original answer could then be a second success, so `undated` is the only safe one. Sampling the length of a socket that is not yet full would date more of its bytes; that was not built.
+The original answer could then be a second success, so `undated` is the only safe one, unless no call has succeeded. Such a repeat now asks for the credit too (`an_undated_repeat_succeeds_if_no_other_call_has`).
+
+Sampling the length of a socket that is not yet full would date more of its bytes. That was designed, and not built. The kernel closes a window by the memory that its packets take, not by their length, so "not yet full" is a guess
+at its rules, and a wrong guess gives a second success in place of a true answer. Payments never stop a connection from being read, so the doubt needs one that is full of reads.
 **Test**, expected to fail: `a_late_repeat_that_waits_behind_other_bytes_is_known_to_be_late` in `rpc/src/server/arrival.rs`. It checks the date that a real socket's bytes get, from which the answer follows.
 [The fix for a brief hold-up](W11-second-success-after-a-brief-hold-up.md) added about 10 ms of the same doubt to every call.

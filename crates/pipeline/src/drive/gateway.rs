@@ -138,15 +138,13 @@ impl Shared {
     /// Answers a call whose nonce was used. `None` if the search itself failed, which proves nothing.
     async fn search(&self, searches: &Semaphore, search: Search) -> Option<Answer> {
         let found = find(self.ledger.clone(), searches, &search).await?;
-        let found = match (search.answer(found.clone()), found) {
-            (Err(SubmitError::Duplicate), Some(found)) => found,
-            (answer, _) => return Some(answer),
-        };
         let (sender, verdict) = oneshot::channel();
-        self.with_gateway(|gateway, now, out| gateway.claim(Waiting(sender), found, now, out));
+        self.with_gateway(|gateway, now, out| {
+            gateway.searched(Waiting(sender), (search, found), now, out)
+        });
         match verdict.await.ok()?.0 {
             Verdict::Answer(answer) => Some(answer),
-            Verdict::Search(_) => unreachable!("a claim ends in an answer"),
+            Verdict::Search(_) => unreachable!("a search ends in an answer"),
         }
     }
 

@@ -57,7 +57,7 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn answer(self, found: Option<Committed>) -> Answer {
+    pub(super) fn answer(self, found: Option<Committed>) -> Answer {
         match found {
             None => Err(SubmitError::Refused(self.refusal)),
             Some(found) if found.0.number() <= self.settled => Ok(found),

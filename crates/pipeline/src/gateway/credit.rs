@@ -12,7 +12,7 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use forewarn_block::Block;
 
-use super::{Client, Committed, Effects, Gateway, SubmitError, Verdict};
+use super::{Client, Committed, Effects, Gateway, Search, SubmitError, Verdict};
 use crate::planted::{self, Bug};
 use crate::protocol::{Letter, Word};
 
@@ -30,7 +30,8 @@ type Name = (u64, B256);
 struct Claim<C> {
     committed: Committed,
     since: Duration,
-    clients: Vec<C>,
+    /// Each with what it is told if the claim fails.
+    calls: Vec<(C, SubmitError)>,
 }
 
 pub(super) struct Credits<C> {
@@ -61,34 +62,54 @@ impl<C> Credits<C> {
     }
 }
 
-/// Answers calls with equal bytes. Returns whether the credit is left.
+/// Answers calls with equal bytes, each with its error unless it gets the credit. Returns whether that is left.
 pub(super) fn answer<C: Client>(
-    clients: impl IntoIterator<Item = C>,
+    calls: impl IntoIterator<Item = (C, SubmitError)>,
     (block, index): (&Arc<Block>, usize),
     mut has_credit: bool,
     out: &mut Effects<C>,
 ) -> bool {
-    for client in clients {
+    for (client, error) in calls {
         let succeeds = has_credit && !client.has_gone();
         has_credit &= !succeeds;
-        let answer = succeeds.then(|| (block.clone(), index)).ok_or(SubmitError::Duplicate);
+        let answer = succeeds.then(|| (block.clone(), index)).ok_or(error);
         out.verdicts.push((client, Verdict::Answer(answer)));
     }
     has_credit
 }
 
 impl<C: Client> Gateway<C> {
-    /// Answers a call that is a duplicate, unless its transaction's credit is unspent.
-    pub fn claim(&mut self, client: C, committed: Committed, now: Duration, out: &mut Effects<C>) {
+    /// Takes what a [`Verdict::Search`] has found. The call's next verdict is an answer.
+    pub fn searched(
+        &mut self,
+        client: C,
+        (search, found): (Search, Option<Committed>),
+        now: Duration,
+        out: &mut Effects<C>,
+    ) {
+        self.answered = self.answered.max(found.as_ref().map_or(0, |it| it.0.number()));
+        match (search.answer(found.clone()), found) {
+            (Err(error), Some(found)) => self.claim((client, error), found, now, out),
+            (answer, _) => out.verdicts.push((client, Verdict::Answer(answer))),
+        }
+    }
+
+    /// Gives a repeat that may be inside the window its error, unless its transaction's credit is unspent.
+    pub(super) fn claim(
+        &mut self,
+        call: (C, SubmitError),
+        committed: Committed,
+        now: Duration,
+        out: &mut Effects<C>,
+    ) {
         let (block, index) = (&committed.0, committed.1);
         let (name, from) = ((block.number(), block.transactions[index].hash), self.round.boot);
-        let holder = block.gateways.get(index).copied().filter(|_| !client.has_gone());
+        let holder = block.gateways.get(index).copied().filter(|_| !call.0.has_gone());
         let (is_led, credits) = (self.is_led(now), &mut self.credits);
-        self.answered = self.answered.max(name.0);
         match holder {
             Some(holder) if holder == from => {
                 let has_credit = credits.unspent.remove(&name);
-                if answer([client], (block, index), has_credit, out) {
+                if answer([call], (block, index), has_credit, out) {
                     credits.keep(name);
                 }
             }
@@ -96,14 +117,14 @@ impl<C: Client> Gateway<C> {
                 let claim = credits.claims.entry(name).or_insert_with(|| {
                     let (block, hash) = name;
                     self.outbox.letters.push(Letter { from, to, block, hash, word: Word::Ask });
-                    Claim { committed, since: now, clients: Vec::new() }
+                    Claim { committed, since: now, calls: Vec::new() }
                 });
-                match claim.clients.len() < WAITING_MAX {
-                    true => claim.clients.push(client),
-                    false => out.fail(client, SubmitError::Duplicate),
+                match claim.calls.len() < WAITING_MAX {
+                    true => claim.calls.push(call),
+                    false => out.fail(call.0, call.1),
                 }
             }
-            _ => out.fail(client, SubmitError::Duplicate),
+            _ => out.fail(call.0, call.1),
         }
     }
 
@@ -145,6 +166,6 @@ impl<C: Client> Gateway<C> {
 
 impl<C: Client> Claim<C> {
     fn end(self, word: Word, out: &mut Effects<C>) {
-        answer(self.clients, (&self.committed.0, self.committed.1), word == Word::Give, out);
+        answer(self.calls, (&self.committed.0, self.committed.1), word == Word::Give, out);
     }
 }

@@ -223,7 +223,7 @@ impl<C: Client> Gateway<C> {
     }
 
     /// Sends the calls that have no copy to another node, once the first has waited for [`UNLED_MAX`].
-    /// Those that have asked for a credit for [`CLAIM_WAIT_MAX`] are duplicates.
+    /// Those that have asked for a credit for [`CLAIM_WAIT_MAX`] go without.
     pub fn end_waits(&mut self, now: Duration, out: &mut Effects<C>) {
         self.give_up_claims(now, out);
         if self.unled_since.is_some_and(|since| now > since + UNLED_MAX) {
@@ -331,12 +331,12 @@ impl<C: Client> Gateway<C> {
             if let Some(tickets) = self.tickets.get(&included.hash).cloned() {
                 self.answered = block.number();
                 if has_credit || planted::has(Bug::CreditAnyCopy) {
-                    let clients = tickets.into_iter().map(|it| self.forget(it).call.client);
-                    has_credit = credit::answer(clients, (block, index), true, out);
+                    let calls = tickets.into_iter().map(|it| self.forget_committed(it));
+                    has_credit = credit::answer(calls, (block, index), true, out);
                 } else {
                     for ticket in tickets {
-                        let client = self.forget(ticket).call.client;
-                        self.claim(client, (block.clone(), index), now, out);
+                        let call = self.forget_committed(ticket);
+                        self.claim(call, (block.clone(), index), now, out);
                     }
                 }
             }
@@ -444,6 +444,11 @@ impl<C: Client> Gateway<C> {
                 out.verdicts.push((call.client, Verdict::Search(search)));
             }
         }
+    }
+
+    /// Its client, and what that is told unless it gets the credit.
+    fn forget_committed(&mut self, ticket: u64) -> (C, SubmitError) {
+        (self.forget(ticket).call.client, SubmitError::Duplicate)
     }
 
     fn forget(&mut self, ticket: u64) -> Box<Kept<C>> {

@@ -195,3 +195,18 @@ fn a_gateway_that_lags_answers_for_a_credit_once_it_has_the_block() {
         assert_eq!(cluster.fates[1].receipt().is_some(), has_gone);
     }
 }
+
+#[test]
+fn an_undated_repeat_succeeds_if_no_other_call_has() {
+    let mut cluster = Cluster::new(&[0], 1);
+    let payment = abandon(&mut cluster, &[]);
+    cluster.settle();
+    cluster.gateways[1] = Gateway::new(1, 100, cluster.head(), cluster.now());
+    cluster.gateways[1].caught_up(0);
+    let errors = [(); 2].map(|()| {
+        let id = cluster.submit(1, payment.clone());
+        cluster.settle();
+        cluster.fates[id].error().cloned()
+    });
+    assert_eq!(errors, [None, Some(Undated)]);
+}

@@ -339,18 +339,12 @@ impl Cluster {
         for (gateway, out) in self.gateways.iter_mut().zip(&mut self.effects) {
             while !out.verdicts.is_empty() {
                 for (caller, verdict) in take(&mut out.verdicts) {
-                    let (answer, found) = match verdict {
-                        Verdict::Answer(answer) => (answer, None),
+                    match verdict {
+                        Verdict::Answer(answer) => answers.push((caller.0, answer)),
                         Verdict::Search(search) => {
                             let found = self.committed.get(&search.hash).cloned();
-                            (search.answer(found.clone()), found)
+                            gateway.searched(caller, (search, found), now, out);
                         }
-                    };
-                    match (answer, found) {
-                        (Err(SubmitError::Duplicate), Some(found)) => {
-                            gateway.claim(caller, found, now, out)
-                        }
-                        (answer, _) => answers.push((caller.0, answer)),
                     }
                 }
             }

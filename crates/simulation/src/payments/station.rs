@@ -254,24 +254,20 @@ impl Station {
                 && number.is_some_and(|number| {
                     (self.recalled + 1..=self.caught_up_at).contains(&number)
                 });
-            // The block that this node's next read waits for. A search waits for its own.
-            let (read_at, answer) = match verdict {
-                Verdict::Answer(answer) => (self.gateway.answered(), answer),
+            let answer = match verdict {
+                Verdict::Answer(answer) => answer,
                 Verdict::Search(search) => {
                     let found = known.map(|(found, _)| found.clone());
                     let found = found.filter(|(block, _)| block.number() <= search.through);
-                    match (search.through, search.answer(found.clone()), found) {
-                        (_, Err(SubmitError::Duplicate), Some(found)) => {
-                            let caller = Caller { submission, at, has_gone };
-                            let now = pipeline_time(now_ms);
-                            self.gateway.claim(caller, found, now, &mut self.effects);
-                            continue;
-                        }
-                        (through, answer, _) => (through, answer),
-                    }
+                    let (caller, now) =
+                        (Caller { submission, at, has_gone }, pipeline_time(now_ms));
+                    self.gateway.searched(caller, (search, found), now, &mut self.effects);
+                    continue;
                 }
             };
             self.waiting -= usize::from(!has_gone);
+            // The block that this node's next read waits for.
+            let read_at = self.gateway.answered();
             let is_unused = books.nonce(submission.sender) <= submission.transaction.nonce();
             let is_read = known.is_some_and(|((block, _), _)| block.number() <= read_at);
             let is_told =
