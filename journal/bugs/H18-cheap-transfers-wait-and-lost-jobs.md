@@ -1,13 +1,25 @@
 # H18: cheap transfers with much gas wait up to 1.2 s, and the 8 s sweep may hide a lost job
 
-Status: open
+Status: partly fixed
 
 **Found** in the project's own measurements: [the manual's](../../docs/performance.md#overload-and-hard-traffic), and [the run that led to the sweep](../windows.md#every-wait-ends).
 
-**The transfers.** The stress tester did not reproduce it in four runs, whose p99 was 20 ms. `a_generous_gas_limit_costs_a_cheap_payment_nothing` passes. It was not run again on real nodes, since no quiet machine was free.
-A guess, from reading: a transfer whose scout once takes 0.4 ms on a busy machine moves to the large tier, and there waits among the costly calls.
+**The transfers** have not been slow again on real nodes. The stress tester's four runs had p99 20 ms. In six more, on five nodes of a machine with several times too much work, with programs and without, the slowest of 64,000 took 241 ms.
+
+A made-up clock shows two ways in which they can be, and both are closed. Whether either was the cause of the figure is not known. Costly calls waited up to 8 s in those runs, and so would a transfer that is taken for one.
+
+| Cause | Fix |
+|---|---|
+| A thread's CPU time includes interrupts and page faults. One of 0.4 ms during a run under revm moved that payment to the large tier | An ordinary run that was over its time is made once more. If that is late too, the thread's next 16 runs get no second try |
+| One such measurement doubled the guess for a function of 0.2 ms or more, which moved all its calls there | A guess takes two measurements running to leave the first tier |
+
+**Test.** `a_jump_of_the_clock_does_not_put_a_cheap_call_behind_costly_ones` in `pipeline/tests/pipeline/costly.rs` fails with either fix left out: calls of 10 ms take 300.
+
+**Cost.** Calls of a new costly function take up to a seventeenth longer among payments, and one more of them is needed to learn its cost.
+
+**Not changed.** Cheap and costly calls of one function, with like sizes and gas limits, share one guess. So the cheap ones can wait among the costly.
 
 **The lost job.** With the sweep turned off, the pipeline's 103 tests were run with 1,000 cases for each property. Nearly all of them require every job to end, and all memory to come back.
 Only the three tests of the sweep itself failed. So no job is lost in what those tests do; a fault in the threads that drive a real leader would not show there.
 
-Neither has a test that fails, since neither was reproduced.
+It has no test that fails, since it was not reproduced.

@@ -143,14 +143,15 @@ impl Costs {
         u32::try_from(known).map_or(Cost::PAYMENT, |known| Cost(known).max(Cost::PAYMENT))
     }
 
-    /// A guess falls at once, and at most doubles. So neither a thread that lost its core nor a few
-    /// costly calls can make a function's cheap calls look costly.
+    /// A guess falls at once, at most doubles, and takes two measurements running to leave the first tier. So
+    /// neither a thread that lost its core nor a few costly calls can make a function's cheap calls look costly.
     pub fn learn(&self, function: Function, cost: Cost) {
-        let guess = self.guess(function).0;
+        let (guess, edge) = (self.guess(function).0, Tier::Large.cost_min().0 - 1);
         // Small changes are left out, or every thread would write a busy function's line of memory.
         // But a slow call that a warmer gives up shows no more than the least that its tier costs.
-        if cost.0.abs_diff(guess) > guess / 3 || cost.tier() == Tier::Slow {
-            let learnt = cost.0.min(guess.saturating_mul(2));
+        if cost.0.abs_diff(guess) > guess / 3 || cost.tier() == Tier::Slow || guess == edge {
+            let most = if guess < edge { edge.min(2 * guess) } else { guess.saturating_mul(2) };
+            let learnt = cost.0.min(most);
             self.place(function).store(function.tag() | u64::from(learnt), Relaxed);
         }
     }
@@ -165,6 +166,16 @@ fn a_guess_rises_by_doubling_and_falls_at_once() {
     });
     assert_eq!(guesses, [200, 400, 800, 800, 120]);
     assert_eq!(costs.guess(Function(8 << 32 | 5)), Cost::PAYMENT, "it only shares the place");
+}
+
+#[test]
+fn one_measurement_never_makes_a_function_large() {
+    let (costs, function) = (Costs::default(), Function(7 << 32 | 5));
+    let guesses = [900, 900, 900, 5000, 900, 5000, 5000].map(|cost| {
+        costs.learn(function, Cost(cost));
+        costs.guess(function).0
+    });
+    assert_eq!(guesses, [200, 400, 800, 1199, 900, 1199, 2398]);
 }
 
 #[test]

@@ -54,6 +54,9 @@ pub struct Desk<B: Backing> {
     pub lull_max: Option<Duration>,
     /// What each look at the CPU clock, and so each 25,000 gas, is taken to cost.
     pub cpu_tick: Duration,
+    /// If set, one look in so many finds that a millisecond more has gone, as to an interrupt.
+    pub cpu_jumps_one_in: Option<u64>,
+    looks: Cell<u64>,
     /// If set, work keeps its stage busy for its CPU time, and a rehearsal takes this long.
     pub rehearsal_time: Option<Duration>,
     /// What [`Host::load`] does.
@@ -131,6 +134,8 @@ impl<B: Backing> Rig<B> {
                 arrivals: VecDeque::new(),
                 lull_max: None,
                 cpu_tick: Duration::from_micros(20),
+                cpu_jumps_one_in: None,
+                looks: Cell::default(),
                 rehearsal_time: None,
                 load: Box::new(load),
                 next_block: env.number,
@@ -212,7 +217,10 @@ impl<B: Backing> Surroundings for Desk<B> {
     }
 
     fn cpu_time(&self) -> Duration {
-        self.cpu_time.replace(self.cpu_time.get() + self.cpu_tick)
+        let look = self.looks.replace(self.looks.get() + 1);
+        let jumps = self.cpu_jumps_one_in.is_some_and(|period| look.is_multiple_of(period));
+        let jump = Duration::from_millis(jumps.into());
+        self.cpu_time.replace(self.cpu_time.get() + self.cpu_tick + jump)
     }
 }
 

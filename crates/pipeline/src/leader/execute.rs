@@ -18,7 +18,7 @@ use super::{Host, Leader, Stage};
 use crate::cost::{Cost, Function, Tier};
 use crate::planted::{self, Bug};
 use crate::protocol::GAS_PER_KEY;
-use crate::warm::{Budget, Pack, Warmth, are_many_codes, is_code};
+use crate::warm::{Budget, Pack, SecondTries, Warmth, are_many_codes, is_code};
 
 /// Attempts between looks at the leader's inputs and its open block.
 const TURN_STEPS: usize = 64;
@@ -48,6 +48,7 @@ pub(super) struct Ready {
     costly_from: Duration,
     retrial: Option<Retrial>,
     trace: Trace,
+    second_tries: SecondTries,
 }
 
 #[derive(Default)]
@@ -177,6 +178,11 @@ impl Leader {
             return self.lanes.join(lane, job);
         }
         let mut attempt = self.attempt(&mut job, terms, heeds_plans, host);
+        while job.tier == Tier::Ordinary
+            && self.ready.second_tries.repeats(matches!(attempt, Attempt::OutOfTime))
+        {
+            attempt = self.attempt(&mut job, terms, heeds_plans, host);
+        }
         if matches!(attempt, Attempt::Stalled(..)) && self.ready.trace.may_pass_lane() {
             let on_plan = take(&mut self.ready.trace);
             match self.attempt(&mut job, terms, false, host) {

@@ -20,7 +20,7 @@ use forewarn_evm::{Digests, Machine, Programs, Run};
 use forewarn_state::Use;
 use forewarn_types::{BlockEnv, ChainSpec, Key, Transaction, Value, Witness};
 
-pub(crate) use self::budget::Budget;
+pub(crate) use self::budget::{Budget, SecondTries};
 pub(crate) use self::code::{are_many as are_many_codes, is_code};
 pub use self::warmer::Warmer;
 use crate::cost::{Cost, Costs};

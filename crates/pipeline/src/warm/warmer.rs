@@ -13,7 +13,7 @@ use slab::Slab;
 use super::code::{self, Gate, is_code, note};
 use super::draft::{Draft, Phase};
 use super::scout::Pass;
-use super::{Budget, Lessons, Order, Progress, Surroundings, Warmed, Warmth};
+use super::{Budget, Lessons, Order, Progress, SecondTries, Surroundings, Warmed, Warmth};
 use crate::cost::{Costs, Function, Tier};
 use crate::leader::Tries;
 use crate::protocol::{HINT_KEYS_MAX, Hint};
@@ -38,6 +38,7 @@ pub struct Warmer<T, B: Backing> {
     /// The drafts that wait for no read.
     due: Vec<usize>,
     pub(super) gate: Gate,
+    second_tries: SecondTries,
 }
 
 impl<T, B: Backing> Warmer<T, B> {
@@ -54,6 +55,7 @@ impl<T, B: Backing> Warmer<T, B> {
             drafts: Slab::new(),
             due: Vec::new(),
             gate: Gate::default(),
+            second_tries: SecondTries::default(),
         }
     }
 
@@ -220,6 +222,11 @@ impl<T, B: Backing> Warmer<T, B> {
         };
         let ran = self.machine.execute(&mut pass, env, transaction, *sender, Checks::Speculative);
         draft.took[0] = pass.budget.spent(around.cpu_time());
+        let is_late = draft.took[0] >= self.tier.time();
+        if self.tier == Tier::Ordinary && self.second_tries.repeats(is_late) {
+            draft.passes -= 1;
+            return self.step(slot, env, around);
+        }
         draft.keys = take(&mut pass.reads);
         draft.output_bytes = ran.as_ref().map_or(0, Executed::output_bytes);
         if pass.misses.is_empty() {
@@ -241,8 +248,7 @@ impl<T, B: Backing> Warmer<T, B> {
         }
         draft.level = draft.keys.iter().filter(|key| pass.misses.remove(*key)).copied().collect();
         let is_too_wide = draft.values.len() + draft.level.len() > 2 * HINT_KEYS_MAX;
-        let is_late =
-            self.tier == Tier::Ordinary && ran.is_err() && draft.took[0] >= self.tier.time();
+        let is_late = is_late && self.tier == Tier::Ordinary && ran.is_err();
         let may_go_on = !is_too_wide && !is_late && !draft.has_outgrown(self.tier);
         if may_go_on && draft.passes < self.tier.passes_max() {
             return None;

@@ -163,3 +163,26 @@ fn new_contracts_whose_code_holds_a_count_are_made_in_one_lane() {
     let codes = cluster.plain.0.keys().filter(|key| matches!(key, forewarn_types::Key::Code(_)));
     assert_eq!(codes.count(), 201);
 }
+
+#[test]
+fn a_jump_of_the_clock_does_not_put_a_cheap_call_behind_costly_ones() {
+    // It has no program. With data it takes 5 ms, and without, as much gas as a token's transfer.
+    let dispatch = hex!("5f40 50 36 600c 57 6012 6010 56 5b 6102d7 5b");
+    let powers = hex!("5f19 5f 0a 50 6001 90 03 80 6010 57");
+    let mut cluster = start(&[&dispatch[..], &powers].concat(), 1200);
+    let desk = &mut cluster.rig.desk;
+    (desk.cpu_tick, desk.rehearsal_time) = (ms(1) / 10, Some(ms(5)));
+    assert_eq!(teach(&mut cluster, call_with(&[1; 4])).tier(), Tier::Large);
+    assert_eq!(teach(&mut cluster, call).tier(), Tier::Ordinary);
+    cluster.rig.desk.cpu_jumps_one_in = Some(101);
+    let mut cheap = Vec::new();
+    for wallet in (0..1200).step_by(2) {
+        cluster.send(wallet, call_with(&[1; 4]));
+        cheap.push(cluster.send(wallet + 1, call));
+        cluster.run_for(ms(4));
+    }
+    cluster.settle();
+    let slowest =
+        cheap.iter().map(|id| cluster.fates[*id].receipt().unwrap_or(Duration::MAX)).max();
+    assert!(slowest <= Some(ms(100)), "{slowest:?}");
+}
