@@ -12,4 +12,4 @@ a node that fails `/health` and has had no block for 10 s closes every WebSocket
 
 **Tests**, seen to fail first: the three HAProxy tests of `tests/clients/faults.test.mjs`, and `stale::a_node_that_stops_applying_…`. The three scripts exit 0.
 
-**Cost.** When no node passes its checks for 1.5 s, as in a long election, waiting calls now end with 502 where they used to wait. A request of over 60 KB is still not retried.
+**Cost.** It also [cut off the clients of live nodes](H-balancer-cuts-sockets-of-live-nodes.md). A request of over 60 KB is still not retried.

@@ -10,6 +10,6 @@ Nothing was changed for it. A second model, which wrote none of the API, ran the
 - A starved follower is capped because it still serves, only late. One that applies nothing does not.
 - Followers that are merely slow did not show it: with `gp3` disks and a 256 KiB cache, the best follower was at most 7 entries behind, in 234 rounds of checks.
 
-Not tried: real overload, in which every follower might fall over 250 entries behind and still serve.
+Under real overload [two followers at a time fell that far behind](H-balancer-cuts-sockets-of-live-nodes.md), for up to 3 s.
 
 **Tests.** `server::health_names_what_is_wrong` and `stale::a_node_that_stops_applying_blocks_…` in `crates/rpc/tests/api` hold a node to this answer.

@@ -11,7 +11,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
-import { Contract, JsonRpcProvider, Wallet } from "ethers";
+import { Contract, JsonRpcProvider, Wallet, WebSocketProvider } from "ethers";
 import { keccak256, parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { Web3 } from "web3";
@@ -232,6 +232,23 @@ test("HAProxy does not leave a WebSocket on a node that is stuck", async (contex
   await until("its closing", () => socket.readyState === WebSocket.CLOSED);
 });
 
+test("HAProxy spares the WebSockets of a node that is without a leader for a while", async (context) => {
+  const { leader, followers } = await cluster.whole();
+  const [url, [own, ...others]] = [await cluster.balance([followers[0]]), followers];
+  const socket = new WebSocket(url.replace("http", "ws"));
+  context.after(() => socket.terminate());
+  await once(socket, "open");
+  const signal = (name) => [leader, ...others].map(({ pid }) => process.kill(pid, name));
+  context.after(() => signal("SIGCONT"));
+  signal("SIGSTOP");
+  await until("its taking out", async () => (await fetch(`${url}/metrics`)).status === 503);
+  signal("SIGCONT");
+  await until("its return", async () => (await fetch(`${url}/health`)).ok);
+  socket.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method: "forewarn_status" }));
+  assert.equal(socket.readyState, WebSocket.OPEN);
+  assert.equal(JSON.parse((await once(socket, "message"))[0]).result.id, own.id);
+});
+
 test("a poll whose node dies is sent again by HAProxy, and loses no changes", async () => {
   const [{ sign }, { leader, followers }] = [await newPayer(), await balanced()];
   const signed = [await sign(0), await sign(1), await sign(2)];
@@ -319,6 +336,24 @@ test("known bug: web3.js gives up on a payment that takes over 50 blocks", async
   // Expected to fail, and so itself fails once the bug is gone.
   assert.throws(() => assert.equal(told, "a receipt", "known bug P12"), /known bug P12/);
   assert.equal(told, "TransactionBlockTimeoutError");
+});
+
+test("known bug: the WebSocket listeners of ethers and web3.js hear nothing after a restart", async (context) => {
+  const [{ leader }, heard] = [await balanced(), { ethers: 0, web3: 0 }];
+  const url = leader.rpc.replace("http", "ws");
+  const [provider, web3] = [new WebSocketProvider(url), new Web3(url)];
+  context.after(() => [provider.websocket.terminate(), web3.provider.disconnect()]);
+  await provider.on("block", (number) => (heard.ethers = number));
+  (await web3.eth.subscribe("newHeads")).on("data", ({ number }) => (heard.web3 = Number(number)));
+  await until("a block", () => heard.ethers && heard.web3);
+  await cluster.restart();
+  const head = async () => Number(await rpc(leader.rpc, "eth_blockNumber"));
+  const restarted = await head();
+  await until("more blocks", async () => (await head()) > restarted + 3);
+  // Expected to fail, and so itself fails once the bug is gone.
+  for (const last of Object.values(heard)) {
+    assert.throws(() => assert.ok(last > restarted, "known bug H-listeners"), /known bug H-listeners/);
+  }
 });
 
 test("through HAProxy, a poll whose client has gone takes nothing", async (context) => {

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use http::StatusCode;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -16,10 +17,14 @@ use crate::limits::{APPLY_DELAY_MAX, FEED_SILENCE_MAX, HEALTHY_LAG_MAX};
 use crate::{Role, Status};
 
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
+/// Outlasts an election, in which no node is healthy. A balancer drains a node at the first word.
+const DRAIN_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Progress {
     is_late: AtomicBool,
+    /// Since when every look has found a problem.
+    unwell: Mutex<Option<Instant>>,
     /// Cancelled, and replaced, to send the open WebSockets elsewhere.
     eviction: Mutex<CancellationToken>,
 }
@@ -47,6 +52,17 @@ impl Server {
         })
     }
 
+    /// For a balancer that closes the connections of a node which fails its check, and only drains one
+    /// that answers 404. Most problems pass, and few libraries outlive their WebSocket.
+    pub(super) fn status_to_drain(&self, status: &Status) -> StatusCode {
+        let is_out = status.is_halted || status.role == Role::Recovering;
+        match self.progress.unwell.lock().map_or(Duration::ZERO, |since| since.elapsed()) {
+            age if is_out || age > FEED_SILENCE_MAX => StatusCode::SERVICE_UNAVAILABLE,
+            age if age > DRAIN_DELAY || self.stopping.load(Relaxed) => StatusCode::NOT_FOUND,
+            _ => StatusCode::OK,
+        }
+    }
+
     /// Never returns. On a quiet chain a node can be minutes behind and lack few blocks. And a
     /// balancer may leave a WebSocket on a node that it has taken out.
     pub(super) async fn watch_progress(&self) {
@@ -66,7 +82,10 @@ impl Server {
             if due.is_some() || known.is_empty() {
                 self.progress.is_late.store(due.is_some_and(|(_, block)| head < block), Relaxed);
             }
-            if has_moved || self.problem(&status).is_none() {
+            let (is_well, mut unwell) =
+                (self.problem(&status).is_none(), self.progress.unwell.lock());
+            *unwell = (!is_well).then(|| unwell.unwrap_or(now));
+            if has_moved || is_well {
                 served = now;
             } else if now - served > FEED_SILENCE_MAX {
                 take(&mut *self.progress.eviction.lock()).cancel();

@@ -18,6 +18,8 @@ use crate::attempt::Attempt;
 use crate::error::Error;
 use crate::limits::STALL_TIMEOUT;
 
+/// A query, since an older node ignores that, and would answer another path with 404.
+pub(super) const DRAIN: &str = "/health?drain";
 const HEADERS_MAX: usize = 100;
 /// A body is read to its end if it has no more than this many times the limit.
 pub(super) const OVERRUN_MAX: usize = 4;
@@ -207,6 +209,9 @@ impl Head {
                 _ if !is_websocket_key(&key) => Err("a WebSocket's key is 16 bytes in base64"),
                 _ => Ok(key),
             }),
+            "GET" if uri.path_and_query().is_some_and(|it| it == DRAIN) => {
+                Target::Get(DRAIN.into())
+            }
             "GET" | "HEAD" => Target::Get(uri.path().into()),
             "OPTIONS" => match text("access-control-request-headers") {
                 // No browser asks so. It is how HAProxy checks a server, on `/` unless told otherwise.

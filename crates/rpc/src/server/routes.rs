@@ -8,7 +8,7 @@ use metrics::gauge;
 use serde_json::json;
 
 use super::Server;
-use super::http::Target;
+use super::http::{DRAIN, Target};
 use super::response::{JSON, Response};
 use crate::budget::{Claim, Hold};
 use crate::error::Error;
@@ -77,11 +77,14 @@ impl Server {
                 let text = counted(prometheus::render(), hold, Claim::Request);
                 text.map_or_else(busy, |text| ok("text/plain; version=0.0.4", text))
             }
-            "/health" => {
+            "/health" | DRAIN => {
                 let status = self.api.status();
                 let problem = self.problem(&status);
-                let code =
-                    problem.as_ref().map_or(StatusCode::OK, |_| StatusCode::SERVICE_UNAVAILABLE);
+                let code = match problem {
+                    None => StatusCode::OK,
+                    Some(_) if path == DRAIN => self.status_to_drain(&status),
+                    Some(_) => StatusCode::SERVICE_UNAVAILABLE,
+                };
                 let Status { role, head, lag, .. } = status;
                 let body = json!({
                     "healthy": problem.is_none(), "problem": problem,

@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Barrier;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Cluster, Script, assert_error, call, hex};
+use crate::cluster::{Cluster, Script, assert_error, call, eventually, hex};
 
 #[tokio::test]
 async fn a_malformed_call_is_told_what_is_wrong() {
@@ -138,6 +138,23 @@ async fn health_names_what_is_wrong() {
         assert_eq!(response.status(), 503);
         assert_eq!(response.json::<Value>().await.unwrap()["problem"], problem);
     }
+}
+
+#[tokio::test]
+async fn a_balancer_is_told_to_wait_out_a_problem_then_to_drain_the_node_and_then_to_leave_it() {
+    let cluster = Cluster::start(1).await;
+    let status = async || cluster.nodes[0].get("/health?drain").await.status();
+    let began = std::time::Instant::now();
+    cluster.script().lag = 5_000;
+    for (before, after, seconds) in [(200, 404, 1), (404, 503, 10)] {
+        eventually(async || status().await != before).await;
+        assert!(began.elapsed() >= Duration::from_secs(seconds));
+        assert_eq!(status().await, after);
+    }
+    cluster.script().lag = 0;
+    eventually(async || status().await == 200).await;
+    cluster.script().recovering = true;
+    assert_eq!(status().await, 503);
 }
 
 #[tokio::test]
