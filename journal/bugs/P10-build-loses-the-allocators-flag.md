@@ -7,6 +7,6 @@ Known from the changelog. `cargo build --manifest-path ...` succeeded, and gave 
 
 **Fix.** The program's build script refuses to go on without the flag, and says where to run cargo.
 
-**Test.** `scripts/test-packaging` runs that script without the flag. A real `cargo check` from another folder was seen to fail with its message. It cost nothing.
+**Test.** `scripts/test-packaging` runs that script without the flag, and that check fails if the script is emptied. A real `cargo check` from another folder was seen to fail with its message. It cost nothing.
 
 The same row says that `forewarn.service` has never run under systemd. That is still so: only `systemd-analyze verify` reads it, and [promises.md](../../docs/promises.md) says that nothing checks it.

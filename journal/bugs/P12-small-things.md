@@ -12,7 +12,7 @@ Status: partly fixed
 | `export` could not use `https://` | It still cannot, and says what to do. TLS in the command is a feature | `an_address_that_needs_tls_…` |
 | web3.js gives up after 50 blocks, on payments that are made | Not fixed: the limit is the library's, and the block number is true. The manual gives the setting | Expected to fail: "known bug: web3.js gives up…" |
 
-The tests were seen to fail first, but for `sendAll`'s, whose old form never ends.
+The tests were seen to fail without their fixes, `sendAll`'s by its time limit.
 
 **Why no node can fix web3.js's.** Each second while a send waits, it subtracts one `eth_blockNumber` from another, and throws at 50. Those calls name no payment and may reach any node. So only a false number, or at most
 a few blocks a second, would stop it. Its error has the hash, and says that the payment might still be mined, which is true.
