@@ -35,6 +35,7 @@ pub use forewarn_store::{Error, Result};
 use forewarn_store::{Options, Posting, Store};
 use forewarn_types::{Key, Position, Value, Write};
 use metrics::{Gauge, gauge};
+use parking_lot::RwLock;
 
 pub use crate::backing::Backing;
 use crate::cache::{Cache, GROUP, Lease};
@@ -76,7 +77,8 @@ struct Inner<B> {
     store: B,
     cache: Cache,
     shelf: Shelf,
-    sums: Option<Arc<Sums>>,
+    /// Larger ones take their place when the state outgrows them. Held while a block is added.
+    sums: Option<RwLock<Arc<Sums>>>,
     totals: Totals,
     bytes_gauge: Gauge,
 }
@@ -113,11 +115,14 @@ impl State {
         cache_bytes: usize,
         witnessing: Option<Witnessing>,
     ) -> Result<Self> {
-        let sums = witnessing.map_or(Ok(None), |it| sums::upkeep::start(&store, disk, it))?;
+        let prepared = witnessing.map_or(Ok(None), |it| sums::upkeep::prepare(&store, disk, it))?;
+        let sums = prepared.as_ref().map(|it| it.sums.clone());
         let taken_bytes = cache_bytes / STORE_SHARE + sums.as_ref().map_or(0, |sums| sums.bytes());
         let cache = Cache::new(cache_bytes.saturating_sub(taken_bytes), rand::random());
         gauge!("forewarn_cache_capacity_bytes").set(cache_bytes as f64);
-        Ok(Self::assemble(store, cache, sums))
+        let state = Self::assemble(store, cache, sums);
+        prepared.map_or(Ok(()), |it| it.start(Arc::downgrade(&state.0)))?;
+        Ok(state)
     }
 }
 
@@ -129,7 +134,7 @@ impl<B: Backing> State<B> {
 
     fn assemble(store: B, cache: Cache, sums: Option<Arc<Sums>>) -> Self {
         let (totals, bytes_gauge) = (Totals::new(), gauge!("forewarn_cache_bytes"));
-        let shelf = Shelf::default();
+        let (shelf, sums) = (Shelf::default(), sums.map(RwLock::new));
         let state = Self(Arc::new(Inner { store, cache, shelf, sums, totals, bytes_gauge }));
         state.report_bytes();
         state
@@ -203,7 +208,7 @@ impl<B: Backing> State<B> {
         // Entries come last. Otherwise a lease, taken just after its set was visited, could get
         // the old value from the store or from a witness, and keep it.
         store.apply(position, writes, postings)?;
-        sums.iter().for_each(|sums| sums.apply(position.block, writes));
+        sums.iter().for_each(|sums| sums.read().apply(position.block, writes));
         let mut names = Vec::new();
         cache.namer.names(writes.iter().map(|write| &write.key), &mut names);
         for (writes, names) in writes.chunks(GROUP).zip(names.chunks(GROUP)) {
@@ -216,7 +221,7 @@ impl<B: Backing> State<B> {
     }
 
     fn report_bytes(&self) {
-        let sums_bytes = self.0.sums.as_ref().map_or(0, |sums| sums.bytes());
+        let sums_bytes = self.0.sums.as_ref().map_or(0, |sums| sums.read().bytes());
         self.0
             .bytes_gauge
             .set((self.entry_bytes() + sums_bytes + self.0.store.memory_bytes()) as f64);
@@ -233,22 +238,24 @@ impl<B: Backing> State<B> {
 
     /// How fast to build the sums that check witnesses, if they are not built yet.
     pub fn hurry_sums(&self, urgency: Urgency) {
-        self.0.sums.iter().for_each(|sums| sums.hurry(urgency));
+        self.0.sums.iter().for_each(|sums| sums.read().hurry(urgency));
     }
 
     /// Checks no more witnesses until a restart, and then builds the sums afresh. For when a block
     /// turns out to have had a wrong old value, which is in a sum for good.
     pub fn condemn_sums(&self) {
-        self.0.sums.iter().for_each(|sums| sums.condemn());
+        self.0.sums.iter().for_each(|sums| sums.read().condemn());
     }
 
-    /// The buckets that this node can check witnesses of, by their bits. `None` until it can.
+    /// The buckets that this node can check witnesses of, by their bits. `None` until it can. Asking
+    /// is also how a state that has outgrown them comes to get more.
     pub fn bucket_bits(&self) -> Option<u8> {
-        let bits = self.complete_sums()?.bits();
-        sums::upkeep::are_small_enough(self.0.store.entry_bytes(), bits).then_some(bits)
+        let sums = self.0.sums.as_ref()?.read();
+        (sums.is_complete() && sums.fit(self.0.store.entry_bytes())).then(|| sums.bits())
     }
 
-    fn complete_sums(&self) -> Option<&Sums> {
-        self.0.sums.as_deref().filter(|sums| sums.is_complete())
+    /// Sums that have been replaced stand still. So they serve only leases taken before this call.
+    fn complete_sums(&self) -> Option<Arc<Sums>> {
+        Some(self.0.sums.as_ref()?.read().clone()).filter(|sums| sums.is_complete())
     }
 }

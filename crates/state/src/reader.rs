@@ -235,7 +235,7 @@ impl<B: Backing> Reader<B> {
                 self.names.push(miss.lease.name);
             }
             state.0.cache.prefetch(&self.names, true);
-            let mut hearing = Hearing::new(sums, &mut self.tokens);
+            let mut hearing = Hearing::new(&sums, &mut self.tokens);
             for (number, (miss, &place)) in misses.iter_mut().zip(places).enumerate() {
                 let hear = |body| hearing.hear(number, &wants[miss.at].key, place, body);
                 if let Some(verdict) = bodies[number].and_then(hear) {

@@ -33,3 +33,15 @@ pub fn zeroed_words(count: usize) -> Box<[AtomicU64]> {
     // SAFETY: an atomic word has a word's size and values, and its alignment was just checked.
     unsafe { Box::from_raw(words as *mut [AtomicU64]) }
 }
+
+/// Gives back the memory of `words`, which nobody needs any more. Each stays as it is, or becomes zero.
+pub fn release_words(words: &[AtomicU64]) {
+    let start = words.as_ptr().cast::<u8>().cast_mut();
+    let lead = start.align_offset(HUGE_PAGE_BYTES);
+    let bytes = size_of_val(words).saturating_sub(lead) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    if bytes > 0 {
+        // SAFETY: the range lies within `words`, which may change under a shared reference, and
+        // zero is a value of theirs.
+        unsafe { libc::madvise(start.add(lead).cast(), bytes, libc::MADV_DONTNEED) };
+    }
+}

@@ -22,7 +22,7 @@ pub use cpu_time::{process_cpu_time, rough_thread_cpu_time, thread_cpu_time};
 pub use entry::{Entry, LogId, Member, Members, NodeId, Payload, Position, Register};
 pub use forewarn_signatures::Proof;
 pub use hint::{HintFault, Warming};
-pub use huge_pages::{on_huge_pages, zeroed_words};
+pub use huge_pages::{on_huge_pages, release_words, zeroed_words};
 pub use niceness::Niceness;
 pub use prefetch::prefetch;
 pub use refusal::Refusal;

@@ -10,7 +10,7 @@ mod set;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use forewarn_types::{Value, on_huge_pages, prefetch, zeroed_words};
+use forewarn_types::{Value, on_huge_pages, prefetch, release_words, zeroed_words};
 use parking_lot::RwLock;
 
 use self::entry::Entry;
@@ -45,6 +45,8 @@ pub(crate) struct Cache {
     words: Box<[AtomicU64]>,
     /// The first word that starts a line.
     first_word: usize,
+    /// Those in use. It only falls.
+    ways: AtomicUsize,
     entries: AtomicUsize,
     large: RwLock<Large>,
     #[cfg(any(test, feature = "planted-bugs"))]
@@ -62,6 +64,7 @@ impl Cache {
             sets: on_huge_pages(sets, Set::default),
             first_word: words.as_ptr().align_offset(size_of::<Entry>()),
             words,
+            ways: WAYS.into(),
             entries: 0.into(),
             large: Large::new(large_bytes).into(),
             #[cfg(feature = "planted-bugs")]
@@ -73,6 +76,26 @@ impl Cache {
 
     pub fn bytes(&self) -> usize {
         self.entries.load(Relaxed) * ENTRY_BYTES + self.large.read().bytes()
+    }
+
+    /// Gives up whole ways until it takes `bytes` less than when it was made, or has only two left.
+    pub fn shrink_by(&self, bytes: usize) {
+        let way_words = self.sets.len() * Entry::WORDS;
+        let ways = WAYS.saturating_sub(bytes.div_ceil(way_words * size_of::<u64>())).max(2);
+        if self.ways.fetch_min(ways, Relaxed) <= ways {
+            return;
+        }
+        for set in &self.sets {
+            let locked = loop {
+                match set.lock_unwritten(set.version()) {
+                    Some(locked) => break locked,
+                    None => std::thread::yield_now(),
+                }
+            };
+            self.entries.fetch_sub(locked.keep_only(ways), Relaxed);
+            self.unlock(locked);
+        }
+        release_words(&self.words[self.first_word + ways * way_words..]);
     }
 
     /// Starts loading the names' sets and then their entries. If one has none and is `filling`,
@@ -152,8 +175,10 @@ impl Cache {
             _ = usage.is_real().then(|| set.warm(way));
             way
         } else {
+            // Read under the lock, so that a set that has been shrunk is not widened again.
+            let ways = self.ways.load(Relaxed);
             let (way, was_empty) =
-                locked.admit(name, usage.is_real(), |way| self.load(name, way).name());
+                locked.admit(name, usage.is_real(), ways, |way| self.load(name, way).name());
             if was_empty {
                 self.entries.fetch_add(1, Relaxed);
             }

@@ -164,14 +164,16 @@ fn with_heat(heats: u32, way: usize, heat: u32) -> u32 {
 
 impl Locked<'_> {
     /// Gives `name` the staging way, and says whether that was empty. `staged` names its last holder.
+    /// The ring has only the first `ways`.
     #[inline]
     pub fn admit(
         &self,
         name: Name,
         used: bool,
+        ways: usize,
         staged: impl FnOnce(usize) -> Name,
     ) -> (usize, bool) {
-        let (set, next) = (self.set, |way| (way + 1) % WAYS);
+        let (set, next) = (self.set, |way| if way + 1 < ways { way + 1 } else { 0 });
         let (mut way, mut heats) = (set.staging(), set.heats.load(Relaxed));
         let stays = match heat(heats, way) {
             UNUSED => false,
@@ -191,6 +193,19 @@ impl Locked<'_> {
         let (was_empty, tags, shift) = (set.is_empty(way), &set.tags[way / 8], 8 * (way % 8));
         tags.store(tags.load(Relaxed) & !(0xff << shift) | u64::from(name.tag()) << shift, Relaxed);
         (way, was_empty)
+    }
+
+    /// Empties all but the first `ways`, and returns how many entries that dropped.
+    pub fn keep_only(&self, ways: usize) -> usize {
+        let set = self.set;
+        let dropped = (ways..WAYS).filter(|way| !set.is_empty(*way)).count();
+        let tags = set.tags() & u128::MAX >> (8 * (WAYS - ways));
+        set.tags[0].store(tags as u64, Relaxed);
+        set.tags[1].store((tags >> 64) as u64, Relaxed);
+        if set.staging() >= ways {
+            set.staging.store(0, Relaxed);
+        }
+        dropped
     }
 
     /// Whether the key was a ghost. If not, it becomes one.

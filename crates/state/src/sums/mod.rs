@@ -4,6 +4,7 @@
 //!
 //! The sums start at zero when the store opens. From then on `apply` adds every change, while
 //! [`upkeep`] adds the state at the opening. Until it has, they prove nothing.
+//! A state that outgrows its buckets gets new sums in the same way, as of the block that it is at.
 //!
 //! Neither the secret nor a sum may ever leave the node.
 
@@ -36,6 +37,8 @@ pub(crate) struct Sums {
     /// They were given a wrong old value, and prove nothing any more.
     condemned: AtomicBool,
     urgency: AtomicU8,
+    /// The state's size, once it is too large for these buckets.
+    outgrown_at: std::sync::atomic::AtomicU64,
     /// Locked while a block is added, so that whoever holds it sees sums between two blocks.
     applied: Mutex<Applied>,
 }
@@ -59,6 +62,7 @@ impl Sums {
             complete: AtomicBool::new(false),
             condemned: AtomicBool::new(false),
             urgency: AtomicU8::new(Urgency::Someday as u8),
+            outgrown_at: 0.into(),
             applied: Mutex::new(Applied { block, ..Applied::default() }),
         }
     }
@@ -69,6 +73,15 @@ impl Sums {
 
     pub fn bytes(&self) -> usize {
         self.sums.len() * size_of::<u64>()
+    }
+
+    /// Whether witnesses of a state of this size are worth making. If not, [`upkeep`] hears of it.
+    pub fn fit(&self, state_bytes: u64) -> bool {
+        let fits = upkeep::are_small_enough(state_bytes, self.bits);
+        if !fits {
+            self.outgrown_at.store(state_bytes, Ordering::Relaxed);
+        }
+        fits
     }
 
     pub fn is_complete(&self) -> bool {

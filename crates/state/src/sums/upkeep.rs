@@ -1,4 +1,5 @@
-//! Sizes the sums, completes them in the background, and saves them now and then.
+//! Sizes the sums, completes them in the background, saves them now and then, and replaces those that
+//! the state has outgrown.
 
 use std::io;
 use std::path::PathBuf;
@@ -19,7 +20,7 @@ use super::Sums;
 use super::changes::{self, Changes};
 use super::saved::{self, Saved};
 use super::scan::scan;
-use crate::Result;
+use crate::{Inner, Result};
 
 /// Four to eight entries. Smaller buckets would cost memory, and save little of a witness.
 const BUCKET_BYTES_WANTED: u64 = 256;
@@ -64,26 +65,49 @@ pub(super) fn bits(bits_min: u8, bytes_max: usize, state_bytes: u64) -> Option<u
 }
 
 /// Whether a witness of one of these buckets is worth making.
-pub(crate) fn are_small_enough(state_bytes: u64, bits: u8) -> bool {
+pub(super) fn are_small_enough(state_bytes: u64, bits: u8) -> bool {
     state_bytes >> bits <= BUCKET_BYTES_MAX
 }
 
 /// Where the state at the opening comes from.
 enum Opening {
+    /// It may be of a later block.
     Scan(Snapshot),
     Saved(Saved),
 }
 
+/// Sums whose upkeep has not started.
+pub(crate) struct Prepared {
+    pub sums: Arc<Sums>,
+    upkeep: Upkeep,
+    opening: Opening,
+}
+
+impl Prepared {
+    pub fn start(self, state: Weak<Inner<Store>>) -> io::Result<()> {
+        let (mut upkeep, first_bytes) = (self.upkeep, self.sums.bytes());
+        let mut next = Some((Arc::downgrade(&self.sums), self.opening));
+        let run = move || {
+            while let Some((sums, opening)) = next {
+                let bits = upkeep.run(&sums, opening);
+                next = bits.and_then(|bits| upkeep.enlarge(&state, bits, first_bytes));
+            }
+        };
+        thread::Builder::new().name("sums".into()).spawn(run).map(drop)
+    }
+}
+
 /// Call it before anything is applied. `None` if the sums would be of no use in that memory.
-pub(crate) fn start(store: &Store, disk: Disk, options: Witnessing) -> Result<Option<Arc<Sums>>> {
+pub(crate) fn prepare(store: &Store, disk: Disk, options: Witnessing) -> Result<Option<Prepared>> {
     let Some(bits) = bits(options.bits_min, options.bytes_max, store.entry_bytes()) else {
         tracing::warn!("witnessed hints are off: the state is too large for their share of cache");
         return Ok(None);
     };
     let bits_max = bits_max(options.bytes_max);
-    let Witnessing { file, history, .. } = options;
+    let Witnessing { file, history, bytes_max, .. } = options;
     let changes = Changes::beside(&file, disk.clone());
-    let upkeep = Upkeep { disk, changes, file, history, opened_at: store.position().block };
+    let upkeep =
+        Upkeep { disk, changes, file, history, bytes_max, opened_at: store.position().block };
     let (sums, opening) = match upkeep.load(store, bits, bits_max) {
         Ok((sums, saved)) => (sums, Opening::Saved(saved)),
         Err(error) => {
@@ -95,10 +119,7 @@ pub(crate) fn start(store: &Store, disk: Disk, options: Witnessing) -> Result<Op
             (sums, Opening::Scan(store.snapshot()?))
         }
     };
-    let sums = Arc::new(sums);
-    let weak = Arc::downgrade(&sums);
-    thread::Builder::new().name("sums".into()).spawn(move || upkeep.run(&weak, opening))?;
-    Ok(Some(sums))
+    Ok(Some(Prepared { sums: sums.into(), upkeep, opening }))
 }
 
 /// One write a bucket. Saves and changes then add about a tenth to what the log writes.
@@ -118,6 +139,8 @@ struct Upkeep {
     file: PathBuf,
     changes: Changes,
     history: History,
+    bytes_max: usize,
+    /// The block from which the present sums have been given every change.
     opened_at: u64,
 }
 
@@ -145,16 +168,18 @@ impl Upkeep {
         Ok((sums, saved))
     }
 
-    fn run(self, weak: &Weak<Sums>, opening: Opening) {
+    /// Returns the bits of the sums that should replace these, if it comes to that.
+    fn run(&self, weak: &Weak<Sums>, opening: Opening) -> Option<u8> {
         let (ready, started) = (gauge!("forewarn_witness_sums_ready"), Instant::now());
         ready.set(0);
-        let Some(sums) = weak.upgrade() else { return };
+        let sums = weak.upgrade()?;
         let scanned = matches!(opening, Opening::Scan(_));
         let completed = match opening {
             // A node may start to lead in the middle of a burst, and then has no core to spare.
             // The scan has a thread of its own, because niceness cannot be taken back.
             Opening::Scan(snapshot) => thread::scope(|scope| {
                 let scanner = scope.spawn(|| {
+                    let snapshot = snapshot;
                     Niceness::Spare.set();
                     let scanned = scan(&[&sums], &snapshot, THREADS, |pace| {
                         // A state that was closed should not be kept waiting for its memory.
@@ -162,10 +187,11 @@ impl Upkeep {
                             pace.rest(sums.urgency());
                         }
                     });
-                    scanned.map(|()| 0)
+                    scanned.map(|()| snapshot.position().block)
                 });
                 scanner.join().expect("a scan does not panic")
-            }),
+            })
+            .and_then(|block| self.take_back(&sums, block)),
             Opening::Saved(saved) => {
                 self.await_commit(&sums, &saved).and_then(|()| self.close_gap(&sums, &saved))
             }
@@ -173,7 +199,7 @@ impl Upkeep {
         let unsaved = match completed {
             Ok(weight) => weight,
             // The state was closed, and the file is as good as it was.
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => return,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return None,
             Err(error) => return self.give_up(&error),
         };
         sums.declare_complete();
@@ -187,6 +213,12 @@ impl Upkeep {
             if let Err(error) = sound(&sums) {
                 ready.set(0);
                 return self.give_up(&error);
+            }
+            let outgrown_at = sums.outgrown_at.load(Relaxed);
+            if let larger @ Some(_) =
+                bits(0, self.bytes_max, outgrown_at).filter(|it| *it > sums.bits)
+            {
+                return larger;
             }
             self.write_changes(&sums);
             let applied = sums.applied.lock();
@@ -205,6 +237,49 @@ impl Upkeep {
             drop(sums);
             thread::sleep(LOOK_EVERY);
         }
+        None
+    }
+
+    /// Puts new sums in place, in memory that the cache gives up. It began beside `first_bytes` of them.
+    fn enlarge(
+        &mut self,
+        state: &Weak<Inner<Store>>,
+        bits: u8,
+        first_bytes: usize,
+    ) -> Option<(Weak<Sums>, Opening)> {
+        tracing::info!(bits, "the state has outgrown its buckets; witnesses are off during a scan");
+        let inner = state.upgrade()?;
+        inner.cache.shrink_by((size_of::<u64>() << bits) - first_bytes);
+        let new = Arc::new(Sums::new(rand::random(), inner.store.salt(), bits, 0));
+        let mut sums = inner.sums.as_ref()?.write();
+        if let Err(error) = sound(&sums) {
+            drop(sums);
+            return self.give_up(&error);
+        }
+        self.opened_at = sums.applied.lock().block;
+        new.applied.lock().block = self.opened_at;
+        new.hurry(sums.urgency());
+        let (weak, old) = (Arc::downgrade(&new), std::mem::replace(&mut *sums, new));
+        drop(sums);
+        drop((old, inner));
+        self.remove_files();
+        loop {
+            match { state.upgrade()?.store.snapshot() } {
+                Ok(snapshot) => return Some((weak, Opening::Scan(snapshot))),
+                Err(error) => tracing::debug!(%error, "cannot begin the scan yet"),
+            }
+            thread::sleep(RETRY_EVERY);
+        }
+    }
+
+    /// A scan of the state at `scanned` has added the blocks since the opening a second time.
+    fn take_back(&self, sums: &Arc<Sums>, scanned: u64) -> io::Result<u64> {
+        self.await_applied(sums, scanned)?;
+        for block in self.opened_at + 1..=scanned {
+            let changes = sums.changes(&self.await_block(sums, block)?.1);
+            sums.add_all(&changes, |(bucket, change)| Some((bucket, change.wrapping_neg())));
+        }
+        Ok(0)
     }
 
     /// For a file that ends at `block`. It is asked last, so that no file reaches the block that
@@ -223,9 +298,14 @@ impl Upkeep {
         }
     }
 
-    fn give_up(&self, error: &io::Error) {
+    fn give_up<T>(&self, error: &io::Error) -> Option<T> {
         tracing::warn!(%error, "witnessed hints are off until a restart");
         // The next start then scans, and does not meet the same block.
+        self.remove_files();
+        None
+    }
+
+    fn remove_files(&self) {
         let _ = std::fs::remove_file(&self.file);
         self.changes.remove_through(u64::MAX);
     }
@@ -237,13 +317,18 @@ impl Upkeep {
         if last <= self.opened_at {
             return Ok(());
         }
-        while sums.applied.lock().block < last {
+        self.await_applied(sums, last)?;
+        saved.check(self.await_block(sums, last)?.0)
+    }
+
+    fn await_applied(&self, sums: &Arc<Sums>, block: u64) -> io::Result<()> {
+        while sums.applied.lock().block < block {
             if Arc::strong_count(sums) == 1 {
                 return Err(io::ErrorKind::Interrupted.into());
             }
             thread::sleep(LOOK_FOR_COMMIT_EVERY);
         }
-        saved.check(self.await_block(sums, last)?.0)
+        Ok(())
     }
 
     /// Adds each block of the gap once, from a file of changes or else from the log. Returns their weight.
