@@ -22,7 +22,9 @@ Background reads and the archive are left out. Otherwise one bad sector that onl
 A failed read is now forgotten once its path leads to another file. The store does not open a new file, though. So a read that fails in a file that is already replaced counts until its owner closes it.
 `a_failed_read_of_a_replaced_file_counts_only_while_the_old_one_is_still_read` in `disk/tests/files.rs` failed before. The tester's script and its control exit 0.
 
-**What remains.** A hang is seen only if it also holds up the store's largest file.
+**A hang of any other file went unnoticed**, the core tester found: a leader whose reads of its log hung went on leading, and two followers never caught up. Only the probe's own read was timed.
+The disk now times every read while the kernel has it, those in the background too. That costs a blocking read two short locks, and the others one comparison each time that their thread looks.
+`a_leader_whose_reads_of_the_log_hang_gives_up_the_lead` failed before. The script and its control exit 0. No test holds up an asynchronous read, which takes a real device.
 
 **Cost.** A node with one bad sector that a client needs takes no payments until that read works, or its file [is replaced](../bad-sectors.md). Each read that ends is tested for an error once more.
 

@@ -69,3 +69,22 @@ fn a_file_with_a_bad_sector_is_replaced_from_peers() {
     eventually("it answers once the device does", balance);
     assert!(is_mended, "the node still cannot read what its peers have");
 }
+
+#[test]
+fn a_leader_whose_reads_of_the_log_hang_gives_up_the_lead() {
+    let (mut nodes, id, faults) = start();
+    let behind = nodes.ids().into_iter().find(|other| *other != id).unwrap();
+    nodes.end_node(behind, Signal::TERM);
+    nodes.client(id).send(&Wallet::new(0).pay(Address::repeat_byte(0x77), 1));
+    // It then has that payment only on its disk.
+    nodes.end_node(id, Signal::TERM);
+    nodes.start_node(id);
+    nodes.wait_until_serving(id);
+    succeeds(&mut nodes.command(&["move-leader", "--to", &id.to_string()]));
+    faults.hang(&format!("/node{id}/data/log/0"));
+    nodes.start_node(behind);
+    await_alarm(&nodes, id);
+    nodes.wait_until_serving(behind);
+    faults.end();
+    await_health(&nodes, id);
+}

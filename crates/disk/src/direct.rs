@@ -19,6 +19,7 @@ use crate::aio::{self, Bell, Context, Event};
 use crate::capacity::Meter;
 use crate::failed::FailedRead;
 use crate::file::{AlignedSpan, Done, Read, naming};
+use crate::hung::{HUNG, Watch};
 use crate::queues::{Priority, Queues};
 use crate::ring::Request;
 
@@ -125,6 +126,7 @@ struct Place<T> {
     request: Option<Request<T>>,
     /// Until when the meter knows that the device had this read.
     counted_ns: u64,
+    started_ns: u64,
 }
 
 pub(crate) struct Lane<T> {
@@ -149,7 +151,8 @@ pub(crate) struct Lane<T> {
 
 impl<T> Lane<T> {
     fn new(shared: Arc<Shared>, places: usize, rings: bool) -> io::Result<Self> {
-        let place = |_| Place { span: AlignedSpan::default(), request: None, counted_ns: 0 };
+        let place =
+            |_| Place { span: AlignedSpan::default(), request: None, counted_ns: 0, started_ns: 0 };
         let spare = shared.spare.lock().pop();
         Ok(Self {
             context: spare.map_or_else(|| Context::new(places), Ok)?,
@@ -194,9 +197,13 @@ impl<T> Lane<T> {
             self.free.push(at);
         }
         let unfinished = self.places.iter_mut().filter(|place| place.request.is_some());
-        let held_ns = unfinished
-            .map(|it| now_ns.saturating_sub(std::mem::replace(&mut it.counted_ns, now_ns)))
-            .sum();
+        let hold = |place: &mut Place<T>| {
+            if now_ns.saturating_sub(place.started_ns) >= HUNG.as_nanos() as u64 {
+                place.request.iter().filter_map(|it| it.file.watch()).for_each(Watch::sight);
+            }
+            now_ns.saturating_sub(std::mem::replace(&mut place.counted_ns, now_ns))
+        };
+        let held_ns = unfinished.map(hold).sum();
         self.start_waiting();
         if let Some(load) = self.shared.meter.lock().add(now_ns, reads, held_ns) {
             self.shared.load_gauge.set(load);
@@ -233,7 +240,8 @@ impl<T> Lane<T> {
             });
             let now_ns = self.shared.now_ns();
             for request in rest.split_off(..started).expect("no more start than were given") {
-                self.places[request.aio_data as usize].counted_ns = now_ns;
+                let place = &mut self.places[request.aio_data as usize];
+                (place.counted_ns, place.started_ns) = (now_ns, now_ns);
             }
         }
         self.starting.clear();

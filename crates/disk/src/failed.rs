@@ -90,7 +90,7 @@ impl Disk {
     /// A file behind a link is another volume's, and even closing it may hang.
     #[cold]
     pub(crate) fn note_failure(&self, error: &io::Error, priority: Priority) {
-        let is_own = |read: &&FailedRead| !read.is_past_the_end() && !read.path().is_symlink();
+        let is_own = |read: &&FailedRead| !read.is_past_the_end() && read.file.watch().is_some();
         let Some(read) = FailedRead::of(error).filter(is_own) else { return };
         let mut read = FailedRead { is_needed: priority < Priority::Background, ..read.clone() };
         let mut noted = self.0.failed_reads.lock();

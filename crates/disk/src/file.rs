@@ -9,6 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::hung::Watch;
 use crate::ring::Request;
 use crate::{Disk, Priority};
 
@@ -35,10 +36,13 @@ struct Opened {
     direct: bool,
     /// Whether the file system can tell that a read would wait. Overlays and tmpfs may not.
     can_refuse: bool,
+    /// `None` behind a link: that file is another volume's, such as the archive's.
+    watch: Option<Arc<Watch>>,
 }
 
 impl ReadFile {
-    pub(crate) fn open(path: &Path, direct: bool) -> io::Result<Self> {
+    pub(crate) fn open(path: &Path, direct: bool, watch: &Arc<Watch>) -> io::Result<Self> {
+        let watch = (!path.is_symlink()).then(|| watch.clone());
         let flags = if direct { libc::O_DIRECT } else { 0 };
         let file = match File::options().read(true).custom_flags(flags).open(path) {
             // A file system without direct reads has no device to read directly.
@@ -53,7 +57,7 @@ impl ReadFile {
         let can_refuse = !direct
             && !read_without_waiting(&file, 0, &mut [0])
                 .is_err_and(|error| error.raw_os_error() == Some(libc::EOPNOTSUPP));
-        Ok(Self(Arc::new(Opened { file, path: path.into(), direct, can_refuse })))
+        Ok(Self(Arc::new(Opened { file, path: path.into(), direct, can_refuse, watch })))
     }
 
     pub fn path(&self) -> &Path {
@@ -84,6 +88,11 @@ impl ReadFile {
         Arc::strong_count(&self.0) > 1
     }
 
+    /// `None` for a file that is not on the node's own disk.
+    pub(crate) fn watch(&self) -> Option<&Watch> {
+        self.0.watch.as_deref()
+    }
+
     pub(crate) fn descriptor(&self) -> RawFd {
         self.0.file.as_raw_fd()
     }
@@ -99,6 +108,11 @@ impl ReadFile {
     }
 
     pub(crate) fn read_exact(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let read = || self.read_untimed(offset, length);
+        self.watch().map_or_else(read, |watch| watch.time(read))
+    }
+
+    fn read_untimed(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         if self.0.direct {
             let mut span = AlignedSpan::default();
             let (start, room) = span.cover(offset, length);

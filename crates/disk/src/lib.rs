@@ -14,6 +14,7 @@ mod direct;
 mod failed;
 mod file;
 mod freeing;
+mod hung;
 mod load;
 mod modelled;
 #[cfg(feature = "power-cuts")]
@@ -37,6 +38,8 @@ pub use crate::failed::FailedRead;
 use crate::file::Read;
 pub use crate::file::{ReadFile, WriteFile};
 use crate::freeing::Freeing;
+pub use crate::hung::HUNG;
+use crate::hung::Watch;
 use crate::modelled::Modelled;
 pub use crate::queues::Priority;
 pub use crate::ring::Ring;
@@ -79,6 +82,7 @@ struct Inner {
     device: Device,
     freeing: Freeing,
     failed_reads: Mutex<Vec<FailedRead>>,
+    watch: Arc<Watch>,
     operations: [Counter; Priority::ALL.len()],
 }
 
@@ -121,6 +125,7 @@ impl Disk {
             device,
             freeing: Freeing::default(),
             failed_reads: Mutex::default(),
+            watch: Arc::default(),
             operations,
         })))
     }
@@ -130,7 +135,12 @@ impl Disk {
     }
 
     pub fn open(&self, path: impl AsRef<Path>) -> io::Result<ReadFile> {
-        ReadFile::open(path.as_ref(), self.0.direct_reads)
+        ReadFile::open(path.as_ref(), self.0.direct_reads, &self.0.watch)
+    }
+
+    /// Whether the device has held some read for [`HUNG`]. Files behind links are left out.
+    pub fn has_hung_read(&self) -> bool {
+        self.0.watch.is_hung()
     }
 
     /// Reads exactly `length` bytes, without blocking. `done` runs on a disk thread, where it

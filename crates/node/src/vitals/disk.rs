@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use forewarn_disk::Disk;
+use forewarn_disk::{Disk, HUNG};
 use parking_lot::Mutex;
 
 use super::PERIOD;
@@ -24,8 +24,6 @@ const TRIAL_PAGES_MAX: u64 = 12_500;
 /// A disk that cannot keep up is hurt by trying, so after this many failures in a row it rests.
 const FAILURES_MAX: u32 = 3;
 const REST: Duration = Duration::from_secs(15);
-/// As long as a write to the log may take.
-const HUNG: Duration = Duration::from_secs(10);
 const SEARCH_EVERY: Duration = Duration::from_secs(10);
 
 #[repr(align(4096))]
@@ -36,7 +34,7 @@ pub(super) struct DiskProbe {
     /// How long the last read took, and when the unfinished one began.
     read: Mutex<(Duration, Option<Instant>)>,
     pub pages_wanted: AtomicU64,
-    /// A read that somebody needed, and that fails each time that it is made again.
+    /// A read that somebody needed, and that fails each time that it is made again, or one that hangs.
     failing: Mutex<Option<String>>,
 }
 
@@ -49,14 +47,18 @@ impl DiskProbe {
     /// Why this node cannot read its data, if it cannot.
     pub fn fault(&self) -> Option<String> {
         let is_hung = self.read.lock().1.is_some_and(|began| began.elapsed() >= HUNG);
-        let hung = || is_hung.then(|| format!("a read has not ended in {HUNG:?}"));
-        self.failing.lock().clone().or_else(hung)
+        self.failing.lock().clone().or_else(|| is_hung.then(hung))
     }
 
     /// A bad sector that only background work meets must not take a node from its clients.
     fn retry_failed(&self, disk: &Disk, data: &Path) {
         let failing = disk.failing_reads(|it| it.is_needed && it.path().starts_with(data)).next();
-        *self.failing.lock() = failing.map(|read| read.to_string());
+        // A process that was paused finds its reads old, and they then end at once.
+        let is_hung = disk.has_hung_read() && {
+            thread::sleep(PERIOD / 2);
+            disk.has_hung_read()
+        };
+        *self.failing.lock() = failing.map(|read| read.to_string()).or_else(|| is_hung.then(hung));
     }
 
     /// One read in each period, and a trial in those for which the leader wants one.
@@ -97,6 +99,10 @@ impl DiskProbe {
             thread::sleep(PERIOD.saturating_sub(began.elapsed()));
         }
     }
+}
+
+fn hung() -> String {
+    format!("a read has not ended in {HUNG:?}")
 }
 
 struct Sample {

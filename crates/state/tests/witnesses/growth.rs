@@ -61,7 +61,7 @@ fn larger_sums_that_are_built_beside_writes_are_exact_and_the_cache_makes_room()
         node.state.apply(Position { index: block, block }, &writes, &[]).unwrap();
         // Each is in the cache, and must stay true while that shrinks.
         for Write { key, new, .. } in &writes[..2] {
-            assert_eq!(node.state.load_blocking(*key, Priority::Needed).unwrap(), *new);
+            assert_eq!(node.state.load_blocking(*key, Priority::Query).unwrap(), *new);
         }
         assert!(block < 1_000_000, "it gets no more buckets");
     };
