@@ -51,13 +51,15 @@ These were single runs of a release build without LTO, on a 32-core machine whos
 | A block's root was hashed from the last block that carries a lattice, which was a quarter of the audit's CPU | The block that carries one checks all roots since the one before. A wrong root with right writes is so found up to 128 blocks later |
 | Four threads waited for each cold key that a block only reads | Sixteen do, of which three may run at once. Those that wait may hold 96 MiB between them |
 | History was searched for the keys that the block itself wrote, and the further from the head, the longer | Those come from the block. The newest block goes first |
+| In a backlog, each key that a block only reads took a search of every run of postings, which have no filters for keys. A follower caught up by about 350 payments a second | The run that holds the key's newest value usually shows that it is older than the block. A follower caught up by 2,200 a second, beside 1,000 new ones |
+| A backlog could take every examiner, so that new blocks grew old too (reasoned) | It gets ten |
 | Old values waited for a thread that was executing, and are far slower to check late | They have a thread of their own |
 | A late turn decoded a block at each step of its search for the write before | It decodes only the last |
 | On a saturated disk, a flush would have queued behind 100,000 of the audit's reads (reasoned) | They have the lowest priority |
 
 Two wrong turns:
 
-- Asking the postings from 32 blocks back, to keep the lock of the recent blocks short, made the audit slower with a 50 MiB cache: their runs had no filters. It asks from 256.
+- Asking the postings from 32 blocks back, to keep the lock of the recent blocks short, made the audit far slower, for that same lack of filters. It asks from 256.
 - An examiner could take a block before the applier had published it. One in 200 failed so, and was taken late.
 
 ## Cost
@@ -65,7 +67,7 @@ Two wrong turns:
 - A follower's audit takes 0.35 to 0.4 ms for each payment of its turns on that busy machine, where recovering a sender took twice its usual time. With eight followers at 20,000 a second that is half a core to one core each.
 - Each follower reads the cold keys of an eighth of all payments, which about doubles its reads. Its applier starts those of the written keys, at about 3 µs each.
 - Every node's applier names each written key twice, and looks it up in the cache once more.
-- A burst that saturates the followers leaves a backlog, and the alarm if that lasts a minute. Turns that a saturated disk made late take some milliseconds a payment.
+- A burst that saturates the followers leaves a backlog, and the alarm if that lasts a minute. Late turns are slower still, since each old value takes a search of every run of postings. A saturated disk makes turns late, and so does the loss of a follower that had a backlog.
 - After a retirement, blocks that were not audited are all executed, where only those with one kind of call were.
 - Sixteen more threads, a message of up to 0.4 KB to each peer each second, and `data/audited`, written every 10 s. A folder without it opens as before.
 - A node's `forewarn.toml` names its share, so an upgraded cluster stays at 1/32 until that line is changed.

@@ -128,8 +128,24 @@ impl View {
         self.number
     }
 
+    /// False if [`Self::value`] will very likely not wait for the disk.
+    pub fn may_wait_for(&self, key: &Key) -> bool {
+        self.is_backlog() || self.ledger.state().resident(key, Use::Speculative).is_none()
+    }
+
+    fn is_backlog(&self) -> bool {
+        self.priority == Priority::Audit
+            && self.number + AUDIT_SEARCH_BLOCKS_MAX < self.ledger.head_number()
+    }
+
     pub fn value(&self, key: &Key) -> Result<Value> {
         let ledger = &self.ledger;
+        if self.is_backlog()
+            && let Some(value) =
+                ledger.store().get_if_unwritten_after(key, self.number, self.priority)?
+        {
+            return Ok(value);
+        }
         let tag = ledger.0.salt.key_tag(key);
         // Searching first as well saves reading a newest value that is of no use.
         let next = match ledger.before(key, tag, self.number + 1, self.priority)? {

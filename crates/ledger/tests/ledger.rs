@@ -48,8 +48,10 @@ fn commit_divisors(chain: &mut TestChain, blocks: u64) {
 
 fn assert_exact(ledger: &Ledger, number: u64) {
     let view = ledger.at(number).unwrap();
+    let audits = ledger.at(number).unwrap().with_priority(Priority::Audit);
     for key in 1..=KEYS {
         let (value, slot) = (expected(key, number), register_slot(key));
+        assert_eq!(audits.value(&slot).unwrap(), value, "slot {key} at block {number}");
         assert_eq!(view.value(&slot).unwrap(), value, "slot {key} at block {number}");
         let resident = ledger.resident_at(number, &slot);
         assert!(resident.is_none_or(|resident| resident == value), "slot {key} at {number}");
@@ -86,7 +88,7 @@ fn reads_are_exact_while_blocks_are_applied() {
             ledger.state().load_blocking(key, forewarn_disk::Priority::Needed).unwrap();
         }
         thread::scope(|scope| {
-            for age in [0, 0, 3] {
+            for age in [0, 0, 3, 300] {
                 scope.spawn(move || {
                     while !done.load(Relaxed) {
                         assert_exact(ledger, ledger.head_number().saturating_sub(age));

@@ -91,6 +91,28 @@ impl Search {
         Ok(found)
     }
 
+    /// The value and where it is, unless no run has it.
+    fn read_blocking(
+        mut self,
+        shared: &Shared,
+        version: &Version,
+        first: Spot,
+        priority: Priority,
+    ) -> Result<Option<(Value, Spot)>> {
+        let mut next = Some(first);
+        while let Some(spot) = next {
+            let part = spot.part(version);
+            let (file, span) = (&part.file().file, self.span(part));
+            let bytes = shared.disk.read_blocking(file, span.start, length(&span), priority);
+            let found = bytes.map_err(Into::into).and_then(|it| self.look(part, span.start, &it));
+            if let Some(value) = found.map_err(|error| shared.noticed(error))? {
+                return Ok(Some((value, spot)));
+            }
+            next = self.next(version);
+        }
+        Ok(None)
+    }
+
     fn read(
         mut self,
         (shared, version): (&Arc<Shared>, Arc<Version>),
@@ -218,21 +240,36 @@ impl Store {
     /// [`Self::get_blocking`], and whether it took the disk.
     pub fn get_noting_reads(&self, key: &Key, priority: Priority) -> Result<(Value, bool)> {
         let (shared, version) = (self.shared(), self.shared().version());
-        let (mut search, mut next) =
-            match Search::start(shared, &version, Placed::new(&shared.salt, key)) {
-                Ok(value) => return Ok((value, false)),
-                Err((search, spot)) => (search, Some(spot)),
-            };
-        while let Some(part) = next.map(|spot| spot.part(&version)) {
-            let (file, span) = (&part.file().file, search.span(part));
-            let bytes = shared.disk.read_blocking(file, span.start, length(&span), priority);
-            let found = bytes.map_err(Into::into).and_then(|it| search.look(part, span.start, &it));
-            if let Some(value) = found.map_err(|error| shared.noticed(error))? {
-                return Ok((value, true));
+        match Search::start(shared, &version, Placed::new(&shared.salt, key)) {
+            Ok(value) => Ok((value, false)),
+            Err((search, spot)) => {
+                let found = search.read_blocking(shared, &version, spot, priority)?;
+                Ok((found.map_or(Value::Absent, |(value, _)| value), true))
             }
-            next = search.next(&version);
         }
-        Ok((Value::Absent, true))
+    }
+
+    /// The value, if the run that holds it shows that no block after `block` has written it. That
+    /// takes one read, where the postings take one for each run. Every write must have a posting.
+    pub fn get_if_unwritten_after(
+        &self,
+        key: &Key,
+        block: u64,
+        priority: Priority,
+    ) -> Result<Option<Value>> {
+        let (shared, version) = (self.shared(), self.shared().version());
+        let key = Placed::new(&shared.salt, key);
+        let found = match Search::start(shared, &version, key) {
+            Ok(_) if version.buffers().any(|it| it.entries.get(&key).is_some()) => return Ok(None),
+            Ok(_) => None,
+            Err((search, spot)) => search.read_blocking(shared, &version, spot, priority)?,
+        };
+        let (value, run) = match found {
+            Some((value, spot)) => (value, Some(spot.run(&version))),
+            // Only the oldest run forgets a deletion.
+            None => (Value::Absent, version.tables[Entries::NUMBER].last()),
+        };
+        Ok(run.is_some_and(|run| *run.blocks.end() <= block).then_some(value))
     }
 
     /// Gives `done` the accounts and slots whose place has `prefix` as its top `bits` bits, of

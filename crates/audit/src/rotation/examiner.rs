@@ -10,7 +10,6 @@ use forewarn_block::Block;
 use forewarn_disk::Priority;
 use forewarn_evm::{Machine, Mismatch, StateView, Unavailable};
 use forewarn_ledger::{Ledger, Overlay, View};
-use forewarn_state::Use;
 use forewarn_types::{Key, Niceness, NodeId, Value, Write};
 use metrics::counter;
 
@@ -249,7 +248,6 @@ pub(super) fn execute_again(
     core: Option<&Core>,
 ) -> Result<()> {
     let mut before = Before {
-        ledger,
         claimed: ledger.old_values(block).collect(),
         view: ledger.at(block.number() - 1)?.with_priority(Priority::Audit),
         core: core.map(|core| (core, held_bytes(block))),
@@ -261,7 +259,6 @@ pub(super) fn execute_again(
 
 /// The state before a block.
 struct Before<'a> {
-    ledger: &'a Ledger,
     /// The block's old values, which a search of history would only find again.
     claimed: HashMap<Key, Value>,
     view: View,
@@ -273,7 +270,7 @@ impl StateView for Before<'_> {
         if let Some(value) = self.claimed.get(key) {
             return Ok(value.clone());
         }
-        match self.core.filter(|_| self.ledger.state().resident(key, Use::Speculative).is_none()) {
+        match self.core.filter(|_| self.view.may_wait_for(key)) {
             Some((core, held_bytes)) => core.aside(held_bytes, || self.view.get(key)),
             None => self.view.get(key),
         }

@@ -17,9 +17,9 @@ const BEHIND_TICKS: usize = 60;
 /// Of each set of block numbers. What does not fit is done again later.
 const NUMBERS_MAX: usize = 1 << 18;
 /// The nearer a block is to the head, the quicker it is to execute. So the newest of these go first.
-const FRESH_BLOCKS: u64 = 1024;
-/// A late turn is slow, so most examiners are kept for the others.
-const LATE_JOBS_MAX: usize = 4;
+const FRESH_BLOCKS: u64 = 256;
+/// Other jobs can take seconds. If they had every examiner, fresh blocks would wait until they were slow too.
+const SLOW_JOBS_MAX: usize = 10;
 
 /// A stripe keeps its follower while others come and go.
 pub fn follower_for(block: u64, followers: &[NodeId], absent: &[NodeId]) -> Option<NodeId> {
@@ -48,8 +48,8 @@ pub struct Rota {
     /// Waiting for [`Job::Execute`].
     deferred: BTreeSet<u64>,
     busy: BTreeSet<u64>,
-    /// Those of them that are a [`Job::Late`].
-    late: BTreeSet<u64>,
+    /// Those of them that were not fresh.
+    slow: BTreeSet<u64>,
     /// Failed since the last tick.
     resting: BTreeSet<u64>,
     /// This node's head at each of the last ticks, newest first.
@@ -106,25 +106,29 @@ impl Rota {
 
     /// The job must be ended by [`Self::finish`], [`Self::pass_over`] or [`Self::fail`].
     pub fn next(&mut self, head: u64, is_ours: impl Fn(u64) -> bool) -> Option<Job> {
+        self.slow.retain(|block| self.busy.contains(block));
         // The newest may not have been applied yet.
         let mut applied = self.deferred.range(..=head).copied();
         let fresh = applied.clone().next_back().filter(|block| block + FRESH_BLOCKS >= head);
-        if let Some(block) = fresh.or(applied.next()) {
-            self.deferred.remove(&block);
-            self.busy.insert(block);
-            return Some(Job::Execute(block));
+        let job = match fresh {
+            Some(block) => Job::Execute(block),
+            None if self.slow.len() >= SLOW_JOBS_MAX => return None,
+            None => applied.next().map(Job::Execute).or_else(|| self.late_job(is_ours))?,
+        };
+        let (Job::Execute(block) | Job::Late(block)) = job;
+        self.deferred.remove(&block);
+        self.busy.insert(block);
+        if fresh.is_none() {
+            self.slow.insert(block);
         }
-        self.late.retain(|block| self.busy.contains(block));
-        if self.late.len() >= LATE_JOBS_MAX {
-            return None;
-        }
+        Some(job)
+    }
+
+    fn late_job(&self, is_ours: impl Fn(u64) -> bool) -> Option<Job> {
         let (coverage, late) = (self.coverage.as_ref()?, self.head_before(NEWS_TICKS));
         let is_free = |block: &u64| !self.busy.contains(block) && !self.resting.contains(block);
         let left = (0..STRIPES).map(|stripe| coverage.next_in(stripe));
-        let block = left.filter(|it| *it <= late && is_free(it) && is_ours(*it)).min()?;
-        self.busy.insert(block);
-        self.late.insert(block);
-        Some(Job::Late(block))
+        left.filter(|it| *it <= late && is_free(it) && is_ours(*it)).min().map(Job::Late)
     }
 
     /// Leaves the execution of a block for an examiner.
@@ -185,7 +189,7 @@ mod tests {
     }
 
     #[test]
-    fn new_blocks_go_before_a_backlog_once_applied_and_late_turns_leave_examiners_for_them() {
+    fn new_blocks_go_before_a_backlog_once_applied_and_it_leaves_examiners_for_them() {
         let (mut rota, head) = (Rota::default(), 2 * FRESH_BLOCKS);
         for block in [1, 2, head - 1, head, head + 1] {
             rota.begin(block);
@@ -193,7 +197,7 @@ mod tests {
         }
         (0..=NEWS_TICKS).for_each(|_| drop(rota.tick(head, &[])));
         let jobs = [head, head - 1, 1, 2].map(Job::Execute).into_iter();
-        let jobs = jobs.chain((3..).take(LATE_JOBS_MAX).map(Job::Late));
+        let jobs = jobs.chain((3..).take(SLOW_JOBS_MAX - 2).map(Job::Late));
         assert!(std::iter::from_fn(|| rota.next(head, |_| true)).eq(jobs));
         rota.finish(3);
         assert!(matches!(rota.next(head, |_| true), Some(Job::Late(_))));

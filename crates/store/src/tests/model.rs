@@ -69,9 +69,28 @@ proptest! {
                 }
             }
             model.check(&store, random);
+            let block = random.random_range(0..history.len());
+            for key in (0..Model::KEYS).step_by(23).map(key) {
+                let value = store.get_if_unwritten_after(&key, block as u64, Priority::Audit);
+                let has_held = |value| history[block..].iter().all(|it| it.value(&key) == value);
+                prop_assert!(value.unwrap().is_none_or(has_held), "{key:?} after {block}");
+            }
         }
         model.check_all(&store);
     }
+}
+
+#[test]
+fn a_key_that_only_the_oldest_run_can_hold_is_known_to_be_unwritten() {
+    let (dir, random) = (tempfile::tempdir().unwrap(), &mut seeded(3));
+    let genesis = Model::import(dir.path(), random);
+    let (store, mut model) = (open(dir.path(), Options::default()), genesis.clone());
+    model.apply(&store, 10, random).and_then(|()| store.flush()).unwrap();
+    model.apply(&store, 10, random).unwrap();
+    let is_known = |key: &Key| {
+        store.get_if_unwritten_after(key, 0, Priority::Audit).unwrap() == Some(genesis.value(key))
+    };
+    assert!((0..Model::KEYS).map(key).filter(is_known).count() as u64 >= Model::KEYS - 20);
 }
 
 /// Block `n` sets a tenth of the keys to `n`, and posts their tags.
