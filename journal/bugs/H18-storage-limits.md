@@ -6,7 +6,7 @@ Status: fixed
 ## An unmounted archive was refilled on the wrong disk: fixed
 
 With `upkeep.archive` naming a mount point, a volume that was away looked like a new, empty one, and the node copied its whole archive onto the disk beneath.
-The node now notes in `data/archive-mount` that the folder is a mount point, and refuses it, with an alarm, while it is not. The note is lost with `data/`.
+The node now notes in `archive-mount` that the folder is a mount point, and refuses it, with an alarm, while it is not. The note lay in `data/` at first, and an emptied node lost it just when it had most to archive.
 `the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume` failed before the fix. It costs two `stat` calls a second, and one small file.
 
 ## A read that the device failed was not repaired: fixed

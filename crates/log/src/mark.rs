@@ -25,6 +25,10 @@ impl Log {
     pub fn has_commit_mark(dir: &Path) -> bool {
         read(dir).is_some()
     }
+
+    pub fn has_damaged_mark(dir: &Path) -> bool {
+        !is_readable(dir)
+    }
 }
 
 impl LogReader {

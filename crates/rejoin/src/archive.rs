@@ -127,9 +127,11 @@ impl Site {
         Ok(())
     }
 
-    /// A mount point whose volume is away looks like a new volume. So one that is seen mounted is noted.
+    /// A mount point whose volume is away looks like a new volume. So one that is seen mounted is noted,
+    /// beside `data/`, which may be emptied.
     fn ensure_mounted(&self, volume: &Path) -> Result<()> {
-        let (note, path) = (self.data.join("archive-mount"), volume.as_os_str().as_encoded_bytes());
+        let (note, path) =
+            (self.data.with_file_name("archive-mount"), volume.as_os_str().as_encoded_bytes());
         let is_noted = fs::read(&note).is_ok_and(|noted| noted == path);
         let device = |path: &Path| path.metadata().map(|folder| folder.dev());
         let above = std::path::absolute(volume)?.parent().map(device).transpose()?;

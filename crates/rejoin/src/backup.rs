@@ -28,7 +28,7 @@ use forewarn_log::{Log, LogReader, LogWriter, Remains};
 use forewarn_peers::Connection;
 use forewarn_store::Checkpoint;
 use forewarn_types::wire::Wire;
-use forewarn_types::{NodeId, Payload, Position};
+use forewarn_types::{Entry, NodeId, Payload, Position};
 pub use restore::restore;
 
 use crate::donor::Donor;
@@ -51,6 +51,7 @@ pub struct Update {
     damage: Damage,
     /// The offer's store is the backup's own, to which the log must yet be applied.
     builds: bool,
+    is_leaderless: bool,
 }
 
 /// What a run must fetch again.
@@ -63,13 +64,15 @@ struct Damage {
 }
 
 /// Begins to copy node `id`'s chain into `data`, which is new or an earlier backup of the same
-/// cluster, whose last finished run reached `noted`. With `mends`, all that it holds is read first,
+/// cluster, whose last finished run reached `noted`. `head` is the leader's newest block, if there is a leader.
+/// With `mends`, all that it holds is read first,
 /// to find damage, and its own state is not built on. The other end of the `call` is that node's [`crate::Server`].
 pub fn back_up(
     id: NodeId,
     call: impl FnOnce() -> Result<Connection>,
     data: &Path,
     noted: Option<Tip>,
+    head: Option<(u64, B256)>,
     mends: bool,
     bytes_per_second: u64,
 ) -> Result<Update> {
@@ -77,6 +80,11 @@ pub fn back_up(
     let (held, bad_end) = match read_backup_log(&folders, &disk) {
         Err(forewarn_log::Error::Missing(_)) => {
             Log::create_empty(&folders.log).and_then(|()| read_backup_log(&folders, &disk))
+        }
+        // A file that is lost, so that the log cannot even be opened. An empty one can be mended.
+        Err(forewarn_log::Error::Damaged { path, .. }) if noted.is_some() && !path.exists() => {
+            disk.replace(path, b"")?;
+            read_backup_log(&folders, &disk)
         }
         opened => opened,
     }
@@ -95,15 +103,19 @@ pub fn back_up(
         Err(_) if noted.is_some() => None,
         last => Some(last?),
     };
+    let hash_of = |entry: Option<&Entry>| match entry.map(|entry| &entry.payload) {
+        Some(Payload::Block { number, bytes }) => {
+            decode_block(&genesis.spec, *number, bytes).map(|block| Some(block.hash))
+        }
+        _ => Ok(None),
+    };
+    if let Some((number, hash)) = head.filter(|(number, _)| *number > 0) {
+        let is_same = hash_of(donor.block(number)?.as_ref())? == Some(hash);
+        ensure!(is_same, "node {id} and the leader differ at block {number}");
+    }
     for (at, hash) in noted.into_iter().chain(last).filter(|(at, _)| at.block > 0) {
-        let theirs = match donor.entries(at.index, true)?.first().map(|entry| &entry.payload) {
-            Some(Payload::Block { number, bytes }) => {
-                Some(decode_block(&genesis.spec, *number, bytes)?.hash)
-            }
-            _ => None,
-        };
         ensure!(
-            theirs == Some(hash),
+            hash_of(donor.entries(at.index, true)?.first())? == Some(hash),
             "node {id} does not have this backup's block {}. Unless it is merely behind, \
              the cluster has gone back, and the backup may be the only copy. It is unchanged: \
              keep it, and choose a new folder",
@@ -129,7 +141,8 @@ pub fn back_up(
     while reader.end().index < held.end().index {
         writer.append(&held.entries(reader.end().index + 1, CHUNK_BYTES)?)?;
     }
-    Ok(Update { disk, data: data.into(), donor, offer, genesis, writer, reader, damage, builds })
+    let (data, is_leaderless) = (data.into(), head.is_none());
+    Ok(Update { disk, data, donor, offer, genesis, writer, reader, damage, builds, is_leaderless })
 }
 
 /// A backup's log as far as it is sound, and any sign that it once reached further. Versions before
@@ -146,14 +159,9 @@ pub fn read_backup_log(
 }
 
 impl Update {
-    /// The log's block `number`, if it reaches that far.
-    pub fn tip_at(&self, number: u64) -> Result<Tip> {
-        tip(&self.genesis, &self.reader, number)
-    }
-
     /// The log's last block.
     pub fn tip(&self) -> Result<Tip> {
-        self.tip_at(self.reader.end().block)
+        tip(&self.genesis, &self.reader, self.reader.end().block)
     }
 
     /// Fetches what the backup lacks. Returns a node's folder that has all that it would then hold.
@@ -171,8 +179,10 @@ impl Update {
             reader.repair(segment, |first| donor.entries(first, true).map_err(io::Error::other))?;
         }
         log::copy(donor, writer, reader, reader.end().index, drop)?;
-        // A node that is still starting has applied less than it knows to be committed.
-        while donor.description.standing == crate::Standing::Recovering
+        // A node that is still starting has applied less than it knows to be committed. But if
+        // others lead without it, a forced start may have given that up.
+        while self.is_leaderless
+            && donor.description.standing == crate::Standing::Recovering
             && let entries = donor.entries(reader.end().index + 1, true)?
             && !entries.is_empty()
         {

@@ -1,6 +1,7 @@
 //! The asker's side of a call: finding donors, and fetching from one at the configured pace.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use forewarn_consensus::Piece;
 use forewarn_peers::{Connection, Peers};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, LogId, Members, NodeId};
+use forewarn_types::{Entry, LogId, Members, NodeId, Payload, Position};
 use metrics::{Counter, counter};
 use rand::seq::SliceRandom;
 
@@ -34,6 +35,16 @@ pub struct Donor {
     call: Connection,
     pace: Pace,
     copied_bytes: Counter,
+}
+
+/// In the error of a request that a donor did not answer, or could not.
+#[derive(Debug)]
+pub struct DonorFailed(pub NodeId);
+
+impl fmt::Display for DonorFailed {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "cannot copy from node {}", self.0)
+    }
 }
 
 /// Whom a search waits for.
@@ -195,6 +206,30 @@ impl Donor {
         self.ask(&Request::Entries { first, committed })
     }
 
+    /// The entry of a recent block, if it had applied that when it last described itself.
+    pub fn block(&mut self, wanted: u64) -> Result<Option<Entry>> {
+        let number = |entry: &Entry| match entry.payload {
+            Payload::Block { number, .. } => Some(number),
+            _ => None,
+        };
+        let Position { index, block } = self.description.position;
+        let Some(later) = block.checked_sub(wanted) else { return Ok(None) };
+        // Any number of the later entries may be no blocks.
+        let (mut first, mut step) = (index.saturating_sub(later).max(1), 1);
+        let mut entries = self.entries(first, true)?;
+        while first > 1 && entries.iter().find_map(number).is_none_or(|it| it > wanted) {
+            (first, step) = (first.saturating_sub(step).max(1), 2 * step);
+            entries = self.entries(first, true)?;
+        }
+        while let Some(next) = entries.last().map(|entry| entry.id.index + 1) {
+            if let Some(entry) = entries.into_iter().find(|it| number(it) >= Some(wanted)) {
+                return Ok(Some(entry));
+            }
+            entries = self.entries(next, true)?;
+        }
+        Ok(None)
+    }
+
     pub fn pieces(&mut self) -> Result<Vec<Piece>> {
         self.ask(&Request::Pieces)
     }
@@ -223,8 +258,8 @@ impl Donor {
         Ok(answer)
     }
 
-    fn failure(&self) -> String {
-        format!("cannot copy from node {}", self.id)
+    fn failure(&self) -> DonorFailed {
+        DonorFailed(self.id)
     }
 }
 

@@ -47,6 +47,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 pub use backup::{back_up, read_backup_log, restore};
+pub use donor::DonorFailed;
 use forewarn_config::Upkeep;
 use forewarn_consensus::Force;
 use forewarn_disk::Disk;

@@ -15,9 +15,10 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use forewarn_admin::{BackupNotes, Declined, Report, Request, Role};
 use forewarn_config::{ByteSize, FolderLock, Host, Logging, NodeFolder, make_folder, replace_file};
+use forewarn_rejoin::DonorFailed;
 use forewarn_types::NodeId;
 
 use self::notes::Notes;
@@ -63,18 +64,31 @@ pub fn backup(args: &BackupArgs) -> Result<()> {
         false => cluster.ask_leader::<(u64, B256)>("asking for the newest block", &Request::Head),
     };
     let head = if args.incomplete { head.ok() } else { Some(head.context(OR_INCOMPLETE)?) };
-    let donor = cluster.choose_donor(args.node, head.map(|(number, _)| number))?;
+    let choose = |failed: &[NodeId]| cluster.choose_donor(args.node, head.map(|it| it.0), failed);
+    let mut donor = choose(&[])?;
     let _lock = cluster.claim_folder(args)?;
     // The copy reports its progress to the log.
     start_logging(&Logging::default());
-    say(format_args!("copying from node {}", donor.id));
-    let end = match cluster.update(args, &donor, head, false) {
-        Err(error) if may_be_the_backups(&error) => {
-            say(format_args!("{error:#}; trying again, with all that the backup holds in doubt"));
-            cluster.update(args, &donor, head, true)
+    let (mut failed, mut mends) = (Vec::new(), false);
+    let end = loop {
+        say(format_args!("copying from node {}", donor.id));
+        match cluster.update(args, &donor, head, mends) {
+            Err(error) if !mends && may_be_the_backups(&error) => {
+                say(format_args!(
+                    "{error:#}; trying again, with all that the backup holds in doubt"
+                ));
+                mends = true;
+            }
+            // With no leader, another node may have less than this one.
+            Err(error) if error.is::<DonorFailed>() && head.is_some() => {
+                failed.push(donor.id);
+                let Ok(next) = choose(&failed) else { return Err(error) };
+                say(format_args!("{error:#}"));
+                donor = next;
+            }
+            end => break end?,
         }
-        end => end,
-    }?;
+    };
     if head.is_none() {
         say(format_args!(
             "node {} knows of no committed block after {end}, but later ones may have receipts",
@@ -87,7 +101,12 @@ pub fn backup(args: &BackupArgs) -> Result<()> {
 
 impl Cluster {
     /// A node that has applied block `head`. With none, the one whose log is the newest.
-    fn choose_donor(&self, wanted: Option<NodeId>, head: Option<u64>) -> Result<Host> {
+    fn choose_donor(
+        &self,
+        wanted: Option<NodeId>,
+        head: Option<u64>,
+        failed: &[NodeId],
+    ) -> Result<Host> {
         let started = Instant::now();
         retry("choosing a node to copy from", LEADER_PATIENCE, || {
             let survey = self.survey();
@@ -96,16 +115,20 @@ impl Cluster {
                 .filter(|(host, it)| {
                     wanted.is_none_or(|id| id == host.id) && !it.members.0.is_empty()
                 })
+                .filter(|(host, _)| !failed.contains(&host.id))
                 .filter(|(host, it)| it.alarm.is_none() || self.wrong_block(host).is_some())
                 .collect();
-            let has_head = |it: &Report| head.is_none_or(|head| it.head >= head);
+            let is_current = |it: &Report| it.role != Role::Recovering && !it.leaderless;
+            // The later blocks of one that follows no leader may have been given up.
+            let has_head = |it: &Report| {
+                head.is_none_or(|head| it.head == head || it.head > head && is_current(it))
+            };
             if started.elapsed() > DONOR_PATIENCE {
                 sound.retain(|(_, report)| wanted.is_some() || has_head(report));
             }
             let best = sound.into_iter().max_by_key(|(_, it)| {
                 let last = it.last_entry.filter(|_| head.is_none()).map(|it| (it.term, it.index));
-                let is_current = it.role != Role::Recovering && !it.leaderless;
-                (last, is_current, it.warning.is_none(), it.role == Role::Follower, it.head)
+                (last, is_current(it), it.warning.is_none(), it.role == Role::Follower, it.head)
             });
             let why = match best {
                 Some((host, report)) if has_head(report) => return Ok(host.clone()),
@@ -157,9 +180,9 @@ impl Cluster {
             (old.as_ref().and_then(Notes::tip), self.authority.certificate());
         let call = || {
             let call = self.call::<()>(donor, &Request::Backup);
-            Ok(call.with_context(|| format!("cannot copy from node {}", donor.id))?.1)
+            Ok(call.context(DonorFailed(donor.id))?.1)
         };
-        let mut update = forewarn_rejoin::back_up(donor.id, call, &data, noted, mends, rate)?;
+        let mut update = forewarn_rejoin::back_up(donor.id, call, &data, noted, head, mends, rate)?;
         // Only a leader's word shows that a halt is over.
         let ask_notes = |is_finished: bool| {
             let mut notes = self.ask_notes(donor)?;
@@ -173,10 +196,6 @@ impl Cluster {
         Notes::new(ask_notes(false)?, held, certificate).save(&args.to)?;
 
         let candidate = update.copy()?;
-        if let Some((number, hash)) = head {
-            let is_same = update.tip_at(number)?.1 == hash;
-            ensure!(is_same, "node {} and the leader differ at block {number}", donor.id);
-        }
         // A halted cluster's newest state may not match its root. `restore` checks what it takes.
         let checks = !args.no_verify && ask_notes(true)?.wrong_block.is_none();
         let checked = checks.then(|| check::run(forewarn_audit::verify, &candidate));
@@ -197,7 +216,7 @@ impl Cluster {
     /// The donor's notes, with a halt that any node knows of.
     fn ask_notes(&self, donor: &Host) -> Result<BackupNotes> {
         let notes = self.ask::<BackupNotes>(donor, &Request::BackupNotes);
-        let mut notes = notes.with_context(|| format!("cannot copy from node {}", donor.id))?;
+        let mut notes = notes.context(DonorFailed(donor.id))?;
         let survey = self.survey();
         // One that is cut off may not know that its halt is over.
         let alarmed = survey.reports().filter(|(_, it)| it.alarm.is_some() && !it.leaderless);

@@ -74,6 +74,60 @@ fn a_backup_that_is_the_only_copy_is_left_as_it_is() {
 }
 
 #[test]
+fn a_node_of_a_history_that_was_given_up_adds_nothing_to_a_backup() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let [snapshot, rival, other] =
+        ["snapshot", "rival", "other"].map(|it| devnet.scratch().join(it));
+    pay(&devnet, &mut wallet, 2);
+    succeeds(&mut backup(&devnet, &[]));
+    for note in (0..5).map(|id| NodeFolder::new(devnet.node_dir(id)).remembered_file()) {
+        eventually("it has its note", || fs::read(&note).ok().filter(|it| !it.is_empty()));
+    }
+    devnet.stop();
+    copy_over(&devnet.dir(), &snapshot);
+    devnet.open(&[]);
+    pay(&devnet, &mut wallet, 10);
+    // That flushes its store, so it starts with those blocks applied.
+    let rivals =
+        last_number(&succeeds(devnet.command(&["backup", "--node", "4"]).arg("--to").arg(other)));
+    devnet.stop();
+    fs::rename(devnet.node_dir(4), &rival).unwrap();
+    fs::remove_dir_all(devnet.dir()).unwrap();
+    copy_over(&snapshot, &devnet.dir());
+    devnet.open(&[]);
+    devnet.end_node(4, Signal::TERM);
+    fs::remove_dir_all(devnet.node_dir(4))
+        .and_then(|()| fs::rename(&rival, devnet.node_dir(4)))
+        .unwrap();
+    start_cut_off(&mut devnet, 4);
+
+    // While it is ahead of the cluster, and when it is level.
+    let mut payer = Wallet::new(1);
+    for _ in 0..2 {
+        let error = fails(&mut backup(&devnet, &["--node", "4"]));
+        assert!(error.contains("node 4 is at block") || error.contains("differ at"), "{error}");
+        while pay(&devnet, &mut payer, 1) < rivals {}
+    }
+    succeeds(&mut backup(&devnet, &[]));
+}
+
+#[test]
+fn a_donor_that_cannot_read_gives_way_to_another() {
+    let mut devnet = Devnet::start(5, &[]);
+    let faults = ReadFaults::new(&mut devnet);
+    for id in 1..5 {
+        devnet.end_node(id, Signal::TERM);
+        devnet.start_node(id);
+        devnet.wait_until_serving(id);
+    }
+    succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
+    let receipted = pay(&devnet, &mut Wallet::new(0), 3);
+    // A donor reads its state by these links, and nothing else does.
+    faults.fail("/data/offers/");
+    assert!(last_number(&succeeds(&mut backup(&devnet, &[]))) >= receipted);
+}
+
+#[test]
 fn a_wrong_state_does_not_replace_the_backups() {
     let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     pay(&devnet, &mut wallet, 3);
@@ -207,7 +261,13 @@ fn a_check_fails_on_a_lost_or_damaged_file_beside_the_chain_and_the_next_run_men
     succeeds(&mut backup(&devnet, &[]));
     let lose: fn(&Path) = |path| fs::remove_file(path).unwrap();
     let damage: fn(&Path) = |path| flip(path, |length| length / 2);
-    for (name, harm) in [("cluster.pem", lose), ("cluster.pem", damage), ("notes.json", lose)] {
+    let harms = [
+        ("cluster.pem", lose),
+        ("cluster.pem", damage),
+        ("notes.json", lose),
+        ("data/log/committed", damage),
+    ];
+    for (name, harm) in harms {
         harm(&dir.join(name));
         for check in ["verify", "replay"] {
             let error = fails(forewarn([check, "--dir"]).arg(&dir));
@@ -329,6 +389,22 @@ fn an_older_segment_is_mended_too() {
         succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
         assert_eq!(restored_head(&devnet, &[]), end);
     }
+}
+
+#[test]
+fn the_loss_of_the_only_sealed_segment_is_mended() {
+    let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    pay(&devnet, &mut wallet, 5);
+    succeeds(&mut backup(&devnet, &[]));
+    let (dir, disk) = (backup_dir(&devnet).join("data/log"), Disk::cached().unwrap());
+    let (mut writer, log) = forewarn_log::Log::open(&dir, disk).unwrap();
+    let later = log.entries(4, usize::MAX).unwrap();
+    writer.truncate_after(3).unwrap();
+    writer.set_segment_bytes(1);
+    writer.append(&later).unwrap();
+    fs::remove_file(log.segment_path(1)).unwrap();
+    let end = last_number(&succeeds(&mut backup(&devnet, &[])));
+    assert_eq!(restored_head(&devnet, &[]), end);
 }
 
 #[test]

@@ -153,6 +153,7 @@ fn the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume() {
     await_archiving(&mut cluster);
     let (id, point) = (cluster.devnet.follower(), cluster.devnet.scratch().join("archive"));
     (0..5).for_each(|id| cluster.devnet.end_node(id, Signal::KILL));
+    fs::remove_dir_all(cluster.data(id)).unwrap();
     fs::remove_file(&point).and_then(|()| fs::create_dir(&point)).unwrap();
     (0..5).for_each(|id| cluster.devnet.start_node(id));
     let is_unused = || point.read_dir().unwrap().next().is_none();

@@ -86,9 +86,15 @@ pub fn check_if_backup(dir: &Path) -> Result<()> {
         source.notes.as_ref().and_then(|notes| notes.is_of(&certificate)) != Some(false),
         "{shown}/{CLUSTER_FILE} is damaged. The next `forewarn backup` writes it again"
     );
+    let log = Folders::new(&folder.data()).log;
+    ensure!(
+        !Log::has_damaged_mark(&log),
+        "{}/committed is damaged. The next `forewarn backup` writes it again",
+        log.display()
+    );
     // Only 0.1.0 wrote no notes, and it set no mark.
     ensure!(
-        source.notes.is_some() || !Log::has_commit_mark(&Folders::new(&folder.data()).log),
+        source.notes.is_some() || !Log::has_commit_mark(&log),
         "the backup has lost its {NOTES_FILE}. The next `forewarn backup` writes it again"
     );
     if let Some(wrong) = source.wrong_block() {
