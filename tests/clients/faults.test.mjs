@@ -410,7 +410,10 @@ for (const [how, send] of Object.entries({
     await sleep(1_000);
     await rpc(leader.rpc, SYNC, signed[1]);
     await until("its payment", async () => (await paid()) === 3);
-    assert.deepEqual(await rpc(leader.rpc, "eth_getFilterChanges", id), signed.map((raw) => keccak256(raw)));
+    assert.deepEqual(
+      await rpc(leader.rpc, "eth_getFilterChanges", id),
+      signed.map((raw) => keccak256(raw)),
+    );
   });
 }
 

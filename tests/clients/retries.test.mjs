@@ -133,7 +133,10 @@ test("viem's second payment at once needs hardly more than the fee and viem's fi
   const fee = 21_000n * BigInt(await rpc(balancer, "eth_gasPrice"));
   for (let round = 0; round < 8; round++) {
     const [account, to] = [privateKeyToAccount(generatePrivateKey(), { nonceManager }), newAccount().address];
-    await connect(balancer).sendTransactionSync({ to: account.address, value: parseEther("1") + fee + (fee * 5n) / 4n });
+    await connect(balancer).sendTransactionSync({
+      to: account.address,
+      value: parseEther("1") + fee + (fee * 5n) / 4n,
+    });
     const pay = (value) => connect(balancer, account).sendTransactionSync({ to, value, gas: 21_000n });
     await Promise.all([pay(parseEther("1")), pay(0n)]);
   }
