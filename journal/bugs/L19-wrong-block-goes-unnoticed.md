@@ -57,6 +57,9 @@ These were single runs of a release build without LTO, on a 32-core machine whos
 | A late turn decoded a block at each step of its search for the write before | It decodes only the last |
 | On a saturated disk, a flush would have queued behind 100,000 of the audit's reads (reasoned) | They have the lowest priority |
 
+Nine nodes on that machine, at a load average of 50-140, carried 20,000 a second for 45 s with none refused, through a kill of the leader. The audit took 3 to 7 cores in all, and did not keep up:
+it had about 70% of the blocks by the end. At 3,000 a second it cleared the backlog in 25 s, and the 74 late blocks in 40 s more.
+
 Two wrong turns:
 
 - Asking the postings from 32 blocks back, to keep the lock of the recent blocks short, made the audit far slower, for that same lack of filters. It asks from 256.
