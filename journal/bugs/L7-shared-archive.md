@@ -15,7 +15,7 @@ Archives that are already mixed are found by L8's check, at a read or by the scr
 Before a segment moves, the node removes its tag's files that begin earlier, are no segment of its log, and whose footer ends with an entry that it has as committed.
 Files without a tag are never removed, since a cluster that was restored from this one has the very same entries.
 
-The archive's folder was also never synced in its parent, so a power cut could lose it after the node's own file had gone. It is now. No test cuts the power there.
+The archive's folder was also never synced in its parent, so a power cut could lose it after the node's own file had gone. It is now. `a_segment_is_durable_in_the_archive_with_its_folder_before_a_link_replaces_it`, in `operator/durable.rs`, checks the order of the calls, and fails without that sync.
 
 **Tests.** `logs_that_share_an_archive_keep_their_own_files`, `files_of_an_earlier_copy_go_once_the_log_has_their_entries_again`, and on real nodes `files_without_a_tag_are_served_found_again_and_never_written`.
 The first two fail with the tag and the removal taken out. `shared-archive-mixes-chains` and its control exit 0.

@@ -1,6 +1,7 @@
 //! Node folders and backups that earlier releases wrote must open whole, for ever.
 //!
-//! `releases/VERSION.tar.gz` is a stopped cluster, a backup of it, and the answers that it gave.
+//! `releases/VERSION.tar.gz` is a stopped cluster, a backup of it, and the answers that it gave. Some
+//! nodes have an archive, but up to 0.3.0 that is in a second sample, `VERSION-archive.tar.gz`.
 //! None is ever changed or removed. Each release adds its own:
 //!
 //! ```sh
@@ -10,6 +11,7 @@
 mod harness;
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -21,6 +23,8 @@ use serde_json::{Value, json};
 const PAYEE: Address = Address::repeat_byte(0x77);
 /// The members at the end: node 5 was added, and node 0 removed.
 const MEMBERS: [u8; 5] = [1, 2, 3, 4, 5];
+/// Those with an archive. They share a volume.
+const ARCHIVERS: [u8; 3] = [1, 2, 3];
 /// Each round pays its number to [`PAYEE`], and stores it in the slot `round % SLOTS`.
 const ROUNDS: u64 = 60;
 const SLOTS: u64 = 7;
@@ -52,8 +56,10 @@ fn contract() -> Address {
 fn for_each_sample(check: impl Fn(Devnet, &[Value])) {
     let samples = fs::read_dir(samples_dir()).unwrap().map(|file| file.unwrap().path());
     let samples: Vec<_> = samples.collect();
-    for release in ["0.1.0.tar.gz", "0.2.0.tar.gz", "0.3.0.tar.gz"] {
-        assert!(samples.iter().any(|sample| sample.ends_with(release)));
+    for release in ["0.1.0", "0.2.0", "0.3.0"] {
+        for name in [format!("{release}.tar.gz"), format!("{release}-archive.tar.gz")] {
+            assert!(samples.iter().any(|sample| sample.ends_with(&name)), "{name}");
+        }
     }
     for sample in samples {
         eprintln!("opening {}", sample.display());
@@ -65,8 +71,9 @@ fn for_each_sample(check: impl Fn(Devnet, &[Value])) {
     }
 }
 
-/// Moves the cluster to the test's ports. Every other byte of its settings stays as released.
+/// Moves the cluster to the test's ports and archive. Every other byte of its settings stays as released.
 fn relocate(cluster: &Devnet) {
+    let volume = cluster.scratch().join("archive");
     let settings = MEMBERS.map(|id| cluster.node_dir(id).join("forewarn.toml"));
     for file in settings.iter().chain([&cluster.dir().join("operator/cluster.toml")]) {
         let mut text = fs::read_to_string(file).unwrap();
@@ -77,8 +84,25 @@ fn relocate(cluster: &Devnet) {
                 text = text.replace(&format!("{host}:{}", old + stride), &new);
             }
         }
+        if let Some((_, old)) = text.split_once("\narchive = ") {
+            text = text.replace(old.lines().next().unwrap(), &format!("{volume:?}"));
+        }
         fs::write(file, text).unwrap();
     }
+    for id in ARCHIVERS.into_iter().filter(|_| volume.exists()) {
+        assert!(links(cluster, id).len() > 2);
+        for link in links(cluster, id) {
+            let old = link.read_link().unwrap();
+            let new = volume.join(format!("node-{id}")).join(old.file_name().unwrap());
+            fs::remove_file(&link).and_then(|()| symlink(new, &link)).unwrap();
+        }
+    }
+}
+
+/// A node's links to its archive.
+fn links(cluster: &Devnet, id: u8) -> Vec<PathBuf> {
+    let files = fs::read_dir(cluster.node_dir(id).join("data/log")).unwrap();
+    files.map(|file| file.unwrap().path()).filter(|path| path.is_symlink()).collect()
 }
 
 /// A later release may add fields to an object, and change nothing else.
@@ -185,6 +209,8 @@ fn write_sample() {
     let mut cluster = Devnet::unstarted();
     let (genesis, backup) = (cluster.scratch().join("genesis"), cluster.scratch().join("backup"));
     write_genesis(&genesis);
+    let volume = cluster.scratch().join("archive");
+    fs::create_dir(&volume).unwrap();
     let hosts: Vec<_> = (0..5).map(sample_host).collect();
     let mut init = cluster.command(&["init", "--hosts", &hosts.join(",")]);
     // The cache is small, so that the store flushes and merges.
@@ -192,7 +218,12 @@ fn write_sample() {
     for id in 0..5 {
         let file = cluster.node_dir(id).join("forewarn.toml");
         let text = fs::read_to_string(&file).unwrap();
-        fs::write(file, text.replace("segment = \"256MiB\"", "segment = \"16KiB\"")).unwrap();
+        let mut text = text.replace("segment = \"256MiB\"", "segment = \"16KiB\"");
+        if ARCHIVERS.contains(&id) {
+            let archive = format!("archive_after = \"16KiB\"\narchive = {volume:?}");
+            text = text.replace("archive_after = \"16GiB\"", &archive);
+        }
+        fs::write(file, text).unwrap();
         cluster.start_node(id);
     }
     let client = |id| Client::new(format!("http://{}", sample_host(id)));
@@ -230,6 +261,11 @@ fn write_sample() {
         });
     }
     let answers = record_answers(&client);
+    // The newest blocks stay out of the archive.
+    while ARCHIVERS.iter().any(|id| links(&cluster, *id).len() < 4) {
+        client.send(&spreader.pay(Address::repeat_byte(0x78), 1));
+        assert!(spreader.nonce < 2000, "too little is archived");
+    }
     succeeds(cluster.command(&["backup", "--node", "2"]).arg("--to").arg(&backup));
     [1, 3].into_iter().for_each(|id| cluster.end_node(id, Signal::KILL));
     cluster.stop();
@@ -237,7 +273,12 @@ fn write_sample() {
     fs::write(cluster.scratch().join("answers.json"), answers.to_string()).unwrap();
     let mut pack = Command::new("tar");
     pack.args(["--exclude=node.log", "--exclude=node0", "--numeric-owner", "-czf"]).arg(sample);
-    succeeds(pack.arg("-C").arg(cluster.scratch()).args(["cluster", "backup", "answers.json"]));
+    succeeds(pack.arg("-C").arg(cluster.scratch()).args([
+        "cluster",
+        "archive",
+        "backup",
+        "answers.json",
+    ]));
 }
 
 fn record_answers(client: &Client) -> Value {

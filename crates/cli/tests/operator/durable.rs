@@ -4,10 +4,11 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use forewarn_config::{ByteSize, NodeFolder};
 use rustix::process::{Pid, kill_process};
 
-use crate::PAYEE;
 use crate::harness::{Devnet, Signal, Wallet, succeeds};
+use crate::{PAYEE, files, pay};
 
 /// `command`, noting in `trace` its calls that sync, rename or make a folder.
 fn traced(command: &Command, trace: &Path) -> Command {
@@ -23,21 +24,27 @@ fn syncs(calls: &str, dir: &Path) -> bool {
     calls.lines().any(|call| call.contains("sync") && call.contains(&named))
 }
 
+/// The calls of node 1, which is stopped, from its start until it serves and `work` is done.
+fn calls_during(devnet: &Devnet, work: impl FnOnce()) -> String {
+    let trace = devnet.scratch().join("trace");
+    let mut node = traced(&devnet.node_command(1, &["node"]), &trace);
+    let mut node = node.stderr(Stdio::null()).spawn().unwrap();
+    let done = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        devnet.wait_until_serving(1);
+        work()
+    }));
+    kill_process(Pid::from_child(&node), Signal::KILL).unwrap();
+    node.wait().unwrap();
+    done.unwrap();
+    fs::read_to_string(trace).unwrap()
+}
+
 #[test]
 fn a_node_syncs_its_whole_folder_before_it_stores_anything() {
     let mut devnet = Devnet::start(4, &[]);
     devnet.end_node(1, Signal::TERM);
-    let trace = devnet.scratch().join("trace");
-    let mut node = traced(&devnet.node_command(1, &["node"]), &trace);
-    let mut node = node.stderr(Stdio::null()).spawn().unwrap();
-    let paid = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-        devnet.wait_until_serving(1);
-        devnet.client(1).send(&Wallet::new(0).pay(PAYEE, 1))
-    }));
-    kill_process(Pid::from_child(&node), Signal::KILL).unwrap();
-    node.wait().and(Ok(paid.unwrap())).unwrap();
-
-    let calls = fs::read_to_string(trace).unwrap();
+    let pay = || drop(devnet.client(1).send(&Wallet::new(0).pay(PAYEE, 1)));
+    let calls = calls_during(&devnet, pay);
     let first = calls.lines().find(|call| call.contains("sync")).unwrap();
     assert!(first.contains("syncfs(") && syncs(first, &devnet.node_dir(1)), "{calls}");
 }
@@ -53,4 +60,30 @@ fn a_replaced_file_is_synced_with_its_name_and_its_new_folders() {
     let (before, after) = calls.split_once("cluster.pem\")").expect(&calls);
     assert!(syncs(before, devnet.scratch()) && syncs(before, &top), "{calls}");
     assert!(syncs(after.lines().find(|call| call.contains("sync")).unwrap(), &backup), "{calls}");
+}
+
+#[test]
+fn a_segment_is_durable_in_the_archive_with_its_folder_before_a_link_replaces_it() {
+    let mut devnet = Devnet::start(4, &[]);
+    devnet.end_node(1, Signal::TERM);
+    let (folder, volume) = (NodeFolder::new(devnet.node_dir(1)), devnet.scratch().join("archive"));
+    fs::create_dir(&volume).unwrap();
+    let mut config = folder.load_config().unwrap();
+    config.upkeep.archive = Some(volume.clone());
+    (config.upkeep.segment, config.upkeep.archive_after) = (ByteSize::kib(4), ByteSize::kib(4));
+    folder.save_config(&config).unwrap();
+    let calls = calls_during(&devnet, || {
+        let mut wallet = Wallet::new(0);
+        // Two, so that the trace surely has all of the first.
+        while files(&folder.data().join("log"), Path::is_symlink).len() < 2 {
+            pay(&devnet, &mut wallet, 20);
+            assert!(wallet.nonce < 20_000, "nothing is archived");
+        }
+    });
+
+    let (before, _) = calls.split_once("link.tmp").expect(&calls);
+    let (copying, named) = before.rsplit_once("/archive/node-1/").expect(&calls);
+    let is_copy = |call: &str| call.contains("sync") && call.contains("/archive/node-1/");
+    assert!(copying.lines().any(is_copy), "{calls}");
+    assert!(syncs(named, &volume.join("node-1")) && syncs(named, &volume), "{calls}");
 }
