@@ -1,7 +1,8 @@
 //! Copying and mending the log.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_consensus::Piece;
@@ -14,6 +15,7 @@ use crate::donor::{self, Donor, Reach};
 use crate::{Report, Site};
 
 const LEFT_TO_THE_LEADER_BYTES: usize = 16 << 20;
+const REBUILD_PAUSE_MAX: Duration = Duration::from_secs(5);
 
 /// Makes the log hold all that `donor` has applied. Entries up to `applied`, or the commit mark,
 /// are known here to be committed. Later ones give way to the donor's, as to a leader's.
@@ -132,7 +134,10 @@ fn rebuild(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
     let fetch = |first| borrow(site, &mut donor, reader, first).map_err(io::Error::other);
     let link =
         || if target == path { Ok(()) } else { relink(&path, &target).map_err(io::Error::other) };
+    let began = Instant::now();
     (reader.rebuild(index, &target, fetch, link))
+        // The next attempt writes it all again, on a disk that the running log needs.
+        .inspect_err(|_| thread::sleep(REBUILD_PAUSE_MAX.min(4 * began.elapsed())))
         .with_context(|| format!("{} cannot be read", path.display()))?;
     counter!("forewarn_log_repairs_total").increment(1);
     tracing::warn!(segment = index, "repaired the log, in a new file");

@@ -16,7 +16,7 @@ use forewarn_types::Entry;
 use super::{Bounds, TRUNCATED};
 use crate::catalog::Shared;
 use crate::format::{self, Link, SEGMENT_MAGIC, Table};
-use crate::segment::{self, Segment};
+use crate::segment::{self, Segment, Walk};
 use crate::{Error, LogReader, Result};
 
 const READ_BYTES: usize = 1 << 20;
@@ -115,6 +115,8 @@ impl LogReader {
         shape.truncate_after(end.index);
         let file = disk.create(segment::path(dir, after), self.priority)?;
         file.write_all_at(SEGMENT_MAGIC, 0)?;
+        // On a device that fails every read, a new file would be no better.
+        Walk::new(disk, dir, after, self.priority)?.has_magic()?;
         while let first = after.index + 1 + table.records() as u64
             && first <= end.index
         {
@@ -136,7 +138,6 @@ impl LogReader {
         }
         file.write_all_at(&format::encode_footer(&table, &shape), table.end())?;
         file.sync()?;
-        // On a device that fails every read, a new file would be no better.
         Segment::open_sealed(disk, dir, (after, end), self.priority).map(drop)
     }
 }

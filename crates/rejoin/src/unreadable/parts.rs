@@ -63,8 +63,7 @@ impl Watch {
         if Instant::now() >= self.due {
             let Err(error) = self.turns.take(site, u64::MAX, |it| site.sample(it, &parts)) else {
                 tracing::error!("{name} cannot be read; it will be replaced from a peer");
-                // Until the process ends.
-                self.due = Instant::now() + PAUSE_MAX;
+                (self.due, self.failure) = (Instant::now() + PAUSE_MAX, "the node restarts".into());
                 return Ok(true);
             };
             (self.due, self.failure) = (Instant::now() + self.pause, format!("{error:#}"));
