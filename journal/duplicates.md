@@ -77,7 +77,7 @@ this in 1 of 200,320 checks: a node that had restarted after disk damage called 
 | Hold a repeat until the 2 s have passed, and let it succeed | Two calls that came together could both succeed |
 | Go by block time | Trusts a clock again, and says when the block was made, not when this node learnt of it |
 | Write each block's time of learning, before it is answered from | A write on every block's path to its answers, and a power cut still loses it |
-| **Note the newest block that has been known for 2 s, and give no verdict where that does not decide** | Chosen. No clock, no fsync, and nothing on a payment's path |
+| **Note the newest block that has been known for 2 s, and give no verdict where that does not decide** | Chosen. No clock, and nothing on a payment's path |
 
 Only the last was built. The note (`node/src/settled.rs`) is true however old it is, so losing it or restoring an old one is safe. It has the block's hash, because a restore uses block numbers again.
 A block up to the note gets the original answer. One that came after the node had caught up is new to it, and its own clock decides. Between the two it cannot know, so for 2 s it answers error 4

@@ -14,6 +14,14 @@ Newcomers were refused until it had drained.
 **Fix.** Once senders with nothing waiting have been refused for 0.5 s, the queued payments leave the backlog, and keep two thirds of the preparers. Newcomers are admitted to the rest, by the usual rule.
 In the test they are served again after about 0.7 s, each within 170 ms.
 
+A burst makes the same pile on real nodes. These are one run each, of development builds on a busy machine: `bench --nodes 5 --workload heavy --wallets 80000 --size 200MB --disk gp3 --warming self --rate 500 --warm-up 3
+--seconds 1 --timeout 30 --then heavy:50000`, with six more phases of `heavy:1000`. The leader can do 9,000 a second.
+
+| | Refused, of the 1,000 in each second after the burst | p99 of the burst's receipts |
+|---|---|---|
+| Before | All, all, all, 378, none | 3.7 s |
+| After | 299, and then none. Their p99 was about 50 ms | 4.0 s |
+
 | Rejected by reasoning | Why |
 |---|---|
 | Trim the pile once the true capacity shows | Refusals must come within 100 ms, and these would come after half a second |

@@ -1,9 +1,12 @@
 //! What a node has long known, kept for its next run, outside `data/`.
 //!
 //! A repeated call gets the original answer once its node has known of the commit for 2 s. So the node
-//! notes the newest such block. That stays true however old the note is, and needs no clock and no
-//! fsync. Its hash shows a note that is torn, or from a chain that a restore has since replaced.
+//! notes the newest such block. That stays true however old the note is, and needs no clock. But an old
+//! one leaves more repeats undated, so each is synced. Its hash shows a note that is torn, or from a chain that
+//! a restore has since replaced.
 
+use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,7 +32,7 @@ pub(crate) fn resume(
     router.gateway().caught_up(noted);
     let keep = move || {
         Niceness::Upkeep.set();
-        let mut has_warned = false;
+        let (mut has_warned, mut is_first) = (false, true);
         loop {
             thread::sleep(INTERVAL);
             let number = router.gateway().settled().min(ledger.head_number());
@@ -40,8 +43,8 @@ pub(crate) fn resume(
             let Some(text) = (number > noted).then(|| note(&ledger, number)).flatten() else {
                 continue;
             };
-            match note_file::overwrite(&path, &text) {
-                Ok(_) => noted = number,
+            match write(&path, &text, is_first) {
+                Ok(()) => (noted, is_first) = (number, false),
                 Err(_) if std::mem::replace(&mut has_warned, true) => {}
                 Err(error) => tracing::warn!("cannot write {}: {error}", path.display()),
             }
@@ -50,6 +53,12 @@ pub(crate) fn resume(
     if let Err(error) = thread::Builder::new().name("settled".into()).spawn(keep) {
         tracing::warn!("cannot note the settled blocks: {error}");
     }
+}
+
+/// A run's first note may make the file.
+fn write(path: &Path, text: &str, is_first: bool) -> io::Result<()> {
+    note_file::overwrite(path, text)?.sync_data()?;
+    path.parent().filter(|_| is_first).map_or(Ok(()), |dir| File::open(dir)?.sync_all())
 }
 
 fn recall(path: &Path, ledger: &Ledger) -> Option<u64> {
