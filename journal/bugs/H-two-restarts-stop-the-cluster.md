@@ -8,8 +8,9 @@ Status: fixed
 **Fix.** The leader notes a *leave* for each node that it spares, for a restart or a removal, and does not count that node for another. The command ends the leave.
 If the command is interrupted, the leave runs out after 30 s. A lock on the roster would not have covered other copies of `operator/`.
 
-**Limit.** Leaves are in the leader's memory. An election between a check and the node's stop forgets them.
+Leaves are in the leader's memory, and the tester of the fix showed that `remove-node` of the leader, which moves the lead first, forgot them. So a node that has been asked to restart
+also tells every member that it cannot be counted on.
 
-**Test.** `commands_that_run_at_once_do_not_count_on_each_others_nodes`, in `crates/cli/tests/operator/strength.rs`, failed without the fix.
+**Tests.** `commands_that_run_at_once_do_not_count_on_each_others_nodes` and `a_new_leader_does_not_count_on_a_node_that_is_restarting`, in `crates/cli/tests/operator/strength.rs`, failed without their fixes.
 
 **Cost.** In a cluster with no node to spare besides, a command that follows an interrupted one is refused for up to 30 s.

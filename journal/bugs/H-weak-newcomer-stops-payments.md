@@ -5,12 +5,14 @@ Status: fixed
 
 **Cause.** The fix of H10 looked at members' clocks and room before a restart or a removal, and not before an addition.
 
-**Fix.** The leader refuses a newcomer that lacks its own means, if the members that have them would be no majority of the larger cluster. Refusing every such newcomer was the first plan.
-But one whose copy of the log names members that have since gone cannot agree on the time until it has been added.
+**Fix.** `add-node` gives the leader the newcomer's time and room. If they are worse than the leader's, it makes the check that `restart` does, for the larger majority.
 
-The first fix counted members by what they had last said of themselves. The test then failed, since two that had just been killed still counted. It now uses the check that `restart` does.
-The second refused a sound newcomer in a third of `a_replacement_on_its_predecessors_host_holds_up_no_other_change`'s runs: the leader forgot what non-members had said four times a second.
+Three fixes failed first. All had the leader go by what the newcomer said of itself to its peers.
+1. Two members that had just been killed still counted, since their last word was fresh. The new test showed it.
+2. A sound newcomer was refused in a third of the runs of `a_replacement_on_its_predecessors_host_holds_up_no_other_change`. The leader forgets non-members four times a second.
+3. A newcomer asks only the members in its copy of the log for the time. If too many of those had gone, it was refused for good. The tester of the fix found that.
 
-**Test.** `a_newcomer_with_a_wrong_clock_is_not_added_if_the_majority_would_need_it`, in `crates/cli/tests/clocks.rs`, failed without the fix.
+**Tests.** `a_newcomer_with_a_wrong_clock_is_not_added_if_the_majority_would_need_it`, in `crates/cli/tests/clocks.rs`, failed without the fix.
+`a_newcomer_that_knows_few_of_the_members_that_are_left_is_added`, in `members.rs`, failed with the third.
 
-**Cost.** An addition takes 0.6 s longer.
+**Cost.** None.

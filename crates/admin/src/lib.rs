@@ -39,6 +39,12 @@ pub enum Request {
     Spare(NodeId),
     /// To the node that gave this leave: it is no longer needed.
     EndLeave(u64),
+    /// To the leader, with what a newcomer has just reported. Declined if it would stop the cluster.
+    CheckNewcomer {
+        id: NodeId,
+        wall_ms: u64,
+        has_room: bool,
+    },
     /// The operator's word that the cluster has no members but these.
     Resume {
         members: Vec<NodeId>,
@@ -127,6 +133,12 @@ pub struct Report {
     pub version: String,
     /// Unix time. It tells a restarted node from one that has yet to stop.
     pub started_ms: u64,
+    /// Unix time, by its own clock.
+    #[serde(default)]
+    pub wall_ms: u64,
+    /// Its disk is known not to be nearly full.
+    #[serde(default)]
+    pub has_room: bool,
 }
 
 /// Of two logs, the one whose last entry has the later term is the newer, and then the longer.

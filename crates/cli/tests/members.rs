@@ -117,6 +117,26 @@ fn a_restart_from_an_old_roster_leaves_no_member_out() {
 }
 
 #[test]
+fn a_newcomer_that_knows_few_of_the_members_that_are_left_is_added() {
+    let mut devnet = Devnet::start(5, &[]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
+    let mut early = add_node(&devnet.dir(), &devnet.host(5));
+    succeeds(forewarn(early.get_args()).arg("--create-only"));
+    devnet.start_node(5);
+    eventually("it has copied the chain", || {
+        let log = fs::read_to_string(devnet.node_dir(5).join("node.log")).ok()?;
+        log.contains("the copy matches its state root").then_some(())
+    });
+    devnet.add_node(6);
+    succeeds(&mut devnet.command(&["remove-node", "4"]));
+    [2, 3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    // Until their last word of the time has run out.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    succeeds(&mut early);
+    assert_eq!(members(&devnet), [0, 1, 2, 3, 5, 6]);
+}
+
+#[test]
 fn an_old_roster_follows_the_log() {
     let mut devnet = Devnet::start(5, &[]);
     let copy = copy_operator(&devnet);

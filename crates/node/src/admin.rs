@@ -1,6 +1,7 @@
 //! The node, as its operator sees it.
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -11,11 +12,12 @@ use forewarn_log::LogReader;
 use forewarn_peers::{Connection, Credentials, serve_operators};
 use forewarn_replication::{ChangeError, Force};
 use forewarn_rpc::Backend;
-use forewarn_types::{Entry, Payload};
+use forewarn_types::{AgreedClock, Entry, Moment, Payload};
 use serde_json::{Value, json};
 
 use crate::replica::Replica;
 use crate::strength::{Absence, check_newcomer, spare};
+use crate::vitals::Means;
 use crate::{Node, successor, workers};
 
 /// For a leader to hear from a majority, and apply what has committed.
@@ -92,11 +94,21 @@ impl Node {
             Request::Restart { program } => {
                 let vouched = program.or_else(|| successor::digest(&self.program).ok());
                 *self.vouched_program.lock() = vouched;
-                return self.try_successor().map(|()| Value::Null).map_err(for_good);
+                self.set_leaving(true);
+                let tried = self.try_successor().inspect_err(|_| self.set_leaving(false));
+                return tried.map(|()| Value::Null).map_err(for_good);
             }
             Request::Spare(id) => {
                 let leave = spare(replica()?, &self.leaves, self.config.id, *id, Absence::Restart);
                 return leave.map(Value::from);
+            }
+            &Request::CheckNewcomer { id, wall_ms, has_room } => {
+                let means = Means {
+                    is_able: Moment::now().wall_ms.abs_diff(wall_ms) <= AgreedClock::TOLERANCE_MS,
+                    has_room,
+                };
+                let fit = check_newcomer(replica()?, &self.leaves, self.config.id, id, means);
+                return fit.map(|()| Value::Null);
             }
             Request::EndLeave(leave) => {
                 self.leaves.end(*leave);
@@ -152,7 +164,6 @@ impl Node {
                 replica()?.replication.transfer_leadership(*to).map(Value::from)
             }
             Request::AddMember(member) => {
-                check_newcomer(replica()?, &self.leaves, self.config.id, member.id)?;
                 replica()?.replication.add_member(member.clone()).map(Value::from)
             }
             Request::RemoveMember(id) => {
@@ -180,6 +191,10 @@ impl Node {
             ) => Err(Declined::ForGood(error.to_string())),
             _ => Err(Declined::ForNow(error.to_string())),
         })
+    }
+
+    fn set_leaving(&self, is_leaving: bool) {
+        self.replica.get().inspect(|it| it.vitals.is_leaving.store(is_leaving, Ordering::Relaxed));
     }
 
     fn report(&self) -> Report {
@@ -210,6 +225,11 @@ impl Node {
             last_entry,
             version,
             started_ms: self.started_ms,
+            wall_ms: Moment::now().wall_ms,
+            has_room: self
+                .replica
+                .get()
+                .is_some_and(|it| it.vitals.means(self.config.id).is_some_and(|it| it.has_room)),
         }
     }
 }

@@ -4,8 +4,6 @@
 //! disk that nothing has yet been written to. So the leader appends an entry, and counts who stores it.
 //! Nor does one entry show that a member could carry payments, so its [`Means`] count too.
 //! A node that has been spared still answers for a moment, so it is on *leave*, and does not count.
-//!
-//! [`Means`]: crate::vitals::Means
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -17,7 +15,7 @@ use forewarn_types::{Members, NodeId};
 use parking_lot::Mutex;
 
 use crate::replica::Replica;
-use crate::vitals::MEANS_DELAY;
+use crate::vitals::{MEANS_DELAY, Means};
 
 /// A member that takes longer than this to store an entry could not carry payments.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -106,7 +104,7 @@ pub(crate) fn spare(
             )));
         } else if Instant::now() > deadline {
             let weak = (!weak.is_empty()).then(|| {
-                format!(". Of the first, {weak:?} have a nearly full disk or a wrong clock")
+                format!(". Of the first, {weak:?} have a nearly full disk or a wrong clock, or are restarting")
             });
             return Err(Declined::ForGood(format!(
                 "without node {spared} there would be no majority: a commit needs {needed} nodes, \
@@ -125,17 +123,15 @@ pub(crate) fn check_newcomer(
     leaves: &Leaves,
     own: NodeId,
     id: NodeId,
+    means: Means,
 ) -> Result<(), Declined> {
-    let means = |id| replica.vitals.means(id).unwrap_or_default();
-    thread::sleep(MEANS_DELAY);
-    if replica.replication.status().members.contains(id) || means(id).covers(means(own)) {
+    let wanted = Means { is_able: true, ..replica.vitals.means(own).unwrap_or_default() };
+    if replica.replication.status().members.contains(id) || means.covers(wanted) {
         return Ok(());
     }
-    // Only for now, since one that has just opened its data has yet to learn the time.
+    // Only for now, since one that has just opened its data has yet to measure its room.
     let leave = spare(replica, leaves, own, id, Absence::WeakNewcomer).map_err(|why| {
-        Declined::ForNow(format!(
-            "node {id} has a nearly full disk or a wrong clock, or is not heard; {why}"
-        ))
+        Declined::ForNow(format!("node {id} has a nearly full disk or a wrong clock; {why}"))
     })?;
     leaves.end(leave);
     Ok(())

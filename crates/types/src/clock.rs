@@ -45,6 +45,9 @@ struct Agreement {
 }
 
 impl AgreedClock {
+    /// Clocks this close agree. NTP keeps them within milliseconds.
+    pub const TOLERANCE_MS: u64 = 2000;
+
     /// Unix time, or `None` while no majority is known to agree with it. It may go back a little.
     /// It takes no lock and makes no system call.
     pub fn now_ms(&self) -> Option<u64> {

@@ -1,6 +1,7 @@
 //! Commands know which members could carry the cluster.
 
 use std::os::unix::fs::PermissionsExt;
+use std::process::Child;
 
 use rustix::process::{Pid, kill_process};
 
@@ -50,8 +51,8 @@ fn no_node_is_taken_away_from_members_that_are_nearly_full() {
     succeeds(&mut devnet.command(&["remove-node", "4"]));
 }
 
-#[test]
-fn commands_that_run_at_once_do_not_count_on_each_others_nodes() {
+/// Five nodes, of which 0 leads and 4 is down, with a `restart` of node 2 and the mark that holds it up.
+fn cluster_in_a_restart() -> (Devnet, Child, PathBuf) {
     let mut devnet = Devnet::start(5, &[]);
     succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
     devnet.end_node(4, Signal::KILL);
@@ -66,15 +67,34 @@ fn commands_that_run_at_once_do_not_count_on_each_others_nodes() {
     fs::write(&script, text).unwrap();
     succeeds(Command::new("install").args([&script, &installed]));
 
-    let mut first = devnet.command(&["restart", "2", "--any-program"]).spawn().unwrap();
+    let restart = devnet.command(&["restart", "2", "--any-program"]).spawn().unwrap();
     eventually("the trial has begun", || mark.exists().then_some(()));
+    (devnet, restart, mark)
+}
+
+#[test]
+fn a_new_leader_does_not_count_on_a_node_that_is_restarting() {
+    let (devnet, mut restart, mark) = cluster_in_a_restart();
+    succeeds(&mut devnet.command(&["move-leader", "--to", "1"]));
+    let removal = devnet.command(&["remove-node", "0"]).output().unwrap();
+    // On a slow machine the trial may have run out of time meanwhile.
+    assert!(!removal.status.success() || restart.try_wait().unwrap().is_some());
+    fs::remove_file(mark).unwrap();
+    assert!(!restart.wait().unwrap().success());
+    succeeds(&mut devnet.command(&["remove-node", "0"]));
+}
+
+#[test]
+fn commands_that_run_at_once_do_not_count_on_each_others_nodes() {
+    let (devnet, mut first, mark) = cluster_in_a_restart();
     // So the trial's own deadline does not end the command.
     kill_process(Pid::from_child(&first), Signal::STOP).unwrap();
+    // The node is now as one that has been spared, and not yet asked to restart.
+    fs::remove_file(mark).unwrap();
     let second = devnet.command(&["restart", "3"]).output().unwrap();
     kill_process(Pid::from_child(&first), Signal::CONT).unwrap();
     let error = String::from_utf8_lossy(&second.stderr);
     assert!(error.contains("another command is taking [2] away"), "{error}");
-    fs::remove_file(mark).unwrap();
     assert!(!first.wait().unwrap().success());
     succeeds(&mut devnet.command(&["restart", "3"]));
 }

@@ -6,10 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use forewarn_types::{Members, Moment, NodeId};
+use forewarn_types::{AgreedClock, Members, Moment, NodeId};
 
-/// Clocks this close agree. NTP keeps them within milliseconds.
-pub(super) const TOLERANCE_MS: u64 = 2000;
+pub(super) const TOLERANCE_MS: u64 = AgreedClock::TOLERANCE_MS;
 /// An answer is taken to be from the middle of its round trip, so it errs by at most half of this.
 const ROUND_TRIP_MS_MAX: u64 = 2000;
 /// How long after its question an answer counts.

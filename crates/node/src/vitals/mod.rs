@@ -67,6 +67,8 @@ pub(crate) struct Vitals {
     disk: DiskProbe,
     store: PathBuf,
     pub has_time: AtomicBool,
+    /// An operator has asked for a restart. Whoever leads must then not count on this node.
+    pub is_leaving: AtomicBool,
 }
 
 impl Vitals {
@@ -91,6 +93,7 @@ impl Vitals {
             disk,
             store: store.clone(),
             has_time: false.into(),
+            is_leaving: false.into(),
         });
         // So that the first scrape already has them.
         show(&Standing::default(), id);
@@ -222,7 +225,9 @@ impl Vitals {
             has_caught_up: matches!(status.role, Role::Leader | Role::Follower),
             has_sums: self.state.bucket_bits().is_some(),
             means: Means {
-                is_able: self.has_time.load(Relaxed) && !self.replication.is_stalled(),
+                is_able: self.has_time.load(Relaxed)
+                    && !self.is_leaving.load(Relaxed)
+                    && !self.replication.is_stalled(),
                 has_room: self.has_room(),
             },
             ill,

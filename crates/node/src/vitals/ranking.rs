@@ -56,8 +56,6 @@ pub(super) struct Ranking {
     own: Standing,
     /// Each with the time that it came.
     others: BTreeMap<NodeId, (u64, Standing)>,
-    /// What each peer last said of its means, and when. A newcomer's count too.
-    means: BTreeMap<NodeId, (u64, Means)>,
     leader: Option<NodeId>,
     relieved_max: usize,
     strain: Strain,
@@ -69,7 +67,7 @@ pub(super) struct Ranking {
 
 impl Ranking {
     pub fn new(id: NodeId) -> Self {
-        let (spells, own, others, means, strain, handovers_ms) = Default::default();
+        let (spells, own, others, strain, handovers_ms) = Default::default();
         let (leader, relieved_max, weak_since_ms, heir_since_ms, excused_until_ms) =
             Default::default();
         Self {
@@ -77,7 +75,6 @@ impl Ranking {
             spells,
             own,
             others,
-            means,
             leader,
             relieved_max,
             strain,
@@ -96,16 +93,14 @@ impl Ranking {
         if self.leader == Some(from) {
             self.own.orders = standing.orders.clone();
         }
-        self.means.insert(from, (now_ms, standing.means));
         self.others.insert(from, (now_ms, standing));
         self.relieve(now_ms);
     }
 
-    /// What a node last said of its means, unless it has gone quiet.
+    /// What a member last said of its means, unless it has gone quiet.
     pub fn means(&self, now_ms: u64, of: NodeId) -> Option<Means> {
-        let (at_ms, means) =
-            if of == self.id { (now_ms, self.own.means) } else { *self.means.get(&of)? };
-        (now_ms < at_ms + REPORT_LIFE_MS).then_some(means)
+        let mut all = self.fresh(now_ms).chain([(self.id, &self.own)]);
+        all.find(|(id, _)| *id == of).map(|(_, standing)| standing.means)
     }
 
     /// Whether this node should fail `/health`. A leader that does not hear it gives its place away.
