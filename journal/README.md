@@ -22,6 +22,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [load-balancer](load-balancer.md) | `latest` asks the leader, which proves that it leads, and a filter's id names its node |
 | [second-tries](second-tries.md) | A balancer marks a request that it sends again, so that no second node refuses it falsely |
 | [filter-cursors](filter-cursors.md) | A filter's node keeps only its cursor, and the node that is polled searches |
+| [acknowledged-replies](acknowledged-replies.md) | A poll's changes are given up when TCP acknowledges the reply |
 | [api-cost](api-cost.md) | HTTP without hyper; one budget for running calls too; freed memory goes back near the bound |
 | [duplicates](duplicates.md) | A block names the gateway of each copy, so that equal bytes succeed once; claims did not |
 | [arguments](arguments.md) | Our own readers for arguments, which follow geth, and refuse an unknown field only where ignoring it would mislead |
@@ -51,7 +52,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [sealing-cost](sealing-cost.md) | The same bytes for a third less: a lattice in the vectors' order, flat logs, and fewer page faults |
 | [short-cuts-review](short-cuts-review.md) | An independent review of joins, settled sections, stretches, digests and retirement, and what planted bugs showed of their tests |
 | [wrong-program](wrong-program.md) | Retire it everywhere and check its blocks; restoring to a block; the second generator |
-| [audit](audit.md) | Followers execute a share of the blocks again; correcting a wrong root; replay in parallel |
+| [audit](audit.md) | Followers execute the blocks again; correcting a wrong root; replay in parallel |
 | [audit-coverage](audit-coverage.md) | Remembering which turns of the audit are left |
 | [genesis-import](genesis-import.md) | Streaming a state that does not fit in memory |
 
@@ -63,6 +64,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [commit-quorum](commit-quorum.md) | Commit on the leader and four followers |
 | [old-and-empty-disks](old-and-empty-disks.md) | No node trusts its disk after a start, nor the members that it names, and a damaged log is mended before it votes |
 | [lost-and-removed-nodes](lost-and-removed-nodes.md) | A forced start names the lost and needs all the rest; a removed node falls silent for good; what no rule can detect |
+| [bad-sectors](bad-sectors.md) | A file that fails a read is replaced from peers, and stays until then |
 | [who-holds-an-id](who-holds-an-id.md) | The log names the one certificate that holds an id, and none for a removed one |
 | [slow-leader](slow-leader.md) | A leader whose machine measures much worse than the others' hands over, whatever the traffic |
 | [fittest-leader](fittest-leader.md) | The fittest machine leads, by a probe that traffic cannot move, and a starved follower fails `/health` |
@@ -105,7 +107,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | L1 | [Witness sums described blocks that a forced start had given up](bugs/L1-sums-of-given-up-blocks.md) | Fixed |
 | L2 | [A store of a given-up history was opened over the new history's log](bugs/L2-store-of-another-history.md) | Fixed |
 | L3 | [Further damage hid an unreadable last write](bugs/L3-damage-hides-a-lost-write.md) | Fixed |
-| L4 | [One flipped bit at the end of a term cost the whole next term](bugs/L4-forced-start-drops-a-term.md) | Partly fixed |
+| L4 | [One flipped bit at the end of a term cost the whole next term](bugs/L4-forced-start-drops-a-term.md) | Fixed |
 | L5 | [A forced start gave entries up after any failed attempt](bugs/L5-forced-start-gives-up-after-any-failure.md) | Fixed |
 | L6 | [A node id went to two machines](bugs/L6-one-id-for-two-machines.md) | Fixed |
 | L7 | [Two clusters with one archive folder overwrote each other's log](bugs/L7-shared-archive.md) | Fixed |
@@ -121,9 +123,14 @@ The testers were models, and their scripts are not in this repository. [What the
 | L16 | [`clear-halt` passed over a member at another block](bugs/L16-clear-halt-passes-over-a-member.md) | Fixed |
 | L17 | [A forced start took a rival branch, and kept no copy of what it cut](bugs/L17-forced-start-takes-a-rival.md) | Fixed |
 | L18 | [Four old folders and one empty disk started without receipted blocks](bugs/L18-old-folders-and-one-empty-disk.md) | Partly fixed |
-| L19 | [A wrong block is receipted, and mostly never noticed](bugs/L19-wrong-block-goes-unnoticed.md) | Partly fixed |
+| L19 | [A wrong block is receipted, and mostly never noticed](bugs/L19-wrong-block-goes-unnoticed.md) | Fixed |
+| L | [After a failed read, `backup` deleted the earlier backup's sound files](bugs/L-backup-deletes-sound-parts.md) | Fixed |
+| L | [A backup took blocks that the cluster had given up](bugs/L-backup-takes-given-up-blocks.md) | Fixed |
+| L | [A forced mend replaced committed entries with a rival's](bugs/forced-mend-replaces-committed-entries.md) | Fixed |
 | L | [A cut-off minority advised a forced start, which forked the chain](bugs/forced-start-beside-a-working-majority.md) | Fixed |
+| L | [A restored cluster's first folders passed for sound disks](bugs/restored-folders-pass-for-sound.md) | Fixed |
 | L | [A deposed leader's uncommitted end was put under a store that had lost its log](bugs/rival-tail-under-a-store.md) | Fixed |
+| L | [A stale sealed segment with equal counts was trusted, or ended the node](bugs/stale-segment-with-equal-counts.md) | Fixed |
 | W1 | [A node that is not current answered from its own head](bugs/W1-stale-node-answers-as-if-current.md) | Fixed |
 | W2 | [viem gave ten receipts for ten equal payments, of which one was made](bugs/W2-ten-receipts-for-one-payment.md) | Partly fixed |
 | W3 | [ethers and web3.py threw "try another" for a payment that was made](bugs/W3-trivial-read-fails-beside-a-payment.md) | Fixed |
@@ -132,11 +139,14 @@ The testers were models, and their scripts are not in this repository. [What the
 | W6 | [`forewarn pay --value 1.000_000ether` paid 0.1 ether](bugs/W6-pay-misreads-an-amount.md) | Fixed |
 | W7 | [`callTracer` showed a reverted payment's logs, and a self-destruct with no addresses](bugs/W7-call-traces.md) | Fixed |
 | W8 | [A filter whose node was removed or stuck gave `[]` for ever](bugs/W8-filter-of-a-stuck-node.md) | Fixed |
-| W9 | [A poll that was sent again skipped logs](bugs/W9-poll-loses-its-changes.md) | Partly fixed |
+| W9 | [A poll that was sent again skipped logs](bugs/W9-poll-loses-its-changes.md) | Fixed |
 | W10 | [Valid payments were refused while their sender's next nonce was unknown](bugs/W10-refusals-for-an-unknown-nonce.md) | Fixed |
 | W11 | [Equal bytes succeeded twice at a node that was briefly held up](bugs/W11-second-success-after-a-brief-hold-up.md) | Fixed |
 | W12 | [A genesis balance or nonce of zero on one line and something else on another was no conflict](bugs/W12-genesis-zero-is-no-conflict.md) | Fixed |
-| W | [A poll that is read on a closing WebSocket is given again](bugs/W-closing-websocket-repeats-changes.md) | Open |
+| W | [A poll that is read on a closing WebSocket is given again](bugs/W-closing-websocket-repeats-changes.md) | Fixed |
+| W | [`cast` was told "did not take the transaction; try another" of a payment that was made](bugs/W-library-repeats-a-payment.md) | Fixed |
+| W | [`cast send` failed with "ask another" for a payment that was made](bugs/W-receipt-of-an-unapplied-block.md) | Fixed |
+| W | [Through HAProxy, two equal payments both succeeded beside a frozen node](bugs/W-second-try-succeeds-twice.md) | Fixed |
 | X1 | [A removed node's keys could read the chain and stop the cluster](bugs/X1-removed-keys-still-work.md) | Fixed |
 | X2 | [Early nonces, sent once, made the leader refuse every payment](bugs/X2-early-nonces-fill-the-leader.md) | Fixed |
 | X3 | [Pipelined `GET /metrics` took a node to 3.5 GB](bugs/X3-pipelined-metrics-escape-the-budget.md) | Fixed |
@@ -145,6 +155,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | X6 | [One follower's hints could exhaust the leader](bugs/X6-one-followers-hints.md) | Fixed |
 | X7 | [A payment shaped like a log record kept a node down](bugs/X7-shaped-payment-keeps-node-down.md) | Partly fixed |
 | X8 | [Silent connections aborted a node that had a thread limit](bugs/X8-silent-connections-abort-a-node.md) | Fixed |
+| X | [A late turn of the audit opened a second store, outside the cache](bugs/X-genesis-opened-outside-the-cache.md) | Fixed |
 | H1 | [A leader that could not read its disk went on leading](bugs/H1-leader-cannot-read.md) | Fixed |
 | H2 | [A leader that is heard but cannot commit never left](bugs/H2-leader-that-cannot-commit.md) | Fixed |
 | H3 | [A function stayed slow for good after a dozen costly calls](bugs/H3-function-stays-slow.md) | Fixed |
@@ -168,13 +179,22 @@ The testers were models, and their scripts are not in this repository. [What the
 | H15 | [A cut-off node kept every call for its whole timeout](bugs/H15-cut-off-node-keeps-calls.md) | Fixed |
 | H16 | [Large filter answers were dropped between healthy nodes](bugs/H16-large-polls-end-filters.md) | Fixed |
 | H17 | [Through HAProxy, calls and WebSockets stayed on a dead node, and large requests were not retried](bugs/H17-balancer-waits-on-a-dead-node.md) | Fixed |
-| H18 | [Cheap transfers with much gas wait up to 1.2 s, and the 8 s sweep may hide a lost job](bugs/H18-cheap-transfers-wait-and-lost-jobs.md) | Open |
-| H18 | [The pile of a short cut shuts newcomers out, and an HTTP bank fills its connections](bugs/H18-pile-after-a-short-cut.md) | Open |
-| H18 | [An unmounted archive, a failed read, and a state that outgrows its buckets](bugs/H18-storage-limits.md) | Partly fixed |
+| H18 | [Cheap transfers with much gas wait up to 1.2 s, and the 8 s sweep may hide a lost job](bugs/H18-cheap-transfers-wait-and-lost-jobs.md) | Partly fixed |
+| H18 | [The pile of a short cut shuts newcomers out, and an HTTP bank fills its connections](bugs/H18-pile-after-a-short-cut.md) | Partly fixed |
+| H18 | [An unmounted archive, a failed read, and a state that outgrows its buckets](bugs/H18-storage-limits.md) | Fixed |
+| H | [One archive that was away at a start kept the whole cluster down](bugs/H-archive-away-keeps-cluster-down.md) | Fixed |
+| H | [HAProxy closed the WebSockets of nodes that were only behind, or briefly leaderless](bugs/H-balancer-cuts-sockets-of-live-nodes.md) | Fixed |
 | H | [HAProxy gave up when four of nine nodes died together](bugs/H-balancer-gives-up-at-four-dead-nodes.md) | Fixed |
 | H | [H-batch: ethers' nonce manager gets valid payments refused, and then never pays again](bugs/H-batch-waits-for-itself.md) | Open |
-| H | [Twice the fee is not enough for a payment that viem has had filled in](bugs/H-filled-fee-outgrows-a-tight-budget.md) | Open |
-| H | [A leader that cannot read its archive leaves a returning follower behind](bugs/H-leader-cannot-read-its-archive.md) | Open |
+| H | [`restart` took a node into a cache that its machine could not hold](bugs/H-cache-larger-than-memory.md) | Fixed |
+| H | [A newcomer refused to start if its log had a volume of its own](bugs/H-empty-volume-passes-for-leftovers.md) | Fixed |
+| H | [Twice the fee is not enough for a payment that viem has had filled in](bugs/H-filled-fee-outgrows-a-tight-budget.md) | Fixed |
+| H | [A leader that cannot read its archive leaves a returning follower behind](bugs/H-leader-cannot-read-its-archive.md) | Fixed |
+| H | [Before Osaka, a quick MODEXP was refused under traffic](bugs/H-modexp-refused-under-traffic.md) | Fixed |
+| H | [Two `restart` commands at once stopped a cluster that had a member down](bugs/H-two-restarts-stop-the-cluster.md) | Fixed |
+| H | [`verify` passed a backup that `restore` refused](bugs/H-verify-passes-what-restore-refuses.md) | Fixed |
+| H | [`add-node` counted on a newcomer with a wrong clock, and stopped all payments](bugs/H-weak-newcomer-stops-payments.md) | Fixed |
+| H | [The listeners of ethers and web3.js fall silent when their node stops](bugs/H-websocket-listeners-go-quiet.md) | Open |
 | H | [A backup failed after each part that took 30 s to check](bugs/operator-4-slow-volume-fails-every-backup.md) | Fixed |
 | P1 | [`status` exited 0 while restarted members were cut off](bugs/P1-status-with-members-cut-off.md) | Fixed |
 | P2 | [`restart` kept the old program behind a symbolic link](bugs/P2-restart-behind-a-link.md) | Fixed |
@@ -188,7 +208,11 @@ The testers were models, and their scripts are not in this repository. [What the
 | P10 | [A build from outside the source's folder lost the memory bound](bugs/P10-build-loses-the-allocators-flag.md) | Fixed |
 | P11 | [The manual named deadlines, and contradicted itself in 16 places](bugs/P11-documents-contradict-each-other.md) | Fixed |
 | P12 | [Six small things, each seen once](bugs/P12-small-things.md) | Partly fixed |
+| P | [Each poll of a removed node's filter took 5 s](bugs/P-filters-of-a-removed-node.md) | Partly fixed |
 | P | [A replacement on its predecessor's host blocked every other addition](bugs/P-replacement-blocks-other-changes.md) | Fixed |
+| P | [`restart` from an old roster left newer members out, and exited 0](bugs/P-restart-leaves-new-members-out.md) | Fixed |
+| P | [An id that the roster had retired stayed a member that no command could see](bugs/P-retired-id-is-a-member.md) | Fixed |
+| P | [After a power cut, repeats of old payments got `undated`](bugs/P-settled-is-lost-in-a-power-cut.md) | Fixed |
 | P | [A second backup copied all state again](bugs/operator-3-second-backup-copies-all-state.md) | Fixed |
 | P | [An interrupted check pinned a store's files](bugs/operator-6-interrupted-check-pins-the-store.md) | Fixed |
 | P | [A `--state` of only a line end made a chain without the accounts](bugs/operator-7-blank-state-is-imported.md) | Fixed |
