@@ -202,7 +202,7 @@ impl Core {
             None => self.is_trusted() || planted!(self.config, RecoveringNodeVotes),
         };
         // Voting only by raising the term gives one vote a term without storing for whom.
-        if entitled && term > self.term && last >= self.log.last() {
+        if entitled && term > self.term && last >= self.last_to_vote_by() {
             self.join_election(term);
             self.following.voted_for = Some((from, candidate));
         }
@@ -282,6 +282,13 @@ impl Core {
         self.raise_term(term);
     }
 
+    /// Entries that a full or hung disk has not stored helped nothing to commit, and no other node can
+    /// take them from it. So only those that are known to be committed hold a candidate back.
+    fn last_to_vote_by(&self) -> LogId {
+        let kept = self.writes.durable.index.max(self.known_commit()).max(self.decided);
+        if self.is_healthy() { self.log.last() } else { self.log.id_at(kept) }
+    }
+
     fn answer(&self) -> Answer {
         // Shorter than any timeout, so that the first node to give a leader up finds support.
         let loyal_ms = self.config.election_ms.saturating_sub(self.config.heartbeat_ms);
@@ -289,7 +296,7 @@ impl Core {
             self.following.leader.is_some() && self.now_ms <= self.following.heard_ms + loyal_ms;
         Answer {
             nonce: self.nonce,
-            last: self.log.last(),
+            last: self.last_to_vote_by(),
             committed: self.log.id_at(self.known_commit()),
             // A forced start may have given it up before this node recovered.
             remembered: if self.is_trusted() { LogId::default() } else { self.remembered },

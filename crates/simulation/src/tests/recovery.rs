@@ -334,6 +334,22 @@ fn an_unused_disk_takes_no_entries_from_a_node_that_cannot_lead() -> Checked {
 }
 
 #[test]
+fn a_cold_start_does_not_wait_for_entries_that_a_full_disk_never_stored() -> Checked {
+    let mut world = World::new(Setup::nine(0));
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    world.ids().for_each(|id| world.stall_disk(id, 60_000, true));
+    world.run_for(2_000)?;
+    (0..5).for_each(|id| world.restore(id, world.backup(id)));
+    let newest = world.ids().map(|id| world.backup(id).shape().last()).max();
+    assert!(Some(world.status(8).expect("it runs").last) > newest);
+    (0..5).for_each(|id| world.start(id));
+    assert!(world.run_until(5_000, |world| world.leader().is_some())?.is_some());
+    world.run_for(60_000)?;
+    world.settle(5_000).map(drop)
+}
+
+#[test]
 fn a_cold_start_does_not_wait_for_disks_that_store_nothing() -> Checked {
     let mut world = World::new(Setup::nine(0));
     world.ids().for_each(|id| world.start(id));
