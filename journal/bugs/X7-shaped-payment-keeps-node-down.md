@@ -16,10 +16,18 @@ record was deleted. It also made a cluster wait that 0.3.0 started. It is undone
 **Fix.** A record in doubt counts until it is refuted. When the claim cannot be met, the node asks its peers for the entries at each lost header, and lays them at that offset. A record whose very
 bytes lie inside one of them is forgotten (`Remains::refute`), and the disk counts as empty, since its true end is unreadable.
 
-**Still open.** If no peer has the block, as when it never committed, nothing refutes the record. The node waits, and `resume --lost` ends that without losing a receipt. The report's secret in each header's checksum would close
-this for new segments, and needs a second format. The expected failure is `bytes_that_are_shaped_like_a_record_claim_nothing_if_no_peer_has_their_block`.
+If no peer has the block, as when it never committed, the members that have recovered can still speak. If they are a majority, nothing better than their best log has committed, so any better record in doubt is forgotten too
+(`Remains::forget_doubts_past`). A node therefore always comes back beside a running cluster.
+
+**Still open.** In a cold start no member has recovered. The same bytes could be a true record whose other holders have old disks, which is the first fix's loss. So the cluster waits, and `resume --lost` ends that without losing a receipt.
+The expected failure is `bytes_that_are_shaped_like_a_record_claim_nothing_if_no_peer_has_their_block`. Only a secret in each header would tell the two apart, and these were weighed and not built:
+
+- In the header's checksum. Every record of a segment then depends on one more place that can be damaged, and the checksum is the same in every release and in the tools that read logs.
+- In the header's spare bits. There are under 16, and one payment holds thousands of guesses.
+- Searching each block for such bytes as it is written. That is on every payment's path, and a client can make it cost a checksum for each byte.
 
 **Tests.** `a_node_that_loses_the_header_around_it_comes_back`, on real nodes, fails on 0.3.0. `bytes_that_are_shaped_like_a_record_claim_nothing_once_a_peer_shows_their_block` checks that a rival block refutes nothing, and
+`its_node_comes_back_beside_a_majority_that_runs` failed before the second rule, and `members_that_have_not_recovered_refute_nothing` holds it to its bound.
 `sound_records_between_a_lost_header_and_a_short_write_are_all_kept` is the first fix's loss. `shaped-payment-keeps-node-down` exits 0, also `cold` and its control, and so do all modes of `mending-1-bad-sector-and-short-write`.
 
 **Cost.** While a claim cannot be met, each attempt asks each peer for up to eight more runs of entries. No format changed.

@@ -19,6 +19,7 @@ use metrics::counter;
 use parking_lot::RwLock;
 
 use crate::donor::{self, Donor, Reach};
+use crate::protocol::Standing;
 use crate::serve::sound_run;
 use crate::{Report, Site};
 
@@ -82,22 +83,25 @@ impl<'a> Mender<'a> {
         Ok(self.remains.write().discard()?)
     }
 
-    /// Shows the remains what peers hold where they have lost a header.
+    /// Has the remains forget records that follow a lost header, where peers show them to be no more
+    /// than bytes in a block, or never to have committed. Returns whether there were any.
     fn refute(&self, sources: &mut [Source]) -> Result<bool> {
-        let gaps = self.remains.read().gaps();
-        for index in gaps {
+        let mut remains = self.remains.read().clone();
+        let mut has_refuted =
+            running_end(sources).is_some_and(|end| remains.forget_doubts_past(end));
+        for index in remains.gaps() {
             for Source { donor, .. } in &mut *sources {
-                let Ok(entries) = donor.entries(index, false) else { continue };
-                let mut remains = self.remains.read().clone();
-                if remains.refute(&entries)? {
-                    // A false record may have hidden that the true end is unreadable.
-                    self.site.mark_emptied()?;
-                    *self.remains.write() = remains;
-                    return Ok(true);
+                if !has_refuted && let Ok(entries) = donor.entries(index, false) {
+                    has_refuted = remains.refute(&entries)?;
                 }
             }
         }
-        Ok(false)
+        if has_refuted {
+            // A false record may have hidden that the true end is unreadable.
+            self.site.mark_emptied()?;
+            *self.remains.write() = remains;
+        }
+        Ok(has_refuted)
     }
 
     /// None of `sources` has a sound copy of the entry that the log needs next.
@@ -278,6 +282,17 @@ impl Source {
         }
         Ok(entries)
     }
+}
+
+/// The best end of a log among the members that have recovered, if they are a majority. Each has all
+/// that it ever helped to commit, so nothing better has committed.
+fn running_end(sources: &[Source]) -> Option<LogId> {
+    let running =
+        || sources.iter().filter(|it| it.donor.description.standing < Standing::Recovering);
+    let best = running().max_by_key(|it| it.log_end())?;
+    let is_majority =
+        |of: &Members| running().filter(|it| of.contains(it.donor.id)).count() >= of.majority();
+    best.rosters.iter().all(is_majority).then(|| best.log_end())
 }
 
 /// Whether a sound copy of the joint's `last` is the entry that was damaged.

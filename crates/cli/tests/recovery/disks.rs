@@ -12,6 +12,11 @@ pub fn copy(from: &Path, to: &Path) {
     succeeds(Command::new("cp").arg("-a").args([from, to]));
 }
 
+/// Of the record that starts at `offset`.
+pub fn header_checksum(header: &[u8], offset: usize) -> [u8; 4] {
+    crc32fast::hash(&[&header[..12], &(offset as u64).to_le_bytes()].concat()).to_le_bytes()
+}
+
 impl Cluster {
     pub fn data(&self, id: u8) -> PathBuf {
         self.nodes.node_dir(id).join("data")
@@ -125,14 +130,11 @@ impl Cluster {
     /// Makes the records of a stopped node's segment at `path` say nothing of the entries before them.
     pub fn as_of_earlier_release(path: &Path) {
         let (mut bytes, mut start) = (fs::read(path).unwrap(), 8);
-        let checksum = |header: &[u8], start: usize| {
-            crc32fast::hash(&[&header[..12], &(start as u64).to_le_bytes()].concat()).to_le_bytes()
-        };
         while let Some(header) = bytes.get_mut(start..start + HEADER_BYTES)
-            && header[12..] == checksum(header, start)
+            && header[12..] == header_checksum(header, start)
         {
             header[6..8].fill(0);
-            let checksum = checksum(header, start);
+            let checksum = header_checksum(header, start);
             header[12..].copy_from_slice(&checksum);
             start += HEADER_BYTES + u32::from_le_bytes(*header.first_chunk().unwrap()) as usize;
         }

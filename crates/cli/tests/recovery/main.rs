@@ -9,6 +9,7 @@ mod harness;
 mod members;
 mod repeats;
 mod seams;
+mod shaped;
 mod signs;
 mod waits;
 

@@ -85,6 +85,14 @@ impl Remains {
         Ok(has_refuted)
     }
 
+    /// Forgets the records in doubt that are better than `newest`, and returns whether there were any.
+    /// Nothing that has committed may be better.
+    pub fn forget_doubts_past(&mut self, newest: LogId) -> bool {
+        let segments = self.ends.iter_mut().flat_map(|end| &mut end.segments);
+        let is_dead = |it: &mut Record| it.in_doubt && it.id > newest;
+        segments.flat_map(|(.., records)| records.extract_if(.., is_dead)).count() > 0
+    }
+
     fn matches(&self, entry: &Entry, file: &ReadFile, next: &Record) -> Result<Option<bool>> {
         let mut expected = Vec::new();
         let length = format::put_record(&mut expected, entry, Link::default(), 0);
