@@ -26,7 +26,7 @@ that candidate lacks the blank entry, and a majority has it.
 **Muster.** With fewer than five trusted nodes nothing can commit. The node with the best log then stands in an election
 that needs all nine. A committed entry is on five disks and at most four are old, so the best log has it; the votes
 fence every earlier leader; and the winner admits its voters with its first entry. Copying the best log is ordinary
-replication. A simulated cold start takes 27 ms.
+replication. A simulated cold start takes 27 ms, and 120 more since it [listens for strangers](bugs/L18-old-folders-and-one-empty-disk.md).
 
 Details that we added:
 

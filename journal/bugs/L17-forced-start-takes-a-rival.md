@@ -20,5 +20,5 @@ Storms now also end with the loss of a whole majority, or all but one of it, and
 
 **The simulation was eased by mistake.** A tester found that the wait for the operator's choice had doubled the time that a forced start may take, and that every old disk in the storms with notes had become a visible copy.
 The limit and those storms are as they were, and storms with visible copies run beside them.
-The simulated operator also cut every rival log after checking only one pair. It now does only what an operator can: for each alarm it checks that the question is needed, stops and names one node, and
-starts it again later with its disk untouched. And the search for a planted hasty force, which had moved to the storms with a loss, runs on the plain forced storms again too.
+The simulated operator also cut every rival log after checking only one pair. It now does only what an operator can: for each alarm it checks that the question is needed, stops and names the nodes of one end, and
+starts them again later with their disks untouched. And the search for a planted hasty force, which had moved to the storms with a loss, runs on the plain forced storms again too.

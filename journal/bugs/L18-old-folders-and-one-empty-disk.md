@@ -24,14 +24,31 @@ is none for its first minute. Both have tests in the same file, which failed bef
 
 So nearly every power cut under load would need an operator, on any disk that leaves a torn write unreadable and not just short. That case is tolerated, and must resume by itself.
 
-**What remains.** Each of these leaves on every disk the same bytes, and the same times of birth, as a case that must start:
+**Snapshots.** A snapshot of a volume keeps its files' ages, and this entry once said that nothing could show it. That overlooked the other nodes, in two ways:
+
+- They have heard from it since. Each node now tells the others which entry it has synced to `remembered`, and they note that in their own. A poll's answer carries those notes, and a node whose own is sound
+  and earlier counts with the empty disks. A synced note never goes back on a disk that is not old, so no tolerated case waits for this. The log's end would not do in the note's place, since a copy moves it before the muster ([L13](L13-copying-hides-an-old-disk.md)).
+- Members that joined after the snapshots may be running, with the newer log. Only a forced muster listened for such a stranger, and the founders won the race. Every muster now listens, and waits if it hears one.
+
+**Weighed and not built:** waiting whenever a disk is empty and the rest cannot prove their age. That is every power cut beside one new disk, which must resume by itself.
+
+**What remains, and why no rule can tell it.** Let *t* be the time of the snapshots. What is left is a history in which no sound disk, and no node that runs, heard from an old disk after its first sync past *t*. Build a second history: the same up to *t*, when
+the power fails on the nodes that were snapshotted, and the empty disks are put in. The others do as they did, since they heard nothing that they noted. Every disk then has the same bytes and the same times of birth in both, so every message of the start is the same,
+and a rule can only do the same in both. The second has a power cut and a minority of empty disks, and must start by itself. No clock helps, since an outage may last for any time. The forms of it:
 
 | Old disks that make a majority, alone or with empty or torn ones | Are the same as |
 |---|---|
-| Snapshots of whole volumes, or copies written over the old files | A power cut at the instant of the snapshot, beside new disks or a torn write |
-| Copies of folders that an earlier release last wrote, such as the five founders of a cluster that it grew to eleven | The upgrade of that cluster, at that instant |
+| Snapshots of whole volumes, or copies written over the old files, taken while the other nodes were down or cut off | A power cut at the instant of the snapshot, beside new disks or a torn write |
+| Snapshots of every volume, of one moment | A power cut at that moment |
+| Copies of folders that an earlier release last wrote, such as the five founders of a cluster that it grew to eleven, while the later members are down | The upgrade of that cluster, at that instant |
 | Copies of every folder that is left | A move of the cluster at that instant |
 
-**Tests.** `folders_from_copies_and_an_empty_disk_that_make_a_majority_wait`, in `crates/cli/tests/recovery/signs.rs`, fails on 0.3.0. Another shows that moved folders start. `snapshots_and_an_empty_disk_that_make_a_majority_wait` is expected to fail, for what remains. Both modes of the script exit 0.
+Two narrow cases could be told, and are not. A node syncs its note every 5 s, so another must outlive the snapshot by that long: closing that would put one more sync on every node for every block.
+And a node that is still copying its store neither shows what it has heard, nor shows its log to those that do not ask.
 
-**Cost.** `remembered` has a second line, which earlier releases ignore. Moving a majority of the folders, but not all, while the cluster is stopped now needs `resume --lost`, which then loses nothing.
+**Tests.** `folders_from_copies_and_an_empty_disk_that_make_a_majority_wait`, in `crates/cli/tests/recovery/signs.rs`, fails on 0.3.0. Another shows that moved folders start. Both modes of the script exit 0.
+In `snapshots.rs`, two tests fail without the notes of others. The founders' test lost its race in three runs of six before, and a story of the simulation loses it every time.
+`a_minority_of_snapshots_stops_nothing` holds the rules to their bound. `snapshots_that_no_other_node_has_seen_past_and_an_empty_disk_wait` is expected to fail, for what remains.
+
+**Cost.** `remembered` has two more lines, which earlier releases ignore. Moving a majority of the folders, but not all, while the cluster is stopped now needs `resume --lost`, which then loses nothing. So may putting back snapshots of every volume that were
+taken seconds apart. A cold start takes 370 ms longer, of which 250 are for links to come up, which the simulation does not have.

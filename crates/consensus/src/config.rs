@@ -14,7 +14,10 @@ pub struct Config {
     pub stall_ms: u64,
     /// A leader that applies nothing for this long hands over, if a follower is doing better.
     pub apply_stall_ms: u64,
-    /// How long a forced muster listens for nodes that it does not know to wait for.
+    /// How long a muster listens for nodes that it does not know to wait for. One that runs polls
+    /// at every heartbeat. A driver adds the time that a link may take to come up.
+    pub patience_ms: u64,
+    /// The same for a forced one.
     pub forced_patience_ms: u64,
     /// A node being added is given up after this much silence.
     pub joiner_silence_ms: u64,
@@ -67,6 +70,7 @@ impl Default for Config {
             quorum_ms: 600,
             stall_ms: 1_500,
             apply_stall_ms: 3_000,
+            patience_ms: 120,
             forced_patience_ms: 3_000,
             joiner_silence_ms: 10_000,
             window_bytes: 16 << 20,

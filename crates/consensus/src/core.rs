@@ -1,7 +1,7 @@
 //! One node's consensus state, and its inputs and outputs. What it does with them is in
 //! `follower`, `election`, `muster`, `leader`, `roll`, `membership` and `removal`.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use forewarn_types::{Entry, LogId, Member, NodeId, Payload};
 
@@ -24,6 +24,7 @@ pub struct Core {
     pub(crate) copied: bool,
     pub(crate) origin: Origin,
     pub(crate) remembered: LogId,
+    pub(crate) witnessed: BTreeMap<NodeId, LogId>,
     /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
     pub(crate) clock_agreed: bool,
     pub(crate) heir: Option<NodeId>,
@@ -76,7 +77,18 @@ pub(crate) enum Seat {
 impl Core {
     /// `now_ms` is any monotonic clock, the same one in every call.
     pub fn new(config: Config, boot: Boot, now_ms: u64) -> Self {
-        let Boot { id, nonce, term, log, applied, commit_mark, copied, origin, remembered } = boot;
+        let Boot {
+            id,
+            nonce,
+            term,
+            log,
+            applied,
+            commit_mark,
+            copied,
+            origin,
+            remembered,
+            witnessed,
+        } = boot;
         let term = term.max(log.last().term);
         let commit = applied.min(log.last_index);
         let marked = commit_mark.filter(|id| log.contains(*id)).map_or(0, |id| id.index);
@@ -88,6 +100,7 @@ impl Core {
             copied: copied || log.last() < remembered,
             origin,
             remembered,
+            witnessed,
             clock_agreed: true,
             heir: None,
             now_ms,

@@ -300,6 +300,7 @@ impl Core {
             committed: self.log.id_at(self.known_commit()),
             // A forced start may have given it up before this node recovered.
             remembered: if self.is_trusted() { LogId::default() } else { self.remembered },
+            witnessed: self.witnessed.clone(),
             trusted: self.is_trusted(),
             emptied: self.is_emptied(),
             unused: self.log.is_unused(self.term),

@@ -1,5 +1,7 @@
 //! What passes between the core and its driver.
 
+use std::collections::BTreeMap;
+
 use forewarn_types::{Entry, LogId, Member, Members, NodeId};
 
 use crate::{LogShape, Message};
@@ -26,6 +28,8 @@ pub struct Boot {
     /// An entry that an earlier run saw commit, by a record that outlasts the log. A log that is worse
     /// counts as copied, and only a forced muster goes on if every log is.
     pub remembered: LogId,
+    /// What [`Core::witness`](crate::Core::witness) was last told of each other node, in any run.
+    pub witnessed: BTreeMap<NodeId, LogId>,
 }
 
 /// Whether a node's folder is the one that it last ran in. A muster counts a copy, of any age, as an

@@ -6,6 +6,8 @@
 //! option    flag, then the value if the flag is 1
 //! ```
 
+use std::collections::BTreeMap;
+
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{Entry, LogId, NodeId};
 
@@ -98,7 +100,7 @@ pub(crate) struct Ack {
     pub fit: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Answer {
     pub nonce: u64,
     pub last: LogId,
@@ -106,6 +108,8 @@ pub(crate) struct Answer {
     pub committed: LogId,
     /// As [`Boot::remembered`](crate::Boot::remembered).
     pub remembered: LogId,
+    /// As [`Boot::witnessed`](crate::Boot::witnessed).
+    pub witnessed: BTreeMap<NodeId, LogId>,
     pub trusted: bool,
     /// Its disk shows that it may have lost entries, and cannot say which.
     pub emptied: bool,
@@ -182,6 +186,7 @@ impl Wire for Message {
                 last,
                 committed,
                 remembered,
+                witnessed,
                 trusted,
                 emptied,
                 unused,
@@ -195,6 +200,11 @@ impl Wire for Message {
                 last.encode(out);
                 committed.encode(out);
                 remembered.encode(out);
+                put_varint(out, witnessed.len() as u64);
+                for (node, id) in witnessed {
+                    out.push(*node);
+                    id.encode(out);
+                }
                 out.extend([*trusted, *emptied, *unused, *led, *member, *unable].map(u8::from));
                 out.push(*origin as u8);
             }
@@ -253,6 +263,7 @@ impl Wire for Message {
                 last: log_id(reader)?,
                 committed: log_id(reader)?,
                 remembered: log_id(reader)?,
+                witnessed: witnessed(reader)?,
                 trusted: reader.flag()?,
                 emptied: reader.flag()?,
                 unused: reader.flag()?,
@@ -297,6 +308,19 @@ fn nonce(reader: &mut Reader) -> Result<u64, DecodeError> {
 fn origin(reader: &mut Reader) -> Result<Origin, DecodeError> {
     let all = [Origin::Unknown, Origin::Original, Origin::Copy];
     all.get(usize::from(reader.byte()?)).copied().ok_or(DecodeError("unknown origin"))
+}
+
+/// These are only compared, so no size is too large. A limit would let one node spoil another's answers.
+fn witnessed(reader: &mut Reader) -> Result<BTreeMap<NodeId, LogId>, DecodeError> {
+    let (count, mut all) = (reader.count()?, BTreeMap::new());
+    for _ in 0..count {
+        let node = reader.byte()?;
+        if all.last_key_value().is_some_and(|(last, _)| *last >= node) {
+            return Err(DecodeError("nodes are out of order"));
+        }
+        all.insert(node, reader.read()?);
+    }
+    Ok(all)
 }
 
 fn admission(reader: &mut Reader) -> Result<Admission, DecodeError> {

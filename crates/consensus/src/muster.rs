@@ -71,6 +71,12 @@ impl Core {
         self.campaign.word = Some(members);
     }
 
+    /// `node` has made `remembered` durable, as its next [`Boot::remembered`](crate::Boot::remembered).
+    /// If it ever shows an earlier one, its whole disk has gone back.
+    pub fn witness(&mut self, node: NodeId, remembered: LogId) {
+        self.witnessed.insert(node, remembered);
+    }
+
     /// It lapses once there is a leader, or after [`Force::LAPSE_MS`].
     pub fn force(&mut self, now_ms: u64, force: Force) {
         self.campaign.force = Some((force, now_ms + Force::LAPSE_MS));
@@ -149,7 +155,15 @@ impl Core {
             let has_run = present().any(|(_, answer)| answer.last > self.log.founding());
             let is_moved = those(&|it| it.origin == Origin::Original).is_empty();
             let is_put_back = |it: &Answer| it.origin == Origin::Copy && !is_moved;
-            let empty = those(&|it| it.emptied || it.unused && has_run || is_put_back(it));
+            // A node that is trusted, or whose note is damaged, remembers nothing.
+            let has_gone_back = |id, it: &Answer| {
+                let seen = present().filter_map(|(_, witness)| witness.witnessed.get(id)).max();
+                it.remembered.index > 0 && Some(&it.remembered) < seen
+            };
+            let is_empty = |(id, it): &(_, &Answer)| {
+                it.emptied || it.unused && has_run || is_put_back(it) || has_gone_back(*id, it)
+            };
+            let empty = Vec::from_iter(present().filter(is_empty).map(|(id, _)| *id));
             if empty.len() > minority {
                 return Err(Wait::EmptyDisks(empty));
             }
@@ -206,9 +220,8 @@ impl Core {
         {
             return Err(Wait::Rival { newest: self.id, rival });
         }
-        // The operator's list may be as old as this log's.
-        if let Some(node) = stranger.filter(|_| forced && !planted!(self.config, ForceOfOldMembers))
-        {
+        // Every disk on this log's list may be old, and so may the operator's list.
+        if let Some(node) = stranger.filter(|_| !planted!(self.config, ForceOfOldMembers)) {
             return Err(Wait::Stranger(node));
         }
         let patience_ms = if forced {
@@ -217,7 +230,7 @@ impl Core {
             // Trusted nodes that can elect one of their own should: its caches are warm.
             2 * self.config.quorum_ms
         } else {
-            0
+            self.config.patience_ms
         };
         let others = present().filter(|(id, _)| **id != self.id);
         let nonces = others.map(|(id, answer)| (*id, answer.nonce)).collect();

@@ -46,6 +46,7 @@ impl StandIn {
                     last: disk.last,
                     committed: disk.committed,
                     remembered: self.remembered,
+                    witnessed: Default::default(),
                     trusted: false,
                     emptied: disk.copied || disk.last.index == 0,
                     unused: disk.unused,

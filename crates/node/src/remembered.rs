@@ -6,8 +6,13 @@
 //!
 //! When the whole folder goes back, the note does too. So it also says when its own file was made, which
 //! no copy of the file can imitate. A copy that leaves the note out shows itself by that.
+//!
+//! A snapshot of the volume imitates even that. So each node tells the others what it has synced here,
+//! and they note it in turn: any of them can then show that this note has gone back.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{io, thread};
 
@@ -17,7 +22,8 @@ use forewarn_ledger::{Folders, Ledger};
 use forewarn_log::{Log, LogReader};
 use forewarn_peers::Credentials;
 use forewarn_replication::Origin;
-use forewarn_types::{LogId, Niceness};
+use forewarn_types::{LogId, Niceness, NodeId};
+use parking_lot::Mutex;
 
 use crate::note_file;
 
@@ -36,6 +42,10 @@ pub(crate) struct Remembered {
     /// Until then a folder that came as a copy does not call itself an original. The rest of a moved
     /// cluster may not have caught up yet, and would pass for old copies beside it.
     settled_at: Option<Instant>,
+    /// The last entry that this run has synced, or the default.
+    synced: Arc<Mutex<LogId>>,
+    /// The same of each other node, as last heard in any run.
+    witnessed: Arc<Mutex<BTreeMap<NodeId, LogId>>>,
 }
 
 impl Remembered {
@@ -46,7 +56,33 @@ impl Remembered {
     }
 
     fn at(path: PathBuf, cluster: &str) -> Self {
-        Self { path, cluster: cluster.into(), origin: Origin::Unknown, settled_at: None }
+        let (cluster, synced, witnessed) = (cluster.into(), Arc::default(), Arc::default());
+        let this =
+            Self { path, cluster, origin: Origin::Unknown, settled_at: None, synced, witnessed };
+        *this.witnessed.lock() = this.recall_witnessed();
+        this
+    }
+
+    pub fn synced(&self) -> LogId {
+        *self.synced.lock()
+    }
+
+    pub fn witnessed(&self) -> BTreeMap<NodeId, LogId> {
+        self.witnessed.lock().clone()
+    }
+
+    /// Takes note of what `node` has [synced](Self::synced), and returns whether that is news.
+    pub fn witness(&self, node: NodeId, synced: LogId) -> bool {
+        synced.index > 0 && self.witnessed.lock().insert(node, synced) != Some(synced)
+    }
+
+    fn recall_witnessed(&self) -> BTreeMap<NodeId, LogId> {
+        let text = note_file::read(&self.path);
+        let line = text.split_inclusive('\n').nth(2).unwrap_or_default();
+        let numbers = Vec::from_iter(line.split(' ').map_while(|it| it.parse::<u64>().ok()));
+        let entry = |&[node, term, index]: &[u64; 3]| (node as NodeId, LogId { term, index });
+        let all = numbers.as_chunks().0.iter().map(entry).collect();
+        if line == self.witnessing(&all) { all } else { BTreeMap::new() }
     }
 
     /// The default if there is no sound note.
@@ -115,6 +151,11 @@ impl Remembered {
         self.line(format!("{birth_ns:020} {}", u8::from(is_settling)))
     }
 
+    fn witnessing(&self, all: &BTreeMap<NodeId, LogId>) -> String {
+        let each = all.iter().map(|(node, LogId { term, index })| format!("{node} {term} {index}"));
+        self.line(Vec::from_iter(each).join(" "))
+    }
+
     fn line(&self, numbers: String) -> String {
         format!("{numbers} {}\n", keccak256(format!("{numbers}{}", self.cluster)))
     }
@@ -128,8 +169,12 @@ impl Remembered {
     fn overwrite(&self, id: LogId, syncs: bool) -> io::Result<()> {
         let is_settling = self.settled_at.is_some_and(|at| Instant::now() < at);
         let note = self.note(id) + &self.dating(self.birth_ns(), is_settling);
-        let file = note_file::overwrite(&self.path, &note)?;
-        if syncs { file.sync_data() } else { Ok(()) }
+        let file = note_file::overwrite(&self.path, &(note + &self.witnessing(&self.witnessed())))?;
+        if syncs {
+            file.sync_data()?;
+            *self.synced.lock() = id;
+        }
+        Ok(())
     }
 }
 
@@ -150,4 +195,21 @@ fn a_note_that_is_damaged_or_of_another_cluster_claims_nothing() {
     std::fs::write(&own.path, [0xff; 4096]).unwrap();
     own.overwrite(id, true).unwrap();
     assert_eq!(own.recall(), id);
+}
+
+#[test]
+fn what_the_others_have_synced_outlasts_a_restart_unless_it_is_damaged() {
+    let dir = tempfile::tempdir().unwrap();
+    let start = || Remembered::at(dir.path().join("note"), "own");
+    let (own, id) = (start(), LogId { term: 3, index: 77 });
+    for heard in [LogId { term: 1 << 40, index: 5 }, id] {
+        assert!(own.witness(7, heard) && !own.witness(7, heard));
+        assert!(!own.witness(7, LogId::default()));
+        own.overwrite(id, false).unwrap();
+        assert_eq!(start().witnessed(), [(7, heard)].into());
+    }
+    assert_eq!(own.synced(), LogId::default());
+    let text = note_file::read(&own.path);
+    std::fs::write(&own.path, text.replace("7 3 77 ", "7 3 78 ")).unwrap();
+    assert_eq!((start().witnessed().len(), own.recall()), (0, id));
 }

@@ -69,7 +69,8 @@ impl Replica {
         let router = Router::start(peers.clone(), |link| {
             GatewayDriver::start(options, ledger.clone(), link)
         })?;
-        let options = forewarn_replication::Options { copied, ..past };
+        let witnessed = node.remembered.witnessed();
+        let options = forewarn_replication::Options { copied, witnessed, ..past };
         #[cfg(feature = "planted-bugs")]
         let (options, writer) = (
             crate::planted::in_consensus(options),
@@ -85,8 +86,13 @@ impl Replica {
             ledger.state().clone(),
             (node.disk.clone(), store),
         )?;
-        let timekeeper =
-            Timekeeper::start(peers.clone(), replication.clone(), ledger.clone(), vitals.clone())?;
+        let timekeeper = Timekeeper::start(
+            peers.clone(),
+            replication.clone(),
+            ledger.clone(),
+            vitals.clone(),
+            node.remembered.clone(),
+        )?;
         let consensus = replication.clone();
         let donor = site.serve(ledger.clone(), &reader, move || {
             let status = consensus.status();

@@ -41,6 +41,7 @@ pub use handshake::VERSION as PROTOCOL_VERSION;
 #[cfg(feature = "fuzzing")]
 pub use handshake::fuzz_handshake;
 use link::Link;
+pub use link::REDIAL_DELAY_MAX;
 pub use operator::{Operator, serve_operators};
 use parking_lot::RwLock;
 

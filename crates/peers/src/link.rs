@@ -20,7 +20,7 @@ use crate::{Channel, Handler, Incoming, MESSAGE_BYTES_MAX, Shared};
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const REDIAL_DELAY_MIN: Duration = Duration::from_millis(10);
 /// A peer that comes back dials us, which cuts this wait short.
-const REDIAL_DELAY_MAX: Duration = Duration::from_millis(250);
+pub const REDIAL_DELAY_MAX: Duration = Duration::from_millis(250);
 /// What a queued message costs besides its bytes.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 /// rustls walks the whole batch for each record that it fills.

@@ -22,6 +22,7 @@ mod stand_in;
 mod tail;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
@@ -57,6 +58,8 @@ pub struct Options {
     pub origin: Origin,
     /// See [`Boot::remembered`].
     pub remembered: LogId,
+    /// See [`Boot::witnessed`].
+    pub witnessed: BTreeMap<NodeId, LogId>,
 }
 
 /// One node's part in replication. It runs until [`Self::stop`].
@@ -86,8 +89,11 @@ impl Replication {
             copied: options.copied,
             origin: options.origin,
             remembered: options.remembered,
+            witnessed: options.witnessed,
         };
-        let core = Core::new(options.config, boot, 0);
+        let mut config = options.config;
+        config.patience_ms += forewarn_peers::REDIAL_DELAY_MAX.as_millis() as u64;
+        let core = Core::new(config, boot, 0);
         let log = reader.with_priority(Priority::Needed);
         let driver = Arc::new(Driver::new(core, peers, log, applied.index));
         driver.pass_on_register(&mut driver.state.lock());
@@ -224,6 +230,11 @@ impl Replication {
                 state.core.extend_log(now_ms, last, entries);
             }
         });
+    }
+
+    /// See [`Core::witness`].
+    pub fn witness(&self, node: NodeId, remembered: LogId) {
+        self.driver.state.lock().core.witness(node, remembered);
     }
 
     /// Passes on the operator's word that the cluster has no members but these.

@@ -136,6 +136,7 @@ impl Cluster {
             election_ms: 0,
             turn_ms: 0,
             quorum_ms: 0,
+            patience_ms: 0,
             forced_patience_ms: 0,
             ..Config::default()
         };
@@ -153,6 +154,7 @@ impl Cluster {
             copied: false,
             origin: Default::default(),
             remembered: LogId::default(),
+            witnessed: Default::default(),
         };
         let core = Core::new(self.config.clone(), boot, 0);
         Node {

@@ -246,6 +246,7 @@ impl World {
             copied: image.copied,
             origin: node.origin,
             remembered: node.remembered,
+            witnessed: BTreeMap::new(),
         };
         // Its replica is in memory, so it applies from the first entry.
         let mut mailbox = Mailbox::new(0);

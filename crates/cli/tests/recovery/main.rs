@@ -11,6 +11,7 @@ mod repeats;
 mod seams;
 mod shaped;
 mod signs;
+mod snapshots;
 mod waits;
 
 use std::fs;

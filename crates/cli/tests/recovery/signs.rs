@@ -4,7 +4,7 @@ use forewarn_config::ByteSize;
 
 use super::*;
 
-const LOST: &str = "the members [0, 1, 2] have lost their disks";
+pub const LOST: &str = "the members [0, 1, 2] have lost their disks";
 
 /// Nodes 0 to 2 go back to before a chain of several segments, and only they held its end.
 fn go_far_back(mut cluster: Cluster, keeps_notes: bool) {
@@ -158,30 +158,11 @@ fn a_moved_cluster_starts_by_itself_beside_an_empty_disk_and_after_an_early_powe
     cluster.kill(0..5);
     fs::write(cluster.note(0), "").unwrap();
     (2..).zip(notes).for_each(|(id, note)| fs::write(cluster.note(id), note).unwrap());
+    // It would then not have heard that the others had.
+    let renewed = fs::read_to_string(cluster.note(1)).unwrap();
+    fs::write(cluster.note(1), String::from_iter(renewed.split_inclusive('\n').take(2))).unwrap();
     cluster.run(0..5);
     cluster.check();
-}
-
-/// A snapshot of a volume keeps its files' ages. These disks are the same as after a power cut at the
-/// time of the snapshots, with one disk replaced.
-#[test]
-#[should_panic(expected = "known bug L18")]
-fn snapshots_and_an_empty_disk_that_make_a_majority_wait() {
-    let mut cluster = Cluster::start(5);
-    let notes = [0, 1].map(|id| fs::read(cluster.note(id)).unwrap());
-    (0..2).for_each(|id| cluster.save(id));
-    cluster.kill(3..5);
-    cluster.pay(5);
-    cluster.kill(0..3);
-    for (id, note) in (0..).zip(notes) {
-        cluster.roll_back_data(id);
-        fs::write(cluster.note(id), note).unwrap();
-    }
-    fs::remove_dir_all(cluster.data(2)).unwrap();
-    fs::remove_file(cluster.note(2)).unwrap();
-    cluster.run(0..5);
-    let has_started = cluster.starts_without(4, LOST);
-    assert!(!has_started, "known bug L18: the cluster started without receipted blocks");
 }
 
 /// Of the three holders two go back whole, and one loses only its `data/`.

@@ -47,6 +47,7 @@ fn any_message() -> impl Strategy<Value = Message> {
                 committed: id,
                 trusted: a,
                 remembered: LogId { index: number, ..id },
+                witnessed: successor.map(|node| (node, id)).into_iter().collect(),
                 emptied: b,
                 unused: a != b,
                 led: c,

@@ -3,10 +3,10 @@
 //! Followers do it too, so a new leader has the time at once. A node without it makes no blocks,
 //! hands over if it leads, and stands last in elections. It still votes, and serves clients.
 //!
-//! The same messages carry every member's vitals to every other.
+//! The same messages carry every member's vitals to every other, and what it has durably [`Remembered`].
 //!
 //! ```text
-//! 0 question   varint the asker's steady clock, its standing, and the report of its vitals once it has one
+//! 0 question   varint the asker's steady clock, that entry, its standing, and the report of its vitals once it has one
 //! 1 answer     varint that again, varint the Unix time, both in milliseconds
 //! ```
 
@@ -21,11 +21,12 @@ use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_replication::Replication;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
-use forewarn_types::{AgreedClock, Members, Moment, NodeId};
+use forewarn_types::{AgreedClock, LogId, Members, Moment, NodeId};
 use metrics::gauge;
 use parking_lot::Mutex;
 
 use self::survey::{Survey, TOLERANCE_MS, Verdict};
+use crate::remembered::Remembered;
 use crate::vitals::{Report, Standing, Vitals};
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -38,6 +39,7 @@ pub(crate) struct Timekeeper {
     replication: Replication,
     ledger: Ledger,
     vitals: Arc<Vitals>,
+    remembered: Remembered,
     state: Mutex<State>,
     /// Apart from the state, so that asking for it never waits for consensus.
     alarm: Mutex<Option<String>>,
@@ -57,12 +59,14 @@ impl Timekeeper {
         replication: Replication,
         ledger: Ledger,
         vitals: Arc<Vitals>,
+        remembered: Remembered,
     ) -> io::Result<Arc<Self>> {
         let (survey, members) = (Survey::new(peers.id()), replication.status().members);
         let state = Mutex::new(State { survey, members, is_agreed: false });
         replication.set_clock_agreed(false);
         let (clock, alarm) = Default::default();
-        let keeper = Arc::new(Self { clock, peers, replication, ledger, vitals, state, alarm });
+        let keeper =
+            Arc::new(Self { clock, peers, replication, ledger, vitals, remembered, state, alarm });
         let (receiver, asker) = (keeper.clone(), keeper.clone());
         keeper.peers.on(Channel::Clock, move |from, incoming| receiver.receive(from, incoming));
         thread::Builder::new().name("clock".into()).spawn(move || asker.run())?;
@@ -86,7 +90,8 @@ impl Timekeeper {
 
     fn ask(&self, peer: NodeId) {
         let (standing, report) = (self.vitals.standing(), self.vitals.report());
-        self.send(peer, Message::Question { asked_ms: Moment::now().steady_ms, standing, report });
+        let (synced, asked_ms) = (self.remembered.synced(), Moment::now().steady_ms);
+        self.send(peer, Message::Question { asked_ms, synced, standing, report });
     }
 
     fn send(&self, to: NodeId, message: Message) {
@@ -100,9 +105,12 @@ impl Timekeeper {
         };
         let now = Moment::now();
         match Message::from_bytes(&bytes) {
-            Ok(Message::Question { asked_ms, standing, report }) => {
+            Ok(Message::Question { asked_ms, synced, standing, report }) => {
                 self.send(from, Message::Answer { asked_ms, wall_ms: now.wall_ms });
                 self.vitals.hear(from, standing, report);
+                if self.remembered.witness(from, synced) {
+                    self.replication.witness(from, synced);
+                }
             }
             Ok(Message::Answer { asked_ms, wall_ms }) => {
                 self.vitals.answered(from, asked_ms);
@@ -165,16 +173,17 @@ impl Timekeeper {
 }
 
 enum Message {
-    Question { asked_ms: u64, standing: Standing, report: Option<Report> },
+    Question { asked_ms: u64, synced: LogId, standing: Standing, report: Option<Report> },
     Answer { asked_ms: u64, wall_ms: u64 },
 }
 
 impl Wire for Message {
     fn encode(&self, out: &mut Vec<u8>) {
         match *self {
-            Self::Question { asked_ms, ref standing, report } => {
+            Self::Question { asked_ms, synced, ref standing, report } => {
                 out.push(0);
                 put_varint(out, asked_ms);
+                synced.encode(out);
                 standing.encode(out);
                 report.iter().for_each(|report| report.encode(out));
             }
@@ -189,10 +198,11 @@ impl Wire for Message {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         match reader.byte()? {
             0 => {
-                let (asked_ms, standing) = (reader.varint()?, Standing::decode(reader)?);
+                let (asked_ms, synced) = (reader.varint()?, reader.read()?);
+                let standing = Standing::decode(reader)?;
                 let report =
                     (reader.remaining() > 0).then(|| Report::decode(reader)).transpose()?;
-                Ok(Self::Question { asked_ms, standing, report })
+                Ok(Self::Question { asked_ms, synced, standing, report })
             }
             1 => Ok(Self::Answer { asked_ms: reader.varint()?, wall_ms: reader.varint()? }),
             _ => Err(DecodeError("unknown kind of clock message")),

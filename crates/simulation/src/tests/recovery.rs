@@ -266,6 +266,20 @@ fn forced_old_founders_wait_for_members_that_only_the_operator_knows() {
     });
 }
 
+/// Five of seven disks are old, which is past what is tolerated.
+#[test]
+fn old_founders_wait_for_a_later_member_that_they_hear() {
+    needs_its_rule(Bug::ForceOfOldMembers, 5, |world| {
+        relapse(world, &[0, 1, 2, 3, 4], 0, |world| grow(world, 5..7))?;
+        // So that the later members cannot muster first.
+        (5..7).for_each(|id| world.cut(id, 4));
+        (0..7).for_each(|id| world.start(id));
+        world.run_for(10_000)?;
+        assert!(matches!(world.status(0).expect("it runs").waiting, Some(Wait::Stranger(5 | 6))));
+        Ok(())
+    });
+}
+
 /// Of the five that hold the last entries, one is gone, one is empty, and three are late.
 #[test]
 fn a_forced_start_waits_for_every_member_that_is_not_named() {
@@ -358,6 +372,7 @@ fn a_cold_start_does_not_wait_for_disks_that_store_nothing() -> Checked {
     // All logs are equal, so the first to stand is among the four.
     let disk = world.backup(0);
     world.ids().for_each(|id| world.restore(id, disk.clone()));
+    world.ids().for_each(|id| world.history.flushed(id, &disk.log));
     world.ids().for_each(|id| world.start(id));
     (0..4).for_each(|id| world.stall_disk(id, 60_000, id % 2 == 1));
     let committed = world.committed();

@@ -340,6 +340,11 @@ fn a_success_for_another_gateways_copy_is_caught() {
 }
 
 #[test]
+fn a_credit_that_is_handed_over_after_it_was_spent_is_caught() {
+    assert_caught(in_pipeline(planted::Bug::GiveSpentCredit), Promise::OneSuccess);
+}
+
+#[test]
 fn a_duplicate_of_what_an_earlier_run_had_long_known_is_caught() {
     assert_caught(in_pipeline(planted::Bug::ForgetEarlierRuns), Promise::OneSuccess);
 }

@@ -1,0 +1,125 @@
+//! A snapshot of a volume keeps its files' ages, so only other nodes can show that it is old.
+
+use super::signs::LOST;
+use super::*;
+
+impl Cluster {
+    /// Returns the notes, which `save` leaves out.
+    fn snapshot(&mut self, ids: std::ops::Range<u8>) -> Vec<(u8, Vec<u8>)> {
+        let take = |id| {
+            self.kill([id]);
+            self.save_data(id);
+            let note = fs::read(self.note(id)).unwrap();
+            self.run([id]);
+            self.check();
+            (id, note)
+        };
+        ids.map(take).collect()
+    }
+
+    fn revert(&self, notes: Vec<(u8, Vec<u8>)>) {
+        for (id, note) in notes {
+            self.roll_back_data(id);
+            fs::write(self.note(id), note).unwrap();
+        }
+    }
+
+    fn empty(&self, id: u8) {
+        fs::remove_dir_all(self.data(id)).unwrap();
+        fs::remove_file(self.note(id)).unwrap();
+    }
+
+    /// Waits until node 4 has noted that each of these nodes is past its snapshot.
+    fn await_witness(&self, notes: &[(u8, Vec<u8>)]) {
+        let numbers =
+            |line: &str| Vec::from_iter(line.split(' ').map_while(|it| it.parse::<u64>().ok()));
+        for (id, note) in notes {
+            let then = numbers(&String::from_utf8_lossy(note))[1];
+            eventually("node 4 has heard of a later note", || {
+                let seen = numbers(fs::read_to_string(self.note(4)).ok()?.lines().nth(2)?);
+                seen.chunks(3).any(|it| it[0] == u64::from(*id) && it[2] > then).then_some(())
+            });
+        }
+    }
+}
+
+/// The first `count` nodes go back to their snapshots, and the rest of the three holders are emptied.
+fn lose_the_holders(count: u8, witnesses_run_on: bool) {
+    let mut cluster = Cluster::start(5);
+    let notes = cluster.snapshot(0..count);
+    cluster.await_witness(&notes);
+    match witnesses_run_on {
+        true => (3..5).for_each(|id| cluster.nodes.signal(id, Signal::STOP)),
+        false => cluster.kill(3..5),
+    }
+    let client = cluster.nodes.client(0);
+    client.send(&cluster.wallet.pay(Address::ZERO, 1));
+    cluster.kill(0..3);
+    cluster.revert(notes);
+    (count..3).for_each(|id| cluster.empty(id));
+    cluster.run(0..3);
+    match witnesses_run_on {
+        true => (3..5).for_each(|id| cluster.nodes.signal(id, Signal::CONT)),
+        false => cluster.run(3..5),
+    }
+    assert!(!cluster.starts_without(0, LOST), "the cluster started without receipted blocks");
+}
+
+#[test]
+fn snapshots_and_an_empty_disk_that_make_a_majority_wait() {
+    lose_the_holders(2, false);
+}
+
+#[test]
+fn a_majority_of_snapshots_waits_beside_nodes_that_never_stopped() {
+    lose_the_holders(3, true);
+}
+
+#[test]
+fn a_minority_of_snapshots_stops_nothing() {
+    let mut cluster = Cluster::start(5);
+    let notes = cluster.snapshot(0..2);
+    cluster.await_witness(&notes);
+    cluster.pay(2);
+    cluster.kill(0..5);
+    cluster.revert(notes);
+    cluster.run(0..5);
+    cluster.check();
+}
+
+#[test]
+fn snapshots_of_all_the_founders_give_way_to_later_members_that_run() {
+    let mut cluster = Cluster::start(5);
+    let notes = cluster.snapshot(0..5);
+    // So that no founder shows another to be old.
+    let notes = Vec::from_iter(notes.into_iter().map(|(id, _)| (id, Vec::new())));
+    (5..7).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
+    cluster.pay(3);
+    cluster.kill(0..7);
+    cluster.revert(notes);
+    cluster.run(5..7);
+    cluster.await_alarm(5, "the members [0, 1, 2, 3, 4] do not answer");
+    cluster.run(0..5);
+    cluster.check();
+}
+
+/// These disks are the same as after a power cut at the time of the snapshots, with two nodes already
+/// down, and one disk replaced.
+#[test]
+#[should_panic(expected = "known bug L18")]
+fn snapshots_that_no_other_node_has_seen_past_and_an_empty_disk_wait() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill(3..5);
+    cluster.pay(1);
+    (0..2).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+    (0..2).for_each(|id| cluster.save_data(id));
+    let notes = Vec::from_iter((0..2).map(|id| (id, fs::read(cluster.note(id)).unwrap())));
+    (0..2).for_each(|id| cluster.nodes.signal(id, Signal::CONT));
+    cluster.pay(5);
+    cluster.kill(0..3);
+    cluster.revert(notes);
+    cluster.empty(2);
+    cluster.run(0..5);
+    let has_started = cluster.starts_without(4, LOST);
+    assert!(!has_started, "known bug L18: the cluster started without receipted blocks");
+}
