@@ -19,7 +19,9 @@ const EXCESS_IDS_KEPT: usize = 16_384;
 /// How the name of either method that sends a transaction begins.
 pub(crate) const SEND: &str = "\"eth_sendRawTransaction";
 /// Their answers decide a payment or end a search, so they fail rather than come from an old head.
-const STRICT_METHODS: [&str; 8] = [
+const STRICT_METHODS: [&str; 10] = [
+    "eth_estimateGas",
+    "eth_createAccessList",
     "eth_fillTransaction",
     "eth_getTransactionCount",
     "eth_getLogs",

@@ -1,5 +1,6 @@
 //! The methods that run the EVM: calls, estimates, access lists and traces.
 
+use std::convert::identity;
 use std::time::{Duration, Instant};
 
 use alloy_eips::BlockId;
@@ -17,7 +18,7 @@ use crate::json::Json;
 use crate::objects::decode;
 use crate::pool::Pool;
 use crate::protocol::Params;
-use crate::request::Request;
+use crate::request::{Request, strictly_at};
 
 /// Where a sandbox starts.
 #[derive(Default)]
@@ -42,13 +43,14 @@ struct Replay {
 type Ran<T> = std::result::Result<T, CallError>;
 
 pub(super) async fn call(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let (call, setting) = parse(request, params).await?;
+    let (call, setting) = parse(request, params, identity).await?;
     let call = |sandbox: &mut Sandbox| sandbox.call(call).map(Json::of_data);
     run(request, &request.api.pools.calls, setting, call).await
 }
 
+/// A wallet signs with the answer, and one from an old head may be too little gas for the next block.
 pub(super) async fn estimate_gas(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let (call, setting) = parse_for_sending(request, params).await?;
+    let (call, setting) = parse(request, params, strictly_at).await?;
     let estimate = |sandbox: &mut Sandbox| sandbox.estimate_gas(call).map(Json::of_quantity);
     run(request, &request.api.pools.calls, setting, estimate).await
 }
@@ -60,7 +62,7 @@ pub(super) async fn estimate_now(request: &Request<'_>, call: TransactionRequest
 }
 
 pub(super) async fn access_list(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let (call, setting) = parse_for_sending(request, params).await?;
+    let (call, setting) = parse(request, params, strictly_at).await?;
     let list = |sandbox: &mut Sandbox| sandbox.access_list(call).map(Json::of);
     run(request, &request.api.pools.calls, setting, list).await
 }
@@ -143,23 +145,12 @@ async fn traceable(request: &Request<'_>, id: BlockId) -> Result<Pinned> {
 async fn parse(
     request: &Request<'_>,
     params: &Params<'_>,
+    read_block: fn(BlockId) -> BlockId,
 ) -> Result<(TransactionRequest, Setting)> {
     let (call, state, block) =
         (params.at_most(4)?.required(0)?, params.optional(2)?, params.optional(3)?);
-    let setting = Setting::at(request, params.optional(1)?.unwrap_or_default()).await?;
+    let setting = Setting::at(request, read_block(params.optional(1)?.unwrap_or_default())).await?;
     Ok((call, Setting { state, block, ..setting }))
-}
-
-/// Like [`parse`], for a transaction that is about to be sent, and so will run in the next block.
-async fn parse_for_sending(
-    request: &Request<'_>,
-    params: &Params<'_>,
-) -> Result<(TransactionRequest, Setting)> {
-    let (call, mut setting) = parse(request, params).await?;
-    if params.optional::<BlockId>(1)?.is_none_or(|id| id.is_latest()) {
-        setting.env = next_block(request, setting.env);
-    }
-    Ok((call, setting))
 }
 
 /// The head's time is a second old on an idle chain, and older after an outage.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::identity;
 
-use alloy_eips::{BlockId, BlockNumberOrTag};
+use alloy_eips::BlockId;
 use alloy_primitives::{Address, B256};
 use forewarn_types::{Account, Key, Value};
 use futures::future::try_join_all;
@@ -13,7 +13,7 @@ use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::{CALL_BYTES, INLINE_READS_MAX, STORAGE_VALUES_MAX};
 use crate::protocol::Params;
-use crate::request::{Request, strictly};
+use crate::request::{Request, strictly_at};
 
 pub(super) async fn balance(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     Ok(Json::of(account(request, params, identity).await?.1.balance))
@@ -21,7 +21,7 @@ pub(super) async fn balance(request: &Request<'_>, params: &Params<'_>) -> Resul
 
 pub(super) async fn nonce(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     // With an old nonce a wallet would sign an earlier payment's bytes, and get its receipt.
-    Ok(Json::of_quantity(account(request, params, strictly).await?.1.nonce))
+    Ok(Json::of_quantity(account(request, params, strictly_at).await?.1.nonce))
 }
 
 pub(super) async fn code(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
@@ -66,14 +66,10 @@ pub(super) async fn slots(request: &Request<'_>, params: &Params<'_>) -> Result<
 async fn account(
     request: &Request<'_>,
     params: &Params<'_>,
-    read_tag: fn(BlockNumberOrTag) -> BlockNumberOrTag,
+    read_block: fn(BlockId) -> BlockId,
 ) -> Result<(u64, Account)> {
     let key = Key::Account(params.at_most(2)?.required(0)?);
-    let id = match params.optional(1)?.unwrap_or_default() {
-        BlockId::Number(tag) => read_tag(tag).into(),
-        hash => hash,
-    };
-    let height = height(request, id).await?;
+    let height = height(request, read_block(params.optional(1)?.unwrap_or_default())).await?;
     Ok((height, read(request, height, key).await?.account()))
 }
 

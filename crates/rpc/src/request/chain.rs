@@ -213,6 +213,10 @@ pub(crate) fn strictly(tag: BlockNumberOrTag) -> BlockNumberOrTag {
     if tag.is_number() || tag.is_earliest() { tag } else { BlockNumberOrTag::Pending }
 }
 
+pub(crate) fn strictly_at(id: BlockId) -> BlockId {
+    if let BlockId::Number(tag) = id { strictly(tag).into() } else { id }
+}
+
 fn out_of_date(what: impl Display) -> Error {
     Error::unavailable(format_args!(
         "{what} is unknown to this node, which cannot catch up with a leader; ask another"

@@ -16,7 +16,7 @@ use tokio::sync::{OnceCell, oneshot};
 use tokio::task::unconstrained;
 
 use self::chain::Head;
-pub(crate) use self::chain::strictly;
+pub(crate) use self::chain::{strictly, strictly_at};
 use crate::Batch;
 use crate::api::Api;
 use crate::attempt::Attempt;

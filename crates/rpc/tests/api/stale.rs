@@ -35,6 +35,9 @@ async fn what_decides_a_payment_or_ends_a_search_is_current_or_an_error() {
             ("eth_getBlockByNumber", json!([number, false])),
             ("eth_getBlockReceipts", json!([number])),
             ("eth_getLogs", json!([{"fromBlock": "0x0"}])),
+            ("eth_estimateGas", json!([{"to": wallet.address}])),
+            ("eth_estimateGas", json!([{"to": wallet.address}, "latest"])),
+            ("eth_createAccessList", json!([{"to": wallet.address}, "safe"])),
         ];
         let ask = |node: usize| {
             let node = &cluster.nodes[node];
@@ -52,6 +55,9 @@ async fn what_decides_a_payment_or_ends_a_search_is_current_or_an_error() {
             node.ask("eth_getTransactionCount", json!([wallet.address, "0x1"])).await,
             "0x1"
         );
+
+        let estimate = node.ask("eth_estimateGas", json!([{"to": wallet.address}, "0x1"]));
+        assert_eq!(estimate.await, "0x5208");
 
         let recover = async {
             sleep(Duration::from_millis(400)).await;
