@@ -5,7 +5,7 @@ and its cursor moved before the client had anything. Each had a patch of its own
 
 | Step | The polled node | The keeper |
 |---|---|---|
-| Look | Catches up, and asks for the filter | Gives its terms and its place |
+| Look | Catches up, asks for the filter, and ends it if [its block has been given up](bugs/W-filter-skips-blocks-after-a-forced-start.md) | Gives its terms, its place, and the head of the node that last moved it |
 | Take | Has searched its own chain | Moves the place, unless another poll was first |
 | Hold | Each second, until the reply has [its fate](acknowledged-replies.md) | Ends the filter after 5 s of silence |
 | Settle | Says whether it arrived, or nothing if it cannot tell | Moves the place back if not |

@@ -17,7 +17,7 @@ And `/health` counted missing entries, of which an idle chain makes one a second
 - `/health` fails once the node has not applied what it knew to be committed 2 s ago. HAProxy then moves the waiting read to another node. If the read's 5 s end first, and its request has done nothing, HTTP 503 moves it.
 
 Balances, slots, calls and blocks at `latest` still fall back. Making them strict too would leave a cluster without a leader unreadable at the default tag, and
-none of them is what a library signs with.
+none of them is what a library signs with. An estimate is, and [was made strict later](W-estimate-from-an-old-head.md).
 
 **The first fix caused a bug**, which the answers tester found. It judged only whether the head moved. A follower whose syncs took 2.5 s stayed in the balancer, and failed the look-ups of receipts, at which libraries
 throw where they had polled on. Hence the rule by age, and the 503; the tests are `stale::a_node_that_applies_every_block_late_…` and `balancer::a_node_that_is_behind_…`, both seen to fail.

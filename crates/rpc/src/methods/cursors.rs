@@ -9,6 +9,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_eips::BlockNumHash;
 use alloy_primitives::U128;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
@@ -57,11 +58,13 @@ pub(super) enum Order {
     Pass {
         from: Place,
         next: Place,
+        head: BlockNumHash,
     },
     /// The changes from the poll's place to before `next` are about to be written.
     Take {
         poll: Poll,
         next: Place,
+        head: BlockNumHash,
     },
     /// They are still on their way.
     Hold(Poll),
@@ -85,6 +88,7 @@ pub(super) enum Outcome {
         topic: Topic,
         /// `None` while another poll has changes on their way.
         next: Option<Place>,
+        head: BlockNumHash,
     },
     Done,
     /// Another poll was first.
@@ -111,6 +115,8 @@ struct Cursor {
     topic: Topic,
     /// The first change that no poll has taken.
     next: Place,
+    /// That of the node which last moved it. `next` means nothing in a history without this block.
+    head: BlockNumHash,
     /// The last poll that took changes.
     last: Option<Poll>,
     /// Whether it has yet to say what became of them.
@@ -145,9 +151,10 @@ impl Filters {
             .map_err(|_| Error::unavailable("the node is stopping; try another"))
     }
 
-    pub(super) fn install(&self, id: U128, topic: Topic, next: Place) -> Result<()> {
+    pub(super) fn install(&self, id: U128, topic: Topic, head: BlockNumHash) -> Result<()> {
+        let next = Place::after(head.number);
         let (last, is_unsettled, firsts, seconds) = Default::default();
-        self.keep(id, Cursor { topic, next, last, is_unsettled, firsts, seconds })
+        self.keep(id, Cursor { topic, next, head, last, is_unsettled, firsts, seconds })
     }
 
     fn keep(&self, id: U128, cursor: Cursor) -> Result<()> {
@@ -201,14 +208,21 @@ impl Kept {
                     return None;
                 }
                 let next = (!cursor.is_unsettled).then_some(cursor.next);
-                return Some(Outcome::Found { topic: cursor.topic.clone(), next });
+                return Some(Outcome::Found {
+                    topic: cursor.topic.clone(),
+                    next,
+                    head: cursor.head,
+                });
             }
-            Order::Pass { from, next } if cursor.is_free_at(from) => cursor.next = next,
+            Order::Pass { from, next, head } if cursor.is_free_at(from) => {
+                (cursor.next, cursor.head) = (next, head);
+            }
             Order::Take { poll, .. } | Order::Hold(poll) if cursor.last == Some(poll) => {
                 self.heard = now;
             }
-            Order::Take { poll, next } if cursor.may_take(poll) => {
-                (cursor.next, cursor.last, cursor.is_unsettled) = (next, Some(poll), true);
+            Order::Take { poll, next, head } if cursor.may_take(poll) => {
+                (cursor.next, cursor.head) = (next, head);
+                (cursor.last, cursor.is_unsettled) = (Some(poll), true);
                 cursor.remember(poll.attempt);
                 self.heard = now;
             }

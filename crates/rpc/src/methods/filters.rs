@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_eips::BlockNumHash;
 use alloy_primitives::{B256, U128};
 use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
@@ -79,8 +80,8 @@ pub(super) async fn new_transactions(request: &Request<'_>, params: &Params<'_>)
 }
 
 async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
-    let (id, next) = (new_id(request.api.id), Place::after(request.current().await?));
-    request.api.filters.install(id, topic, next).map(|()| Json::of(id))
+    let (id, head) = (new_id(request.api.id), request.identify(request.current().await?).await?);
+    request.api.filters.install(id, topic, head).map(|()| Json::of(id))
 }
 
 /// Has the filter's keeper carry out `order`.
@@ -119,14 +120,19 @@ pub(super) async fn all_logs(request: &Request<'_>, params: &Params<'_>) -> Resu
 
 pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (api, id) = (request.api, id(params)?);
-    let head = request.current().await?;
+    let head = request.identify(request.current().await?).await?;
     let deadline = Instant::now() + TURN_WAIT;
     loop {
         let found = give(api, id, Order::Look(request.attempt)).await?;
-        if let Outcome::Found { topic, next: Some(from) } = found
-            && let Some(changes) = deliver(request, id, topic, from, head).await?
-        {
-            return Ok(changes);
+        if let Outcome::Found { topic, next: Some(from), head: followed } = found {
+            // A forced start may have given it up, and the blocks in its place would be skipped.
+            if !request.is_kept(followed).await? {
+                give(api, id, Order::Remove).await?;
+                return Err(not_found());
+            }
+            if let Some(changes) = deliver(request, id, topic, from, head).await? {
+                return Ok(changes);
+            }
         }
         if Instant::now() > deadline {
             return Err(Error::limit("server busy: another poll has the filter; poll again"));
@@ -141,13 +147,13 @@ async fn deliver(
     id: U128,
     topic: Topic,
     from: Place,
-    head: u64,
+    head: BlockNumHash,
 ) -> Result<Option<Json>> {
     let (first, last) = match &topic {
         Topic::Logs(filter) => filter.blocks.bounds().map_or((0, 0), RangeInclusive::into_inner),
         _ => (0, u64::MAX),
     };
-    let (api, range) = (request.api, from.block.max(first)..=head.min(last));
+    let (api, range) = (request.api, from.block.max(first)..=head.number.min(last));
     let to = *range.end();
     let (changes, next) = match topic {
         _ if range.is_empty() => return Ok(Some(Json(NO_CHANGES.into()))),
@@ -165,7 +171,7 @@ async fn deliver(
         }
     };
     if changes.0 == NO_CHANGES {
-        give(api, id, Order::Pass { from, next }).await?;
+        give(api, id, Order::Pass { from, next, head }).await?;
         // An empty answer says that nothing is left.
         let more = || Error::limit("server busy: the filter has more blocks to search; poll again");
         return (next.block > to).then_some(Some(changes)).ok_or_else(more);
@@ -176,7 +182,9 @@ async fn deliver(
     // Begun first, since an order whose answer is lost may have been carried out.
     let (teller, fate) = oneshot::channel();
     api.tasks.spawn(settle(api.clone(), id, poll, fate));
-    let Outcome::Done = give(api, id, Order::Take { poll, next }).await? else { return Ok(None) };
+    let Outcome::Done = give(api, id, Order::Take { poll, next, head }).await? else {
+        return Ok(None);
+    };
     request.tell_fate(teller);
     Ok(Some(changes))
 }

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 use std::sync::atomic::Ordering::Relaxed;
 
-use alloy_eips::{BlockId, BlockNumberOrTag, RpcBlockHash};
+use alloy_eips::{BlockId, BlockNumHash, BlockNumberOrTag, RpcBlockHash};
 use alloy_primitives::B256;
 use forewarn_ledger::Ledger;
 use tokio::time::{timeout, timeout_at};
@@ -43,11 +43,12 @@ impl Request<'_> {
 
     /// Waits until the ledger covers everything that was receipted before the request arrived.
     async fn catch_up(&self) -> bool {
-        let reach_leader = async || {
-            let Some(head) = self.api.leader_head.get().await else { return false };
-            self.reach(head).await
-        };
-        *self.caught_up.get_or_init(reach_leader).await
+        *self.caught_up.get_or_init(|| self.reach_leader()).await
+    }
+
+    async fn reach_leader(&self) -> bool {
+        let Some(head) = self.api.leader_head.get().await else { return false };
+        self.reach(head).await
     }
 
     async fn is_current(&self) -> bool {
@@ -128,6 +129,27 @@ impl Request<'_> {
             return Ok(true);
         }
         self.has_more_than(number - 1, format!("block {number}")).await
+    }
+
+    /// A block at or below the head, with the hash that ties it to this history.
+    pub async fn identify(&self, number: u64) -> Result<BlockNumHash> {
+        let ledger = self.ledger()?;
+        let hash = match ledger.block_hash(number) {
+            Some(hash) => hash,
+            None => self.api.block(ledger, number).await?.hash,
+        };
+        Ok(BlockNumHash { number, hash })
+    }
+
+    /// Whether a block that some node has served is still in the chain. That may have been since
+    /// this request caught up, so the leader is asked afresh.
+    pub async fn is_kept(&self, served: BlockNumHash) -> Result<bool> {
+        let ledger = self.ledger()?;
+        let has_number = || served.number <= ledger.head_number();
+        if !has_number() && !self.in_time(self.reach_leader()).await {
+            return Err(out_of_date(format_args!("block {}", served.number)));
+        }
+        Ok(has_number() && self.identify(served.number).await? == served)
     }
 
     /// The number of the block that `id` names, if this node has it.

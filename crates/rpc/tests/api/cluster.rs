@@ -120,11 +120,18 @@ impl Cluster {
         self.shared.commit(transactions.into_iter().collect())
     }
 
-    /// Holds a node back, or lets it catch up. Node 0 leads and must not be held.
+    /// Holds a node back, or lets it catch up. Node 0 leads, so only blocks that are to be given up pass it by.
     pub fn hold(&self, node: usize, held: bool) {
         let mut chains = self.shared.chains.lock();
         chains.nodes[node].1 = held;
         chains.catch_up();
+    }
+
+    /// A forced start: the blocks that node 0 lacks are given up, and `lost`, which had them, stays held back.
+    pub fn give_up_blocks_of(&self, lost: usize) {
+        let mut chains = self.shared.chains.lock();
+        chains.blocks.truncate(self.shared.ledgers[0].head_number() as usize);
+        (chains.nodes[0].1, chains.nodes[lost].1) = (false, true);
     }
 }
 

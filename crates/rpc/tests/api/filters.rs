@@ -1,12 +1,15 @@
 //! Polled filters, with every call sent to a different node.
 
+use std::time::Duration;
+
 use alloy_primitives::Address;
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
 use futures::future::join_all;
 use serde_json::json;
+use tokio::time::sleep;
 
-use crate::cluster::{Cluster, PATIENT, assert_error};
+use crate::cluster::{Cluster, PATIENT, assert_error, eventually};
 use crate::logs::values;
 
 const CHANGES: &str = "eth_getFilterChanges";
@@ -114,4 +117,56 @@ async fn a_poll_that_ends_early_with_nothing_does_not_say_that_nothing_is_left()
     }
     assert_error(&node.error(CHANGES, id.clone()).await, -32005, "poll again");
     assert_eq!(node.ask(CHANGES, id).await, json!([]));
+}
+
+#[tokio::test]
+async fn a_filter_that_has_followed_blocks_which_are_given_up_ends() {
+    // The new chain is shorter than the old, as long, and longer.
+    for new_blocks in 1..=3 {
+        let cluster = Cluster::start(2).await;
+        let (nodes, mut wallet, mut other) = (&cluster.nodes, Wallet::new(0), Wallet::new(1));
+        let make =
+            async |node: usize, method, params| json!([nodes[node].ask(method, params).await]);
+        let unpolled = make(0, "eth_newBlockFilter", json!([])).await;
+        let given = make(0, "eth_newBlockFilter", json!([])).await;
+        let passed =
+            make(0, "eth_newFilter", json!([{"topics": [other.address.into_word()]}])).await;
+        cluster.hold(0, true);
+        let old = [1, 2].map(|value| cluster.commit([wallet.register(0, value)]));
+        assert_eq!(nodes[1].ask(CHANGES, given.clone()).await.as_array().unwrap().len(), old.len());
+        assert_eq!(nodes[1].ask(CHANGES, passed.clone()).await, json!([]));
+        let made = make(1, "eth_newBlockFilter", json!([])).await;
+
+        cluster.give_up_blocks_of(1);
+        let new = (0..new_blocks).map(|value| cluster.commit([other.register(0, value)]).hash);
+        let new: Vec<_> = new.collect();
+        for id in [given, passed, made] {
+            assert_error(&nodes[0].error(CHANGES, id.clone()).await, -32000, "filter not found");
+            assert_eq!(nodes[0].ask("eth_uninstallFilter", id).await, false);
+        }
+        assert_eq!(nodes[0].ask(CHANGES, unpolled).await, json!(new));
+    }
+}
+
+#[tokio::test]
+async fn a_filter_that_a_later_poll_has_moved_past_a_nodes_head_goes_on() {
+    let cluster = Cluster::start(2).await;
+    let (nodes, mut wallet) = (&cluster.nodes, Wallet::new(0));
+    let id = json!([nodes[0].ask("eth_newBlockFilter", json!([])).await]);
+    cluster.hold(1, true);
+    cluster.script().muted = Some(0);
+    let overtake = async {
+        // Node 1 has found itself current, and has asked for the cursor.
+        eventually(async || cluster.script().messages > 0).await;
+        let block = cluster.commit([wallet.register(0, 1)]);
+        assert_eq!(nodes[0].ask(CHANGES, id.clone()).await, json!([block.hash]));
+        cluster.script().muted = None;
+        let asked = cluster.script().messages;
+        eventually(async || cluster.script().messages >= asked + 2).await;
+        sleep(Duration::from_millis(100)).await;
+        cluster.hold(1, false);
+    };
+    assert_eq!(tokio::join!(nodes[1].ask(CHANGES, id.clone()), overtake).0, json!([]));
+    let block = cluster.commit([wallet.register(0, 2)]);
+    assert_eq!(nodes[1].ask(CHANGES, id).await, json!([block.hash]));
 }
