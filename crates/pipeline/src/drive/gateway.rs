@@ -94,6 +94,7 @@ impl Shared {
         let (mut effects, mut gateway) = (Effects::default(), self.gateway.lock());
         let now = self.now();
         gateway.tally(now);
+        let had_letters = gateway.has_letters();
         input(&mut gateway, now, &mut effects);
         let (since, testify) = (Instant::now(), gateway.wishes().witness_bits);
         self.line_ms.store(gateway.wishes().line_ms, Relaxed);
@@ -112,9 +113,10 @@ impl Shared {
                 });
             }
         }
-        let has_letters = gateway.has_letters();
+        // A checker goes on until they have left. Woken for each of its own inputs, it would never nap.
+        let has_new_letters = !had_letters && gateway.has_letters();
         drop(gateway);
-        if has_letters {
+        if has_new_letters {
             self.flush_later();
         }
         // A client may have stopped waiting.
