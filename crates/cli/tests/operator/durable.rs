@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use forewarn_config::{ByteSize, NodeFolder};
 use rustix::process::{Pid, kill_process};
 
-use crate::harness::{Devnet, Signal, Wallet, succeeds};
+use crate::harness::{Devnet, Signal, Wallet, eventually, succeeds};
 use crate::{PAYEE, files, pay};
 
 /// `command`, noting in `trace` its calls that sync, rename or make a folder.
@@ -47,6 +47,24 @@ fn a_node_syncs_its_whole_folder_before_it_stores_anything() {
     let calls = calls_during(&devnet, pay);
     let first = calls.lines().find(|call| call.contains("sync")).unwrap();
     assert!(first.contains("syncfs(") && syncs(first, &devnet.node_dir(1)), "{calls}");
+}
+
+#[test]
+fn a_node_syncs_its_note_of_what_it_has_long_known() {
+    let mut devnet = Devnet::start(4, &[]);
+    devnet.end_node(1, Signal::TERM);
+    let (trace, dir) = (devnet.scratch().join("trace"), devnet.node_dir(1));
+    let mut node = traced(&devnet.node_command(1, &["node"]), &trace);
+    let mut node = node.stderr(Stdio::null()).spawn().unwrap();
+    let synced = std::panic::catch_unwind(|| {
+        eventually("it has synced a note, its name, and the next note", || {
+            let calls = fs::read_to_string(&trace).ok()?;
+            let between = calls.split_once("/settled>")?.1.split_once("/settled>")?.0;
+            syncs(between, &dir).then_some(())
+        })
+    });
+    kill_process(Pid::from_child(&node), Signal::KILL).unwrap();
+    node.wait().and(Ok(synced.unwrap())).unwrap();
 }
 
 #[test]
