@@ -6,11 +6,13 @@ Found by the core tester. Five nodes were stopped, one's archive was renamed, an
 **Cause.** A node archived all that it had applied. But a start reads the log from 256 blocks before the store's last flush, which a small `archive_after` had moved. And a node that waited there
 did not answer the muster.
 
-**Fix.** Those blocks stay on the node's own volume, and the store is flushed when only that holds a file back. A start that must wait all the same, as [some still do](../../docs/repair.md#limits), answers
+**Fix.** Such a segment is archived on time, and its old file is held as well, until the store has saved 256 later blocks. The store is flushed when only that keeps a file. A read that the archive fails is made from the held file. A start that must wait all the same, as [some still do](../../docs/repair.md#limits), answers
 the muster as a copying node does.
 
 **Tests.** `a_cluster_starts_and_pays_while_every_archive_is_away` and `a_start_that_needs_a_hung_archive_waits_for_it_and_holds_up_no_other_node`, in `rejoin/archive.rs`, both failed before.
-The second also shows that a start outlasts a hung archive. The other tests there now pay 256 times more before they expect files to move, and check by block numbers that all the rest have.
-The tester's script wrote 200 blocks, so nothing is archived in it now. With 500 it exits 0, as do its other modes.
+The second also shows that a start outlasts a hung archive. The tester's script and its control exit 0.
+
+**A first fix** did not archive those segments at all. That delayed what `archive_after` promises, and `lost-archive-and-bad-footer-end-start`, which writes 230 blocks, saw nothing move.
+Loading fewer blocks at a start is no way out: a leader needs their hashes for `BLOCKHASH`.
 
 **Cost.** Up to 256 blocks more on the node's own volume. With a small `archive_after`, up to one flush for each segment.

@@ -261,7 +261,6 @@ fn write_sample() {
         });
     }
     let answers = record_answers(&client);
-    // The newest blocks stay out of the archive.
     while ARCHIVERS.iter().any(|id| links(&cluster, *id).len() < 4) {
         client.send(&spreader.pay(Address::repeat_byte(0x78), 1));
         assert!(spreader.nonce < 2000, "too little is archived");

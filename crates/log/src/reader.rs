@@ -12,7 +12,7 @@ use forewarn_types::{Entry, Payload, Position};
 
 use crate::catalog::Shared;
 use crate::format::Table;
-use crate::segment::{damaged, open_file, path};
+use crate::segment::{Segment, damaged, open_file, path};
 use crate::{Error, Result, format};
 
 pub const UNSOUND: &str = "the record is unsound";
@@ -33,6 +33,22 @@ struct Extent {
     file: Option<ReadFile>,
     first: u64,
     bounds: Vec<u64>,
+}
+
+impl Extent {
+    /// From `record` on, until they reach `bytes_max`.
+    fn new(
+        after: Position,
+        table: &Table,
+        file: Option<&ReadFile>,
+        is_sealed: bool,
+        record: usize,
+        bytes_max: usize,
+    ) -> Self {
+        let (first, bounds) =
+            (after.index + 1 + record as u64, table.span(record, bytes_max).to_vec());
+        Self { after, is_sealed, file: file.cloned(), first, bounds }
+    }
 }
 
 impl LogReader {
@@ -163,7 +179,19 @@ impl LogReader {
                     continue;
                 }
             }
-            return self.shared.noting_damage(after, entries);
+            return self.shared.noting_damage(after, entries).or_else(|error| {
+                let held = self.held(after).and_then(|Segment { file, table, .. }| {
+                    Some(Extent::new(
+                        after,
+                        &table,
+                        Some(&file),
+                        true,
+                        record(after, &table)?,
+                        bytes_max,
+                    ))
+                });
+                held.and_then(|extent| load(extent).ok()).ok_or(error)
+            });
         }
     }
 
@@ -175,13 +203,8 @@ impl LogReader {
         bytes_max: usize,
     ) -> (Position, Result<Option<Extent>>) {
         let locate = |after: Position, table: &Table, file: Option<&ReadFile>, is_sealed| {
-            record(after, table).map(|record| Extent {
-                after,
-                is_sealed,
-                file: file.cloned(),
-                first: after.index + 1 + record as u64,
-                bounds: table.span(record, bytes_max).to_vec(),
-            })
+            record(after, table)
+                .map(|record| Extent::new(after, table, file, is_sealed, record, bytes_max))
         };
         let catalog = self.shared.catalog.read();
         let Some(span @ (after, _)) = catalog.sealed_span(reached) else {

@@ -26,27 +26,29 @@ const LINKS_PER_ROUND: usize = 64;
 impl Site {
     /// Moves every segment that is due, and ends before the `committed` index.
     pub(crate) fn archive_old(&self, log: &LogReader, committed: u64) -> Result<()> {
-        self.archive_while(log, committed, |_| Ok(true))
+        self.archive_holding(log, committed, |_| Ok(false))
     }
 
-    /// The same, but what the ledger reads to open stays, so that a start does not need the archive.
+    /// The same, but what the ledger reads to open is also held here, so that a start does not need
+    /// the archive.
     pub(crate) fn archive_applied(&self, log: &LogReader, ledger: &Ledger) -> Result<()> {
-        let is_needed = |end: Position, store: Position| end.block >= Ledger::first_to_open(store);
-        let saved = || Checkpoint::read(&self.folders.store).map(|store| store.position);
-        self.archive_while(log, ledger.position().index, |end| {
-            if is_needed(end, saved()?) && !is_needed(end, ledger.position()) {
+        let is_read = |end: Position, store: Position| end.block >= Ledger::first_to_open(store);
+        let is_needed = |end| Ok(is_read(end, Checkpoint::read(&self.folders.store)?.position));
+        log.release(|end| {
+            if !is_read(end, ledger.position()) && is_needed(end)? {
                 ledger.store().flush()?;
             }
-            Ok(!is_needed(end, saved()?))
-        })
+            anyhow::Ok(!is_needed(end)?)
+        })?;
+        self.archive_holding(log, ledger.position().index, is_needed)
     }
 
-    /// `may_go` is told where each segment ends.
-    fn archive_while(
+    /// `is_needed` is told where each segment ends.
+    fn archive_holding(
         &self,
         log: &LogReader,
         committed: u64,
-        may_go: impl Fn(Position) -> Result<bool>,
+        is_needed: impl Fn(Position) -> Result<bool>,
     ) -> Result<()> {
         let Some(archive) = self.archive()? else { return Ok(()) };
         // Opening the log needs the newest sealed segment, so that must not depend on the archive.
@@ -54,10 +56,13 @@ impl Site {
             (self.upkeep.archive_after.as_u64() / self.upkeep.segment.as_u64()).max(1) as usize;
         let mut pace = Pace::new(self.upkeep.copy_rate.as_u64());
         let tag = self.tag();
-        while let Some((_, end)) = log.next_to_archive(kept)
-            && may_go(end)?
-            && log.archive_one(&archive, &tag, committed, kept, |it| pace.pay(it))?
-        {}
+        while let Some((after, end)) = log.next_to_archive(kept).filter(|it| it.1.index < committed)
+        {
+            if is_needed(end)? {
+                log.hold(after)?;
+            }
+            log.archive_one(&archive, &tag, committed, kept, |it| pace.pay(it))?;
+        }
         Ok(())
     }
 

@@ -95,12 +95,11 @@ impl Site {
         })?;
         let (reader, mut patrol) = (log.clone(), Patrol::default());
         self.repeat("log-patrol", "looking for lost files", POLL, move |_| patrol.round(&reader))?;
-        if self.upkeep.archive.is_some() {
-            let (ledger, log) = (ledger.clone(), log.clone());
-            self.repeat("log-archive", ARCHIVING, POLL, move |site| {
-                site.archive_applied(&log, &ledger)
-            })?;
-        }
+        // Files may be held for an archive that is no longer set.
+        let (applier, reader) = (ledger.clone(), log.clone());
+        self.repeat("log-archive", ARCHIVING, POLL, move |site| {
+            site.archive_applied(&reader, &applier)
+        })?;
         if ledger.history_lacking() > 0 {
             let ledger = ledger.clone();
             self.repeat("history", "indexing old state", POLL, move |site| {

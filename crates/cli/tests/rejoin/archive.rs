@@ -3,32 +3,16 @@
 use super::*;
 
 fn start() -> Cluster {
-    let mut cluster = Cluster::start(|upkeep, scratch| {
+    let cluster = Cluster::start(|upkeep, scratch| {
         let volume = scratch.join("archive");
         fs::create_dir_all(&volume).unwrap();
         upkeep.archive = Some(volume);
         upkeep.archive_after = ByteSize::kib(8);
     });
-    await_archiving(&mut cluster);
-    cluster
-}
-
-/// Until no node's own volume has a segment that ends before the blocks that a start reads.
-fn await_archiving(cluster: &mut Cluster) {
-    const READ_AT_A_START: u64 = 256;
-    cluster.pay(READ_AT_A_START);
-    let first_block = |path: &PathBuf| -> u64 {
-        path.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap().1.parse().unwrap()
-    };
     for id in 0..5 {
-        eventually("segments move", || {
-            let head =
-                cluster.devnet.client(id).call("forewarn_status", json!([]))["head"].as_u64()?;
-            let second =
-                segments(&cluster.data(id)).into_iter().filter(|it| !it.is_symlink()).nth(1)?;
-            (head >= cluster.paid && first_block(&second) + READ_AT_A_START > head).then_some(())
-        });
+        eventually("segments move", || (own_segments(&cluster, id) <= 4).then_some(()));
     }
+    cluster
 }
 
 fn own_segments(cluster: &Cluster, id: u8) -> usize {
@@ -82,8 +66,10 @@ fn a_lost_file_or_folder_is_copied_again_unasked() {
     fs::remove_file(before[1].0.canonicalize().unwrap()).unwrap();
     await_return(&cluster, &before);
 
+    // The start needs some of these, for the newest blocks.
     cluster.devnet.end_node(id, Signal::KILL);
     fs::remove_dir_all(archive(&cluster, id)).unwrap();
+    fs::remove_dir_all(cluster.data(id).join("log/held")).unwrap();
     cluster.devnet.start_node(id);
     await_return(&cluster, &before);
     assert!(before.iter().all(|(link, _)| link.is_symlink()));
@@ -150,7 +136,9 @@ fn the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume() {
         upkeep.archive = Some(scratch.join("archive"));
         upkeep.archive_after = ByteSize::kib(8);
     });
-    await_archiving(&mut cluster);
+    for id in 0..5 {
+        eventually("segments move", || (own_segments(&cluster, id) <= 4).then_some(()));
+    }
     let (id, point) = (cluster.devnet.follower(), cluster.devnet.scratch().join("archive"));
     (0..5).for_each(|id| cluster.devnet.end_node(id, Signal::KILL));
     fs::remove_dir_all(cluster.data(id)).unwrap();
@@ -167,15 +155,20 @@ fn the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume() {
     cluster.check(id);
 }
 
-/// Stops a follower, and writes until what it lacks is in every archive and no leader's memory. It
+/// Stops a follower, and writes until what it lacks is only in archives, and in no leader's memory. It
 /// comes back with segments so large that it does not copy the log for itself.
 fn leave_behind(cluster: &mut Cluster) -> u8 {
     let behind = cluster.stop_follower();
-    let links = |cluster: &Cluster, id| archived(cluster, id).len();
-    let held = segments(&cluster.data(behind)).len();
+    let lacking = segments(&cluster.data(behind)).len() + 5;
     for id in cluster.devnet.ids() {
-        while links(cluster, id) < held + 5 {
+        let is_released = |cluster: &Cluster| {
+            let held = files(&cluster.data(id).join("log/held"), |it| it == "log");
+            let needed = segments(&cluster.data(id)).into_iter().nth(lacking);
+            needed.zip(held.first()).is_some_and(|(it, held)| it.file_name() < held.file_name())
+        };
+        while !is_released(cluster) {
             cluster.pay(10);
+            assert!(cluster.paid < 5000, "held files are never released");
         }
     }
     for id in cluster.devnet.ids() {

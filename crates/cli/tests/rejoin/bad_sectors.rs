@@ -19,11 +19,12 @@ fn await_calm(cluster: &Cluster) {
     eventually("nothing is wrong", || cluster.devnet.problems().is_empty().then_some(()));
 }
 
-/// A part of the store that no other node has.
-fn own_part(cluster: &Cluster, id: u8) -> PathBuf {
-    let genesis = cluster.data(id).join("genesis");
-    let mut parts = parts(&cluster.data(id).join("store")).into_iter();
-    parts.find(|part| !genesis.join(part.file_name().unwrap()).exists()).unwrap()
+/// The parts of the store that no other node has.
+fn own_parts(cluster: &Cluster, id: u8) -> Vec<PathBuf> {
+    let (genesis, mut parts) =
+        (cluster.data(id).join("genesis"), parts(&cluster.data(id).join("store")));
+    parts.retain(|part| !genesis.join(part.file_name().unwrap()).exists());
+    parts
 }
 
 #[test]
@@ -57,7 +58,7 @@ fn a_start_replaces_what_it_cannot_read() {
         |cluster, id| cluster.data(id).join("store/manifest"),
         |cluster, id| cluster.data(id).join("genesis/manifest"),
         |cluster, id| parts(&cluster.data(id).join("genesis")).remove(0),
-        own_part,
+        |cluster, id| own_parts(cluster, id).remove(0),
     ];
     for choose in files {
         let file = choose(&cluster, id);
@@ -74,16 +75,27 @@ fn a_start_replaces_what_it_cannot_read() {
 fn a_part_that_no_peer_has_is_replaced_by_a_peers_store() {
     let (mut cluster, mut faults) = with_faults(Cluster::start(|_, _| {}));
     let id = cluster.devnet.leader();
-    let part = eventually("a part is spoilt before a merge takes it", || {
-        let part = own_part(&cluster, id);
-        // The first page, which a start does not read.
-        faults.spoil(&part, 0..1);
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        part.exists().then_some(part)
+    // A merge may take any of them before it is read.
+    let mut spoilt = Vec::new();
+    eventually("one is found", || {
+        let parts = own_parts(&cluster, id);
+        if cluster.log(id).contains("it will be replaced from a peer") {
+            return Some(());
+        }
+        for part in parts {
+            if !spoilt.contains(&part) {
+                // The first page, which a start does not read.
+                faults.spoil(&part, 0..1);
+                spoilt.push(part);
+            }
+        }
+        None
     });
     cluster.await_log(id, "the copy matches its state root");
     cluster.check(id);
-    assert!(!part.exists() && !cluster.data(id).join("unreadable").exists());
+    assert!(
+        spoilt.iter().all(|part| !part.exists()) && !cluster.data(id).join("unreadable").exists()
+    );
 }
 
 #[test]
@@ -100,6 +112,9 @@ fn a_fault_of_every_nodes_files_that_passes_costs_none_of_them() {
         cluster.await_log(id, "repairing the log fails");
     }
     (0..5).for_each(|id| cluster.devnet.end_node(id, Signal::KILL));
+    // Some have begun new ones.
+    let ends = (0..5).map(|id| segments(&cluster.data(id)).pop().unwrap());
+    ends.for_each(|end| faults.spoil(&end, 0..u64::MAX));
     (0..5).for_each(|id| cluster.devnet.start_node(id));
     (0..5).for_each(|id| cluster.await_log(id, "it is replaced only while"));
     faults.end();

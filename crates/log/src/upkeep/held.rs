@@ -1,0 +1,58 @@
+//! Archived segments that the node cannot do without yet. Each keeps its old file too, which is read
+//! when the archive fails.
+//!
+//! ```text
+//! log/held/*.log   under the segments' own names
+//! ```
+
+use std::fs;
+
+use forewarn_types::Position;
+
+use crate::segment::{self, Segment};
+use crate::{Error, LogReader, Result, unless_absent};
+
+const HELD_DIR: &str = "held";
+
+impl LogReader {
+    /// Keeps the file of the segment that starts at `after`, which is about to be archived.
+    pub fn hold(&self, after: Position) -> Result<()> {
+        let (dir, disk) = (&self.shared.dir, &self.shared.disk);
+        let held = dir.join(HELD_DIR);
+        fs::create_dir_all(&held)?;
+        unless_absent(fs::remove_file(segment::path(&held, after)))?;
+        fs::hard_link(segment::path(dir, after), segment::path(&held, after))?;
+        disk.sync_dir(&held)?;
+        Ok(disk.sync_dir(dir)?)
+    }
+
+    /// Removes the held files, oldest first, while they `may_go`. That is told where each ends.
+    pub fn release<E: From<Error>>(
+        &self,
+        may_go: impl Fn(Position) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        let held = self.shared.dir.join(HELD_DIR);
+        let segments = match segment::list(&held) {
+            Err(Error::Missing(_)) => Vec::new(),
+            segments => segments?,
+        };
+        for after in segments {
+            let path = segment::path(&held, after);
+            if path.exists() {
+                if !may_go(self.bounds(after.index + 1).end)? {
+                    break;
+                }
+                self.shared.disk.discard(&path, || fs::remove_file(&path)).map_err(Error::from)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The held file of the archived segment that starts at `after`.
+    pub(crate) fn held(&self, after: Position) -> Option<Segment> {
+        let (dir, span) =
+            (self.shared.dir.join(HELD_DIR), (after, self.bounds(after.index + 1).end));
+        let open = || Segment::open_sealed(&self.shared.disk, &dir, span, self.priority).ok();
+        Some(self.shared.is_archived(after).then(open)??.0)
+    }
+}
