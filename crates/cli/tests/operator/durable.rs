@@ -54,17 +54,13 @@ fn a_node_syncs_its_note_of_what_it_has_long_known() {
     let mut devnet = Devnet::start(4, &[]);
     devnet.end_node(1, Signal::TERM);
     let (trace, dir) = (devnet.scratch().join("trace"), devnet.node_dir(1));
-    let mut node = traced(&devnet.node_command(1, &["node"]), &trace);
-    let mut node = node.stderr(Stdio::null()).spawn().unwrap();
-    let synced = std::panic::catch_unwind(|| {
+    calls_during(&devnet, || {
         eventually("it has synced a note, its name, and the next note", || {
             let calls = fs::read_to_string(&trace).ok()?;
             let between = calls.split_once("/settled>")?.1.split_once("/settled>")?.0;
             syncs(between, &dir).then_some(())
         })
     });
-    kill_process(Pid::from_child(&node), Signal::KILL).unwrap();
-    node.wait().and(Ok(synced.unwrap())).unwrap();
 }
 
 #[test]
