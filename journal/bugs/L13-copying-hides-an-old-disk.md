@@ -14,7 +14,8 @@ Status: fixed
 
 **Tests.** The two `..._do_not_pass_for_sound_once_they_have_copied_a_log`, in `crates/cli/tests/recovery/signs.rs`, which also restart the cluster. Both fail on 0.3.0. Both modes of the script exit 0.
 
-**Left.** An unused disk also learns a term from a deposed leader that has not yet resigned, and no file records that it was unused. That leader must still be in office after a majority has gone on without it and been deployed afresh,
-so it must have been paused. Marking every unused disk would stop a first start that a power cut interrupts.
+**A term hid it too.** The core tester saw by reading that any late message gives an unused disk a term: a paused leader's resignation, or a follower's acknowledgement. So does a vote in a muster that a power cut then ends.
+The core now has the disk marked before it takes a term from anything but a first start's candidate, so an interrupted first start still goes on.
+`unused_disks_do_not_pass_for_sound_once_a_late_message_has_given_them_a_term`, in the simulation, started without committed entries before.
 
 **Cost.** One small file, at a start that finds an old disk.

@@ -14,6 +14,9 @@ The mending tester then broke the first version twice. A copy that left the note
 a copy, so one empty disk, one damaged note, or a power cut after the first node had renewed its note kept a moved cluster down. Now only a proven original speaks against a move, and a folder that came as a copy
 is none for its first minute. Both have tests in the same file, which failed before. The scripts exit 0, except that the power cut never came soon enough to show anything, so only the project's test covers that.
 
+That minute then hid later copies, as the core tester saw by reading: a node that stopped within it never counted as an original. It now does beside a copy that remembers its term or a later one, which cannot be from before the move.
+`folders_that_stopped_soon_after_a_move_still_show_later_copies_for_what_they_are` failed before.
+
 **Tried and dropped:** waiting when no log reaches past an unreadable write. We stopped nine simulated nodes at 500 instants, with syncs of 1 to 2 ms, and counted those at which a write was under way that no disk had finished:
 
 | Blocks a second | Such instants |

@@ -172,6 +172,7 @@ impl Core {
             Body::Poll { .. } | Body::Answer(_) | Body::Canvass { .. } | Body::Dismissed
         );
         if term > self.term && !campaigning {
+            self.mark_if_unused();
             self.raise_term(term);
         }
         match body {
@@ -309,6 +310,14 @@ impl Core {
 
     pub(crate) fn send(&mut self, to: NodeId, body: Body) {
         self.outputs.push_back(Output::Send { to, message: Message { term: self.term, body } });
+    }
+
+    /// For a node that is about to take the term of a cluster that has run. Its disk would then no
+    /// longer show that it was unused, and so may be an old one.
+    pub(crate) fn mark_if_unused(&mut self) {
+        if self.log.is_unused(self.term) && !std::mem::replace(&mut self.copied, true) {
+            self.write(LogWrite::Copied);
+        }
     }
 
     pub(crate) fn raise_term(&mut self, term: u64) {

@@ -203,6 +203,9 @@ impl Core {
         };
         // Voting only by raising the term gives one vote a term without storing for whom.
         if entitled && term > self.term && last >= self.last_to_vote_by() {
+            if last > self.log.founding() {
+                self.mark_if_unused();
+            }
             self.join_election(term);
             self.following.voted_for = Some((from, candidate));
         }

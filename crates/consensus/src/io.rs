@@ -40,6 +40,9 @@ pub enum Origin {
     Unknown,
     Original,
     Copy,
+    /// It came as a copy, and last ran for so short a time that the rest of a moved cluster may not
+    /// have caught up. It is an original only beside a copy that has.
+    Settling,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -68,6 +71,8 @@ pub enum Output {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum LogWrite {
     Term(u64),
+    /// Sets [`Boot::copied`] for later runs, until the node has caught up.
+    Copied,
     /// Removes every entry after this index.
     TruncateAfter(u64),
     Append(Vec<Entry>),

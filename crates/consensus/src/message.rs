@@ -306,7 +306,7 @@ fn nonce(reader: &mut Reader) -> Result<u64, DecodeError> {
 }
 
 fn origin(reader: &mut Reader) -> Result<Origin, DecodeError> {
-    let all = [Origin::Unknown, Origin::Original, Origin::Copy];
+    let all = [Origin::Unknown, Origin::Original, Origin::Copy, Origin::Settling];
     all.get(usize::from(reader.byte()?)).copied().ok_or(DecodeError("unknown origin"))
 }
 

@@ -153,7 +153,17 @@ impl Core {
         if !forced {
             // A first start finds every disk unused.
             let has_run = present().any(|(_, answer)| answer.last > self.log.founding());
-            let is_moved = those(&|it| it.origin == Origin::Original).is_empty();
+            // A moved cluster begins a term, so a copy that remembers that term is not from the move.
+            let copies = present().map(|(_, it)| it).filter(|it| it.origin == Origin::Copy);
+            let copied_in = copies.map(|it| it.remembered.term).max();
+            let is_original = |it: &Answer| match it.origin {
+                Origin::Original => true,
+                Origin::Settling => {
+                    it.remembered.index > 0 && Some(it.remembered.term) <= copied_in
+                }
+                Origin::Copy | Origin::Unknown => false,
+            };
+            let is_moved = those(&is_original).is_empty();
             let is_put_back = |it: &Answer| it.origin == Origin::Copy && !is_moved;
             // A node that is trusted, or whose note is damaged, remembers nothing.
             let has_gone_back = |id, it: &Answer| {

@@ -47,6 +47,11 @@ impl LogReader {
         Ok(())
     }
 
+    /// Durably makes the file [`Log::garbled_mark`].
+    pub fn mark_garbled(&self) -> Result<()> {
+        Ok(self.shared.disk.replace(Log::garbled_mark(&self.shared.dir), b"")?)
+    }
+
     /// Makes the mark survive a power cut.
     pub fn sync_commit_mark(&self) -> Result<()> {
         Ok(fs::File::open(self.shared.dir.join(MARK_FILE))?.sync_data()?)

@@ -107,6 +107,7 @@ impl Remembered {
             (None, _) | (_, 0) => Origin::Unknown,
             (_, birth) if ![0, birth].contains(&noted) => Origin::Copy,
             (Some(false), birth) if birth == noted => Origin::Original,
+            (Some(true), birth) if birth == noted => Origin::Settling,
             _ => Origin::Unknown,
         }
     }

@@ -140,7 +140,7 @@ impl Driver {
                     match &write {
                         LogWrite::Append(entries) => state.tail.append(entries),
                         LogWrite::TruncateAfter(index) => state.tail.truncate_after(*index),
-                        LogWrite::Term(_) => {}
+                        LogWrite::Term(_) | LogWrite::Copied => {}
                     }
                     state.mailbox.note_write(&write);
                     state.writes.push(ticket, write);

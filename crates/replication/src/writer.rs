@@ -40,7 +40,7 @@ impl WriteQueue {
     pub fn push(&mut self, ticket: u64, write: LogWrite) {
         let bytes = match &write {
             LogWrite::Append(entries) => entries.iter().map(Entry::weight_bytes).sum(),
-            LogWrite::Term(_) | LogWrite::TruncateAfter(_) => 0,
+            LogWrite::Term(_) | LogWrite::Copied | LogWrite::TruncateAfter(_) => 0,
         };
         self.bytes += bytes;
         if let Some(last) = self.groups.back_mut().filter(|last| last.bytes < GROUP_BYTES_MAX)
@@ -62,7 +62,7 @@ impl WriteQueue {
     fn settled(&self, log_end: u64) -> u64 {
         self.groups.iter().fold(log_end, |settled, group| match group.write {
             LogWrite::TruncateAfter(index) => settled.min(index),
-            LogWrite::Term(_) | LogWrite::Append(_) => settled,
+            LogWrite::Term(_) | LogWrite::Copied | LogWrite::Append(_) => settled,
         })
     }
 }
@@ -95,6 +95,7 @@ impl Driver {
                 let started = Instant::now();
                 match &group.write {
                     LogWrite::Term(term) => log.set_term(*term),
+                    LogWrite::Copied => self.log.mark_garbled(),
                     LogWrite::TruncateAfter(index) => (self.log)
                         .keep_if_forced_out(*index, log.term())
                         .and_then(|()| log.truncate_after(*index)),

@@ -44,6 +44,7 @@ impl Image {
     pub fn apply(&mut self, write: &LogWrite) {
         match write {
             LogWrite::Term(term) => self.term = *term,
+            LogWrite::Copied => self.copied = true,
             LogWrite::TruncateAfter(index) => self.log.truncate(*index as usize),
             LogWrite::Append(entries) => self.log.extend_from_slice(entries),
         }

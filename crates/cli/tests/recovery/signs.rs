@@ -141,6 +141,28 @@ fn a_cluster_starts_by_itself_when_a_minority_of_its_folders_or_all_have_been_mo
 }
 
 #[test]
+fn folders_that_stopped_soon_after_a_move_still_show_later_copies_for_what_they_are() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill(0..5);
+    for id in 0..5 {
+        cluster.copy_folder(id);
+        cluster.put_folder_back(id);
+    }
+    cluster.run(0..5);
+    cluster.check();
+    cluster.kill(3..5);
+    cluster.pay(1);
+    (0..3).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+    (0..3).for_each(|id| cluster.copy_folder(id));
+    (0..3).for_each(|id| cluster.nodes.signal(id, Signal::CONT));
+    cluster.pay(2);
+    cluster.kill(0..3);
+    (0..3).for_each(|id| cluster.put_folder_back(id));
+    cluster.run(0..5);
+    assert!(!cluster.starts_without(4, LOST), "the cluster started without receipted blocks");
+}
+
+#[test]
 fn a_moved_cluster_starts_by_itself_beside_an_empty_disk_and_after_an_early_power_cut() {
     let mut cluster = Cluster::start(5);
     cluster.pay(1);

@@ -53,8 +53,8 @@ fn any_message() -> impl Strategy<Value = Message> {
                 led: c,
                 member: d,
                 unable: c != d,
-                origin: [Origin::Unknown, Origin::Original, Origin::Copy]
-                    [usize::from(a) + usize::from(c)],
+                origin: [Origin::Unknown, Origin::Original, Origin::Copy, Origin::Settling]
+                    [usize::from(a) + 2 * usize::from(c)],
             }),
             8 => Body::Canvass { candidate: nonce, last: id, muster: a.then_some(!nonce) },
             9 => Body::Vote { candidate: nonce, granted: a, stored: b },

@@ -127,7 +127,7 @@ impl<D> Mailbox<D> {
             LogWrite::TruncateAfter(index) => {
                 (self.appended, self.foreseen) = (*index, self.foreseen.min(*index));
             }
-            LogWrite::Term(_) => {}
+            LogWrite::Term(_) | LogWrite::Copied => {}
         }
     }
 

@@ -321,6 +321,36 @@ fn a_forced_start_does_not_choose_between_rival_ends() {
     });
 }
 
+/// The three that went on without the first leader are deployed afresh, and it then wakes.
+#[test]
+fn unused_disks_do_not_pass_for_sound_once_a_late_message_has_given_them_a_term() -> Checked {
+    let mut world = World::new(Setup { members: 5, ..Setup::nine(0) });
+    let unused = world.backup(2);
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    world.isolate(0);
+    world.pause(0, 6_000);
+    world.crash(1, Crash::PowerLoss);
+    world.run_for(3_000)?;
+    assert!(world.leader() > Some(1));
+    (2..5).for_each(|id| world.restore(id, unused.clone()));
+    world.run_for(2_000)?;
+    world.heal();
+    (2..5).for_each(|id| world.start(id));
+    world.run_for(2_000)?;
+    assert!((2..5).all(|id| world.backup(id).term > 0));
+    for _ in 0..2 {
+        world.ids().for_each(|id| world.start(id));
+        world.run_for(5_000)?;
+        assert_eq!(
+            world.status(0).expect("it runs").waiting,
+            Some(Wait::EmptyDisks(vec![2, 3, 4]))
+        );
+        world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
+    }
+    Ok(())
+}
+
 /// With a term it would pass for sound in a later muster, though it has not recovered.
 #[test]
 fn an_unused_disk_takes_no_entries_from_a_node_that_cannot_lead() -> Checked {
