@@ -125,6 +125,10 @@ impl Backend for Node {
         }
     }
 
+    fn members(&self) -> Vec<NodeId> {
+        self.peers.members().ids().collect()
+    }
+
     fn has_peer(&self, id: NodeId) -> bool {
         self.peers.known().contains(&id)
     }

@@ -239,18 +239,15 @@ async fn serve(
         tracing::info!("stopping");
     };
     let api = async {
-        let mut signalled = Box::pin(signalled);
         let caught_up = async {
             while node.serving().is_none() && !node.is_removed() {
                 tokio::time::sleep(Duration::from_millis(2)).await;
             }
         };
-        tokio::select! {
-            () = &mut signalled => return Ok(()),
-            _ = tokio::time::timeout(grace, caught_up) => {}
-        }
+        let opening = async { _ = tokio::time::timeout(grace, caught_up).await };
         let listener = tokio::net::TcpListener::from_std(accepting)?;
-        forewarn_rpc::serve(listener, node.clone(), node.config.limits.clone(), signalled).await
+        let limits = node.config.limits.clone();
+        forewarn_rpc::serve(listener, node.clone(), limits, opening, signalled).await
     };
 
     let (failed, mut failure) = mpsc::channel(1);

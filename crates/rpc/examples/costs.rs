@@ -121,7 +121,7 @@ fn main() {
     let server = server.worker_threads(threads).thread_name("api").enable_all().build().unwrap();
     let [api, bare] = [(); 2].map(|()| server.block_on(TcpListener::bind("127.0.0.1:0")).unwrap());
     let addresses = [&api, &bare].map(|listener| listener.local_addr().unwrap());
-    server.spawn(forewarn_rpc::serve(api, cluster, Limits::default(), pending()));
+    server.spawn(forewarn_rpc::serve(api, cluster, Limits::default(), async {}, pending()));
     server.spawn(serve_bare(bare));
 
     let call =

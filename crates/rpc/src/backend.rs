@@ -42,6 +42,11 @@ pub trait Backend: Send + Sync + 'static {
     /// cannot ask. It waits for as long as there is no leader. One call is made at a time.
     fn leader_head(&self) -> BoxFuture<'static, Option<u64>>;
 
+    /// The cluster's members, in any order.
+    fn members(&self) -> Vec<NodeId> {
+        Vec::new()
+    }
+
     /// False for a node that has been removed, or has never been heard of.
     fn has_peer(&self, _id: NodeId) -> bool {
         true

@@ -27,6 +27,8 @@ const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 /// Longer than a round trip from a proxy to any client.
 const RESET_WAIT: Duration = Duration::from_secs(1);
+/// The longest that TCP may put off an acknowledgement.
+const ACK_DELAY_MAX: Duration = Duration::from_millis(500);
 
 /// Whether the other end has reset a connection without closing it first. The kernel tells only one call
 /// on the socket, so this must be shown the errors of them all.
@@ -67,11 +69,20 @@ impl Peer<'_> {
     }
 
     /// How many of the bytes that were written it has yet to acknowledge.
-    #[expect(unsafe_code)]
     fn lacks(self) -> u64 {
+        self.queued(libc::TIOCOUTQ)
+    }
+
+    /// How many of those have never left this machine.
+    fn unsent(self) -> u64 {
+        self.queued(libc::SIOCOUTQNSD as _)
+    }
+
+    #[expect(unsafe_code)]
+    fn queued(self, request: libc::Ioctl) -> u64 {
         let mut bytes: libc::c_int = 0;
-        // SAFETY: the socket is open, and this request writes one `int`.
-        let failed = unsafe { libc::ioctl(self.socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) };
+        // SAFETY: the socket is open, and either request writes one `int`.
+        let failed = unsafe { libc::ioctl(self.socket.as_raw_fd(), request, &mut bytes) };
         if failed == 0 { bytes as u64 } else { u64::MAX }
     }
 }
@@ -144,9 +155,16 @@ impl Delivery {
             let (has_all, now) = (acknowledged >= self.end, Instant::now());
             watch.take_if(|watch| watch.acknowledged != acknowledged);
             let silence = watch.as_ref().map_or(Duration::ZERO, |watch| now - watch.since);
+            let is_aborted = !self.is_doubted && peer.abort.0.load(Relaxed);
             match is_connected {
+                _ if !self.is_doubted && has_all => break,
+                false if written.saturating_sub(peer.unsent()) < self.end => {
+                    return Poll::Ready(Fate::Lost);
+                }
                 // Balancers abort a connection once they have its reply, before they acknowledge it.
-                _ if !self.is_doubted && (has_all || peer.abort.0.load(Relaxed)) => break,
+                false if is_aborted && silence < ACK_DELAY_MAX => break,
+                // Either the reply or its acknowledgement was lost on the way.
+                false if is_aborted => return Poll::Ready(Fate::Unknown),
                 false if self.end == written => return Poll::Ready(Fate::Lost),
                 // It may have read this reply, before later bytes drew the reset.
                 false => return Poll::Ready(Fate::Unknown),

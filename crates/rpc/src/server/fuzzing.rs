@@ -12,6 +12,7 @@ use super::Server;
 use super::http::Head;
 use super::intake::Intake;
 use super::socket::{Input, Wire};
+use crate::api::Api;
 use crate::methods::Filters;
 use crate::seat::Seat;
 use crate::{Backend, Limits};
@@ -43,7 +44,7 @@ pub struct Fuzzed(Arc<Server>);
 impl Fuzzed {
     /// Needs a runtime, as its methods do.
     pub fn start(backend: Arc<dyn Backend>) -> io::Result<Self> {
-        Server::start(backend, Limits::default(), Filters::new()).map(Self)
+        Server::start(Api::start(backend, Limits::default(), Filters::new())?).map(Self)
     }
 
     /// The body of each request that it would take from `bytes`, if they came `piece` at a time.

@@ -19,6 +19,7 @@ mod turns;
 mod websocket;
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -62,9 +63,9 @@ struct Server {
 }
 
 impl Server {
-    fn start(backend: Arc<dyn Backend>, limits: Limits, filters: Filters) -> io::Result<Arc<Self>> {
+    fn start(api: Arc<Api>) -> io::Result<Arc<Self>> {
         Ok(Arc::new(Self {
-            api: Api::start(backend, limits, filters)?,
+            api,
             bulk: Background::start("bulk", BULK_THREADS)?,
             vigil: Vigil::new(),
             progress: Progress::default(),
@@ -75,10 +76,14 @@ impl Server {
 
 /// Serves the API until `shutdown` completes, then stops accepting and lets calls in flight finish.
 /// The backend must keep answering submissions until this returns.
+///
+/// Clients wait at `listener` until `opening` completes. Other nodes are answered from the start,
+/// since their polls need this one's filters.
 pub async fn serve(
     listener: TcpListener,
     backend: Arc<dyn Backend>,
     limits: Limits,
+    opening: impl Future<Output = ()>,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let share = Share::claim(limits.connections_max);
@@ -88,7 +93,28 @@ pub async fn serve(
     {
         filters.take_over(&left);
     }
-    let server = Server::start(backend.clone(), limits, filters)?;
+    let (api, mut shutdown) = (Api::start(backend.clone(), limits, filters)?, pin!(shutdown));
+    let is_open = tokio::select! {
+        () = &mut shutdown => false,
+        () = opening => true,
+    };
+    if is_open {
+        serve_clients(listener, share, api.clone(), shutdown).await?;
+    }
+    if let Some(filters) = api.filters.hand_over() {
+        let _ =
+            timeout(HANDOVER_WAIT, spawn_blocking(move || backend.leave_filters(&filters))).await;
+    }
+    Ok(())
+}
+
+async fn serve_clients(
+    listener: TcpListener,
+    share: Share,
+    api: Arc<Api>,
+    shutdown: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let server = Server::start(api)?;
     rustix::net::listen(&listener, BACKLOG)?;
     let slots = Arc::new(Semaphore::new(share.connections));
     let refusals = Arc::new(Semaphore::new(share.refusals));
@@ -138,10 +164,6 @@ pub async fn serve(
     server.api.closing.cancel();
     if timeout(DRAIN_TIMEOUT, server.api.tasks.wait()).await.is_err() {
         tracing::warn!(connections = server.api.tasks.len(), "stopping with API calls unanswered");
-    }
-    if let Some(filters) = server.api.filters.hand_over() {
-        let _ =
-            timeout(HANDOVER_WAIT, spawn_blocking(move || backend.leave_filters(&filters))).await;
     }
     Ok(())
 }

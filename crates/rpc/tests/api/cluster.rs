@@ -1,7 +1,7 @@
 //! Nodes that share a chain, whose lag, leader and verdicts the test decides.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::{hex, keccak256};
@@ -13,7 +13,7 @@ use forewarn_rpc::{Answer, Backend, Batch, Limits, PeerHandler, Role, Status, Su
 use forewarn_types::NodeId;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::sync::{Barrier, oneshot};
@@ -31,7 +31,7 @@ pub struct Cluster {
 struct Shared {
     chains: Mutex<Chains>,
     ledgers: Vec<Ledger>,
-    handlers: Vec<OnceLock<PeerHandler>>,
+    handlers: Vec<RwLock<Option<PeerHandler>>>,
     script: Mutex<Script>,
 }
 
@@ -59,7 +59,7 @@ pub struct Script {
     pub recovering: bool,
     pub only_recovering: Option<NodeId>,
     pub partitioned: bool,
-    pub removed: Option<NodeId>,
+    pub removed: Vec<NodeId>,
     /// What this node sends to others is lost on the way, unknown to it.
     pub muted: Option<NodeId>,
     /// So many messages between nodes meet a full queue, and so does any over this size.
@@ -71,6 +71,8 @@ pub struct Script {
     /// The newest block that any node has answered from.
     pub answered: u64,
     pub alarm: Option<String>,
+    /// By the last node that stopped, for the next that starts.
+    pub left_filters: Option<Vec<u8>>,
 }
 
 pub struct Node {
@@ -94,21 +96,31 @@ impl Cluster {
             (0..nodes).map(|_| (TestChain::new([], options.clone()), false)).collect();
         let shared = Arc::new(Shared {
             ledgers: chains.iter().map(|(chain, _)| chain.ledger.clone()).collect(),
-            handlers: chains.iter().map(|_| OnceLock::new()).collect(),
+            handlers: chains.iter().map(|_| RwLock::default()).collect(),
             chains: Mutex::new(Chains { blocks: Vec::new(), nodes: chains }),
             script: Mutex::default(),
         });
-        let mut cluster = Self { nodes: Vec::new(), shared: shared.clone() };
+        let mut cluster = Self { nodes: Vec::new(), shared };
         for id in 0..nodes as NodeId {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let address = listener.local_addr().unwrap();
-            let (stop, stopped) = oneshot::channel();
-            let backend = Arc::new(Member { id, shared: shared.clone() });
-            let server = forewarn_rpc::serve(listener, backend, limits.clone(), stopped.map(drop));
-            let http = reqwest::Client::builder().no_proxy().build().unwrap();
-            cluster.nodes.push(Node { address, http, server: Some((stop, tokio::spawn(server))) });
+            cluster.nodes.push(cluster.run(id, limits.clone(), async {}).await);
         }
         cluster
+    }
+
+    /// Starts a node's server, which takes clients once `opening` completes.
+    pub async fn run(
+        &self,
+        id: NodeId,
+        limits: Limits,
+        opening: impl Future<Output = ()> + Send + 'static,
+    ) -> Node {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let (stop, stopped) = oneshot::channel();
+        let backend = Arc::new(Member { id, shared: self.shared.clone() });
+        let server = forewarn_rpc::serve(listener, backend, limits, opening, stopped.map(drop));
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        Node { address, http, server: Some((stop, tokio::spawn(server))) }
     }
 
     pub fn script(&self) -> MutexGuard<'_, Script> {
@@ -232,8 +244,12 @@ impl Backend for Member {
         std::future::ready(led.then(|| self.shared.ledgers[0].head_number())).boxed()
     }
 
+    fn members(&self) -> Vec<NodeId> {
+        (0..self.shared.ledgers.len() as NodeId).filter(|&id| self.has_peer(id)).collect()
+    }
+
     fn has_peer(&self, id: NodeId) -> bool {
-        self.shared.script.lock().removed != Some(id)
+        !self.shared.script.lock().removed.contains(&id)
     }
 
     fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool {
@@ -247,12 +263,20 @@ impl Backend for Member {
         script.refused_messages = script.refused_messages.saturating_sub(1);
         script.messages += usize::from(linked);
         drop(script);
-        let handler = self.shared.handlers.get(usize::from(to)).and_then(OnceLock::get);
-        handler.filter(|_| linked).map(|handler| handler(self.id, message)).is_some()
+        let handler = self.shared.handlers.get(usize::from(to)).filter(|_| linked);
+        handler.and_then(|it| it.read().as_ref().map(|it| it(self.id, message))).is_some()
     }
 
     fn on_peer_message(&self, handler: PeerHandler) {
-        assert!(self.shared.handlers[usize::from(self.id)].set(handler).is_ok());
+        *self.shared.handlers[usize::from(self.id)].write() = Some(handler);
+    }
+
+    fn leave_filters(&self, filters: &[u8]) {
+        self.shared.script.lock().left_filters = Some(filters.into());
+    }
+
+    fn take_filters(&self) -> Option<Vec<u8>> {
+        self.shared.script.lock().left_filters.take()
     }
 }
 

@@ -1,15 +1,20 @@
 //! Polled filters, when nodes, links and connections fail.
 
+use std::future::pending;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_primitives::U256;
 use forewarn_ledger::testing::Wallet;
+use forewarn_rpc::Limits;
 use futures::SinkExt;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Barrier;
+use tokio::time::sleep;
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::balancer::balanced;
@@ -32,7 +37,7 @@ async fn poll(node: &Node, id: &Value) -> Result<Value, Value> {
 
 #[tokio::test]
 async fn a_filter_goes_on_through_other_nodes_when_its_own_is_stuck() {
-    let cluster = Cluster::with(2, forewarn_rpc::Limits::default()).await;
+    let cluster = Cluster::with(2, Limits::default()).await;
     let (nodes, mut wallet) = (&cluster.nodes, Wallet::new(0));
     let id = json!([nodes[1].ask("eth_newFilter", json!([{"fromBlock": "0x0"}])).await]);
     cluster.hold(1, true);
@@ -198,19 +203,77 @@ async fn a_poll_that_is_read_is_not_given_again_though_a_reset_comes_in_place_of
     }
 }
 
-#[tokio::test]
-async fn a_filter_ends_if_its_changes_are_written_and_never_acknowledged() {
-    let cluster = Cluster::start(2).await;
-    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
-    let id = json!([node.ask("eth_newFilter", json!([{}])).await]);
+/// Makes a filter, and polls 15 changes through node 1. The reply fits in the node's buffer and not in
+/// the client's, so it is as if the link were cut.
+async fn poll_and_read_nothing(cluster: &Cluster) -> (Value, TcpStream) {
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    let mut wallet = Wallet::new(0);
     cluster.commit((0..15).map(|value| wallet.register(0, value)));
-    // The reply fits in the node's buffer and not in this one, so it is as if the link were cut.
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(1).unwrap();
     let mut stream = socket.connect(cluster.nodes[1].address).await.unwrap();
     stream.write_all(post(&call(1, CHANGES, id.clone())).as_bytes()).await.unwrap();
     stream.readable().await.unwrap();
-    assert_error(&poll(node, &id).await.unwrap_err(), -32000, "filter not found");
+    (id, stream)
+}
+
+#[tokio::test]
+async fn a_filter_ends_if_its_changes_are_written_and_never_acknowledged() {
+    let cluster = Cluster::start(2).await;
+    let (id, _silent) = poll_and_read_nothing(&cluster).await;
+    assert_error(&poll(&cluster.nodes[0], &id).await.unwrap_err(), -32000, "filter not found");
+}
+
+#[tokio::test]
+async fn a_poll_takes_nothing_if_its_client_is_killed_part_way_through_the_reply() {
+    let cluster = Cluster::start(2).await;
+    let (id, stream) = poll_and_read_nothing(&cluster).await;
+    // With bytes unread, this resets the connection.
+    drop(stream);
+    assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), Vec::from_iter(0..15));
+}
+
+/// Polls through node 1, from a machine that gets nothing more, and resets the connection after `wait`.
+#[expect(unsafe_code)]
+async fn poll_and_reset_unheard(cluster: &Cluster, id: &Value, wait: Duration) {
+    let (stream, gate) = poll_in_a_waiting_batch(cluster, id).await;
+    let mut drop_all = libc::sock_filter { code: libc::BPF_RET as u16, jt: 0, jf: 0, k: 0 };
+    let program = libc::sock_fprog { len: 1, filter: &raw mut drop_all };
+    let (value, bytes) = ((&raw const program).cast(), size_of_val(&program) as libc::socklen_t);
+    // SAFETY: the socket is open, and the program outlives the call.
+    let failed = unsafe {
+        libc::setsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, value, bytes)
+    };
+    assert_eq!(failed, 0);
+    gate.wait().await;
+    // Two steps, so that the node, whose timers are this runtime's, has written before the wait.
+    sleep(Duration::from_millis(20)).await;
+    sleep(wait).await;
+    stream.set_zero_linger().unwrap();
+}
+
+#[tokio::test]
+async fn a_filter_ends_if_a_reset_comes_long_after_its_unacknowledged_changes() {
+    let cluster = Cluster::start(2).await;
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    poll_and_reset_unheard(&cluster, &id, Duration::from_secs(2)).await;
+    assert_error(&poll(&cluster.nodes[0], &id).await.unwrap_err(), -32000, "filter not found");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug W-reset")]
+async fn a_poll_loses_nothing_if_its_client_aborts_while_the_reply_is_on_its_way() {
+    // A round that a busy machine holds up does not show it.
+    for _ in 0..10 {
+        let cluster = Cluster::start(2).await;
+        let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+        cluster.commit([Wallet::new(0).register(0, 1)]);
+        poll_and_reset_unheard(&cluster, &id, Duration::ZERO).await;
+        if let Ok(changes) = poll(&cluster.nodes[0], &id).await {
+            assert_eq!(values(&changes), [1], "known bug W-reset");
+        }
+    }
 }
 
 /// Polls through node 1, in a batch whose payment then waits at the returned gate.
@@ -323,8 +386,23 @@ async fn a_node_that_is_recovering_says_that_it_has_lost_a_filter() {
 async fn a_removed_node_is_not_asked_for_its_filters() {
     let cluster = Cluster::start(2).await;
     let id = json!([cluster.nodes[1].ask("eth_newFilter", json!([{}])).await]);
-    cluster.script().removed = Some(1);
+    cluster.script().removed = vec![1];
     let before = cluster.script().messages;
     assert_error(&cluster.nodes[0].error(CHANGES, id).await, -32000, "filter not found");
     assert_eq!(cluster.script().messages, before);
+}
+
+#[tokio::test]
+async fn a_filter_goes_on_while_its_restarted_node_keeps_its_own_clients_waiting() {
+    let (mut cluster, mut wallet) = (Cluster::start(2).await, Wallet::new(0));
+    let id = json!([cluster.nodes[1].ask("eth_newFilter", json!([{}])).await]);
+    // The second stop comes before it has opened.
+    for value in [1, 2] {
+        cluster.nodes[1].stop().await.unwrap().unwrap();
+        cluster.script().only_recovering = Some(1);
+        cluster.nodes[1] = cluster.run(1, Limits::default(), pending()).await;
+        cluster.commit([wallet.register(0, value)]);
+        assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), [value]);
+        assert_eq!(poll(&cluster.nodes[0], &id).await, Ok(json!([])));
+    }
 }
