@@ -9,10 +9,10 @@ use alloy_consensus::{SignableTransaction, Transaction, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Bytes, Signature, TxKind, U256};
 use alloy_rpc_types_eth::TransactionRequest;
-use forewarn_types::{Key, NodeId, TRANSACTION_GAS_MAX};
+use forewarn_types::{Key, TRANSACTION_GAS_MAX};
 use serde_json::json;
 
-use super::marks::{Mark, STRIDE};
+use super::marks::{Mark, Residue, STRIDE};
 use super::{execute, state};
 use crate::error::{Error, Result};
 use crate::json::Json;
@@ -66,9 +66,13 @@ pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<J
         },
         is_price_charged: has_one_price,
     };
-    let mark = api.marks.next((from, nonce, call.to, call.value, call.input.input()));
+    // As they will be signed, so that a field which is left out counts with its default.
+    let (to, value) = (call.to.unwrap_or(TxKind::Create), call.value.unwrap_or_default());
+    let input = call.input.input().cloned().unwrap_or_default();
+    let mark = api.marks.next((from, nonce, to, value, input));
     let mark = if is_ahead { mark.lowest_first() } else { mark };
-    let (gas, price, tip) = room.vary((gas, price, tip), mark, api.id);
+    let residue = Residue::of(api.id, api.backend.members());
+    let (gas, price, tip) = room.vary((gas, price, tip), mark, residue);
 
     if has_one_price {
         call.gas_price = Some(price);
@@ -79,7 +83,7 @@ pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<J
         (call.max_fee_per_gas, call.max_priority_fee_per_gas) = (Some(price), Some(tip));
     }
     (call.gas, call.nonce, call.chain_id) = (Some(gas), Some(nonce), Some(spec.chain_id));
-    (call.to, call.transaction_type) = (call.to.or(Some(TxKind::Create)), None);
+    (call.to, call.transaction_type) = (Some(to), None);
     call.authorization_list.take_if(|list| list.is_empty());
     let tx = call
         .build_typed_tx()
@@ -109,7 +113,7 @@ struct Room {
 type Terms = (u64, u128, u128);
 
 impl Room {
-    fn vary(&self, (gas, price, tip): Terms, mark: Mark, node: NodeId) -> Terms {
+    fn vary(&self, (gas, price, tip): Terms, mark: Mark, residue: Residue) -> Terms {
         let spread = |limit: u128, other: u128, most: u128| {
             self.wei.checked_div(other).map_or(most, |top| top.saturating_sub(limit).min(most))
         };
@@ -118,12 +122,12 @@ impl Room {
             spread(gas.into(), price, GAS_SPREAD).min(self.gas_max.saturating_sub(gas).into());
         let charged = mark.lowest_first();
         if prices.max(gases) < self.tip_spread.min(STRIDE * STRIDE) {
-            (gas, price, tip + charged.within(self.tip_spread, node))
+            (gas, price, tip + charged.within(self.tip_spread, residue))
         } else if prices >= gases {
             let mark = if self.is_price_charged { charged } else { mark };
-            (gas, price.saturating_add(mark.within(prices, node)), tip)
+            (gas, price.saturating_add(mark.within(prices, residue)), tip)
         } else {
-            (gas + mark.within(gases, node) as u64, price, tip)
+            (gas + mark.within(gases, residue) as u64, price, tip)
         }
     }
 }
@@ -133,7 +137,8 @@ fn where_gas_is_free_a_payer_with_no_ether_gets_different_gas_limits() {
     let (wei, gas_max, price_spread) = (0, 1 << 24, CAP_SPREAD);
     let room = Room { wei, gas_max, price_spread, is_price_charged: false, tip_spread: 0 };
     let (marks, terms) = (super::Marks::default(), (21_000, 0, 0));
-    let vary = |room: &Room| room.vary(terms, marks.next("a").lowest_first(), 4);
+    let vary =
+        |room: &Room| room.vary(terms, marks.next("a").lowest_first(), Residue::of(4, vec![]));
     assert_eq!([vary(&room), vary(&room)], [(21_005, 0, 0), (21_021, 0, 0)]);
     assert_eq!(vary(&Room { gas_max: 21_000, ..room }), terms);
 }

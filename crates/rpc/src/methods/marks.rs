@@ -1,4 +1,4 @@
-//! What makes equal payments differ when they are filled in: a count for each payment, and the node's id.
+//! What makes equal payments differ when they are filled in: a count for each payment, and the node's residue.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, Hash, RandomState};
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 /// A payment is remembered until at least so many others have been filled in.
 const PAYMENTS_KEPT: usize = 28_000;
-/// Each node takes the numbers of its own residue first.
+/// The least stride. A cluster with more members has twice this.
 pub(super) const STRIDE: u128 = 16;
 
 #[derive(Default)]
@@ -25,6 +25,28 @@ pub(super) struct Mark {
     start: u32,
     /// How often it has been filled in before.
     count: u32,
+}
+
+/// The numbers that a node takes first: one in each stride.
+#[derive(Clone, Copy)]
+pub(super) struct Residue {
+    own: u128,
+    stride: u128,
+}
+
+impl Residue {
+    /// That of its id, or else the next that no older member has. So a change of members moves few.
+    pub fn of(node: NodeId, mut members: Vec<NodeId>) -> Self {
+        let stride = STRIDE.max(members.len().next_power_of_two() as u128);
+        members.retain(|&member| member < node);
+        members.sort_unstable();
+        let mut taken = Vec::new();
+        for id in members.into_iter().chain([node]).map(u128::from) {
+            let free = (id..id + stride).map(|at| at % stride).find(|at| !taken.contains(at));
+            taken.push(free.unwrap_or(id % stride));
+        }
+        Self { own: taken[taken.len() - 1], stride }
+    }
 }
 
 impl Marks {
@@ -49,10 +71,10 @@ impl Mark {
     }
 
     /// A number below `spread`, or else zero. A node gives each whole stride's before any twice.
-    pub fn within(self, spread: u128, node: NodeId) -> u128 {
-        let stride = spread.clamp(1, STRIDE);
+    pub fn within(self, spread: u128, residue: Residue) -> u128 {
+        let stride = spread.clamp(1, residue.stride);
         let (strides, count) = ((spread / stride).max(1), u128::from(self.count));
-        let residue = (u128::from(node) + count / strides) % stride;
+        let residue = (residue.own + count / strides) % stride;
         // Zero comes last, since a library that gets no answer signs just that.
         ((u128::from(self.start) + count) % strides * stride + residue + 1) % (strides * stride)
     }
@@ -69,11 +91,13 @@ mod tests {
         let numbers = |spread, nodes: NodeId, each| {
             let of_node = |node| {
                 let marks = Marks::default();
-                (0..each).map(move |_| marks.next("a").within(spread, node))
+                let residue = Residue::of(node, Vec::from_iter(0..nodes));
+                (0..each).map(move |_| marks.next("a").within(spread, residue))
             };
             HashSet::<u128>::from_iter((0..nodes).flat_map(of_node))
         };
         assert_eq!(numbers(1_000, 16, 62), HashSet::from_iter(0..992));
+        assert_eq!(numbers(1_000, 32, 31), HashSet::from_iter(0..992));
         assert_eq!(numbers(1_000, 1, 992), HashSet::from_iter(0..992));
         assert_eq!(numbers(8, 1, 8), HashSet::from_iter(0..8));
         assert_eq!(numbers(0, 2, 2), HashSet::from([0]));

@@ -6,6 +6,7 @@ use alloy_consensus::{TxEnvelope, TypedTransaction};
 use alloy_eips::Decodable2718;
 use alloy_primitives::{Bytes, U256};
 use forewarn_ledger::testing::{BALANCE, SPEC, Wallet};
+use forewarn_types::NodeId;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, assert_error, quantity};
@@ -140,5 +141,38 @@ async fn equal_payments_differ_whatever_is_filled_in_between_and_whichever_field
                 node.ask(FILL, json!([{"from": to, "to": from}])).await;
             }
         }
+    }
+}
+
+#[tokio::test]
+async fn members_fill_in_equal_payments_differently_whatever_their_ids() {
+    let cluster = Cluster::start(18).await;
+    let (from, to) = (Wallet::new(0).address, Wallet::new(1).address);
+    for (nonce, removed) in [(1u8, vec![]), (2, vec![3, 9])] {
+        cluster.script().removed.clone_from(&removed);
+        // A nonce that is ahead gets the lowest limits first.
+        let call = json!([{"from": from, "to": to, "nonce": quantity(nonce), "type": "0x0"}]);
+        let members = (0..=NodeId::MAX).zip(&cluster.nodes).filter(|(id, _)| !removed.contains(id));
+        let mut raws = HashSet::new();
+        for (id, node) in members {
+            for _ in 0..3 {
+                let raw = node.ask(FILL, call.clone()).await["raw"].to_string();
+                assert!(raws.insert(raw), "node {id}, without {removed:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn equal_payments_differ_however_they_are_written() {
+    let cluster = Cluster::start(1).await;
+    let (node, from, to) = (&cluster.nodes[0], Wallet::new(0).address, Wallet::new(1).address);
+    let mut raws = HashSet::new();
+    for mut call in
+        [json!({}), json!({"value": "0x0"}), json!({"data": "0x"}), json!({"input": "0x"})]
+    {
+        (call["from"], call["to"]) = (json!(from), json!(to));
+        (call["gas"], call["type"]) = (json!("0x5208"), json!("0x0"));
+        assert!(raws.insert(node.ask(FILL, json!([call])).await["raw"].to_string()), "{call}");
     }
 }
