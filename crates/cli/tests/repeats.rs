@@ -23,10 +23,14 @@ fn connect(nodes: &Devnet, id: u8) -> TcpStream {
 
 /// When this returns, the call has reached the node's socket.
 fn write_call(nodes: &Devnet, id: u8, raw: &[u8]) -> TcpStream {
+    write_call_with("", nodes, id, raw)
+}
+
+fn write_call_with(headers: &str, nodes: &Devnet, id: u8, raw: &[u8]) -> TcpStream {
     let (method, params) = ("eth_sendRawTransactionSync", [hex::encode_prefixed(raw)]);
     let body = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params }).to_string();
     let head = "POST / HTTP/1.1\r\nHost: x\r\nConnection: close\r\nContent-Type: application/json";
-    let request = format!("{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    let request = format!("{head}\r\n{headers}Content-Length: {}\r\n\r\n{body}", body.len());
     let mut stream = connect(nodes, id);
     stream.write_all(request.as_bytes()).unwrap();
     stream
@@ -105,5 +109,26 @@ fn a_repeat_at_another_node_succeeds_if_the_call_whose_copy_was_applied_timed_ou
         let count = |is: fn(&Value) -> bool| answers.iter().filter(|it| is(it)).count();
         assert_eq!(count(|it| it["result"]["status"] == "0x1"), 1, "{answers:?}");
         assert_eq!(count(|it| it["error"]["code"] == 4), 1, "{answers:?}");
+    }
+}
+
+#[test]
+fn a_repeat_that_a_balancer_had_before_a_restart_does_not_succeed_after_it() {
+    let (nodes, raw) = (Devnet::start(5, &[]), Wallet::new(0).pay(Address::repeat_byte(0x77), 1));
+    let (id, sent_ms) = (nodes.follower(), std::time::UNIX_EPOCH.elapsed().unwrap().as_millis());
+    let receipt = nodes.client(id).send(&raw);
+    let number = u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap();
+    let note = NodeFolder::new(nodes.node_dir(id)).settled_file();
+    let noted = || fs::read_to_string(&note).ok()?.split_once(' ')?.0.parse::<u64>().ok();
+    eventually("the block is noted", || noted().filter(|noted| *noted >= number));
+    succeeds(&mut nodes.command(&["restart", &id.to_string()]));
+    assert_eq!(nodes.client(id).send_unrefused(&raw), receipt);
+
+    for header in ["Forewarn-Try: again\r\n".into(), format!("Forewarn-Time: {sent_ms}\r\n")] {
+        let answer = read_answer(write_call_with(&header, &nodes, id, &raw));
+        // A balancer's time counts for 30 s at most.
+        let age_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() - sent_ms;
+        let is_too_old = header.contains("Time") && age_ms > 30_000;
+        assert!(answer["error"]["code"] == 4 || is_too_old, "{header}{answer}");
     }
 }

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming};
-use forewarn_rpc::{Answer, Backend, Batch, NodeStatus, PeerHandler, Role, Status, SubmitError};
+use forewarn_rpc::{
+    Answer, Arrival, Backend, Batch, NodeStatus, PeerHandler, Role, Status, SubmitError,
+};
 use forewarn_types::NodeId;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
@@ -92,7 +94,7 @@ impl Backend for Node {
         &self,
         raw: Bytes,
         batch: Option<Batch>,
-        earliest: Instant,
+        arrival: Arrival,
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
         match self.serving().filter(|replica| replica.alarm().is_none()) {
@@ -103,12 +105,7 @@ impl Backend for Node {
                         .iter()
                         .for_each(|(block, _)| vitals.call_answered(block.number(), arrived));
                 };
-                replica
-                    .router
-                    .gateway()
-                    .submit(raw, batch, earliest, timeout)
-                    .inspect(tally)
-                    .boxed()
+                replica.router.gateway().submit(raw, batch, arrival, timeout).inspect(tally).boxed()
             }
             None => ready(Err(SubmitError::Unavailable)).boxed(),
         }

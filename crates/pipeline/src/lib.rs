@@ -29,4 +29,5 @@ mod stage;
 pub mod testing;
 pub mod warm;
 
+pub use drive::Arrival;
 pub use gateway::{Answer, Batch, Committed, SubmitError};

@@ -13,7 +13,7 @@ use alloy_primitives::{B256, hex};
 use bytes::Bytes;
 use forewarn_ledger::testing::{TestChain, Wallet};
 use forewarn_ledger::{Ledger, Options};
-use forewarn_rpc::{Answer, Backend, Batch, Limits, PeerHandler, Role, Status};
+use forewarn_rpc::{Answer, Arrival, Backend, Batch, Limits, PeerHandler, Role, Status};
 use forewarn_types::{NodeId, Refusal};
 use futures::future::{BoxFuture, join_all, pending};
 use futures::{FutureExt, SinkExt, StreamExt, stream};
@@ -61,7 +61,7 @@ impl Backend for Cluster {
         &self,
         raw: Bytes,
         _: Option<Batch>,
-        _: std::time::Instant,
+        _: Arrival,
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
         if !self.submitted.contains_key(raw.last_chunk().unwrap()) {

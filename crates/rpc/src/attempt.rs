@@ -4,6 +4,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
+use crate::Arrival;
+
 /// Longer than a balancer looks for a node that takes a request, and than all of its tries together.
 const SEARCH_MAX: Duration = Duration::from_secs(30);
 const TRIES_MAX: Duration = Duration::from_secs(600);
@@ -36,9 +38,9 @@ impl Attempt {
     /// here, an equal payment that a dead node had held up would pass for a late repeat, and succeed too.
     ///
     /// `time_ms` is from the header `Forewarn-Time`. It is by another clock, so it only adds doubt.
-    pub fn began(self, arrived: Instant, time_ms: Option<u64>) -> Instant {
+    pub fn began(self, arrived: Instant, time_ms: Option<u64>) -> Arrival {
         let before = |at: Instant, age| at.checked_sub(age).unwrap_or(at);
-        match time_ms {
+        let earliest = match time_ms {
             _ if self.is_second => before(arrived, TRIES_MAX),
             Some(time_ms) => {
                 let now = Instant::now();
@@ -47,7 +49,8 @@ impl Attempt {
                 before(now, age).clamp(before(arrived, SEARCH_MAX), arrived)
             }
             None => arrived,
-        }
+        };
+        Arrival { earliest, is_relayed: self.is_second || time_ms.is_some() }
     }
 
     /// The first try of the same request.

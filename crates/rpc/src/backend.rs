@@ -1,10 +1,10 @@
 //! What the API needs from the node that it runs in.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use forewarn_ledger::Ledger;
-use forewarn_pipeline::{Answer, Batch};
+use forewarn_pipeline::{Answer, Arrival, Batch};
 use forewarn_types::NodeId;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -24,13 +24,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Unix time, unless no majority of the members agrees with this node's clock.
     fn time_ms(&self) -> Option<u64>;
 
-    /// Queues a signed transaction at once, not when the future is first polled. `arrived` is
-    /// the earliest that the call can have reached this machine.
+    /// Queues a signed transaction at once, not when the future is first polled.
     fn submit(
         &self,
         raw: Bytes,
         batch: Option<Batch>,
-        arrived: Instant,
+        arrived: Arrival,
         timeout: Duration,
     ) -> BoxFuture<'static, Answer>;
 

@@ -43,7 +43,7 @@ mod server;
 mod shape;
 
 pub use backend::{Backend, NodeStatus, PeerHandler, Role, Status};
-pub use forewarn_pipeline::{Answer, Batch, SubmitError};
+pub use forewarn_pipeline::{Answer, Arrival, Batch, SubmitError};
 pub use limits::Limits;
 pub use pool::tidy_pools_with;
 pub use prometheus::install_metrics;

@@ -49,6 +49,16 @@ pub struct GatewayOptions {
     pub faults: Faults,
 }
 
+/// When a call came.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    /// The earliest that it can have reached this machine, or its load balancer.
+    pub earliest: Instant,
+    /// A balancer may have had it while this node's last run still answered. Any other call that is older
+    /// than this run has lain in the node's socket, and only since that run stopped reading.
+    pub is_relayed: bool,
+}
+
 pub(super) struct Waiting(oneshot::Sender<(Verdict, Instant)>);
 
 impl Client for Waiting {
@@ -260,7 +270,7 @@ impl GatewayDriver {
         &self,
         raw: Bytes,
         batch: Option<Batch>,
-        earliest: Instant,
+        Arrival { earliest, is_relayed }: Arrival,
         timeout: Duration,
     ) -> impl Future<Output = Answer> + use<> {
         let (sender, verdict) = oneshot::channel();
@@ -269,7 +279,9 @@ impl GatewayDriver {
         let is_taken = has_room(shared.unchecked_bytes.load(Relaxed), bytes, UNCHECKED_BYTES_MAX);
         if is_taken {
             shared.unchecked_bytes.fetch_add(bytes, Relaxed);
-            let earliest = earliest.saturating_duration_since(shared.started).min(at);
+            let is_dated = !is_relayed || earliest >= shared.started;
+            let earliest =
+                is_dated.then(|| earliest.saturating_duration_since(shared.started).min(at));
             shared
                 .checkers
                 .push([Work::Check(raw, Call { client: Waiting(sender), at, earliest, batch })]);

@@ -15,7 +15,7 @@ use alloy_primitives::B256;
 use forewarn_ledger::Ledger;
 use forewarn_types::{BlockEnv, Key, Value, rough_thread_cpu_time};
 
-pub use self::gateway::{GatewayDriver, GatewayOptions, Link};
+pub use self::gateway::{Arrival, GatewayDriver, GatewayOptions, Link};
 pub use self::leader::{Cluster, LeaderDriver, LeaderOptions};
 use crate::warm::Surroundings;
 

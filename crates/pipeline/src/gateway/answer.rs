@@ -1,7 +1,6 @@
 //! What a call is told. Success always means that its transaction is committed.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -71,15 +70,17 @@ impl Search {
 pub(super) struct Learnt {
     /// The newest block of each millisecond, with that millisecond's end.
     recent: VecDeque<(Duration, u64)>,
-    /// The newest that had been known for [`REPEAT_WINDOW`] before any of those.
-    settled: u64,
+    /// The newest that has left that list, with its time.
+    forgotten: (Duration, u64),
+    /// The newest that had been known for [`REPEAT_WINDOW`] when this run began.
+    recalled: u64,
     /// The newest that an earlier run of the node can have known.
     inherited: u64,
 }
 
 impl Learnt {
     pub fn new(head: u64, now: Duration) -> Self {
-        Self { recent: [(now, head)].into(), settled: 0, inherited: head }
+        Self { recent: [(now, head)].into(), forgotten: (now, 0), recalled: 0, inherited: head }
     }
 
     pub fn head(&self) -> u64 {
@@ -90,33 +91,36 @@ impl Learnt {
         let at = Duration::from_millis(now.as_nanos().div_ceil(1_000_000) as u64);
         self.recent.pop_back_if(|(last, _)| *last == at);
         if self.recent.len() == LEARNT_MAX {
-            self.settled = self.settled.max(self.recent.pop_front().map_or(0, |it| it.1));
+            self.forgotten = self.recent.pop_front().expect("it is full");
         }
         self.recent.push_back((at, number));
     }
 
     /// See [`super::Gateway::caught_up`].
     pub fn caught_up(&mut self, recalled: u64) {
-        (self.settled, self.inherited) = (self.settled.max(recalled), self.head());
+        (self.recalled, self.inherited) = (recalled, self.head());
     }
 
     /// See [`Search::settled`].
     pub fn settled_at(&self, at: Duration) -> u64 {
-        let count = self.recent.partition_point(|(learnt, _)| *learnt + REPEAT_WINDOW <= at);
-        count.checked_sub(1).map_or(0, |last| self.recent[last].1).max(self.settled)
+        let is_settled = |(learnt, _): &(Duration, u64)| *learnt + REPEAT_WINDOW <= at;
+        let last = self.recent.partition_point(is_settled).checked_sub(1).map(|at| self.recent[at]);
+        last.or(Some(self.forgotten).filter(is_settled)).map_or(0, |it| it.1).max(self.recalled)
     }
 
-    /// For a call that came at some time in `came`.
+    /// For a call that came between `earliest` and `at`. See [`super::Call`].
     pub fn search(
         &self,
         hash: B256,
         through: u64,
         refusal: Refusal,
-        came: RangeInclusive<Duration>,
+        (earliest, at): (Option<Duration>, Duration),
     ) -> Search {
         let inherited = if planted::has(Bug::ForgetEarlierRuns) { 0 } else { self.inherited };
-        let [settled, at_most] = [came.start(), came.end()].map(|at| self.settled_at(*at));
-        Search { hash, through, refusal, settled, doubtful: at_most.max(inherited) }
+        let settled = earliest.map_or(0, |at| self.settled_at(at));
+        let forgotten = self.forgotten.1;
+        let doubtful = self.settled_at(at).max(inherited).max(forgotten);
+        Search { hash, through, refusal, settled, doubtful }
     }
 }
 
@@ -126,4 +130,11 @@ fn a_flood_of_blocks_does_not_make_old_ones_new() {
     let at = |number| REPEAT_WINDOW + Duration::from_micros(number);
     (8..4 * LEARNT_MAX as u64).for_each(|number| learnt.push(number, at(number)));
     assert_eq!(learnt.settled_at(at(1_000_000)), 7);
+}
+
+#[test]
+fn a_block_that_is_forgotten_was_not_settled_before_its_time() {
+    let (mut learnt, ms) = (Learnt::new(0, Duration::ZERO), Duration::from_millis);
+    (1..=LEARNT_MAX as u64 + 100).for_each(|number| learnt.push(number, ms(number)));
+    assert_eq!([ms(50), ms(2100), ms(2200)].map(|at| learnt.settled_at(at)), [0, 100, 200]);
 }

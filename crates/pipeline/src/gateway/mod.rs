@@ -60,9 +60,10 @@ pub trait Client {
 /// One send call.
 pub struct Call<C> {
     pub client: C,
-    /// When this node read it, and the earliest that it can have reached the machine.
+    /// When this node read it.
     pub at: Duration,
-    pub earliest: Duration,
+    /// The earliest that it can have come. `None` if that may be before the last run noted what it had settled.
+    pub earliest: Option<Duration>,
     pub batch: Option<Batch>,
 }
 
@@ -439,7 +440,7 @@ impl<C: Client> Gateway<C> {
                     checked.transaction.hash,
                     through,
                     refusal,
-                    call.earliest..=call.at,
+                    (call.earliest, call.at),
                 );
                 out.verdicts.push((call.client, Verdict::Search(search)));
             }

@@ -251,7 +251,7 @@ impl Cluster {
         let client = Caller(id, has_gone.clone());
         self.fates.push(Fate { sent_at: now, was_hinted: false, has_gone, end: None });
         self.ids.entry(checked.transaction.hash).or_default().push(id);
-        let call = Call { client, at: now, earliest: now, batch };
+        let call = Call { client, at: now, earliest: Some(now), batch };
         self.gateways[node].submit(checked, call, &mut self.effects[node]);
         id
     }

@@ -57,7 +57,7 @@ impl Subject {
         let call = Call {
             client: Caller(client, has_gone.clone()),
             at: self.now,
-            earliest: self.now,
+            earliest: Some(self.now),
             batch: None,
         };
         self.gateway.submit(pay(&mut Wallet::new(0)), call, &mut self.effects);

@@ -217,7 +217,8 @@ fn unknown_at(next: u64) -> Cluster {
 /// Sends a batch with an invalid payment for the nonce `refused`, and valid ones for `nonces`.
 fn batch_with_refusal(cluster: &mut Cluster, refused: u64, nonces: &[u64]) {
     let (batch, now) = (Some(Batch::default()), cluster.now());
-    let call = Call { client: Caller::default(), at: now, earliest: now, batch: batch.clone() };
+    let call =
+        Call { client: Caller::default(), at: now, earliest: Some(now), batch: batch.clone() };
     let (invalid, why) = (pay_at(refused)(&mut cluster.wallets[0]), Refusal::Invalid("gas".into()));
     cluster.gateways[0].refuse(&invalid, call, why, &mut Effects::default());
     for nonce in nonces {

@@ -17,6 +17,7 @@ use tokio::task::unconstrained;
 
 use self::chain::Head;
 pub(crate) use self::chain::{strictly, strictly_at};
+use crate::Arrival;
 use crate::Batch;
 use crate::api::Api;
 use crate::attempt::Attempt;
@@ -47,8 +48,7 @@ pub(crate) enum Origin<'a> {
 pub(crate) struct Request<'a> {
     pub api: &'a Arc<Api>,
     pub origin: Origin<'a>,
-    /// The earliest that it can have reached this machine, or its load balancer.
-    pub arrived: Instant,
+    pub arrived: Arrival,
     pub attempt: Attempt,
     /// If it has several calls.
     pub batch: Option<Batch>,
@@ -80,7 +80,7 @@ impl<'a> Request<'a> {
         Self {
             api,
             origin,
-            arrived,
+            arrived: Arrival { earliest: arrived, is_relayed: false },
             attempt: Attempt::default(),
             batch: None,
             ledger: api.backend.ledger().ok_or(RECOVERING),

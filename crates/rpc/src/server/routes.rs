@@ -32,9 +32,8 @@ impl Server {
     ) -> Response {
         match target {
             Target::Post(attempt, time_ms) => {
-                let arrived = attempt.began(arrived, time_ms);
                 let mut request = Request::new(&self.api, Origin::Http(seat), hold, arrived);
-                request.attempt = attempt;
+                (request.attempt, request.arrived) = (attempt, attempt.began(arrived, time_ms));
                 let reply = request.reply(&body).await;
                 // A balancer takes a while to notice. Its client may be asking after a payment.
                 let status = match attempt.request.is_some() && reply.is_for_another {

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_ledger::testing::TestChain;
 use forewarn_ledger::{Ledger, Options};
-use forewarn_rpc::{Answer, Backend, Batch, Limits, PeerHandler, Role, Status, SubmitError};
+use forewarn_rpc::{
+    Answer, Arrival, Backend, Batch, Limits, PeerHandler, Role, Status, SubmitError,
+};
 use forewarn_types::NodeId;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -209,11 +211,11 @@ impl Backend for Member {
         &self,
         raw: Bytes,
         _: Option<Batch>,
-        arrived: std::time::Instant,
+        arrived: Arrival,
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
         let mut script = self.shared.script.lock();
-        (script.last_timeout, script.last_arrival) = (Some(timeout), Some(arrived));
+        (script.last_timeout, script.last_arrival) = (Some(timeout), Some(arrived.earliest));
         let (shared, verdict) = (self.shared.clone(), script.verdict.clone());
         let decide = move || {
             let hash = keccak256(&raw);

@@ -149,7 +149,8 @@ impl Station {
         books: &mut Books,
     ) {
         let (submission, at) = (books.submit(&checked), pipeline_time(now_ms));
-        let call = Call { client: Caller { submission, at, has_gone }, at, earliest: at, batch };
+        let call =
+            Call { client: Caller { submission, at, has_gone }, at, earliest: Some(at), batch };
         self.waiting += usize::from(!has_gone);
         self.gateway.submit(checked, call, &mut self.effects);
     }
