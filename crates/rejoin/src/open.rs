@@ -91,9 +91,15 @@ impl Site {
         self.waiting.lock().take();
         let unnoted = if remembered.index < survey.applied() { survey.applied() } else { 0 };
         let (term, mut stand_in) = (writer.term(), Some(stand_in));
+        let unused = reader.shape().is_unused(term);
         let mut begin_copying = || {
-            let log =
-                OpeningLog { reader: reader.clone(), term, copied: self.is_emptied(), unnoted };
+            let log = OpeningLog {
+                reader: reader.clone(),
+                term,
+                copied: self.is_emptied(),
+                unused,
+                unnoted,
+            };
             stand_in.take().map(|start| start(log))
         };
         if let Some(applied) = survey.applied_if_whole(&reader)

@@ -8,6 +8,8 @@ pub struct OpeningLog {
     pub(crate) reader: LogReader,
     pub(crate) term: u64,
     pub(crate) copied: bool,
+    /// Judged before the copy, after which the log no longer shows it.
+    pub(crate) unused: bool,
     /// The index that the store has applied, if neither the log nor the node's note goes as far.
     pub(crate) unnoted: u64,
 }
@@ -18,7 +20,7 @@ impl OpeningLog {
         let (shape, term, copied) = (self.reader.shape(), self.term, self.copied);
         let mark = self.reader.commit_mark().filter(|mark| shape.contains(*mark));
         let (last, committed) = (shape.last(), mark.unwrap_or_default());
-        let unused = shape.is_unused(term);
+        let unused = self.unused;
         (last.index >= self.unnoted).then_some(Shown { term, last, committed, copied, unused })
     }
 }

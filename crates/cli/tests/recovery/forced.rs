@@ -209,6 +209,7 @@ fn a_file_that_nothing_joins_to_the_next_is_not_given_up_with_it() {
     let path = cluster.data(2).join(disks::SEGMENT);
     fs::write(&path, fs::read(&path).unwrap().split_last().unwrap().1).unwrap();
     cluster.run(2..5);
+    cluster.await_alarm(2, "no member that answers has a sound copy");
     succeeds(&mut cluster.nodes.command(&["resume", "--lost", "0,1"]));
     cluster.receipts.truncate(5);
     cluster.check();

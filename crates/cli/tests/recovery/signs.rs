@@ -58,6 +58,32 @@ fn disks_that_are_older_than_their_notes_do_not_pass_for_sound_once_they_have_co
     go_far_back(Cluster::create(5), true);
 }
 
+/// Two of the three holders have copied a part of a lagging log, and vote while they wait for the rest.
+#[test]
+fn unused_disks_do_not_pass_for_sound_while_they_are_still_copying() {
+    let mut cluster = Cluster::create(5);
+    (0..3).for_each(|id| cluster.save_data(id));
+    cluster.run(0..5);
+    cluster.check();
+    cluster.pay(2);
+    cluster.kill(3..5);
+    cluster.pay(2);
+    cluster.kill(0..3);
+    (0..3).for_each(|id| cluster.roll_back(id));
+    (3..5).for_each(|id| cluster.flush_store(id));
+    cluster.run(3..5);
+    (3..5).for_each(|id| cluster.await_alarm(id, "do not answer"));
+    // Each copy then stops halfway through the log.
+    cluster.damage(3..5, |_| 1);
+    (0..2).for_each(|id| fs::remove_file(cluster.data(id).join("store/manifest")).unwrap());
+    cluster.run(0..2);
+    let log = |id| Log::read_only(&cluster.data(id).join("log"), Disk::cached().unwrap()).ok();
+    (0..2).for_each(|id| drop(eventually("it copies", || log(id).filter(|it| it.end().index > 1))));
+    cluster.run([2]);
+    cluster.await_alarm(4, LOST);
+    cluster.assert_stopped();
+}
+
 #[test]
 fn unused_disks_do_not_pass_for_sound_by_taking_the_end_of_a_node_that_cannot_lead() {
     deploy_again_beside_a_node_that_cannot_lead(Cluster::create(5));
