@@ -10,7 +10,7 @@ Status: fixed
 **Fix.** Both now go by the entry with which `init` or `restore` ended the log (`LogShape::is_unused`). So do the three rules that keep a disk from losing that sign: the mark before a copy ([L13](L13-copying-hides-an-old-disk.md)),
 the refusal to take another's end, and a first start's wait until every voter has stored the term.
 
-**The first version lost receipts itself**, after `init` too, in two of seven runs of its own test on a loaded machine. A node that votes while it copies judged its log anew at each answer, and so stopped being unused with the first entry
+**The first version lost receipts itself**, after `init` too, in three of 23 runs of its own test on a loaded machine. A node that votes while it copies judged its log anew at each answer, and so stopped being unused with the first entry
 that it copied. It now judges once, before the copy. `unused_disks_do_not_pass_for_sound_while_they_are_still_copying` holds the copies halfway, and failed before.
 
 **Tests.** The two `a_restored_clusters_unused_disks_do_not_pass_for_sound_...`, in `crates/cli/tests/recovery/signs.rs`, failed before. The tester's script exits 0, and so does its control.

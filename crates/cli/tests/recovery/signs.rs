@@ -71,17 +71,20 @@ fn unused_disks_do_not_pass_for_sound_while_they_are_still_copying() {
     cluster.kill(0..3);
     (0..3).for_each(|id| cluster.roll_back(id));
     (3..5).for_each(|id| cluster.flush_store(id));
-    cluster.run(3..5);
-    (3..5).for_each(|id| cluster.await_alarm(id, "do not answer"));
-    // Each copy then stops halfway through the log.
+    cluster.run(2..5);
+    (2..5).for_each(|id| cluster.await_alarm(id, "do not answer"));
+    // Node 2 can then give no copy, and the others' stop halfway through the log.
+    fs::write(cluster.data(2).join("offers"), "").unwrap();
     cluster.damage(3..5, |_| 1);
     (0..2).for_each(|id| fs::remove_file(cluster.data(id).join("store/manifest")).unwrap());
     cluster.run(0..2);
     let log = |id| Log::read_only(&cluster.data(id).join("log"), Disk::cached().unwrap()).ok();
     (0..2).for_each(|id| drop(eventually("it copies", || log(id).filter(|it| it.end().index > 1))));
-    cluster.run([2]);
+    // Longer than a poll and the muster that it would allow.
+    std::thread::sleep(Duration::from_secs(3));
+    let status = cluster.nodes.client(2).call("forewarn_status", json!([]));
+    assert_eq!(status["term"], 0, "a leader was elected");
     cluster.await_alarm(4, LOST);
-    cluster.assert_stopped();
 }
 
 #[test]
