@@ -40,9 +40,8 @@ impl NodeFolder {
             list => list.map_err(failed(&path))?,
         };
         let packed: BTreeSet<String> = list.lines().skip(1).map(String::from).collect();
-        // A newcomer's folder has no data, so a second copy of it has replaced none of the node's.
-        if packed.is_empty() && fs::read_to_string(self.unpacked_list()).is_ok_and(|it| it == list)
-        {
+        // The node's own first folder, copied again. What that replaced is mended, as on an old disk.
+        if fs::read_to_string(self.unpacked_list()).is_ok_and(|it| it == list) {
             return Ok(Some(list));
         }
         let found = self.contents()?;

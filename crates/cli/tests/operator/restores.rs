@@ -126,10 +126,22 @@ fn a_folder_that_is_copied_again_does_not_end_its_node() {
 
     copy_over(&settings, &new.node_dir(1));
     succeeds(&mut new.command(&["restart", "1", "--timeout", "60s"]));
-    // A copy of its data brings this back, so it could not start again. The rest would replace its
-    // log's last file, and it would restart unasked within a second.
+    pay(&new, &mut Wallet::new(0), 3);
+    let starts = || {
+        let log = fs::read_to_string(new.node_dir(1).join("node.log")).unwrap();
+        log.matches("caught up").count()
+    };
+    let before = starts();
+    // This replaces its log's last file, so it restarts unasked.
+    copy_over(&whole, &new.node_dir(1));
+    eventually("it is back", || (starts() > before).then_some(()));
+    new.wait_until_serving(1);
+    assert_eq!(new.client(1).balance(PAYEE, &json!("pending")), U256::from(3));
+
+    // With the list of another folder, it could not start again.
     let list = "data/packing-list";
-    copy_over(&whole.join(list), &new.node_dir(1).join(list));
+    let other = format!("1{}", fs::read_to_string(whole.join(list)).unwrap());
+    fs::write(new.node_dir(1).join(list), other).unwrap();
     let error = fails(&mut new.command(&["restart", "1"]));
     assert!(error.contains("could not take over") && error.contains("copied over"), "{error}");
 }
