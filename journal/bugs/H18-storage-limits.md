@@ -17,6 +17,10 @@ The disk also remembered only the last read that failed, so a passing failure co
 [Bad sectors](../bad-sectors.md) has the design. `a_file_with_a_bad_sector_is_replaced_from_peers` in `cli/tests/unreadable.rs`, the tests in `cli/tests/rejoin/bad_sectors.rs` and
 `an_archived_segment_with_a_bad_sector_is_replaced_in_the_archive` all failed before the fix. `a_read_that_goes_on_failing_is_not_forgotten_for_later_ones` covers the disk's list.
 
+The tester of this fix found three waits that it left. A start that could not read waited for every other node, so a removed node or a second bad sector kept a cold cluster down.
+And a cut of uncommitted entries waited for a footer that no peer could replace. `a_minority_that_cannot_read_does_not_hold_up_a_cold_start_after_a_replacement` and
+`entries_that_never_committed_are_cut_though_their_footer_cannot_be_read` failed before those were fixed.
+
 It costs each append one atomic load, and each node a thread that wakes five times a second.
 
 ## Witnesses stopped once the state outgrew its buckets: fixed

@@ -18,6 +18,7 @@ pub struct FailedRead {
     file: Arc<ReadFile>,
     /// Its owner read it although it had been removed or replaced.
     was_displaced: bool,
+    file_bytes: u64,
     pub offset: u64,
     length: usize,
     /// Somebody waited for it. Known only of those from [`Disk::failing_reads`].
@@ -31,8 +32,11 @@ impl FailedRead {
     pub(crate) fn wrap(file: &ReadFile, offset: u64, length: usize, cause: io::Error) -> io::Error {
         let (kind, file, cause) = (cause.kind(), Arc::new(file.clone()), cause.into());
         let was_displaced = matches!(file.is_in_place(), Ok(false));
-        let (is_needed, at) = (false, Instant::now());
-        io::Error::new(kind, Self { file, was_displaced, offset, length, is_needed, at, cause })
+        let (is_needed, at, file_bytes) = (false, Instant::now(), file.size().unwrap_or(0));
+        io::Error::new(
+            kind,
+            Self { file, was_displaced, file_bytes, offset, length, is_needed, at, cause },
+        )
     }
 
     pub fn of(error: &io::Error) -> Option<&Self> {
@@ -53,11 +57,14 @@ impl FailedRead {
         self.cause.kind() == io::ErrorKind::UnexpectedEof
     }
 
-    /// Makes the read again, unless its file has been removed or replaced, and is read no more.
+    /// Makes the read again, unless its file has been removed or replaced, and is read no more, or
+    /// has been cut short of it.
     fn still_fails(&self) -> bool {
         let fails = |error: io::Error| error.kind() != io::ErrorKind::UnexpectedEof;
+        let is_cut = |size| size < self.file_bytes.min(self.offset + self.length as u64);
         let is_still_read = self.was_displaced && self.file.is_shared();
         (is_still_read || self.file.is_in_place().unwrap_or(true))
+            && !self.file.size().is_ok_and(is_cut)
             && self.file.read_exact(self.offset, self.length).is_err_and(fails)
     }
 }

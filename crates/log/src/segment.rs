@@ -147,6 +147,8 @@ pub struct Walk<'a> {
     pub size: u64,
     window: Bytes,
     window_start: u64,
+    /// 0 once a read has failed.
+    window_bytes: u64,
 }
 
 impl<'a> Walk<'a> {
@@ -154,7 +156,8 @@ impl<'a> Walk<'a> {
         let file = open_file(disk, dir, after)?;
         let size = file.size()?;
         let segment = Segment { after, file, table: Table::default() };
-        Ok(Self { disk, priority, segment, term: 0, size, window: Bytes::new(), window_start: 0 })
+        let (window, window_bytes) = (Bytes::new(), WINDOW_BYTES);
+        Ok(Self { disk, priority, segment, term: 0, size, window, window_start: 0, window_bytes })
     }
 
     pub fn has_magic(&mut self) -> Result<bool> {
@@ -285,9 +288,12 @@ impl<'a> Walk<'a> {
             return Ok(None);
         }
         if offset < self.window_start || end > self.window_start + self.window.len() as u64 {
-            let wanted = (WINDOW_BYTES.min(self.size - offset) as usize).max(length);
+            let wanted = (self.window_bytes.min(self.size - offset) as usize).max(length);
             let file = &self.segment.file;
-            self.window = self.disk.read_blocking(file, offset, wanted, self.priority)?.into();
+            let read = |length| self.disk.read_blocking(file, offset, length, self.priority);
+            // A bad sector further on need not stop the walk here.
+            let window = read(wanted).inspect_err(|_| self.window_bytes = 0);
+            self.window = window.or_else(|_| read(length))?.into();
             self.window_start = offset;
         }
         let start = (offset - self.window_start) as usize;

@@ -30,6 +30,8 @@ pub struct LogWriter {
     file: Option<WriteFile>,
     /// Segments that are no longer part of the log but may still have files, ascending.
     dropped: Vec<Position>,
+    /// The newest sealed segment's `after` and table, for cutting it if its footer cannot be read.
+    last_sealed: Option<(Position, Table)>,
     term: u64,
     segment_bytes: u64,
     buffer: Vec<u8>,
@@ -38,7 +40,16 @@ pub struct LogWriter {
 impl LogWriter {
     pub(crate) fn new(shared: Arc<Shared>, term: u64) -> Result<Self> {
         let (file, dropped, buffer) = (None, Vec::new(), Vec::new());
-        let mut writer = Self { shared, file, dropped, term, segment_bytes: u64::MAX, buffer };
+        let span = {
+            let catalog = shared.catalog.read();
+            catalog.sealed.last().map(|after| (*after, catalog.open.after))
+        };
+        // Not in the archive, which may hang.
+        let span = span.filter(|span| !shared.is_archived(span.0));
+        let last_sealed = span.and_then(|span| shared.by_footer(span, Priority::Needed).ok());
+        let last_sealed = last_sealed.map(|it| (it.after, it.table));
+        let mut writer =
+            Self { shared, file, dropped, last_sealed, term, segment_bytes: u64::MAX, buffer };
         // A killed process leaves unsynced writes in the page cache, where they look durable.
         writer.file = Some(writer.take_file()?);
         Ok(writer)
@@ -117,9 +128,8 @@ impl LogWriter {
     pub fn truncate_after(&mut self, index: u64) -> Result<()> {
         let shared = self.shared.clone();
         let span = shared.catalog.read().sealed_span(|after| after.index <= index);
-        let reopened = span
-            .map(|span| shared.noting_damage(span.0, shared.by_footer(span, Priority::Log)))
-            .transpose()?;
+        let known = |after| self.last_sealed.as_ref().filter(|it| it.0 == after).map(|it| &it.1);
+        let reopened = span.map(|span| shared.reopen(span, index, known(span.0))).transpose()?;
 
         let mut truncations = shared.truncations.lock();
         if reopened.as_ref().is_some_and(|it| matches!(it.file.is_in_place(), Ok(false))) {
@@ -132,6 +142,7 @@ impl LogWriter {
             let mut dropped = catalog.sealed.split_off(kept);
             dropped.push(std::mem::replace(&mut catalog.open, segment).after);
             catalog.sealed.pop();
+            self.last_sealed = None;
             self.dropped.splice(..0, dropped);
             shared.handles.lock().clear();
         }
@@ -189,6 +200,7 @@ impl LogWriter {
         let mut catalog = catalog.write();
         let sealed = std::mem::replace(&mut catalog.open, next);
         catalog.sealed.push(sealed.after);
+        self.last_sealed = Some((sealed.after, sealed.table));
         Ok(())
     }
 

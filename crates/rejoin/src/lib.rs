@@ -123,7 +123,8 @@ impl Site {
     /// Records that the node has caught up, so its log is its own again.
     pub fn caught_up(&self) {
         let marks = [self.copied_mark(), Log::garbled_mark(&self.folders.log)];
-        if let Err(error) = marks.iter().try_for_each(|mark| folder::remove(mark)) {
+        let removed = marks.iter().try_for_each(|mark| folder::remove(mark));
+        if let Err(error) = removed.and_then(|()| folder::remove_all(&self.blanked())) {
             tracing::warn!("{error:#}");
         }
     }
@@ -133,7 +134,7 @@ impl Site {
     fn discard_damaged(&self, error: &forewarn_store::Error) -> bool {
         let forewarn_store::Error::Damaged { path, .. } = error else { return false };
         tracing::error!("{error}; it will be replaced from a peer");
-        self.keep_aside(path);
+        keep_in(&self.set_aside(), path);
         let mut links = vec![path.to_path_buf()];
         if let Some(name) = path.file_name().filter(|&name| name != folder::MANIFEST) {
             let dirs = [&self.folders.genesis, &self.folders.store, &self.pool()];
@@ -141,12 +142,6 @@ impl Site {
         }
         let removed = links.iter().try_for_each(|link| folder::remove(link));
         removed.inspect_err(|error| tracing::error!("{error:#}")).is_ok()
-    }
-
-    /// If every node finds the same fault, this may be the last copy of the rest of the file.
-    fn keep_aside(&self, path: &Path) {
-        let kept = self.set_aside().join(path.file_name().unwrap_or_default());
-        let _ = fs::create_dir_all(self.set_aside()).and_then(|()| fs::hard_link(path, kept));
     }
 
     fn staging(&self) -> PathBuf {
@@ -165,6 +160,10 @@ impl Site {
         self.data.join("damaged")
     }
 
+    fn blanked(&self) -> PathBuf {
+        self.data.join("blanked")
+    }
+
     fn offers(&self) -> PathBuf {
         self.data.join("offers")
     }
@@ -172,6 +171,12 @@ impl Site {
     fn copied_mark(&self) -> PathBuf {
         self.data.join("copied")
     }
+}
+
+/// If every node finds the same fault, this may be the last copy of the rest of the file.
+fn keep_in(dir: &Path, file: &Path) {
+    let kept = dir.join(file.file_name().unwrap_or_default());
+    let _ = fs::create_dir_all(dir).and_then(|()| fs::hard_link(file, kept));
 }
 
 /// Logs the progress of long work now and then.

@@ -122,3 +122,49 @@ fn a_fault_of_every_nodes_files_that_passes_costs_none_of_them() {
     assert!((0..5).all(|id| !cluster.log(id).contains("copying")));
     cluster.check(0);
 }
+
+#[test]
+fn a_minority_that_cannot_read_does_not_hold_up_a_cold_start_after_a_replacement() {
+    let mut cluster = Cluster::start(|_, _| {});
+    let mut faults = ReadFaults::new(&mut cluster.devnet);
+    cluster.devnet.add_node(5);
+    succeeds(&mut cluster.devnet.command(&["remove-node", "4"]));
+    cluster.pay(3);
+    cluster.devnet.stop();
+    faults.spoil(&segments(&cluster.data(1)).pop().unwrap(), 0..1);
+    faults.spoil(&cluster.data(2).join("store/manifest"), 0..1);
+    let members = [0, 1, 2, 3, 5];
+    members.into_iter().for_each(|id| cluster.devnet.start_node(id));
+    members.into_iter().for_each(|id| cluster.devnet.wait_until_serving(id));
+    cluster.check(1);
+    assert!(!cluster.data(1).join("blanked").exists());
+}
+
+#[test]
+fn entries_that_never_committed_are_cut_though_their_footer_cannot_be_read() {
+    let (mut cluster, mut faults) = with_faults(Cluster::start(|_, _| {}));
+    let id = cluster.devnet.leader();
+    cluster.devnet.end_node(id, Signal::KILL);
+    // As if it had gone on alone, in a file that then filled.
+    let (mut writer, log) =
+        Log::open(&cluster.data(id).join("log"), Disk::cached().unwrap()).unwrap();
+    let LogId { term, index } = log.shape().last();
+    let blank = |index| [Entry { id: LogId { term, index }, payload: Payload::Blank }];
+    writer.append(&blank(index + 1)).unwrap();
+    writer.set_segment_bytes(1);
+    writer.append(&blank(index + 2)).unwrap();
+    let sealed = log.segment_path(index + 1);
+    cluster.pay(1);
+
+    let others = cluster.devnet.ids();
+    others.iter().for_each(|other| cluster.devnet.signal(*other, Signal::STOP));
+    cluster.devnet.start_node(id);
+    let status = || cluster.devnet.client(id).try_call("forewarn_status", json!([])).ok();
+    eventually("it has opened its data", || status().filter(|it| it["term"] != 0));
+    let bytes = sealed.metadata().unwrap().len();
+    faults.spoil(&sealed, bytes - 1..bytes);
+    others.iter().for_each(|other| cluster.devnet.signal(*other, Signal::CONT));
+    cluster.devnet.wait_until_serving(id);
+    faults.end();
+    cluster.check(id);
+}

@@ -72,6 +72,26 @@ impl Shared {
         Err(damaged(segment.file.path(), span.0.index + 1, "the segment is of another history"))
     }
 
+    /// The sealed segment, as far as `index` at least, for a writer that cuts it there. A footer that
+    /// cannot be read is done without, since no peer can replace entries that never committed.
+    pub fn reopen(
+        &self,
+        span: (Position, Position),
+        index: u64,
+        known: Option<&Table>,
+    ) -> Result<Segment> {
+        let error = match self.noting_damage(span.0, self.by_footer(span, Priority::Log)) {
+            Err(error) if error.is_failed_read() => error,
+            opened => return opened,
+        };
+        let mut walk = Walk::new(&self.disk, &self.dir, span.0, Priority::Log)?;
+        if let Some(known) = known {
+            walk.segment.table = known.clone();
+        }
+        while !self.own_run(&mut walk, index)?.is_empty() {}
+        if walk.segment.end().index >= index { Ok(walk.segment) } else { Err(error) }
+    }
+
     pub fn is_archived(&self, after: Position) -> bool {
         segment::path(&self.dir, after).is_symlink()
     }

@@ -91,14 +91,17 @@ impl LogReader {
             }
             fs::rename(segment::path(&drafts, after), target)?;
             drop(now);
+            shared.forget(after);
             disk.sync_dir(drafts.join(".."))?;
             link()?;
             Result::Ok(disk.sync_dir(dir)?)
         };
-        let replaced = replace();
+        let replaced: Result<()> = replace();
         let _ = fs::remove_dir_all(&drafts);
+        replaced?;
         shared.forget(after);
-        replaced.map(|()| _ = shared.damage.lock().remove(&(after.index + 1)))
+        shared.damage.lock().remove(&(after.index + 1));
+        Ok(())
     }
 
     fn write_anew(

@@ -1,5 +1,6 @@
 //! Files without which a start cannot even tell what it lacks. Each gives way to a copy with zeros for
-//! its bad sectors, which is mended like any damage. The node then counts as an emptied one.
+//! its bad sectors, which is mended like any damage. The node then counts as an emptied one,
+//! and keeps the old file in `data/blanked/` until it has caught up.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,9 +11,9 @@ use forewarn_disk::Priority;
 use forewarn_ledger::Folders;
 
 use super::PATIENCE;
-use crate::donor::{self, Reach};
+use crate::donor::{self, Donor, Reach};
 use crate::protocol::Standing;
-use crate::{Site, folder};
+use crate::{Site, folder, keep_in};
 
 const SECTOR_BYTES: u64 = 4096;
 const READ_BYTES: u64 = 1 << 20;
@@ -36,17 +37,24 @@ impl Site {
         let Some(file) = file else { return Ok(()) };
         ensure!(
             self.can_be_spared(),
-            "it is replaced only while the cluster has a leader, or every other node answers"
+            "it is replaced only while the cluster has a leader, or a majority answers"
         );
         self.blank(&file).with_context(|| format!("cannot replace {}", file.display()))
     }
 
-    /// Whether the cluster is known to hold all that this node does. A peer answers only once it has
-    /// read its own log's end.
+    /// Whether the fault is known to be a minority's. A peer answers only once it has read its own
+    /// log's end, and the best of those logs names the members: the settings may be years old.
     fn can_be_spared(&self) -> bool {
         let peers = donor::find_logs(self, Reach::All);
-        peers.iter().any(|peer| peer.description.standing <= Standing::Leader)
-            || !peers.is_empty() && peers.len() >= self.peers.known().len()
+        if peers.iter().any(|peer| peer.description.standing <= Standing::Leader) {
+            return true;
+        }
+        let ask = |mut peer: Donor| {
+            Some((peer.pieces().ok()?.first()?.last(), peer.id, peer.rosters().ok()?.pop()?))
+        };
+        let logs = Vec::from_iter(peers.into_iter().filter_map(ask));
+        let Some((.., members)) = logs.iter().max_by_key(|(last, ..)| *last) else { return false };
+        logs.iter().filter(|(_, id, _)| members.contains(*id)).count() >= members.majority()
     }
 
     fn blank(&self, path: &Path) -> Result<()> {
@@ -81,7 +89,7 @@ impl Site {
             "{} has bad sectors; what they held will be copied from peers",
             path.display()
         );
-        self.keep_aside(path);
+        keep_in(&self.blanked(), path);
         fs::rename(&draft, path)?;
         Ok(disk.sync_dir(path.with_file_name("."))?)
     }
