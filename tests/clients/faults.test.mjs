@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { rmSync, writeFileSync } from "node:fs";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import net from "node:net";
 import { join } from "node:path";
@@ -354,6 +354,28 @@ test("known bug: the WebSocket listeners of ethers and web3.js hear nothing afte
   for (const last of Object.values(heard)) {
     assert.throws(() => assert.ok(last > restarted, "known bug H-listeners"), /known bug H-listeners/);
   }
+});
+
+test("HAProxy probes a node that is silent on a payment, and in the end says not to sign again", async (context) => {
+  let probed;
+  const server = http.createServer(async (request, response) => {
+    const body = (await request.toArray()).join("");
+    if (!body.includes(SYNC)) return response.end(JSON.stringify({ jsonrpc: "2.0", id: 1, result: "0x1" }));
+    // Only a probe draws a reset from a machine that has lost the connection. Timer 2 is the next one's, in 10 ms.
+    const port = (number) => number.toString(16).toUpperCase().padStart(4, "0");
+    const { remotePort, localPort } = request.socket;
+    const row = new RegExp(`:${port(remotePort)} \\w+:${port(localPort)} 01 \\S+ 02:(\\w+)`);
+    do {
+      probed = parseInt(readFileSync("/proc/net/tcp", "utf8").match(row)?.[1], 16) <= 200;
+      await sleep(50);
+    } while (!probed && !request.socket.destroyed);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const url = await cluster.balance([{ id: 0, rpc: `http://127.0.0.1:${server.address().port}` }], "5s");
+  const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: SYNC, params: ["0x"] });
+  const reply = await (await fetch(url, { method: "POST", body })).text();
+  assert.deepEqual({ probed, isAdvised: reply.includes("do not sign again") }, { probed: true, isAdvised: true });
 });
 
 test("through HAProxy, a poll whose client has gone takes nothing", async (context) => {

@@ -26,14 +26,15 @@ export async function startCluster(name) {
 
   // The last of the devnet's hundred ports, which five nodes leave free.
   let port = Math.min(...nodes.map((node) => new URL(node.rpc).port)) + 100;
-  /** Starts a HAProxy in front of `chosen`, and gives its URL. */
-  async function balance(chosen) {
+  /** Starts a HAProxy in front of `chosen`, and gives its URL. `wait` replaces its time for a reply. */
+  async function balance(chosen, wait) {
     const [address, file] = [`127.0.0.1:${--port}`, join(dir, `haproxy-${port}.cfg`)];
     const own = readFileSync(new URL("../../../packaging/haproxy.cfg", import.meta.url), "utf8")
       .replace("bind :8545", `bind ${address}`)
       .replaceAll("abns@forewarn", `abns@forewarn-${port}`)
       // More would need a higher limit on open files than a test can count on.
       .replace(/maxconn \d+/g, "maxconn 400")
+      .replace(/(?<=timeout server ).*/, (shipped) => wait ?? shipped)
       .replace(/ *server node.*\n/g, "");
     writeFileSync(file, own + chosen.map((node) => `    server node${node.id} ${new URL(node.rpc).host}\n`).join(""));
     await once(start("haproxy", ["-db", "-f", file]), "spawn");
