@@ -10,8 +10,8 @@ The flooding sender was given `--queue 8000` in a commit about something else, s
 **Fix.** `bank` has `after-3s-http`, and `flood` has `uncapped` and `uncapped-far-nonce`, with the flags and conditions that they first had.
 The eased runs stay beside them, since the manual's figures are theirs, and it now says which client each figure had.
 
-**Not done.** None of the three was run: they need a machine or a cluster to themselves, and none was free. `every_scenario_is_a_valid_command_line`
-shows only that they parse. When it was last run the HTTP bank never caught up, since calls that wait at a gap filled its 2,285 connections
+**Not done.** All three have run to their end with no wrong answer, but on a machine that was far too busy for figures, and the floods at a fraction of their rate.
+When it was last run the HTTP bank never caught up, since calls that wait at a gap filled its 2,285 connections
 ([parking](../parking.md#left)). Nothing here changes that, so expect `--scenario bank` to fail. The manual lists it as a miss.
 `a_bank_whose_connections_fill_at_a_gap_catches_up` [shows it on a made-up clock](H18-pile-after-a-short-cut.md), and is expected to fail.
 
