@@ -14,6 +14,7 @@ That left a call that ends sooner, or between its copy's turn and the commit. No
 The simulation catches a gateway that hands over a credit that it has spent, as a planted bug.
 
 A credit is still lost if a node or a link fails while it is held or on its way, or if the call that gets it ends in that same moment. Sending it again could give a second success.
+With very short timeouts, none of three equal calls succeeded in 18 of 944 sets. The likely cause is that a credit is dropped if the calls that asked for it have ended by the time it comes. Handing it back was not built.
 **Cost.** `duplicate` comes two round trips later, and 0.5 s later if the credited node has just failed. Gateways' messages have one more list.
 
 **`undated` on a full connection.** Bytes that wait behind others are dated with those. Once a socket is full the rest wait at the client, and the node cannot tell a repeat written inside the 2 s from one written after.
