@@ -29,4 +29,4 @@ Nothing is given up before its replacement is here, or the other nodes are seen 
 ## What remains
 
 A follower may have to cut uncommitted entries from a sealed segment whose footer it cannot read, and no peer can help rebuild that. The writer keeps the newest sealed segment's table for that, and walks an older one's records.
-If it is an older one, and a record that it must keep is unreadable too, it waits with an alarm until it is restarted.
+If it is an older one, and a record that it must keep is unreadable too, it waits with an alarm until the reads work, or its `data/` is emptied. A restart does not help.

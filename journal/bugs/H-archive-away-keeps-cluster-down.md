@@ -1,5 +1,5 @@
 # H: one archive that was away at a start kept the whole cluster down
-Status: fixed
+Status: partly fixed
 
 Found by the core tester. Five nodes were stopped, one's archive was renamed, and none served until it was back. Nothing was lost.
 
@@ -11,6 +11,9 @@ the muster as a copying node does.
 
 **Tests.** `a_cluster_starts_and_pays_while_every_archive_is_away` and `a_start_that_needs_a_hung_archive_waits_for_it_and_holds_up_no_other_node`, in `rejoin/archive.rs`, both failed before.
 The second also shows that a start outlasts a hung archive. The tester's script and its control exit 0.
+
+**Open.** A node that has just copied its log, or been upgraded, holds no such files. If `archive_after` is less than the blocks that a start reads, its start waits for the archive. The other nodes do not.
+`a_node_that_has_just_copied_its_log_starts_while_its_archive_is_away` is expected to fail. The upgrade has no test.
 
 **A first fix** did not archive those segments at all. That delayed what `archive_after` promises, and `lost-archive-and-bad-footer-end-start`, which writes 230 blocks, saw nothing move.
 Loading fewer blocks at a start is no way out: a leader needs their hashes for `BLOCKHASH`.

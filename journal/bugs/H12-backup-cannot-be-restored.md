@@ -1,5 +1,5 @@
 # H12: a full or read-only volume, or one bad record, blocked every restore
-Status: fixed
+Status: partly fixed
 
 Found by the operator's tester, and the bad record by the tester of the known issues. `restore` and `verify` failed on a volume that was full or
 read-only. One flipped bit in the newest segment failed every `--to-block`, and every later `backup` into that folder.
@@ -14,6 +14,9 @@ an earlier version has no such note, so it can be restored up to the damage, but
 **Tests.** `a_bad_record_costs_only_the_blocks_from_it_on` and `a_backup_that_cannot_be_written_is_verified_and_restored` in `operator/restores.rs`,
 and `damage_is_reported_and_the_next_run_mends_it`, failed on 0.3.0. The three scripts and their controls exit 0.
 `an_older_segment_is_mended_too` covers a bad record, a bad footer and a lost file in a sealed segment.
+
+**Open.** A bad sector in the backup's own log is not mended: a run that cannot read it fails, with the file's name. A new folder gives a whole backup.
+`a_bad_sector_in_the_log_is_mended_by_the_next_run`, in `operator/backups.rs`, is expected to fail.
 
 **Cost.** A restore writes the log by entries, with a sync for each 16 MiB, where it copied files.
 

@@ -355,6 +355,48 @@ fn a_run_that_fails_to_mend_the_log_leaves_the_blocks_before_the_damage() {
 }
 
 #[test]
+#[should_panic(expected = "known bug L-backup-deletes-sound-parts")]
+fn a_run_that_is_killed_as_it_mends_the_log_leaves_the_blocks_before_the_damage() {
+    let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let early = pay(&devnet, &mut wallet, 3).to_string();
+    pay(&devnet, &mut wallet, 30);
+    succeeds(&mut backup(&devnet, &[]));
+    let segment = last_segment(&backup_dir(&devnet));
+    flip(&segment, |length| length * 3 / 4);
+    let restores = || {
+        let new = Devnet::unstarted();
+        restore(&devnet, &new, &["--to-block", &early]).output().unwrap().status.success()
+    };
+    assert!(restores());
+
+    let (command, mut killed) = (backup(&devnet, &[]), Command::new("strace"));
+    killed.args(["-f", "-e", "trace=/write", "-e", "inject=/write:error=EIO:signal=KILL", "-P"]);
+    killed.arg(segment).arg(command.get_program()).args(command.get_args());
+    let said = String::from_utf8(killed.output().unwrap().stderr).unwrap();
+    assert!(said.contains("killed by SIGKILL"), "{said}");
+    let was_restorable = restores();
+    let end = last_number(&succeeds(&mut backup(&devnet, &[])));
+    assert_eq!(restored_head(&devnet, &[]), end);
+    assert!(was_restorable, "known bug L-backup-deletes-sound-parts: only the next run gave them");
+}
+
+#[test]
+#[should_panic(expected = "known bug H12")]
+fn a_bad_sector_in_the_log_is_mended_by_the_next_run() {
+    let mut devnet = Devnet::start(5, &[]);
+    pay(&devnet, &mut Wallet::new(0), 10);
+    succeeds(&mut backup(&devnet, &[]));
+    let (segment, mut faults) = (last_segment(&backup_dir(&devnet)), ReadFaults::new(&mut devnet));
+    let middle = segment.metadata().unwrap().len() / 2;
+    faults.spoil(&segment, middle..middle + 1);
+    let run = backup(&devnet, &[]).envs(devnet.env.clone()).output().unwrap();
+    let said = String::from_utf8(run.stderr).unwrap();
+    assert!(run.status.success() || said.contains("os error 5"), "{said}");
+    succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
+    assert!(run.status.success() && faults.is_replaced(&segment), "known bug H12: {said}");
+}
+
+#[test]
 fn an_older_segment_is_mended_too() {
     let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     let early = pay(&devnet, &mut wallet, 2);

@@ -250,3 +250,24 @@ fn a_start_that_needs_a_hung_archive_waits_for_it_and_holds_up_no_other_node() {
     faults.end();
     cluster.check(id);
 }
+
+#[test]
+#[should_panic(expected = "known bug H-archive-away")]
+fn a_node_that_has_just_copied_its_log_starts_while_its_archive_is_away() {
+    let mut cluster = start();
+    let (id, volume) = (cluster.devnet.follower(), cluster.devnet.scratch().join("archive"));
+    cluster.wipe(id);
+    cluster.devnet.start_node(id);
+    cluster.check(id);
+    fs::write(cluster.devnet.node_dir(id).join("node.log"), "").unwrap();
+    fs::rename(&volume, volume.with_extension("away")).unwrap();
+    cluster.devnet.start_node(id);
+    let serves = eventually("it serves, or says that it waits", || {
+        let serves = cluster.shows_every_payment(id);
+        (serves || cluster.log(id).contains("is not whole yet")).then_some(serves)
+    });
+    let said = cluster.log(id);
+    fs::rename(volume.with_extension("away"), &volume).unwrap();
+    cluster.check(id);
+    assert!(serves, "known bug H-archive-away: {said}");
+}

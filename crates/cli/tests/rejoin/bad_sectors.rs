@@ -1,5 +1,8 @@
 //! Files of which the device fails reads.
 
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
 use super::*;
 
 /// Every node runs with the faults' library, and has no block or state in memory but the newest.
@@ -140,8 +143,9 @@ fn a_minority_that_cannot_read_does_not_hold_up_a_cold_start_after_a_replacement
     assert!(!cluster.data(1).join("blanked").exists());
 }
 
-#[test]
-fn entries_that_never_committed_are_cut_though_their_footer_cannot_be_read() {
+/// Brings back a leader whose log ends in `later` files, after the one in which it must be cut. That
+/// one's `bad` bytes, by its length, cannot be read once the node has opened it.
+fn return_with_a_dead_end(later: u64, bad: fn(u64) -> Range<u64>) -> (Cluster, ReadFaults, u8) {
     let (mut cluster, mut faults) = with_faults(Cluster::start(|_, _| {}));
     let id = cluster.devnet.leader();
     cluster.devnet.end_node(id, Signal::KILL);
@@ -152,7 +156,7 @@ fn entries_that_never_committed_are_cut_though_their_footer_cannot_be_read() {
     let blank = |index| [Entry { id: LogId { term, index }, payload: Payload::Blank }];
     writer.append(&blank(index + 1)).unwrap();
     writer.set_segment_bytes(1);
-    writer.append(&blank(index + 2)).unwrap();
+    (0..later).for_each(|file| writer.append(&blank(index + 2 + file)).unwrap());
     let sealed = log.segment_path(index + 1);
     cluster.pay(1);
 
@@ -161,10 +165,34 @@ fn entries_that_never_committed_are_cut_though_their_footer_cannot_be_read() {
     cluster.devnet.start_node(id);
     let status = || cluster.devnet.client(id).try_call("forewarn_status", json!([])).ok();
     eventually("it has opened its data", || status().filter(|it| it["term"] != 0));
-    let bytes = sealed.metadata().unwrap().len();
-    faults.spoil(&sealed, bytes - 1..bytes);
+    faults.spoil(&sealed, bad(sealed.metadata().unwrap().len()));
     others.iter().for_each(|other| cluster.devnet.signal(*other, Signal::CONT));
+    (cluster, faults, id)
+}
+
+#[test]
+fn entries_that_never_committed_are_cut_though_their_footer_cannot_be_read() {
+    let (mut cluster, faults, id) = return_with_a_dead_end(1, |bytes| bytes - 1..bytes);
     cluster.devnet.wait_until_serving(id);
     faults.end();
     cluster.check(id);
+}
+
+#[test]
+#[should_panic(expected = "known bug H18-storage-limits")]
+fn entries_that_never_committed_are_cut_from_an_older_segment_that_cannot_be_read() {
+    let (mut cluster, _faults, id) = return_with_a_dead_end(2, |bytes| 0..bytes);
+    let has_caught_up = || cluster.shows_every_payment(id);
+    eventually("it has tried the cut", || {
+        (has_caught_up() || cluster.log(id).contains("cannot write the log")).then_some(())
+    });
+    let deadline = Instant::now() + Duration::from_secs(10);
+    while !has_caught_up() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    let (had_caught_up, problems) = (has_caught_up(), cluster.devnet.problems());
+    cluster.wipe(id);
+    cluster.devnet.start_node(id);
+    cluster.check(id);
+    assert!(had_caught_up, "known bug H18-storage-limits: {problems}");
 }

@@ -89,6 +89,11 @@ impl Cluster {
         });
     }
 
+    fn shows_every_payment(&self, id: u8) -> bool {
+        let balance = self.devnet.client(id).try_call("eth_getBalance", json!([PAYEE, "latest"]));
+        balance == Ok(json!(U256::from(self.paid)))
+    }
+
     fn stop_follower(&mut self) -> u8 {
         let id = self.devnet.follower();
         self.devnet.end_node(id, Signal::KILL);
