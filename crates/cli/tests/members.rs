@@ -116,6 +116,28 @@ fn a_restart_from_an_old_roster_leaves_no_member_out() {
     assert!((0..6).all(|id| said.contains(&format!("node {id} is serving again"))), "{said}");
 }
 
+fn await_copy(devnet: &Devnet, id: u8) {
+    eventually("it has copied the chain", || {
+        let log = fs::read_to_string(devnet.node_dir(id).join("node.log")).ok()?;
+        log.contains("ready for witnesses").then_some(())
+    });
+}
+
+#[test]
+fn a_newcomer_with_data_that_is_removed_while_it_is_down_is_told() {
+    let mut devnet = Devnet::start(5, &[]);
+    succeeds(add_node(&devnet.dir(), &devnet.host(5)).arg("--create-only"));
+    devnet.start_node(5);
+    await_copy(&devnet, 5);
+    devnet.end_node(5, Signal::TERM);
+    succeeds(&mut devnet.command(&["remove-node", "5"]));
+    // The command marks only the operator's copy of the folder.
+    fs::remove_file(devnet.node_dir(5).join("keys/removed")).unwrap();
+    devnet.start_node(5);
+    let folder = NodeFolder::new(devnet.node_dir(5));
+    eventually("it has been told", || folder.is_removed().unwrap().then_some(()));
+}
+
 #[test]
 fn a_newcomer_that_knows_few_of_the_members_that_are_left_is_added() {
     let mut devnet = Devnet::start(5, &[]);
@@ -123,10 +145,7 @@ fn a_newcomer_that_knows_few_of_the_members_that_are_left_is_added() {
     let mut early = add_node(&devnet.dir(), &devnet.host(5));
     succeeds(forewarn(early.get_args()).arg("--create-only"));
     devnet.start_node(5);
-    eventually("it has copied the chain", || {
-        let log = fs::read_to_string(devnet.node_dir(5).join("node.log")).ok()?;
-        log.contains("the copy matches its state root").then_some(())
-    });
+    await_copy(&devnet, 5);
     devnet.add_node(6);
     succeeds(&mut devnet.command(&["remove-node", "4"]));
     [2, 3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));

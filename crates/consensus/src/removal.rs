@@ -82,9 +82,10 @@ impl Core {
     }
 
     /// For a node that cannot stand, and so would not poll. An emptied one may have copied its own
-    /// removal, from a member that did not yet know it to be committed.
+    /// removal, from a member that did not yet know it to be committed. A newcomer's log ends before
+    /// its bar.
     pub(crate) fn ask_if_removed(&mut self) {
-        if !self.log.voters().contains(self.id) && self.log.used_ids().any(|id| id == self.id) {
+        if !self.log.voters().contains(self.id) {
             let poll = StandIn::ask_if_removed().body;
             self.others().into_iter().for_each(|id| self.send(id, poll.clone()));
         }
