@@ -41,7 +41,7 @@ impl Backend for Recovering {
         &self,
         _: Bytes,
         _: Option<Batch>,
-        _: std::time::Instant,
+        _: forewarn_rpc::Arrival,
         _: Duration,
     ) -> BoxFuture<'static, Answer> {
         ready(Err(SubmitError::Unavailable)).boxed()
