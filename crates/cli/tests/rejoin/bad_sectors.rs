@@ -145,7 +145,7 @@ fn start_with_bad_sectors(is_second: bool) -> (Cluster, ReadFaults) {
 
 #[test]
 fn a_node_that_cannot_read_does_not_hold_up_a_cold_start_after_a_replacement() {
-    let (cluster, _faults) = start_with_bad_sectors(false);
+    let (mut cluster, _faults) = start_with_bad_sectors(false);
     [0, 1, 2, 3, 5].into_iter().for_each(|id| cluster.devnet.wait_until_serving(id));
     cluster.check(1);
     assert!(!cluster.data(1).join("blanked").exists());

@@ -37,12 +37,12 @@ impl Site {
         let Some(file) = file else { return Ok(()) };
         ensure!(
             self.can_be_spared(),
-            "it is replaced only while the cluster has a leader, or a majority answers"
+            "it is replaced only while the cluster has a leader, or every other member answers"
         );
         self.blank(&file).with_context(|| format!("cannot replace {}", file.display()))
     }
 
-    /// Whether the fault is known to be a minority's. A peer answers only once it has read its own
+    /// Whether the cluster is known to hold all that this node does. A peer answers only once it has read its own
     /// log's end, and the best of those logs names the members: the settings may be years old.
     fn can_be_spared(&self) -> bool {
         let peers = donor::find_logs(self, Reach::All);
@@ -54,7 +54,7 @@ impl Site {
         };
         let logs = Vec::from_iter(peers.into_iter().filter_map(ask));
         let Some((.., members)) = logs.iter().max_by_key(|(last, ..)| *last) else { return false };
-        logs.iter().filter(|(_, id, _)| members.contains(*id)).count() >= members.majority()
+        members.ids().all(|it| it == self.peers.id() || logs.iter().any(|(_, id, _)| *id == it))
     }
 
     fn blank(&self, path: &Path) -> Result<()> {
