@@ -15,7 +15,7 @@ Nothing is given up before its replacement is here, or the other nodes are seen 
 - **A part** cannot be changed under an open store, so the node restarts. A restart of all nodes is itself harmful, so a peer must first send a part, and the device must read it back.
   The start keeps the old store until the new one has passed its scan, and opens the old one if it gets none.
 - **The log's end at a start** has no terms to check a peer's entries by, so only the mending of damage can do it. Zeros stand in for the bad sectors. That loses what they held, so it waits until there
-  is a leader, or a majority has read its own logs. The node then counts as emptied, and keeps the old file until it has caught up.
+  is a leader, or every other member has read its own log. The node then counts as emptied, and keeps the old file until it has caught up.
 
 ## Options that lost
 
@@ -24,9 +24,11 @@ Nothing is given up before its replacement is here, or the other nodes are seen 
 | Restart for the last segment too | Several nodes could do so at once, and then none may blank its sectors |
 | Unlink at once, and put the file back if it reads again | Safe, but any node that met a donor first has removed its store |
 | Copy the whole checkpoint before the restart | The node would keep its vote meanwhile. But it could fill the volume under a running log, and the start would need a second way to take a store |
-| Blank sectors only once every other node answers | Tried first. The tester of that fix kept a cluster down with two such nodes, and with one and a removed node that the settings still named |
+| Blank sectors once a majority answers | Tried, and undone: [it lost receipts](bugs/L-passing-fault-blanks-the-only-copies.md) |
 
 ## What remains
+
+Two nodes that both cannot read their logs' ends or manifests hold up a cold start, until the reads work, or they are stopped and `forewarn resume` names them as lost.
 
 A follower may have to cut uncommitted entries from a sealed segment whose footer it cannot read, and no peer can help rebuild that. The writer keeps the newest sealed segment's table for that, and walks an older one's records.
 If it is an older one, and a record that it must keep is unreadable too, it waits with an alarm until the reads work, or its `data/` is emptied. A restart does not help.

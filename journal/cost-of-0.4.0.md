@@ -19,3 +19,19 @@ The first pair of its runs met a busy host.
 - `checkout` and `mix` moved by less than one build's runs differ.
 
 Not timed: nine machines, a burst on a large state, the second pass through HAProxy, and late turns of the audit after an outage. A tester saw bursts of 200 CREATE2 calls take 0.9 s against 0.1 s, in one run on a busy machine.
+
+## Auditing every block
+
+[performance.md](../docs/performance.md#one-machine) now has 0.3.0 against 7119016, in place of c39fa7a. The commits on either side of the audit's new default were timed in the same way. The first run of 02d3970 met a busy host.
+e8d7912 also has fixes to polls, repeats, piles and the log's records, so the audit is the likely cause and was not timed alone.
+
+| | 02d3970 | e8d7912 |
+|---|---|---|
+| `checkout` at 20,000: p99 | 125, 36, 34 | 99, 115, 108 |
+| A follower's CPU for a payment, in µs | 121, 111, 111 | 145, 148, 144 |
+| Busy cores, of 32 | 26, 21, 21 | 27, 27, 27 |
+| `mix` at 20,000: p99 | 120, 85, 87 | 149, 130, 133 |
+| `bulk` at 20,000: p99 | 184, 125, 102 | 190, 219, 274 |
+| `checkout` at 40,000: thousands of receipts a second | 26, 30, 31 | 26, 27, 23 |
+
+The machine is then full, and the generator sends late. 7119016's p99 is about twice e8d7912's at the same CPU for a payment. They ran on different hosts, and the cause of that was not found.
