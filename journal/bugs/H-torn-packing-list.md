@@ -5,4 +5,6 @@ Status: open
 
 **Cause.** `rsync` does not sync, so `data/packing-list` came back empty, and passed for another folder's list.
 
-**To try.** Take a list with no first line for the node's own, if `unpacked` exists. But another cluster's list can be torn in the same way. No fix has been tried, and there is no test yet.
+**To try.** Take a list with no first line for the node's own, if `unpacked` exists. But another cluster's list can be torn in the same way. No fix has been tried.
+
+**Test.** `a_packing_list_that_a_power_cut_has_emptied_does_not_keep_a_node_down` is expected to fail.
