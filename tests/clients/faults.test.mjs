@@ -233,7 +233,7 @@ test("HAProxy does not leave a WebSocket on a node that is stuck", async (contex
 });
 
 test("HAProxy spares the WebSockets of a node that is without a leader for a while", async (context) => {
-  // A node that the last test left stuck is a follower, and rightly refuses sockets until it is healthy.
+  // A node that the last test left stuck is a follower, but HAProxy sends it nothing until it is healthy.
   for (const node of cluster.nodes) await until("its health", async () => (await fetch(`${node.rpc}/health`)).ok);
   const { leader, followers } = await cluster.whole();
   const [url, [own, ...others]] = [await cluster.balance([followers[0]]), followers];
