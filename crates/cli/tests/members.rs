@@ -116,6 +116,27 @@ fn a_restart_from_an_old_roster_leaves_no_member_out() {
     assert!((0..6).all(|id| said.contains(&format!("node {id} is serving again"))), "{said}");
 }
 
+#[test]
+fn an_old_roster_finds_a_leader_that_it_does_not_list() {
+    let mut devnet = Devnet::start(5, &[]);
+    let copy = copy_operator(&devnet);
+    devnet.add_node(5);
+    devnet.wait_until_serving(5);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "5"]));
+    let from_copy = |args: &[&str]| succeeds(forewarn(args).arg("--dir").arg(&copy));
+    from_copy(&["backup", "--to", devnet.scratch().join("backup").to_str().unwrap()]);
+    assert_eq!(from_copy(&["move-leader", "--to", "1"]).trim(), "node 1 leads");
+}
+
+#[test]
+fn a_restart_passes_over_a_newcomer_that_has_not_joined() {
+    let devnet = Devnet::start(5, &[]);
+    succeeds(add_node(&devnet.dir(), &devnet.host(5)).arg("--create-only"));
+    let said = succeeds(&mut devnet.command(&["restart"]));
+    assert!((0..5).all(|id| said.contains(&format!("node {id} is serving again"))), "{said}");
+    assert!(said.contains("node 5 is not a member yet"), "{said}");
+}
+
 fn await_copy(devnet: &Devnet, id: u8) {
     eventually("it has copied the chain", || {
         let log = fs::read_to_string(devnet.node_dir(id).join("node.log")).ok()?;
@@ -209,6 +230,28 @@ fn giving_up_a_newcomer_does_not_remove_the_member_that_got_its_id() {
     assert!(refusal.contains("has given the id 5 to another machine"), "{refusal}");
     assert_eq!(members(&devnet), [0, 1, 2, 3, 4, 5]);
     succeeds(forewarn(["status", "--dir"]).arg(&copy));
+}
+
+#[test]
+fn giving_up_a_newcomer_while_no_node_leads_does_not_remove_that_member() {
+    let mut devnet = Devnet::start(5, &[]);
+    let copy = copy_operator(&devnet);
+    assert!(succeeds(add_node(&copy, &devnet.host(6)).arg("--create-only")).contains("node 5's"));
+    devnet.add_node(5);
+    (2..5).for_each(|id| devnet.end_node(id, Signal::KILL));
+    for id in [0, 1, 5] {
+        eventually("it has no leader", || devnet.client(id).health_problem());
+    }
+    let mut removal = forewarn(["remove-node", "5", "--dir"]);
+    let refusal = std::thread::scope(|scope| {
+        let refusal = scope.spawn(|| fails(removal.arg(&copy)));
+        // For its first look.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        (2..5).for_each(|id| devnet.start_node(id));
+        refusal.join().unwrap()
+    });
+    assert!(refusal.contains("has given the id 5 to another machine"), "{refusal}");
+    assert_eq!(members(&devnet), [0, 1, 2, 3, 4, 5]);
 }
 
 /// A roster of 0.3.0 does not say whom a newcomer was made to replace.

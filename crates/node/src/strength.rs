@@ -72,7 +72,7 @@ pub(crate) fn spare(
         Absence::Removal => (others.0.len(), spared),
         Absence::WeakNewcomer => (others.0.len() + 1, own),
     };
-    let needed = size / 2 + 1;
+    let needed = Members::majority_of(size);
     replication.confirm(before.term, Box::new(|| {}));
     let deadline = Instant::now() + PATIENCE;
     thread::sleep(MEANS_DELAY);

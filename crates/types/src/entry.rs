@@ -123,7 +123,11 @@ impl Members {
     }
 
     pub fn majority(&self) -> usize {
-        self.0.len() / 2 + 1
+        Self::majority_of(self.0.len())
+    }
+
+    pub fn majority_of(voters: usize) -> usize {
+        voters / 2 + 1
     }
 }
 

@@ -182,7 +182,7 @@ fn await_copy(cluster: &Cluster, host: &Host) -> Result<Member> {
 }
 
 fn dismiss(cluster: &mut Cluster, id: NodeId) -> Result<()> {
-    let (leader, report) = cluster.leader()?;
+    let (leader, report) = cluster.follow_leader(Some(id))?;
     if report.members.contains(id) {
         let fewest = Members::VOTERS_MIN;
         ensure!(

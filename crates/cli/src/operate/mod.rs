@@ -42,7 +42,7 @@ struct Cluster {
     operator: Operator,
 }
 
-/// What each node in the roster said, or why it said nothing.
+/// What each node said, or why it said nothing.
 struct Survey(Vec<(Host, Result<Report, Error>)>);
 
 impl Cluster {
@@ -71,12 +71,26 @@ impl Cluster {
         self.call(host, request).map(|(reply, _)| reply)
     }
 
-    /// Asks all at once, so that silent nodes cost one timeout between them.
+    /// Asks the nodes in the roster, and a leader that another copy of the roster has added.
     fn survey(&self) -> Survey {
+        let mut survey = self.survey_of(&self.roster.nodes);
+        if survey.leader().is_none() {
+            let mut learnt = self.roster.clone();
+            survey.led().for_each(|(_, report)| learnt.learn_of(&report.members));
+            learnt.nodes.retain(|host| self.host(host.id).is_err());
+            let unlisted = self.survey_of(&learnt.nodes);
+            let leader = unlisted.leader().map(|(host, report)| (host.clone(), Ok(report.clone())));
+            survey.0.extend(leader);
+        }
+        survey
+    }
+
+    /// Asks all at once, so that silent nodes cost one timeout between them.
+    fn survey_of(&self, hosts: &[Host]) -> Survey {
         thread::scope(|scope| {
             let ask =
                 |host| scope.spawn(move || (Host::clone(host), self.ask(host, &Request::Status)));
-            let askers: Vec<_> = self.roster.nodes.iter().map(ask).collect();
+            let askers: Vec<_> = hosts.iter().map(ask).collect();
             Survey(
                 askers
                     .into_iter()
@@ -142,6 +156,11 @@ impl Survey {
         self.reports()
             .filter(|(_, report)| report.role == Role::Leader)
             .max_by_key(|(_, report)| report.term)
+    }
+
+    /// The followers that hear a leader.
+    fn led(&self) -> impl Iterator<Item = (&Host, &Report)> {
+        self.reports().filter(|(_, report)| report.role == Role::Follower && !report.leaderless)
     }
 
     fn why_leaderless(&self) -> String {

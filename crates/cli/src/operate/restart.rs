@@ -16,7 +16,7 @@ use crate::process::print;
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterDir,
-    /// The nodes to restart [default: all]
+    /// The nodes to restart [default: all members]
     ids: Vec<NodeId>,
     /// Give up, and leave the rest alone, if a node is not serving again after this long
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_duration)]
@@ -28,9 +28,16 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     let mut cluster = Cluster::open(&args.cluster)?;
-    let (leader, _) = cluster.list_members()?;
+    let (leader, Report { members, .. }) = cluster.list_members()?;
     let mut hosts = match args.ids.is_empty() {
-        true => cluster.roster.nodes.iter().collect(),
+        true => {
+            let (hosts, newcomers): (_, Vec<_>) =
+                cluster.roster.nodes.iter().partition(|host| members.contains(host.id));
+            for Host { id, .. } in newcomers {
+                print(format_args!("node {id} is not a member yet, so it is left as it is"));
+            }
+            hosts
+        }
         false => args.ids.iter().map(|id| cluster.host(*id)).collect::<Result<Vec<_>>>()?,
     };
     let program =

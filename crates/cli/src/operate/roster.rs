@@ -1,11 +1,11 @@
 //! Keeps `operator/cluster.toml` in step with the log, which decides who is a member.
 
 use anyhow::{Result, bail};
-use forewarn_admin::{Declined, Error, Report, Request, Role};
+use forewarn_admin::{Declined, Error, Report, Request};
 use forewarn_config::{Host, Roster};
 use forewarn_types::{Members, NodeId, Register};
 
-use super::Cluster;
+use super::{Cluster, LEADER_PATIENCE, retry};
 
 impl Cluster {
     pub(super) fn change_roster(&mut self, change: impl FnOnce(&mut Roster)) -> Result<()> {
@@ -31,11 +31,10 @@ impl Cluster {
         Ok(())
     }
 
-    /// That of the leader, or of a follower that hears one: the roster may not list the leader.
+    /// That of the leader, or of a follower that hears one.
     pub(super) fn register(&self) -> Result<Option<Register>> {
         let survey = self.survey();
-        let led = survey.reports().filter(|(_, it)| it.role == Role::Follower && !it.leaderless);
-        for (host, Report { version, .. }) in survey.leader().into_iter().chain(led) {
+        for (host, Report { version, .. }) in survey.leader().into_iter().chain(survey.led()) {
             match self.ask(host, &Request::Register) {
                 Ok(register) => return Ok(Some(register)),
                 // It would add a newcomer without its key, and refuse it after the upgrade.
@@ -51,10 +50,19 @@ impl Cluster {
 
     /// For a command that must reach every member. Returns the leader.
     pub(super) fn list_members(&mut self) -> Result<(Host, Report)> {
-        self.follow_log(None)?;
-        let (leader, report) = self.leader()?;
+        let (leader, report) = self.follow_leader(None)?;
         report.members.ids().try_for_each(|id| self.host(id).map(drop))?;
         Ok((leader, report))
+    }
+
+    /// Waits for a leader, and then does [`Self::follow_log`]. Returns the leader.
+    pub(super) fn follow_leader(&mut self, leaving: Option<NodeId>) -> Result<(Host, Report)> {
+        retry("looking for the leader", LEADER_PATIENCE, || {
+            let leader = self.find_leader()?;
+            let followed = self.follow_log(leaving).transpose();
+            let followed = followed.ok_or(Declined::ForNow("it has lost the lead".into()))?;
+            Ok(followed.map(|_| leader))
+        })?
     }
 
     /// Brings the roster up to date, and returns the members, if the cluster runs. The node that is
