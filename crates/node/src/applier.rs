@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::thread;
 use std::time::Instant;
+use std::{io, thread};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use forewarn_block::Block;
+use forewarn_block::{Block, Tip};
 use forewarn_pipeline::drive::{LeaderDriver, LeaderOptions};
+use forewarn_replication::Role;
 use forewarn_replication::apply::{Applier, Audience, Event, Herald, Host};
 use forewarn_state::Urgency;
 use forewarn_types::{Entry, LogId, Niceness, NodeId};
 
 use crate::removal::REMOVED;
 use crate::replica::Replica;
-use crate::retry::patiently;
+use crate::retry::{RETRY_DELAY, patiently};
 use crate::router::Term;
 use crate::standby::Standby;
 use crate::{Node, workers};
@@ -125,7 +126,19 @@ impl Host for Wiring<'_, (&Node, Standby)> {
     }
 
     fn lead(&mut self, term: u64) -> Result<()> {
-        lead(self.rest.0, self.replica, term).context("cannot start leading")?;
+        let Replica { ledger, replication, .. } = self.replica;
+        loop {
+            let tip = patiently(self.replica, || ledger.tip()).context("cannot start leading")?;
+            let Err(error) = lead(self.rest.0, self.replica, term, tip) else { break };
+            tracing::error!("cannot start a leader's threads, and so hands over: {error}");
+            // If every node is short of threads, this is how fast leadership goes round.
+            thread::sleep(RETRY_DELAY);
+            let _ = replication.transfer_leadership(None);
+            let now = replication.status();
+            if (now.role, now.term) != (Role::Leader, term) {
+                return Ok(());
+            }
+        }
         self.replica.router.gateway().leader_found();
         tracing::info!(term, head = self.head(), "leading");
         Ok(())
@@ -157,7 +170,7 @@ fn cannot_apply(id: LogId) -> String {
     format!("cannot apply entry {}", id.index)
 }
 
-fn lead(node: &Node, replica: &Replica, term: u64) -> Result<()> {
+fn lead(node: &Node, replica: &Replica, term: u64, tip: Tip) -> io::Result<()> {
     let Replica { ledger, replication, router, .. } = replica;
     let options = LeaderOptions {
         term,
@@ -169,7 +182,5 @@ fn lead(node: &Node, replica: &Replica, term: u64) -> Result<()> {
     let clock = replica.timekeeper.clock.clone();
     let cluster =
         Arc::new(Term { term, router: router.clone(), replication: replication.clone(), clock });
-    let tip = patiently(replica, || ledger.tip())?;
-    Ok(router
-        .lead(|| LeaderDriver::start(options, ledger.clone(), tip, node.disk.clone(), cluster))?)
+    router.lead(|| LeaderDriver::start(options, ledger.clone(), tip, node.disk.clone(), cluster))
 }

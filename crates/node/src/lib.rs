@@ -132,10 +132,15 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
     result
 }
 
+/// In bytes.
+pub fn machine_memory() -> u64 {
+    let system = rustix::system::sysinfo();
+    system.totalram * u64::from(system.mem_unit)
+}
+
 /// The system may grant more than it has, and the node would then end as it fills its cache.
 fn check_memory(NodeConfig { cache, .. }: &NodeConfig) -> anyhow::Result<()> {
-    let system = rustix::system::sysinfo();
-    let memory = system.totalram * u64::from(system.mem_unit);
+    let memory = machine_memory();
     anyhow::ensure!(
         cache.as_u64() <= memory,
         "cache is {cache}, which is more than this machine's memory of {} MiB",

@@ -8,7 +8,7 @@ use forewarn_ledger::{Error, Result};
 
 use crate::replica::Replica;
 
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Tries `work` until it succeeds or fails for good. Meanwhile this node holds up the applier, so
 /// it gives leadership away.

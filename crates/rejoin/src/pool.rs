@@ -94,7 +94,8 @@ impl<'a> Pool<'a> {
                 }
             };
             let others = others.into_iter().take(DONORS_MAX - 1);
-            let others: Vec<_> = others.map(|other| scope.spawn(move || assist(other))).collect();
+            let start = |other| forewarn_types::start_thread(scope, "copy", move || assist(other));
+            let others: Vec<_> = others.map(start).collect();
             // The small parts are the recent ones, which no other donor has.
             let mut lead = || loop {
                 let is_alone = others.iter().all(|other| other.is_finished());

@@ -77,8 +77,8 @@ pub fn run(shared: &Shared) {
                     claims.lock().retain(|claim: &Claim| claim.output != output);
                 });
             };
-            let thread = thread::Builder::new().name("store-merge".into());
-            thread.spawn_scoped(scope, work).expect("a thread can be started");
+            let start = || forewarn_types::start_thread(scope, "store-merge", work);
+            parking_lot::MutexGuard::unlocked(&mut progress, start);
         }
     });
 }

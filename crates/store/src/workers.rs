@@ -24,7 +24,8 @@ pub fn share<S: Default + Send>(
         }
     };
     thread::scope(|scope| {
-        let workers: Vec<_> = (0..threads.min(tasks).max(1)).map(|_| scope.spawn(worker)).collect();
+        let start = |_| forewarn_types::start_thread(scope, "store-worker", worker);
+        let workers: Vec<_> = (0..threads.min(tasks).max(1)).map(start).collect();
         let joined = workers.into_iter().map(|worker| worker.join());
         joined.map(|result| result.unwrap_or_else(|cause| panic::resume_unwind(cause))).collect()
     })

@@ -37,8 +37,7 @@ pub fn preload(cluster: &OperatorFolder, roster: &Roster, signals: &StopSignals)
             }
         }
     }
-    let memory = rustix::system::sysinfo();
-    if bytes > memory.totalram * u64::from(memory.mem_unit) {
+    if bytes > forewarn_node::machine_memory() {
         say("the state is larger than memory, so the disk will be slower than its model");
         return Ok(true);
     }

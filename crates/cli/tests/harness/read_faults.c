@@ -1,7 +1,8 @@
-// Makes reads fail or hang, as the files in the folder RULES say. See read_faults.rs.
+// Makes reads fail or hang, and starts of threads fail, as the files in the folder RULES say. See read_faults.rs.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -45,4 +46,11 @@ ssize_t pread64(int fd, void *to, size_t count, off64_t at) {
 
 ssize_t preadv2(int fd, const struct iovec *to, int count, off_t at, int flags) {
     return fails(fd, at, to->iov_len) ? -1 : REAL(preadv2)(fd, to, count, at, flags);
+}
+
+int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*work)(void *), void *input) {
+    char name[16], text[4096];
+    pthread_getname_np(pthread_self(), name, sizeof name);
+    if (rule("threads", text) && !strcmp(name, text)) return EAGAIN;
+    return REAL(pthread_create)(thread, how, work, input);
 }

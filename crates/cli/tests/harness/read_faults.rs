@@ -39,6 +39,11 @@ impl ReadFaults {
         symlink(words, self.rules.join("hang")).unwrap();
     }
 
+    /// The thread of this name can start no others, as at a limit on tasks.
+    pub fn refuse_threads(&self, starter: &str) {
+        symlink(starter, self.rules.join("threads")).unwrap();
+    }
+
     /// Gives the file that is now at `path` bad sectors, unless a merge has just removed it.
     pub fn spoil(&mut self, path: &Path, bytes: Range<u64>) {
         let Ok(file) = File::open(path) else { return };

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::B256;
 use forewarn_disk::Disk;
 use forewarn_store::{Snapshot, Store};
-use forewarn_types::{Bucket, Niceness, Write};
+use forewarn_types::{Bucket, Niceness, Write, start_thread};
 use metrics::gauge;
 use parking_lot::Mutex;
 
@@ -178,7 +178,7 @@ impl Upkeep {
             // A node may start to lead in the middle of a burst, and then has no core to spare.
             // The scan has a thread of its own, because niceness cannot be taken back.
             Opening::Scan(snapshot) => thread::scope(|scope| {
-                let scanner = scope.spawn(|| {
+                let scanner = start_thread(scope, "sums", || {
                     let snapshot = snapshot;
                     Niceness::Spare.set();
                     let scanned = scan(&[&sums], &snapshot, THREADS, |pace| {
@@ -351,7 +351,7 @@ impl Upkeep {
                 }
             }
         };
-        thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(work))));
+        thread::scope(|scope| (0..THREADS).for_each(|_| drop(start_thread(scope, "sums", work))));
         for (block, _) in gap.clone().zip(&added).filter(|(_, added)| !added.load(Relaxed)) {
             add(block, &sums.changes(&self.await_block(sums, block)?.1));
         }

@@ -1,0 +1,75 @@
+//! A real node that for a while cannot start threads.
+
+mod harness;
+#[path = "harness/read_faults.rs"]
+mod read_faults;
+
+use std::fs;
+
+use alloy_primitives::Address;
+use harness::{Devnet, Signal, Wallet, eventually, succeeds};
+use read_faults::ReadFaults;
+
+const PAYEE: Address = Address::repeat_byte(0x77);
+
+/// A cluster, and the one node of it that the faults reach. `starter` is refused threads.
+fn start(starter: &str, runs_first: bool) -> (Devnet, u8, ReadFaults) {
+    let mut nodes = Devnet::start(5, &[]);
+    let (id, faults) = (nodes.follower(), ReadFaults::new(&mut nodes));
+    nodes.end_node(id, Signal::TERM);
+    if !runs_first {
+        fs::remove_dir_all(nodes.node_dir(id).join("data")).unwrap();
+        faults.refuse_threads(starter);
+    }
+    nodes.start_node(id);
+    if runs_first {
+        nodes.wait_until_serving(id);
+        faults.refuse_threads(starter);
+    }
+    (nodes, id, faults)
+}
+
+fn has_met_the_limit(nodes: &Devnet, id: u8) -> bool {
+    fs::read_to_string(nodes.node_dir(id).join("node.log")).unwrap().contains("(os error 11)")
+}
+
+#[test]
+fn a_node_that_cannot_start_a_leaders_threads_hands_over_and_leads_later() {
+    let (nodes, id, faults) = start("applier", true);
+    let move_leader = || nodes.command(&["move-leader", "--to", &id.to_string()]);
+    let (other, mut wallet) = (nodes.leader(), Wallet::new(0));
+    move_leader().output().unwrap();
+    eventually("it is refused a thread", || has_met_the_limit(&nodes, id).then_some(()));
+    nodes.client(other).send_unrefused(&wallet.pay(PAYEE, 1));
+    faults.end();
+    succeeds(&mut move_leader());
+    nodes.client(id).send_unrefused(&wallet.pay(PAYEE, 1));
+}
+
+#[test]
+fn a_merge_that_gets_no_thread_is_put_off() {
+    let (nodes, id, faults) = start("store-compact", true);
+    let (mut wallet, backup) = (Wallet::new(0), nodes.scratch().join("backup"));
+    eventually("it is refused a thread", || {
+        nodes.client(id).send(&wallet.pay(PAYEE, 1));
+        // Each flushes the store.
+        succeeds(nodes.command(&["backup", "--node", &id.to_string()]).arg("--to").arg(&backup));
+        has_met_the_limit(&nodes, id).then_some(())
+    });
+    nodes.client(id).send(&wallet.pay(PAYEE, 1));
+    let store = forewarn_ledger::Folders::new(&nodes.node_dir(id).join("data")).store;
+    let files = || fs::read_dir(&store).unwrap().count();
+    let before = files();
+    faults.end();
+    eventually("it merges", || (files() < before).then_some(()));
+}
+
+#[test]
+fn a_scan_that_gets_no_thread_waits_for_one() {
+    let (nodes, id, faults) = start("sums", false);
+    eventually("it is refused a thread", || has_met_the_limit(&nodes, id).then_some(()));
+    faults.end();
+    nodes.wait_until_serving(id);
+    let is_ready = || nodes.client(id).metric("forewarn_witness_sums_ready") == 1.0;
+    eventually("it has its sums", || is_ready().then_some(()));
+}
