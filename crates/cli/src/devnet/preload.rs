@@ -32,7 +32,7 @@ pub fn preload(cluster: &OperatorFolder, roster: &Roster, signals: &StopSignals)
         for entry in fs::read_dir(store)? {
             let entry = entry?;
             let metadata = entry.metadata()?;
-            if files.insert(metadata.ino(), entry.path()).is_none() {
+            if metadata.is_file() && files.insert(metadata.ino(), entry.path()).is_none() {
                 bytes += metadata.len();
             }
         }
