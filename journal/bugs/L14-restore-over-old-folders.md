@@ -7,6 +7,8 @@ waited for ever and advised `resume --lost`.
 **Cause.** The copy leaves whatever it does not replace: later segments, a commit mark, a halt, `keys/removed`. The node took them for its own. A
 folder from `init` or `add-node` had the same fault.
 
+[Packed folders](L-second-deployment-erases-the-chain.md) have since replaced the list, with the same refusal.
+
 **Fix.** `init`, `restore`, `add-node` and `replace-node` give each folder a `packing-list` of its `data/` and `data/log/`. A node's first start fails if it finds more, names
 the files, and says to move the folder aside and copy again. Otherwise it deletes the list. Stamping `data/` with its cluster would not have covered
 the folders of earlier versions, which are the likeliest to be lying there. The node does not set leftovers aside by itself: the copy has already

@@ -104,6 +104,8 @@ pub enum Origin<'a> {
 pub struct Plan<'a> {
     pub hosts: Vec<Host>,
     pub for_testing: bool,
+    /// The nodes' folders will be copied to their hosts.
+    pub is_shipped: bool,
     pub origin: Origin<'a>,
     pub settings: &'a Settings,
 }
@@ -200,7 +202,7 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
     };
     ensure!(!signals.arrives_within(Duration::ZERO), INTERRUPTED);
 
-    let Plan { hosts, for_testing, settings, .. } = plan;
+    let Plan { hosts, for_testing, is_shipped, settings, .. } = plan;
     let roster = Roster {
         genesis: genesis.identity(),
         for_testing,
@@ -225,6 +227,9 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
         let work = move || forewarn_state::save_first_sums(&store, hash, sums_bytes_max, &files);
         let describe = || "summing the state for witnesses".into();
         ProgressLine::unless_stopped(signals, describe, work).context(INTERRUPTED)??;
+    }
+    if is_shipped {
+        members.ids().try_for_each(|id| draft.node(id).pack())?;
     }
     authority.save(&draft.keys())?;
     draft.save_roster(&roster)?;

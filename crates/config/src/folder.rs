@@ -8,8 +8,7 @@
 //! remembered        a recent entry that the node has applied, which shows if data/ goes back
 //! settled           a block that the node has known of for 2 s, and its hash
 //! archive-mount     the archive's folder, once that has been seen to be a mount point
-//! unpacked          the packing list that the first start found in order
-//! data/packing-list until the first start: what data/ held when the folder was made
+//! unpacked          with which keys the folder last started; see `packing.rs`
 //! data/             everything else; empty it and the node fetches it again from its peers
 //! ```
 

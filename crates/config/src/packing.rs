@@ -1,80 +1,184 @@
-//! The packing list of a new node's folder, which lasts until its node first starts.
+//! A new node's folder on its way to its host, and what the first start makes of it.
 //!
-//! A copy over an older node's folder replaces the files of the same name, and leaves the rest. The
-//! node would take those for its own: later segments of the log, a commit mark, a halt, a removal.
-//! The list lies in `data/`, so a later copy of only the settings does not bring it back.
+//! A copy replaces the files of the same name, and leaves the rest. So whatever a node will change
+//! is shipped under a name that no running node uses, and a second copy destroys nothing.
+//!
+//! ```text
+//! data/packed-for-STAMP   empty; says whose the packed files are, by a name, which cannot be torn
+//! data/packed/, data/log/packed/, data/store/packed/
+//!                         each goes one folder up, and so stays on its volume
+//! data/unpacking          while they do
+//! unpacked                the stamp of the keys with which the folder last started
+//! ```
+//!
+//! | Beside packed files, a start finds | It |
+//! |---|---|
+//! | No data | Unpacks them |
+//! | Data that has run with the same keys | Deletes them |
+//! | Any other data, which it would take for its own | Fails |
 
-use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
-use std::{fs, io};
+
+use alloy_primitives::{hex, keccak256};
 
 use crate::folder::failed;
-use crate::{ConfigError, NodeFolder, replace_file};
+use crate::{ConfigError, NodeFolder, make_folder, replace_file};
 
-/// A store's manifest names its own files, so those need no listing.
-const LISTED: [&str; 2] = ["data", "data/log"];
+/// The genesis never changes, so it is shipped in its place.
+const SHIPPED_IN_PLACE: [&str; 3] = ["genesis", "log", "store"];
+const PACKED: &str = "packed";
+const LABEL: &str = "packed-for-";
+const UNPACKING: &str = "unpacking";
 const LEFTOVERS_NAMED_MAX: usize = 5;
 
+type Result<T, E = ConfigError> = std::result::Result<T, E>;
+
+enum Packing {
+    None,
+    ToUnpack,
+    CopiedAgain,
+}
+
 impl NodeFolder {
-    /// Notes what the folder holds, before it goes to its host.
-    pub fn pack(&self) -> Result<(), ConfigError> {
-        // The first line tells this list from any other.
-        let stamp = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
-        let lines = self.contents()?.into_iter().map(|name| name + "\n");
-        replace_file(&self.packing_list(), &format!("{stamp}\n{}", lines.collect::<String>()))
-    }
-
-    /// Checks the list and puts it away. Comes before anything is written in the folder.
-    pub fn unpack(&self) -> Result<(), ConfigError> {
-        let Some(list) = self.check_packing()? else { return Ok(()) };
-        replace_file(&self.unpacked_list(), &list)?;
-        fs::remove_file(self.packing_list()).map_err(failed(&self.packing_list()))
-    }
-
-    /// Fails if the folder was packed, and now holds more. Returns its list, if it has one.
-    pub fn check_packing(&self) -> Result<Option<String>, ConfigError> {
-        let path = self.packing_list();
-        let list = match fs::read_to_string(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            list => list.map_err(failed(&path))?,
-        };
-        let packed: BTreeSet<String> = list.lines().skip(1).map(String::from).collect();
-        // The node's own first folder, copied again. What that replaced is mended, as on an old disk.
-        if fs::read_to_string(self.unpacked_list()).is_ok_and(|it| it == list) {
-            return Ok(Some(list));
+    /// For a folder that has its keys, and has never run.
+    pub fn pack(&self) -> Result<()> {
+        for path in self.own_files()? {
+            let packed = path.with_file_name(PACKED);
+            let name = path.file_name().unwrap_or_default();
+            let moved = make_folder(&packed).and_then(|()| fs::rename(&path, packed.join(name)));
+            moved.map_err(failed(&path))?;
         }
-        let found = self.contents()?;
-        let leftovers = found.difference(&packed).take(LEFTOVERS_NAMED_MAX);
-        let leftovers = leftovers.map(String::as_str).collect::<Vec<_>>().join(", ");
-        if !leftovers.is_empty() {
-            return Err(ConfigError::Leftovers { dir: self.dir().into(), leftovers });
-        }
-        Ok(Some(list))
+        // A check has left it, and a copy would replace the one that the node holds.
+        remove(&self.dir().join("lock"))?;
+        self.mark(&self.label()?)
     }
 
-    fn contents(&self) -> Result<BTreeSet<String>, ConfigError> {
-        let mut paths = Vec::from_iter(self.is_removed()?.then(|| self.removal_mark()));
-        for dir in LISTED.map(|it| self.dir().join(it)).into_iter().filter(|dir| dir.exists()) {
-            for entry in fs::read_dir(&dir).map_err(failed(&dir))? {
-                paths.push(entry.map_err(failed(&dir))?.path());
+    /// Comes before anything is written in the folder.
+    pub fn unpack(&self) -> Result<()> {
+        match self.packing()? {
+            // Neither a full disk nor a copy that is still under way may keep the node down.
+            Packing::None => drop(self.note_keys()),
+            Packing::CopiedAgain => drop(self.remove_packaging()),
+            Packing::ToUnpack => {
+                self.note_keys()?;
+                self.mark(UNPACKING)?;
+                for dir in self.homes() {
+                    for path in list(&dir.join(PACKED))? {
+                        let to = dir.join(path.file_name().unwrap_or_default());
+                        fs::rename(&path, to).map_err(failed(&path))?;
+                    }
+                    sync(&dir)?;
+                }
+                self.remove_packaging()?;
+                remove(&self.data().join(UNPACKING))?;
+                sync(&self.data())?;
             }
         }
-        let name = |path: &Path| Some(path.strip_prefix(self.dir()).ok()?.display().to_string());
-        Ok(paths
-            .iter()
-            .filter(|it| !holds_nothing(it) && **it != self.packing_list())
-            .filter_map(|it| name(it))
-            .collect())
+        Ok(())
     }
 
-    fn packing_list(&self) -> PathBuf {
-        self.data().join("packing-list")
+    /// Fails if [`Self::unpack`] would refuse the folder.
+    pub fn check_packing(&self) -> Result<()> {
+        self.packing().map(drop)
     }
 
-    fn unpacked_list(&self) -> PathBuf {
+    /// Where the files of `dir`, which is the log's or the store's, are now.
+    pub fn place_of(&self, dir: &Path) -> Result<PathBuf> {
+        let packed = dir.join(PACKED);
+        Ok(if packed.exists() && self.own_files()?.is_empty() { packed } else { dir.into() })
+    }
+
+    fn packing(&self) -> Result<Packing> {
+        // A disk that fails is met again by code that waits for it.
+        let labels = self.labels().unwrap_or_default();
+        let is_unpacking = self.data().join(UNPACKING).exists();
+        let is_packed = self.homes().iter().any(|dir| dir.join(PACKED).exists());
+        if labels.is_empty() && !is_packed && !is_unpacking {
+            return Ok(Packing::None);
+        }
+        let (mut leftovers, own_label) = (self.own_files()?, self.data().join(self.label()?));
+        leftovers.extend(self.is_removed()?.then(|| self.removal_mark()));
+        if labels.len() > 1 {
+            leftovers.extend(labels.into_iter().filter(|it| *it != own_label));
+        } else if leftovers.is_empty() || is_unpacking && self.has_run_with_its_keys()? {
+            return Ok(Packing::ToUnpack);
+        } else if labels.iter().all(|it| *it == own_label) && self.has_run_with_its_keys()? {
+            return Ok(Packing::CopiedAgain);
+        }
+        leftovers.sort();
+        let name = |it: &PathBuf| it.strip_prefix(self.dir()).unwrap_or(it).display().to_string();
+        let leftovers = Vec::from_iter(leftovers.iter().take(LEFTOVERS_NAMED_MAX).map(name));
+        Err(ConfigError::Leftovers { dir: self.dir().into(), leftovers: leftovers.join(", ") })
+    }
+
+    fn homes(&self) -> [PathBuf; 3] {
+        [self.data().join("log"), self.data().join("store"), self.data()]
+    }
+
+    /// What `data/` holds under the names that a running node changes.
+    fn own_files(&self) -> Result<Vec<PathBuf>> {
+        let is_own = |path: &PathBuf| {
+            let is_named = |name: &&str| path.ends_with(name);
+            !(SHIPPED_IN_PLACE.iter().chain(&[PACKED, UNPACKING]).any(is_named)
+                || is_label(path)
+                || holds_nothing(path))
+        };
+        let mut paths = Vec::new();
+        for dir in self.homes() {
+            paths.extend(list(&dir)?.into_iter().filter(is_own));
+        }
+        Ok(paths)
+    }
+
+    fn labels(&self) -> Result<Vec<PathBuf>> {
+        Ok(list(&self.data())?.into_iter().filter(|it| is_label(it)).collect())
+    }
+
+    fn label(&self) -> Result<String> {
+        Ok(format!("{LABEL}{}", self.stamp()?))
+    }
+
+    /// No two nodes have the same, whatever their ids and clusters.
+    fn stamp(&self) -> Result<String> {
+        let path = self.keys().join("node.pem");
+        Ok(hex::encode(&keccak256(fs::read(&path).map_err(failed(&path))?)[..8]))
+    }
+
+    fn has_run_with_its_keys(&self) -> Result<bool> {
+        let stamp = self.stamp()?;
+        Ok(fs::read(self.keys_note()).is_ok_and(|it| it == stamp.as_bytes()))
+    }
+
+    fn note_keys(&self) -> Result<()> {
+        if self.has_run_with_its_keys()? {
+            return Ok(());
+        }
+        replace_file(&self.keys_note(), &self.stamp()?)
+    }
+
+    fn keys_note(&self) -> PathBuf {
         self.dir().join("unpacked")
     }
+
+    /// Durably makes an empty file in `data/`.
+    fn mark(&self, name: &str) -> Result<()> {
+        let path = self.data().join(name);
+        make_folder(&self.data()).and_then(|()| File::create(&path)).map_err(failed(&path))?;
+        sync(&self.data())
+    }
+
+    fn remove_packaging(&self) -> Result<()> {
+        for packed in self.homes().map(|dir| dir.join(PACKED)) {
+            unless_absent(fs::remove_dir_all(&packed), &packed)?;
+        }
+        self.labels()?.iter().try_for_each(|it| remove(it))
+    }
+}
+
+fn is_label(path: &Path) -> bool {
+    path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(LABEL))
 }
 
 /// A new volume, or its own folder for lost files.
@@ -83,4 +187,23 @@ fn holds_nothing(path: &Path) -> bool {
     let is_empty =
         |mut dir: fs::ReadDir| dir.all(|it| it.is_ok_and(|it| is_volumes_own(&it.path())));
     is_volumes_own(path) || fs::read_dir(path).is_ok_and(is_empty)
+}
+
+fn list(dir: &Path) -> Result<Vec<PathBuf>> {
+    unless_absent(fs::read_dir(dir).and_then(|all| all.map(|it| Ok(it?.path())).collect()), dir)
+}
+
+fn remove(path: &Path) -> Result<()> {
+    unless_absent(fs::remove_file(path), path)
+}
+
+fn sync(dir: &Path) -> Result<()> {
+    unless_absent(File::open(dir).and_then(|dir| dir.sync_all()), dir)
+}
+
+fn unless_absent<T: Default>(result: io::Result<T>, path: &Path) -> Result<T> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        result => result.map_err(failed(path)),
+    }
 }

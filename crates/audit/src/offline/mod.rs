@@ -73,7 +73,7 @@ fn check(node_dir: &Path, executed_from: Option<u64>, progress: &Progress) -> Re
     let folders = Folders::new(&node.data());
     let disk = Disk::cached().map_err(Error::io(node_dir))?;
     let threads = rayon::current_num_threads();
-    let log = Log::read_only(&folders.log, disk.clone())?;
+    let log = Log::read_only(&node.place_of(&folders.log)?, disk.clone())?;
     let elsewhere = OnceCell::new();
     let scratch = |store: &Path, name: &str| match Scratch::copy(store, node_dir.join(name), &disk)
     {
@@ -84,7 +84,7 @@ fn check(node_dir: &Path, executed_from: Option<u64>, progress: &Progress) -> Re
         }
         copied => copied,
     };
-    let newest = scratch(&folders.store, "scratch-store")?;
+    let newest = scratch(&node.place_of(&folders.store)?, "scratch-store")?;
     let oldest = scratch(&folders.genesis, "scratch-genesis")?;
     let stored = newest.store.position();
 

@@ -171,6 +171,7 @@ fn create(args: &Args, lock: &ClusterLock, signals: &StopSignals) -> Result<Rost
         Plan {
             hosts,
             for_testing: true,
+            is_shipped: false,
             origin: Origin::Genesis(&args.genesis),
             settings: &args.settings,
         },

@@ -46,6 +46,7 @@ impl NewCluster {
         let plan = Plan {
             hosts: hosts.collect::<Result<_>>()?,
             for_testing: self.for_testing,
+            is_shipped: true,
             origin,
             settings: &self.settings,
         };
@@ -53,7 +54,6 @@ impl NewCluster {
         let Roster { nodes, .. } = create_cluster(&ClusterLock::take(&self.dir)?, plan, &signals)?;
         let cluster = OperatorFolder::new(&self.dir);
         for host in &nodes {
-            cluster.node(host.id).pack()?;
             print(format_args!("{}  ->  {}", cluster.node(host.id).dir().display(), host.rpc));
         }
         print(format_args!(

@@ -109,40 +109,56 @@ fn a_newcomers_folder_that_is_copied_over_an_old_one_is_refused() {
     assert!(start_fails(&devnet.node_dir(4)).contains("copied over"));
 }
 
+/// As when a script that deploys the cluster is run twice.
 #[test]
-fn a_folder_that_is_copied_again_does_not_end_its_node() {
+fn first_folders_that_are_copied_again_over_every_node_change_nothing() {
     let mut old = Devnet::start(5, &[]);
     succeeds(&mut backup(&old, &[]));
     old.stop();
-    let mut new = Devnet::unstarted();
-    succeeds(&mut restore(&old, &new, &[]));
-    let [whole, settings] = ["whole", "settings"].map(|it| new.scratch().join(it));
-    for copy in [&whole, &settings] {
-        copy_over(&new.node_dir(1), copy);
+    let (restored, made) = (Devnet::unstarted(), Devnet::unstarted());
+    succeeds(&mut restore(&old, &restored, &[]));
+    let hosts = Vec::from_iter((0..5).map(|id| made.host(id))).join(",");
+    let mut init = made.command(&["init", "--for-testing", "--hosts", &hosts, "--cache=64MiB"]);
+    succeeds(init.args(["--worker-threads=2", "--genesis-from"]).arg(old.dir()));
+
+    for mut new in [restored, made] {
+        let (first, mut wallet) = (new.scratch().join("first"), Wallet::new(0));
+        copy_over(&new.dir(), &first);
+        let first = |id| first.join(format!("node{id}"));
+        let deploy = |new: &Devnet| (0..5).for_each(|id| copy_over(&first(id), &new.node_dir(id)));
+        for round in 0..3 {
+            (0..5).for_each(|id| new.start_node(id));
+            for id in 0..5 {
+                new.wait_until_serving(id);
+                assert_eq!(new.client(id).balance(PAYEE, &json!("pending")), U256::from(6 * round));
+                assert!(!new.node_dir(id).join("data/log/packed").exists());
+            }
+            pay(&new, &mut wallet, 3);
+            deploy(&new);
+            pay(&new, &mut wallet, 3);
+            if round == 0 {
+                succeeds(&mut new.command(&["restart", "1", "--timeout", "60s"]));
+            }
+            (0..5).for_each(|id| new.end_node(id, Signal::KILL));
+            // A power cut may leave empty whatever the copy wrote.
+            for dir in ["data", "data/log", "data/store"].map(|it| new.node_dir(0).join(it)) {
+                let copied = fs::read_dir(dir.join("packed")).into_iter().flatten();
+                copied.for_each(|it| fs::write(it.unwrap().path(), "").unwrap());
+            }
+        }
+        let said = succeeds(&mut new.node_command(2, &["verify"]));
+        assert!(said.contains("18 transactions"), "{said}");
+        assert!(!first(0).join("lock").exists());
     }
-    fs::remove_dir_all(settings.join("data")).unwrap();
-    (0..5).for_each(|id| new.start_node(id));
-    (0..5).for_each(|id| new.wait_until_serving(id));
+}
 
-    copy_over(&settings, &new.node_dir(1));
-    succeeds(&mut new.command(&["restart", "1", "--timeout", "60s"]));
-    pay(&new, &mut Wallet::new(0), 3);
-    let starts = || {
-        let log = fs::read_to_string(new.node_dir(1).join("node.log")).unwrap();
-        log.matches("caught up").count()
-    };
-    let before = starts();
-    // This replaces its log's last file, so it restarts unasked.
-    copy_over(&whole, &new.node_dir(1));
-    eventually("it is back", || (starts() > before).then_some(()));
-    new.wait_until_serving(1);
-    assert_eq!(new.client(1).balance(PAYEE, &json!("pending")), U256::from(3));
-
-    // With the list of another folder, it could not start again.
-    let list = "data/packing-list";
-    let other = format!("1{}", fs::read_to_string(whole.join(list)).unwrap());
-    fs::write(new.node_dir(1).join(list), other).unwrap();
-    let error = fails(&mut new.command(&["restart", "1"]));
+#[test]
+fn a_node_does_not_restart_into_another_folders_data() {
+    let (devnet, new) = (Devnet::start(5, &[]), Devnet::unstarted());
+    succeeds(&mut backup(&devnet, &[]));
+    succeeds(&mut restore(&devnet, &new, &[]));
+    copy_over(&new.node_dir(1).join("data"), &devnet.node_dir(1).join("data"));
+    let error = fails(&mut devnet.command(&["restart", "1"]));
     assert!(error.contains("could not take over") && error.contains("copied over"), "{error}");
 }
 
@@ -159,9 +175,8 @@ fn a_newcomer_takes_its_own_data_for_no_leftovers() {
     folder.unpack().unwrap();
 
     // Another newcomer does not inherit that.
-    let next = NodeFolder::new(copy);
-    next.pack().unwrap();
-    copy_over(next.dir(), folder.dir());
+    succeeds(&mut devnet.command(&["add-node", "--create-only", "--host", &devnet.host(6)]));
+    copy_over(&devnet.node_dir(6), folder.dir());
     assert!(start_fails(folder.dir()).contains("copied over"));
 }
 
