@@ -63,7 +63,11 @@ byte stays checked.
 | **A gateway with an equal call asks the credited one** | Chosen. Only duplicates pay: two round trips through the leader, which passes the letters on and keeps nothing |
 
 The credited gateway keeps its newest 16,384 unspent credits, and hands each over once. Letters travel in the numbered messages of a round, and are never sent again. So a failure can lose a credit, and cannot double it.
-A call that has had no answer for 0.5 s is a duplicate, as it was before.
+
+A credit may come to a gateway whose calls have ended meanwhile, and which then keeps it. So each gateway remembers where it sent a credit, and sends later questions after it, on the same ordered path.
+Handing it back was rejected by reasoning: the first gateway would have to hold the other questions until it knew, and for ever if the letter were lost.
+
+A question is repeated each 0.5 s while its calls wait. It is denied only if the credit is spent, the leader's link to its holder has broken, or there is no leader.
 
 ## Across a restart
 

@@ -13,9 +13,19 @@ That left a call that ends sooner, or between its copy's turn and the commit. No
 `a_repeat_succeeds_if_an_equal_call_ended_while_its_copy_ran` failed before, and so does `a_repeat_at_another_node_succeeds_if_the_call_whose_copy_was_applied_timed_out` in `cli/tests/repeats.rs`, on real nodes.
 The simulation catches a gateway that hands over a credit that it has spent, as a planted bug.
 
-A credit is still lost if a node or a link fails while it is held or on its way, or if the call that gets it ends in that same moment. Sending it again could give a second success.
-With very short timeouts, none of three equal calls succeeded in 18 of 944 sets. The likely cause is that a credit is dropped if the calls that asked for it have ended by the time it comes. Handing it back was not built.
-**Cost.** `duplicate` comes two round trips later, and 0.5 s later if the credited node has just failed. Gateways' messages have one more list.
+That still left no success in three ways, with no failure. On real nodes, of four equal calls with timeouts of 1 to 14 ms and one patient call, none succeeded in 53 of 2,129 sets. Now that happens in none of 2,156.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A credit was dropped if the calls that had asked for it had ended, and other gateways had been denied meanwhile | It is kept, and questions follow it | `a_credit_goes_on_to_the_call_that_still_waits_…` and `a_credit_that_came_too_late_…` in `answers.rs` |
+| A question was given up after 0.5 s, so a stall lost the credit. The promise had gained "or stalls" for that | It is repeated until its calls end or a link breaks | `a_repeat_waits_for_a_credit_for_as_long_…` there, and `a_repeat_waits_for_the_credit_of_a_node_that_stalls_…` in `repeats.rs` |
+| A call's timeout could end between its being chosen and its verdict | The two exclude each other | `a_call_that_is_chosen_as_its_time_ends_…` in `pipeline/src/drive/waiting.rs` |
+
+The first four tests were seen to fail first. The last tests a part that is new.
+A credit is still lost if a node or a link fails while it is held or on its way. Sending it again could give a second success.
+
+**Cost.** `duplicate` comes two round trips later. If the credited node is frozen it comes after about 2.5 s, when its link has broken; if that node only lags, at the call's timeout at the latest.
+Gateways' messages have one more list, and each call takes one more small allocation.
 
 **`undated` on a full connection.** Bytes that wait behind others are dated with those. Once a socket is full the rest wait at the client, and the node cannot tell a repeat written inside the 2 s from one written after.
 The original answer could then be a second success, so `undated` is the only safe one, unless no call has succeeded. Such a repeat now asks for the credit too (`an_undated_repeat_succeeds_if_no_other_call_has`).

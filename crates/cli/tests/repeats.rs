@@ -13,6 +13,7 @@ use alloy_primitives::{Address, hex};
 use forewarn_config::NodeFolder;
 use harness::{Devnet, Wallet, eventually, succeeds};
 use rustix::fs::OFlags;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 const WINDOW: Duration = Duration::from_secs(2);
@@ -110,6 +111,41 @@ fn a_repeat_at_another_node_succeeds_if_the_call_whose_copy_was_applied_timed_ou
         assert_eq!(count(|it| it["result"]["status"] == "0x1"), 1, "{answers:?}");
         assert_eq!(count(|it| it["error"]["code"] == 4), 1, "{answers:?}");
     }
+}
+
+/// A payment that is made after its only call, at node `id`, has timed out.
+fn pay_unheard(nodes: &Devnet, id: u8, wallet: &mut Wallet) -> Vec<u8> {
+    let [gap, raw] = [(); 2].map(|()| wallet.pay(Address::repeat_byte(0x77), 1));
+    let params = json!([hex::encode_prefixed(&raw), 100]);
+    let ended = nodes.client(id).try_call("eth_sendRawTransactionSync", params);
+    assert_eq!(ended.unwrap_err()["code"], 4);
+    nodes.client(id).send_unrefused(&gap);
+    raw.to_vec()
+}
+
+#[test]
+fn a_repeat_waits_for_the_credit_of_a_node_that_stalls_and_not_of_one_that_has_died() {
+    let (mut nodes, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let (credited, leader) = (nodes.follower(), nodes.leader());
+    // After 1.5 s of stall its link may break.
+    let answer = eventually("the stall is as short as it should be", || {
+        let (began, raw) = (Instant::now(), pay_unheard(&nodes, credited, &mut wallet));
+        nodes.signal(credited, Signal::STOP);
+        let repeat = write_call(&nodes, leader, &raw);
+        std::thread::sleep(Duration::from_millis(800));
+        nodes.signal(credited, Signal::CONT);
+        let answer = read_answer(repeat);
+        (began.elapsed() < Duration::from_millis(1500)).then_some(answer)
+    });
+    assert_eq!(answer["result"]["status"], "0x1", "{answer}");
+
+    let raw = pay_unheard(&nodes, credited, &mut wallet);
+    nodes.end_node(credited, Signal::KILL);
+    let (began, params) = (Instant::now(), json!([hex::encode_prefixed(raw), 60_000]));
+    let answer = nodes.client(leader).try_call("eth_sendRawTransactionSync", params);
+    // On a slow machine the repeat may come after the 2 s, and succeed.
+    assert!(answer.as_ref().err().is_none_or(|error| error["code"] == 4), "{answer:?}");
+    assert!(began.elapsed() < Duration::from_secs(20), "{answer:?}");
 }
 
 #[test]

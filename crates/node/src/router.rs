@@ -33,7 +33,10 @@ impl Router {
         router.gateway.get_or_init(|| gateway);
         let receiver = router.clone();
         router.peers.on(Channel::Gateway, move |from, incoming| match incoming {
-            Incoming::LinkReset => receiver.gateway().link_reset(from),
+            Incoming::LinkReset => {
+                receiver.gateway().link_reset(from);
+                receiver.leader().inspect(|leader| leader.link_reset(from));
+            }
             Incoming::Message(bytes) => match Message::from_bytes(&bytes) {
                 Ok(message) => receiver.deliver(from, message),
                 Err(error) => tracing::warn!(from, %error, "dropped a gateway message"),

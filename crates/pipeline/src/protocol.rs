@@ -122,6 +122,8 @@ pub struct Letter {
     pub block: u64,
     pub hash: B256,
     pub word: Word,
+    /// How often a question has been sent on after a credit that had moved.
+    pub hops: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -315,7 +317,7 @@ impl Wire for Letter {
     fn encode(&self, out: &mut Vec<u8>) {
         [self.from, self.to, self.block].into_iter().for_each(|it| put_varint(out, it));
         out.extend_from_slice(self.hash.as_slice());
-        out.push(self.word as u8);
+        out.extend([self.word as u8, self.hops]);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -327,6 +329,7 @@ impl Wire for Letter {
             word: *[Word::Ask, Word::Give, Word::Deny]
                 .get(usize::from(reader.byte()?))
                 .ok_or(DecodeError("unknown kind of letter"))?,
+            hops: reader.byte()?,
         })
     }
 }

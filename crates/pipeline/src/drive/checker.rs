@@ -8,7 +8,8 @@ use bytes::Bytes;
 use forewarn_evm::precheck;
 use forewarn_types::{Refusal, Transaction};
 
-use super::gateway::{Shared, Waiting};
+use super::gateway::Shared;
+use super::waiting::Waiting;
 use crate::gateway::{Call, Checked, SubmitError, Verdict};
 
 /// A call's memory while it waits to be checked, besides its transaction.

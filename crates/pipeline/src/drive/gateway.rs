@@ -15,16 +15,17 @@ use forewarn_state::{Errand, ErrandRunner};
 use forewarn_types::{Niceness, NodeId, Refusal};
 use metrics::counter;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 
 use super::checker::{self, OVERHEAD_BYTES, Work};
 use super::faults::Spoiler;
 use super::heads::HeadQuestion;
 use super::hinter::{Hinter, Wanted};
 use super::pool::{Pool, Shape};
+use super::waiting::{Standing, Waiting};
 use crate::cost::{Function, Tier};
 use crate::gateway::{
-    Answer, Batch, Call, Client, Committed, Effects, Gateway, Search, SubmitError, Verdict,
+    Answer, Batch, Call, Committed, Effects, Gateway, Search, SubmitError, Verdict,
 };
 use crate::protocol::{Downward, Hint, Message};
 use crate::room::has_room;
@@ -57,14 +58,6 @@ pub struct Arrival {
     /// A balancer may have had it while this node's last run still answered. Any other call that is older
     /// than this run has lain in the node's socket, and only since that run stopped reading.
     pub is_relayed: bool,
-}
-
-pub(super) struct Waiting(oneshot::Sender<(Verdict, Instant)>);
-
-impl Client for Waiting {
-    fn has_gone(&self) -> bool {
-        self.0.is_closed()
-    }
 }
 
 /// What the driver shares with its threads.
@@ -129,11 +122,7 @@ impl Shared {
         if has_new_letters {
             self.flush_later();
         }
-        // A client may have stopped waiting.
-        effects
-            .verdicts
-            .into_iter()
-            .for_each(|(client, verdict)| _ = client.0.send((verdict, since)));
+        effects.verdicts.into_iter().for_each(|(client, verdict)| client.tell(verdict, since));
         let wanted = self.hinters.iter().zip(wanted).filter(|(_, wanted)| !wanted.is_empty());
         wanted.for_each(|(pool, wanted)| pool.push(wanted));
     }
@@ -148,12 +137,15 @@ impl Shared {
     }
 
     /// Answers a call whose nonce was used. `None` if the search itself failed, which proves nothing.
-    async fn search(&self, searches: &Semaphore, search: Search) -> Option<Answer> {
+    async fn search(
+        &self,
+        searches: &Semaphore,
+        search: Search,
+        standing: &Standing,
+    ) -> Option<Answer> {
         let found = find(self.ledger.clone(), searches, &search).await?;
-        let (sender, verdict) = oneshot::channel();
-        self.with_gateway(|gateway, now, out| {
-            gateway.searched(Waiting(sender), (search, found), now, out)
-        });
+        let (client, verdict) = standing.wait();
+        self.with_gateway(|gateway, now, out| gateway.searched(client, (search, found), now, out));
         match verdict.await.ok()?.0 {
             Verdict::Answer(answer) => Some(answer),
             Verdict::Search(_) => unreachable!("a search ends in an answer"),
@@ -273,7 +265,8 @@ impl GatewayDriver {
         Arrival { earliest, is_relayed }: Arrival,
         timeout: Duration,
     ) -> impl Future<Output = Answer> + use<> {
-        let (sender, verdict) = oneshot::channel();
+        let standing = Standing::new();
+        let (client, verdict) = standing.wait();
         let (shared, at) = (&self.shared, self.shared.now());
         let bytes = raw.len() + OVERHEAD_BYTES;
         let is_taken = has_room(shared.unchecked_bytes.load(Relaxed), bytes, UNCHECKED_BYTES_MAX);
@@ -282,13 +275,11 @@ impl GatewayDriver {
             let is_dated = !is_relayed || earliest >= shared.started;
             let earliest =
                 is_dated.then(|| earliest.saturating_duration_since(shared.started).min(at));
-            shared
-                .checkers
-                .push([Work::Check(raw, Call { client: Waiting(sender), at, earliest, batch })]);
+            shared.checkers.push([Work::Check(raw, Call { client, at, earliest, batch })]);
         } else {
             counter!("forewarn_overloads_total", "cause" => "gateway_full").increment(1);
             let refusal = Verdict::Answer(Err(SubmitError::Refused(Refusal::Overloaded)));
-            let _ = sender.send((refusal, Instant::now()));
+            client.tell(refusal, Instant::now());
         }
         let (deadline, shared, searches) =
             (shared.started + at + timeout, shared.clone(), self.searches.clone());
@@ -298,11 +289,12 @@ impl GatewayDriver {
                 shared.waking.add(given.elapsed(), 1);
                 match verdict {
                     Verdict::Answer(answer) => Some(answer),
-                    Verdict::Search(search) => Box::pin(shared.search(&searches, search)).await,
+                    Verdict::Search(search) => {
+                        Box::pin(shared.search(&searches, search, &standing)).await
+                    }
                 }
             };
-            let answer = tokio::time::timeout_at(deadline.into(), answer).await;
-            answer.ok().flatten().unwrap_or(Err(SubmitError::Unknown))
+            standing.until(deadline, answer).await
         }
     }
 

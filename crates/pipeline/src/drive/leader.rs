@@ -73,6 +73,7 @@ type Fetch = (Key, u64);
 /// The channel for these has no bound. [`ARRIVALS_BYTES_MAX`] and admission limit what can be in it.
 enum Input {
     Upward(NodeId, Upward, usize),
+    LinkReset(NodeId),
     Prepared(Vec<Prepared>),
     Rehearsed(Box<Job>),
     Loaded(Vec<(Fetch, Option<Value>)>),
@@ -172,6 +173,11 @@ impl LeaderDriver {
             drop(arrivals);
             self.0.tell(Input::Upward(from, message, bytes));
         }
+    }
+
+    /// Reports that messages to or from `peer` may have been lost.
+    pub fn link_reset(&self, peer: NodeId) {
+        self.0.tell(Input::LinkReset(peer));
     }
 
     /// Names this node's head, once that is known to be current. It would not be on a leader that
@@ -314,6 +320,7 @@ fn run(mut leader: Leader, mut host: Machinery, inputs: &Receiver<Input>) {
                     host.shared.arrivals_bytes.lock().remove(from, bytes);
                     leader.hear(from, message, &mut host);
                 }
+                Input::LinkReset(peer) => leader.link_broke(peer),
                 Input::Prepared(prepared) => {
                     prepared.into_iter().for_each(|it| leader.prepared(it))
                 }

@@ -2,10 +2,11 @@
 //!
 //! A block gives each transaction's *credit* to the gateway whose copy it holds. If that has no call left to
 //! spend it on, it keeps it, and hands it to the first gateway that asks. So a call is told that it is a duplicate
-//! only once its gateway has asked in vain. A credit is handed over once and never sent again: a failure can
-//! lose it, but nothing can double it.
+//! only once its gateway has asked in vain. A gateway that has handed a credit over sends later questions after it,
+//! since the calls that it went to may have ended. No letter with a credit is sent again: a failure can lose
+//! the credit, but nothing can double it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,26 +17,40 @@ use super::{Client, Committed, Effects, Gateway, Search, SubmitError, Verdict};
 use crate::planted::{self, Bug};
 use crate::protocol::{Letter, Word};
 
-/// An answer takes two round trips through the leader, whose executor may be held up for half of this.
-pub const CLAIM_WAIT_MAX: Duration = Duration::from_millis(500);
+/// A question is repeated for as long as its calls wait. The leader denies it once the link to its receiver is broken.
+pub const ASK_INTERVAL: Duration = Duration::from_millis(500);
+/// Longer than any call.
+const CLAIM_WAIT_MAX: Duration = Duration::from_secs(65);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
 /// Of claims, of the calls in each, and of others' claims that wait for their block. One beyond gets no credit.
 const WAITING_MAX: usize = 4096;
 /// The oldest go first.
 const UNSPENT_MAX: usize = 1 << 14;
+/// Twice the most members. A question goes round in a circle if the credit was lost on its way back.
+const HOPS_MAX: u8 = 64;
 
 /// A block's number, and a transaction's hash.
 type Name = (u64, B256);
 
+/// Where an unspent credit is, as far as this gateway knows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
+    Here,
+    /// By its [`crate::protocol::Round::boot`].
+    With(u64),
+}
+
 struct Claim<C> {
     committed: Committed,
+    question: Letter,
     since: Duration,
+    asked_at: Duration,
     /// Each with what it is told if the claim fails.
     calls: Vec<(C, SubmitError)>,
 }
 
 pub(super) struct Credits<C> {
-    unspent: BTreeSet<Name>,
+    unspent: BTreeMap<Name, Place>,
     claims: BTreeMap<Name, Claim<C>>,
     /// Others' claims to credits in blocks that have yet to come here.
     early: Vec<Letter>,
@@ -54,8 +69,8 @@ impl<C> Credits<C> {
         !self.claims.is_empty()
     }
 
-    pub fn keep(&mut self, name: Name) {
-        self.unspent.insert(name);
+    pub fn put(&mut self, name: Name, place: Place) {
+        self.unspent.insert(name, place);
         if self.unspent.len() > UNSPENT_MAX {
             self.unspent.pop_first();
         }
@@ -70,7 +85,7 @@ pub(super) fn answer<C: Client>(
     out: &mut Effects<C>,
 ) -> bool {
     for (client, error) in calls {
-        let succeeds = has_credit && !client.has_gone();
+        let succeeds = has_credit && client.choose();
         has_credit &= !succeeds;
         let answer = succeeds.then(|| (block.clone(), index)).ok_or(error);
         out.verdicts.push((client, Verdict::Answer(answer)));
@@ -104,21 +119,21 @@ impl<C: Client> Gateway<C> {
     ) {
         let (block, index) = (&committed.0, committed.1);
         let (name, from) = ((block.number(), block.transactions[index].hash), self.round.boot);
-        let holder = block.gateways.get(index).copied().filter(|_| !call.0.has_gone());
         let (is_led, credits) = (self.is_led(now), &mut self.credits);
+        let holder = match credits.unspent.get(&name) {
+            Some(Place::Here) => return credits.spend(name, [call], &committed, out),
+            Some(Place::With(holder)) => Some(*holder),
+            None => block.gateways.get(index).copied().filter(|holder| *holder != from),
+        };
         match holder {
-            Some(holder) if holder == from => {
-                let has_credit = credits.unspent.remove(&name);
-                if answer([call], (block, index), has_credit, out) {
-                    credits.keep(name);
-                }
-            }
-            Some(to) if is_led && credits.claims.len() < WAITING_MAX => {
+            Some(to) if is_led && !call.0.has_gone() && credits.claims.len() < WAITING_MAX => {
                 let claim = credits.claims.entry(name).or_insert_with(|| {
                     let (block, hash) = name;
-                    self.outbox.letters.push(Letter { from, to, block, hash, word: Word::Ask });
-                    Claim { committed, since: now, calls: Vec::new() }
+                    let question = Letter { from, to, block, hash, word: Word::Ask, hops: 0 };
+                    self.outbox.letters.push(question);
+                    Claim { committed, question, since: now, asked_at: now, calls: Vec::new() }
                 });
+                call.0.note_error(&call.1);
                 match claim.calls.len() < WAITING_MAX {
                     true => claim.calls.push(call),
                     false => out.fail(call.0, call.1),
@@ -132,17 +147,16 @@ impl<C: Client> Gateway<C> {
         let (name, credits) = ((letter.block, letter.hash), &mut self.credits);
         match letter.word {
             Word::Ask if letter.block > self.learnt.head() && credits.early.len() < WAITING_MAX => {
-                credits.early.push(letter);
+                if !credits.early.contains(&letter) {
+                    credits.early.push(letter);
+                }
             }
-            Word::Ask => {
-                let gives = credits.unspent.remove(&name) || planted::has(Bug::GiveSpentCredit);
-                self.outbox.letters.push(letter.answer(if gives {
-                    Word::Give
-                } else {
-                    Word::Deny
-                }));
-            }
-            word => credits.claims.remove(&name).into_iter().for_each(|it| it.end(word, out)),
+            Word::Ask => self.outbox.letters.extend(credits.reply(letter)),
+            Word::Give => match credits.claims.remove(&name) {
+                Some(claim) => credits.spend(name, claim.calls, &claim.committed, out),
+                None => credits.put(name, Place::Here),
+            },
+            Word::Deny => credits.claims.remove(&name).into_iter().for_each(|it| it.fail(out)),
         }
     }
 
@@ -154,18 +168,62 @@ impl<C: Client> Gateway<C> {
         }
     }
 
-    pub(super) fn give_up_claims(&mut self, now: Duration, out: &mut Effects<C>) {
+    pub(super) fn renew_claims(&mut self, now: Duration, out: &mut Effects<C>) {
+        let is_led = self.is_led(now);
         let Credits { claims, swept_at, .. } = &mut self.credits;
-        if now >= *swept_at + SWEEP_INTERVAL {
-            *swept_at = now;
-            let late = claims.extract_if(.., |_, claim| now >= claim.since + CLAIM_WAIT_MAX);
-            late.for_each(|(_, claim)| claim.end(Word::Deny, out));
+        if now < *swept_at + SWEEP_INTERVAL {
+            return;
         }
+        *swept_at = now;
+        let ended = claims.extract_if(.., |_, claim| {
+            if now < claim.asked_at + ASK_INTERVAL {
+                return false;
+            }
+            let is_awaited = claim.calls.iter().any(|(client, _)| !client.has_gone());
+            let is_renewed = is_led && is_awaited && now < claim.since + CLAIM_WAIT_MAX;
+            claim.asked_at = now;
+            self.outbox.letters.extend(is_renewed.then_some(claim.question));
+            !is_renewed
+        });
+        ended.for_each(|(_, claim)| claim.fail(out));
     }
 }
 
-impl<C: Client> Claim<C> {
-    fn end(self, word: Word, out: &mut Effects<C>) {
-        answer(self.calls, (&self.committed.0, self.committed.1), word == Word::Give, out);
+impl<C: Client> Credits<C> {
+    /// Answers `calls` with a credit that is here, and keeps it if none takes it.
+    fn spend(
+        &mut self,
+        name: Name,
+        calls: impl IntoIterator<Item = (C, SubmitError)>,
+        (block, index): &Committed,
+        out: &mut Effects<C>,
+    ) {
+        match answer(calls, (block, *index), true, out) {
+            true => self.put(name, Place::Here),
+            false => _ = self.unspent.remove(&name),
+        }
+    }
+
+    fn reply(&mut self, question: Letter) -> Option<Letter> {
+        let name = (question.block, question.hash);
+        Some(match self.unspent.get(&name) {
+            // Its own repeated question has followed the credit here.
+            Some(Place::Here) if question.from == question.to => return None,
+            Some(Place::Here) => {
+                self.put(name, Place::With(question.from));
+                question.answer(Word::Give)
+            }
+            Some(&Place::With(to)) if question.hops < HOPS_MAX => {
+                Letter { to, hops: question.hops + 1, ..question }
+            }
+            _ if planted::has(Bug::GiveSpentCredit) => question.answer(Word::Give),
+            _ => question.answer(Word::Deny),
+        })
+    }
+}
+
+impl<C> Claim<C> {
+    fn fail(self, out: &mut Effects<C>) {
+        self.calls.into_iter().for_each(|(client, error)| out.fail(client, error));
     }
 }

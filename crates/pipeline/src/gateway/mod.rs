@@ -35,8 +35,8 @@ use self::answer::Learnt;
 pub use self::answer::{Answer, Committed, REPEAT_WINDOW, Search, SubmitError, Verdict};
 pub use self::batch::Batch;
 use self::batch::Gap;
-pub use self::credit::CLAIM_WAIT_MAX;
-use self::credit::Credits;
+pub use self::credit::ASK_INTERVAL;
+use self::credit::{Credits, Place};
 use self::kept::{HintState, Kept, size};
 use self::outbox::Outbox;
 use crate::planted::{self, Bug};
@@ -55,6 +55,14 @@ const BEACON_LIFETIME: Duration = Duration::from_millis(300);
 /// Whoever waits for a [`Verdict`].
 pub trait Client {
     fn has_gone(&self) -> bool;
+
+    /// Whether it will take a success, which must then follow.
+    fn choose(&self) -> bool {
+        !self.has_gone()
+    }
+
+    /// What it should be told if its time ends before its verdict comes.
+    fn note_error(&self, _error: &SubmitError) {}
 }
 
 /// One send call.
@@ -224,9 +232,9 @@ impl<C: Client> Gateway<C> {
     }
 
     /// Sends the calls that have no copy to another node, once the first has waited for [`UNLED_MAX`].
-    /// Those that have asked for a credit for [`CLAIM_WAIT_MAX`] go without.
+    /// Those that have asked for a credit [`ASK_INTERVAL`] ago ask again, or go without if there is no leader.
     pub fn end_waits(&mut self, now: Duration, out: &mut Effects<C>) {
-        self.give_up_claims(now, out);
+        self.renew_claims(now, out);
         if self.unled_since.is_some_and(|since| now > since + UNLED_MAX) {
             for ticket in take(&mut self.unsent) {
                 // An equal transaction may have been committed meanwhile.
@@ -342,7 +350,7 @@ impl<C: Client> Gateway<C> {
                 }
             }
             if has_credit {
-                self.credits.keep((block.number(), included.hash));
+                self.credits.put((block.number(), included.hash), Place::Here);
             }
         }
         self.answer_early_claims(out);

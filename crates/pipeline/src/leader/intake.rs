@@ -110,6 +110,11 @@ impl Intake {
 }
 
 impl Leader {
+    /// Reports that the link to `node` has broken, so that nobody waits for a credit of its gateway's.
+    pub fn link_broke(&mut self, node: NodeId) {
+        self.origins.link_broke(node);
+    }
+
     pub fn hear(&mut self, node: NodeId, message: Upward, host: &mut impl Host) {
         if message.round.term != self.options.term {
             return;

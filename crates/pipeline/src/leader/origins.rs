@@ -47,6 +47,8 @@ pub(super) struct Origin {
     replies: Vec<(u64, Reply)>,
     /// At most a message's worth.
     letters: Vec<Letter>,
+    /// Its link has broken since it last wrote.
+    is_cut_off: bool,
     /// Keys that it may have the leader read in vain. Each that is used earns an eighth of another.
     /// Eight followers that are all false waste 2.5% of a slow disk.
     keys: Allowance,
@@ -77,6 +79,7 @@ impl Origin {
             sent: 0,
             replies: Vec::new(),
             letters: Vec::new(),
+            is_cut_off: false,
             keys: Allowance { left: 4096.0, min: -256.0, max: 16_384.0, per_second: 250.0 },
             unjudged: 0,
             sends_long_hints: false,
@@ -211,8 +214,12 @@ impl Origins {
         if sequence != origin.received {
             self.has_withdrawn |= origin.epoch.take().is_some();
         }
-        origin.received += 1;
+        (origin.received, origin.is_cut_off) = (origin.received + 1, false);
         origin.epoch
+    }
+
+    pub fn link_broke(&mut self, node: NodeId) {
+        self.by_node.entry(node).and_modify(|origin| origin.is_cut_off = true);
     }
 
     pub fn is_live(&self, source: Source) -> bool {
@@ -230,7 +237,7 @@ impl Origins {
     pub fn relay(&mut self, letter: Letter) {
         let is_receiver = |it: &&mut Origin| it.round.boot == letter.to && it.epoch.is_some();
         match self.by_node.values_mut().find(is_receiver) {
-            Some(origin) if origin.letters.len() < ITEMS_MAX => {
+            Some(origin) if !origin.is_cut_off && origin.letters.len() < ITEMS_MAX => {
                 origin.letters.push(letter);
                 self.has_replies = true;
             }

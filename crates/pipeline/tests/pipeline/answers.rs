@@ -1,7 +1,7 @@
 //! Equal bytes pay once, and one call is told so.
 
 use forewarn_pipeline::SubmitError::{Duplicate, Undated};
-use forewarn_pipeline::gateway::{CLAIM_WAIT_MAX, Checked, Gateway};
+use forewarn_pipeline::gateway::{ASK_INTERVAL, Checked, Gateway};
 use forewarn_types::NodeId;
 
 use crate::cluster::{Cluster, GATEWAYS, LEADER, ms, pay};
@@ -169,7 +169,7 @@ fn no_broken_link_lets_two_repeats_succeed_or_keeps_one_waiting() {
         let payment = abandon(&mut cluster, &[1, 2]);
         cluster.run_for(ms(ticks));
         cluster.gateways[node].link_broke(LEADER);
-        assert!(ms(cluster.settle() as u64) < CLAIM_WAIT_MAX + ms(150));
+        assert!(ms(cluster.settle() as u64) < ASK_INTERVAL + ms(150));
         (0..GATEWAYS).for_each(|node| _ = cluster.submit(node, payment.clone()));
         cluster.settle();
         match cluster.fates.iter().all(|fate| fate.error() == Some(&Duplicate)) {
@@ -209,4 +209,41 @@ fn an_undated_repeat_succeeds_if_no_other_call_has() {
         cluster.fates[id].error().cloned()
     });
     assert_eq!(errors, [None, Some(Undated)]);
+}
+
+#[test]
+fn a_repeat_waits_for_a_credit_for_as_long_as_its_gateway_stalls() {
+    let mut cluster = Cluster::new(&[0], 1);
+    cluster.lagging = Some(0);
+    abandon(&mut cluster, &[1, 2]);
+    cluster.run_for(ms(3000));
+    cluster.lagging = None;
+    cluster.settle();
+    assert_one_success(&cluster, 3);
+}
+
+#[test]
+fn a_credit_goes_on_to_the_call_that_still_waits_whenever_the_others_end() {
+    for (ticks, last) in (0..14).flat_map(|ticks| (1..5).map(move |last| (ticks, last))) {
+        let mut cluster = Cluster::new(&[0], 1);
+        abandon(&mut cluster, &[1, 2, 3, 1]);
+        cluster.run_for(ms(ticks));
+        (1..5).for_each(|call| cluster.fates[call].has_gone.set(call != last));
+        cluster.settle();
+        assert_one_success(&cluster, 5);
+    }
+}
+
+#[test]
+fn a_credit_that_came_too_late_for_its_call_is_there_for_the_next() {
+    for (ticks, node) in (0..14).flat_map(|ticks| (0..3).map(move |node| (ticks, node))) {
+        let mut cluster = Cluster::new(&[0], 1);
+        let payment = abandon(&mut cluster, &[1]);
+        cluster.run_for(ms(ticks));
+        cluster.fates[1].has_gone.set(true);
+        cluster.settle();
+        cluster.submit(node, payment);
+        cluster.settle();
+        assert_one_success(&cluster, 3);
+    }
 }

@@ -43,7 +43,16 @@ fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 4] 
     let stranded = vec![Stranded { ticket, sender, nonce, missing: number / 2 }];
     let recalls = vec![Recall { ticket, sender, nonce }];
     let word = [Word::Ask, Word::Give, Word::Deny][number as usize % 3];
-    let letter = || vec![Letter { from: number, to: !number, block: number / 9, hash, word }];
+    let letter = || {
+        vec![Letter {
+            from: number,
+            to: !number,
+            block: number / 9,
+            hash,
+            word,
+            hops: number as u8,
+        }]
+    };
     let (hints, replies) = (vec![(ticket, hint)], replies.map(|it| (number, it)).into());
     [
         Message::Upward(Upward {
