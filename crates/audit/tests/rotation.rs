@@ -175,7 +175,9 @@ fn by_default_a_wrong_result_halts_the_cluster_in_a_block_that_a_lesser_share_wo
     let mut replicas = Replicas::auditing(NodeConfig::AUDIT_SHARE);
     replicas.commit(mistake);
     assert!(replicas.chains[0].ledger.head().hash[0] >= 0x20, "one in eight would draw it");
+    let committed = Instant::now();
     (0..NODES).for_each(|id| replicas.await_halt(id, 1, words));
+    assert!(committed.elapsed() < Duration::from_secs(6), "{:?}", committed.elapsed());
 }
 
 #[test]
@@ -361,6 +363,21 @@ fn a_wrong_old_value_of_a_slot_retires_the_program_that_read_it() {
         replicas.await_halt(id, 2, words);
         replicas.await_program_alarm(id, &["with 64 bytes of data", "is retired (block 2", words]);
     }
+}
+
+/// The cache may have let the slot go between the leader's run and its applying the block.
+#[test]
+#[should_panic(expected = "known bug L19")]
+fn a_wrong_old_value_of_a_slot_that_has_left_the_leaders_cache_retires_the_program_too() {
+    let (words, mistake) = MISTAKES[6];
+    let mut replicas = Replicas::new();
+    [SOUND, mistake].into_iter().for_each(|mistake| replicas.commit(mistake));
+    (0..NODES).for_each(|id| replicas.await_halt(id, 2, words));
+    let is_retired = |_| {
+        thread::sleep(Duration::from_millis(100));
+        (0..NODES).all(|id| replicas.program_alarm(id).is_some())
+    };
+    assert!((0..60).any(is_retired), "known bug L19: no program is retired");
 }
 
 #[test]
