@@ -7,6 +7,7 @@ mod strangers;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use forewarn_consensus::{Piece, Route};
 use forewarn_disk::{Disk, DiskModel};
 use forewarn_log::{Error, Log, LogReader, LogWriter, Remains};
 use forewarn_types::{Entry, LogId, Member, Members, Payload, Position};
@@ -22,6 +23,8 @@ struct Subject {
     writer: LogWriter,
     reader: LogReader,
     expected: Vec<Entry>,
+    /// Entries that it once had, and that a later term replaced.
+    dead: Vec<Entry>,
 }
 
 fn members(count: u8) -> Members {
@@ -55,7 +58,7 @@ impl Subject {
         let (mut writer, reader) = Log::open(dir.path(), disk.clone()).unwrap();
         writer.set_segment_bytes(SEGMENT_BYTES);
         let expected = reader.entries(1, 1).unwrap();
-        Self { dir, disk, writer, reader, expected }
+        Self { dir, disk, writer, reader, expected, dead: Vec::new() }
     }
 
     /// Several sealed segments, and an open one that holds several writes.
@@ -106,11 +109,17 @@ impl Subject {
     fn salvage(&mut self) -> u64 {
         (self.writer, self.reader) = Log::salvage(self.dir.path(), self.disk.clone()).unwrap();
         let (mut remains, mut fetched) = (Remains::open(&self.reader).unwrap(), 0);
+        let peer = Piece::from_iter(self.expected.iter().map(|entry| entry.id));
         while !remains.claim().is_met(&self.reader.shape()) {
-            let next = &self.expected[self.reader.end().index as usize..][..1];
+            let (end, pieces) = (self.reader.end().index, [remains.pieces(), vec![peer.clone()]]);
+            let next = &self.expected[end as usize..][..1];
+            let Route { kept, runs } =
+                remains.claim().route(&self.reader.shape(), 0, &pieces.concat());
+            assert_eq!((kept, runs[0].term, runs[0].first), (end, next[0].id.term, end + 1));
             let mut own = remains.entries(next[0].id, 500).unwrap();
-            // A node's route says where each term ends.
-            own.retain(|it| self.expected.iter().any(|entry| entry.id == it.id));
+            for beyond in own.extract_if(.., |it| it.id.index > runs[0].last) {
+                assert!(self.dead.contains(&beyond), "{:?} was never written", beyond.id);
+            }
             fetched += u64::from(own.is_empty());
             self.writer.append(if own.is_empty() { next } else { &own }).unwrap();
         }

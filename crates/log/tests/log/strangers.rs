@@ -1,21 +1,39 @@
 //! Records that are sound, and are not this log's. Also segments that have lost their footers.
 
-use forewarn_consensus::{Piece, Run};
+use forewarn_consensus::Run;
 
 use super::*;
+
+impl Subject {
+    /// Term 2 replaces the entries after `kept`, with these writes. The first segment then goes back
+    /// to a copy from before that. Returns the log as a peer has it.
+    fn outdate_first_segment(&mut self, kept: usize, writes: &[&[usize]]) -> Piece {
+        let path = self.segments().remove(0);
+        let stale = fs::read(&path).unwrap();
+        self.dead = self.expected.split_off(kept);
+        self.writer.truncate_after(kept as u64).unwrap();
+        writes.iter().for_each(|sizes| self.append(2, sizes));
+        fs::write(&path, stale).unwrap();
+        Piece::of(&self.reader.shape())
+    }
+}
+
+/// The first segment was sealed in both terms. Three entries of this `size` follow it.
+fn with_stale_sealed_segment(size: usize) -> Subject {
+    let mut subject = Subject::new();
+    subject.append(1, &[100, 0, 2000]);
+    subject.append(1, &[0]);
+    subject.outdate_first_segment(2, &[&[0, 2000], &[size], &[size], &[size]]);
+    subject
+}
 
 /// The first segment goes back to a copy from when it ended with `dead`, which a new term replaced.
 fn with_stale_segment(dead: &[usize]) -> Subject {
     let mut subject = Subject::new();
     subject.append(1, &[100, 100]);
     subject.append(1, dead);
-    let path = subject.segments().remove(0);
-    let stale = fs::read(&path).unwrap();
-    subject.expected.truncate(3);
-    subject.writer.truncate_after(3).unwrap();
-    subject.append(2, &[0, 300, 2000]);
-    (0..4).for_each(|_| subject.append(2, &[900, 900, 900]));
-    fs::write(&path, stale).unwrap();
+    let later = &[900, 900, 900];
+    subject.outdate_first_segment(3, &[&[0, 300, 2000], later, later, later, later]);
     subject.reopen();
     subject
 }
@@ -36,16 +54,7 @@ fn records_that_never_committed_are_neither_served_nor_kept() {
 
 #[test]
 fn a_segment_that_was_sealed_over_a_dead_term_is_not_served() {
-    let mut subject = Subject::new();
-    subject.append(1, &[100, 0, 2000]);
-    subject.append(1, &[0]);
-    let path = subject.segments().remove(0);
-    let stale = fs::read(&path).unwrap();
-    subject.expected.truncate(2);
-    subject.writer.truncate_after(2).unwrap();
-    subject.append(2, &[0, 2000]);
-    (0..3).for_each(|_| subject.append(2, &[2000]));
-    fs::write(&path, stale).unwrap();
+    let mut subject = with_stale_sealed_segment(2000);
     subject.reopen();
     assert!(matches!(subject.reader.block(2), Err(Error::Damaged { .. })));
     subject.repair();
@@ -86,14 +95,7 @@ fn a_bad_footer_after_a_lost_archive_does_not_end_the_start() {
 fn a_stale_segments_dead_end_is_not_offered_as_the_past_of_a_later_term() {
     let mut subject = Subject::new();
     subject.append(1, &[100, 100, 0, 100]);
-    let path = subject.segments().remove(0);
-    let stale = fs::read(&path).unwrap();
-    subject.expected.truncate(3);
-    subject.writer.truncate_after(3).unwrap();
-    subject.append(2, &[0, 100, 100, 2000]);
-    subject.append(2, &[100, 100]);
-    let peer = Piece::of(&subject.reader.shape());
-    fs::write(&path, stale).unwrap();
+    let peer = subject.outdate_first_segment(3, &[&[0, 100, 100, 2000], &[100, 100]]);
 
     let (_, log) = Log::salvage(subject.dir.path(), subject.disk.clone()).unwrap();
     let remains = Remains::open(&log).unwrap();
@@ -112,16 +114,7 @@ fn a_stale_segments_dead_end_is_not_offered_as_the_past_of_a_later_term() {
 #[test]
 fn a_stale_sealed_segment_with_equal_counts_is_no_part_of_the_log() {
     for loses_first_record in [false, true] {
-        let mut subject = Subject::new();
-        subject.append(1, &[100, 0, 2000]);
-        subject.append(1, &[0]);
-        let path = subject.segments().remove(0);
-        let stale = fs::read(&path).unwrap();
-        subject.expected.truncate(2);
-        subject.writer.truncate_after(2).unwrap();
-        subject.append(2, &[0, 2000]);
-        (0..3).for_each(|_| subject.append(2, &[0]));
-        fs::write(&path, stale).unwrap();
+        let mut subject = with_stale_sealed_segment(0);
         if loses_first_record {
             flip(&subject.segments()[1], 8);
         }
