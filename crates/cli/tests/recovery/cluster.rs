@@ -23,6 +23,17 @@ impl Cluster {
         cluster
     }
 
+    /// Five stopped nodes. Of the three that had the receipts' blocks, 0 and 1 have gone back whole.
+    pub fn with_one_holder() -> Self {
+        let mut cluster = Self::start(5);
+        (0..2).for_each(|id| cluster.save(id));
+        cluster.kill(3..5);
+        cluster.pay(10);
+        cluster.kill(0..3);
+        (0..2).for_each(|id| cluster.roll_back(id));
+        cluster
+    }
+
     /// The folders as set-up leaves them.
     pub fn create(size: u8) -> Self {
         let nodes = Devnet::unstarted();

@@ -107,17 +107,23 @@ fn lose_the_end_of_a_term(
 
 #[test]
 fn a_flipped_bit_in_the_last_block_of_a_term_is_mended() {
-    lose_the_end_of_a_term(false, true, |record| *record.last_mut().unwrap() ^= 1).check();
+    for is_old in [false, true] {
+        lose_the_end_of_a_term(false, is_old, |record| *record.last_mut().unwrap() ^= 1).check();
+    }
 }
 
 #[test]
 fn a_flipped_bit_in_the_header_of_a_blank_that_ends_a_term_is_mended() {
-    lose_the_end_of_a_term(true, true, |record| record[0] ^= 1).check();
+    for is_old in [false, true] {
+        lose_the_end_of_a_term(true, is_old, |record| record[0] ^= 1).check();
+    }
 }
 
 #[test]
 fn the_last_block_of_a_term_is_known_by_its_child_when_nothing_is_left_of_it() {
-    lose_the_end_of_a_term(false, true, |record| record.fill(0)).check();
+    for is_old in [false, true] {
+        lose_the_end_of_a_term(false, is_old, |record| record.fill(0)).check();
+    }
 }
 
 #[test]

@@ -2,14 +2,19 @@
 
 use super::*;
 
+/// Four founders, whose disks have been saved, grow to `size`. Then all stop, and those disks go back.
+fn outgrow_founders(cluster: &mut Cluster, size: u8) {
+    (4..size).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
+    cluster.pay(10);
+    cluster.kill(0..size);
+    (0..4).for_each(|id| cluster.roll_back(id));
+}
+
 #[test]
 fn four_old_founders_of_a_cluster_of_nine_do_not_start_by_themselves() {
     let mut cluster = Cluster::start(4);
     (0..4).for_each(|id| cluster.save(id));
-    (4..9).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
-    cluster.pay(10);
-    cluster.kill(0..9);
-    (0..4).for_each(|id| cluster.roll_back(id));
+    outgrow_founders(&mut cluster, 9);
     cluster.run(0..4);
     (0..4).for_each(|id| cluster.await_alarm(id, "forewarn resume"));
     assert!(fails(&mut cluster.nodes.command(&["resume"])).contains("does not list node 4"));
@@ -22,10 +27,7 @@ fn four_old_founders_of_a_cluster_of_nine_do_not_start_by_themselves() {
 fn forced_old_founders_give_way_to_a_newer_node_that_runs() {
     let mut cluster = Cluster::start(4);
     (0..4).for_each(|id| cluster.save(id));
-    (4..7).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
-    cluster.pay(10);
-    cluster.kill(0..7);
-    (0..4).for_each(|id| cluster.roll_back(id));
+    outgrow_founders(&mut cluster, 7);
     cluster.run(1..6);
     cluster.await_alarm(4, "the members [0, 6] do not answer");
     cluster.run([0]);
@@ -43,10 +45,7 @@ fn four_first_folders_wait_for_the_operator_and_are_no_cluster_once_it_has_grown
     succeeds(&mut cluster.nodes.command(&["resume"]));
     cluster.check();
 
-    (4..9).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
-    cluster.pay(10);
-    cluster.kill(0..9);
-    (0..4).for_each(|id| cluster.roll_back(id));
+    outgrow_founders(&mut cluster, 9);
     cluster.run(0..4);
     (0..4).for_each(|id| cluster.await_alarm(id, "forewarn resume"));
     cluster.assert_stopped();

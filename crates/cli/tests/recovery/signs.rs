@@ -219,12 +219,7 @@ fn a_moved_cluster_starts_by_itself_beside_an_empty_disk_and_after_an_early_powe
 /// Of the three holders two go back whole, and one loses only its `data/`.
 #[test]
 fn old_disks_and_an_empty_one_that_make_a_majority_wait_for_the_entries_that_it_remembers() {
-    let mut cluster = Cluster::start(5);
-    (0..2).for_each(|id| cluster.save(id));
-    cluster.kill(3..5);
-    cluster.pay(10);
-    cluster.kill(0..3);
-    (0..2).for_each(|id| cluster.roll_back(id));
+    let mut cluster = Cluster::with_one_holder();
     fs::rename(cluster.data(2), cluster.saved(2)).unwrap();
     cluster.run(0..5);
     cluster.await_alarm(4, "node 2 once saw entry");

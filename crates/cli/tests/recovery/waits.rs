@@ -236,12 +236,7 @@ fn a_lost_log_waits_for_members_that_only_the_best_log_names() {
 
 #[test]
 fn a_late_node_is_waited_for_past_a_minute() {
-    let mut cluster = Cluster::start(5);
-    (0..2).for_each(|id| cluster.save(id));
-    cluster.kill(3..5);
-    cluster.pay(10);
-    cluster.kill(0..3);
-    (0..2).for_each(|id| cluster.roll_back(id));
+    let mut cluster = Cluster::with_one_holder();
     cluster.run([0, 1, 3, 4]);
     cluster.await_alarm(3, "the members [2] do not answer");
     std::thread::sleep(Duration::from_secs(65));
