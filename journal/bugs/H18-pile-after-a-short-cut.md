@@ -29,7 +29,7 @@ A burst makes the same pile on real nodes. These are one run each, of developmen
 
 **Test.** `the_pile_of_a_short_cut_shuts_newcomers_out_for_at_most_a_second` in `pipeline/tests/pipeline/overload.rs` failed before the fix. It now also requires that nothing admitted is refused later.
 
-A pile also ends the standstill that the simulation plants as `QueueWithdrawn`, so no seed caught that any more. The planted bug now turns piles off too. Being two faults, it shows a little less than it did.
+A pile also ends the standstill that the simulation plants as `QueueWithdrawn`, so no seed caught that any more. Its test now has rounds that come too fast for a pile to form between them.
 
 **Cost.** A pile drains up to half as slowly again, so the end of one of over 5 s is refused as overdue. A sender with an earlier nonce in the pile still waits for that.
 

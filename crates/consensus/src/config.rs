@@ -47,6 +47,7 @@ pub enum Bug {
     MusterOfFounders,
     MusterOfFoundersAndJoiner,
     MusterPastRememberedEntry,
+    MusterPastStranger,
     ForceOfMajority,
     ForceOfOldMembers,
     ForceOfRival,

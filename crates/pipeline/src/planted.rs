@@ -11,7 +11,6 @@ pub enum Bug {
     /// The executor believes a pack that is older than the writes it remembers.
     TrustOldPacks,
     /// The copies of a round that is over stay in the queue, and are dropped only once they are warm.
-    /// They never become a pile, which would let live ones pass.
     QueueWithdrawn,
     /// A hold ends on time even though its sender is making progress.
     IgnoreProgress,

@@ -1,5 +1,6 @@
 //! One simulated machine, and the driver of its consensus core.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -25,10 +26,18 @@ pub struct Node {
     pub alarm: Option<Alarm>,
     /// Recorded with its keys, so no change of disk undoes it.
     pub removed: bool,
-    /// An entry that it has applied, by a note that likewise outlasts its disk.
-    pub remembered: LogId,
+    /// It likewise outlasts a change of disk, but not a snapshot of the whole machine.
+    pub note: Note,
     pub origin: Origin,
     pub memory: Memory,
+}
+
+#[derive(Clone, Default)]
+pub struct Note {
+    /// An entry that the node has applied.
+    pub remembered: LogId,
+    /// The same of each other node, as last heard.
+    pub witnessed: BTreeMap<NodeId, LogId>,
 }
 
 /// Everything that a crash loses.
@@ -252,6 +261,24 @@ impl World {
         }
     }
 
+    /// Writes a node's note, and tells those that can hear it.
+    fn remember(&mut self, id: NodeId, applied: LogId) {
+        if !self.setup.remembers {
+            return;
+        }
+        self.nodes[usize::from(id)].note.remembered = applied;
+        for (peer, node) in (0..).zip(&mut self.nodes).filter(|_| self.setup.witnesses) {
+            if let Some(process) = &mut node.process
+                && peer != id
+                && process.paused_until_ms <= self.now_ms
+                && !self.network.cuts.contains(&(id, peer))
+            {
+                node.note.witnessed.insert(id, applied);
+                process.core.witness(id, applied);
+            }
+        }
+    }
+
     fn observe(&mut self, id: NodeId, event: Event) -> Checked {
         if self.setup.trace {
             eprintln!("{:>6} node {id}: {event:?}", self.now_ms);
@@ -273,8 +300,8 @@ impl World {
                 if self.rng.random_bool(0.2) {
                     let mark = written.log[index as usize - 1].id;
                     node.disk.durable.commit_mark = Some(mark);
-                    if self.setup.remembers && process.is_serving {
-                        node.remembered = mark;
+                    if process.is_serving {
+                        self.remember(id, mark);
                     }
                 }
             }
@@ -293,6 +320,11 @@ impl World {
                 })?;
                 (node.disk.durable.copied, node.origin) = (false, Origin::Original);
                 self.recovered.insert(id);
+                // At once, as a real node does, or it would pass for a snapshot still.
+                if self.setup.takes_snapshots {
+                    let applied = node.disk.written.shape().id_at(has);
+                    self.remember(id, applied);
+                }
             }
             Event::MembersChanged(result) => self.changes_reported += u64::from(result.is_ok()),
             Event::Halted(alarm) => {

@@ -8,39 +8,47 @@ use crate::disk::Image;
 use crate::world::{Crash, World};
 
 impl World {
-    /// Does what each alarm says until a node leads: stops and names the nodes that hold one of the two
-    /// ends. They then return with their disks as they were.
+    /// Does what each alarm says until a node leads, and nothing unasked: stops and names the nodes that
+    /// hold one of two ends, or starts a new machine in the place of a lost one. Those that were stopped
+    /// then return with their disks as they were.
     pub fn choose_sides(&mut self, limit_ms: u64) -> Checked {
         let (deadline_ms, mut stopped) = (self.now_ms + limit_ms, Vec::new());
         loop {
+            let has_chosen = !stopped.is_empty();
+            let is_asked = |it: &World| it.question(has_chosen).is_some();
             let left_ms = deadline_ms.saturating_sub(self.now_ms);
-            self.run_until(left_ms, |it| it.leader().is_some() || it.rivals().is_some())?;
-            let Some((newest, rival)) = self.rivals() else { break };
-            let end = self.backup(self.choose_loser(newest, rival)?).shape().last();
-            let holds = |id: &NodeId| self.runs(*id) && self.backup(*id).shape().contains(end);
-            for id in Vec::from_iter(self.ids().filter(holds)) {
-                self.crash(id, Crash::Kill);
-                self.force.as_mut().expect("it is being forced").lost.push(id);
-                stopped.push(id);
-            }
-            // A majority must run, so new machines take the place of some.
-            let members = self.history.members.clone();
-            let (running, down): (Vec<_>, Vec<_>) = members.ids().partition(|id| self.runs(*id));
-            for &id in down.iter().take(members.majority().saturating_sub(running.len())) {
-                self.restore(id, Image::default());
-                self.start(id);
+            self.run_until(left_ms, |it| it.leader().is_some() || is_asked(it))?;
+            match self.question(has_chosen) {
+                Some(Wait::Rival { newest, rival }) => {
+                    let end = self.backup(self.choose_loser(newest, rival)?).shape().last();
+                    let holds =
+                        |id: &NodeId| self.runs(*id) && self.backup(*id).shape().contains(end);
+                    for id in Vec::from_iter(self.ids().filter(holds)) {
+                        self.crash(id, Crash::Kill);
+                        self.force.as_mut().expect("it is being forced").lost.push(id);
+                        stopped.push(id);
+                    }
+                }
+                Some(Wait::NoMajority(lost)) => {
+                    self.restore(lost[0], Image::default());
+                    self.start(lost[0]);
+                }
+                _ => break,
             }
         }
         stopped.into_iter().for_each(|id| self.start(id));
         Ok(())
     }
 
-    /// The nodes that a [`Wait::Rival`] names, the newest first, unless the operator has acted on it.
-    fn rivals(&self) -> Option<(NodeId, NodeId)> {
-        let lost = &self.force.as_ref()?.lost;
-        self.ids().find_map(|id| match self.status(id)?.waiting? {
-            Wait::Rival { newest, rival } if !lost.contains(&rival) => Some((newest, rival)),
-            _ => None,
+    /// An alarm that the operator has not acted on yet.
+    fn question(&self, has_chosen: bool) -> Option<Wait> {
+        let named = &self.force.as_ref()?.lost;
+        self.ids().filter_map(|id| self.status(id)?.waiting).find(|wait| match wait {
+            Wait::Rival { rival, .. } => !named.contains(rival),
+            Wait::NoMajority(lost) => {
+                has_chosen && !lost.is_empty() && !lost.iter().any(|id| self.runs(*id))
+            }
+            _ => false,
         })
     }
 

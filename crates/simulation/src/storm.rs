@@ -15,6 +15,7 @@
 //! half of them the clients send more than the leader can take.
 
 mod loss;
+mod snapshots;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,9 +27,11 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 pub use self::loss::run_with_loss;
+pub use self::snapshots::run_with_snapshots;
 use crate::checkers::{Checked, Promise, Violation, require};
 use crate::disk::Image;
 use crate::network::Weather;
+use crate::node::Note;
 use crate::payments::Load;
 use crate::world::{Crash, Setup, World};
 
@@ -49,9 +52,14 @@ pub struct Report {
     pub mended_logs: u64,
     /// It ended in a wait for a damaged entry that has no sound copy.
     pub stayed_stopped: bool,
-    /// Committed entries that a forced start gave up, and nodes that returned with one and stopped.
+    /// Committed blocks that a forced start gave up, and their transactions.
     pub given_up: u64,
+    pub transactions_given_up: u64,
+    /// Lost nodes that returned with such a block: those that stopped, and those that let it go.
     pub alarms: u64,
+    pub rejoined: u64,
+    /// It ended in a wait for a majority of disks that only the other nodes' notes showed to be old.
+    pub knew_snapshots: bool,
     pub terms_led: u64,
     pub member_changes: u64,
     pub committed: u64,
@@ -125,6 +133,8 @@ struct Storm {
     /// The members, and nodes that may have become members.
     invited: BTreeSet<NodeId>,
     backups: Vec<Vec<Image>>,
+    /// Each node's note at the time of each backup.
+    notes: Vec<Vec<Note>>,
     report: Report,
 }
 
@@ -192,6 +202,7 @@ impl Storm {
             out_until_ms: BTreeMap::new(),
             invited: world.history.members.ids().collect(),
             backups: world.ids().map(|id| vec![world.backup(id)]).collect(),
+            notes: world.ids().map(|_| vec![Note::default()]).collect(),
             report: Report::default(),
             world,
         }
@@ -261,6 +272,36 @@ impl Storm {
             }
         }
         Ok(())
+    }
+
+    /// Ends the storm with every node running and the clients at work, unless the cluster must stay stopped.
+    fn pass(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Self, Violation> {
+        let mut storm = Storm::draw(seed, adjust);
+        storm.rage()?;
+        storm.bounded = false;
+        let load = storm.world.setup.load;
+        storm.calm_down()?;
+        storm.world.setup.load = load;
+        Ok(storm)
+    }
+
+    /// A bare majority goes on alone until it has applied a transaction, and then all power is cut. Returns it, and the rest.
+    fn go_on_alone(&mut self) -> Result<(Vec<NodeId>, Vec<NodeId>), Violation> {
+        let leader = self.world.leader().expect("it has settled");
+        let mut side = Vec::from_iter(self.world.history.members.ids().filter(|id| *id != leader));
+        side.shuffle(&mut self.world.rng);
+        let rest = side.split_off(self.world.history.members.majority() - 1);
+        side.push(leader);
+        self.split(&side, false);
+        let world = &mut self.world;
+        let target = world.committed() + world.rng.random_range(1..20);
+        let paid = world.books.transactions();
+        world.run_until(SETTLE_MS_MAX, |world| {
+            world.committed() >= target && world.books.transactions() > paid
+        })?;
+        world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
+        world.heal();
+        world.run_for(2 * OUTAGE_MS_MAX).map(|()| (side, rest))
     }
 
     fn force(mut self) -> Result<Report, Violation> {
@@ -337,9 +378,10 @@ impl Storm {
                 self.cut_off.clear();
             }
             Act::Backup => {
-                self.world
-                    .ids()
-                    .for_each(|id| self.backups[usize::from(id)].push(self.world.backup(id)));
+                for (id, node) in self.world.nodes.iter().enumerate() {
+                    self.backups[id].push(node.disk.durable.clone());
+                    self.notes[id].push(node.note.clone());
+                }
             }
             Act::Transfer => {
                 let to = coin.then_some(any);
@@ -419,6 +461,11 @@ impl Storm {
         self.old.insert(id);
         if self.world.setup.shows_copies {
             self.world.nodes[usize::from(id)].origin = Origin::Copy;
+        }
+        if self.world.setup.takes_snapshots {
+            let fits = |note: &&Note| image.copy_of(note.remembered).is_some();
+            let note = self.notes[usize::from(id)].iter().rfind(fits);
+            self.world.nodes[usize::from(id)].note = note.cloned().unwrap_or_default();
         }
         self.world.restore(id, image);
     }

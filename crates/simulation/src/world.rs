@@ -31,6 +31,10 @@ pub struct Setup {
     pub copies_stores: bool,
     /// Whether nodes keep their notes when their disks go back. Without them the rules have less to go by.
     pub remembers: bool,
+    /// Whether those notes also say what the other nodes have noted.
+    pub witnesses: bool,
+    /// Whether a storm's old disks are snapshots, with which the notes go back.
+    pub takes_snapshots: bool,
     /// Whether an old disk shows that it is a copy.
     pub shows_copies: bool,
     pub load: Load,
@@ -51,6 +55,8 @@ impl Setup {
             copy_ms_max: 0,
             copies_stores: false,
             remembers: false,
+            witnesses: true,
+            takes_snapshots: false,
             shows_copies: false,
             load: Load::LIGHT,
             consensus,
@@ -214,7 +220,7 @@ impl World {
         } else if !self.copying.contains_key(&id) {
             let stand_in = StandIn {
                 nonce: self.rng.random(),
-                remembered: node.remembered,
+                remembered: node.note.remembered,
                 origin: node.origin,
             };
             self.copying.insert(id, stand_in);
@@ -245,8 +251,8 @@ impl World {
             commit_mark: image.commit_mark,
             copied: image.copied,
             origin: node.origin,
-            remembered: node.remembered,
-            witnessed: BTreeMap::new(),
+            remembered: node.note.remembered,
+            witnessed: node.note.witnessed.clone(),
         };
         // Its replica is in memory, so it applies from the first entry.
         let mut mailbox = Mailbox::new(0);

@@ -269,7 +269,7 @@ impl Leader {
         worked |= may_work && self.run_stuck(!worked, host);
         self.dispatch(host);
         let has_slack = may_work && !worked && !self.intake.has_queued_payments();
-        if self.meter.take_shut_out() && !planted::has(Bug::QueueWithdrawn) {
+        if self.meter.take_shut_out() {
             self.pile_up();
         }
         self.meter.note_turn(self.windows.backlog(), has_slack, self.intake.queue.has_pile());

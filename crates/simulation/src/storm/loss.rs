@@ -1,20 +1,18 @@
 //! An ending in which a forced start gives committed entries up, and the lost then return.
 
+use forewarn_types::{Entry, Payload};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::{OUTAGE_MS_MAX, Report, SETTLE_MS_MAX, Storm};
+use super::{Report, SETTLE_MS_MAX, Storm};
 use crate::checkers::{Promise, Violation, require};
 use crate::disk::Image;
-use crate::world::{Crash, Setup};
+use crate::world::Setup;
 
 /// After the storm a bare majority goes on alone, and all of it or all but one is lost. One that is
 /// left starts late. Once the rest have gone on, the lost machines turn out to be there after all.
 pub fn run_with_loss(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Report, Violation> {
-    let mut storm = Storm::draw(seed, adjust);
-    storm.rage()?;
-    storm.bounded = false;
-    storm.calm_down()?;
+    let mut storm = Storm::pass(seed, adjust)?;
     if !storm.report.stayed_stopped {
         storm.lose()?;
     }
@@ -23,24 +21,17 @@ pub fn run_with_loss(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Repor
 
 impl Storm {
     fn lose(&mut self) -> Result<(), Violation> {
-        let leader = self.world.leader().expect("it has settled");
-        let mut lost = Vec::from_iter(self.world.history.members.ids().filter(|id| *id != leader));
-        lost.shuffle(&mut self.world.rng);
-        let rest = lost.split_off(self.world.history.members.majority() - 1);
-        lost.push(leader);
-        self.split(&lost, false);
+        let (mut lost, rest) = self.go_on_alone()?;
         let world = &mut self.world;
-        let target = world.committed() + world.rng.random_range(1..20);
-        world.run_until(SETTLE_MS_MAX, |world| world.committed() >= target)?;
-        world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
-        world.heal();
-        world.run_for(2 * OUTAGE_MS_MAX)?;
-
         lost.shuffle(&mut world.rng);
         let late = lost.pop_if(|_| world.rng.random());
-        let committed = world.committed();
+        let is_block = |entry: &&Entry| matches!(entry.payload, Payload::Block { .. });
+        let mut blocks = Vec::from_iter(world.history.entries().filter(is_block).map(|it| it.id));
+        let transactions = world.books.transactions();
         world.force_without(&lost);
-        self.report.given_up = committed - world.committed();
+        blocks.retain(|id| id.index > world.committed());
+        self.report.given_up = blocks.len() as u64;
+        self.report.transactions_given_up = (transactions - world.books.transactions()) as u64;
         // A majority must run, so new machines take the place of some.
         let (replaced, returning) = lost.split_at(world.history.members.majority() - rest.len());
         for &id in replaced {
@@ -55,20 +46,33 @@ impl Storm {
         }
         world.settle(patience_ms)?;
 
+        let mut stopped = Vec::new();
         for &id in returning {
             // A replica here is served as soon as it is applied. So the mark stands for the store.
             let mut disk = world.backup(id);
             let applied = disk.shape().id_at(std::mem::take(&mut disk.applied));
             disk.commit_mark = disk.commit_mark.max((applied.index > 0).then_some(applied));
+            // The power cut may have taken every sign that they committed.
+            if world.rng.random_ratio(1, 4) {
+                disk.commit_mark = None;
+            }
             let is_kept = |mark| world.history.entries().any(|entry| entry.id == mark);
             let knows_of_loss = disk.commit_mark.is_some_and(|mark| !is_kept(mark));
+            let has_block = blocks.iter().any(|block| disk.copy_of(*block).is_some());
             world.restore(id, disk);
             world.start(id);
             world.settle(SETTLE_MS_MAX)?;
             require(!knows_of_loss || world.alarm(id).is_some(), Promise::NeverLost, || {
                 format!("node {id} let entries go that it knew to be committed")
             })?;
-            self.report.alarms += u64::from(knows_of_loss);
+            self.report.alarms += u64::from(knows_of_loss && has_block);
+            self.report.rejoined += u64::from(!knows_of_loss && has_block);
+            stopped.extend(knows_of_loss.then_some(id));
+            // A node that has stopped passes for settled.
+            let halted = Vec::from_iter(world.ids().filter(|&id| world.alarm(id).is_some()));
+            require(halted.iter().all(|id| stopped.contains(id)), Promise::Live, || {
+                format!("nodes {halted:?} have stopped, but only {stopped:?} knew of a loss")
+            })?;
         }
         Ok(())
     }

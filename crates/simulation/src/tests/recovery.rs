@@ -269,7 +269,7 @@ fn forced_old_founders_wait_for_members_that_only_the_operator_knows() {
 /// Five of seven disks are old, which is past what is tolerated.
 #[test]
 fn old_founders_wait_for_a_later_member_that_they_hear() {
-    needs_its_rule(Bug::ForceOfOldMembers, 5, |world| {
+    needs_its_rule(Bug::MusterPastStranger, 5, |world| {
         relapse(world, &[0, 1, 2, 3, 4], 0, |world| grow(world, 5..7))?;
         // So that the later members cannot muster first.
         (5..7).for_each(|id| world.cut(id, 4));
@@ -454,7 +454,7 @@ fn one_note_stops_a_majority_of_old_disks() {
         })?;
         let newest = world.backup(0);
         (0..).zip(old).for_each(|(id, image)| world.restore(id, image));
-        (0..4).for_each(|id| world.nodes[id].remembered = Default::default());
+        (0..4).for_each(|id| world.nodes[id].note = Default::default());
         world.ids().for_each(|id| world.start(id));
         world.run_for(60_000)?;
         let waiting = world.status(8).expect("it runs").waiting;

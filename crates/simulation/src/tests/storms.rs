@@ -11,7 +11,7 @@ use forewarn_types::NodeId;
 
 use crate::checkers::{Checked, Promise, Violation, require};
 use crate::payments::{Load, WORKLOAD, WiringBug};
-use crate::storm::{Report, run, run_forced, run_with_loss};
+use crate::storm::{Report, run, run_forced, run_with_loss, run_with_snapshots};
 use crate::world::{Crash, Setup, World};
 
 #[test]
@@ -32,8 +32,29 @@ fn lost_nodes_that_return_with_entries_that_were_given_up_change_nothing() {
     let reports = check_seeds(|seed, trace| {
         run_with_loss(seed, |setup| (setup.trace, setup.remembers) = (trace, seed % 2 == 1))
     });
-    let tried = reports.iter().filter(|report| report.given_up > 0 && report.alarms > 0).count();
-    assert!(tried * 5 > reports.len() || reports.len() < 100, "only {tried} gave entries up");
+    assert_often(&reports, 5, "stopped a node", |it| it.given_up > 0 && it.alarms > 0);
+    assert_often(&reports, 10, "had a node rejoin", |it| it.rejoined > 0);
+    assert_often(&reports, 5, "gave transactions up", |it| it.transactions_given_up > 0);
+}
+
+#[test]
+fn snapshots_stop_the_cluster_only_while_they_are_a_majority() {
+    let reports = check_seeds(|seed, trace| run_with_snapshots(seed, |setup| setup.trace = trace));
+    assert_often(&reports, 2, "waited for snapshots", |it| it.knew_snapshots);
+}
+
+#[test]
+fn snapshots_that_no_node_is_a_witness_against_are_caught() {
+    let unwitnessed = |seed| run_with_snapshots(seed, |setup| setup.witnesses = false).err();
+    let violation = (0..10).find_map(unwitnessed).expect("no seed lost an entry");
+    assert!(matches!(violation.promise, Promise::NeverLost | Promise::OneLeader), "{violation}");
+}
+
+/// So that the storms have shown something.
+fn assert_often(reports: &[Report], one_in: usize, what: &str, did: fn(&Report) -> bool) {
+    let count = reports.iter().filter(|report| did(report)).count();
+    println!("{count} {what}");
+    assert!(count * one_in > reports.len() || reports.len() < 100, "only {count} {what}");
 }
 
 #[test]
@@ -172,6 +193,21 @@ fn assert_story_catches(
     story(seed, None).unwrap();
 }
 
+/// Five nodes that have been at work for `ms`, and their leader.
+fn five(
+    seed: u64,
+    load: Load,
+    wiring_bug: Option<WiringBug>,
+    ms: u64,
+) -> Result<(World, NodeId), Violation> {
+    let mut world = World::new(Setup { members: 5, load, wiring_bug, ..Setup::nine(seed) });
+    world.ids().for_each(|id| world.start(id));
+    world.settle(5_000)?;
+    world.run_for(ms)?;
+    let leader = world.leader().expect("it has settled");
+    Ok((world, leader))
+}
+
 fn in_core(bug: Bug) -> impl Fn(&mut Setup) {
     move |setup| setup.consensus.bug = Some(bug)
 }
@@ -267,11 +303,7 @@ fn a_copy_that_outlives_its_round_is_caught() {
     const NONCES: usize = 10;
     let story = |seed, wiring_bug| {
         let load = Load { burst_max: 0, tasks_max: 4, slowness: 0.3, halts: 0.0, ..Load::LIGHT };
-        let mut world = World::new(Setup { members: 5, load, wiring_bug, ..Setup::nine(seed) });
-        world.ids().for_each(|id| world.start(id));
-        world.settle(5_000)?;
-        world.run_for(200)?;
-        let leader = world.leader().expect("it has settled");
+        let (mut world, leader) = five(seed, load, wiring_bug, 200)?;
         let follower = (leader + 1) % 5;
         let send = |world: &mut World, via: NodeId, nonce: usize, kind: usize| {
             let process = world.nodes[usize::from(via)].process.as_mut().expect("it runs");
@@ -349,28 +381,31 @@ fn a_duplicate_of_what_an_earlier_run_had_long_known_is_caught() {
     assert_caught(in_pipeline(planted::Bug::ForgetEarlierRuns), Promise::OneSuccess);
 }
 
-/// The standstill in `journal/forwarding.md`: rounds come faster than the queue drains, so a leader
-/// that warms withdrawn copies never gets to a live one.
-#[test]
-fn a_queue_that_feeds_on_itself_is_caught() {
-    let story = |seed, wiring_bug| {
-        // It admits them all, and takes two seconds to prepare them.
-        let capacity_assumed = 4_000_000;
-        let load = Load { burst_max: 0, tasks_max: 4, halts: 0.0, capacity_assumed, ..Load::LIGHT };
-        let mut world = World::new(Setup { members: 5, load, wiring_bug, ..Setup::nine(seed) });
-        world.ids().for_each(|id| world.start(id));
-        world.settle(5_000)?;
-        world.run_for(200)?;
-        let leader = world.leader().expect("it has settled");
-        let follower = (leader + 1) % 5;
-        let station = &mut world.nodes[usize::from(follower)].process.as_mut().unwrap().station;
-        station.insists = true;
-        for nonce in 0..48 {
-            for sender in &WORKLOAD.senders {
-                let large = sender.transactions[nonce][2].clone();
-                station.send(large, (None, false), world.now_ms, &mut world.books);
-            }
+/// A follower's clients insist on more than the leader can prepare within a round. Returns the world,
+/// the follower and the leader.
+fn flood(seed: u64, wiring_bug: Option<WiringBug>) -> Result<(World, NodeId, NodeId), Violation> {
+    // It admits them all.
+    let capacity_assumed = 4_000_000;
+    let load = Load { burst_max: 0, tasks_max: 4, halts: 0.0, capacity_assumed, ..Load::LIGHT };
+    let (mut world, leader) = five(seed, load, wiring_bug, 200)?;
+    let follower = (leader + 1) % 5;
+    let station = &mut world.nodes[usize::from(follower)].process.as_mut().unwrap().station;
+    station.insists = true;
+    for nonce in 0..FLOOD_NONCES {
+        for sender in &WORKLOAD.senders {
+            let large = sender.transactions[nonce][2].clone();
+            station.send(large, (None, false), world.now_ms, &mut world.books);
         }
+    }
+    Ok((world, follower, leader))
+}
+
+const FLOOD_NONCES: usize = 48;
+
+#[test]
+fn rounds_that_come_faster_than_the_queue_drains_bring_no_standstill() -> Checked {
+    for seed in 0..5 {
+        let (mut world, follower, leader) = flood(seed, None)?;
         for _ in 0..3 {
             let before = world.books.transactions();
             for _ in 0..4 {
@@ -380,13 +415,25 @@ fn a_queue_that_feeds_on_itself_is_caught() {
             let has_moved = world.books.transactions() > before || world.is_drained();
             require(has_moved, Promise::Live, || "nothing was applied in four rounds".into())?;
         }
-        // The bug would also keep it from draining, but it is the standstill that must be seen.
-        if wiring_bug.is_some() {
-            return Ok(());
-        }
         world.drain_payments(20_000)?;
-        assert_eq!(world.books.transactions(), 48 * WORKLOAD.senders.len());
-        Ok(())
+        assert_eq!(world.books.transactions(), FLOOD_NONCES * WORKLOAD.senders.len());
+    }
+    Ok(())
+}
+
+/// The standstill in `journal/forwarding.md`: a leader that warms withdrawn copies never gets to a live
+/// one. These rounds come too fast for a pile to form between them, which would let live ones pass.
+#[test]
+fn a_queue_that_feeds_on_itself_is_caught() {
+    let story = |seed, wiring_bug| {
+        let (mut world, follower, leader) = flood(seed, wiring_bug)?;
+        for _ in 0..8 {
+            world.run_for(40)?;
+            world.reset_link(follower, leader);
+        }
+        let goal = world.books.transactions() + 4 * WORKLOAD.senders.len();
+        let took_ms = world.run_until(10_000, |world| world.books.transactions() >= goal)?;
+        require(took_ms.is_some(), Promise::Live, || "hardly anything was applied".into())
     };
     let bug = Some(WiringBug::Pipeline(planted::Bug::QueueWithdrawn));
     assert_story_catches(story, bug, Promise::Live);
@@ -398,11 +445,7 @@ fn a_queue_that_feeds_on_itself_is_caught() {
 fn a_call_that_is_never_answered_is_caught() {
     let story = |seed, wiring_bug| {
         let load = Load { burst_max: 12, capacity_assumed: 64_000, tasks_max: 4, ..Load::LIGHT };
-        let mut world = World::new(Setup { members: 5, load, wiring_bug, ..Setup::nine(seed) });
-        world.ids().for_each(|id| world.start(id));
-        world.settle(5_000)?;
-        world.run_for(500)?;
-        let leader = world.leader().expect("it has settled");
+        let (mut world, leader) = five(seed, load, wiring_bug, 500)?;
         let starve = |world: &mut World, tasks_max| {
             let term = world.process(leader).and_then(|it| it.leading.as_mut());
             term.expect("it leads").load_mut().tasks_max = tasks_max;
