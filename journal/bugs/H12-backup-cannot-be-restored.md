@@ -1,5 +1,5 @@
 # H12: a full or read-only volume, or one bad record, blocked every restore
-Status: partly fixed
+Status: fixed
 
 Found by the operator's tester, and the bad record by the tester of the known issues. `restore` and `verify` failed on a volume that was full or
 read-only. One flipped bit in the newest segment failed every `--to-block`, and every later `backup` into that folder.
@@ -15,8 +15,8 @@ an earlier version has no such note, so it can be restored up to the damage, but
 and `damage_is_reported_and_the_next_run_mends_it`, failed on 0.3.0. The three scripts and their controls exit 0.
 `an_older_segment_is_mended_too` covers a bad record, a bad footer and a lost file in a sealed segment.
 
-**Open.** A bad sector in the backup's own log is not mended: a run that cannot read it fails, with the file's name. A new folder gives a whole backup.
-`a_bad_sector_in_the_log_is_mended_by_the_next_run`, in `operator/backups.rs`, is expected to fail.
+**A bad sector** in the backup's own log failed every run, and every restore if it lay in the last segment. It now counts as damage: `restore` reads up to it, and `backup` writes that segment anew.
+`a_bad_sector_in_the_log_is_mended_by_the_next_run`, in `operator/backups.rs`, failed before, and now covers older segments and a footer too. `a_run_that_cannot_read_the_log_for_a_while_leaves_it_whole` shows that a passing fault costs nothing.
 
 **Cost.** A restore writes the log by entries, with a sync for each 16 MiB, where it copied files.
 

@@ -101,7 +101,7 @@ impl Shared {
     /// The same, if `result` is damage, or a read that the device failed.
     pub fn noting_damage<T>(&self, after: Position, result: Result<T>) -> Result<T> {
         if let Err(error) = &result
-            && (matches!(error, Error::Damaged { .. }) || error.is_failed_read())
+            && error.needs_repair()
         {
             self.note_damage(after, error);
         }
@@ -149,13 +149,24 @@ impl Catalog {
     /// Reads the newest sound footer, and walks the segments after it: normally just the open one.
     /// The log's terms come from that footer, so only the next segment can show it to be an old copy's.
     pub fn find(dir: &Path, disk: &Disk) -> Result<Found> {
+        Self::find_with(dir, disk, |_| false)
+    }
+
+    /// The same, but a read that the device fails counts as damage.
+    pub fn find_readable(dir: &Path, disk: &Disk) -> Result<Found> {
+        Self::find_with(dir, disk, Error::is_failed_read)
+    }
+
+    fn find_with(dir: &Path, disk: &Disk, is_damage: fn(&Error) -> bool) -> Result<Found> {
         let (mark, mut segments) = (mark::read(dir), segment::list(dir)?);
         let (mut at, mut shape) = (0, LogShape::default());
+        let is_bad = |error: &Error| matches!(error, Error::Damaged { .. }) || is_damage(error);
         let follows = |next, shape: &LogShape| {
-            match Walk::new(disk, dir, next, Priority::Needed) {
+            let walk = Walk::new(disk, dir, next, Priority::Needed);
+            match walk.and_then(|mut it| it.follows(shape.last().term)) {
                 // It is met again when its turn comes.
-                Err(Error::Damaged { .. }) => Ok(true),
-                walk => walk?.follows(shape.last().term).map(|it| it != Some(false)),
+                Err(error) if is_bad(&error) => Ok(true),
+                follows => follows.map(|it| it != Some(false)),
             }
         };
         for next in (1..segments.len()).rev() {
@@ -165,38 +176,53 @@ impl Catalog {
                     (at, shape) = (next, sealed_shape);
                     break;
                 }
-                Ok(_) | Err(Error::Damaged { .. }) => {}
-                Err(error) => return Err(error),
+                Err(error) if !is_bad(&error) => return Err(error),
+                _ => {}
             }
         }
         loop {
-            let mut walk = Walk::new(disk, dir, segments[at], Priority::Needed)?;
-            walk.term = shape.last().term;
-            walk.check_version()?;
-            let has_magic = walk.has_magic()?;
-            while has_magic && let Some(entry) = walk.step()? {
-                shape.push(&entry);
-            }
-            let end = walk.segment.end();
-            let cause = match segments.get(at + 1) {
-                _ if !has_magic => Some("the magic is wrong"),
-                Some(&next) if next != end => Some("the segment ends early"),
-                Some(&next) if follows(next, &shape)? => {
-                    at += 1;
-                    continue;
+            let (mut walk, next) =
+                (Walk::new(disk, dir, segments[at], Priority::Needed)?, segments.get(at + 1));
+            let mut is_garbled = false;
+            let mut find_fault = || {
+                walk.term = shape.last().term;
+                walk.check_version()?;
+                if !walk.has_magic()? {
+                    return Ok(Some("the magic is wrong"));
                 }
-                Some(_) => Some("the next segment is not known to follow it"),
-                None => {
+                while let Some(entry) = walk.step()? {
+                    shape.push(&entry);
+                }
+                let end = walk.segment.end();
+                Ok(match next {
+                    Some(&next) if next != end => Some("the segment ends early"),
+                    Some(&next) if follows(next, &shape)? => None,
+                    Some(_) => Some("the next segment is not known to follow it"),
                     // What looks like a torn write was not one if it had committed.
-                    let committed = walk.has_more() && mark > Some(shape.last());
-                    (committed || walk.stopped_at_damage()?).then_some("the record is unsound")
-                }
+                    None if walk.has_more() && mark > Some(shape.last())
+                        || walk.stopped_at_damage()? =>
+                    {
+                        Some("the record is unsound")
+                    }
+                    None => {
+                        // A footer that no draft goes with was followed by a segment, which is lost.
+                        let rest =
+                            walk.count_from(walk.segment.table.end(), mark::is_readable(dir));
+                        is_garbled = rest? != Some(0) && !segment::draft_path(dir, end).exists();
+                        None
+                    }
+                })
             };
-            let damage = cause.map(|cause| damaged(walk.segment.file.path(), end.index + 1, cause));
-            // A footer that no draft goes with was followed by a segment, which is lost.
-            let is_garbled = damage.is_none()
-                && walk.count_from(walk.segment.table.end(), mark::is_readable(dir))? != Some(0)
-                && !segment::draft_path(dir, end).exists();
+            let cause = match find_fault() {
+                Err(error) if is_damage(&error) => Some("the device cannot read it"),
+                cause => cause?,
+            };
+            if cause.is_none() && next.is_some() {
+                at += 1;
+                continue;
+            }
+            let (path, end) = (walk.segment.file.path(), walk.segment.end());
+            let damage = cause.map(|cause| damaged(path, end.index + 1, cause));
             let beyond = segments.split_off(at + 1);
             segments.pop();
             let catalog = Self { sealed: segments, open: walk.segment, shape };

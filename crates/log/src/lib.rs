@@ -121,17 +121,22 @@ impl Log {
     }
 
     /// The same, but the log ends where any damage near its end begins, which is also returned.
-    /// A last write that is unreadable, and not merely short, counts as damage.
+    /// A last write that is unreadable, and not merely short, counts as damage, and so does a bad sector.
     pub fn read_sound(dir: &Path, disk: Disk) -> Result<(LogReader, Option<Error>)> {
-        let Found { catalog, damage, is_garbled, .. } = Self::find_sound(dir, &disk)?;
+        let Found { catalog, damage, is_garbled, .. } =
+            Self::find_sound(dir, &disk, Catalog::find_readable)?;
         let next = catalog.shape.last().index + 1;
         let garbled = is_garbled.then(|| segment::damaged(dir, next, "its end is unreadable"));
         Ok((LogReader::new(Shared::new(dir, disk, catalog)), damage.or(garbled)))
     }
 
-    fn find_sound(dir: &Path, disk: &Disk) -> Result<Found> {
+    fn find_sound(
+        dir: &Path,
+        disk: &Disk,
+        find: fn(&Path, &Disk) -> Result<Found>,
+    ) -> Result<Found> {
         let mark = mark::read(dir);
-        let mut found = Catalog::find(dir, disk)?;
+        let mut found = find(dir, disk)?;
         let last = found.catalog.shape.last();
         if dir.join(remains::REMAINS_DIR).exists() || mark > Some(last) {
             let cause = "entries are missing, which the node fetches when it runs";
@@ -141,7 +146,7 @@ impl Log {
     }
 
     fn find_whole(dir: &Path, disk: &Disk) -> Result<(Found, u64)> {
-        let mut found = Self::find_sound(dir, disk)?;
+        let mut found = Self::find_sound(dir, disk, Catalog::find)?;
         match found.damage.take() {
             Some(damage) => Err(damage),
             None => read_number(dir, TERM_FILE).map(|term| (found, term)),

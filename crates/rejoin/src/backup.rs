@@ -9,6 +9,7 @@
 //!
 //! ```text
 //! data/incoming/     parts gathered so far
+//! data/log/end.new/  the log's last files, while they are mended
 //! data/candidate/    a node's folder with the new state, and hard links to the log's files
 //! ```
 
@@ -24,7 +25,7 @@ use forewarn_block::Genesis;
 use forewarn_config::{NodeFolder, Upkeep};
 use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, decode_block};
-use forewarn_log::{Log, LogReader, LogWriter, Remains};
+use forewarn_log::{Log, LogReader, LogWriter};
 use forewarn_peers::Connection;
 use forewarn_store::Checkpoint;
 use forewarn_types::wire::Wire;
@@ -33,7 +34,7 @@ pub use restore::restore;
 
 use crate::donor::Donor;
 use crate::pool::Pool;
-use crate::protocol::{CHUNK_BYTES, Listing, Offer, Part};
+use crate::protocol::{Listing, Offer, Part};
 use crate::{folder, log};
 
 /// A block's place in the log, and its hash.
@@ -48,7 +49,8 @@ pub struct Update {
     genesis: Genesis,
     writer: LogWriter,
     reader: LogReader,
-    damage: Damage,
+    /// See [`Damage::parts`].
+    doubted: Vec<PathBuf>,
     /// The offer's store is the backup's own, to which the log must yet be applied.
     builds: bool,
     is_leaderless: bool,
@@ -69,7 +71,7 @@ struct Damage {
 /// to find damage, and its own state is not built on. The other end of the `call` is that node's [`crate::Server`].
 pub fn back_up(
     id: NodeId,
-    call: impl FnOnce() -> Result<Connection>,
+    call: impl Fn() -> Result<Connection>,
     data: &Path,
     noted: Option<Tip>,
     head: Option<(u64, B256)>,
@@ -90,12 +92,14 @@ pub fn back_up(
     }
     .context("cannot open the backup's log")?;
     // Until a run has finished there is no backup to lose.
-    if let (Some(damage), None, true) = (bad_end, noted, folders.genesis_record().exists()) {
+    if let (Some(damage), None, true) = (&bad_end, noted, folders.genesis_record().exists()) {
         bail!("{damage}. Nothing shows that the cluster has what follows, so choose a new folder");
     }
     let damage = if mends { Damage::find(&disk, &folders, &held)? } else { Damage::default() };
 
-    let mut donor = Donor::over(call()?, id, held.end().index, bytes_per_second)?;
+    let held_end = held.end().index;
+    let dial = || Donor::over(call()?, id, held_end, bytes_per_second);
+    let mut donor = dial()?;
     let mut offer = donor.offer()?;
     let genesis = Genesis::from_bytes(&offer.genesis_record)?;
     // Terms and indexes repeat after a cluster has gone back. Only a hash tells its chains apart.
@@ -135,14 +139,39 @@ pub fn back_up(
             offer.store = listing;
         }
     }
-    let (mut writer, reader) = Log::salvage(&folders.log, disk.clone())?;
+    let stored = Checkpoint::read(&folders.store).map_or(0, |it| it.position.index);
+    let lost_end = bad_end.map(|_| noted.map_or(0, |(at, _)| at.index).max(stored));
+    donor.while_busy(|| mend_log(held, &damage.segments, lost_end, dial))?;
+    let (mut writer, reader) = Log::open(&folders.log, disk.clone())?;
     writer.set_segment_bytes(Upkeep::default().segment.as_u64());
-    // A damaged segment has been set aside whole, and `restore` reads nothing there.
-    while reader.end().index < held.end().index {
-        writer.append(&held.entries(reader.end().index + 1, CHUNK_BYTES)?)?;
+    let (data, is_leaderless, doubted) = (data.into(), head.is_none(), damage.parts);
+    Ok(Update { disk, data, donor, offer, genesis, writer, reader, doubted, builds, is_leaderless })
+}
+
+/// Mends the `segments`, and the log's end if that is bad and should be at the entry `lost_end`.
+fn mend_log(
+    log: LogReader,
+    segments: &[u64],
+    lost_end: Option<u64>,
+    dial: impl Fn() -> Result<Donor>,
+) -> Result<()> {
+    let mut donor: Option<Donor> = None;
+    // A call ends if it is idle for as long as writing the sound records may take.
+    let mut fetch = |first| match donor.as_mut().map(|it| it.entries(first, true)) {
+        Some(Ok(entries)) => Ok(entries),
+        _ => donor.insert(dial()?).entries(first, true),
+    };
+    for &segment in segments {
+        let mut fetch = |first| fetch(first).map_err(io::Error::other);
+        if log.is_unreadable(segment) {
+            let own = |first| log.own_among(first, fetch(first)?).map_err(io::Error::other);
+            log.rebuild(segment, &log.segment_path(segment), own, || Ok(()))?;
+        } else {
+            log.repair(segment, fetch)?;
+        }
     }
-    let (data, is_leaderless) = (data.into(), head.is_none());
-    Ok(Update { disk, data, donor, offer, genesis, writer, reader, damage, builds, is_leaderless })
+    let segment_bytes = Upkeep::default().segment.as_u64();
+    lost_end.map_or(Ok(()), |last| log.rebuild_end(last, segment_bytes, fetch))
 }
 
 /// A backup's log as far as it is sound, and any sign that it once reached further. Versions before
@@ -167,17 +196,14 @@ impl Update {
     /// Fetches what the backup lacks. Returns a node's folder that has all that it would then hold.
     pub fn copy(&mut self) -> Result<PathBuf> {
         let (candidate, pool) = (NodeFolder::new(self.candidate()), self.pool());
-        let Self { disk, data, donor, offer, writer, reader, damage, .. } = self;
+        let Self { disk, data, donor, offer, writer, reader, doubted, .. } = self;
         folder::remove_all(candidate.dir())?;
         let wanted: BTreeSet<Part> =
             offer.genesis.parts.iter().chain(&offer.store.parts).cloned().collect();
         let folders = Folders::new(data);
         let pool = Pool::open(disk, pool, &folders, &wanted)?;
-        pool.distrust(&damage.parts)?;
+        pool.distrust(doubted)?;
         pool.fill(donor, &wanted, Vec::new)?;
-        for &segment in &damage.segments {
-            reader.repair(segment, |first| donor.entries(first, true).map_err(io::Error::other))?;
-        }
         log::copy(donor, writer, reader, reader.end().index, drop)?;
         // A node that is still starting has applied less than it knows to be committed. But if
         // others lead without it, a forced start may have given that up.
@@ -188,10 +214,6 @@ impl Update {
         {
             writer.append(&entries)?;
         }
-        let mut remains = Remains::open(reader)?;
-        ensure!(remains.claim().is_met(&reader.shape()), "node {} is too far behind", donor.id);
-        remains.discard()?;
-        folder::remove(&Log::garbled_mark(&folders.log))?;
 
         let staged = Folders::new(&candidate.data());
         self.assemble(&staged)?;
@@ -242,7 +264,7 @@ impl Damage {
         // The last segment was read when the log was opened.
         for first in log.segments().into_iter().rev().skip(1) {
             match log.verify_segment(first, drop) {
-                Err(forewarn_log::Error::Damaged { .. }) => found.segments.insert(0, first),
+                Err(error) if error.needs_repair() => found.segments.insert(0, first),
                 checked => drop(checked?),
             }
         }

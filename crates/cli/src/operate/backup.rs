@@ -235,7 +235,7 @@ fn may_be_the_backups(error: &anyhow::Error) -> bool {
     error.is::<forewarn_audit::Error>()
         || error.is::<forewarn_ledger::Error>()
         || matches!(error.downcast_ref(), Some(forewarn_store::Error::Damaged { .. }))
-        || matches!(error.downcast_ref(), Some(forewarn_log::Error::Damaged { .. }))
+        || error.downcast_ref().is_some_and(forewarn_log::Error::needs_repair)
 }
 
 fn parse_rate(text: &str) -> Result<ByteSize, String> {

@@ -354,46 +354,92 @@ fn a_run_that_fails_to_mend_the_log_leaves_the_blocks_before_the_damage() {
     assert_eq!(restored_head(&devnet, &["--to-block", &early.to_string()]), early);
 }
 
-#[test]
-#[should_panic(expected = "known bug L-backup-deletes-sound-parts")]
-fn a_run_that_is_killed_as_it_mends_the_log_leaves_the_blocks_before_the_damage() {
-    let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
-    let early = pay(&devnet, &mut wallet, 3).to_string();
-    pay(&devnet, &mut wallet, 30);
-    succeeds(&mut backup(&devnet, &[]));
-    let segment = last_segment(&backup_dir(&devnet));
-    flip(&segment, |length| length * 3 / 4);
-    let restores = || {
-        let new = Devnet::unstarted();
-        restore(&devnet, &new, &["--to-block", &early]).output().unwrap().status.success()
-    };
-    assert!(restores());
-
-    let (command, mut killed) = (backup(&devnet, &[]), Command::new("strace"));
-    killed.args(["-f", "-e", "trace=/write", "-e", "inject=/write:error=EIO:signal=KILL", "-P"]);
-    killed.arg(segment).arg(command.get_program()).args(command.get_args());
-    let said = String::from_utf8(killed.output().unwrap().stderr).unwrap();
-    assert!(said.contains("killed by SIGKILL"), "{said}");
-    let was_restorable = restores();
-    let end = last_number(&succeeds(&mut backup(&devnet, &[])));
-    assert_eq!(restored_head(&devnet, &[]), end);
-    assert!(was_restorable, "known bug L-backup-deletes-sound-parts: only the next run gave them");
+/// Cuts a backup's log into segments, as a long one would be.
+fn cut_log(devnet: &Devnet) -> forewarn_log::LogReader {
+    let (dir, disk) = (backup_dir(devnet).join("data/log"), Disk::cached().unwrap());
+    let (mut writer, log) = forewarn_log::Log::open(&dir, disk).unwrap();
+    let entries = log.entries(2, usize::MAX).unwrap();
+    writer.truncate_after(1).unwrap();
+    writer.set_segment_bytes(1);
+    entries.chunks(10).for_each(|some| writer.append(some).unwrap());
+    log
 }
 
 #[test]
-#[should_panic(expected = "known bug H12")]
-fn a_bad_sector_in_the_log_is_mended_by_the_next_run() {
-    let mut devnet = Devnet::start(5, &[]);
-    pay(&devnet, &mut Wallet::new(0), 10);
+fn a_run_that_is_killed_as_it_mends_the_log_leaves_the_blocks_before_the_damage() {
+    let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let early = pay(&devnet, &mut wallet, 3);
+    pay(&devnet, &mut wallet, 30);
     succeeds(&mut backup(&devnet, &[]));
-    let (segment, mut faults) = (last_segment(&backup_dir(&devnet)), ReadFaults::new(&mut devnet));
-    let middle = segment.metadata().unwrap().len() / 2;
-    faults.spoil(&segment, middle..middle + 1);
-    let run = backup(&devnet, &[]).envs(devnet.env.clone()).output().unwrap();
-    let said = String::from_utf8(run.stderr).unwrap();
-    assert!(run.status.success() || said.contains("os error 5"), "{said}");
+    let segment = last_segment(&backup_dir(&devnet));
+    let draft = segment.with_file_name("end.new").join(segment.file_name().unwrap());
+    flip(&segment, |length| length * 3 / 4);
+    for (calls, path) in [("/write", &draft), ("/rename", &draft), ("/write|sync", &segment)] {
+        let (command, mut killed) = (backup(&devnet, &[]), Command::new("strace"));
+        killed.args(["-f", "-e", &format!("trace={calls}")]);
+        killed.args(["-e", &format!("inject={calls}:error=EIO:signal=KILL"), "-P"]);
+        killed.arg(path).arg(command.get_program()).args(command.get_args());
+        let said = String::from_utf8(killed.output().unwrap().stderr).unwrap();
+        assert!(said.contains("killed by SIGKILL"), "{calls} {path:?}: {said}");
+        assert_eq!(restored_head(&devnet, &["--to-block", &early.to_string()]), early);
+    }
+    let end = last_number(&succeeds(&mut backup(&devnet, &[])));
+    assert_eq!(restored_head(&devnet, &[]), end);
+}
+
+#[test]
+fn a_bad_sector_in_the_log_is_mended_by_the_next_run() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let early = pay(&devnet, &mut wallet, 2);
+    pay(&devnet, &mut wallet, 40);
+    succeeds(&mut backup(&devnet, &[]));
+    let mut faults = ReadFaults::new(&mut devnet);
+    let mut check = |segment: &Path, at: fn(u64) -> u64| {
+        let (at, env) = (at(segment.metadata().unwrap().len()), || devnet.env.clone());
+        faults.spoil(segment, at..at + 1);
+        fails(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)).envs(env()));
+        let to_early = ["--to-block", &early.to_string()];
+        succeeds(restore(&devnet, &Devnet::unstarted(), &to_early).envs(env()));
+        let end = last_number(&succeeds(backup(&devnet, &[]).envs(env())));
+        assert!(faults.is_replaced(segment));
+        succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)).envs(env()));
+        assert_eq!(restored_head(&devnet, &[]), end);
+    };
+    check(&last_segment(&backup_dir(&devnet)), |length| length / 2);
+
+    let log = cut_log(&devnet);
+    let segments = Vec::from_iter(log.segments().into_iter().map(|it| log.segment_path(it)));
+    let [.., older, _, newest_sealed, last] = &segments[..] else { panic!("{segments:?}") };
+    check(older, |length| length / 2);
+    check(newest_sealed, |length| length - 1);
+    check(last, |_| 0);
+}
+
+#[test]
+fn a_run_that_cannot_read_the_log_for_a_while_leaves_it_whole() {
+    let mut devnet = Devnet::start(5, &[]);
+    pay(&devnet, &mut Wallet::new(0), 30);
+    let end = last_number(&succeeds(&mut backup(&devnet, &[])));
+    cut_log(&devnet);
+    ReadFaults::new(&mut devnet).fail("/backup/data/log/");
+    fails(backup(&devnet, &[]).envs(devnet.env.clone()));
     succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
-    assert!(run.status.success() && faults.is_replaced(&segment), "known bug H12: {said}");
+    assert_eq!(restored_head(&devnet, &[]), end);
+}
+
+#[test]
+fn damage_in_several_of_the_last_segments_is_mended() {
+    let devnet = Devnet::start(5, &[]);
+    pay(&devnet, &mut Wallet::new(0), 40);
+    succeeds(&mut backup(&devnet, &[]));
+    let log = cut_log(&devnet);
+    for first in log.segments().into_iter().rev().take(3) {
+        flip(&log.segment_path(first), |length| length / 2);
+        flip(&log.segment_path(first), |length| length - 1);
+    }
+    let end = last_number(&succeeds(&mut backup(&devnet, &["--no-verify"])));
+    succeeds(forewarn(["replay", "--dir"]).arg(backup_dir(&devnet)));
+    assert_eq!(restored_head(&devnet, &[]), end);
 }
 
 #[test]
@@ -402,13 +448,7 @@ fn an_older_segment_is_mended_too() {
     let early = pay(&devnet, &mut wallet, 2);
     pay(&devnet, &mut wallet, 40);
     let mut end = last_number(&succeeds(&mut backup(&devnet, &[])));
-    // Cuts the log into segments, as a long one would be.
-    let (dir, disk) = (backup_dir(&devnet).join("data/log"), Disk::cached().unwrap());
-    let (mut writer, log) = forewarn_log::Log::open(&dir, disk).unwrap();
-    let entries = log.entries(2, usize::MAX).unwrap();
-    writer.truncate_after(1).unwrap();
-    writer.set_segment_bytes(1);
-    entries.chunks(10).for_each(|some| writer.append(some).unwrap());
+    let log = cut_log(&devnet);
     let segment = log.segment_path(log.index_of_block(early + 20).unwrap());
 
     // Each with whether it takes a record. Sound ones are read without their footer.

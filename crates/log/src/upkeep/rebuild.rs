@@ -27,6 +27,11 @@ impl Error {
     pub fn is_failed_read(&self) -> bool {
         matches!(self, Self::Io(error) if FailedRead::of(error).is_some_and(|it| !it.is_past_the_end()))
     }
+
+    /// Whether it is that, or damage.
+    pub fn needs_repair(&self) -> bool {
+        matches!(self, Self::Damaged { .. }) || self.is_failed_read()
+    }
 }
 
 impl LogReader {
@@ -104,7 +109,7 @@ impl LogReader {
         Ok(())
     }
 
-    fn write_anew(
+    pub(super) fn write_anew(
         &self,
         &Bounds { after, end, .. }: &Bounds,
         dir: &Path,

@@ -59,9 +59,15 @@ fn copy_log(from: &Path, to: &Path, head: u64, members: &Members) -> Result<LogR
         |it: &Entry| matches!(it.payload, Payload::Block { number, .. } if number > head);
     let has_head = || log.end().index > 0 && log.end().block == head;
     let mut report = Report::new("copying the log", "blocks", head);
+    let mut read_bytes = READ_BYTES;
     loop {
-        let entries = match source.entries(log.end().index + 1, READ_BYTES) {
-            Err(forewarn_log::Error::Damaged { .. }) if has_head() => break,
+        let entries = match source.entries(log.end().index + 1, read_bytes) {
+            Err(error) if error.needs_repair() && has_head() => break,
+            // The bad sector may lie past the blocks that are wanted.
+            Err(error) if error.is_failed_read() && read_bytes > 1 => {
+                read_bytes /= 2;
+                continue;
+            }
             entries => entries.with_context(|| {
                 format!("the backup can be restored only up to block {}", log.end().block)
             })?,
@@ -70,6 +76,7 @@ fn copy_log(from: &Path, to: &Path, head: u64, members: &Members) -> Result<LogR
             0 => break,
             kept => writer.append(&entries[..kept])?,
         }
+        read_bytes = READ_BYTES.min(2 * read_bytes);
         report.show(log.end().block);
     }
     ensure!(has_head(), "the backup's log ends before block {head}");
