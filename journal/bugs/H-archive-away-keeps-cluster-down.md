@@ -12,10 +12,14 @@ the muster as a copying node does.
 **Tests.** `a_cluster_starts_and_pays_while_every_archive_is_away` and `a_start_that_needs_a_hung_archive_waits_for_it_and_holds_up_no_other_node`, in `rejoin/archive.rs`, both failed before.
 The second also shows that a start outlasts a hung archive. The tester's script and its control exit 0.
 
-**Open.** A node that has just copied its log, or been upgraded, holds no such files. If `archive_after` is less than the blocks that a start reads, its start waits for the archive. The other nodes do not.
-`a_node_that_has_just_copied_its_log_starts_while_its_archive_is_away` is expected to fail. The upgrade has no test.
+**A node that had just copied its log, or been upgraded,** held no such files, so its start waited. A copy now holds the segments within 256 blocks of the store that it will open. A running node copies back from the archive any others that its start would read,
+or flushes if that makes them needless. `a_node_that_has_just_copied_its_log_starts_while_its_archive_is_away` and `a_node_takes_back_what_its_start_needs_and_an_earlier_version_archived` both failed before.
+The test of a start that needs a hung archive now removes `held/` to come by that need.
+
+**What remains.** The first start after an upgrade has no other copy than the archive's, and a node that is stopped far behind its own log may have archived what it has yet to apply. A start also reads the last correction of the state root, and in a store that 0.2.0 or earlier began, one block of each term.
+These wait for the archive, and hold up no other node.
 
 **A first fix** did not archive those segments at all. That delayed what `archive_after` promises, and `lost-archive-and-bad-footer-end-start`, which writes 230 blocks, saw nothing move.
 Loading fewer blocks at a start is no way out: a leader needs their hashes for `BLOCKHASH`.
 
-**Cost.** Up to 256 blocks more on the node's own volume. With a small `archive_after`, up to one flush for each segment.
+**Cost.** Up to 256 blocks more on the node's own volume. A copy holds up to 512. With a small `archive_after`, up to one flush for each segment.

@@ -36,13 +36,13 @@ struct Opened {
     direct: bool,
     /// Whether the file system can tell that a read would wait. Overlays and tmpfs may not.
     can_refuse: bool,
-    /// `None` behind a link: that file is another volume's, such as the archive's.
+    /// `None` for a file of another volume, such as the archive's.
     watch: Option<Arc<Watch>>,
 }
 
 impl ReadFile {
     pub(crate) fn open(path: &Path, direct: bool, watch: &Arc<Watch>) -> io::Result<Self> {
-        let watch = (!path.is_symlink()).then(|| watch.clone());
+        let watch = watch.covers(path).then(|| watch.clone());
         let flags = if direct { libc::O_DIRECT } else { 0 };
         let file = match File::options().read(true).custom_flags(flags).open(path) {
             // A file system without direct reads has no device to read directly.

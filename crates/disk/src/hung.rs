@@ -1,5 +1,7 @@
 //! Reads that the device does not end. Only the time in the kernel counts, not that in a queue here.
 
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -15,9 +17,16 @@ pub(crate) struct Watch {
     blocking: Mutex<Vec<Instant>>,
     /// When a read that blocks no thread was last seen to be hung.
     sighted: Mutex<Option<Instant>>,
+    /// See [`crate::Disk::leave_out`].
+    pub left_out: OnceLock<PathBuf>,
 }
 
 impl Watch {
+    /// Whether the file at `path` is on this device.
+    pub fn covers(&self, path: &Path) -> bool {
+        self.left_out.get().is_none_or(|dir| !path.starts_with(dir)) && !path.is_symlink()
+    }
+
     pub fn time<T>(&self, read: impl FnOnce() -> T) -> T {
         let mut blocking = self.blocking.lock();
         let began = Instant::now();

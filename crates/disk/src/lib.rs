@@ -138,6 +138,12 @@ impl Disk {
         ReadFile::open(path.as_ref(), self.0.direct_reads, &self.0.watch)
     }
 
+    /// Says that `dir` is on another volume, as a file behind a link is: what fails or hangs there is
+    /// not this device's fault. Only the first call counts.
+    pub fn leave_out(&self, dir: &Path) {
+        self.0.watch.left_out.get_or_init(|| dir.into());
+    }
+
     /// Whether the device has held some read for [`HUNG`]. Files behind links are left out.
     pub fn has_hung_read(&self) -> bool {
         self.0.watch.is_hung()

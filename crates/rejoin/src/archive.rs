@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use alloy_primitives::{hex, keccak256};
 use anyhow::{Context, Result, ensure};
+use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_store::Checkpoint;
@@ -24,31 +25,46 @@ use crate::{Site, folder};
 const LINKS_PER_ROUND: usize = 64;
 
 impl Site {
-    /// Moves every segment that is due, and ends before the `committed` index.
+    /// Moves every segment that is due, and ends before the `committed` index. For a log that is being
+    /// copied, and may reach far past its store: only the blocks around the store's are also held here.
     pub(crate) fn archive_old(&self, log: &LogReader, committed: u64) -> Result<()> {
-        self.archive_holding(log, committed, |_| Ok(false))
+        self.archive_holding(&log.with_priority(Priority::Background), committed, |after, end| {
+            let store = [self.candidate(), self.folders.store.clone()];
+            let store = store.iter().find_map(|dir| Checkpoint::read(dir).ok());
+            let is_near = |store| is_read(end, store) && is_read(store, after);
+            Ok(store.is_some_and(|it| is_near(it.position)))
+        })
     }
 
-    /// The same, but what the ledger reads to open is also held here, so that a start does not need
+    /// The same, but all that the ledger reads to open is also held here, so that a start does not need
     /// the archive.
     pub(crate) fn archive_applied(&self, log: &LogReader, ledger: &Ledger) -> Result<()> {
-        let is_read = |end: Position, store: Position| end.block >= Ledger::first_to_open(store);
         let is_needed = |end| Ok(is_read(end, Checkpoint::read(&self.folders.store)?.position));
-        log.release(|end| {
+        let is_still_needed = |end| {
             if !is_read(end, ledger.position()) && is_needed(end)? {
                 ledger.store().flush()?;
             }
-            anyhow::Ok(!is_needed(end)?)
-        })?;
-        self.archive_holding(log, ledger.position().index, is_needed)
+            is_needed(end)
+        };
+        log.release(|end| anyhow::Ok(!is_still_needed(end)?))?;
+        self.archive_holding(log, ledger.position().index, |_, end| is_needed(end))?;
+        // A copy, or an earlier version, archived these. Until they are applied there may be any number.
+        while let Some((after, end)) = log.last_unheld()
+            && end.index <= ledger.position().index
+            && is_still_needed(end)?
+            && self.ensure_room(&self.folders.log).is_ok()
+        {
+            log.hold_again(after)?;
+        }
+        Ok(())
     }
 
-    /// `is_needed` is told where each segment ends.
+    /// `is_needed` is told where each segment begins and ends.
     fn archive_holding(
         &self,
         log: &LogReader,
         committed: u64,
-        is_needed: impl Fn(Position) -> Result<bool>,
+        is_needed: impl Fn(Position, Position) -> Result<bool>,
     ) -> Result<()> {
         let Some(archive) = self.archive()? else { return Ok(()) };
         // Opening the log needs the newest sealed segment, so that must not depend on the archive.
@@ -58,7 +74,7 @@ impl Site {
         let tag = self.tag();
         while let Some((after, end)) = log.next_to_archive(kept).filter(|it| it.1.index < committed)
         {
-            if is_needed(end)? {
+            if is_needed(after, end)? {
                 log.hold(after)?;
             }
             log.archive_one(&archive, &tag, committed, kept, |it| pace.pay(it))?;
@@ -159,6 +175,7 @@ impl Site {
         let unusable = || format!("the archive {} is unusable", volume.display());
         self.ensure_mounted(volume).with_context(unusable)?;
         let dir = volume.join(format!("node-{}", self.peers.id()));
+        self.disk.leave_out(&dir);
         // Not its parents: they are the operator's word that the volume is there.
         match fs::create_dir(&dir) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => {
@@ -195,6 +212,11 @@ impl Patrol {
         }
         Ok(())
     }
+}
+
+/// Whether a start with its store at `store` reads a segment that has its `end` there.
+fn is_read(end: Position, store: Position) -> bool {
+    end.block >= Ledger::first_to_open(store)
 }
 
 fn is_lost(log: &LogReader, index: u64) -> Result<bool> {

@@ -233,7 +233,7 @@ fn a_cluster_starts_and_pays_while_every_archive_is_away() {
     cluster.check(0);
 }
 
-/// A node that has just copied its log has archived some of what its next start reads.
+/// Earlier versions held nothing that they had archived.
 #[test]
 fn a_start_that_needs_a_hung_archive_waits_for_it_and_holds_up_no_other_node() {
     let mut cluster = start();
@@ -242,6 +242,7 @@ fn a_start_that_needs_a_hung_archive_waits_for_it_and_holds_up_no_other_node() {
     cluster.devnet.start_node(id);
     cluster.check(id);
     cluster.devnet.stop();
+    fs::remove_dir_all(cluster.data(id).join("log/held")).unwrap();
     faults.hang(&format!("/archive/node-{id}/"));
     (0..5).for_each(|id| cluster.devnet.start_node(id));
     cluster.await_log(id, "the archive's volume does not answer");
@@ -252,13 +253,34 @@ fn a_start_that_needs_a_hung_archive_waits_for_it_and_holds_up_no_other_node() {
 }
 
 #[test]
-#[should_panic(expected = "known bug H-archive-away")]
 fn a_node_that_has_just_copied_its_log_starts_while_its_archive_is_away() {
     let mut cluster = start();
-    let (id, volume) = (cluster.devnet.follower(), cluster.devnet.scratch().join("archive"));
+    let id = cluster.devnet.follower();
     cluster.wipe(id);
     cluster.devnet.start_node(id);
     cluster.check(id);
+    check_start_without_archive(&mut cluster, id);
+}
+
+#[test]
+fn a_node_takes_back_what_its_start_needs_and_an_earlier_version_archived() {
+    let mut cluster = start();
+    let id = cluster.stop_follower();
+    let held = cluster.data(id).join("log/held");
+    fs::remove_dir_all(&held).unwrap();
+    cluster.devnet.start_node(id);
+    eventually("it holds what it needs", || {
+        let saved = forewarn_store::Checkpoint::read(&cluster.data(id).join("store")).ok()?;
+        let log = Log::read_only(&cluster.data(id).join("log"), Disk::cached().unwrap()).ok()?;
+        let first = forewarn_ledger::Ledger::first_to_open(saved.position);
+        log.last_unheld().is_none_or(|(_, end)| end.block < first).then_some(())
+    });
+    cluster.devnet.end_node(id, Signal::KILL);
+    check_start_without_archive(&mut cluster, id);
+}
+
+fn check_start_without_archive(cluster: &mut Cluster, id: u8) {
+    let volume = cluster.devnet.scratch().join("archive");
     fs::write(cluster.devnet.node_dir(id).join("node.log"), "").unwrap();
     fs::rename(&volume, volume.with_extension("away")).unwrap();
     cluster.devnet.start_node(id);
@@ -266,8 +288,54 @@ fn a_node_that_has_just_copied_its_log_starts_while_its_archive_is_away() {
         let serves = cluster.shows_every_payment(id);
         (serves || cluster.log(id).contains("is not whole yet")).then_some(serves)
     });
-    let said = cluster.log(id);
+    assert!(serves, "{}", cluster.log(id));
     fs::rename(volume.with_extension("away"), &volume).unwrap();
     cluster.check(id);
-    assert!(serves, "known bug H-archive-away: {said}");
+}
+
+#[test]
+fn a_bad_sector_that_only_the_archiver_meets_is_mended() {
+    for is_copying in [false, true] {
+        let cluster = Cluster::start(|upkeep, _| upkeep.scrub_rate = ByteSize::b(0));
+        let (mut cluster, mut faults) = bad_sectors::with_faults(cluster);
+        let (id, volume) = (cluster.devnet.follower(), cluster.devnet.scratch().join("archive"));
+        // Until no start reads the first segment.
+        let first = segments(&cluster.data(id)).remove(0);
+        let store = cluster.data(id).join("store");
+        while forewarn_store::Checkpoint::read(&store).unwrap().position.block < 320 {
+            cluster.pay(10);
+            assert!(cluster.paid < 5000, "the store is never saved");
+        }
+        cluster.devnet.end_node(id, Signal::TERM);
+        cluster.pay(if is_copying { 100 } else { 0 });
+        fs::create_dir(&volume).unwrap();
+        configure(&cluster.devnet, id, |upkeep| {
+            (upkeep.archive, upkeep.archive_after) = (Some(volume), ByteSize::kib(8))
+        });
+        faults.spoil(&first, 100..101);
+        cluster.devnet.start_node(id);
+        eventually("it is archived", || first.is_symlink().then_some(()));
+        await_return(&cluster, &[]);
+        cluster.check(id);
+    }
+}
+
+/// The archiver reads the files that an emptied node has left there, by their own paths.
+#[test]
+fn an_archive_that_hangs_under_the_archiver_is_not_taken_for_the_nodes_own_disk() {
+    let (mut cluster, faults) = bad_sectors::with_faults(start());
+    let id = cluster.devnet.follower();
+    let file = archived(&cluster, id).remove(0).0.canonicalize().unwrap();
+    let (tag, _) = file.file_name().unwrap().to_str().unwrap().split_once('-').unwrap();
+    let left = format!("{tag}-{:016}-{:016}.log", 2, 1);
+    faults.hang(&left);
+    fs::copy(&file, file.with_file_name(left)).unwrap();
+    while own_segments(&cluster, id) < 6 {
+        cluster.pay(10);
+        assert!(cluster.paid < 5000, "the archiver does not hang");
+    }
+    std::thread::sleep(forewarn_disk::HUNG * 3 / 2);
+    assert!(!cluster.log(id).contains("cannot read its data"), "{}", cluster.log(id));
+    assert!(own_segments(&cluster, id) >= 6, "the archiver did not hang");
+    cluster.devnet.client(id).send(&cluster.wallet.pay(PAYEE, 1));
 }

@@ -12,7 +12,7 @@ use forewarn_types::Position;
 
 use crate::catalog::Shared;
 use crate::segment::{self, Segment};
-use crate::{LogReader, Result};
+use crate::{Error, LogReader, Result};
 
 const COPY_BYTES: u64 = 1 << 20;
 /// For one step of a move, which may sync a slow volume.
@@ -39,11 +39,13 @@ impl LogReader {
         let step = |is_busy: bool| *shared.moving_since.lock() = is_busy.then(Instant::now);
         step(true);
         let moved = self.remove_superseded(archive, tag, end, committed).and_then(|()| {
-            self.move_to(archive, tag, after, |bytes| {
+            let moved = self.move_to(archive, tag, after, |bytes| {
                 step(false);
                 pace(bytes);
                 step(true);
-            })
+            });
+            // This is often the first read of the file since it was written.
+            shared.noting_damage(after, moved)
         });
         step(false);
         moved.map(|()| true)
@@ -136,6 +138,10 @@ impl LogReader {
             }
             let footer =
                 Segment::read_footer(&shared.disk, &shared.disk.open(&path)?, self.priority);
+            // It only takes room, and nothing mends it.
+            if footer.as_ref().is_err_and(Error::is_failed_read) {
+                continue;
+            }
             if let Some(last) = footer?.map(|(_, shape)| shape.last())
                 && last.index <= committed
                 && shared.catalog.read().shape.contains(last)

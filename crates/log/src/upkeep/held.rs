@@ -5,7 +5,7 @@
 //! log/held/*.log   under the segments' own names
 //! ```
 
-use std::fs;
+use std::{fs, io};
 
 use forewarn_types::Position;
 
@@ -22,6 +22,31 @@ impl LogReader {
         fs::create_dir_all(&held)?;
         unless_absent(fs::remove_file(segment::path(&held, after)))?;
         fs::hard_link(segment::path(dir, after), segment::path(&held, after))?;
+        disk.sync_dir(&held)?;
+        Ok(disk.sync_dir(dir)?)
+    }
+
+    /// Where the newest archived segment that is not held begins and ends.
+    pub fn last_unheld(&self) -> Option<(Position, Position)> {
+        let (held, sealed) =
+            (self.shared.dir.join(HELD_DIR), self.shared.catalog.read().sealed.clone());
+        let archived = &sealed[..sealed.partition_point(|&after| self.shared.is_archived(after))];
+        let after = *archived.iter().rfind(|&&after| !segment::path(&held, after).exists())?;
+        Some((after, self.bounds(after.index + 1).end))
+    }
+
+    /// Holds a copy of the archived segment that starts at `after`.
+    pub fn hold_again(&self, after: Position) -> Result<()> {
+        let (dir, disk) = (&self.shared.dir, &self.shared.disk);
+        let (held, bounds) = (dir.join(HELD_DIR), self.bounds(after.index + 1));
+        let drafts = held.join("new");
+        fs::create_dir_all(&drafts)?;
+        let unread = |_| Err(io::Error::other("the archive does not give what a start would need"));
+        let written = self.write_anew(&bounds, &drafts, unread).and_then(|()| {
+            Ok(fs::rename(segment::path(&drafts, after), segment::path(&held, after))?)
+        });
+        let _ = fs::remove_dir_all(&drafts);
+        written?;
         disk.sync_dir(&held)?;
         Ok(disk.sync_dir(dir)?)
     }
