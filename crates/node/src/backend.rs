@@ -1,6 +1,6 @@
 //! The node, as its API sees it.
 
-use std::fs::{self, File};
+use std::io;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -14,16 +14,12 @@ use forewarn_types::NodeId;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 
-use crate::Node;
 use crate::removal::REMOVED;
 use crate::replica::Replica;
+use crate::{Node, filters};
 
 /// A follower that the leader has not heard from for this long is shown as unreachable.
 const SILENCE_MS_MAX: u64 = 1000;
-/// In the node's folder, between a stop and the next start.
-const FILTERS_FILE: &str = "filters";
-/// An older one may have come with a copy of the folder.
-const FILTERS_AGE_MAX: Duration = Duration::from_secs(60);
 
 impl Node {
     /// The replica, once clients may see it.
@@ -134,20 +130,16 @@ impl Backend for Node {
         self.peers.send(to, Channel::Rpc, message)
     }
 
-    fn leave_filters(&self, filters: &[u8]) {
-        // Not synced: a file that a power cut has torn is not read, and its filters are not found.
-        if let Err(error) = fs::write(self.folder.dir().join(FILTERS_FILE), filters) {
-            tracing::warn!(%error, "cannot keep the clients' filters for the next start");
-        }
+    fn leave_filters(&self, left: &[u8]) {
+        filters::leave(self.folder.dir(), left);
     }
 
     fn take_filters(&self) -> Option<Vec<u8>> {
-        let path = self.folder.dir().join(FILTERS_FILE);
-        let (age, filters) =
-            (fs::metadata(&path).ok()?.modified().ok()?.elapsed(), fs::read(&path));
-        // Were it to come back, its changes would be given twice.
-        fs::remove_file(&path).and_then(|()| File::open(self.folder.dir())?.sync_all()).ok()?;
-        filters.ok().filter(|_| age.is_ok_and(|age| age < FILTERS_AGE_MAX))
+        filters::take(self.folder.dir())
+    }
+
+    fn witness_filters(&self, handover: u64, run: u64) -> io::Result<bool> {
+        filters::witness(self.folder.dir(), handover, run)
     }
 
     fn on_peer_message(&self, handler: PeerHandler) {

@@ -9,6 +9,7 @@ mod backend;
 mod borrow;
 mod clock;
 mod correction;
+mod filters;
 mod gauges;
 mod note_file;
 #[cfg(feature = "planted-bugs")]

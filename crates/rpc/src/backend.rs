@@ -64,6 +64,12 @@ pub trait Backend: Send + Sync + 'static {
     fn take_filters(&self) -> Option<Vec<u8>> {
         None
     }
+
+    /// Durably notes that another node's `run` has taken the filters of a `handover`. False if a different
+    /// run has. One call is made at a time. May block.
+    fn witness_filters(&self, _handover: u64, _run: u64) -> std::io::Result<bool> {
+        Err(std::io::ErrorKind::Unsupported.into())
+    }
 }
 
 pub type PeerHandler = Box<dyn Fn(NodeId, Bytes) + Send + Sync>;

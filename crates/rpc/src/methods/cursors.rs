@@ -86,7 +86,7 @@ pub(super) struct Poll {
 pub(super) enum Outcome {
     Found {
         topic: Topic,
-        /// `None` while another poll has changes on their way.
+        /// `None` while another poll has changes on their way, or the filter is doubted.
         next: Option<Place>,
         head: BlockNumHash,
     },
@@ -100,18 +100,24 @@ pub(crate) struct Filters {
     kept: Mutex<Option<HashMap<U128, Kept>>>,
     /// Shared with the subscriptions.
     room: Arc<Semaphore>,
+    /// Held while another node's handover is noted.
+    pub(super) witnessing: Arc<tokio::sync::Mutex<()>>,
 }
+
+pub(super) type Cursors = Vec<(U128, Cursor)>;
 
 struct Kept {
     cursor: Cursor,
     polled: Instant,
     /// When the poll that has changes on their way last said so.
     heard: Instant,
+    /// It is from the last run, and [another](super::handover) may have moved it since.
+    is_doubted: bool,
     _room: OwnedSemaphorePermit,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Cursor {
+pub(super) struct Cursor {
     topic: Topic,
     /// The first change that no poll has taken.
     next: Place,
@@ -134,7 +140,7 @@ pub(super) fn not_found() -> Error {
 impl Filters {
     pub fn new() -> Self {
         let kept = Mutex::new(Some(HashMap::new()));
-        Self { kept, room: Arc::new(Semaphore::new(WATCHES_MAX)) }
+        Self { kept, room: Arc::new(Semaphore::new(WATCHES_MAX)), witnessing: Arc::default() }
     }
 
     /// Room on this node for one more filter or subscription.
@@ -154,12 +160,12 @@ impl Filters {
     pub(super) fn install(&self, id: U128, topic: Topic, head: BlockNumHash) -> Result<()> {
         let next = Place::after(head.number);
         let (last, is_unsettled, firsts, seconds) = Default::default();
-        self.keep(id, Cursor { topic, next, head, last, is_unsettled, firsts, seconds })
+        self.keep(id, Cursor { topic, next, head, last, is_unsettled, firsts, seconds }, false)
     }
 
-    fn keep(&self, id: U128, cursor: Cursor) -> Result<()> {
+    fn keep(&self, id: U128, cursor: Cursor, is_doubted: bool) -> Result<()> {
         let (_room, now) = (self.reserve(&cursor.topic)?, Instant::now());
-        self.kept()?.insert(id, Kept { cursor, polled: now, heard: now, _room });
+        self.kept()?.insert(id, Kept { cursor, polled: now, heard: now, is_doubted, _room });
         Ok(())
     }
 
@@ -182,16 +188,19 @@ impl Filters {
         outcome.ok_or_else(not_found)
     }
 
-    /// Gives them all up, so that no cursor moves after it has been written down.
-    pub fn hand_over(&self) -> Option<Vec<u8>> {
-        let all = self.kept.lock().take().filter(|all| !all.is_empty())?;
-        serde_json::to_vec(&Vec::from_iter(all.iter().map(|(id, kept)| (id, &kept.cursor)))).ok()
+    pub(super) fn hand_over(&self) -> Cursors {
+        let all = self.kept.lock().take().into_iter().flatten();
+        all.filter(|(_, kept)| !kept.is_doubted).map(|(id, kept)| (id, kept.cursor)).collect()
     }
 
-    /// What cannot be read is dropped, and those filters are not found.
-    pub fn take_over(&self, handed: &[u8]) {
-        for (id, cursor) in serde_json::from_slice::<Vec<_>>(handed).unwrap_or_default() {
-            let _ = self.keep(id, cursor);
+    /// Their polls wait for [`Self::confirm`].
+    pub(super) fn take_over(&self, cursors: Cursors) {
+        cursors.into_iter().for_each(|(id, cursor)| _ = self.keep(id, cursor, true));
+    }
+
+    pub(super) fn confirm(&self, are_sound: bool) {
+        if let Ok(mut all) = self.kept() {
+            all.retain(|_, kept| !std::mem::take(&mut kept.is_doubted) || are_sound);
         }
     }
 }
@@ -207,20 +216,20 @@ impl Kept {
                 if cursor.is_unsettled && now - self.heard > SILENCE_MAX {
                     return None;
                 }
-                let next = (!cursor.is_unsettled).then_some(cursor.next);
+                let next = (!cursor.is_unsettled && !self.is_doubted).then_some(cursor.next);
                 return Some(Outcome::Found {
                     topic: cursor.topic.clone(),
                     next,
                     head: cursor.head,
                 });
             }
-            Order::Pass { from, next, head } if cursor.is_free_at(from) => {
+            Order::Pass { from, next, head } if !self.is_doubted && cursor.is_free_at(from) => {
                 (cursor.next, cursor.head) = (next, head);
             }
             Order::Take { poll, .. } | Order::Hold(poll) if cursor.last == Some(poll) => {
                 self.heard = now;
             }
-            Order::Take { poll, next, head } if cursor.may_take(poll) => {
+            Order::Take { poll, next, head } if !self.is_doubted && cursor.may_take(poll) => {
                 (cursor.next, cursor.head) = (next, head);
                 (cursor.last, cursor.is_unsettled) = (Some(poll), true);
                 cursor.remember(poll.attempt);

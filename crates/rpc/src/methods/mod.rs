@@ -6,6 +6,7 @@ mod execute;
 mod fees;
 mod fill;
 mod filters;
+pub(crate) mod handover;
 mod logs;
 mod marks;
 mod node;
@@ -53,6 +54,9 @@ pub(crate) async fn dispatch(
             Box::pin(node::chain_id(request)).await.map(Json::of_quantity)
         }
         filters::ORDER if matches!(request.origin, Origin::Peer) => filters::obey(request, params),
+        handover::WITNESS if matches!(request.origin, Origin::Peer) => {
+            Box::pin(handover::witness(request, params)).await
+        }
         _ => {
             let read = Box::pin(read(request, method, params));
             let _room = request.reserve(size_of_val(&*read) + params.memory_bytes())?;

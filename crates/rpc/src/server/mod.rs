@@ -30,13 +30,14 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use self::arrival::{Arrivals, Vigil};
 use self::files::Share;
 use self::health::Progress;
 use crate::api::Api;
 use crate::limits::DRAIN_TIMEOUT;
-use crate::methods::Filters;
+use crate::methods::{Filters, handover};
 use crate::pool::Background;
 use crate::seat::Seat;
 use crate::{Backend, Limits};
@@ -88,12 +89,11 @@ pub async fn serve(
 ) -> io::Result<()> {
     let share = Share::claim(limits.connections_max);
     let (filters, own) = (Filters::new(), backend.clone());
-    if let Ok(Ok(Some(left))) =
-        timeout(HANDOVER_WAIT, spawn_blocking(move || own.take_filters())).await
-    {
-        filters.take_over(&left);
-    }
+    let left = timeout(HANDOVER_WAIT, spawn_blocking(move || own.take_filters())).await;
+    let taken = left.ok().and_then(|left| handover::take(&filters, &left.ok()??));
     let (api, mut shutdown) = (Api::start(backend.clone(), limits, filters)?, pin!(shutdown));
+    let _confirming =
+        taken.map(|id| AbortOnDropHandle::new(tokio::spawn(handover::confirm(api.clone(), id))));
     let is_open = tokio::select! {
         () = &mut shutdown => false,
         () = opening => true,
@@ -101,7 +101,7 @@ pub async fn serve(
     if is_open {
         serve_clients(listener, share, api.clone(), shutdown).await?;
     }
-    if let Some(filters) = api.filters.hand_over() {
+    if let Some(filters) = handover::leave(&api.filters) {
         let _ =
             timeout(HANDOVER_WAIT, spawn_blocking(move || backend.leave_filters(&filters))).await;
     }

@@ -1,5 +1,6 @@
 //! Nodes that share a chain, whose lag, leader and verdicts the test decides.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -75,6 +76,8 @@ pub struct Script {
     pub alarm: Option<String>,
     /// By the last node that stopped, for the next that starts.
     pub left_filters: Option<Vec<u8>>,
+    /// The run that each node has noted for each handover.
+    pub witnessed: HashMap<(NodeId, u64), u64>,
 }
 
 pub struct Node {
@@ -279,6 +282,10 @@ impl Backend for Member {
 
     fn take_filters(&self) -> Option<Vec<u8>> {
         self.shared.script.lock().left_filters.take()
+    }
+
+    fn witness_filters(&self, handover: u64, run: u64) -> std::io::Result<bool> {
+        Ok(*self.shared.script.lock().witnessed.entry((self.id, handover)).or_insert(run) == run)
     }
 }
 

@@ -406,3 +406,16 @@ async fn a_filter_goes_on_while_its_restarted_node_keeps_its_own_clients_waiting
         assert_eq!(poll(&cluster.nodes[0], &id).await, Ok(json!([])));
     }
 }
+
+#[tokio::test]
+async fn filters_that_no_other_node_has_vouched_for_neither_move_nor_pass_to_the_next_run() {
+    let mut cluster = Cluster::start(3).await;
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    for (is_cut_off, code, words) in [(true, -32005, "poll again"), (false, -32000, "not found")] {
+        cluster.nodes[0].stop().await.unwrap().unwrap();
+        cluster.script().partitioned = is_cut_off;
+        cluster.nodes[0] = cluster.run(0, Limits::default(), async {}).await;
+        assert_error(&cluster.nodes[0].error(CHANGES, id.clone()).await, code, words);
+    }
+}

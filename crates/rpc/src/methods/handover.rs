@@ -1,0 +1,88 @@
+//! Filters that pass from one run of a node to the next.
+//!
+//! They wait in the node's folder, which may be copied then and put back later. Two runs would then
+//! start from the same cursors, and the second would repeat changes. Nothing on that disk can show it.
+//! So no cursor moves until a majority of the other members has durably noted which run took them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forewarn_types::{Moment, NodeId};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::cursors::{Cursors, Filters};
+use crate::api::Api;
+use crate::args::Plain;
+use crate::error::{Error, Result};
+use crate::json::Json;
+use crate::protocol::Params;
+use crate::request::Request;
+
+/// Only a node may call it.
+pub(super) const WITNESS: &str = "forewarn_witnessFilters";
+/// From the stop to the start, and again until the witnesses have answered. They forget old handovers.
+const AGE_MAX: Duration = Duration::from_secs(60);
+const ANSWER_WAIT: Duration = Duration::from_millis(500);
+const PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Serialize, Deserialize)]
+struct Handover {
+    id: u64,
+    left_ms: u64,
+    cursors: Cursors,
+}
+
+/// Gives up all filters, so that no cursor moves after it has been written down.
+pub(crate) fn leave(filters: &Filters) -> Option<Vec<u8>> {
+    let cursors = Some(filters.hand_over()).filter(|cursors| !cursors.is_empty())?;
+    let handover = Handover { id: rand::random(), left_ms: Moment::now().wall_ms, cursors };
+    serde_json::to_vec(&handover).ok()
+}
+
+/// Returns the id to [`confirm`]. What is old or cannot be read is dropped, and those filters are not found.
+pub(crate) fn take(filters: &Filters, left: &[u8]) -> Option<u64> {
+    let Handover { id, left_ms, cursors } = serde_json::from_slice(left).ok()?;
+    let age = Duration::from_millis(Moment::now().wall_ms.checked_sub(left_ms)?);
+    (age < AGE_MAX).then(|| filters.take_over(cursors)).map(|()| id)
+}
+
+/// Frees the filters that were taken if no other run has had them, and otherwise ends them.
+pub(crate) async fn confirm(api: Arc<Api>, id: u64) {
+    let is_first = timeout(AGE_MAX, is_first(&api, id)).await.unwrap_or(false);
+    if !is_first {
+        tracing::warn!("ended the clients' filters, which another run may have moved on");
+    }
+    api.filters.confirm(is_first);
+}
+
+async fn is_first(api: &Api, id: u64) -> bool {
+    let run = rand::random::<u64>();
+    let ask = async |node: NodeId| {
+        let answer = api.relay.call(node, WITNESS, (id, run), ANSWER_WAIT).await?.ok()?;
+        serde_json::from_slice::<bool>(&answer.0).ok()
+    };
+    loop {
+        let others = Vec::from_iter(api.backend.members().into_iter().filter(|it| *it != api.id));
+        let answers = join_all(others.iter().copied().map(ask)).await;
+        if answers.contains(&Some(false)) {
+            return false;
+        }
+        if others.is_empty() || 2 * answers.iter().flatten().count() > others.len() {
+            return true;
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+pub(super) async fn witness(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let (Plain(id), Plain(run)) = (params.required(0)?, params.required(1)?);
+    let backend = request.api.backend.clone();
+    // One at a time, so that a disk which hangs keeps one thread.
+    let turn = timeout(ANSWER_WAIT, request.api.filters.witnessing.clone().lock_owned()).await;
+    let turn = turn.map_err(Error::internal)?;
+    let noted = spawn_blocking(move || (backend.witness_filters(id, run), turn).0).await;
+    noted.map_err(Error::internal)?.map(Json::of).map_err(Error::internal)
+}

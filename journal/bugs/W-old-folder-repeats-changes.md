@@ -1,0 +1,18 @@
+# W: a node that returned on an old copy of its folder made its filters repeat changes
+Status: fixed
+
+**Found by** the third clients tester. A node was stopped, copied and started, and later put back on the copy. ethers heard each of 20 payments twice, with no error.
+
+**Cause.** [The file of filters](P3-filters-die-at-a-restart.md) was in the copy, and only its modification time told that it was old.
+
+**Fix.** The file holds its own time and a random id. No cursor moves until a majority of the other members has durably noted which run took that id. If one names another run, the filters end.
+
+| Rejected | Why |
+|---|---|
+| The file's birth time | A snapshot of the volume keeps it |
+| Leave the cursors, or a token, in a peer's memory | Filters would end whenever the whole cluster is stopped and started |
+| Notes in the peers' memory | A crash of all nodes forgets them |
+
+**Test**, seen to fail first: `a_filter_outlasts_a_restart_and_ends_if_its_node_is_put_back_to_before_it` in `crates/cli/tests/filters.rs`. `polls::filters_that_no_other_node_has_vouched_for_…` covers the wait.
+
+**Cost.** At the start of a node that has filters, one synced write on each other member, in `filters-taken`. Their polls wait for that. They end if no majority answers in a minute, or if the node stops again first.
