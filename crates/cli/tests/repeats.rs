@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, hex};
 use forewarn_config::NodeFolder;
+use forewarn_types::Moment;
 use harness::{Devnet, Wallet, eventually, succeeds};
 use rustix::fs::OFlags;
 use rustix::process::Signal;
@@ -166,5 +167,36 @@ fn a_repeat_that_a_balancer_had_before_a_restart_does_not_succeed_after_it() {
         let age_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() - sent_ms;
         let is_too_old = header.contains("Time") && age_ms > 30_000;
         assert!(answer["error"]["code"] == 4 || is_too_old, "{header}{answer}");
+    }
+}
+
+#[test]
+fn a_node_with_a_wrong_clock_dates_a_repeat_from_when_it_came_to_the_balancer() {
+    let (mut nodes, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let (id, leader) = (nodes.follower(), nodes.leader());
+    let dated = || format!("Forewarn-Time: {}\r\n", Moment::now().wall_ms);
+    nodes.end_node(id, Signal::TERM);
+    nodes.shift_clock(id, 0);
+    nodes.start_node(id);
+    nodes.wait_until_serving(id);
+    for seconds in [-20, 3600] {
+        nodes.shift_clock(id, seconds);
+        let (raw, answer) = eventually("the balancer's time still counts", || {
+            let (raw, began, header) =
+                (wallet.pay(Address::repeat_byte(0x77), 1), Instant::now(), dated());
+            nodes.client(id).send_unrefused(&raw);
+            std::thread::sleep(WINDOW + Duration::from_millis(500));
+            let answer = read_answer(write_call_with(&header, &nodes, id, &raw));
+            (began.elapsed() < Duration::from_secs(25)).then_some((raw, answer))
+        });
+        assert_eq!(answer["error"]["code"], 4, "{seconds}: {answer}");
+
+        // One that came late gets the original answer, unless the node was held up just then.
+        let (receipt, began) = (nodes.client(leader).send_unrefused(&raw), Instant::now());
+        eventually("a late repeat succeeds", || {
+            let answer = read_answer(write_call_with(&dated(), &nodes, id, &raw));
+            (answer["result"] == receipt).then_some(())
+        });
+        assert!(began.elapsed() < Duration::from_secs(20), "{seconds}");
     }
 }

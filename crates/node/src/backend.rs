@@ -10,7 +10,7 @@ use forewarn_peers::{Channel, Incoming};
 use forewarn_rpc::{
     Answer, Arrival, Backend, Batch, NodeStatus, PeerHandler, Role, Status, SubmitError,
 };
-use forewarn_types::NodeId;
+use forewarn_types::{Moment, NodeId};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 
@@ -84,6 +84,11 @@ impl Backend for Node {
 
     fn time_ms(&self) -> Option<u64> {
         self.replica.get()?.timekeeper.clock.now_ms()
+    }
+
+    fn latest_time_ms(&self) -> u64 {
+        let by_members = self.replica.get().map(|replica| replica.timekeeper.latest_time_ms());
+        by_members.unwrap_or_else(|| Moment::now().wall_ms)
     }
 
     fn submit(

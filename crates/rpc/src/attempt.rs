@@ -1,14 +1,16 @@
 //! What a load balancer says of a request that it may send twice.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Arrival;
+use crate::{Arrival, Backend};
 
 /// Longer than a balancer looks for a node that takes a request, and than all of its tries together.
 const SEARCH_MAX: Duration = Duration::from_secs(30);
 const TRIES_MAX: Duration = Duration::from_secs(600);
+/// A balancer whose clock is further ahead says nothing of how long it has had a request.
+const AHEAD_MS_MAX: u64 = 1000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Attempt {
@@ -38,14 +40,16 @@ impl Attempt {
     /// here, an equal payment that a dead node had held up would pass for a late repeat, and succeed too.
     ///
     /// `time_ms` is from the header `Forewarn-Time`. It is by another clock, so it only adds doubt.
-    pub fn began(self, arrived: Instant, time_ms: Option<u64>) -> Arrival {
+    pub fn began(self, arrived: Instant, time_ms: Option<u64>, backend: &dyn Backend) -> Arrival {
         let before = |at: Instant, age| at.checked_sub(age).unwrap_or(at);
         let earliest = match time_ms {
             _ if self.is_second => before(arrived, TRIES_MAX),
             Some(time_ms) => {
-                let now = Instant::now();
-                let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-                let age = wall.saturating_sub(Duration::from_millis(time_ms));
+                let (now, now_ms) = (Instant::now(), backend.latest_time_ms());
+                let age = match time_ms.saturating_sub(now_ms) > AHEAD_MS_MAX {
+                    true => SEARCH_MAX,
+                    false => Duration::from_millis(now_ms.saturating_sub(time_ms)),
+                };
                 before(now, age).clamp(before(arrived, SEARCH_MAX), arrived)
             }
             None => arrived,

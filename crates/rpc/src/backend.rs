@@ -24,6 +24,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Unix time, unless no majority of the members agrees with this node's clock.
     fn time_ms(&self) -> Option<u64>;
 
+    /// The latest Unix time that it may be, by the members' clocks, even if this node's is wrong.
+    fn latest_time_ms(&self) -> u64 {
+        forewarn_types::Moment::now().wall_ms
+    }
+
     /// Queues a signed transaction at once, not when the future is first polled.
     fn submit(
         &self,

@@ -14,6 +14,8 @@ mod survey;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
@@ -41,6 +43,8 @@ pub(crate) struct Timekeeper {
     vitals: Arc<Vitals>,
     remembered: Remembered,
     state: Mutex<State>,
+    /// When this machine booted, by the median of the members' clocks.
+    median_origin_ms: AtomicI64,
     /// Apart from the state, so that asking for it never waits for consensus.
     alarm: Mutex<Option<String>>,
 }
@@ -65,8 +69,18 @@ impl Timekeeper {
         let state = Mutex::new(State { survey, members, is_agreed: false });
         replication.set_clock_agreed(false);
         let (clock, alarm) = Default::default();
-        let keeper =
-            Arc::new(Self { clock, peers, replication, ledger, vitals, remembered, state, alarm });
+        let median_origin_ms = Moment::now().origin_ms().into();
+        let keeper = Arc::new(Self {
+            clock,
+            peers,
+            replication,
+            ledger,
+            vitals,
+            remembered,
+            state,
+            median_origin_ms,
+            alarm,
+        });
         let (receiver, asker) = (keeper.clone(), keeper.clone());
         keeper.peers.on(Channel::Clock, move |from, incoming| receiver.receive(from, incoming));
         thread::Builder::new().name("clock".into()).spawn(move || asker.run())?;
@@ -76,6 +90,14 @@ impl Timekeeper {
     /// What is wrong with this node's time, or with the chain's.
     pub fn alarm(&self) -> Option<String> {
         self.alarm.lock().clone()
+    }
+
+    /// See [`forewarn_rpc::Backend::latest_time_ms`].
+    pub fn latest_time_ms(&self) -> u64 {
+        let now = Moment::now();
+        let median_ms = now.steady_ms.saturating_add_signed(self.median_origin_ms.load(Relaxed));
+        // On a busy machine the median is up to half a round trip early.
+        if now.wall_ms > median_ms + TOLERANCE_MS { median_ms } else { median_ms.max(now.wall_ms) }
     }
 
     fn run(&self) {
@@ -125,6 +147,8 @@ impl Timekeeper {
         let mut state = self.state.lock();
         change(&mut state);
         let now = Moment::now();
+        let ahead_ms = state.survey.ahead_ms(&state.members, now);
+        self.median_origin_ms.store(now.origin_ms().saturating_sub(ahead_ms), Relaxed);
         let verdict = state.survey.judge(&state.members, now);
         #[cfg(feature = "planted-bugs")]
         let verdict = match forewarn_types::planted("own-clock") {
@@ -138,7 +162,7 @@ impl Timekeeper {
         let is_agreed = matches!(verdict, Verdict::Agreed { .. });
         if std::mem::replace(&mut state.is_agreed, is_agreed) != is_agreed {
             self.replication.set_clock_agreed(is_agreed);
-            self.vitals.has_time.store(is_agreed, std::sync::atomic::Ordering::Relaxed);
+            self.vitals.has_time.store(is_agreed, Relaxed);
         }
         verdict
     }

@@ -33,7 +33,8 @@ impl Server {
         match target {
             Target::Post(attempt, time_ms) => {
                 let mut request = Request::new(&self.api, Origin::Http(seat), hold, arrived);
-                (request.attempt, request.arrived) = (attempt, attempt.began(arrived, time_ms));
+                (request.attempt, request.arrived) =
+                    (attempt, attempt.began(arrived, time_ms, &*self.api.backend));
                 let reply = request.reply(&body).await;
                 // A balancer takes a while to notice. Its client may be asking after a payment.
                 let status = match attempt.request.is_some() && reply.is_for_another {

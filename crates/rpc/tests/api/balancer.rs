@@ -64,7 +64,7 @@ async fn a_payment_is_dated_from_when_it_came_to_the_balancer() {
         ("first", 3_000, 2_900..30_000),
         ("again", 0, 500_000..u128::MAX),
         // The balancer's clock is wrong.
-        ("first", -3_600_000, 0..30_000),
+        ("first", -3_600_000, 29_000..100_000),
         ("first", 3_600_000, 29_000..100_000),
     ] {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
