@@ -17,7 +17,7 @@ Now the node asks the kernel how much of its output is unacknowledged (`SIOCOUTQ
 | Rejected | Why |
 |---|---|
 | Refuse a poll whose client has closed its side | It breaks clients that only stop sending, and still races with the close |
-| Write changes to a WebSocket whose connection the client has closed | Built, and undone: HAProxy's tunnel acknowledged them and sent no reset. They are not written, and come with the next poll |
+| Write changes at once to a WebSocket whose connection the client has closed | Built, and undone: HAProxy's tunnel acknowledged them and sent no reset. [Pings go first](bugs/P-half-closed-polls.md) |
 | A WebSocket ping after the reply | A client that reads its reply and closes sends no pong |
 
 **Cost.** Nothing for a reply without a poll's changes. With them, a few system calls, and the filter's next poll may wait for a delayed acknowledgement: 40 ms on Linux, if it comes on another connection.

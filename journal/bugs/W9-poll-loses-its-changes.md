@@ -31,7 +31,7 @@ Each of these lost events with no error. The three tests in `polls.rs` were seen
 HAProxy did not pass the client's close on, so the node wrote to a live connection. viem, with a timeout shorter than a node's pause, repeated the poll and missed 15 of 15 events.
 
 `option abortonclose` cures that, but also ends the requests of clients that only shut their sending side, payments among them. Now it holds only for a body that names `eth_getFilterChanges`. Setting it on that
-backend alone did nothing: HAProxy 2.6 needs it in the defaults, so the other backend turns it off. The cost is that such a client's poll gets HTTP 400, and takes nothing.
+backend alone did nothing: HAProxy 2.6 needs it in the defaults, so the other backend turns it off. The cost is that such a client's poll [gets HTTP 400](P-half-closed-polls.md), and takes nothing.
 
 Tests: four named "through HAProxy, …" in `tests/clients/faults.test.mjs`. The two of a gone HTTP client were seen to fail first; the others hold what already worked.
 

@@ -451,3 +451,56 @@ test("through HAProxy, a client that only sends no more gets its receipt", async
   const reply = (await socket.toArray()).join("");
   assert.equal(JSON.parse(reply.split("\r\n\r\n")[1]).result.transactionHash, keccak256(signed));
 });
+
+/** A filter at the leader with one change, and a poll of it. */
+async function newPoll() {
+  const [{ sign }, { leader }] = [await newPayer(), await balanced()];
+  const [signed, id] = [await sign(0), await rpc(leader.rpc, "eth_newPendingTransactionFilter")];
+  await rpc(leader.rpc, SYNC, signed);
+  const call = { jsonrpc: "2.0", id: 1, method: "eth_getFilterChanges", params: [id] };
+  const again = () => until("its turn", () => rpc(leader.rpc, "eth_getFilterChanges", id).catch(() => null));
+  return { sign, call, hash: keccak256(signed), again };
+}
+
+test("through HAProxy, a WebSocket that only sends no more gets its poll's changes, once", async () => {
+  const [{ sign, call, hash, again }, { hostname, port }] = [await newPoll(), new URL(cluster.url)];
+  const socket = net.connect(port, hostname);
+  const upgrade = "connection: upgrade\r\nupgrade: websocket\r\nsec-websocket-version: 13";
+  socket.write(`GET / HTTP/1.1\r\nhost: n\r\n${upgrade}\r\nsec-websocket-key: ${"A".repeat(22)}==\r\n\r\n`);
+  await once(socket, "readable");
+  // The payment's nonce is early, so the reply waits until the client has closed.
+  const body = JSON.stringify([call, { jsonrpc: "2.0", id: 2, method: SYNC, params: [await sign(2), 500] }]);
+  // A text frame whose mask is zero.
+  const head = Buffer.from([0x81, 0xfe, body.length >> 8, body.length & 0xff, 0, 0, 0, 0]);
+  socket.end(Buffer.concat([head, Buffer.from(body)]));
+  assert.ok((await socket.toArray()).join("").includes(hash));
+  assert.ok(!(await again()).includes(hash));
+});
+
+test("known bug: through HAProxy, a poll over HTTP whose client only sends no more gets no reply", async () => {
+  const [{ sign, call, hash, again }, { hostname, port }] = [await newPoll(), new URL(cluster.url)];
+  const body = JSON.stringify([call, { jsonrpc: "2.0", id: 2, method: SYNC, params: [await sign(2), 2_000] }]);
+  const socket = net.connect(port, hostname);
+  socket.end(`POST / HTTP/1.1\r\nhost: n\r\ncontent-length: ${body.length}\r\n\r\n${body}`);
+  const reply = (await socket.toArray()).join("");
+  // Expected to fail, and so itself fails once the bug is gone.
+  assert.throws(() => assert.ok(reply.includes(hash), "known bug P-half-closed"), /known bug P-half-closed/);
+  assert.ok((await again()).includes(hash));
+});
+
+test("known bug: HAProxy does not send a request of over 60 KB again when its node dies", async (context) => {
+  const seen = new Set();
+  const server = http.createServer(async (request, response) => {
+    const body = (await request.toArray()).join("");
+    if (body.includes(SYNC) && !seen.has(body)) return seen.add(body) && request.socket.destroy();
+    response.end(JSON.stringify({ jsonrpc: "2.0", id: 1, result: "0x1" }));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const url = await cluster.balance([{ id: 0, rpc: `http://127.0.0.1:${server.address().port}` }]);
+  const send = (bytes) => rpc(url, SYNC, `0x${"00".repeat(bytes / 2)}`).catch(() => null);
+  assert.equal(await send(60_000), "0x1");
+  const large = await send(200_000);
+  // Expected to fail, and so itself fails once the bug is gone.
+  assert.throws(() => assert.equal(large, "0x1", "known bug P-large-request"), /known bug P-large-request/);
+});

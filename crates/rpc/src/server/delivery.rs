@@ -26,7 +26,7 @@ use crate::reply::Fate;
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 /// Longer than a round trip from a proxy to any client.
-const RESET_WAIT: Duration = Duration::from_secs(1);
+pub(super) const RESET_WAIT: Duration = Duration::from_secs(1);
 /// The longest that TCP may put off an acknowledgement.
 const ACK_DELAY_MAX: Duration = Duration::from_millis(500);
 

@@ -197,10 +197,6 @@ pub(super) fn send_control(outbox: &mut Outbox, kind: Control, payload: Bytes) {
 /// One message, in frames that no client finds too large.
 pub(super) fn send_reply(outbox: &mut Outbox, mut reply: Reply) {
     let awaiting = std::mem::take(&mut reply.awaiting);
-    // The socket is over by RFC 6455. A proxy would acknowledge the changes, and send no reset.
-    if !awaiting.is_empty() && outbox.peer_has_closed() {
-        return;
-    }
     let (mut left, mut kind) = (reply.len(), Data::Text);
     for mut part in reply.into_parts() {
         while !part.is_empty() {

@@ -53,6 +53,10 @@ impl<'a> Outbox<'a> {
         self.failure == Some(io::ErrorKind::TimedOut)
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
     pub fn push(&mut self, part: impl Into<Bytes>) {
         let part = part.into();
         if self.failure.is_none() && !part.is_empty() {
@@ -130,9 +134,13 @@ impl<'a> Outbox<'a> {
         self.deliveries.cut(self.written);
     }
 
+    pub async fn flush(&mut self) {
+        poll_fn(|context| self.poll_send(context)).await;
+    }
+
     /// Writes what is left, and ends the output.
     pub async fn close(&mut self) -> io::Result<()> {
-        poll_fn(|context| self.poll_send(context)).await;
+        self.flush().await;
         self.failure.map_or(Ok(()), |cause| Err(io::Error::from(cause)))?;
         // First, since a socket that has been shut down looks like one that has been reset.
         self.settle().await;

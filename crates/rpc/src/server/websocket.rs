@@ -19,6 +19,7 @@ use tokio::time::{Instant, interval_at, sleep, timeout};
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Control};
 
 use super::Server;
+use super::delivery::RESET_WAIT;
 use super::flight::{self, Reads, Share, TURN_REQUESTS};
 use super::frames::{self, Incoming, Reader};
 use super::outbox::{Outbox, come_back};
@@ -34,6 +35,8 @@ use crate::seat::Seat;
 const PING_PERIOD: Duration = Duration::from_secs(30);
 /// How long a stop waits for a client to close its end.
 const STOP_LINGER: Duration = Duration::from_secs(1);
+/// Each write carries the news that a client has gone past one more proxy.
+const PROBE_PERIOD: Duration = Duration::from_millis(25);
 
 /// The closing frame's code and reason, or else why none can be sent.
 type Ending = io::Result<(CloseCode, String)>;
@@ -45,7 +48,14 @@ impl Server {
         outbox: &mut Outbox<'_>,
         seat: &Seat,
     ) {
-        let Ok((code, reason)) = self.exchange(input, outbox, seat).await else { return };
+        let mut withheld = Vec::new();
+        let ending = self.exchange(input, outbox, seat, &mut withheld).await;
+        if !withheld.is_empty() {
+            probe(outbox).await;
+            withheld.into_iter().for_each(|reply| frames::send_reply(outbox, reply));
+            outbox.flush().await;
+        }
+        let Ok((code, reason)) = ending else { return };
         // First, or a reset might be the answer to the closing frame alone.
         outbox.settle().await;
         let payload = [&u16::from(code).to_be_bytes(), reason.as_bytes()].concat();
@@ -66,11 +76,13 @@ impl Server {
         }
     }
 
+    /// `withheld` gets the replies with a poll's changes whose client has closed its side, and may have gone.
     async fn exchange(
         &self,
         input: &mut Input<'_>,
         outbox: &mut Outbox<'_>,
         seat: &Seat,
+        withheld: &mut Vec<Reply>,
     ) -> Ending {
         let mut incoming = pin!(unfold(Reader::new(input, &self.api, seat), |mut reader| async {
             Some((reader.next().await, reader))
@@ -138,6 +150,9 @@ impl Server {
             flight::run(&mut requests, context, |((reply, subscriber), share, is_late)| {
                 awaited -= usize::from(!is_late);
                 reads.remove(share);
+                if !reply.awaiting.is_empty() && outbox.peer_has_closed() {
+                    return withheld.push(reply);
+                }
                 frames::send_reply(outbox, reply);
                 // Only now, so that no notification overtakes the reply that gives its id.
                 subscriber.start_feeds(&self.api);
@@ -172,5 +187,20 @@ impl Server {
             request.turn_away();
         }
         (request.reply(&body).await, subscriber)
+    }
+}
+
+/// Makes the output fail if the client has gone. A proxy acknowledges bytes for it, and resets the
+/// connection only when more follow those that the client's machine has refused.
+async fn probe(outbox: &mut Outbox<'_>) {
+    // First, or a reset might be the answer to a ping alone.
+    outbox.settle().await;
+    for _ in 0..RESET_WAIT.div_duration_f32(PROBE_PERIOD) as usize {
+        frames::send_control(outbox, Control::Ping, Bytes::new());
+        outbox.flush().await;
+        if outbox.has_failed() {
+            return;
+        }
+        sleep(PROBE_PERIOD).await;
     }
 }

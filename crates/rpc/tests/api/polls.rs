@@ -142,6 +142,25 @@ async fn a_poll_whose_client_has_closed_its_websocket_and_gone_takes_nothing() {
 }
 
 #[tokio::test]
+async fn a_poll_on_a_websocket_whose_client_only_sends_no_more_gets_its_changes_once() {
+    let (cluster, mut wallet) = (Cluster::start(2).await, Wallet::new(0));
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    for (value, says_so) in [(1, false), (2, true)] {
+        let mut client = Client::connect(&cluster.nodes[1]).await;
+        cluster.commit([wallet.register(0, value)]);
+        client.0.send(Message::text(call(1, CHANGES, id.clone()).to_string())).await.unwrap();
+        if says_so {
+            client.0.send(Message::Close(None)).await.unwrap();
+        }
+        let (stream, mut frames) = (client.0.get_mut(), Vec::new());
+        stream.shutdown().await.unwrap();
+        stream.read_to_end(&mut frames).await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&frames).matches("logIndex").count(), 1);
+        assert_eq!(poll(&cluster.nodes[0], &id).await, Ok(json!([])));
+    }
+}
+
+#[tokio::test]
 async fn a_poll_that_is_read_on_a_closing_websocket_is_not_given_again() {
     let cluster = Cluster::start(2).await;
     let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
