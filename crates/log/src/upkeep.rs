@@ -65,6 +65,11 @@ impl LogReader {
         shared.noting_damage(after, check())
     }
 
+    /// The first index of each segment that awaits repair.
+    pub fn all_damage(&self) -> Vec<u64> {
+        self.shared.damage.lock().iter().copied().collect()
+    }
+
     /// Whether the file that is being written has been removed or replaced. No repair helps then,
     /// since the writer keeps the old one: the log must be opened again.
     pub fn has_lost_its_end(&self) -> Result<bool> {

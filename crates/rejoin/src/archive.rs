@@ -103,6 +103,13 @@ impl Site {
         }
     }
 
+    /// Such a file may also come back once the link leads to a stand-in. It may be another cluster's,
+    /// so it only gives the records that the stand-in lacks.
+    pub(crate) fn mend_from_untagged(&self, log: &LogReader, index: u64) -> bool {
+        let archive = log.segment_path(index).is_symlink().then(|| self.archive().ok().flatten());
+        archive.flatten().is_some_and(|dir| log.repair_from(index, &dir).is_ok())
+    }
+
     /// Makes a `link` lead to a file that this cluster may mend: in the archive, or without one in
     /// the link's own place. Another cluster may link to a file without this one's tag, so that is copied.
     pub(crate) fn stand_in_if_lost(&self, link: &Path) -> Result<()> {

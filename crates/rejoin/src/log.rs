@@ -9,6 +9,7 @@ use forewarn_consensus::Piece;
 use forewarn_log::{LogReader, LogWriter};
 use forewarn_types::{Entry, LogId, NodeId};
 use metrics::counter;
+use rand::seq::IteratorRandom;
 
 use crate::archive::relink;
 use crate::donor::{self, Donor, Reach};
@@ -99,8 +100,17 @@ impl Site {
     }
 }
 
-/// Mends the segment that holds `index`. What one donor lacks is asked of the next.
+/// Mends the segment that holds `index`. If it cannot, another gets a turn, since nobody may have
+/// this one for long.
 pub fn repair(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
+    repair_one(site, reader, index).inspect_err(|_| {
+        let others = reader.all_damage().into_iter().filter(|other| *other != index);
+        drop(others.choose(&mut rand::rng()).map(|other| repair_one(site, reader, other)));
+    })
+}
+
+/// What one donor lacks is asked of the next.
+fn repair_one(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
     if site.find_untagged(reader, index)? {
         return Ok(());
     }
@@ -123,6 +133,11 @@ pub fn repair(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
         }
     }
     match failure {
+        _ if site.mend_from_untagged(reader, index) => {
+            counter!("forewarn_log_repairs_total").increment(1);
+            tracing::warn!(segment = index, "repaired the log, from a file without a tag");
+            Ok(())
+        }
         Some(error) => Err(error.into()),
         None => bail!("no peer answers"),
     }

@@ -126,6 +126,32 @@ fn files_without_a_tag_are_served_found_again_and_never_written() {
     assert!(fs::read(untagged(damaged)).unwrap() == theirs);
 }
 
+#[test]
+fn files_without_a_tag_that_come_back_after_their_stand_ins_are_used() {
+    let mut cluster = start();
+    let ids = cluster.devnet.ids();
+    release_held(&mut cluster, 3);
+    cluster.devnet.stop();
+    let mut lost = Vec::new();
+    for &id in &ids {
+        for (link, _) in archived(&cluster, id).drain(..3) {
+            let untagged = archive(&cluster, id).join(link.file_name().unwrap());
+            lost.push((link.clone(), untagged, fs::read(&link).unwrap()));
+            fs::remove_file(link.canonicalize().unwrap()).unwrap();
+        }
+    }
+    ids.iter().for_each(|id| cluster.devnet.start_node(*id));
+    // No node can mend the newest of them, which must not keep the others waiting.
+    eventually("each has a stand-in", || lost.iter().all(|it| it.0.exists()).then_some(()));
+    lost.iter().for_each(|(_, untagged, bytes)| fs::write(untagged, bytes).unwrap());
+    await_return(
+        &cluster,
+        &Vec::from_iter(lost.iter().map(|it| (it.0.clone(), it.2.len() as u64))),
+    );
+    assert!(lost.iter().all(|(_, untagged, bytes)| fs::read(untagged).unwrap() == *bytes));
+    cluster.check(0);
+}
+
 /// A link to another file system stands in for a mount, which needs root.
 #[test]
 fn the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume() {
@@ -155,15 +181,12 @@ fn the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume() {
     cluster.check(id);
 }
 
-/// Stops a follower, and writes until what it lacks is only in archives, and in no leader's memory. It
-/// comes back with segments so large that it does not copy the log for itself.
-fn leave_behind(cluster: &mut Cluster) -> u8 {
-    let behind = cluster.stop_follower();
-    let lacking = segments(&cluster.data(behind)).len() + 5;
+/// Writes until no node holds any segment up to the `last`, counted from 0.
+fn release_held(cluster: &mut Cluster, last: usize) {
     for id in cluster.devnet.ids() {
         let is_released = |cluster: &Cluster| {
             let held = files(&cluster.data(id).join("log/held"), |it| it == "log");
-            let needed = segments(&cluster.data(id)).into_iter().nth(lacking);
+            let needed = segments(&cluster.data(id)).into_iter().nth(last);
             needed.zip(held.first()).is_some_and(|(it, held)| it.file_name() < held.file_name())
         };
         while !is_released(cluster) {
@@ -171,6 +194,14 @@ fn leave_behind(cluster: &mut Cluster) -> u8 {
             assert!(cluster.paid < 5000, "held files are never released");
         }
     }
+}
+
+/// Stops a follower, and writes until what it lacks is only in archives, and in no leader's memory. It
+/// comes back with segments so large that it does not copy the log for itself.
+fn leave_behind(cluster: &mut Cluster) -> u8 {
+    let behind = cluster.stop_follower();
+    let lacking = segments(&cluster.data(behind)).len() + 5;
+    release_held(cluster, lacking);
     for id in cluster.devnet.ids() {
         cluster.devnet.end_node(id, Signal::TERM);
         cluster.devnet.start_node(id);

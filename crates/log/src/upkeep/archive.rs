@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use forewarn_types::Position;
 
 use crate::catalog::Shared;
-use crate::segment::{self, Segment};
-use crate::{Error, LogReader, Result};
+use crate::segment::{self, Segment, Walk};
+use crate::{Error, LogReader, Result, format};
 
 const COPY_BYTES: u64 = 1 << 20;
 /// For one step of a move, which may sync a slow volume.
@@ -82,6 +82,20 @@ impl LogReader {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
                 file => Ok(file?.len() == 0),
             }
+        })
+    }
+
+    /// Mends the segment that holds `index` from the file of its name in `dir`, as from a peer.
+    pub fn repair_from(&self, index: u64, dir: &Path) -> Result<u64> {
+        let (disk, after) = (&self.shared.disk, self.bounds(index).after);
+        let mut walk = Walk::new(disk, dir, after, self.priority)?;
+        let records = walk.sound_records()?;
+        self.repair(index, |first| {
+            let record = records.get(records.partition_point(|it| it.id.index < first));
+            let Some(it) = record.filter(|it| !it.in_doubt) else { return Ok(Vec::new()) };
+            let read =
+                disk.read_blocking(&walk.segment.file, it.offset, it.bytes, self.priority)?;
+            Ok(Vec::from_iter(format::parse_record(&read.into(), it.offset)))
         })
     }
 
