@@ -21,15 +21,15 @@ const FRESH_BLOCKS: u64 = 256;
 /// Other jobs can take seconds. If they had every examiner, fresh blocks would wait until they were slow too.
 const SLOW_JOBS_MAX: usize = 10;
 
-/// A stripe keeps its follower while others come and go.
+/// A stripe keeps its follower while others come and go. Its substitutes stand in one order on every
+/// node, so the first that runs takes it, even if nodes differ on who is `absent`.
 pub fn follower_for(block: u64, followers: &[NodeId], absent: &[NodeId]) -> Option<NodeId> {
-    let stripe = stripe_of(block);
-    let own = followers[stripe.checked_rem(followers.len())?];
-    if !absent.contains(&own) {
-        return Some(own);
-    }
-    let mut present = followers.iter().copied().filter(|id| !absent.contains(id));
-    present.nth(stripe.checked_rem(present.clone().count())?)
+    let (stripe, count) = (stripe_of(block), followers.len());
+    let own = stripe.checked_rem(count)?;
+    // One follower's stripes each have another first substitute.
+    let steps = (0..count - 1).map(|rank| 1 + (stripe / count + rank) % (count - 1));
+    let mut order = [0].into_iter().chain(steps).map(|step| followers[(own + step) % count]);
+    order.find(|id| !absent.contains(id))
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -201,6 +201,23 @@ mod tests {
         assert!(std::iter::from_fn(|| rota.next(head, |_| true)).eq(jobs));
         rota.finish(3);
         assert!(matches!(rota.next(head, |_| true), Some(Job::Late(_))));
+    }
+
+    #[test]
+    fn every_block_is_somebodys_turn_whichever_followers_hear_each_other() {
+        let followers = [1, 2, 3, 4, 5, 6, 7, 8];
+        // The first is down, and two others miss each other.
+        for (one, other) in (2..=8).flat_map(|one| (2..one).map(move |other| (one, other))) {
+            let absent = |id| match id {
+                _ if id == one => vec![1, other],
+                _ if id == other => vec![1, one],
+                _ => vec![1],
+            };
+            for block in 0..STRIPES as u64 {
+                let takes = |id| follower_for(block, &followers, &absent(id)) == Some(id);
+                assert!((2..=8).any(takes), "block {block}, without {one} and {other}'s link");
+            }
+        }
     }
 
     #[test]
