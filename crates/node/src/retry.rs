@@ -17,7 +17,10 @@ pub(crate) fn patiently<T>(replica: &Replica, mut work: impl FnMut() -> Result<T
         match work() {
             Err(
                 error @ (Error::Store(forewarn_store::Error::Io(_))
-                | Error::Log(forewarn_log::Error::Damaged { .. })),
+                | Error::Log(
+                    forewarn_log::Error::Damaged { .. } | forewarn_log::Error::Io(_),
+                )
+                | Error::Foreign(_)),
             ) => {
                 if !replica.stuck.swap(true, Relaxed) {
                     tracing::error!("the ledger cannot go on, and will keep trying: {error}");
