@@ -14,7 +14,6 @@ use crate::{Faults, Mistake, NodeConfig, from_toml};
 const CACHE_MIN: ByteSize = ByteSize::kib(64);
 /// Followers read a little behind the head to audit a block, and so does any slow client.
 const HISTORY_BLOCKS_MIN: u64 = 4096;
-const IDLE_SECONDS: RangeInclusive<u64> = 1..=365 * 86_400;
 const WORKER_THREADS_MAX: usize = 1024;
 const SEGMENT_SIZES: std::ops::RangeInclusive<ByteSize> = ByteSize::kib(4)..=ByteSize::gib(1);
 const LOG_LEVELS: [&str; 5] = ["error", "warn", "info", "debug", "trace"];
@@ -68,13 +67,6 @@ impl NodeConfig {
             ("limits.call_gas_max", within(limits.call_gas_max as usize, 21_000..=1 << 32)),
             ("limits.logs_max", within(limits.logs_max, 1..=1 << 24)),
             ("limits.log_blocks_max", within(limits.log_blocks_max, 1..=1 << 24)),
-            (
-                "limits.idle_timeout",
-                require(
-                    IDLE_SECONDS.contains(&limits.idle_timeout.as_secs()),
-                    "must be from 1s to 365days",
-                ),
-            ),
             ("listen.rpc", check_address(&listen.rpc)),
             ("listen.peers", check_address(&listen.peers)),
             ("listen.admin", check_address(&listen.admin)),

@@ -31,11 +31,18 @@ pub struct Limits {
     pub latest_wait: Duration,
     /// An HTTP connection that has had nothing to do for this long is closed. It must outlast the
     /// load balancer's, or a request may be sent just as the node closes. Google's is 600 s.
+    /// See [`Self::idle_max`].
     #[serde(with = "humantime_serde")]
     pub idle_timeout: Duration,
 }
 
 impl Limits {
+    /// [`Self::idle_timeout`], with a year for zero or for more. Both are ways to write "never".
+    pub fn idle_max(&self) -> Duration {
+        let year = Duration::from_secs(365 * 86_400);
+        if self.idle_timeout.is_zero() { year } else { self.idle_timeout.min(year) }
+    }
+
     /// [`Self::fee_gwei_max`] in wei, if there is a limit.
     pub fn fee_max(&self) -> Option<u128> {
         (self.fee_gwei_max > 0).then(|| u128::from(self.fee_gwei_max) * 1_000_000_000)

@@ -51,7 +51,6 @@ fn a_mistake_is_named_with_its_line() {
         ("disk = \"none\"", "disk = \"ssd\"", "`io2`"),
         ("audit_share = 1.0", "audit_share = 5", "from 0 to 1"),
         ("# worker_threads = 4", "worker_threads = 0", "from 1 to"),
-        ("idle_timeout = \"11m\"", "idle_timeout = \"0s\"", "from 1s"),
         ("id = 2\n", "id = 9\n", "not in cluster.members"),
         ("rpc = \"0.0.0.0:8545\"", "rpc = \"8545\"", "host:port"),
         ("admin = \"localhost:8611\"", "admin = \"0.0.0.0:8545\"", "another listener"),

@@ -85,7 +85,7 @@ impl Server {
         // A token of its own, because polling a token takes its lock.
         let closing = self.api.closing.child_token();
         let mut closing = pin!(closing.cancelled());
-        let mut idle = pin!(sleep(self.api.limits.idle_timeout));
+        let mut idle = pin!(sleep(self.api.limits.idle_max()));
         loop {
             turns.room().await?;
             let next = self.head(input, turns, closing.as_mut(), idle.as_mut());
@@ -150,7 +150,7 @@ impl Server {
             }
             // Moved only when it runs out, since moving it for each request takes a lock.
             while idle.as_mut().poll(context).is_ready() {
-                match turns.idle_since() + self.api.limits.idle_timeout {
+                match turns.idle_since() + self.api.limits.idle_max() {
                     deadline if deadline > Instant::now() => idle.as_mut().reset(deadline),
                     _ => return Poll::Ready(Ok(None)),
                 }

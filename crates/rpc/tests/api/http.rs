@@ -161,6 +161,20 @@ async fn a_connection_is_closed_when_it_has_been_idle_but_not_while_a_call_waits
 }
 
 #[tokio::test]
+async fn an_idle_timeout_of_zero_or_of_ages_means_never() {
+    for idle_timeout in [Duration::ZERO, Duration::MAX] {
+        let cluster = Cluster::with(1, Limits { idle_timeout, ..Limits::default() }).await;
+        let mut stream = TcpStream::connect(cluster.nodes[0].address).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let request = plain().replace("HTTP/1.1", "HTTP/1.1\r\nconnection: close");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut reply = String::new();
+        timeout(PATIENT, stream.read_to_string(&mut reply)).await.unwrap().unwrap();
+        assert_eq!(statuses(&reply), ["200"]);
+    }
+}
+
+#[tokio::test]
 async fn a_client_that_asks_first_is_told_to_send_its_body() {
     let cluster = Cluster::start(1).await;
     let request =
