@@ -6,7 +6,7 @@ Status: partly fixed
 | What | Now | Test |
 |---|---|---|
 | The public `alarm` showed file paths | It keeps only a path's last name. The operator's `status` and the log have it whole | `server::a_public_alarm_names_no_folders` |
-| `idle_timeout = "0s"` dropped requests | It must be from 1 s to a year | `a_mistake_is_named_with_its_line` |
+| `idle_timeout = "0s"` dropped requests | It means never, as does more than a year | `an_idle_timeout_of_zero_or_of_ages_means_never` |
 | A bad `Sec-WebSocket-Key` got 101 | 400 | `websocket::a_handshake_of_another_version_…` |
 | `sendAll` never ended on malformed bytes | It stops at -32602 too | "stops at stored bytes that are not hex" |
 | `export` could not use `https://` | It still cannot, and says what to do. TLS in the command is a feature | `an_address_that_needs_tls_…` |
@@ -16,5 +16,3 @@ The tests were seen to fail without their fixes, `sendAll`'s by its time limit.
 
 **Why no node can fix web3.js's.** Each second while a send waits, it subtracts one `eth_blockNumber` from another, and throws at 50. Those calls name no payment and may reach any node. So only a false number, or at most
 a few blocks a second, would stop it. Its error has the hash, and says that the payment might still be mined, which is true.
-
-**Cost.** A node with an `idle_timeout` of under a second no longer starts.

@@ -103,11 +103,17 @@ impl Site {
         }
     }
 
-    /// Such a file may also come back once the link leads to a stand-in. It may be another cluster's,
-    /// so it only gives the records that the stand-in lacks.
-    pub(crate) fn mend_from_untagged(&self, log: &LogReader, index: u64) -> bool {
-        let archive = log.segment_path(index).is_symlink().then(|| self.archive().ok().flatten());
-        archive.flatten().is_some_and(|dir| log.repair_from(index, &dir).is_ok())
+    /// The segment's file may also come back, under either name, once its link leads to a stand-in.
+    /// It may be half copied, or another cluster's, so it only gives the records that the stand-in lacks.
+    pub(crate) fn mend_from_archive(&self, log: &LogReader, index: u64) -> bool {
+        let link = log.segment_path(index);
+        // The archive may hang, and must not hold up the repair of a file that is here.
+        let archive = link.is_symlink().then(|| self.archive());
+        let Some(Ok(Some(archive))) = archive else { return false };
+        let names = [LogReader::archived_name(&self.tag(), &link), name(&link).into()];
+        let is_other = |file: &PathBuf| !folder::is_same_file(file, &link);
+        let mut files = names.into_iter().map(|name| archive.join(name)).filter(is_other);
+        files.any(|file| log.repair_from(index, &file).is_ok())
     }
 
     /// Makes a `link` lead to a file that this cluster may mend: in the archive, or without one in

@@ -133,9 +133,9 @@ fn repair_one(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
         }
     }
     match failure {
-        _ if site.mend_from_untagged(reader, index) => {
+        _ if site.mend_from_archive(reader, index) => {
             counter!("forewarn_log_repairs_total").increment(1);
-            tracing::warn!(segment = index, "repaired the log, from a file without a tag");
+            tracing::warn!(segment = index, "repaired the log, from another file in the archive");
             Ok(())
         }
         Some(error) => Err(error.into()),

@@ -152,6 +152,30 @@ fn files_without_a_tag_that_come_back_after_their_stand_ins_are_used() {
     cluster.check(0);
 }
 
+#[test]
+fn files_that_were_moved_before_the_setting_followed_them_are_used() {
+    let mut cluster = start();
+    release_held(&mut cluster, 3);
+    let [old, new] = ["archive", "larger"].map(|it| cluster.devnet.scratch().join(it));
+    let before = Vec::from_iter((0..5).flat_map(|id| archived(&cluster, id)));
+    let firsts = Vec::from_iter((0..5).map(|id| archived(&cluster, id).remove(0).0));
+    (0..5).for_each(|id| cluster.devnet.end_node(id, Signal::TERM));
+    succeeds(std::process::Command::new("cp").arg("-a").args([&old, &new]));
+    firsts.iter().for_each(|link| fs::remove_file(link.canonicalize().unwrap()).unwrap());
+    (0..5).for_each(|id| cluster.devnet.start_node(id));
+    eventually("each has a stand-in", || firsts.iter().all(|it| it.exists()).then_some(()));
+
+    for id in 0..5 {
+        cluster.devnet.end_node(id, Signal::TERM);
+        configure(&cluster.devnet, id, |upkeep| upkeep.archive = Some(new.clone()));
+        cluster.devnet.start_node(id);
+    }
+    await_return(&cluster, &before);
+    fs::remove_dir_all(old).unwrap();
+    await_return(&cluster, &before);
+    cluster.check(0);
+}
+
 /// A link to another file system stands in for a mount, which needs root.
 #[test]
 fn the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume() {

@@ -85,10 +85,12 @@ impl LogReader {
         })
     }
 
-    /// Mends the segment that holds `index` from the file of its name in `dir`, as from a peer.
-    pub fn repair_from(&self, index: u64, dir: &Path) -> Result<u64> {
+    /// Mends the segment that holds `index` from another `file` of it, as from a peer.
+    pub fn repair_from(&self, index: u64, file: &Path) -> Result<u64> {
         let (disk, after) = (&self.shared.disk, self.bounds(index).after);
+        let (file, dir) = (disk.open(file)?, &self.shared.dir);
         let mut walk = Walk::new(disk, dir, after, self.priority)?;
+        (walk.size, walk.segment.file) = (file.size()?, file);
         let records = walk.sound_records()?;
         self.repair(index, |first| {
             let record = records.get(records.partition_point(|it| it.id.index < first));
