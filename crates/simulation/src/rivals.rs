@@ -9,7 +9,7 @@ use crate::world::{Crash, World};
 
 impl World {
     /// Does what each alarm says until a node leads, and nothing unasked: stops and names the nodes that
-    /// hold one of two ends, or starts a new machine in the place of a lost one. Those that were stopped
+    /// hold any of one of two ends, or starts new machines in the place of lost ones. Those that were stopped
     /// then return with their disks as they were.
     pub fn choose_sides(&mut self, limit_ms: u64) -> Checked {
         let (deadline_ms, mut stopped) = (self.now_ms + limit_ms, Vec::new());
@@ -20,9 +20,14 @@ impl World {
             self.run_until(left_ms, |it| it.leader().is_some() || is_asked(it))?;
             match self.question(has_chosen) {
                 Some(Wait::Rival { newest, rival }) => {
-                    let end = self.backup(self.choose_loser(newest, rival)?).shape().last();
-                    let holds =
-                        |id: &NodeId| self.runs(*id) && self.backup(*id).shape().contains(end);
+                    let loser = self.choose_loser(newest, rival)?;
+                    let winner = if loser == rival { newest } else { rival };
+                    let log = |id| self.backup(id).shape();
+                    let holds = |&id: &NodeId| {
+                        let end = log(id).last();
+                        let has_part = log(loser).contains(end) && !log(winner).contains(end);
+                        self.runs(id) && (has_part || log(id).contains(log(loser).last()))
+                    };
                     for id in Vec::from_iter(self.ids().filter(holds)) {
                         self.crash(id, Crash::Kill);
                         self.force.as_mut().expect("it is being forced").lost.push(id);
@@ -30,8 +35,13 @@ impl World {
                     }
                 }
                 Some(Wait::NoMajority(lost)) => {
-                    self.restore(lost[0], Image::default());
-                    self.start(lost[0]);
+                    let members = &self.history.members;
+                    let running = members.ids().filter(|&id| self.runs(id)).count();
+                    let lacking = members.majority().saturating_sub(running).max(1);
+                    for id in lost.into_iter().take(lacking) {
+                        self.restore(id, Image::default());
+                        self.start(id);
+                    }
                 }
                 _ => break,
             }
