@@ -135,6 +135,7 @@ impl World {
             Input::LinkReset(peer) => {
                 core.link_reset(now_ms, peer);
                 process.station.link_broke(peer);
+                process.leading.iter_mut().for_each(|term| term.link_broke(peer));
             }
             Input::Flush { .. } if now_ms < disk.stalled_until_ms => {
                 let at_ms = disk.stalled_until_ms;

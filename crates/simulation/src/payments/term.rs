@@ -161,6 +161,10 @@ impl Term {
         &mut self.desk.load
     }
 
+    pub fn link_broke(&mut self, peer: NodeId) {
+        self.leader.link_broke(peer);
+    }
+
     pub fn confirmed(&mut self) {
         self.leader.confirmed();
     }
