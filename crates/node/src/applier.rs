@@ -99,6 +99,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         }
         patiently(replica, || ledger.apply(entry, block.cloned()))
             .with_context(|| cannot_apply(entry.id))?;
+        replica.router.gateway().applied(entry.id.term);
         if block.is_some_and(|block| block.correction().is_some()) {
             // Until its next flush, the store on disk would rest on a wrong root and fail `verify`.
             patiently(replica, || Ok(ledger.store().flush()?))
@@ -158,6 +159,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
     fn serve(&mut self) {
         let (node, Replica { log, ledger, router, .. }) = (self.rest.0, self.replica);
         node.site.caught_up();
+        router.gateway().applied(log.shape().id_at(ledger.position().index).term);
         node.remembered.clone().keep(log.clone(), ledger.clone());
         let (path, is_restarting) = (node.folder.settled_file(), node.is_restarting.clone());
         crate::settled::resume(path, ledger.clone(), router.clone(), is_restarting);

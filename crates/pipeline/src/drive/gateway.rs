@@ -15,7 +15,7 @@ use forewarn_state::{Errand, ErrandRunner};
 use forewarn_types::{Niceness, NodeId, Refusal};
 use metrics::counter;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use super::checker::{self, OVERHEAD_BYTES, Work};
 use super::faults::Spoiler;
@@ -74,6 +74,8 @@ pub(super) struct Shared {
     pub unchecked_bytes: AtomicUsize,
     /// See [`crate::protocol::Wishes::line_ms`].
     pub line_ms: AtomicU16,
+    /// That of the newest entry which this node has applied.
+    applied_term: watch::Sender<u64>,
     link: Link,
     /// Held while sending, so that messages leave in the order of their numbers.
     sending: Mutex<()>,
@@ -136,6 +138,13 @@ impl Shared {
         has_waits
     }
 
+    /// Waits until the block numbers that leaders have named mean this node's blocks. Before that its chain may
+    /// be one that a forced start has given up, and long enough to seem to cover them.
+    async fn join_history(&self) -> Option<()> {
+        let term = self.gateway.lock().term();
+        self.applied_term.subscribe().wait_for(|applied| *applied >= term).await.ok().map(drop)
+    }
+
     /// Answers a call whose nonce was used. `None` if the search itself failed, which proves nothing.
     async fn search(
         &self,
@@ -143,6 +152,7 @@ impl Shared {
         search: Search,
         standing: &Standing,
     ) -> Option<Answer> {
+        self.join_history().await?;
         let found = find(self.ledger.clone(), searches, &search).await?;
         let (client, verdict) = standing.wait();
         self.with_gateway(|gateway, now, out| gateway.searched(client, (search, found), now, out));
@@ -215,6 +225,7 @@ impl GatewayDriver {
             errands: Pool::new(&reading),
             unchecked_bytes: AtomicUsize::new(0),
             line_ms: AtomicU16::new(0),
+            applied_term: watch::Sender::new(0),
             link,
             sending: Mutex::default(),
             started: Instant::now(),
@@ -309,6 +320,11 @@ impl GatewayDriver {
         });
     }
 
+    /// Reports that this node has applied an entry of `term`.
+    pub fn applied(&self, term: u64) {
+        self.shared.applied_term.send_if_modified(|last| std::mem::replace(last, term) != term);
+    }
+
     /// See [`Gateway::settled`].
     pub fn settled(&self) -> u64 {
         self.shared.gateway.lock().settled(self.shared.now())
@@ -353,9 +369,12 @@ impl GatewayDriver {
     /// A committed block number that covers everything receipted anywhere before this call.
     /// A later call replaces the question, and this one then gives `None`.
     pub fn leader_head(&self) -> impl Future<Output = Option<u64>> + use<> {
-        let answer = self.head.lock().ask();
+        let (answer, shared) = (self.head.lock().ask(), self.shared.clone());
         self.ask_head();
-        async { answer.await.ok() }
+        async move {
+            let number = answer.await.ok()?;
+            shared.join_history().await.map(|()| number)
+        }
     }
 
     pub fn head_answered(&self, question: u64, number: u64) {

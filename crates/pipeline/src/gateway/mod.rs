@@ -172,6 +172,11 @@ impl<C: Client> Gateway<C> {
         self.leader.map(|leader| (leader, self.round.term))
     }
 
+    /// The newest leader's that it has heard from.
+    pub fn term(&self) -> u64 {
+        self.round.term
+    }
+
     /// The last that any leader stated.
     pub fn wishes(&self) -> Wishes {
         self.wishes

@@ -6,6 +6,7 @@ mod cluster;
 mod code;
 mod costly;
 mod counters;
+mod driver;
 mod execution;
 mod gateway;
 mod heap;
