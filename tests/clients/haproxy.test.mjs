@@ -4,6 +4,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { keccak256, parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
@@ -49,6 +50,24 @@ test("a subscription works through it", async () => {
   socket.on("message", (message) => messages.push(JSON.parse(message)));
   await until("a head", () => messages.some((message) => message.params?.result.number));
   socket.close();
+});
+
+test("a payment that waits in it outlasts a reload", async () => {
+  const [bank, { leader }] = [await newBank("viem"), await whole()];
+  const [own, signed] = [await cluster.balance([leader]), await bank.sign(payments(bank, 2))];
+  const metric = async () =>
+    (await (await fetch(`${leader.rpc}/metrics`)).text()).match(/^forewarn_rpc_calls_total.*/m)[0];
+  const [before, send] = [await metric(), (via, raw) => rpc(via, "eth_sendRawTransactionSync", raw)];
+  const waiting = send(own, signed[1]).catch((error) => error);
+  await until("its arrival", async () => (await metric()) !== before);
+  const ended = once(cluster.reload(own), "exit");
+  await sleep(1_000);
+  await send(leader.rpc, signed[0]);
+  // On a slow machine its wait may have ended, and that is an answer too.
+  const answer = await waiting;
+  assert.ok(answer.status === "0x1" || /nonce too high/.test(answer.message), answer);
+  assert.deepEqual(await ended, [0, null]);
+  await until("the new one", () => rpc(own, "eth_blockNumber").catch(() => null));
 });
 
 for (const name of Object.keys(libraries)) {

@@ -26,6 +26,7 @@ export async function startCluster(name) {
 
   // The last of the devnet's hundred ports, which five nodes leave free.
   let port = Math.min(...nodes.map((node) => new URL(node.rpc).port)) + 100;
+  const balancers = new Map();
   /** Starts a HAProxy in front of `chosen`, and gives its URL. `wait` replaces its time for a reply. */
   async function balance(chosen, wait) {
     const [address, file] = [`127.0.0.1:${--port}`, join(dir, `haproxy-${port}.cfg`)];
@@ -37,7 +38,8 @@ export async function startCluster(name) {
       .replace(/(?<=timeout server ).*/, (shipped) => wait ?? shipped)
       .replace(/ *server node.*\n/g, "");
     writeFileSync(file, own + chosen.map((node) => `    server node${node.id} ${new URL(node.rpc).host}\n`).join(""));
-    await once(start("haproxy", ["-db", "-f", file]), "spawn");
+    balancers.set(`http://${address}`, start("haproxy", ["-db", "-f", file]));
+    await once(children.at(-1), "spawn");
     await until("HAProxy", () => rpc(`http://${address}`, "eth_blockNumber").catch(() => null));
     return `http://${address}`;
   }
@@ -47,6 +49,12 @@ export async function startCluster(name) {
     nodes,
     url: await balance(nodes),
     balance,
+    /** Replaces a HAProxy as its manual says. Gives the old process. */
+    reload(url) {
+      const old = balancers.get(url);
+      balancers.set(url, start("haproxy", [...old.spawnargs.slice(1, 4), "-sf", old.pid]));
+      return old;
+    },
     /** The leader and the followers, once no node is down or recovering. */
     whole: () => until("every node", () => roles(nodes).catch(() => null)),
     async kill(node) {
