@@ -39,15 +39,17 @@ pub(crate) fn check_state_root(block: &Block, lattice: &Lattice) -> Result<(), D
 }
 
 /// Executes `block` on `before`. If that view fails a read, the difference that comes back says
-/// nothing about the block, so ask the view first.
+/// nothing about the block, so ask the view first. `pause` is called before each transaction.
 pub(crate) fn check_execution(
     spec: &ChainSpec,
     machine: &mut Machine,
     before: impl StateView,
     block: &Block,
+    pause: impl Fn(),
 ) -> Result<(), Difference> {
     let mut state = Overlay::new(before);
     for (index, included) in block.transactions.iter().enumerate() {
+        pause();
         check_transaction(spec, machine, &mut state, block, included).map_err(|what| {
             difference(block, format!("transaction {index}, {}: {what}", included.hash))
         })?;

@@ -54,6 +54,14 @@ impl Cores {
 }
 
 impl Core<'_> {
+    /// Lets any thread that waits for this processor go first. Call it often, and with no lock held.
+    ///
+    /// Niceness does not do that: it leaves a thread its whole slice, and a payment passes a dozen
+    /// threads. `SCHED_IDLE` does, but also while the thread holds a lock that the applier needs.
+    pub fn give_way(&self) {
+        std::thread::yield_now();
+    }
+
     /// Lends the core to another while this thread waits for the disk, unless it holds too much.
     pub fn aside<T>(&self, held_bytes: usize, wait: impl FnOnce() -> T) -> T {
         let has_left = self.0.leave(held_bytes);

@@ -70,34 +70,42 @@ impl Examiner {
         (Self { ledger, recall, turns, cores: Arc::default(), errands, bell, events }, send)
     }
 
-    pub fn run(self, stopped: &Receiver<()>) {
+    pub fn take_turns(self, stopped: &Receiver<()>) {
         Niceness::Upkeep.set();
         let mut pause = IDLE;
         loop {
-            let errand = select_biased! {
+            select_biased! {
                 recv(stopped) -> _ => return,
-                recv(self.errands) -> errand => errand.ok(),
-                recv(self.bell.1) -> _ => None,
-                default(std::mem::take(&mut pause)) => None,
-            };
+                recv(self.bell.1) -> _ => {}
+                default(std::mem::take(&mut pause)) => {}
+            }
             let core = self.cores.take();
-            let event = match errand {
-                Some(Errand::Answer { asker, question }) => self.answer(asker, question),
-                Some(Errand::Misread { block, key, held, difference }) => {
-                    let truth = Write { key, old: held.clone(), new: held };
-                    self.retire_suspects(&block, vec![truth], &difference);
-                    None
-                }
-                None => match self.turns.next(self.ledger.head_number()) {
-                    Some(job) => self.take_turn(job, &core),
-                    None => {
-                        pause = IDLE;
-                        None
-                    }
-                },
+            let Some(job) = self.turns.next(self.ledger.head_number()) else {
+                pause = IDLE;
+                continue;
             };
+            let event = self.take_turn(job, &core);
             drop(core);
             self.report(event);
+        }
+    }
+
+    /// A halt waits for these, so they do not wait for one of the [`Cores`], nor give way.
+    pub fn run_errands(self, stopped: &Receiver<()>) {
+        Niceness::Upkeep.set();
+        loop {
+            let errand = select_biased! {
+                recv(stopped) -> _ => return,
+                recv(self.errands) -> errand => errand,
+            };
+            match errand {
+                Ok(Errand::Answer { asker, question }) => self.report(self.answer(asker, question)),
+                Ok(Errand::Misread { block, key, held, difference }) => {
+                    let truth = Write { key, old: held.clone(), new: held };
+                    self.retire_suspects(&block, vec![truth], &difference);
+                }
+                Err(_) => return,
+            }
         }
     }
 
@@ -216,12 +224,12 @@ impl Examiner {
         }
         // A machine keeps the memory of its largest transaction, so none outlives a block.
         execute_again(&self.ledger, &mut Machine::new(self.ledger.spec()), block, core)?;
-        if block.lattice.is_some() { self.check_roots(block.number()) } else { Ok(()) }
+        if block.lattice.is_some() { self.check_roots(block.number(), core) } else { Ok(()) }
     }
 
     /// Those of the blocks up to `last`, since the one before it that carries a lattice. Each would
     /// by itself cost all the hashing since that one.
-    fn check_roots(&self, last: u64) -> Result<()> {
+    fn check_roots(&self, last: u64, core: Option<&Core>) -> Result<()> {
         let mut first = last;
         let mut lattice = loop {
             match &self.ledger.committed_block(first - 1)?.lattice {
@@ -230,6 +238,7 @@ impl Examiner {
             }
         };
         for number in first..=last {
+            core.inspect(|core| core.give_way());
             let block = self.ledger.committed_block(number)?;
             lattice.apply(&block.writes);
             if !self.ledger.is_doubted_by_audit(number) {
@@ -240,7 +249,8 @@ impl Examiner {
     }
 }
 
-/// On this replica's history. `core` is lent to others while the disk is read.
+/// On this replica's history. `core` is lent to others while the disk is read, and gives way before each
+/// transaction.
 pub(super) fn execute_again(
     ledger: &Ledger,
     machine: &mut Machine,
@@ -252,7 +262,8 @@ pub(super) fn execute_again(
         view: ledger.at(block.number() - 1)?.with_priority(Priority::Audit),
         core: core.map(|core| (core, held_bytes(block))),
     };
-    let verdict = check_execution(ledger.spec(), machine, &mut before, block);
+    let give_way = || core.into_iter().for_each(Core::give_way);
+    let verdict = check_execution(ledger.spec(), machine, &mut before, block, give_way);
     before.view.take_error().map_or(Ok(()), Err)?;
     Ok(verdict?)
 }
@@ -297,4 +308,52 @@ fn conclude(block: u64, result: Result<()>) -> Option<Result<(), Difference>> {
 
 fn count(outcome: &'static str) {
     counter!("forewarn_audit_blocks_total", "outcome" => outcome).increment(1);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use forewarn_ledger::testing::{TestChain, Wallet};
+    use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+
+    use super::*;
+
+    /// How often this thread has left its processor while it could have run on.
+    fn times_set_aside() -> u64 {
+        let status = std::fs::read_to_string("/proc/thread-self/status").unwrap();
+        let count = status.lines().find_map(|it| it.strip_prefix("nonvoluntary_ctxt_switches:"));
+        count.unwrap().trim().parse().unwrap()
+    }
+
+    #[test]
+    fn a_turn_lets_a_thread_that_wants_its_processor_run_between_transactions() {
+        const PAYMENTS: u64 = 64;
+        let (mut chain, mut wallet) = (TestChain::default(), Wallet::new(0));
+        let (transactions, writes) = chain.execute((0..PAYMENTS).map(|it| wallet.register(1, it)));
+        let entry = chain.seal(transactions, writes);
+        chain.commit_entries(&[entry]);
+        let (ledger, mut one) = (&chain.ledger, CpuSet::new());
+        one.set(sched_getcpu());
+        sched_setaffinity(None, &one).unwrap();
+        let is_over = AtomicBool::new(false);
+        let turn = || {
+            Niceness::Upkeep.set();
+            let (mut machine, cores) = (Machine::new(ledger.spec()), Cores::default());
+            let before = times_set_aside();
+            let verdict = execute_again(ledger, &mut machine, &ledger.head(), Some(&cores.take()));
+            verdict.map(|()| times_set_aside() - before)
+        };
+        let times = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(Relaxed) {
+                    std::hint::spin_loop()
+                }
+            });
+            let times = scope.spawn(turn).join();
+            is_over.store(true, Relaxed);
+            times.unwrap().unwrap()
+        });
+        assert!(times >= PAYMENTS / 4, "it gave way {times} times");
+    }
 }

@@ -153,9 +153,12 @@ impl Auditor {
         let spawn = || -> io::Result<_> {
             let named = |name: &str| thread::Builder::new().name(name.into());
             let mut threads = Vec::new();
-            for (examiner, stopped) in vec![(examiner, stopped.clone()); EXAMINERS] {
-                threads.push(named("audit").spawn(move || examiner.run(&stopped))?);
+            for (examiner, stopped) in vec![(examiner.clone(), stopped.clone()); EXAMINERS] {
+                threads.push(named("audit").spawn(move || examiner.take_turns(&stopped))?);
             }
+            let errands_stopped = stopped.clone();
+            let run_errands = move || examiner.run_errands(&errands_stopped);
+            threads.push(named("audit-errand").spawn(run_errands)?);
             let (reader_stopped, sweeper_stopped) = (stopped.clone(), stopped.clone());
             threads.push(named("audit-read").spawn(move || reader.run(&reader_stopped))?);
             threads.push(named("audit-sweep").spawn(move || sweeper.run(&sweeper_stopped))?);
