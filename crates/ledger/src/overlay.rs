@@ -9,16 +9,19 @@ use forewarn_types::{Key, Value, Write};
 /// A read of the past searches every block since, and most transactions read the same few keys. So
 /// a read is kept as a write that changes nothing, while there are fewer writes than this.
 const READS_KEPT_MAX: usize = 32_768;
+/// Of code among those reads. One block can read hundreds of megabytes of it.
+const CODE_KEPT_BYTES_MAX: usize = 4 << 20;
 
 /// The writes of a block's transactions so far, over the state before the block.
 pub struct Overlay<V> {
     base: V,
     writes: HashMap<Key, Write>,
+    code_room: usize,
 }
 
 impl<V: StateView> Overlay<V> {
     pub fn new(base: V) -> Self {
-        Self { base, writes: HashMap::default() }
+        Self { base, writes: HashMap::default(), code_room: CODE_KEPT_BYTES_MAX }
     }
 
     pub fn apply(&mut self, writes: Vec<Write>) {
@@ -45,7 +48,9 @@ impl<V: StateView> StateView for Overlay<V> {
             Some(write) => Ok(write.new.clone()),
             None => {
                 let value = self.base.get(key)?;
-                if self.writes.len() < READS_KEPT_MAX {
+                let code = if let Value::Code(code) = &value { code.len() } else { 0 };
+                if self.writes.len() < READS_KEPT_MAX && code <= self.code_room {
+                    self.code_room -= code;
                     self.writes
                         .insert(*key, Write { key: *key, old: value.clone(), new: value.clone() });
                 }
@@ -57,4 +62,24 @@ impl<V: StateView> StateView for Overlay<V> {
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
         self.base.block_hash(number)
     }
+}
+
+#[test]
+fn only_so_much_of_the_code_that_is_read_is_kept() {
+    const CODE_BYTES: usize = 16 << 10;
+    struct Codes;
+    impl StateView for Codes {
+        fn get(&mut self, _: &Key) -> Result<Value, Unavailable> {
+            Ok(Value::code(vec![0; CODE_BYTES].into()))
+        }
+
+        fn block_hash(&mut self, _: u64) -> Result<B256, Unavailable> {
+            Err(Unavailable)
+        }
+    }
+    let mut state = Overlay::new(Codes);
+    for hash in (0..1000).map(alloy_primitives::U256::from) {
+        assert!(matches!(state.get(&Key::Code(hash.into())), Ok(Value::Code(_))));
+    }
+    assert_eq!(state.writes.len(), CODE_KEPT_BYTES_MAX / CODE_BYTES);
 }

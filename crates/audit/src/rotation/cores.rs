@@ -79,7 +79,7 @@ impl Drop for Core<'_> {
     }
 }
 
-/// What a thread may hold while it executes `block`.
+/// What a thread may hold while it executes `block`, besides the code that it reads.
 pub(super) fn held_bytes(block: &Block) -> usize {
     let gas = block.transactions.iter().map(|included| included.outcome.gas_used).max();
     block.memory_bytes() + gas.unwrap_or(0) as usize * BYTES_PER_GAS

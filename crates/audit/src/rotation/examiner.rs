@@ -273,6 +273,7 @@ struct Before<'a> {
     /// The block's old values, which a search of history would only find again.
     claimed: HashMap<Key, Value>,
     view: View,
+    /// With the memory that the execution may hold by now.
     core: Option<(&'a Core<'a>, usize)>,
 }
 
@@ -281,10 +282,15 @@ impl StateView for Before<'_> {
         if let Some(value) = self.claimed.get(key) {
             return Ok(value.clone());
         }
-        match self.core.filter(|_| self.view.may_wait_for(key)) {
+        let value = match self.core.filter(|_| self.view.may_wait_for(key)) {
             Some((core, held_bytes)) => core.aside(held_bytes, || self.view.get(key)),
             None => self.view.get(key),
+        }?;
+        if let (Some((_, held_bytes)), Value::Code(code)) = (&mut self.core, &value) {
+            // With a bit for each byte, to mark where jumps may land.
+            *held_bytes += code.len() + code.len() / 8;
         }
+        Ok(value)
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
@@ -314,10 +320,20 @@ fn count(outcome: &'static str) {
 mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-    use forewarn_ledger::testing::{TestChain, Wallet};
+    use forewarn_ledger::testing::{REGISTER, TestChain, Wallet};
     use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
     use super::*;
+
+    #[test]
+    fn the_code_that_a_turn_has_read_counts_as_memory_that_it_holds() {
+        let (chain, cores) = (TestChain::default(), Cores::default());
+        let (core, view) = (cores.take(), chain.ledger.at(0).unwrap());
+        let mut before = Before { claimed: HashMap::default(), view, core: Some((&core, 0)) };
+        let account = before.get(&Key::Account(REGISTER)).unwrap().account();
+        let Ok(Value::Code(code)) = before.get(&Key::Code(account.code_hash)) else { panic!() };
+        assert!(before.core.unwrap().1 >= code.len().max(1));
+    }
 
     /// How often this thread has left its processor while it could have run on.
     fn times_set_aside() -> u64 {
