@@ -17,7 +17,7 @@ or flushes if that makes them needless. `a_node_that_has_just_copied_its_log_sta
 The test of a start that needs a hung archive now removes `held/` to come by that need.
 
 **What remains.** The first start after an upgrade has no other copy than the archive's, and a node that is stopped far behind its own log may have archived what it has yet to apply. A start also reads the last correction of the state root, and in a store that 0.2.0 or earlier began, one block of each term.
-These wait for the archive, and hold up no other node.
+These wait for the archive, and hold up no other node. `the_first_start_after_an_upgrade_does_without_the_archive` is expected to fail. Borrowing those blocks from peers would help only while their archives are there.
 
 **A first fix** did not archive those segments at all. That delayed what `archive_after` promises, and `lost-archive-and-bad-footer-end-start`, which writes 230 blocks, saw nothing move.
 Loading fewer blocks at a start is no way out: a leader needs their hashes for `BLOCKHASH`.

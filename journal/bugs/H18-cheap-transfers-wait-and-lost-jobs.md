@@ -17,9 +17,10 @@ A made-up clock shows two ways in which they can be, and both are closed. Whethe
 
 **Cost.** Calls of a new costly function take up to a seventeenth longer among payments, and one more of them is needed to learn its cost.
 
-**Not changed.** Cheap and costly calls of one function, with like sizes and gas limits, share one guess. So the cheap ones can wait among the costly.
+**Open.** Cheap and costly calls of one function, with like sizes and gas limits, share one guess. So the cheap ones wait among the costly, and are refused with them in overload. Those of another function take 14 ms under the same load.
+`a_cheap_call_does_not_wait_for_costly_ones_of_its_own_function` is expected to fail. Only running a call tells the two apart, and a first run of every costly call among payments is what the guess is there to prevent. No fix has been tried.
 
 **The lost job.** With the sweep turned off, the pipeline's 103 tests were run with 1,000 cases for each property. Nearly all of them require every job to end, and all memory to come back.
 Only the three tests of the sweep itself failed. So no job is lost in what those tests do; a fault in the threads that drive a real leader would not show there.
 
-It has no test that fails, since it was not reproduced.
+It has no test that fails, since it was not reproduced. Nor would the sweep hide one: its client is refused, and `forewarn_overloads_total{cause="overdue"}` counts it.

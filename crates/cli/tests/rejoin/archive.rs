@@ -314,7 +314,7 @@ fn a_node_that_has_just_copied_its_log_starts_while_its_archive_is_away() {
     cluster.wipe(id);
     cluster.devnet.start_node(id);
     cluster.check(id);
-    check_start_without_archive(&mut cluster, id);
+    start_without_archive(&mut cluster, id).unwrap();
 }
 
 #[test]
@@ -331,10 +331,20 @@ fn a_node_takes_back_what_its_start_needs_and_an_earlier_version_archived() {
         log.last_unheld().is_none_or(|(_, end)| end.block < first).then_some(())
     });
     cluster.devnet.end_node(id, Signal::KILL);
-    check_start_without_archive(&mut cluster, id);
+    start_without_archive(&mut cluster, id).unwrap();
 }
 
-fn check_start_without_archive(cluster: &mut Cluster, id: u8) {
+#[test]
+#[should_panic(expected = "known bug H-archive-away")]
+fn the_first_start_after_an_upgrade_does_without_the_archive() {
+    let mut cluster = start();
+    let id = cluster.stop_follower();
+    fs::remove_dir_all(cluster.data(id).join("log/held")).unwrap();
+    start_without_archive(&mut cluster, id).expect("known bug H-archive-away");
+}
+
+/// Fails, with its log, if the node waits.
+fn start_without_archive(cluster: &mut Cluster, id: u8) -> Result<(), String> {
     let volume = cluster.devnet.scratch().join("archive");
     fs::write(cluster.devnet.node_dir(id).join("node.log"), "").unwrap();
     fs::rename(&volume, volume.with_extension("away")).unwrap();
@@ -343,9 +353,10 @@ fn check_start_without_archive(cluster: &mut Cluster, id: u8) {
         let serves = cluster.shows_every_payment(id);
         (serves || cluster.log(id).contains("is not whole yet")).then_some(serves)
     });
-    assert!(serves, "{}", cluster.log(id));
+    let said = cluster.log(id);
     fs::rename(volume.with_extension("away"), &volume).unwrap();
     cluster.check(id);
+    if serves { Ok(()) } else { Err(said) }
 }
 
 #[test]

@@ -186,3 +186,35 @@ fn a_jump_of_the_clock_does_not_put_a_cheap_call_behind_costly_ones() {
         cheap.iter().map(|id| cluster.fates[*id].receipt().unwrap_or(Duration::MAX)).max();
     assert!(slowest <= Some(ms(100)), "{slowest:?}");
 }
+
+/// The longest wait of a cheap call among more costly ones than the leader has time for. A call's
+/// fifth byte, if it is not 0, makes it take 5 ms.
+fn slowest_cheap_call(cheap_input: &[u8], costly_input: &[u8]) -> Duration {
+    let dispatch = hex!("5f40 50 6004 35 600e 57 6012 6012 56 5b 6102d7 5b");
+    let powers = hex!("5f19 5f 0a 50 6001 90 03 80 6012 57");
+    let mut cluster = start(&[&dispatch[..], &powers].concat(), 1200);
+    let desk = &mut cluster.rig.desk;
+    (desk.cpu_tick, desk.rehearsal_time) = (ms(1) / 10, Some(ms(5)));
+    assert_eq!(teach(&mut cluster, call_with(cheap_input)).tier(), Tier::Ordinary);
+    assert_eq!(teach(&mut cluster, call_with(costly_input)).tier(), Tier::Large);
+    let mut cheap = Vec::new();
+    for wallet in (0..1200).step_by(2) {
+        cluster.send(wallet, call_with(costly_input));
+        if wallet % 20 == 0 {
+            cheap.push(cluster.send(wallet + 1, call_with(cheap_input)));
+        }
+        cluster.run_for(ms(4));
+    }
+    cluster.settle();
+    cheap.iter().map(|id| cluster.fates[*id].receipt().unwrap_or(Duration::MAX)).max().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known bug H18-cheap-transfers")]
+fn a_cheap_call_does_not_wait_for_costly_ones_of_its_own_function() {
+    let costly = [1, 1, 1, 1, 1];
+    let of_another = slowest_cheap_call(&[2, 2, 2, 2, 0], &costly);
+    assert!(of_another <= ms(100), "{of_another:?}");
+    let slowest = slowest_cheap_call(&[1, 1, 1, 1, 0], &costly);
+    assert!(slowest <= ms(100), "known bug H18-cheap-transfers: {slowest:?}, not {of_another:?}");
+}
