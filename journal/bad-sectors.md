@@ -14,8 +14,9 @@ Nothing is given up before its replacement is here, or the other nodes are seen 
 - **A segment** is written anew and renamed, so it needs no delay and no other guard. The writer holds the last one, so that is sealed first.
 - **A part** cannot be changed under an open store, so the node restarts. A restart of all nodes is itself harmful, so a peer must first send a part, and the device must read it back.
   The start keeps the old store until the new one has passed its scan, and opens the old one if it gets none.
-- **The log's end at a start** has no terms to check a peer's entries by, so only the mending of damage can do it. Zeros stand in for the bad sectors. That loses what they held, so it waits until there
-  is a leader, or every other member has read its own log. The node then counts as emptied, and keeps the old file until it has caught up.
+- **The log's end at a start** has no terms to check a peer's entries by, so only the mending of damage can do it. A copy with zeros for the bad sectors takes the file's place. No answer of a peer shows that it has
+  what they held, so the old file becomes one of the log's remains, and is read again until the node has caught up. The node counts as emptied from then on, so it takes this step only when it must.
+  Until then it [votes by what it can read](bugs/L-passing-fault-blanks-the-only-copies.md), and writes nothing.
 
 ## Options that lost
 
@@ -28,7 +29,7 @@ Nothing is given up before its replacement is here, or the other nodes are seen 
 
 ## What remains
 
-Two nodes that both cannot read their logs' ends or manifests hold up a cold start, until the reads work, or they are stopped and `forewarn resume` names them as lost.
+A cold start waits for the reads to work, or for a forced start, if a majority cannot read their logs' ends or manifests. So it does for a node that cannot read its commit mark either, unless all others answer.
 
 A follower may have to cut uncommitted entries from a sealed segment whose footer it cannot read, and no peer can help rebuild that. The writer keeps the newest sealed segment's table for that, and walks an older one's records.
 If it is an older one, and a record that it must keep is unreadable too, it waits with an alarm until the reads work, or its `data/` is emptied. A restart does not help.

@@ -1,8 +1,13 @@
-# A node with a full disk and a bad sector keeps a cold cluster down
-Status: open
+# A node with a full disk and a bad sector kept a cold cluster down
+Status: fixed
 
-**Found by** the tester of the recovery fixes. Nothing is lost, and room on that node ends the wait. A node with a full disk also ends at its start if its first folder was copied over it again.
+**Found by** the tester of the recovery fixes. Nothing was lost, and room on that node ended the wait. A node with a full disk also ended at its start if its first folder had been copied over it again,
+which went with [the packing list](H-torn-packing-list.md).
 
-**Cause.** A start answers its peers only once it has read its log and manifests, and replacing a bad sector needs room for a copy. The second case rewrites `unpacked`, although that has not changed.
+**Cause.** A start answered its peers only once it had read its log and manifests, and replacing a bad sector needs room for a copy. So does mending a damaged log, or noting that it is old.
 
-**To try.** Let such a node vote as an empty disk, and take an unreadable manifest for a lost one. Skip the needless write. No fix has been tried, and there is no test yet.
+**Fix.** A start that lacks room for any of these [votes as an empty disk](L-passing-fault-blanks-the-only-copies.md), by what its log shows. If it alone has the best log, the cluster still waits for room, since that log may hold a receipt.
+
+**Test.** `a_node_with_a_full_disk_and_a_bad_sector_does_not_hold_up_a_cold_start` failed before the fix.
+
+**Cost.** None while the disk works.

@@ -19,7 +19,7 @@ The disk also remembered only the last read that failed, so a passing failure co
 
 The tester of this fix found three waits that it left. A start that could not read waited for every other node, so a removed node or a second bad sector kept a cold cluster down.
 And a cut of uncommitted entries waited for a footer that no peer could replace. `a_node_that_cannot_read_does_not_hold_up_a_cold_start_after_a_replacement` and
-`entries_that_never_committed_are_cut_though_their_footer_cannot_be_read` failed before those were fixed.
+`entries_that_never_committed_are_cut_though_their_footer_cannot_be_read` failed before those were fixed. The second bad sector has [its own entry](L-passing-fault-blanks-the-only-copies.md).
 
 **Open.** A cut into an older sealed segment still [waits](../bad-sectors.md#what-remains) if both its footer and a record that it must keep are unreadable.
 `entries_that_never_committed_are_cut_from_an_older_segment_that_cannot_be_read` is expected to fail.
@@ -38,5 +38,3 @@ The memory comes from the cache, which gives up whole ways.
 `state/tests/witnesses/growth.rs`, and start with a few buckets, where a node has at least 2^18.
 
 It costs a read lock for each block and for each batch of witnesses, and one load for each new entry of the cache.
-
-The fix for two such nodes [was undone](L-passing-fault-blanks-the-only-copies.md), so `a_minority_that_cannot_read_does_not_hold_up_a_cold_start` is expected to fail.

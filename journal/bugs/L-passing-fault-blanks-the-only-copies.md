@@ -1,17 +1,29 @@
 # A read fault that passed cost the only sound copies of receipted blocks
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the recovery fixes. At a cold start two of five nodes could not read their logs' ends for 6 s, and the third holder was damaged or empty.
 The cluster stayed down, and the forced start that its alarm advised lost 20 of 20 receipts. No release has this bug.
 
-**Cause.** To end a wait between two nodes with bad sectors, a node put zeros in their place once any majority answered. That majority need hold none of its entries.
+**Cause.** A node put zeros in place of what it could not read once enough peers answered, and never read the old file again. An answer does not show that a peer holds those entries.
 
-**Fix.** That rule is undone: it takes a leader, or every other member. The members still come from the best log, so a removed node is not waited for. The wait between two such nodes is back.
+**A first fix** asked for every other member's answer, and not a majority's. That left one such node beside two damaged holders, which a test then showed. It also made two nodes with bad sectors wait for each other.
 
-**Not tried.** Reading `data/blanked/` again while mending waits, and keeping it after a forced start. That would make the looser rule safe.
+**Fix.** Safety no longer rests on who answers.
 
-**Still open.** An answer does not show that a member holds the entries. So by the code, one such node beside two damaged holders can still blank the last sound copy. That has not been run, and has no test.
+- The old segment becomes one of the log's remains (`log/src/remains/unread.rs`), in which a bad sector reads as zeros for as long as it is bad. Each attempt to mend tries one of them again.
+  A node that has gone on without them keeps trying until it has caught up, and restarts in place if they show more entries.
+- No log gives up an entry while a member has such sectors, unless the forced start names that member. After a forced start the file stays in `given-up-N/`.
+- A manifest is replaced only while half of the other members have opened their stores, since the store goes with it.
 
-**Test.** `a_fault_that_passes_does_not_cost_the_only_copies_of_blocks`, in `crates/cli/tests/rejoin/bad_sectors.rs`, failed without the fix.
+The wait between two nodes needed no looser rule. A node that cannot open its log votes meanwhile as an empty disk, and only for a log as good as its commit mark and the best record that it can read.
+It writes nothing for that, so a fault that passes leaves no trace. It replaces the file once there is a leader, or if it alone can read the best entry and a majority answers.
 
-**Cost.** Two nodes with bad sectors hold up a cold start.
+**What that vote risks.** Sectors that stay bad must not stop a cluster with two faults of five, and cannot be told from ones that will heal. So they count as what they may be, a lost last write.
+Beside old disks that [show nothing](L18-old-folders-and-one-empty-disk.md), and with which they make a majority, the entries past the commit mark can be lost, as with a torn write. A node with no sound mark does not vote in this way.
+
+**Weighed and not built.** Blanking for any majority, now that it destroys nothing. A node would then count as emptied after every fault of 2 s, and two of them beside one new disk would need a forced start.
+
+**Tests.** The three in `crates/cli/tests/rejoin/last_copies.rs` failed before the fix, as did `a_minority_that_cannot_read_does_not_hold_up_a_cold_start` and its sibling with the best log.
+`a_fault_that_passes_does_not_cost_the_only_copies_of_blocks` is the tester's case.
+
+**Cost.** A start with bad sectors scans that segment a few more times. Peers have one more request, which earlier releases do not answer. A forced start may leave a segment on the disk.

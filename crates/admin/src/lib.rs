@@ -54,6 +54,9 @@ pub enum Request {
     Force {
         members: Vec<NodeId>,
         lost: Vec<NodeId>,
+        /// Named as lost too, but they run. Only what they cannot read is done without.
+        #[serde(default)]
+        running: Vec<NodeId>,
     },
     /// Answered by the last block that the latest forced start kept, if there has been one.
     LastForced,

@@ -37,7 +37,7 @@ use catalog::{Catalog, Found, Shared};
 use forewarn_disk::Disk;
 use forewarn_types::{Entry, LogId, Members, Payload, Position};
 pub use reader::LogReader;
-pub use remains::Remains;
+pub use remains::{BadSectors, Remains};
 pub use writer::LogWriter;
 
 const TERM_FILE: (&str, &[u8; 8]) = ("term", format::TERM_MAGIC);

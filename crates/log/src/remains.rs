@@ -3,24 +3,27 @@
 //!
 //! ```text
 //! log/remains/TERM-INDEX-N/*.log   the segments that followed that entry; N tells repeats apart
+//! log/remains/0-INDEX-unread-N/    a segment with bad sectors; see `unread.rs`
 //! log/given-up-N/                  remains, and their commit mark, that an operator gave up
 //! ```
 
 mod traces;
+mod unread;
 
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use forewarn_consensus::{Claim, LogShape, Piece};
+use forewarn_consensus::{Claim, Force, LogShape, Piece};
 use forewarn_disk::{Priority, ReadFile};
 use forewarn_types::{Entry, LogId, Position};
 
+pub use self::unread::BadSectors;
 use crate::catalog::{Catalog, Shared};
 use crate::format::{self, SEGMENT_MAGIC};
 use crate::segment::{self, Record, Walk};
-use crate::{Disk, Error, LogReader, Result, mark, unless_absent};
+use crate::{Disk, Error, Log, LogReader, Result, mark, unless_absent};
 
 pub const REMAINS_DIR: &str = "remains";
 
@@ -29,6 +32,8 @@ pub const REMAINS_DIR: &str = "remains";
 pub struct Remains {
     log: LogReader,
     ends: Vec<End>,
+    /// Counts the calls of [`Self::read_again`].
+    turn: usize,
 }
 
 /// The segments that one start set aside.
@@ -40,6 +45,7 @@ struct End {
     segments: Vec<(u64, ReadFile, Vec<Record>)>,
     /// The index of their last record, sound or not. `None` if damage hides it.
     reach: Option<u64>,
+    unread: Option<(ReadFile, BadSectors)>,
 }
 
 /// Moves the segment `first` of the log `shape`, and those `beyond` it, out of the log.
@@ -93,7 +99,12 @@ impl LogReader {
 
 impl Remains {
     pub fn open(log: &LogReader) -> Result<Self> {
-        Ok(Self { log: log.clone(), ends: End::all(&log.shared.dir, &log.shared.disk)? })
+        Ok(Self { ends: End::all(&log.shared.dir, &log.shared.disk)?, ..Self::none(log) })
+    }
+
+    /// For a log that has met their claim.
+    pub fn none(log: &LogReader) -> Self {
+        Self { log: log.clone(), ends: Vec::new(), turn: 0 }
     }
 
     pub fn claim(&self) -> Claim {
@@ -113,7 +124,8 @@ impl Remains {
     /// The best entry that is known to continue the log as it was. The claim may lie beyond it.
     pub fn unbroken_end(&self) -> LogId {
         let shape = self.log.shape();
-        self.ends.iter().map(|end| end.pieces(&shape)[0].last()).max().unwrap_or_default()
+        let ends = self.ends.iter().filter(|end| !end.is_kept_unread());
+        ends.map(|end| end.pieces(&shape)[0].last()).max().unwrap_or_default()
     }
 
     /// The entry `first` and some that follow it in its term, up to about `bytes_max`. None if there
@@ -140,9 +152,7 @@ impl Remains {
                 continue;
             }
             let length = run.iter().map(|record| record.bytes).sum();
-            let disk = &self.log.shared.disk;
-            let mut read =
-                Bytes::from(disk.read_blocking(file, start.offset, length, Priority::Needed)?);
+            let mut read = read(&self.log.shared.disk, file, start.offset, length)?;
             let parse = |it: &Record| format::parse_record(&read.split_to(it.bytes), it.offset);
             let entries = Vec::from_iter(run.into_iter().map_while(parse));
             if !entries.is_empty() {
@@ -153,9 +163,20 @@ impl Remains {
         Ok(found.take_while(|(index, it)| continues(*index, it.id)).map(|(_, it)| it).collect())
     }
 
-    /// Deletes them. The log must meet their claim.
+    pub fn is_claim_met(&self) -> bool {
+        self.claim().is_met(&self.log.shape())
+    }
+
+    /// Deletes them, unless a forced start may have done without a file that could not be read. The log
+    /// must meet their claim.
     pub fn discard(&mut self) -> Result<()> {
-        assert!(self.claim().is_met(&self.log.shape()), "the remains may hold the last copies");
+        assert!(self.is_claim_met(), "the remains may hold the last copies");
+        let term = self.ends.iter().map(|end| end.last().term).max().unwrap_or(0);
+        let was_forced = Force::came_between(term, self.log.shape().last().term);
+        if was_forced && self.ends.iter().any(End::is_kept_unread) {
+            let kept = self.move_aside(&[REMAINS_DIR])?;
+            tracing::warn!("the log's old end stays in {}", kept.display());
+        }
         self.ends.clear();
         unless_absent(fs::remove_dir_all(self.log.shared.dir.join(REMAINS_DIR)))
     }
@@ -163,18 +184,23 @@ impl Remains {
     /// Drops their claim, and returns the folder that they are kept in from now on. The commit mark
     /// goes back to the log's entry `committed`, so that what is left cannot be replaced in silence.
     pub fn give_up(&mut self, committed: u64) -> Result<PathBuf> {
-        let dir = &self.log.shared.dir;
-        let kept = unused(dir, "given-up");
-        fs::create_dir(&kept)?;
-        for name in [REMAINS_DIR, mark::MARK_FILE] {
-            unless_absent(fs::rename(dir.join(name), kept.join(name)))?;
-        }
+        let kept = self.move_aside(&[REMAINS_DIR, mark::MARK_FILE])?;
         self.ends.clear();
         if committed > 0 {
             self.log.set_commit_mark(committed)?;
             self.log.sync_commit_mark()?;
         }
-        self.log.shared.disk.sync_dir(dir)?;
+        self.log.shared.disk.sync_dir(&self.log.shared.dir)?;
+        Ok(kept)
+    }
+
+    fn move_aside(&self, names: &[&str]) -> Result<PathBuf> {
+        let dir = &self.log.shared.dir;
+        let kept = unused(dir, "given-up");
+        fs::create_dir(&kept)?;
+        for name in names {
+            unless_absent(fs::rename(dir.join(name), kept.join(name)))?;
+        }
         Ok(kept)
     }
 }
@@ -199,7 +225,7 @@ impl End {
             Err(Error::Missing(_)) => return Ok(None),
             files => files?,
         };
-        let (mut segments, mut reach) = (Vec::new(), None);
+        let (mut segments, mut reach, mut unread) = (Vec::new(), None, None);
         for after in files.into_iter().filter(|after| after.index >= index) {
             reach = None;
             let mut walk = match Walk::new(disk, folder, after, Priority::Needed) {
@@ -207,14 +233,18 @@ impl End {
                 Err(Error::Damaged { .. }) => continue,
                 walk => walk?,
             };
+            walk.bad_sectors =
+                Log::is_kept_unread(walk.segment.file.path()).then(BadSectors::default);
             let records = walk.sound_records()?;
             let last = records.last();
             let first = (SEGMENT_MAGIC.len() as u64, after.index);
             let (offset, before) = last.map_or(first, |it| (it.end(), it.id.index));
             reach = walk.count_from(offset, mark::is_readable(dir))?.map(|count| before + count);
+            let bad_sectors = walk.bad_sectors.filter(|it| !it.is_empty());
+            unread = bad_sectors.map(|it| (walk.segment.file.clone(), it));
             segments.push((after.index, walk.segment.file, records));
         }
-        Ok(Some(Self { after: LogId { term, index }, segments, reach }))
+        Ok(Some(Self { after: LogId { term, index }, segments, reach, unread }))
     }
 
     /// A piece says that its entries were in one log, and peers mend theirs by that. But a file may
@@ -239,6 +269,10 @@ impl End {
         pieces
     }
 
+    fn is_kept_unread(&self) -> bool {
+        self.segments.iter().any(|(_, file, _)| Log::is_kept_unread(file.path()))
+    }
+
     fn last(&self) -> LogId {
         self.ids().max().unwrap_or(self.after)
     }
@@ -246,6 +280,13 @@ impl End {
     fn ids(&self) -> impl Iterator<Item = LogId> {
         self.segments.iter().flat_map(|(.., records)| records).map(|record| record.id)
     }
+}
+
+fn read(disk: &Disk, file: &ReadFile, offset: u64, length: usize) -> Result<Bytes> {
+    Ok(Bytes::from(match Log::is_kept_unread(file.path()) {
+        true => BadSectors::default().read_around(disk, file, offset, length)?,
+        false => disk.read_blocking(file, offset, length, Priority::Needed)?,
+    }))
 }
 
 fn unused(dir: &Path, stem: &str) -> PathBuf {

@@ -10,7 +10,7 @@ use forewarn_disk::{Disk, Priority, ReadFile};
 use forewarn_types::{Entry, LogId, Payload, Position};
 
 use crate::format::{self, HEADER_BYTES, Header, SEGMENT_MAGIC, TRAILER_BYTES, Table};
-use crate::{Error, Result};
+use crate::{BadSectors, Error, Result};
 
 /// What a walk reads at once.
 const WINDOW_BYTES: u64 = 4 << 20;
@@ -145,6 +145,8 @@ pub struct Walk<'a> {
     /// The least term that the next entry may have.
     pub term: u64,
     pub size: u64,
+    /// If set, they read as zeros, and are noted here.
+    pub bad_sectors: Option<BadSectors>,
     window: Bytes,
     window_start: u64,
     /// 0 once a read has failed.
@@ -157,7 +159,18 @@ impl<'a> Walk<'a> {
         let size = file.size()?;
         let segment = Segment { after, file, table: Table::default() };
         let (window, window_bytes) = (Bytes::new(), WINDOW_BYTES);
-        Ok(Self { disk, priority, segment, term: 0, size, window, window_start: 0, window_bytes })
+        let (term, bad_sectors, window_start) = (0, None, 0);
+        Ok(Self {
+            disk,
+            priority,
+            segment,
+            term,
+            size,
+            bad_sectors,
+            window,
+            window_start,
+            window_bytes,
+        })
     }
 
     pub fn has_magic(&mut self) -> Result<bool> {
@@ -290,7 +303,10 @@ impl<'a> Walk<'a> {
         if offset < self.window_start || end > self.window_start + self.window.len() as u64 {
             let wanted = (self.window_bytes.min(self.size - offset) as usize).max(length);
             let file = &self.segment.file;
-            let read = |length| self.disk.read_blocking(file, offset, length, self.priority);
+            let mut read = |length| match &mut self.bad_sectors {
+                Some(bad_sectors) => bad_sectors.read_around(self.disk, file, offset, length),
+                None => Ok(self.disk.read_blocking(file, offset, length, self.priority)?),
+            };
             // A bad sector further on need not stop the walk here.
             let window = read(wanted).inspect_err(|_| self.window_bytes = 0);
             self.window = window.or_else(|_| read(length))?.into();

@@ -127,9 +127,9 @@ impl Node {
                     ))),
                 };
             }
-            Request::Force { members, lost } => {
+            Request::Force { members, lost, running } => {
                 let force = Force { members: members.clone(), lost: lost.clone() };
-                self.site.force(force.clone());
+                self.site.force(force.clone(), running.clone());
                 self.replica.get().inspect(|replica| replica.replication.force(force));
                 return Ok(Value::Null);
             }

@@ -15,7 +15,9 @@ use rand::seq::SliceRandom;
 
 use crate::Site;
 use crate::pace::Pace;
-use crate::protocol::{CHUNK_BYTES, Chunk, Description, Offer, Part, Reply, Request, Standing};
+use crate::protocol::{
+    CHUNK_BYTES, Chunk, Description, Flag, Offer, Part, Reply, Request, Standing,
+};
 
 /// Long enough for a donor to flush its store, or for the asker to check a part.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -236,6 +238,10 @@ impl Donor {
 
     pub fn rosters(&mut self) -> Result<Vec<Members>> {
         self.ask(&Request::Rosters)
+    }
+
+    pub fn has_unread(&mut self) -> Result<bool> {
+        self.ask(&Request::HasUnread).map(|Flag(it)| it)
     }
 
     pub fn run(&mut self, first: LogId) -> Result<Vec<Entry>> {

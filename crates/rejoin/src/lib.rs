@@ -49,12 +49,12 @@ use alloy_primitives::B256;
 pub use backup::{back_up, read_backup_log, restore};
 pub use donor::DonorFailed;
 use forewarn_config::Upkeep;
-use forewarn_consensus::Force;
+use forewarn_consensus::{Claim, Force};
 use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
-use forewarn_log::Log;
+use forewarn_log::{Log, Remains};
 use forewarn_peers::Peers;
-use forewarn_types::LogId;
+use forewarn_types::{LogId, NodeId};
 pub use lender::Lender;
 pub use open::Opened;
 use parking_lot::Mutex;
@@ -77,14 +77,44 @@ pub struct Site {
     /// The log's last entry, while [`Self::open`] waits.
     waits_at: Mutex<Option<LogId>>,
     /// The operator's order, and when it was last given.
-    force: Mutex<Option<(Force, Instant)>>,
+    force: Mutex<Option<(Order, Instant)>>,
+    /// See [`Self::claim_in_place`].
+    claim_in_place: Mutex<Option<(u64, Claim)>>,
+    /// Remains that could not all be read, until the node has caught up.
+    unread: Mutex<Option<Remains>>,
+}
+
+/// To force a start.
+#[derive(Clone)]
+struct Order {
+    force: Force,
+    /// Named as lost too, but they run.
+    running: Vec<NodeId>,
+}
+
+impl Order {
+    /// Whether what node `id` cannot read may be done without.
+    fn names(&self, id: NodeId) -> bool {
+        self.force.lost.contains(&id) || self.running.contains(&id)
+    }
 }
 
 impl Site {
     pub fn new(data: &Path, disk: Disk, peers: Peers, genesis: B256, upkeep: Upkeep) -> Self {
-        let (folders, failing, waiting) = (Folders::new(data), Mutex::default(), Mutex::default());
-        let (data, waits_at, force) = (data.into(), Mutex::default(), Mutex::default());
-        Self { data, folders, disk, peers, genesis, upkeep, failing, waiting, waits_at, force }
+        Self {
+            data: data.into(),
+            folders: Folders::new(data),
+            disk,
+            peers,
+            genesis,
+            upkeep,
+            failing: Mutex::default(),
+            waiting: Mutex::default(),
+            waits_at: Mutex::default(),
+            force: Mutex::default(),
+            claim_in_place: Mutex::default(),
+            unread: Mutex::default(),
+        }
     }
 
     /// What keeps [`Self::open`] from going on, if anything does.
@@ -110,12 +140,13 @@ impl Site {
         Ok(())
     }
 
-    /// Lets [`Self::open`] give up damaged entries of which none but the lost could have a copy.
-    pub fn force(&self, force: Force) {
-        *self.force.lock() = Some((force, Instant::now()));
+    /// Lets [`Self::open`] give up damaged entries of which none but the lost could have a copy, or the
+    /// unreadable sectors of those that are named but `running`.
+    pub fn force(&self, force: Force, running: Vec<NodeId>) {
+        *self.force.lock() = Some((Order { force, running }, Instant::now()));
     }
 
-    fn forced_by(&self) -> Option<Force> {
+    fn forced_by(&self) -> Option<Order> {
         let order = self.force.lock().clone();
         order.filter(|(_, at)| at.elapsed() < Duration::from_millis(Force::LAPSE_MS)).map(|it| it.0)
     }
@@ -124,7 +155,9 @@ impl Site {
     pub fn caught_up(&self) {
         let marks = [self.copied_mark(), Log::garbled_mark(&self.folders.log)];
         let removed = marks.iter().try_for_each(|mark| folder::remove(mark));
-        if let Err(error) = removed.and_then(|()| folder::remove_all(&self.blanked())) {
+        let remains = self.unread.lock().take().filter(Remains::is_claim_met);
+        let discarded = remains.map_or(Ok(()), |mut it| it.discard());
+        if let Err(error) = removed.and(discarded.map_err(Into::into)) {
             tracing::warn!("{error:#}");
         }
     }
@@ -158,10 +191,6 @@ impl Site {
 
     fn set_aside(&self) -> PathBuf {
         self.data.join("damaged")
-    }
-
-    fn blanked(&self) -> PathBuf {
-        self.data.join("blanked")
     }
 
     fn offers(&self) -> PathBuf {

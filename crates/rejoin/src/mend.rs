@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_block::Block;
-use forewarn_consensus::{Claim, Force, Joint, Piece, Route};
+use forewarn_consensus::{Claim, Joint, Piece, Route};
 use forewarn_log::{LogReader, LogWriter, Remains};
 use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
 use metrics::counter;
@@ -21,7 +21,7 @@ use parking_lot::RwLock;
 use crate::donor::{self, Donor, Reach};
 use crate::protocol::Standing;
 use crate::serve::sound_run;
-use crate::{Report, Site};
+use crate::{Order, Report, Site};
 
 pub struct Mender<'a> {
     site: &'a Site,
@@ -48,7 +48,7 @@ impl<'a> Mender<'a> {
 
     /// Succeeds once the log is as good as the disk shows that it was.
     pub fn mend(&self, writer: &mut LogWriter, store_index: u64) -> Result<()> {
-        let claim = self.remains.read().claim();
+        let claim = self.fresh_claim()?;
         let is_met = || claim.is_met(&self.reader.shape());
         // A log that never reached the store is an old one, and may end in entries that never committed.
         let applied = if claim.best().index < store_index { 0 } else { store_index };
@@ -74,13 +74,28 @@ impl<'a> Mender<'a> {
                         self.take(route, writer, &mut sources)?;
                     }
                     ensure!(self.reader.shape().last() == before, "the log is being mended");
-                    return self.give_up_if_forced(claim, &sources, force);
+                    return self.give_up_if_forced(claim, &mut sources, force);
                 }
             }
             counter!("forewarn_log_repairs_total").increment(1);
             tracing::warn!(entry = self.reader.end().index, "repaired the log");
         }
-        Ok(self.remains.write().discard()?)
+        let mut remains = self.remains.write();
+        if !remains.has_unread() {
+            return Ok(remains.discard()?);
+        }
+        *self.site.unread.lock() = Some(remains.clone());
+        Ok(())
+    }
+
+    /// Takes up first what has become readable.
+    fn fresh_claim(&self) -> Result<Claim> {
+        // Peers read them meanwhile.
+        let mut remains = self.remains.read().clone();
+        remains.read_again()?;
+        let claim = remains.claim();
+        *self.remains.write() = remains;
+        Ok(claim)
     }
 
     /// Has the remains forget records that follow a lost header, where peers show them to be no more
@@ -108,12 +123,20 @@ impl<'a> Mender<'a> {
     fn give_up_if_forced(
         &self,
         claim: Claim,
-        sources: &[Source],
-        force: Option<Force>,
+        sources: &mut [Source],
+        force: Option<Order>,
     ) -> Result<()> {
         let end = self.reader.end();
         let absent = self.absent(sources, force.as_ref());
-        if force.is_some() && absent.is_empty() {
+        // A fault that passes must not cost the entry, so only the operator may do without these.
+        let own_id = self.site.peers.id();
+        let mut unread = Vec::from_iter(self.remains.read().has_unread().then_some(own_id));
+        for Source { donor, .. } in &mut *sources {
+            unread.extend(donor.has_unread().unwrap_or(false).then_some(donor.id));
+        }
+        unread.sort_unstable();
+        let names_them = |order: &Order| unread.iter().all(|id| order.names(*id));
+        if force.as_ref().is_some_and(names_them) && absent.is_empty() {
             self.site.mark_emptied()?;
             let committed = claim.committed_within(&self.reader.shape(), &self.pieces(sources));
             let kept = self.remains.write().give_up(committed)?;
@@ -125,10 +148,14 @@ impl<'a> Mender<'a> {
             return Ok(());
         }
         let advice = match absent.is_empty() {
+            true if unread.is_empty() => format!(
+                "To give up this log's blocks after {}, run `forewarn resume --lost {own_id}`",
+                end.block
+            ),
             true => format!(
-                "To give up this log's blocks after {}, run `forewarn resume --lost {}`",
-                end.block,
-                self.site.peers.id()
+                "The members {unread:?} may have it in sectors that they cannot read, and keep \
+                 trying. To give up this log's blocks after {}, name them in `forewarn resume --lost`",
+                end.block
             ),
             false => format!(
                 "Start the members {absent:?}, or name those that are gone for good in \
@@ -153,8 +180,9 @@ impl<'a> Mender<'a> {
             "the log lacks the store's entry {applied}, and the members {absent:?} do not answer"
         );
         let lasts = sources.iter().flat_map(|it| &it.pieces).map(Piece::last);
-        let last = lasts.fold(self.reader.shape().last(), LogId::max);
-        let claim = Claim { last, ..self.remains.read().claim() };
+        let own = self.fresh_claim()?;
+        let last = lasts.fold(self.reader.shape().last().max(own.last), LogId::max);
+        let claim = Claim { last, ..own };
         // The store says nothing of a log that is older than itself.
         self.follow(claim, writer, 0, &mut sources)?;
         let end = self.reader.end().index;
@@ -163,9 +191,13 @@ impl<'a> Mender<'a> {
             "no member that answers has a sound copy of entry {}",
             end + 1
         );
+        let unread = match self.remains.read().has_unread() {
+            true => ", unless in sectors that this node cannot read, and keeps trying",
+            false => "",
+        };
         ensure!(
             end >= applied,
-            "entry {applied} is committed, but in no member's log. To give it up, stop this node, \
+            "entry {applied} is committed, but in no member's log{unread}. To give it up, stop this node, \
              move its data aside, and start it again"
         );
         Ok(())
@@ -173,7 +205,7 @@ impl<'a> Mender<'a> {
 
     /// The members that may hold more than `sources` do. The best log names them, since this node's
     /// may be old, or cut short.
-    fn absent(&self, sources: &[Source], force: Option<&Force>) -> Vec<NodeId> {
+    fn absent(&self, sources: &[Source], force: Option<&Order>) -> Vec<NodeId> {
         let (peers, shape) = (&self.site.peers, self.reader.shape());
         let theirs = sources.iter().map(|it| (it.log_end(), it.rosters.clone()));
         let best = theirs.chain([(shape.last(), shape.last_rosters())]).max_by_key(|it| it.0);
@@ -183,7 +215,7 @@ impl<'a> Mender<'a> {
         }
         let members = peers.members();
         let logged: BTreeSet<_> = rosters.iter().chain([&members]).flat_map(Members::ids).collect();
-        let needed = force.map_or_else(|| logged.clone(), |it| it.needs(logged.clone()));
+        let needed = force.map_or_else(|| logged.clone(), |it| it.force.needs(logged.clone()));
         let answers = |id| id == peers.id() || sources.iter().any(|it| it.donor.id == id);
         needed.into_iter().filter(|&id| !answers(id)).collect()
     }

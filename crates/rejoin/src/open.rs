@@ -18,7 +18,7 @@ use forewarn_ledger::{self as ledger, Ledger, check_seam_past, decode_block, rea
 use forewarn_log::{Log, LogReader, LogWriter, Remains};
 use forewarn_store::{Checkpoint, Store};
 use forewarn_types::wire::Wire;
-use forewarn_types::{LogId, Niceness, Position};
+use forewarn_types::{LogId, Niceness, Position, start_thread};
 use parking_lot::RwLock;
 
 use crate::donor::{self, Donor, Turns};
@@ -27,6 +27,8 @@ use crate::mend::Mender;
 use crate::pool::Pool;
 use crate::protocol::{Offer, Part, Standing};
 use crate::serve::serve_log;
+use crate::standing_in::{Stage, Voter};
+use crate::unreadable::PATIENCE;
 use crate::unreadable::parts::Suspects;
 use crate::upkeep::ARCHIVING;
 use crate::{OpeningLog, Report, Site, log};
@@ -64,21 +66,26 @@ struct OwnStore {
 impl Site {
     /// Blocks until the data is whole, however long its peers take to appear. It fails only on
     /// what no peer can put right. The process may end at any point meanwhile.
-    /// `stand_in` is called before the first copy. `remembered` is an entry that the node once applied.
+    /// `stand_in` is called before the first copy, or long wait for the disk. `remembered` is an entry that
+    /// the node once applied.
     pub fn open(
-        &self,
+        self: &Arc<Self>,
         options: &ledger::Options,
         remembered: LogId,
         stand_in: impl FnOnce(OpeningLog),
     ) -> Result<Opened> {
         folder::remove_all(&self.offers())?;
-        let survey = self.patiently(|| self.survey())?;
-        let (mut writer, reader, remains) = self.patiently(|| self.open_log(survey.block()))?;
+        let mut voter = Voter::new(self, remembered, stand_in);
+        let survey = self.patiently_or(|| voter.show_stuck(), || self.survey())?;
+        voter.applied = survey.applied();
+        voter.fall_silent();
+        let (mut writer, reader, remains) =
+            self.patiently_or(|| voter.show_stuck(), || self.open_log(survey.block()))?;
         // Judged now, since a log that has been mended or copied would no longer show it.
         let reach = remains.claim().best().max(reader.shape().last());
         if reach < remembered || reach.index < survey.applied() {
             tracing::warn!("the log is older than what this node once applied");
-            self.patiently(|| self.mark_emptied())?;
+            self.patiently_or(|| voter.show_stuck(), || self.mark_emptied())?;
         }
         writer.set_segment_bytes(self.upkeep.segment.as_u64());
         let remains = Arc::new(RwLock::new(remains));
@@ -86,21 +93,20 @@ impl Site {
         self.peers.serve(move |_, call| serve_log(&served.0, &served.1, call));
         let mender = Mender::new(self, &reader, remains);
         while let Err(error) = mender.mend(&mut writer, survey.applied()) {
+            if is_out_of_room(&error) {
+                voter.show_stuck()
+            } else {
+                voter.fall_silent()
+            }
             self.wait_out(&error, &reader);
         }
+        voter.fall_silent();
         self.waiting.lock().take();
-        let unnoted = if remembered.index < survey.applied() { survey.applied() } else { 0 };
-        let (term, mut stand_in) = (writer.term(), Some(stand_in));
+        let (term, unnoted) = (writer.term(), voter.unnoted());
         let unused = reader.shape().is_unused(term);
         let mut begin_copying = || {
-            let log = OpeningLog {
-                reader: reader.clone(),
-                term,
-                copied: self.is_emptied(),
-                unused,
-                unnoted,
-            };
-            stand_in.take().map(|start| start(log))
+            let (reader, copied) = (reader.clone(), self.is_emptied());
+            voter.show(Stage::Copying { reader, term, copied, unused })
         };
         if let Some(applied) = survey.applied_if_whole(&reader)
             && let Some(donor) = donor::find(self, applied).into_iter().next()
@@ -206,13 +212,28 @@ impl Site {
 
     /// Repeats `attempt` while the disk is full or failing.
     fn patiently<T>(&self, attempt: impl Fn() -> Result<T>) -> Result<T> {
+        self.patiently_or(|| (), attempt)
+    }
+
+    /// The same, and calls `is_stuck` while the device has failed reads, or lacked room, for long.
+    fn patiently_or<T>(
+        &self,
+        mut is_stuck: impl FnMut(),
+        attempt: impl Fn() -> Result<T>,
+    ) -> Result<T> {
         let began = Instant::now();
         loop {
             match attempt() {
-                Err(error) if may_pass(&error) => match self.blank_bad_sectors(&error, began) {
-                    Ok(()) => self.pause(&error),
-                    Err(cause) => self.pause(&cause.context(format!("{error:#}"))),
-                },
+                Err(error) if may_pass(&error) && began.elapsed() < PATIENCE => self.pause(&error),
+                Err(error) if may_pass(&error) => {
+                    if is_out_of_room(&error) || io_kind(&error) == Some(failing()) {
+                        is_stuck();
+                    }
+                    match self.blank_bad_sectors(&error) {
+                        Ok(()) => self.pause(&error),
+                        Err(cause) => self.pause(&cause.context(format!("{error:#}"))),
+                    }
+                }
                 outcome => return outcome,
             }
         }
@@ -457,7 +478,23 @@ fn manifest(dir: &Path) -> Result<Option<Checkpoint>> {
 /// Whether the disk is full or failing, or the archive hangs. A folder that is set up wrongly stays so.
 /// One with a stranger's segment does too, but a node that has ended shows no alarm.
 fn may_pass(error: &anyhow::Error) -> bool {
-    use {ErrorKind as Kind, forewarn_log::Error as LogError, forewarn_store::Error as StoreError};
+    is_out_of_room(error)
+        || io_kind(error).is_some_and(|it| [ErrorKind::TimedOut, failing()].contains(&it))
+        || matches!(error.downcast_ref(), Some(ledger::Error::Seam(_)))
+}
+
+fn is_out_of_room(error: &anyhow::Error) -> bool {
+    use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(io_kind(error), Some(StorageFull | QuotaExceeded | FileTooLarge))
+}
+
+/// The kind of `EIO` has no name.
+fn failing() -> ErrorKind {
+    io::Error::from(rustix::io::Errno::IO).kind()
+}
+
+fn io_kind(error: &anyhow::Error) -> Option<ErrorKind> {
+    use {forewarn_log::Error as LogError, forewarn_store::Error as StoreError};
     let of_ledger = error.downcast_ref::<ledger::Error>();
     let cause = match (of_ledger, error.downcast_ref(), error.downcast_ref()) {
         (Some(ledger::Error::Log(LogError::Io(it))), ..) | (_, Some(LogError::Io(it)), _) => {
@@ -468,12 +505,7 @@ fn may_pass(error: &anyhow::Error) -> bool {
         }
         _ => error.downcast_ref::<io::Error>(),
     };
-    // The kind of `EIO` has no name.
-    let failing = io::Error::from(rustix::io::Errno::IO).kind();
-    let passing =
-        [Kind::StorageFull, Kind::QuotaExceeded, Kind::FileTooLarge, Kind::TimedOut, failing];
-    cause.is_some_and(|it| passing.contains(&it.kind()))
-        || matches!(of_ledger, Some(ledger::Error::Seam(_)))
+    cause.map(io::Error::kind)
 }
 
 fn store_error(error: &forewarn_audit::Error) -> Option<&forewarn_store::Error> {
@@ -486,7 +518,7 @@ fn scan(store: &Store, state_root: alloy_primitives::B256) -> forewarn_audit::Re
     let (progress, (sender, result)) = (Progress::default(), mpsc::sync_channel(1));
     std::thread::scope(|scope| {
         let progress = &progress;
-        scope.spawn(move || {
+        start_thread(scope, "check-copy", move || {
             Niceness::Upkeep.set();
             sender.send(check_store(store, state_root, threads, progress))
         });

@@ -31,6 +31,9 @@ pub enum Request {
     Run { first: LogId },
     /// Answered by the last two lists of members in the donor's log.
     Rosters,
+    /// Answered by a [`Flag`]: whether the donor's remains have sectors that it cannot read. Releases
+    /// before 0.4.0 end the call.
+    HasUnread,
 }
 
 /// In the order of preference for a donor.
@@ -75,6 +78,8 @@ pub struct Part {
 
 pub struct Chunk(pub Bytes);
 
+pub struct Flag(pub bool);
+
 pub struct Reply<T>(pub Result<T, String>);
 
 impl Wire for Request {
@@ -101,6 +106,7 @@ impl Wire for Request {
                 first.encode(out);
             }
             Self::Rosters => out.push(6),
+            Self::HasUnread => out.push(7),
         }
     }
 
@@ -113,8 +119,19 @@ impl Wire for Request {
             4 => Self::Pieces,
             5 => Self::Run { first: reader.read()? },
             6 => Self::Rosters,
+            7 => Self::HasUnread,
             _ => return Err(DecodeError("unknown kind of request")),
         })
+    }
+}
+
+impl Wire for Flag {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.push(self.0.into());
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        reader.flag().map(Self)
     }
 }
 

@@ -19,7 +19,7 @@ use parking_lot::RwLock;
 use crate::Site;
 use crate::donor::CALL_TIMEOUT;
 use crate::folder::{self, listing};
-use crate::protocol::{CHUNK_BYTES, Chunk, Description, Offer, Reply, Request, Standing};
+use crate::protocol::{CHUNK_BYTES, Chunk, Description, Flag, Offer, Reply, Request, Standing};
 
 /// Gives copies of this node's data, to peers and to backups.
 pub struct Server {
@@ -53,15 +53,18 @@ impl Drop for Offered {
 impl Server {
     pub fn serve(&self, from: NodeId, call: &mut Connection) -> io::Result<()> {
         let mut offered = None;
-        let remains = || Ok(Remains::open(&self.log)?);
+        let remains = Remains::none(&self.log);
         converse(call, |request| match request {
             Request::Describe { applied } => reply(self.describe(applied)),
             Request::Offer => reply(self.offer(from, &mut offered)),
             Request::Read { name, offset } => reply(self.read(offered.as_ref(), &name, offset)),
             Request::Entries { first, committed } => reply(self.entries(first, committed)),
-            Request::Pieces => reply(remains().map(|it| it.pieces())),
-            Request::Run { first } => reply(remains().and_then(|it| sound_run(&it, first))),
+            Request::Pieces => reply(Ok(remains.pieces())),
+            Request::Run { first } => reply(sound_run(&remains, first)),
             Request::Rosters => reply(Ok(self.log.shape().last_rosters())),
+            Request::HasUnread => {
+                reply(Ok(Flag(self.site.unread.lock().as_ref().is_some_and(Remains::has_unread))))
+            }
         })
     }
 
@@ -140,6 +143,7 @@ pub fn serve_log(
         Request::Pieces => reply(Ok(remains.read().pieces())),
         Request::Run { first } => reply(sound_run(&remains.read(), first)),
         Request::Rosters => reply(Ok(log.shape().last_rosters())),
+        Request::HasUnread => reply(Ok(Flag(remains.read().has_unread()))),
         Request::Offer | Request::Read { .. } | Request::Entries { .. } => {
             reply(Err::<Chunk, _>(anyhow!("its own data is not whole yet")))
         }

@@ -1,26 +1,108 @@
-//! What a disk shows of its log while the node copies, so that a cold start need not wait for that.
+//! What a disk shows of its log before the node has opened its data, so that a cold start need not wait.
 
-use forewarn_consensus::Shown;
-use forewarn_log::LogReader;
+use std::sync::Arc;
 
-/// A log that meets its claim, and that only committed entries are added to.
+use forewarn_consensus::{Claim, Shown};
+use forewarn_log::{Log, LogReader};
+use forewarn_types::LogId;
+use parking_lot::Mutex;
+
+use crate::Site;
+
+/// A node's log, while it opens its data.
+#[derive(Clone)]
 pub struct OpeningLog {
-    pub(crate) reader: LogReader,
-    pub(crate) term: u64,
-    pub(crate) copied: bool,
-    /// Judged before the copy, after which the log no longer shows it.
-    pub(crate) unused: bool,
-    /// The index that the store has applied, if neither the log nor the node's note goes as far.
-    pub(crate) unnoted: u64,
+    site: Arc<Site>,
+    showing: Arc<Mutex<Option<Showing>>>,
+}
+
+struct Showing {
+    stage: Stage,
+    /// The index that the store has applied, if the node's note does not go as far.
+    unnoted: u64,
+}
+
+pub(crate) enum Stage {
+    /// The disk fails reads or writes, so the log can be neither opened nor mended. The node votes as one
+    /// that is emptied, and only for a log that would meet its claim.
+    Stuck { term: u64, claim: Claim },
+    /// The log meets its claim, and only committed entries are added to it. `unused` is judged before the
+    /// copy, after which the log no longer shows it.
+    Copying { reader: LogReader, term: u64, copied: bool, unused: bool },
+}
+
+/// Decides what an [`OpeningLog`] shows, and starts its stand-in when there first is something.
+pub(crate) struct Voter<'a> {
+    log: OpeningLog,
+    start: Option<Box<dyn FnOnce(OpeningLog) + 'a>>,
+    remembered: LogId,
+    /// The index that the store has applied, as far as is known.
+    pub applied: u64,
 }
 
 impl OpeningLog {
     /// `None` while the store shows entries that the answer could not name.
     pub fn shown(&self) -> Option<Shown> {
-        let (shape, term, copied) = (self.reader.shape(), self.term, self.copied);
-        let mark = self.reader.commit_mark().filter(|mark| shape.contains(*mark));
-        let (last, committed) = (shape.last(), mark.unwrap_or_default());
-        let unused = self.unused;
-        (last.index >= self.unnoted).then_some(Shown { term, last, committed, copied, unused })
+        let showing = self.showing.lock();
+        let Showing { stage, unnoted } = showing.as_ref()?;
+        let shown = match *stage {
+            // A forced start would give up what the disk may yet show.
+            Stage::Stuck { .. } if self.site.is_spared_by_force() => return None,
+            Stage::Stuck { term, claim } => {
+                let (last, committed) = (claim.best(), claim.committed);
+                Shown { term, last, committed, copied: true, unused: false }
+            }
+            Stage::Copying { ref reader, term, copied, unused } => {
+                let shape = reader.shape();
+                let mark = reader.commit_mark().filter(|mark| shape.contains(*mark));
+                let (last, committed) = (shape.last(), mark.unwrap_or_default());
+                Shown { term, last, committed, copied, unused }
+            }
+        };
+        (shown.last.index >= *unnoted).then_some(shown)
+    }
+}
+
+impl<'a> Voter<'a> {
+    pub fn new(site: &Arc<Site>, remembered: LogId, start: impl FnOnce(OpeningLog) + 'a) -> Self {
+        let log = OpeningLog { site: site.clone(), showing: Arc::default() };
+        Self { log, start: Some(Box::new(start)), remembered, applied: 0 }
+    }
+
+    pub fn unnoted(&self) -> u64 {
+        if self.remembered.index < self.applied { self.applied } else { 0 }
+    }
+
+    /// Unless it shows another already.
+    pub fn show(&mut self, stage: Stage) {
+        self.log.showing.lock().get_or_insert(Showing { stage, unnoted: self.unnoted() });
+        if let Some(start) = self.start.take() {
+            start(self.log.clone());
+        }
+    }
+
+    pub fn show_stuck(&mut self) {
+        if let Some((term, claim)) = self.log.site.claim_in_place() {
+            self.show(Stage::Stuck { term, claim });
+        }
+    }
+
+    pub fn fall_silent(&mut self) {
+        *self.log.showing.lock() = None;
+        *self.log.site.claim_in_place.lock() = None;
+    }
+}
+
+impl Site {
+    /// With the term. It is read once, since bad sectors are slow.
+    pub(crate) fn claim_in_place(&self) -> Option<(u64, Claim)> {
+        let mut known = self.claim_in_place.lock();
+        *known = known.or_else(|| Log::claim_in_place(&self.folders.log, &self.disk).ok());
+        *known
+    }
+
+    /// Whether a start is being forced, and this node is not among the lost.
+    pub(crate) fn is_spared_by_force(&self) -> bool {
+        self.forced_by().is_some_and(|order| !order.names(self.peers.id()))
     }
 }

@@ -16,4 +16,4 @@ mod start;
 use std::time::Duration;
 
 /// A read that has failed for this long is not expected to work again.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub const PATIENCE: Duration = Duration::from_secs(2);

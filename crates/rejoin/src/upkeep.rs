@@ -82,7 +82,10 @@ impl Site {
         })?;
         let mut watch = Watch::new(self);
         self.repeat("bad-sectors", "replacing a file", REPAIR_POLL, move |site| {
-            watch.look(site).map(|is_due| is_due.then(&*restart).unwrap_or_default())
+            if site.has_found_entries()? || watch.look(site)? {
+                restart();
+            }
+            Ok(())
         })?;
         let log = log.with_priority(Priority::Background);
         let (reader, report) = (log.clone(), on_damage.clone());

@@ -65,7 +65,7 @@ pub fn run(args: &Args) -> Result<()> {
         has_forced |= !args.lost.is_empty() && survey.leader().is_none();
         let request = match args.lost.is_empty() {
             true => Request::Resume { members: members.clone() },
-            false => Request::Force { members: members.clone(), lost },
+            false => Request::Force { members: members.clone(), lost, running: kept },
         };
         let refusals = cluster.tell(&told, &request);
         let why = refusals.into_iter().chain(survey.waits()).next();

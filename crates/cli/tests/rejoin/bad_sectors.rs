@@ -126,39 +126,85 @@ fn a_fault_of_every_nodes_files_that_passes_costs_none_of_them() {
     cluster.check(0);
 }
 
-/// Starts a cluster cold, after a replacement. Node 1 cannot read its log's end, and with `is_second`
-/// node 2 cannot read a manifest.
-fn start_with_bad_sectors(is_second: bool) -> (Cluster, ReadFaults) {
+const MEMBERS: [u8; 5] = [0, 1, 2, 3, 5];
+
+/// A cluster that was stopped after a replacement. Its first sector is bad in each of the `files`, which
+/// are those of nodes 1 and 2.
+fn stop_with_bad_sectors(files: &[fn(&Path) -> PathBuf]) -> (Cluster, ReadFaults) {
     let mut cluster = Cluster::start(|_, _| {});
     let mut faults = ReadFaults::new(&mut cluster.devnet);
     cluster.devnet.add_node(5);
     succeeds(&mut cluster.devnet.command(&["remove-node", "4"]));
     cluster.pay(3);
     cluster.devnet.stop();
-    faults.spoil(&segments(&cluster.data(1)).pop().unwrap(), 0..1);
-    if is_second {
-        faults.spoil(&cluster.data(2).join("store/manifest"), 0..1);
-    }
-    [0, 1, 2, 3, 5].into_iter().for_each(|id| cluster.devnet.start_node(id));
+    (1..).zip(files).for_each(|(id, file)| faults.spoil(&file(&cluster.data(id)), 0..1));
     (cluster, faults)
+}
+
+fn log_end(data: &Path) -> PathBuf {
+    segments(data).pop().unwrap()
+}
+
+fn manifest(data: &Path) -> PathBuf {
+    data.join("store/manifest")
+}
+
+fn comes_back_whole(mut cluster: Cluster) {
+    MEMBERS.into_iter().for_each(|id| cluster.devnet.start_node(id));
+    MEMBERS.into_iter().for_each(|id| cluster.devnet.wait_until_serving(id));
+    for id in [1, 2] {
+        cluster.check(id);
+        assert!(!cluster.data(id).join("log/remains").exists());
+    }
 }
 
 #[test]
 fn a_node_that_cannot_read_does_not_hold_up_a_cold_start_after_a_replacement() {
-    let (mut cluster, _faults) = start_with_bad_sectors(false);
-    [0, 1, 2, 3, 5].into_iter().for_each(|id| cluster.devnet.wait_until_serving(id));
-    cluster.check(1);
-    assert!(!cluster.data(1).join("blanked").exists());
+    let (cluster, _faults) = stop_with_bad_sectors(&[log_end]);
+    comes_back_whole(cluster);
 }
 
 #[test]
-#[should_panic(expected = "known bug")]
 fn a_minority_that_cannot_read_does_not_hold_up_a_cold_start() {
-    let (cluster, _faults) = start_with_bad_sectors(true);
-    let deadline = Instant::now() + Duration::from_secs(20);
-    while !matches!(cluster.devnet.client(0).role().as_deref(), Some("leader" | "follower")) {
-        assert!(Instant::now() < deadline, "known bug: each of the two waits for the other");
-        std::thread::sleep(Duration::from_millis(100));
+    for files in [[log_end, manifest], [log_end, log_end], [manifest, manifest]] {
+        let (cluster, _faults) = stop_with_bad_sectors(&files);
+        comes_back_whole(cluster);
+    }
+}
+
+#[test]
+fn a_minority_that_cannot_read_does_not_hold_up_a_cold_start_though_it_has_the_best_log() {
+    let (cluster, mut faults) = stop_with_bad_sectors(&[]);
+    // As if it had led, and stored an entry that reached no other node.
+    let (mut writer, log) =
+        Log::open(&cluster.data(1).join("log"), Disk::cached().unwrap()).unwrap();
+    let LogId { term, index } = log.shape().last();
+    let id = LogId { term: term + 1, index: index + 1 };
+    writer.append(&[Entry { id, payload: Payload::Blank }]).unwrap();
+    faults.spoil(&manifest(&cluster.data(1)), 0..1);
+    faults.spoil(&log_end(&cluster.data(2)), 0..1);
+    comes_back_whole(cluster);
+}
+
+/// A limit on file sizes stands in for a full disk.
+#[test]
+fn a_node_with_a_full_disk_and_a_bad_sector_does_not_hold_up_a_cold_start() {
+    use rustix::process::{Resource, Rlimit, prlimit};
+    for file in [log_end, manifest] {
+        let (mut cluster, _faults) = stop_with_bad_sectors(&[file]);
+        let limit = |cluster: &Cluster, current| {
+            let limit = Rlimit { current, maximum: None };
+            prlimit(Some(cluster.devnet.pid(1)), Resource::Fsize, limit).unwrap();
+        };
+        // It writes no copy before its peers answer.
+        cluster.devnet.start_node(1);
+        cluster.await_log(1, "it is replaced only while");
+        limit(&cluster, Some(1));
+        [0, 2, 3, 5].into_iter().for_each(|id| cluster.devnet.start_node(id));
+        cluster.devnet.wait_until_serving(0);
+        cluster.pay(1);
+        limit(&cluster, None);
+        cluster.check(1);
     }
 }
 

@@ -6,6 +6,7 @@ mod damage;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod history;
+mod last_copies;
 mod members;
 mod missing;
 #[path = "../harness/read_faults.rs"]

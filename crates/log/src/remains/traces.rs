@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use forewarn_disk::{Priority, ReadFile};
+use forewarn_disk::ReadFile;
 use forewarn_types::{Entry, LogId, Payload};
 
-use super::Remains;
+use super::{Remains, read};
 use crate::Result;
 use crate::format::{self, HEADER_BYTES, Header, Link, SEGMENT_MAGIC};
 use crate::segment::Record;
@@ -72,7 +72,7 @@ impl Remains {
                     start + format::put_record(&mut host, entry, Link::default(), start) as u64;
                 let later = &records[records.partition_point(|it| it.offset <= start)..];
                 for it in later.iter().take_while(|it| it.in_doubt && it.end() <= end) {
-                    let found = disk.read_blocking(file, it.offset, it.bytes, Priority::Needed)?;
+                    let found = read(disk, file, it.offset, it.bytes)?;
                     if host[(it.offset - start) as usize..].starts_with(&found) {
                         false_ones.insert(it.offset);
                     }
@@ -110,7 +110,7 @@ impl Remains {
     }
 
     fn read(&self, file: &ReadFile, offset: u64, length: usize) -> Result<Bytes> {
-        Ok(self.log.shared.disk.read_blocking(file, offset, length, Priority::Needed)?.into())
+        read(&self.log.shared.disk, file, offset, length)
     }
 }
 
