@@ -503,6 +503,7 @@ fn io_kind(error: &anyhow::Error) -> Option<ErrorKind> {
         (Some(ledger::Error::Store(StoreError::Io(it))), ..) | (.., Some(StoreError::Io(it))) => {
             Some(&**it)
         }
+        (Some(ledger::Error::Genesis { cause, .. }), ..) => Some(cause),
         _ => error.downcast_ref::<io::Error>(),
     };
     cause.map(io::Error::kind)
@@ -530,4 +531,14 @@ fn scan(store: &Store, state_root: alloy_primitives::B256) -> forewarn_audit::Re
             }
         }
     })
+}
+
+#[test]
+fn a_failed_read_of_the_genesis_record_is_waited_out() {
+    let opening = |cause: io::Error| {
+        anyhow::Error::new(ledger::Error::Genesis { path: "chain".into(), cause })
+            .context("opening")
+    };
+    assert!(may_pass(&opening(rustix::io::Errno::IO.into())));
+    assert!(!may_pass(&opening(ErrorKind::PermissionDenied.into())));
 }
