@@ -47,7 +47,12 @@ and a rule can only do the same in both. The second has a power cut and a minori
 | Copies of every folder that is left | A move of the cluster at that instant |
 
 Two narrow cases could be told, and are not. A node syncs its note every 5 s, so another must outlive the snapshot by that long: closing that would put one more sync on every node for every block.
-And a node that is still copying its store neither shows what it has heard, nor shows its log to those that do not ask.
+And a node that is still copying its store does not show its log to those that do not ask. It once hid what it had heard too: `a_majority_of_snapshots_waits_beside_nodes_that_must_copy_their_stores` failed before that was fixed.
+
+**Snapshots of every volume, seconds apart, cannot start by themselves again.** 0.3.0 started from them. Say that three of five are taken at *t*, and the other two 10 s later, by when those have noted later syncs of the three.
+Build a second history: the two lose power at that later instant, the three go on giving receipts, and are then put back to *t*. All five disks have the same bytes and times of birth in both. The second is
+this very bug, and must wait, so the first must too. The operator knows which it is, and says so with `resume --lost`, naming the nodes that the alarm lists. They run, so the newest of all five logs is kept, as in 0.3.0.
+That one command is the cost. It is needed only if a majority of the snapshots are each from before a sync that another has noted.
 
 **Tests.** `folders_from_copies_and_an_empty_disk_that_make_a_majority_wait`, in `crates/cli/tests/recovery/signs.rs`, fails on 0.3.0. Another shows that moved folders start. Both modes of the script exit 0.
 In `snapshots.rs`, two tests fail without the notes of others. The founders' test lost its race in three runs of six before, and a story of the simulation loses it every time.

@@ -25,6 +25,7 @@ The expected failure is `bytes_that_are_shaped_like_a_record_claim_nothing_if_no
 - In the header's checksum. Every record of a segment then depends on one more place that can be damaged, and the checksum is the same in every release and in the tools that read logs.
 - In the header's spare bits. There are under 16, and one payment holds thousands of guesses.
 - Searching each block for such bytes as it is written. That is on every payment's path, and a client can make it cost a checksum for each byte.
+- Refusing a record whose term or index is too far ahead. A client can as well shape the very next entry, as the expected failure does.
 
 **Tests.** `a_node_that_loses_the_header_around_it_comes_back`, on real nodes, fails on 0.3.0. `bytes_that_are_shaped_like_a_record_claim_nothing_once_a_peer_shows_their_block` checks that a rival block refutes nothing, and
 `its_node_comes_back_beside_a_majority_that_runs` failed before the second rule, and `members_that_have_not_recovered_refute_nothing` holds it to its bound.

@@ -4,7 +4,9 @@
 //! run is over. A stand-in says both. It stores no term, and like any such voter it counts only
 //! beside a majority that does.
 
-use forewarn_types::LogId;
+use std::collections::BTreeMap;
+
+use forewarn_types::{LogId, NodeId};
 
 use crate::message::{Answer, Body};
 use crate::{Message, Origin};
@@ -36,6 +38,15 @@ impl StandIn {
     /// one learns why. With no log to show, it passes for no rival.
     pub fn ask_if_removed() -> Message {
         Message { term: 0, body: Body::Poll { last: LogId::default() } }
+    }
+
+    /// Adds to a `reply` what its node has [witnessed](crate::Boot::witnessed). It may be the only one
+    /// that knows other disks to be old.
+    pub fn testify(mut reply: Message, witnessed: &BTreeMap<NodeId, LogId>) -> Message {
+        if let Body::Answer(answer) = &mut reply.body {
+            answer.witnessed.clone_from(witnessed);
+        }
+        reply
     }
 
     pub fn reply(&self, message: &Message, disk: Shown) -> Option<Message> {

@@ -46,7 +46,9 @@ impl Replica {
             ..Default::default()
         };
         let (remembered, origin) = (node.remembered.recall(), node.remembered.origin);
-        let past = forewarn_replication::Options { remembered, origin, ..Default::default() };
+        let witnessed = node.remembered.witnessed();
+        let past =
+            forewarn_replication::Options { remembered, origin, witnessed, ..Default::default() };
         let mut stand_in = None;
         let Opened { writer, reader, ledger, copied } =
             site.open(&options, remembered, |disk| {
@@ -69,8 +71,7 @@ impl Replica {
         let router = Router::start(peers.clone(), |link| {
             GatewayDriver::start(options, ledger.clone(), link)
         })?;
-        let witnessed = node.remembered.witnessed();
-        let options = forewarn_replication::Options { copied, witnessed, ..past };
+        let options = forewarn_replication::Options { copied, ..past };
         #[cfg(feature = "planted-bugs")]
         let (options, writer) = (
             crate::planted::in_consensus(options),

@@ -21,12 +21,13 @@ impl StandIn {
     /// It is silent while `shown` gives nothing, and calls `dismissed` if its node has been removed.
     pub fn start(
         peers: &Peers,
-        Options { remembered, origin, .. }: &Options,
+        Options { remembered, origin, witnessed, .. }: &Options,
         shown: impl Fn() -> Option<Shown> + Send + Sync + 'static,
         dismissed: impl Fn() + Send + Sync + 'static,
     ) -> Self {
         let voter =
             consensus::StandIn { nonce: rand::random(), remembered: *remembered, origin: *origin };
+        let witnessed = witnessed.clone();
         let links = Arc::new(peers.clone());
         let (while_alive, asker) = (Arc::downgrade(&links), Arc::downgrade(&links));
         let dismissals = Mutex::new(Dismissals::default());
@@ -38,6 +39,7 @@ impl StandIn {
             } else if let Some(reply) = shown().and_then(|disk| voter.reply(&message, disk))
                 && let Some(peers) = while_alive.upgrade()
             {
+                let reply = consensus::StandIn::testify(reply, &witnessed);
                 peers.send(from, Channel::Control, reply.to_bytes());
             }
         });

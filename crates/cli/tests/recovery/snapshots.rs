@@ -76,6 +76,23 @@ fn a_majority_of_snapshots_waits_beside_nodes_that_never_stopped() {
 }
 
 #[test]
+fn a_majority_of_snapshots_waits_beside_nodes_that_must_copy_their_stores() {
+    let mut cluster = Cluster::start(5);
+    let notes = cluster.snapshot(0..3);
+    cluster.await_witness(&notes);
+    cluster.kill(3..5);
+    cluster.pay(1);
+    cluster.kill(0..3);
+    cluster.revert(notes);
+    for id in 3..5 {
+        fs::remove_dir_all(cluster.data(id).join("store")).unwrap();
+        cluster.run_full(id);
+    }
+    cluster.run(0..3);
+    assert!(!cluster.starts_without(0, LOST), "the cluster started without receipted blocks");
+}
+
+#[test]
 fn a_minority_of_snapshots_stops_nothing() {
     let mut cluster = Cluster::start(5);
     let notes = cluster.snapshot(0..2);
