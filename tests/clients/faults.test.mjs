@@ -43,7 +43,7 @@ async function steer(context, choose) {
     const body = (await request.toArray()).join("");
     const node = await choose([JSON.parse(body)].flat().map(({ method }) => method));
     const reply = await fetch(node.rpc, { method: "POST", body });
-    response.setHeader("content-type", "application/json").end(await reply.text());
+    response.writeHead(reply.status, { "content-type": "application/json" }).end(await reply.text());
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
@@ -135,6 +135,7 @@ test("web3.py is told of a payment after which it reaches a node that is recover
   const url = await steer(context, async (methods) => {
     isSent ||= methods.includes("eth_sendRawTransaction");
     if (!isSent || !methods.includes("eth_chainId")) return leader;
+    if (isAsked) return signal("SIGCONT") && leader;
     await cluster.kill(crashed);
     signal("SIGSTOP");
     cluster.revive(crashed);

@@ -37,10 +37,6 @@ impl Backend for Node {
         self.serving().map(|replica| replica.ledger.clone())
     }
 
-    fn chain_id(&self) -> Option<u64> {
-        self.replica.get().map(|replica| replica.ledger.spec().chain_id)
-    }
-
     fn status(&self) -> Status {
         let id = self.config.id;
         let Some(replica) = self.replica.get() else {

@@ -14,11 +14,6 @@ pub trait Backend: Send + Sync + 'static {
     /// The committed chain, or `None` while the node is recovering. Called once per request.
     fn ledger(&self) -> Option<Ledger>;
 
-    /// Known as soon as the chain is open, even while the node is recovering.
-    fn chain_id(&self) -> Option<u64> {
-        self.ledger().map(|ledger| ledger.spec().chain_id)
-    }
-
     fn status(&self) -> Status;
 
     /// Unix time, unless no majority of the members agrees with this node's clock.

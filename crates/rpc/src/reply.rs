@@ -90,7 +90,7 @@ pub(crate) struct Reply {
     parts: SmallVec<[Bytes; 1]>,
     /// To be told what becomes of it.
     pub awaiting: Vec<oneshot::Sender<Fate>>,
-    /// The request has done nothing, and another node may answer it better.
+    /// The request has done nothing, and its sender will try another node after HTTP 503.
     pub is_for_another: bool,
 }
 

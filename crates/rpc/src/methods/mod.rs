@@ -51,7 +51,7 @@ pub(crate) async fn dispatch(
         }
         "eth_chainId" => {
             params.at_most(0)?;
-            Box::pin(node::chain_id(request)).await.map(Json::of_quantity)
+            Ok(Json::of_quantity(request.ledger()?.spec().chain_id))
         }
         filters::ORDER if matches!(request.origin, Origin::Peer) => filters::obey(request, params),
         handover::WITNESS if matches!(request.origin, Origin::Peer) => {

@@ -130,8 +130,12 @@ impl<'a> Request<'a> {
         let mut held = self.held.into_inner();
         let awaiting = std::mem::take(&mut held.awaiting);
         let has_done_nothing = || awaiting.is_empty() && !calls.iter().any(Call::pays);
-        let is_for_another =
-            self.ledger.is_err() || self.is_behind.into_inner() && has_done_nothing();
+        // A balancer takes a while to notice, and its client may be asking after a payment. web3.py asks for
+        // the chain's id after each, and would report the payment as failed unless it is made to ask again.
+        let asks_id = |call: &Call| call.open().is_ok_and(|(method, _)| method == "eth_chainId");
+        let may_retry = || self.attempt.request.is_some() || matches!(calls, [it] if asks_id(it));
+        let is_unfit = self.ledger.is_err() || self.is_behind.into_inner() && has_done_nothing();
+        let is_for_another = is_unfit && may_retry();
         let mut reply = writer.finish(held);
         (reply.awaiting, reply.is_for_another) = (awaiting, is_for_another);
         reply

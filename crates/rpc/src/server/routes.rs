@@ -36,8 +36,7 @@ impl Server {
                 (request.attempt, request.arrived) =
                     (attempt, attempt.began(arrived, time_ms, &*self.api.backend));
                 let reply = request.reply(&body).await;
-                // A balancer takes a while to notice. Its client may be asking after a payment.
-                let status = match attempt.request.is_some() && reply.is_for_another {
+                let status = match reply.is_for_another {
                     true => StatusCode::SERVICE_UNAVAILABLE,
                     false => StatusCode::OK,
                 };

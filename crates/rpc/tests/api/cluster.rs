@@ -183,10 +183,6 @@ impl Backend for Member {
         serving.then(|| self.shared.ledgers[usize::from(self.id)].clone())
     }
 
-    fn chain_id(&self) -> Option<u64> {
-        Some(self.shared.ledgers[0].spec().chain_id)
-    }
-
     fn status(&self) -> Status {
         let script = self.shared.script.lock();
         Status {

@@ -127,7 +127,9 @@ async fn the_reads_beside_a_payment_are_answered_by_a_node_that_cannot_apply_it(
     assert!(replies[1]["result"].is_string() && replies[2]["result"].is_string(), "{replies}");
 
     cluster.script().recovering = true;
-    assert_eq!(node.ask("eth_chainId", json!([])).await, replies[2]["result"]);
+    let refusal = node.post(call(1, "eth_chainId", json!([]))).await;
+    assert_eq!(refusal.status(), 503);
+    assert_error(&refusal.json::<Value>().await.unwrap()["error"], -32002, "recovering");
 }
 
 /// `cast send` asks at once, and shows only the error if that fails.
