@@ -42,7 +42,7 @@ pub(super) async fn send(request: &Request<'_>, params: &Params<'_>) -> Result<J
     let (block, index) = submit(request, raw, Method::Plain, SUBMIT_TIMEOUT).await?;
     let hash = block.transactions[index].hash;
     if let Ok(ledger) = request.ledger() {
-        request.api.unapplied.note((block, index), ledger.head_number());
+        request.api.unapplied.note((block, index), ledger.head_number(), &request.api.budget);
     }
     Ok(Json::of_data(hash))
 }

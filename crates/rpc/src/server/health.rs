@@ -72,6 +72,7 @@ impl Server {
         loop {
             sleep(LOOK_PERIOD).await;
             let (status, now) = (self.api.backend.status(), Instant::now());
+            self.api.unapplied.forget_through(status.head);
             let has_moved = std::mem::replace(&mut head, status.head) != status.head;
             match status.lag {
                 0 => known.clear(),
