@@ -8,6 +8,9 @@ Status: partly fixed
 **Fix.** The poll fails at once, and the manual says that a removal ends the node's filters. They are not kept, because a removed node must stay unheeded. So the tester's script, which counts the events that
 ethers then misses, still exits 1: [ethers never makes a new filter](H-websocket-listeners-go-quiet.md).
 
+Handing the cursors to a member before the removal was not built. An id names its keeper for ever, so every node would need a lasting map to the heir, through its own restarts and the heir's removal.
+It would not help a node that is removed because it has died, which is the usual reason.
+
 **Test**, seen to fail first: `polls::a_removed_node_is_not_asked_for_its_filters` in `crates/rpc/tests/api`.
 
 **Cost.** None.

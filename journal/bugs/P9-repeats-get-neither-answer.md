@@ -33,4 +33,5 @@ The original answer could then be a second success, so `undated` is the only saf
 Sampling the length of a socket that is not yet full would date more of its bytes. That was designed, and not built. The kernel closes a window by the memory that its packets take, not by their length, so "not yet full" is a guess
 at its rules, and a wrong guess gives a second success in place of a true answer. Payments never stop a connection from being read, so the doubt needs one that is full of reads.
 **Test**, expected to fail: `a_late_repeat_that_waits_behind_other_bytes_is_known_to_be_late` in `rpc/src/server/arrival.rs`. It checks the date that a real socket's bytes get, from which the answer follows.
-[The fix for a brief hold-up](W11-second-success-after-a-brief-hold-up.md) added about 10 ms of the same doubt to every call.
+[The fix for a brief hold-up](W11-second-success-after-a-brief-hold-up.md) added about 10 ms of the same doubt to every call. No date is exact, and an error the other way is a second success.
+`a_repeat_that_comes_just_after_the_window_is_known_to_be_late` there is expected to fail for that.

@@ -17,4 +17,7 @@ Error 4 for all of them was rejected: viem would wait for the receipt of each pa
 delays replies by 0.1 s, and reads from the chain which payments were made before a kill and reported after it. It fails on any JSON-RPC error but 4 for a payment that is made, whatever the advice, and on a success
 for one that is not made exactly once. On 0.3.0, 9 of 9 such payments were refused. Now `cast` succeeded for 14 of 14, and none of 533 runs was misreported. Over HTTP none was either.
 
+**web3.py and viem's `fallback`** repeat sends too. By their sources, the first does so after an HTTP error or a timeout, and the second after any error but the sync call's error 4. Each shows the last answer.
+For a payment that is made that is a success, error 4, or a refusal which says not to sign again. A copy that lies at a paused node may also outlive `insufficient funds`, so the manual says to keep the nonce of an invalid payment.
+
 **Cost.** A WebSocket cannot be opened to a recovering node, even to ask for its status. Refusals are about 90 bytes longer.
