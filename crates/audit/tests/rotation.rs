@@ -248,13 +248,13 @@ fn a_correction_that_no_operator_asked_for_halts_every_node() {
 #[test]
 fn a_stale_value_from_before_any_write_is_confirmed_against_the_genesis() {
     let mut replicas = Replicas::new();
-    replicas.commit(|included, writes| {
-        let sender = writes.iter_mut().find(|it| it.key == Key::Account(included.sender)).unwrap();
-        for value in [&mut sender.old, &mut sender.new] {
-            let balance = value.account().balance + U256::ONE;
-            *value = Value::Account(Account { balance, ..value.account() });
-        }
-    });
+    // The leader's store is at fault, and its cache does not hold the key.
+    let (ledger, key) = (&replicas.chains[0].ledger, Key::Account(replicas.wallet.address));
+    let old = ledger.store().get_blocking(&key, Priority::Query).unwrap();
+    let new =
+        Value::Account(Account { balance: old.account().balance + U256::ONE, ..old.account() });
+    ledger.store().apply(ledger.position(), &[Write { key, old, new }], &[]).unwrap();
+    replicas.commit(SOUND);
     replicas.await_halt(0, 1, "the block takes it to hold");
     assert!((0..NODES).all(|id| replicas.program_alarm(id).is_none()));
 }
@@ -367,7 +367,6 @@ fn a_wrong_old_value_of_a_slot_retires_the_program_that_read_it() {
 
 /// The cache may have let the slot go between the leader's run and its applying the block.
 #[test]
-#[should_panic(expected = "known bug L19")]
 fn a_wrong_old_value_of_a_slot_that_has_left_the_leaders_cache_retires_the_program_too() {
     let (words, mistake) = MISTAKES[6];
     let mut replicas = Replicas::new();
@@ -377,7 +376,7 @@ fn a_wrong_old_value_of_a_slot_that_has_left_the_leaders_cache_retires_the_progr
         thread::sleep(Duration::from_millis(100));
         (0..NODES).all(|id| replicas.program_alarm(id).is_some())
     };
-    assert!((0..60).any(is_retired), "known bug L19: no program is retired");
+    assert!((0..60).any(is_retired), "no program is retired");
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub(super) enum Errand {
         asker: NodeId,
         question: Question,
     },
-    /// The leader's own memory held another value than its block replaced. So it is not its store
+    /// The leader's own state held another value than its block replaced. So it is not its store
     /// that is at fault, but the way in which it ran the calls.
     Misread {
         block: Arc<Block>,

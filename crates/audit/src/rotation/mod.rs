@@ -9,7 +9,7 @@
 //!
 //! A difference that a second follower also finds is the leader's, and halts the cluster. One that
 //! it does not find is this replica's own, which then holds itself damaged. Both alarms survive a
-//! restart. Every node also compares each block's old values with those in its cache.
+//! restart. Every node also compares each block's old values with those in its cache (`lookout`).
 //!
 //! The audit never holds up the applier. A turn that is missed is taken late (`rota`), and the nodes
 //! tell each other which turns are left (`coverage`, `turns`).
@@ -23,6 +23,7 @@ mod coverage;
 mod dispute;
 mod examiner;
 mod file;
+mod lookout;
 mod message;
 mod old_values;
 mod recall;
@@ -53,8 +54,8 @@ use tokio::sync::watch;
 use self::alarm::{AlarmFile, Halt};
 use self::dispute::{Dispute, Event, Output};
 use self::examiner::{EXAMINERS, Errand, Examiner};
-use self::message::Question;
-use self::old_values::{Queue, Reader, check_against_memory};
+use self::lookout::Lookout;
+use self::old_values::{Queue, Reader};
 use self::recall::Recall;
 use self::sweeper::Sweeper;
 use self::turns::{Clerk, Turns};
@@ -94,9 +95,7 @@ pub struct Auditor {
     recall: Arc<Recall>,
     turns: Arc<Turns>,
     queue: Queue,
-    errands: Sender<Errand>,
-    /// What the applier finds. It has a queue of its own, since it is never found again.
-    contradictions: Sender<Event>,
+    lookout: Arc<Lookout>,
     events: Sender<Event>,
     alarm: watch::Receiver<Option<Alarm>>,
     threads: Vec<thread::JoinHandle<()>>,
@@ -173,8 +172,7 @@ impl Auditor {
             recall,
             turns,
             queue,
-            errands,
-            contradictions,
+            lookout: Lookout::new(errands, contradictions),
             events,
             alarm,
             threads,
@@ -186,16 +184,8 @@ impl Auditor {
     /// only the block's own word for the values that it replaced.
     pub fn before_apply(&self, block: &Arc<Block>) {
         let (followers, is_leader) = (self.turns.colleagues(), self.turns.checks_own_blocks());
-        if (followers.is_some() || is_leader)
-            && let Some((key, held, difference)) = check_against_memory(&self.ledger, block)
-        {
-            if is_leader {
-                let (block, difference) = (block.clone(), difference.clone());
-                let _ = self.errands.try_send(Errand::Misread { block, key, held, difference });
-            }
-            let (number, doubted) = (block.number(), Some(key));
-            let question = Question { block: number, hash: block.hash, head: number, doubted };
-            let _ = self.contradictions.try_send(Event::Found { question, difference });
+        if followers.is_some() || is_leader {
+            self.lookout.check(&self.ledger, block, is_leader);
         }
         if followers.is_some_and(|followers| self.turns.is_ours(block.number(), &followers)) {
             self.queue.offer(&self.ledger, block, self.turns.is_drawn(block));

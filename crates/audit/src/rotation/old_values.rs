@@ -151,14 +151,3 @@ pub(super) fn check_old(block: &Block, write: &Write, held: &Value) -> Result<()
         format!("{key}: the block takes it to hold {claimed}, but it held {held}"),
     ))
 }
-
-/// Compares the old values of the next block with those that the cache happens to hold. Gives the
-/// first key that differs, and what it holds.
-pub(super) fn check_against_memory(
-    ledger: &Ledger,
-    block: &Block,
-) -> Option<(Key, Value, Difference)> {
-    let (write, held) = ledger.state().contradiction(&block.writes)?;
-    let difference = check_old(block, write, &held).err()?;
-    Some((write.key, held, difference))
-}
