@@ -154,9 +154,7 @@ pub fn check(
         saved.save(&model, &load.retired(), block, client.header(block)?.hash)?;
     }
     let is_beside = |record: &Record| !settings.streams[usize::from(record.stream)].is_main();
-    let undecided = || {
-        load.records().filter(|it| it.fate == Fate::Lost && !it.resent && it.inclusion.is_none())
-    };
+    let undecided = || load.records().filter(|it| it.is_undecided());
     Ok(Checked {
         against_model,
         block,

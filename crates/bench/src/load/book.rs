@@ -53,6 +53,8 @@ pub struct Record {
     pub resubmitted: bool,
     /// A call said that it was committed, without giving its receipt.
     pub succeeded: bool,
+    /// It was refused after it had been given up as lost.
+    pub refused_late: bool,
     /// Later nonces of its sender were out before it fell due.
     pub fills_gap: bool,
     /// How often these bytes had been sent and turned down. Only a first try counts as offered.
@@ -79,6 +81,11 @@ impl Record {
         self.decided_us.saturating_sub(self.due_us)
     }
 
+    /// Never refused, and not applied either.
+    pub fn is_undecided(&self) -> bool {
+        self.fate == Fate::Lost && !self.refused_late && !self.resent && self.inclusion.is_none()
+    }
+
     /// Keeps a receipt for this payment, or says what is wrong with it.
     pub fn include(
         &mut self,
@@ -103,7 +110,7 @@ impl Record {
             "it reverted"
         } else if receipt.gas_used.to::<u64>() < 21_000 {
             "it used too little gas"
-        } else if self.fate == Fate::Refused {
+        } else if self.fate == Fate::Refused || self.refused_late {
             "it had been refused"
         } else if *self.inclusion.get_or_insert(inclusion) != inclusion {
             "an earlier receipt differs"
@@ -125,6 +132,8 @@ pub(super) struct Book {
     pub records: Vec<Record>,
     /// No record before this one is pending.
     oldest: usize,
+    /// Until then a verdict is awaited for a lost payment, which spent some of its time unsent.
+    awaited_until_us: u64,
     /// Set while no more payments may wait for a connection.
     pub is_full: bool,
     far_nonce_sent: bool,
@@ -139,7 +148,7 @@ impl Book {
         let lanes = shared.settings.shard.count * shared.settings.threads;
         let roster = Roster::new(&shared.settings.first_nonces, lane, lanes);
         let (records, resends, wrong, errors) = Default::default();
-        let (oldest, is_full, far_nonce_sent) = Default::default();
+        let (oldest, awaited_until_us, is_full, far_nonce_sent) = Default::default();
         Self {
             shared,
             lane,
@@ -147,6 +156,7 @@ impl Book {
             roster,
             records,
             oldest,
+            awaited_until_us,
             is_full,
             far_nonce_sent,
             resends,
@@ -190,6 +200,7 @@ impl Book {
             fate: if payment.is_some() { Fate::Pending } else { Fate::Unsent },
             resubmitted: false,
             succeeded: false,
+            refused_late: false,
             fills_gap,
             earlier_tries: 0,
             resent: false,
@@ -273,6 +284,8 @@ impl Book {
         if unknown && funded && record.fate == Fate::Pending && self.fills_gaps(id) {
             self.plan_resend(id, now_us);
         }
+        let record = &mut self.records[id];
+        record.refused_late |= record.fate == Fate::Lost && !unknown;
         self.decide(id, if unknown { Fate::Lost } else { Fate::Refused }, now_us);
     }
 
@@ -333,17 +346,65 @@ impl Book {
     }
 
     /// Gives up on the payments that are past the timeout. Returns whether any is still
-    /// pending, or to be sent again.
+    /// pending, awaited, or to be sent again.
     pub fn expire(&mut self, now_us: u64) -> bool {
         let timeout_us = self.shared.settings.timeout.as_micros() as u64;
         while let Some(record) = self.records.get(self.oldest) {
             if record.fate == Fate::Pending && now_us < record.due_us + timeout_us {
                 return true;
             }
+            if let (Fate::Pending, Some((sent_us, _))) = (record.fate, record.sent) {
+                self.awaited_until_us = self.awaited_until_us.max(sent_us + timeout_us);
+            }
             let fate = if record.hash.is_zero() { Fate::Unsent } else { Fate::Lost };
             self.decide(self.oldest, fate, now_us);
             self.oldest += 1;
         }
-        !self.resends.is_empty()
+        !self.resends.is_empty() || now_us < self.awaited_until_us
     }
+}
+
+#[test]
+fn a_payment_that_was_sent_as_its_time_ran_out_is_undecided_only_if_no_verdict_follows() {
+    use std::time::{Duration, Instant};
+
+    use super::{Confirm, Pace, SECOND_US, Settings, Shard, Stream};
+    use crate::wallets::Signer;
+    use crate::workload::Kind;
+    use crate::world::Recipe;
+
+    let recipe = Recipe { workloads: vec![Kind::Transfer], wallets: 2, slots: 0, seed: 1 };
+    let (world, pace) = (Arc::new(World::new(recipe)), Pace::Beside { rate: 1.0 });
+    let (senders, quirks) = (Senders::Waiting, Quirks::default());
+    let settings = Settings {
+        endpoints: Vec::new(),
+        streams: vec![Stream { part: 0, method: 0, pace, senders, turn: 1, quirks }],
+        confirm: Confirm::Sync,
+        after_refusal: AfterRefusal::Fill,
+        batch_calls_max: 1,
+        alone_one_in: None,
+        connections_max: 1,
+        websocket: false,
+        queued_max: usize::MAX,
+        lookups: 0,
+        timeout: Duration::from_secs(15),
+        threads: 1,
+        shard: Shard { index: 0, count: 1 },
+        seed: 1,
+        first_nonces: vec![Some(0); 2],
+    };
+    let signer = Signer::new(&world.wallets, 1);
+    let mut book =
+        Book::new(Arc::new(Shared { world, signer, settings, epoch: Instant::now() }), 0);
+    for sender in 0..2 {
+        book.open(0, Some(Payment { sender, ..Payment::default() }), 0);
+        let record = &mut book.records[sender as usize];
+        (record.sent, record.hash) = (Some((14 * SECOND_US, 0)), B256::repeat_byte(1));
+    }
+    assert!(book.expire(15 * SECOND_US), "their verdicts are awaited");
+    let full = RpcError { code: -32005, message: "txpool is full".into(), data: ().into() };
+    book.fail(0, &full, 16 * SECOND_US);
+    assert!(!book.expire(29 * SECOND_US));
+    let ends = book.records.iter().map(|it| (it.fate, it.is_undecided()));
+    assert!(ends.eq([(Fate::Lost, false), (Fate::Lost, true)]));
 }
