@@ -18,6 +18,9 @@ Nothing is given up before its replacement is here, or the other nodes are seen 
   what they held, so the old file becomes one of the log's remains, and is read again until the node has caught up. The node counts as emptied from then on, so it takes this step only when it must.
   Until then it [votes by what it can read](bugs/L-passing-fault-blanks-the-only-copies.md), and writes nothing.
 
+A follower may have to cut uncommitted entries from a sealed segment whose footer it cannot read, and no peer can help rebuild that. The writer keeps the newest sealed segment's table for that, and walks an older one's records.
+If those are unreadable too, it takes their lengths from the repair, and the file is mended after the cut.
+
 ## Options that lost
 
 | Option | Why |
@@ -30,6 +33,3 @@ Nothing is given up before its replacement is here, or the other nodes are seen 
 ## What remains
 
 A cold start waits for the reads to work, or for a forced start, if a majority cannot read their logs' ends or manifests. So it does for a node that cannot read its commit mark either, unless all others answer.
-
-A follower may have to cut uncommitted entries from a sealed segment whose footer it cannot read, and no peer can help rebuild that. The writer keeps the newest sealed segment's table for that, and walks an older one's records.
-If it is an older one, and a record that it must keep is unreadable too, it waits with an alarm until the reads work, or its `data/` is emptied. A restart does not help.

@@ -1,5 +1,5 @@
 # H18: an unmounted archive, a failed read, and a state that outgrows its buckets
-Status: partly fixed
+Status: fixed
 
 **Found by** the project's own documents, which admitted them. No tester had shown them.
 
@@ -9,7 +9,7 @@ With `upkeep.archive` naming a mount point, a volume that was away looked like a
 The node now notes in `archive-mount` that the folder is a mount point, and refuses it, with an alarm, while it is not. The note lay in `data/` at first, and an emptied node lost it just when it had most to archive.
 `the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume` failed before the fix. It costs two `stat` calls a second, and one small file.
 
-## A read that the device failed was not repaired: partly fixed
+## A read that the device failed was not repaired: fixed
 
 With failing reads of one old log file, 20 of 20 receipted blocks stayed unreadable on that node, though its peers had them. It took no payments until the file was replaced by hand.
 The disk also remembered only the last read that failed, so a passing failure could hide a lasting one.
@@ -21,8 +21,9 @@ The tester of this fix found three waits that it left. A start that could not re
 And a cut of uncommitted entries waited for a footer that no peer could replace. `a_node_that_cannot_read_does_not_hold_up_a_cold_start_after_a_replacement` and
 `entries_that_never_committed_are_cut_though_their_footer_cannot_be_read` failed before those were fixed. The second bad sector has [its own entry](L-passing-fault-blanks-the-only-copies.md).
 
-**Open.** A cut into an older sealed segment still [waits](../bad-sectors.md#what-remains) if both its footer and a record that it must keep are unreadable.
-`entries_that_never_committed_are_cut_from_an_older_segment_that_cannot_be_read` is expected to fail.
+A cut into an older sealed segment still waited if both its footer and a record that stays were unreadable or damaged. The repair waited for entries that no peer has, and the cut for the repair.
+The cut needs only the lengths of the records that stay, so a repair that can get no further now hands it those. `entries_that_never_committed_are_cut_from_an_older_segment_that_cannot_be_read` and
+`entries_that_never_committed_are_cut_though_they_and_their_footer_are_destroyed` failed before.
 
 It costs each append one atomic load, and each node a thread that wakes five times a second.
 

@@ -17,6 +17,7 @@ use parking_lot::{Mutex, RwLock};
 
 use self::far::Far;
 use self::sealed::Sealed;
+use crate::format::Table;
 use crate::segment::{self, Segment, Walk, damaged};
 use crate::{Error, Result, mark};
 
@@ -40,6 +41,9 @@ pub struct Shared {
     pub truncations: Mutex<u64>,
     /// The first index of each segment in which a read met damage.
     pub damage: Mutex<BTreeSet<u64>>,
+    /// The `after` of a sealed segment that the writer could not cut, and as much of its table as a repair
+    /// has found since. No repair can finish there, if no peer has the entries that are to go.
+    pub cutting: Mutex<Option<(Position, Table)>>,
     /// See [`crate::LogReader::next_to_rebuild`].
     pub wants_seal: AtomicBool,
     /// See [`crate::LogReader::judge_by`].
@@ -80,6 +84,7 @@ impl Shared {
             walking: Mutex::default(),
             truncations: Mutex::default(),
             damage: Mutex::default(),
+            cutting: Mutex::default(),
             wants_seal: false.into(),
             judge: RwLock::default(),
             far: Arc::default(),

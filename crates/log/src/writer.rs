@@ -136,6 +136,7 @@ impl LogWriter {
             return Err(std::io::Error::other("a repair has just replaced the segment").into());
         }
         *truncations += 1;
+        *shared.cutting.lock() = None;
         let mut catalog = shared.catalog.write();
         if let Some(segment) = reopened {
             let kept = catalog.sealed.partition_point(|&after| after <= segment.after);

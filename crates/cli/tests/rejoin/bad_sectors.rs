@@ -1,7 +1,6 @@
 //! Files of which the device fails reads.
 
-use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use super::*;
 
@@ -228,55 +227,66 @@ fn a_fault_that_passes_does_not_cost_the_only_copies_of_blocks() {
 }
 
 /// Brings back a leader whose log ends in `later` files, after the one in which it must be cut. That
-/// one's `bad` bytes, by its length, cannot be read once the node has opened it.
-fn return_with_a_dead_end(later: u64, bad: fn(u64) -> Range<u64>) -> (Cluster, ReadFaults, u8) {
+/// one comes to `harm`, which is told its length, once the node has opened it.
+fn return_with_a_dead_end(
+    later: u64,
+    harm: fn(&mut ReadFaults, &Path, u64),
+) -> (Cluster, ReadFaults, u8) {
     let (mut cluster, mut faults) = with_faults(Cluster::start(|_, _| {}));
     let id = cluster.devnet.leader();
     cluster.devnet.end_node(id, Signal::KILL);
-    // As if it had gone on alone, in a file that then filled.
+    cluster.pay(1);
     let (mut writer, log) =
         Log::open(&cluster.data(id).join("log"), Disk::cached().unwrap()).unwrap();
+    // It may have sent entries that it had not stored, and their ids are taken.
+    let leaders = cluster.data(cluster.devnet.leader()).join("log");
+    let leaders =
+        eventually("its log opens", || Log::read_only(&leaders, Disk::cached().unwrap()).ok());
+    while let LogId { term, index } = log.shape().last()
+        && leaders.shape().contains(LogId { term, index: index + 1 })
+    {
+        writer.append(&leaders.entries(index + 1, 1).unwrap()).unwrap();
+    }
+    // As if it had gone on alone, in a file that then filled.
     let LogId { term, index } = log.shape().last();
     let blank = |index| [Entry { id: LogId { term, index }, payload: Payload::Blank }];
     writer.append(&blank(index + 1)).unwrap();
     writer.set_segment_bytes(1);
     (0..later).for_each(|file| writer.append(&blank(index + 2 + file)).unwrap());
     let sealed = log.segment_path(index + 1);
-    cluster.pay(1);
 
     let others = cluster.devnet.ids();
     others.iter().for_each(|other| cluster.devnet.signal(*other, Signal::STOP));
     cluster.devnet.start_node(id);
     let status = || cluster.devnet.client(id).try_call("forewarn_status", json!([])).ok();
     eventually("it has opened its data", || status().filter(|it| it["term"] != 0));
-    faults.spoil(&sealed, bad(sealed.metadata().unwrap().len()));
+    harm(&mut faults, &sealed, sealed.metadata().unwrap().len());
     others.iter().for_each(|other| cluster.devnet.signal(*other, Signal::CONT));
     (cluster, faults, id)
 }
 
 #[test]
 fn entries_that_never_committed_are_cut_though_their_footer_cannot_be_read() {
-    let (mut cluster, faults, id) = return_with_a_dead_end(1, |bytes| bytes - 1..bytes);
+    let (mut cluster, faults, id) =
+        return_with_a_dead_end(1, |faults, file, bytes| faults.spoil(file, bytes - 1..bytes));
     cluster.devnet.wait_until_serving(id);
     faults.end();
     cluster.check(id);
 }
 
 #[test]
-#[should_panic(expected = "known bug H18-storage-limits")]
 fn entries_that_never_committed_are_cut_from_an_older_segment_that_cannot_be_read() {
-    let (mut cluster, _faults, id) = return_with_a_dead_end(2, |bytes| 0..bytes);
-    let has_caught_up = || cluster.shows_every_payment(id);
-    eventually("it has tried the cut", || {
-        (has_caught_up() || cluster.log(id).contains("cannot write the log")).then_some(())
-    });
-    let deadline = Instant::now() + Duration::from_secs(10);
-    while !has_caught_up() && Instant::now() < deadline {
-        std::thread::sleep(Duration::from_millis(50));
-    }
-    let (had_caught_up, problems) = (has_caught_up(), cluster.devnet.problems());
-    cluster.wipe(id);
-    cluster.devnet.start_node(id);
+    let (mut cluster, _faults, id) =
+        return_with_a_dead_end(2, |faults, file, bytes| faults.spoil(file, 0..bytes));
+    eventually("it has caught up", || cluster.shows_every_payment(id).then_some(()));
+    await_calm(&cluster);
     cluster.check(id);
-    assert!(had_caught_up, "known bug H18-storage-limits: {problems}");
+}
+
+#[test]
+fn entries_that_never_committed_are_cut_though_they_and_their_footer_are_destroyed() {
+    let destroy = |_: &mut _, file: &Path, bytes| fs::write(file, vec![0; bytes as usize]).unwrap();
+    let (mut cluster, _faults, id) = return_with_a_dead_end(2, destroy);
+    eventually("it has caught up", || cluster.shows_every_payment(id).then_some(()));
+    cluster.check(id);
 }

@@ -81,15 +81,34 @@ impl Shared {
         known: Option<&Table>,
     ) -> Result<Segment> {
         let error = match self.noting_damage(span.0, self.by_footer(span, Priority::Log)) {
-            Err(error) if error.is_failed_read() => error,
+            Err(error) if error.needs_repair() => error,
             opened => return opened,
         };
         let mut walk = Walk::new(&self.disk, &self.dir, span.0, Priority::Log)?;
-        if let Some(known) = known {
-            walk.segment.table = known.clone();
+        let mut cutting = self.cutting.lock();
+        cutting.take_if(|(after, _)| *after != span.0);
+        walk.segment.table = cutting.get_or_insert((span.0, Table::default())).1.clone();
+        drop(cutting);
+        // A damaged file may be another's, so only a repair can vouch for its records.
+        if error.is_failed_read() {
+            if let Some(known) = known {
+                walk.segment.table = known.clone();
+            }
+            while !self.own_run(&mut walk, index)?.is_empty() {}
         }
-        while !self.own_run(&mut walk, index)?.is_empty() {}
         if walk.segment.end().index >= index { Ok(walk.segment) } else { Err(error) }
+    }
+
+    /// For a repair of the segment `after` that can get no further than `table`, and began at that count
+    /// of `truncations`.
+    pub fn note_progress(&self, after: Position, table: &Table, truncations: u64) {
+        let now = self.truncations.lock();
+        if let Some((wanted, known)) = &mut *self.cutting.lock()
+            && (*wanted, *now) == (after, truncations)
+            && table.records() > known.records()
+        {
+            *known = table.clone();
+        }
     }
 
     pub fn is_archived(&self, after: Position) -> bool {

@@ -116,6 +116,7 @@ impl LogReader {
         mut fetch: impl FnMut(u64) -> io::Result<Vec<Entry>>,
     ) -> Result<()> {
         let (disk, mut table) = (&self.shared.disk, Table::default());
+        let truncations = *self.shared.truncations.lock();
         let mut shape = self.shape();
         if shape.last_index < end.index {
             return Err(io::Error::other(TRUNCATED).into());
@@ -131,7 +132,8 @@ impl LogReader {
             // Peers may have bad sectors nearby, so in the end this one's is approached record by record.
             let entries = (self.entries(first, READ_BYTES))
                 .or_else(|_| fetch(first))
-                .or_else(|error| self.entries(first, 1).map_err(|_| error))?;
+                .or_else(|error| self.entries(first, 1).map_err(|_| error))
+                .inspect_err(|_| self.shared.note_progress(after, &table, truncations))?;
             let (start, mut records) = (table.end(), Vec::new());
             for entry in entries.iter().take_while(|entry| shape.contains(entry.id)) {
                 let link = Link::new(0, shape.id_at(entry.id.index - 1).term, entry.id);

@@ -77,7 +77,10 @@ impl LogReader {
             }
             while fetched.pop_front_if(|entry| entry.id.index < index).is_some() {}
             if fetched.is_empty() {
-                fetched = self.own_among(index, fetch(index)?)?.into();
+                let own = fetch(index).map_err(Into::into).and_then(|it| self.own_among(index, it));
+                let note =
+                    |_: &_| shared.note_progress(after, &walk.segment.table, truncations_before);
+                fetched = own.inspect_err(note)?.into();
             }
             let entry = fetched
                 .pop_front()
