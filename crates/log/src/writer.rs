@@ -3,6 +3,8 @@
 //! Each call is durable when it returns. One that fails, as on a full disk, may be made again: the
 //! catalog says what the log is, and the files are brought back in line with it first.
 
+mod tail;
+
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -51,7 +53,10 @@ impl LogWriter {
         let mut writer =
             Self { shared, file, dropped, last_sealed, term, segment_bytes: u64::MAX, buffer };
         // A killed process leaves unsynced writes in the page cache, where they look durable.
-        writer.file = Some(writer.take_file()?);
+        let (file, Shared { disk, catalog, .. }) = (writer.take_file()?, &*writer.shared);
+        let uncache = || file.uncache_before(i64::MAX as u64);
+        tail::make_durable(disk, &catalog.read().open, &file, uncache)?;
+        writer.file = Some(file);
         Ok(writer)
     }
 
@@ -94,9 +99,8 @@ impl LogWriter {
             let link = Link::new(place, std::mem::replace(&mut term, entry.id.term), entry.id);
             lengths.push(format::put_record(&mut self.buffer, entry, link, offset));
         }
-        let file = self.take_file()?;
-        file.write_all_at(&self.buffer, start)?;
-        file.sync()?;
+        let mut file = self.take_file()?;
+        extend(&mut file, &self.buffer, start)?;
         if (start + self.buffer.len() as u64) / UNCACHE_BYTES > start / UNCACHE_BYTES {
             file.uncache_before(start.saturating_sub(CACHED_BYTES));
         }
@@ -177,7 +181,7 @@ impl LogWriter {
     /// After a crash between the two, the footer is cut. The next segment's draft comes before both,
     /// and tells that from the loss of a segment.
     fn seal(&mut self) -> Result<()> {
-        let file = self.take_file()?;
+        let mut file = self.take_file()?;
         let Shared { dir, disk, catalog, .. } = &*self.shared;
         let (footer, offset, after) = {
             let catalog = catalog.read();
@@ -189,8 +193,7 @@ impl LogWriter {
         next.write_all_at(SEGMENT_MAGIC, 0)?;
         next.sync()?;
         disk.sync_dir(dir)?;
-        file.write_all_at(&footer, offset)?;
-        file.sync()?;
+        extend(&mut file, &footer, offset)?;
         fs::rename(&draft, &path)?;
         self.dropped.push(after);
         disk.sync_dir(dir)?;
@@ -233,4 +236,11 @@ impl LogWriter {
         disk.sync_dir(dir)?;
         Ok(file)
     }
+}
+
+/// Durably adds `bytes` to a `file` that ends at `end`. If that fails they are cut at once, since there may
+/// be no next call, and the next run could not read what the device never took.
+fn extend(file: &mut WriteFile, bytes: &[u8], end: u64) -> Result<()> {
+    let written = file.write_all_at(bytes, end).and_then(|()| file.sync());
+    Ok(written.inspect_err(|_| drop(file.set_len(end)))?)
 }

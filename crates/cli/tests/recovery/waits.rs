@@ -134,6 +134,28 @@ fn a_start_that_cannot_write_waits_for_room() {
 }
 
 #[test]
+fn a_write_that_fails_leaves_nothing_for_the_next_run() {
+    use rustix::process::{Resource, Rlimit, prlimit};
+    let mut cluster = Cluster::start(5);
+    let id = cluster.nodes.follower();
+    let file = cluster.data(id).join("log/0000000000000001-0000000000000001.log");
+    let length = || file.metadata().unwrap().len();
+    let limit = eventually("the next write must fail halfway", || {
+        let limit = length() + 1;
+        let rlimit = Rlimit { current: Some(limit), maximum: None };
+        prlimit(Some(cluster.nodes.pid(id)), Resource::Fsize, rlimit).unwrap();
+        (length() <= limit).then_some(limit)
+    });
+    cluster.nodes.client(cluster.nodes.leader()).send(&cluster.wallet.pay(Address::ZERO, 1));
+    cluster.await_alarm(id, "disk is full");
+    let is_cut = |_: &u32| {
+        thread::sleep(std::time::Duration::from_millis(17));
+        length() < limit
+    };
+    assert!((0..60).filter(is_cut).count() > 30, "the failed write stays in the file");
+}
+
+#[test]
 fn a_cold_start_does_not_wait_for_room_on_one_disk() {
     let mut cluster = Cluster::start(5);
     cluster.pay(3);
