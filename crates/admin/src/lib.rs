@@ -58,8 +58,10 @@ pub enum Request {
         #[serde(default)]
         running: Vec<NodeId>,
     },
-    /// Answered by the last block that the latest forced start kept, if there has been one.
-    LastForced,
+    /// Answered by the last block that the latest forced start kept, if it came after this term.
+    LastForced {
+        after_term: u64,
+    },
     /// To a node whose removal has committed. Answered once it has recorded that.
     Retire,
     /// To the leader: these removed nodes can never vote again. Answered by a warning, if the cluster

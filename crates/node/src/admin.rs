@@ -47,8 +47,9 @@ impl Replica {
     }
 }
 
-fn last_block_before_force(log: &LogReader) -> anyhow::Result<Option<u64>> {
-    let Some(forced) = log.shape().last_forced() else { return Ok(None) };
+fn last_block_before_force(log: &LogReader, after_term: u64) -> anyhow::Result<Option<u64>> {
+    let forced = log.shape().last_forced().filter(|it| it.term > after_term);
+    let Some(forced) = forced else { return Ok(None) };
     for index in (1..forced.index).rev() {
         if let [Entry { payload: Payload::Block { number, .. }, .. }, ..] =
             log.entries(index, 1)?[..]
@@ -61,10 +62,16 @@ fn last_block_before_force(log: &LogReader) -> anyhow::Result<Option<u64>> {
 
 impl Node {
     fn serve_operator(&self, mut call: Connection) -> io::Result<()> {
-        match (
-            forewarn_admin::answer(&mut call, |request| self.grant(request))?,
-            self.replica.get(),
-        ) {
+        let mut is_restart = false;
+        let granted = forewarn_admin::answer(&mut call, |request| {
+            is_restart = matches!(request, Request::Restart { .. });
+            self.grant(request)
+        });
+        // The trial has failed, or the operator has gone.
+        if is_restart && !matches!(granted, Ok(Some(_))) {
+            self.set_leaving(false);
+        }
+        match (granted?, self.replica.get()) {
             (Some(Request::Restart { .. }), _) => self.restart_asked.notify_one(),
             (Some(Request::Backup), Some(replica)) => {
                 replica.donor.serve(self.config.id, &mut call)?
@@ -95,8 +102,7 @@ impl Node {
                 let vouched = program.or_else(|| successor::digest(&self.program).ok());
                 *self.vouched_program.lock() = vouched;
                 self.set_leaving(true);
-                let tried = self.try_successor().inspect_err(|_| self.set_leaving(false));
-                return tried.map(|()| Value::Null).map_err(for_good);
+                return self.try_successor().map(|()| Value::Null).map_err(for_good);
             }
             Request::Spare(id) => {
                 let leave = spare(replica()?, &self.leaves, self.config.id, *id, Absence::Restart);
@@ -133,8 +139,8 @@ impl Node {
                 self.replica.get().inspect(|replica| replica.replication.force(force));
                 return Ok(Value::Null);
             }
-            Request::LastForced => {
-                return last_block_before_force(&replica()?.log)
+            Request::LastForced { after_term } => {
+                return last_block_before_force(&replica()?.log, *after_term)
                     .map(|it| json!(it))
                     .map_err(for_good);
             }

@@ -1,6 +1,7 @@
 //! `forewarn resume`: the operator's word, without which a cluster does not start if it has
 //! four members, or has lost any.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -38,6 +39,8 @@ pub fn run(args: &Args) -> Result<()> {
         ensure!(is_known || cluster.host(*id).is_ok(), "the cluster has no node {id}");
     }
     let (mut has_warned, mut has_forced) = (false, false);
+    // The term in which each node's log ended when it was first seen.
+    let mut terms = BTreeMap::new();
     let leader = retry("resuming", LEADER_PATIENCE, || {
         let survey = cluster.survey();
         let running: Vec<_> = survey.reports().map(|(host, _)| host.id).collect();
@@ -62,7 +65,14 @@ pub fn run(args: &Args) -> Result<()> {
         if !args.lost_are_stopped && survey.leader().is_none() {
             survey.check_no_majority_may_run(&members, &lost)?;
         }
-        has_forced |= !args.lost.is_empty() && survey.leader().is_none();
+        if !args.lost.is_empty() && survey.leader().is_none() {
+            has_forced = true;
+            for (id, last) in
+                survey.reports().filter_map(|(host, it)| Some((host.id, it.last_entry?)))
+            {
+                terms.entry(id).or_insert(last.term);
+            }
+        }
         let request = match args.lost.is_empty() {
             true => Request::Resume { members: members.clone() },
             false => Request::Force { members: members.clone(), lost, running: kept },
@@ -72,9 +82,11 @@ pub fn run(args: &Args) -> Result<()> {
         Err(Declined::ForNow(why.unwrap_or_else(|| survey.why_leaderless())).into())
     })?;
     print(format_args!("node {leader} leads"));
+    // The cluster may have gone on by itself, and an earlier forced start gave up none of its blocks.
+    let last_forced = Request::LastForced { after_term: terms.into_values().max().unwrap_or(0) };
     if has_forced
         && let Some(block) =
-            cluster.ask_leader::<Option<u64>>("asking what is kept", &Request::LastForced)?
+            cluster.ask_leader::<Option<u64>>("asking what is kept", &last_forced)?
     {
         print(format_args!(
             "the blocks up to {block} are kept. Any later ones from before this start are given up, \

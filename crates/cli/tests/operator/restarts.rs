@@ -112,3 +112,23 @@ fn a_program_with_one_changed_byte_is_refused() {
     succeeds(&mut devnet.command(&["restart", "1", "--any-program"]));
     assert!(is_upgraded());
 }
+
+#[test]
+fn a_node_counts_again_if_its_restart_is_interrupted_during_the_trial() {
+    let mut devnet = Devnet::start(5, &[]);
+    let [installed, slow, trying] =
+        ["forewarn", "slow", "trying"].map(|it| devnet.scratch().join(it));
+    symlink(program(), &installed).unwrap();
+    start_as(&mut devnet, 1, &installed);
+    let script = format!("#!/bin/sh\ntouch {trying:?}\nsleep 3\nexec {:?} \"$@\"\n", program());
+    fs::write(&slow, script).unwrap();
+    install(&slow, &installed);
+    let mut restart = devnet.command(&["restart", "1", "--any-program"]).spawn().unwrap();
+    eventually("the trial begins", || trying.exists().then_some(()));
+    restart.kill().unwrap();
+    restart.wait().unwrap();
+    // Node 2 can now be spared only if node 1 counts, as it must once its leave has run out.
+    devnet.end_node(4, Signal::TERM);
+    let restarts = || devnet.command(&["restart", "2"]).output().unwrap().status.success();
+    eventually("node 2 is restarted", || restarts().then_some(()));
+}

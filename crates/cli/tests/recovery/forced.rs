@@ -320,3 +320,29 @@ fn a_forced_start_that_power_cuts_interrupt_keeps_what_one_sound_disk_holds() {
     cluster.run([0]);
     cluster.check();
 }
+
+#[test]
+fn an_order_that_was_not_needed_names_no_blocks_as_given_up() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill(0..5);
+    cluster.run(0..4);
+    let force = |cluster: &Cluster| cluster.nodes.command(&["resume", "--lost", "4"]);
+    assert!(succeeds(&mut force(&cluster)).contains("are kept"));
+    cluster.run([4]);
+    cluster.pay(3);
+    (2..5).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+    for id in 0..2 {
+        eventually("it has no leader", || cluster.nodes.client(id).health_problem());
+    }
+    let (orders, mut again) =
+        (|| cluster.said(0).matches("request=Force").count(), force(&cluster));
+    let before = orders();
+    let said = std::thread::scope(|scope| {
+        let said = scope.spawn(|| succeeds(&mut again));
+        eventually("the order is given", || (orders() > before).then_some(()));
+        (2..5).for_each(|id| cluster.nodes.signal(id, Signal::CONT));
+        said.join().unwrap()
+    });
+    cluster.check();
+    assert!(!said.contains("given up"), "{said}");
+}

@@ -1,0 +1,12 @@
+# `resume --lost` said that blocks were given up, when none were
+Status: fixed
+
+**Found by** a lead of the operator's tester. If the cluster went on by itself while the command ran, the command named the last block of an earlier forced start, and said that all later ones had lost their receipts. An operator could then have had them paid again. No release has this bug.
+
+**Cause.** It asked the leader for the latest forced start, whenever that was.
+
+**Fix.** It asks only for one after the terms in which it first found the nodes' logs.
+
+**Test.** `an_order_that_was_not_needed_names_no_blocks_as_given_up`, in `crates/cli/tests/recovery/forced.rs`, failed without the fix.
+
+**Cost.** None.
