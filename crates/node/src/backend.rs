@@ -73,6 +73,9 @@ impl Backend for Node {
             lag: consensus.heard_committed.saturating_sub(position.index),
             is_halted: alarm.is_some(),
             is_starved: replica.vitals.is_relieved(),
+            is_unlinked: consensus
+                .leader
+                .is_some_and(|it| it != id && !self.peers.is_connected(it, Channel::Gateway)),
             alarm: alarm.or(waiting).or(warning),
             nodes,
         }

@@ -94,6 +94,9 @@ pub struct Status {
     /// Its machine makes its clients late, and the cluster can spare it.
     #[serde(skip)]
     pub is_starved: bool,
+    /// The link that takes its transactions to the leader is down, whatever the others do.
+    #[serde(skip)]
+    pub is_unlinked: bool,
     /// Every member, as the leader sees it. Empty on other nodes.
     pub nodes: Vec<NodeStatus>,
 }

@@ -43,6 +43,7 @@ impl Server {
             _ if self.stopping.load(Relaxed) => "stopping".into(),
             Status { role: Role::Recovering, .. } => "recovering".into(),
             Status { leader: None, .. } => "no leader is known".into(),
+            Status { is_unlinked: true, .. } => "no link to the leader".into(),
             Status { lag, .. } if *lag > HEALTHY_LAG_MAX => format!("{lag} entries behind"),
             _ if self.progress.is_late.load(Relaxed) => {
                 "it applies blocks late, or not at all".into()

@@ -59,6 +59,7 @@ pub struct Script {
     pub last_timeout: Option<Duration>,
     pub last_arrival: Option<std::time::Instant>,
     pub leaderless: bool,
+    pub unlinked: bool,
     pub recovering: bool,
     pub only_recovering: Option<NodeId>,
     pub partitioned: bool,
@@ -198,6 +199,7 @@ impl Backend for Member {
             lag: script.lag,
             alarm: script.alarm.clone(),
             is_halted: script.alarm.is_some(),
+            is_unlinked: script.unlinked,
             ..Status::default()
         }
     }

@@ -130,6 +130,7 @@ async fn health_names_what_is_wrong() {
     for (script, problem) in [
         (Script { lag: 5_000, ..Script::default() }, "5000 entries behind"),
         (Script { leaderless: true, ..Script::default() }, "no leader is known"),
+        (Script { unlinked: true, ..Script::default() }, "no link to the leader"),
         (Script { recovering: true, ..Script::default() }, "recovering"),
         (Script { alarm: Some("damaged".into()), ..Script::default() }, "alarm: damaged"),
     ] {
