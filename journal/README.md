@@ -124,9 +124,11 @@ The testers were models, and their scripts are not in this repository. [What the
 | L17 | [A forced start took a rival branch, and kept no copy of what it cut](bugs/L17-forced-start-takes-a-rival.md) | Fixed |
 | L18 | [Four old folders and one empty disk started without receipted blocks](bugs/L18-old-folders-and-one-empty-disk.md) | Partly fixed |
 | L19 | [A wrong block is receipted, and mostly never noticed](bugs/L19-wrong-block-goes-unnoticed.md) | Fixed |
-| L | [After a failed read, `backup` deleted the earlier backup's sound files](bugs/L-backup-deletes-sound-parts.md) | Partly fixed |
+| L | [After a failed read, `backup` deleted the earlier backup's sound files](bugs/L-backup-deletes-sound-parts.md) | Fixed |
 | L | [A backup took blocks that the cluster had given up](bugs/L-backup-takes-given-up-blocks.md) | Fixed |
-| L | [A read fault that passed cost the only sound copies of receipted blocks](bugs/L-passing-fault-blanks-the-only-copies.md) | Partly fixed |
+| L | [The next run took over a write whose sync had failed](bugs/L-failed-sync-is-taken-over.md) | Fixed |
+| L | [A read fault that passed cost the only sound copies of receipted blocks](bugs/L-passing-fault-blanks-the-only-copies.md) | Fixed |
+| L | [A deployment that was run twice erased the chain](bugs/L-second-deployment-erases-the-chain.md) | Fixed |
 | L | [A forced mend replaced committed entries with a rival's](bugs/forced-mend-replaces-committed-entries.md) | Fixed |
 | L | [A cut-off minority advised a forced start, which forked the chain](bugs/forced-start-beside-a-working-majority.md) | Fixed |
 | L | [A restored cluster's first folders passed for sound disks](bugs/restored-folders-pass-for-sound.md) | Fixed |
@@ -148,11 +150,15 @@ The testers were models, and their scripts are not in this repository. [What the
 | W | [A node that was not current estimated gas from its own head](bugs/W-estimate-from-an-old-head.md) | Fixed |
 | W | [After a forced start, a filter skipped the new blocks with no error](bugs/W-filter-skips-blocks-after-a-forced-start.md) | Fixed |
 | W | [`cast` was told "did not take the transaction; try another" of a payment that was made](bugs/W-library-repeats-a-payment.md) | Fixed |
+| W | [A node that was cut off during a forced start answered from the given-up blocks as if it were current](bugs/W-lost-node-passes-for-current.md) | Fixed |
 | W | [Two nodes, or two spellings, gave equal payments equal bytes](bugs/W-nodes-fill-in-equal-bytes.md) | Fixed |
+| W | [A node that returned on an old copy of its folder made its filters repeat changes](bugs/W-old-folder-repeats-changes.md) | Fixed |
 | W | [`cast send` failed with "ask another" for a payment that was made](bugs/W-receipt-of-an-unapplied-block.md) | Fixed |
 | W | [Any reset of a connection gave up its poll's changes](bugs/W-reset-passes-for-a-receipt.md) | Partly fixed |
+| W | [`resume --lost` said that blocks were given up, when none were](bugs/W-resume-names-an-earlier-loss.md) | Fixed |
 | W | [A second try succeeded at a node that had restarted, beside its equal](bugs/W-second-try-succeeds-after-a-restart.md) | Fixed |
 | W | [Through HAProxy, two equal payments both succeeded beside a frozen node](bugs/W-second-try-succeeds-twice.md) | Fixed |
+| W | [Through HAProxy, equal payments both succeeded at a node whose clock was behind](bugs/W-slow-clock-hides-a-hold-up.md) | Fixed |
 | X1 | [A removed node's keys could read the chain and stop the cluster](bugs/X1-removed-keys-still-work.md) | Fixed |
 | X2 | [Early nonces, sent once, made the leader refuse every payment](bugs/X2-early-nonces-fill-the-leader.md) | Fixed |
 | X3 | [Pipelined `GET /metrics` took a node to 3.5 GB](bugs/X3-pipelined-metrics-escape-the-budget.md) | Fixed |
@@ -162,6 +168,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | X7 | [A payment shaped like a log record kept a node down](bugs/X7-shaped-payment-keeps-node-down.md) | Partly fixed |
 | X8 | [Silent connections aborted a node that had a thread limit](bugs/X8-silent-connections-abort-a-node.md) | Fixed |
 | X | [A late turn of the audit opened a second store, outside the cache](bugs/X-genesis-opened-outside-the-cache.md) | Fixed |
+| X | [A limit on tasks that passed still ended a node](bugs/X-thread-that-cannot-start.md) | Fixed |
 | H1 | [A leader that could not read its disk went on leading](bugs/H1-leader-cannot-read.md) | Fixed |
 | H2 | [A leader that is heard but cannot commit never left](bugs/H2-leader-that-cannot-commit.md) | Fixed |
 | H3 | [A function stayed slow for good after a dozen costly calls](bugs/H3-function-stays-slow.md) | Fixed |
@@ -179,7 +186,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H10 | [`replace-node` by an existing member shrank the cluster](bugs/H10-member-passes-for-a-replacement.md) | Fixed |
 | H10 | [`remove-node` and `restart` counted nearly full disks and wrong clocks as able](bugs/H10-weak-members-count-as-able.md) | Fixed |
 | H11 | [`restart`'s trial passed what then ended the node](bugs/H11-restart-trial.md) | Fixed |
-| H12 | [A full or read-only volume, or one bad record, blocked every restore](bugs/H12-backup-cannot-be-restored.md) | Partly fixed |
+| H12 | [A full or read-only volume, or one bad record, blocked every restore](bugs/H12-backup-cannot-be-restored.md) | Fixed |
 | H13 | [Witnesses fell off as the store's runs piled up](bugs/H13-witnesses-fall-off.md) | Fixed |
 | H14 | [Valid calls were refused on an idle or calm cluster](bugs/H14-valid-calls-refused-when-calm.md) | Partly fixed |
 | H15 | [A cut-off node kept every call for its whole timeout](bugs/H15-cut-off-node-keeps-calls.md) | Fixed |
@@ -187,19 +194,25 @@ The testers were models, and their scripts are not in this repository. [What the
 | H17 | [Through HAProxy, calls and WebSockets stayed on a dead node, and large requests were not retried](bugs/H17-balancer-waits-on-a-dead-node.md) | Fixed |
 | H18 | [Cheap transfers with much gas wait up to 1.2 s, and the 8 s sweep may hide a lost job](bugs/H18-cheap-transfers-wait-and-lost-jobs.md) | Partly fixed |
 | H18 | [The pile of a short cut shuts newcomers out, and an HTTP bank fills its connections](bugs/H18-pile-after-a-short-cut.md) | Partly fixed |
-| H18 | [An unmounted archive, a failed read, and a state that outgrows its buckets](bugs/H18-storage-limits.md) | Partly fixed |
+| H18 | [An unmounted archive, a failed read, and a state that outgrows its buckets](bugs/H18-storage-limits.md) | Fixed |
 | H | [One archive that was away at a start kept the whole cluster down](bugs/H-archive-away-keeps-cluster-down.md) | Partly fixed |
+| H | [A bad sector that the archiver met was never repaired](bugs/H-archiver-meets-a-bad-sector.md) | Fixed |
 | H | [HAProxy closed the WebSockets of nodes that were only behind, or briefly leaderless](bugs/H-balancer-cuts-sockets-of-live-nodes.md) | Fixed |
 | H | [HAProxy gave up when four of nine nodes died together](bugs/H-balancer-gives-up-at-four-dead-nodes.md) | Fixed |
 | H | [A call hung for 65 s if its node's machine was reset and came straight back](bugs/H-balancer-waits-on-a-reset-machine.md) | Fixed |
 | H | [H-batch: ethers' nonce manager gets valid payments refused, and then never pays again](bugs/H-batch-waits-for-itself.md) | Open |
 | H | [`restart` took a node into a cache that its machine could not hold](bugs/H-cache-larger-than-memory.md) | Fixed |
 | H | [A newcomer refused to start if its log had a volume of its own](bugs/H-empty-volume-passes-for-leftovers.md) | Fixed |
+| H | [One failed read of the genesis record ended a start](bugs/H-failed-read-ends-a-start.md) | Fixed |
 | H | [Twice the fee is not enough for a payment that viem has had filled in](bugs/H-filled-fee-outgrows-a-tight-budget.md) | Fixed |
-| H | [A node with a full disk and a bad sector keeps a cold cluster down](bugs/H-full-disk-with-a-bad-sector.md) | Open |
+| H | [A node with a full disk and a bad sector keeps a cold cluster down](bugs/H-full-disk-with-a-bad-sector.md) | Fixed |
+| H | [A follower that had lost only its link for transactions passed `/health`](bugs/H-healthy-without-a-gateway-link.md) | Fixed |
+| H | [An archive that hung under the archiver passed for the node's own disk](bugs/H-hung-archive-passes-for-the-disk.md) | Fixed |
 | H | [A leader that cannot read its archive leaves a returning follower behind](bugs/H-leader-cannot-read-its-archive.md) | Fixed |
 | H | [Before Osaka, a quick MODEXP was refused under traffic](bugs/H-modexp-refused-under-traffic.md) | Fixed |
-| H | [A power cut soon after a folder was copied again keeps its node from starting](bugs/H-torn-packing-list.md) | Open |
+| H | [Archived files that came back were never read again](bugs/H-stand-in-hides-an-untagged-file.md) | Fixed |
+| H | [A power cut soon after a folder was copied again keeps its node from starting](bugs/H-torn-packing-list.md) | Fixed |
+| H | [With one follower down and one link cut, some blocks were never audited](bugs/H-turns-that-are-nobodys.md) | Fixed |
 | H | [Two `restart` commands at once stopped a cluster that had a member down](bugs/H-two-restarts-stop-the-cluster.md) | Fixed |
 | H | [`verify` passed a backup that `restore` refused](bugs/H-verify-passes-what-restore-refuses.md) | Fixed |
 | H | [`add-node` counted on a newcomer with a wrong clock, and stopped all payments](bugs/H-weak-newcomer-stops-payments.md) | Fixed |
@@ -219,6 +232,12 @@ The testers were models, and their scripts are not in this repository. [What the
 | P11 | [The manual named deadlines, and contradicted itself in 16 places](bugs/P11-documents-contradict-each-other.md) | Fixed |
 | P12 | [Six small things, each seen once](bugs/P12-small-things.md) | Partly fixed |
 | P | [Each poll of a removed node's filter took 5 s](bugs/P-filters-of-a-removed-node.md) | Partly fixed |
+| P | [A poll whose client had shut only its sending side got no reply](bugs/P-half-closed-polls.md) | Partly fixed |
+| P | [After an interrupted `restart`, its node never counted again](bugs/P-interrupted-restart-leaves-a-node-weak.md) | Fixed |
+| P | [HAProxy does not send a request of over 60 KB to another node when its own dies](bugs/P-large-request-is-not-tried-again.md) | Open |
+| P | [From an old roster, `remove-node` removed the wrong machine, and other commands found no leader](bugs/P-old-roster-and-no-leader.md) | Fixed |
+| P | [Folders and backups of 0.3.0 with a very long or short `idle_timeout` were refused](bugs/P-old-settings-are-refused.md) | Fixed |
+| P | [HAProxy crashed when `-sf` replaced it, with the shipped file](bugs/P-reload-crashes-the-balancer.md) | Fixed |
 | P | [A newcomer with data that was removed while down was never told](bugs/P-removed-newcomer-is-never-told.md) | Fixed |
 | P | [A replacement on its predecessor's host blocked every other addition](bugs/P-replacement-blocks-other-changes.md) | Fixed |
 | P | [`restart` from an old roster left newer members out, and exited 0](bugs/P-restart-leaves-new-members-out.md) | Fixed |
@@ -234,3 +253,4 @@ The testers were models, and their scripts are not in this repository. [What the
 | T4 | [The planted stale fill and the planted uncommitted refusal were not run](bugs/T4-planted-bugs-left-out.md) | Fixed |
 | T5 | [The HTTP bank and the uncapped flood had left their scenarios](bugs/T5-scenarios-eased.md) | Partly fixed |
 | T6 | [Measured misses left the manual with no new run](bugs/T6-misses-dropped.md) | Fixed |
+| T | [Tests that fixes had made weaker](bugs/T-tests-eased-by-fixes.md) | Fixed |
