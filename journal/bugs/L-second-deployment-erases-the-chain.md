@@ -17,4 +17,6 @@ The genesis stays in its place: it never changes, so `rsync` skips it, and `--ge
 
 **Cost.** A second copy of a restored folder takes the room of its log and state until the next start. A first start syncs a few more folders.
 
+**The tester of this fix** found that the manual's `rsync`, as root, also gave a running node's folders back to the operator's user, which stopped payments until the manual's `chown`. The command now has `--no-owner --no-group`, as does that script's control.
+
 **Not covered.** A folder that 0.3.0 or earlier made still has the old names, and `rsync --delete` removes whatever it is told to. No node can prevent either.

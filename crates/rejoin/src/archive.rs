@@ -3,6 +3,8 @@
 //! A segment whose file is gone from there gets an empty stand-in, which the log then mends like
 //! any other damage. So a lost volume is filled again in place, and takes no room from the node's own.
 
+pub(crate) mod moving;
+
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -135,7 +137,10 @@ impl Site {
         // The volume may have been mounted elsewhere, with the file still on it.
         let own = archive.join(own_name);
         if !own.exists() {
-            self.ensure_room(&archive)?;
+            // A whole volume that is lost may not fit, but one damaged file does.
+            if !exists {
+                self.ensure_room(&archive)?;
+            }
             copy_first([link, &archive.join(name(link))], &own)?;
             self.disk.sync_dir(&archive)?;
             self.disk.sync_dir(archive.join(".."))?;
@@ -243,7 +248,7 @@ fn name(path: &Path) -> &OsStr {
 
 /// To be renamed over the link, because the segment's name is all that records where it begins.
 fn draft(link: &Path) -> Result<PathBuf> {
-    let draft = link.with_file_name("stand-in.tmp");
+    let draft = link.with_extension("link");
     folder::remove(&draft).map(|()| draft)
 }
 

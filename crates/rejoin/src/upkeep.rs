@@ -18,6 +18,7 @@ use forewarn_store::Checkpoint;
 use metrics::gauge;
 
 use crate::archive::Patrol;
+use crate::archive::moving::{MOVING, Move};
 use crate::pace::Pace;
 use crate::protocol::{Part, Standing};
 use crate::serve::Server;
@@ -32,6 +33,7 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 const COPY_RATE_PER_INDEX_RATE: u64 = 4;
 
 pub(crate) const ARCHIVING: &str = "archiving the log";
+const SCRUBBING: &str = "looking for damage";
 
 enum File<'a> {
     Part { dir: &'a Path, part: Part },
@@ -103,6 +105,10 @@ impl Site {
         self.repeat("log-archive", ARCHIVING, POLL, move |site| {
             site.archive_applied(&reader, &applier)
         })?;
+        if self.upkeep.archive.is_some() {
+            let (reader, mut files) = (log.clone(), Move::new(&log));
+            self.repeat("archive-move", MOVING, POLL, move |site| files.round(site, &reader))?;
+        }
         if ledger.history_lacking() > 0 {
             let ledger = ledger.clone();
             self.repeat("history", "indexing old state", POLL, move |site| {
@@ -110,7 +116,7 @@ impl Site {
             })?;
         }
         if self.upkeep.scrub_rate.as_u64() > 0 {
-            self.repeat("scrub", "looking for damage", POLL, move |site| {
+            self.repeat("scrub", SCRUBBING, POLL, move |site| {
                 site.scrub(&log, &*on_damage).map(|()| thread::sleep(SCRUB_PAUSE))
             })?;
         }
@@ -212,6 +218,8 @@ impl Site {
                 parts.insert((part.name.clone(), inode), File::Part { dir, part });
             }
         }
+        // Nothing else fails a pass, and the rest of it may take days.
+        self.note(SCRUBBING, Ok(()));
         let segments = log.segments().into_iter().map(|first| File::Segment { first });
         let mut files: Vec<_> = parts.into_values().chain(segments).collect();
         let start = rand::random_range(0..files.len());

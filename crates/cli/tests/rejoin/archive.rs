@@ -118,6 +118,8 @@ fn files_without_a_tag_are_served_found_again_and_never_written() {
     let (sound, damaged) = (&before[0].0, &before[1].0);
     flip(&untagged(damaged), 100);
     let theirs = fs::read(untagged(damaged)).unwrap();
+    // One file needs no such reserve.
+    configure(&cluster.devnet, id, |upkeep| upkeep.archive_after = ByteSize::pib(1));
     cluster.devnet.start_node(id);
     await_return(&cluster, &before);
     eventually("it is mended", || (fs::read(damaged).unwrap() != theirs).then_some(()));
@@ -173,6 +175,32 @@ fn files_that_were_moved_before_the_setting_followed_them_are_used() {
     await_return(&cluster, &before);
     fs::remove_dir_all(old).unwrap();
     await_return(&cluster, &before);
+    cluster.check(0);
+}
+
+#[test]
+fn a_new_archive_gets_the_files_of_the_old_one() {
+    let mut cluster = start();
+    release_held(&mut cluster, 3);
+    let [old, new] = ["archive", "larger"].map(|it| cluster.devnet.scratch().join(it));
+    let before = Vec::from_iter((0..5).flat_map(|id| archived(&cluster, id)));
+    fs::create_dir(&new).unwrap();
+    // It stays behind while the rest move, for as long as its reads fail on every node.
+    let faults = ReadFaults::new(&mut cluster.devnet);
+    faults.fail(before[0].0.file_name().unwrap().to_str().unwrap());
+    cluster.devnet.stop();
+    for id in 0..5 {
+        configure(&cluster.devnet, id, |upkeep| upkeep.archive = Some(new.clone()));
+        cluster.devnet.start_node(id);
+    }
+    let left = || before.iter().filter(|it| it.0.read_link().unwrap().starts_with(&old)).count();
+    eventually("the others have moved", || (left() == 5).then_some(()));
+    let warnings = || cluster.devnet.problems().matches("so keep it").count();
+    eventually("every node warns", || (warnings() == 5).then_some(()));
+    faults.end();
+    await_return(&cluster, &[]);
+    assert_eq!(left(), 0);
+    fs::remove_dir_all(&old).unwrap();
     cluster.check(0);
 }
 

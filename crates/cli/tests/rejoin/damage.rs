@@ -166,3 +166,14 @@ fn whatever_interrupted_work_left_behind_may_be_damaged() {
         cluster.check(id);
     }
 }
+
+#[test]
+fn the_scrubs_alarm_ends_with_its_cause_and_not_with_its_next_pass() {
+    let (cluster, faults) = bad_sectors::with_faults(Cluster::start(|_, _| {}));
+    let is_alarmed = || cluster.devnet.problems().contains("looking for damage fails");
+    faults.fail("node0/data/genesis/manifest");
+    eventually("the scrub fails", || is_alarmed().then_some(()));
+    faults.end();
+    faults.hang(segments(&cluster.data(0))[0].to_str().unwrap());
+    eventually("it says so no more", || (!is_alarmed()).then_some(()));
+}

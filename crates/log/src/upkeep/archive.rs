@@ -8,12 +8,13 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use forewarn_types::Position;
+use forewarn_types::{LogId, Position};
 
 use crate::catalog::Shared;
 use crate::segment::{self, Segment, Walk};
-use crate::{Error, LogReader, Result, format};
+use crate::{LogReader, Result, format};
 
+const KEPT: &str = ".kept-";
 const COPY_BYTES: u64 = 1 << 20;
 /// For one step of a move, which may sync a slow volume.
 const STEP_PATIENCE: Duration = Duration::from_secs(30);
@@ -121,6 +122,7 @@ impl LogReader {
             pace(length);
         }
         let target = archive.canonicalize()?.join(Self::archived_name(tag, &path));
+        self.keep_if_unmatched(&target)?;
         fs::rename(&draft, &target)?;
         // The folder may be new too.
         disk.sync_dir(archive)?;
@@ -132,6 +134,27 @@ impl LogReader {
         // An open handle would keep the old file's space.
         self.shared.forget(after);
         Ok(())
+    }
+
+    /// Gives the `file` that an earlier log left another name, unless this log has all its entries.
+    fn keep_if_unmatched(&self, file: &Path) -> Result<()> {
+        if file.try_exists()?
+            && let Some(last) = self.last_in(file)?
+            && !self.shared.catalog.read().shape.contains(last)
+        {
+            let kept = format!("{}{KEPT}{}-{}", file.display(), last.term, last.index);
+            fs::rename(file, kept)?;
+        }
+        Ok(())
+    }
+
+    /// `None` if its footer is unsound or unreadable. Nothing mends a file that no link names.
+    fn last_in(&self, file: &Path) -> Result<Option<LogId>> {
+        let disk = &self.shared.disk;
+        match Segment::read_footer(disk, &disk.open(file)?, self.priority) {
+            Err(error) if error.is_failed_read() => Ok(None),
+            footer => Ok(footer?.map(|(_, shape)| shape.last())),
+        }
     }
 
     /// A log that was copied again is cut into segments at other places. Of the files from before
@@ -147,18 +170,13 @@ impl LogReader {
         for file in fs::read_dir(archive)? {
             let (path, name) = file.map(|file| (file.path(), file.file_name()))?;
             let name = name.to_str().and_then(|name| name.strip_prefix(tag)?.strip_prefix('-'));
-            let Some(after) = name.and_then(segment::parse_name) else { continue };
-            let is_segment = shared.catalog.read().sealed.binary_search(&after).is_ok();
-            if after >= end || is_segment {
+            let kept = name.and_then(|name| Some(name.split_once(KEPT)?.0));
+            let Some(after) = kept.or(name).and_then(segment::parse_name) else { continue };
+            let is_segment = || shared.catalog.read().sealed.binary_search(&after).is_ok();
+            if after >= end || kept.is_none() && is_segment() {
                 continue;
             }
-            let footer =
-                Segment::read_footer(&shared.disk, &shared.disk.open(&path)?, self.priority);
-            // It only takes room, and nothing mends it.
-            if footer.as_ref().is_err_and(Error::is_failed_read) {
-                continue;
-            }
-            if let Some(last) = footer?.map(|(_, shape)| shape.last())
+            if let Some(last) = self.last_in(&path)?
                 && last.index <= committed
                 && shared.catalog.read().shape.contains(last)
             {

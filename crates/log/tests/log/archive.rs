@@ -69,3 +69,24 @@ fn a_hung_archive_fails_its_own_reads_at_once_and_no_others() {
     }
     subject.check();
 }
+
+#[test]
+fn a_file_of_an_earlier_copy_is_not_replaced_by_one_that_lacks_its_entries() {
+    let (archive, lost) = (TempDir::new().unwrap(), Subject::filled());
+    archive_all(&lost, &archive, "tag");
+    let first = fs::read(&lost.segments()[0]).unwrap();
+    let files = || fs::read_dir(archive.path()).unwrap().map(|it| it.unwrap().path());
+    let copies = || files().filter(|path| fs::read(path).unwrap() == first).count();
+    let mut rival = Subject::new();
+    (0..12).for_each(|_| rival.append(9, &[1000; 7]));
+    archive_all(&rival, &archive, "tag");
+    rival.check();
+    assert_eq!(copies(), 1);
+
+    // It goes like any other, once a log has its entries again.
+    let mut copy = Subject::new();
+    copy.expected = lost.expected.clone();
+    copy.expected[1..].chunks(7).for_each(|entries| copy.writer.append(entries).unwrap());
+    archive_all(&copy, &archive, "tag");
+    assert_eq!(copies(), 0);
+}
