@@ -175,5 +175,7 @@ fn the_scrubs_alarm_ends_with_its_cause_and_not_with_its_next_pass() {
     eventually("the scrub fails", || is_alarmed().then_some(()));
     faults.end();
     faults.hang(segments(&cluster.data(0))[0].to_str().unwrap());
-    eventually("it says so no more", || (!is_alarmed()).then_some(()));
+    // The hung read has an alarm of its own, which would hide this one.
+    let failing = || cluster.devnet.client(0).metric("forewarn_upkeep_failing");
+    eventually("it fails no more", || (failing() == 0.0).then_some(()));
 }
