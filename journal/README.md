@@ -127,6 +127,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | L | [After a failed read, `backup` deleted the earlier backup's sound files](bugs/L-backup-deletes-sound-parts.md) | Fixed |
 | L | [A backup took blocks that the cluster had given up](bugs/L-backup-takes-given-up-blocks.md) | Fixed |
 | L | [The next run took over a write whose sync had failed](bugs/L-failed-sync-is-taken-over.md) | Fixed |
+| L | [From an old roster, `resume --lost` skipped the guard against a fork](bugs/L-old-roster-skips-the-fork-guard.md) | Fixed |
 | L | [A read fault that passed cost the only sound copies of receipted blocks](bugs/L-passing-fault-blanks-the-only-copies.md) | Fixed |
 | L | [A deployment that was run twice erased the chain](bugs/L-second-deployment-erases-the-chain.md) | Fixed |
 | L | [A forced mend replaced committed entries with a rival's](bugs/forced-mend-replaces-committed-entries.md) | Fixed |

@@ -447,3 +447,63 @@ fn connections_without_a_certificate_get_no_thread() {
     drop(silent);
     newcomer.stop();
 }
+
+#[test]
+fn a_roster_whose_newcomer_has_lost_its_id_finds_the_winner_leading() {
+    let mut devnet = Devnet::start(5, &[]);
+    let copy = copy_operator(&devnet);
+    assert!(succeeds(add_node(&copy, &devnet.host(6)).arg("--create-only")).contains("node 5's"));
+    devnet.add_node(5);
+    devnet.wait_until_serving(5);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "5"]));
+    let backup = devnet.scratch().join("backup");
+    succeeds(forewarn(["backup", "--dir"]).arg(&copy).arg("--to").arg(backup));
+    let refusal = fails(forewarn(["restart", "--dir"]).arg(&copy));
+    assert!(refusal.contains("has given the id 5 to another machine"), "{refusal}");
+}
+
+/// With `paused` silent and `emptied` on a new disk, the others wait. Returns why `resume` refuses.
+fn refusal_to_force(
+    devnet: &mut Devnet,
+    paused: &[u8],
+    emptied: u8,
+    force: &mut Command,
+) -> String {
+    let others = Vec::from_iter(devnet.ids().into_iter().filter(|id| !paused.contains(id)));
+    others.iter().for_each(|&id| devnet.end_node(id, Signal::KILL));
+    paused.iter().for_each(|&id| devnet.signal(id, Signal::STOP));
+    fs::remove_dir_all(devnet.node_dir(emptied).join("data")).unwrap();
+    others.iter().for_each(|&id| devnet.start_node(id));
+    for id in others {
+        eventually("it waits for the silent", || {
+            let status = devnet.client(id).try_call("forewarn_status", json!([])).ok()?;
+            status["alarm"].as_str()?.contains("do not answer").then_some(())
+        });
+    }
+    fails(force)
+}
+
+#[test]
+fn an_old_roster_does_not_take_members_that_it_cannot_ask_for_stopped() {
+    let mut devnet = Devnet::start(5, &[]);
+    let copy = copy_operator(&devnet);
+    (5..7).for_each(|id| devnet.add_node(id));
+    devnet.client(0).send(&Wallet::new(0).pay(PAYEE, 1));
+    let mut force = forewarn(["resume", "--members", "0,1,2,3,4,5,6", "--lost", "4,5,6", "--dir"]);
+    let refusal = refusal_to_force(&mut devnet, &[4, 5, 6], 3, force.arg(&copy));
+    assert!(refusal.contains("the nodes [4, 5, 6] are silent"), "{refusal}");
+}
+
+#[test]
+fn an_old_roster_does_not_count_removed_nodes_towards_a_majority() {
+    let mut devnet = Devnet::start(7, &[]);
+    let copy = copy_operator(&devnet);
+    for id in 5..7 {
+        succeeds(&mut devnet.command(&["remove-node", &id.to_string()]));
+        devnet.end_node(id, Signal::KILL);
+    }
+    devnet.client(0).send(&Wallet::new(0).pay(PAYEE, 1));
+    let mut force = forewarn(["resume", "--lost", "3,4,5,6", "--dir"]);
+    let refusal = refusal_to_force(&mut devnet, &[3, 4], 2, force.arg(&copy));
+    assert!(refusal.contains("the nodes [3, 4] are silent"), "{refusal}");
+}

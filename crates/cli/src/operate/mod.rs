@@ -55,7 +55,10 @@ impl Cluster {
     fn host(&self, id: NodeId) -> Result<&Host> {
         let host = self.roster.nodes.iter().find(|host| host.id == id);
         host.with_context(|| {
-            format!("the cluster in {} has no node {id}", self.folder.cluster_dir().display())
+            let dir = self.folder.cluster_dir().display();
+            format!(
+                "the cluster in {dir} has no node {id}, unless its operator/cluster.toml is old"
+            )
         })
     }
 
@@ -76,8 +79,11 @@ impl Cluster {
         let mut survey = self.survey_of(&self.roster.nodes);
         if survey.leader().is_none() {
             let mut learnt = self.roster.clone();
-            survey.led().for_each(|(_, report)| learnt.learn_of(&report.members));
-            learnt.nodes.retain(|host| self.host(host.id).is_err());
+            for (_, Report { members, .. }) in survey.led() {
+                learnt.nodes.retain(|host| !host.has_rival(members));
+                learnt.learn_of(members);
+            }
+            learnt.nodes.retain(|host| !self.roster.nodes.contains(host));
             let unlisted = self.survey_of(&learnt.nodes);
             let leader = unlisted.leader().map(|(host, report)| (host.clone(), Ok(report.clone())));
             survey.0.extend(leader);

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use forewarn_admin::{Declined, Error, Report, Request};
 use forewarn_config::Host;
-use forewarn_types::NodeId;
+use forewarn_types::{Members, NodeId};
 
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, retry};
 use crate::process::{print, say};
@@ -110,23 +110,40 @@ pub fn vouch_for_roster(dir: &Path) -> Result<()> {
 }
 
 impl Survey {
-    /// A machine that refuses the connection runs no node, but a silent one may. So may the one whose
-    /// keys an empty node has been given.
+    /// Checks the operator's list of members, and that of the newest log, since either may be old.
     fn check_no_majority_may_run(
         &self,
         members: &[NodeId],
         lost: &[NodeId],
     ) -> Result<(), Declined> {
+        let logs = self.reports().map(|(_, it)| it).filter(|it| !it.members.0.is_empty());
+        let newest = logs.max_by_key(|it| it.last_entry.map(|last| (last.term, last.index)));
+        let logged = newest.map(|it| it.members.clone()).unwrap_or_default();
+        [members, &Vec::from_iter(logged.ids())]
+            .into_iter()
+            .try_for_each(|members| self.check_majority_of(members, &logged, lost))
+    }
+
+    /// A machine that refuses the connection runs no node, but one that is silent or was not asked may.
+    /// So may the one whose keys an empty node has been given.
+    fn check_majority_of(
+        &self,
+        members: &[NodeId],
+        logged: &Members,
+        lost: &[NodeId],
+    ) -> Result<(), Declined> {
         let (mut silent, mut empty) = (Vec::new(), 0);
-        for (host, report) in self.0.iter().filter(|(host, _)| members.contains(&host.id)) {
-            match report {
-                Ok(report) => empty += usize::from(report.last_entry.is_none_or(|it| it.emptied)),
-                Err(Error::Unreachable(error)) if error.kind() == ErrorKind::ConnectionRefused => {}
-                Err(_) if lost.contains(&host.id) => silent.push(host.id),
-                Err(_) => {}
+        for &id in members {
+            let asked = self.0.iter().find(|(host, _)| host.id == id && !host.has_rival(logged));
+            match asked.map(|(_, report)| report) {
+                Some(Ok(it)) => empty += usize::from(it.last_entry.is_none_or(|it| it.emptied)),
+                Some(Err(Error::Unreachable(it))) if it.kind() == ErrorKind::ConnectionRefused => {}
+                _ if lost.contains(&id) => silent.push(id),
+                Some(Err(_)) => {}
+                None => empty += 1,
             }
         }
-        if silent.is_empty() || silent.len() + empty <= members.len() / 2 {
+        if silent.is_empty() || silent.len() + empty < Members::majority_of(members.len()) {
             return Ok(());
         }
         Err(Declined::ForGood(format!(
