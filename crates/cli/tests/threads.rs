@@ -73,3 +73,18 @@ fn a_scan_that_gets_no_thread_waits_for_one() {
     let is_ready = || nodes.client(id).metric("forewarn_witness_sums_ready") == 1.0;
     eventually("it has its sums", || is_ready().then_some(()));
 }
+
+#[test]
+fn a_search_for_a_used_nonce_needs_no_new_thread() {
+    let (nodes, id, faults) = start("none", true);
+    nodes.client(id).send(&Wallet::new(0).pay(PAYEE, 1));
+    // Longer than the runtime keeps an idle thread by default.
+    std::thread::sleep(std::time::Duration::from_secs(11));
+    faults.end();
+    faults.refuse_threads("api");
+    let rival = alloy_primitives::hex::encode_prefixed(Wallet::new(0).pay(PAYEE, 2));
+    let answer =
+        nodes.client(id).try_call("eth_sendRawTransactionSync", serde_json::json!([rival]));
+    let message = answer.unwrap_err()["message"].to_string();
+    assert!(message.contains("nonce too low"), "{message}");
+}

@@ -119,8 +119,11 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
         .worker_threads(workers(&config).div_ceil(WORKERS_PER_API_THREAD))
         .thread_name("api")
         .on_thread_start(|| forewarn_types::Niceness::Api.set())
+        .thread_keep_alive(Duration::MAX)
         .enable_all()
         .build()?;
+    // At a limit on tasks, blocking work waits its turn if the runtime has a thread for it, and else panics.
+    drop(runtime.spawn_blocking(|| ()));
     let grace = if start.listener.is_some() { RESTART_GRACE } else { Duration::ZERO };
     // First, since another listener may take the port that this one leaves.
     let address = &config.listen.rpc;
