@@ -18,6 +18,15 @@ The cluster stayed down, and the forced start that its alarm advised lost 20 of 
 The wait between two nodes needed no looser rule. A node that cannot open its log votes meanwhile as an empty disk, and only for a log as good as its commit mark and the best record that it can read.
 It writes nothing for that, so a fault that passes leaves no trace. It replaces the file once there is a leader, or if it alone can read the best entry and a majority answers.
 
+**The tester of this fix broke it three times.**
+
+- A node that had gone on without its sectors voted in a forced start that did not name it, and a receipt past its commit mark was lost. It now ignores a forced canvass until an order names it, and `resume` says so.
+  A canvass counts as forced by its term, so the same holds for an ordinary one after a forced start that failed.
+  `entries_that_no_mark_names_are_taken_up_when_they_can_be_read_again` has that step, and failed without it.
+- What a node could read was read once, so two whose faults then shrank waited for each other. It is read again every few seconds:
+  `a_minority_that_can_read_the_best_log_only_after_a_while_does_not_hold_up_a_cold_start`.
+- A copy that did not fit filled the disk for good. It is removed when it fails, and at a start. The test of [a full disk](H-full-disk-with-a-bad-sector.md) checks the first.
+
 **What that vote risks.** Sectors that stay bad must not stop a cluster with two faults of five, and cannot be told from ones that will heal. So they count as what they may be, a lost last write.
 Beside old disks that [show nothing](L18-old-folders-and-one-empty-disk.md), and with which they make a majority, the entries past the commit mark can be lost, as with a torn write. A node with no sound mark does not vote in this way.
 

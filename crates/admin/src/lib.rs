@@ -144,6 +144,9 @@ pub struct Report {
     /// Its disk is known not to be nearly full.
     #[serde(default)]
     pub has_room: bool,
+    /// It cannot read sectors of its log's end, which may hold entries that nothing else names.
+    #[serde(default)]
+    pub has_unread: bool,
 }
 
 /// Of two logs, the one whose last entry has the later term is the newer, and then the longer.

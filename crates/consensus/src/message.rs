@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{Entry, LogId, NodeId};
 
-use crate::Origin;
+use crate::{Force, Origin};
 
 /// Far above any real term or index, and low enough that arithmetic on them cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
@@ -129,6 +129,12 @@ impl Message {
     /// connection of their own so that entries never delay them.
     pub fn is_ordered(&self) -> bool {
         matches!(self.body, Body::Append { .. })
+    }
+
+    /// Whether it asks for a vote in a forced muster, or in a muster that follows one which failed.
+    pub fn is_forced_canvass(&self) -> bool {
+        matches!(self.body, Body::Canvass { last, muster: Some(_), .. }
+            if Force::came_between(last.term, self.term))
     }
 
     /// Whether it tells a node of its removal, which cannot be taken back.

@@ -136,7 +136,8 @@ impl Node {
             Request::Force { members, lost, running } => {
                 let force = Force { members: members.clone(), lost: lost.clone() };
                 self.site.force(force.clone(), running.clone());
-                self.replica.get().inspect(|replica| replica.replication.force(force));
+                let replica = self.replica.get().filter(|_| !self.site.abstains_from_force());
+                replica.inspect(|replica| replica.replication.force(force));
                 return Ok(Value::Null);
             }
             Request::LastForced { after_term } => {
@@ -232,6 +233,7 @@ impl Node {
             version,
             started_ms: self.started_ms,
             wall_ms: Moment::now().wall_ms,
+            has_unread: self.site.has_unread(),
             has_room: self
                 .replica
                 .get()

@@ -9,7 +9,7 @@ use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_pipeline::drive::{GatewayDriver, GatewayOptions};
 use forewarn_rejoin::{Opened, Server, Standing};
-use forewarn_replication::{Events, Replication, Role, StandIn};
+use forewarn_replication::{Abstention, Events, Replication, Role, StandIn};
 use parking_lot::Mutex;
 
 use crate::clock::Timekeeper;
@@ -47,8 +47,15 @@ impl Replica {
         };
         let (remembered, origin) = (node.remembered.recall(), node.remembered.origin);
         let witnessed = node.remembered.witnessed();
-        let past =
-            forewarn_replication::Options { remembered, origin, witnessed, ..Default::default() };
+        let own = site.clone();
+        let abstention = Abstention::when(move || own.abstains_from_force());
+        let past = forewarn_replication::Options {
+            remembered,
+            origin,
+            witnessed,
+            abstention,
+            ..Default::default()
+        };
         let mut stand_in = None;
         let Opened { writer, reader, ledger, copied } =
             site.open(&options, remembered, |disk| {

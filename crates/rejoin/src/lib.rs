@@ -43,6 +43,7 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
@@ -78,8 +79,9 @@ pub struct Site {
     waits_at: Mutex<Option<LogId>>,
     /// The operator's order, and when it was last given.
     force: Mutex<Option<(Order, Instant)>>,
-    /// See [`Self::claim_in_place`].
-    claim_in_place: Mutex<Option<(u64, Claim)>>,
+    /// See [`Self::claim_in_place`], and when to read it again.
+    claim_in_place: Mutex<Option<((u64, Claim), Instant)>>,
+    has_unread: AtomicBool,
     /// Remains that could not all be read, until the node has caught up.
     unread: Mutex<Option<Remains>>,
 }
@@ -113,6 +115,7 @@ impl Site {
             waits_at: Mutex::default(),
             force: Mutex::default(),
             claim_in_place: Mutex::default(),
+            has_unread: false.into(),
             unread: Mutex::default(),
         }
     }
@@ -156,6 +159,7 @@ impl Site {
         let marks = [self.copied_mark(), Log::garbled_mark(&self.folders.log)];
         let removed = marks.iter().try_for_each(|mark| folder::remove(mark));
         let remains = self.unread.lock().take().filter(Remains::is_claim_met);
+        self.note_unread(false);
         let discarded = remains.map_or(Ok(()), |mut it| it.discard());
         if let Err(error) = removed.and(discarded.map_err(Into::into)) {
             tracing::warn!("{error:#}");

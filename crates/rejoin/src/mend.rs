@@ -49,6 +49,7 @@ impl<'a> Mender<'a> {
     /// Succeeds once the log is as good as the disk shows that it was.
     pub fn mend(&self, writer: &mut LogWriter, store_index: u64) -> Result<()> {
         let claim = self.fresh_claim()?;
+        self.site.note_unread(self.remains.read().has_unread());
         let is_met = || claim.is_met(&self.reader.shape());
         // A log that never reached the store is an old one, and may end in entries that never committed.
         let applied = if claim.best().index < store_index { 0 } else { store_index };
@@ -80,11 +81,10 @@ impl<'a> Mender<'a> {
             counter!("forewarn_log_repairs_total").increment(1);
             tracing::warn!(entry = self.reader.end().index, "repaired the log");
         }
-        let mut remains = self.remains.write();
-        if !remains.has_unread() {
-            return Ok(remains.discard()?);
+        if !self.remains.read().has_unread() {
+            return Ok(self.remains.write().discard()?);
         }
-        *self.site.unread.lock() = Some(remains.clone());
+        *self.site.unread.lock() = Some(self.remains.read().clone());
         Ok(())
     }
 
@@ -140,6 +140,7 @@ impl<'a> Mender<'a> {
             self.site.mark_emptied()?;
             let committed = claim.committed_within(&self.reader.shape(), &self.pieces(sources));
             let kept = self.remains.write().give_up(committed)?;
+            self.site.note_unread(false);
             let (index, block, kept) = (end.index, end.block, kept.display());
             tracing::error!(
                 "gave up the entries after {index}, and so the blocks after {block}; what remains \

@@ -75,6 +75,7 @@ impl Site {
         stand_in: impl FnOnce(OpeningLog),
     ) -> Result<Opened> {
         folder::remove_all(&self.offers())?;
+        self.remove_drafts();
         let mut voter = Voter::new(self, remembered, stand_in);
         let survey = self.patiently_or(|| voter.show_stuck(), || self.survey())?;
         voter.applied = survey.applied();

@@ -1,6 +1,7 @@
 //! What a disk shows of its log before the node has opened its data, so that a cold start need not wait.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use forewarn_consensus::{Claim, Shown};
 use forewarn_log::{Log, LogReader};
@@ -8,6 +9,7 @@ use forewarn_types::LogId;
 use parking_lot::Mutex;
 
 use crate::Site;
+use crate::unreadable::PATIENCE;
 
 /// A node's log, while it opens its data.
 #[derive(Clone)]
@@ -73,9 +75,13 @@ impl<'a> Voter<'a> {
         if self.remembered.index < self.applied { self.applied } else { 0 }
     }
 
-    /// Unless it shows another already.
+    /// A copy is shown as it was when it began.
     pub fn show(&mut self, stage: Stage) {
-        self.log.showing.lock().get_or_insert(Showing { stage, unnoted: self.unnoted() });
+        let mut showing = self.log.showing.lock();
+        if !matches!(*showing, Some(Showing { stage: Stage::Copying { .. }, .. })) {
+            *showing = Some(Showing { stage, unnoted: self.unnoted() });
+        }
+        drop(showing);
         if let Some(start) = self.start.take() {
             start(self.log.clone());
         }
@@ -94,11 +100,18 @@ impl<'a> Voter<'a> {
 }
 
 impl Site {
-    /// With the term. It is read once, since bad sectors are slow.
+    /// With the term. Sectors may heal or fail meanwhile, so this is the best that any reading has shown.
     pub(crate) fn claim_in_place(&self) -> Option<(u64, Claim)> {
         let mut known = self.claim_in_place.lock();
-        *known = known.or_else(|| Log::claim_in_place(&self.folders.log, &self.disk).ok());
-        *known
+        let began = Instant::now();
+        if known.is_none_or(|(_, due)| due <= began) {
+            let read = Log::claim_in_place(&self.folders.log, &self.disk).ok();
+            let all = known.map(|it| it.0).into_iter().chain(read);
+            let best = all.max_by_key(|(term, claim)| (claim.last, claim.committed, *term));
+            // Bad sectors are slow.
+            *known = best.map(|it| (it, Instant::now() + PATIENCE.max(4 * began.elapsed())));
+        }
+        known.map(|it| it.0)
     }
 
     /// Whether a start is being forced, and this node is not among the lost.

@@ -20,6 +20,7 @@ use forewarn_types::{Members, NodeId, Register};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::loader::{Load, Unread};
+use crate::Abstention;
 use crate::apply::Mailbox;
 use crate::dismissals::Dismissals;
 use crate::events::Done;
@@ -32,6 +33,7 @@ pub struct Driver {
     pub peers: Peers,
     pub log: LogReader,
     started: Instant,
+    abstention: Abstention,
     /// When the write under way will count as stalled: at once if it has failed, never if none is.
     pub stalled_at_ms: AtomicU64,
     /// What the node has said of itself. Both change only under the lock.
@@ -80,7 +82,13 @@ impl State {
 
 impl Driver {
     /// `core` must have been made at time 0.
-    pub fn new(core: Core, peers: Peers, log: LogReader, applied: u64) -> Self {
+    pub fn new(
+        core: Core,
+        peers: Peers,
+        log: LogReader,
+        applied: u64,
+        abstention: Abstention,
+    ) -> Self {
         let state = State {
             core,
             ordered: Ordered::new(peers.id()),
@@ -101,6 +109,7 @@ impl Driver {
             peers,
             log,
             started: Instant::now(),
+            abstention,
             stalled_at_ms: u64::MAX.into(),
             has_wrong_clock: false.into(),
             cannot_read: false.into(),
@@ -198,6 +207,7 @@ impl Driver {
             // There a relay names the sender.
             Ok(message) if channel == Channel::Entries && !message.is_ordered() => {}
             Ok(message) if message.is_dismissal() && !state.dismissals.is_seconded(from) => {}
+            Ok(message) if self.abstention.ignores(&message) => {}
             // Each new leader sends a window of entries, which a stalled disk would pile up.
             // Dropped ones are sent again.
             Ok(message) if message.is_ordered() && state.writes.is_full() => {}

@@ -12,6 +12,7 @@
 
 #![forbid(unsafe_code)]
 
+mod abstention;
 pub mod apply;
 mod dismissals;
 mod driver;
@@ -29,6 +30,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+pub use abstention::Abstention;
 use bytes::Bytes;
 use driver::Driver;
 pub use events::Events;
@@ -60,6 +62,7 @@ pub struct Options {
     pub remembered: LogId,
     /// See [`Boot::witnessed`].
     pub witnessed: BTreeMap<NodeId, LogId>,
+    pub abstention: Abstention,
 }
 
 /// One node's part in replication. It runs until [`Self::stop`].
@@ -95,7 +98,7 @@ impl Replication {
         config.patience_ms += forewarn_peers::REDIAL_DELAY_MAX.as_millis() as u64;
         let core = Core::new(config, boot, 0);
         let log = reader.with_priority(Priority::Needed);
-        let driver = Arc::new(Driver::new(core, peers, log, applied.index));
+        let driver = Arc::new(Driver::new(core, peers, log, applied.index, options.abstention));
         driver.pass_on_register(&mut driver.state.lock());
         for channel in [Channel::Control, Channel::Entries] {
             let handler = driver.clone();

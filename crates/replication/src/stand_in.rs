@@ -21,13 +21,13 @@ impl StandIn {
     /// It is silent while `shown` gives nothing, and calls `dismissed` if its node has been removed.
     pub fn start(
         peers: &Peers,
-        Options { remembered, origin, witnessed, .. }: &Options,
+        Options { remembered, origin, witnessed, abstention, .. }: &Options,
         shown: impl Fn() -> Option<Shown> + Send + Sync + 'static,
         dismissed: impl Fn() + Send + Sync + 'static,
     ) -> Self {
         let voter =
             consensus::StandIn { nonce: rand::random(), remembered: *remembered, origin: *origin };
-        let witnessed = witnessed.clone();
+        let (witnessed, abstention) = (witnessed.clone(), abstention.clone());
         let links = Arc::new(peers.clone());
         let (while_alive, asker) = (Arc::downgrade(&links), Arc::downgrade(&links));
         let dismissals = Mutex::new(Dismissals::default());
@@ -36,7 +36,8 @@ impl StandIn {
             let Ok(message) = Message::from_bytes(&bytes) else { return };
             if message.is_dismissal() && dismissals.lock().is_seconded(from) {
                 dismissed();
-            } else if let Some(reply) = shown().and_then(|disk| voter.reply(&message, disk))
+            } else if !abstention.ignores(&message)
+                && let Some(reply) = shown().and_then(|disk| voter.reply(&message, disk))
                 && let Some(peers) = while_alive.upgrade()
             {
                 let reply = consensus::StandIn::testify(reply, &witnessed);

@@ -66,6 +66,16 @@ pub fn run(args: &Args) -> Result<()> {
             survey.check_no_majority_may_run(&members, &lost)?;
         }
         if !args.lost.is_empty() && survey.leader().is_none() {
+            let unread = survey.reports().filter(|it| it.1.has_unread).map(|it| it.0.id);
+            let unread =
+                Vec::from_iter(unread.filter(|id| told.contains(id) && !args.lost.contains(id)));
+            if !unread.is_empty() {
+                return Err(Declined::ForNow(format!(
+                    "the members {unread:?} cannot read sectors of their logs, which may hold \
+                     receipted blocks, and keep trying. To go on without those, name them too"
+                ))
+                .into());
+            }
             has_forced = true;
             for (id, last) in
                 survey.reports().filter_map(|(host, it)| Some((host.id, it.last_entry?)))

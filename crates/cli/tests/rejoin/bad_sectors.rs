@@ -148,6 +148,23 @@ fn manifest(data: &Path) -> PathBuf {
     data.join("store/manifest")
 }
 
+/// As if it had led last, and stored an entry that reached no other node.
+fn give_node_1_the_best_log(cluster: &Cluster) -> forewarn_log::LogReader {
+    let open = |id| Log::open(&cluster.data(id).join("log"), Disk::cached().unwrap()).unwrap();
+    let best = MEMBERS.map(|id| open(id).1).into_iter().max_by_key(|it| it.shape().last()).unwrap();
+    let (mut writer, log) = open(1);
+    while !best.shape().contains(log.shape().last()) {
+        writer.truncate_after(log.end().index - 1).unwrap();
+    }
+    while log.end().index < best.end().index {
+        writer.append(&best.entries(log.end().index + 1, 1).unwrap()).unwrap();
+    }
+    let LogId { term, index } = log.shape().last();
+    let id = LogId { term: term + 10, index: index + 1 };
+    writer.append(&[Entry { id, payload: Payload::Blank }]).unwrap();
+    log
+}
+
 fn comes_back_whole(mut cluster: Cluster) {
     MEMBERS.into_iter().for_each(|id| cluster.devnet.start_node(id));
     MEMBERS.into_iter().for_each(|id| cluster.devnet.wait_until_serving(id));
@@ -174,15 +191,28 @@ fn a_minority_that_cannot_read_does_not_hold_up_a_cold_start() {
 #[test]
 fn a_minority_that_cannot_read_does_not_hold_up_a_cold_start_though_it_has_the_best_log() {
     let (cluster, mut faults) = stop_with_bad_sectors(&[]);
-    // As if it had led, and stored an entry that reached no other node.
-    let (mut writer, log) =
-        Log::open(&cluster.data(1).join("log"), Disk::cached().unwrap()).unwrap();
-    let LogId { term, index } = log.shape().last();
-    let id = LogId { term: term + 1, index: index + 1 };
-    writer.append(&[Entry { id, payload: Payload::Blank }]).unwrap();
+    give_node_1_the_best_log(&cluster);
     faults.spoil(&manifest(&cluster.data(1)), 0..1);
     faults.spoil(&log_end(&cluster.data(2)), 0..1);
     comes_back_whole(cluster);
+}
+
+#[test]
+fn a_minority_that_can_read_the_best_log_only_after_a_while_does_not_hold_up_a_cold_start() {
+    let (mut cluster, mut faults) = stop_with_bad_sectors(&[]);
+    let log = give_node_1_the_best_log(&cluster);
+    let own = [0, 1].map(|back| segments(&cluster.data(1)).into_iter().nth_back(back).unwrap());
+    log.set_commit_mark(log.end().index).unwrap();
+    let term_file = cluster.data(1).join("log/term");
+    for file in own.iter().chain([&term_file, &log_end(&cluster.data(2))]) {
+        faults.spoil(file, 0..u64::MAX);
+    }
+    MEMBERS.into_iter().for_each(|id| cluster.devnet.start_node(id));
+    cluster.await_log(1, "it is replaced only while");
+    // Only its term stays unreadable.
+    own.iter().for_each(|file| faults.spoil(file, 0..0));
+    MEMBERS.into_iter().for_each(|id| cluster.devnet.wait_until_serving(id));
+    cluster.check(1);
 }
 
 /// A limit on file sizes stands in for a full disk.
@@ -202,6 +232,9 @@ fn a_node_with_a_full_disk_and_a_bad_sector_does_not_hold_up_a_cold_start() {
         [0, 2, 3, 5].into_iter().for_each(|id| cluster.devnet.start_node(id));
         cluster.devnet.wait_until_serving(0);
         cluster.pay(1);
+        let draft = file(&cluster.data(1)).with_added_extension("blanked");
+        let has_tried = || cluster.devnet.problems().contains("cannot replace");
+        eventually("it leaves no draft", || (has_tried() && !draft.exists()).then_some(()));
         limit(&cluster, None);
         cluster.check(1);
     }

@@ -100,6 +100,18 @@ fn entries_that_no_mark_names_are_taken_up_when_they_can_be_read_again() {
             Sign::Store => cluster.log(0).find("in no member's log").map(drop),
             _ => status().filter(|it| it["term"] != 0).map(drop),
         });
+        let refusal = fails(&mut cluster.devnet.command(&["resume", "--lost", "1,2"]));
+        assert!(refusal.contains("the members [0] cannot read"), "{refusal}");
+        // As when the command does not reach it.
+        if sign == Sign::None {
+            fails(&mut cluster.devnet.command(&[
+                "resume",
+                "--lost",
+                "1,2",
+                "--members",
+                "1,2,3,4",
+            ]));
+        }
         faults.end();
         cluster.await_log(0, "can be read again");
         // Three disks count as empty.

@@ -6,6 +6,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::{Context, Result, ensure};
 use forewarn_consensus::Piece;
@@ -19,6 +20,7 @@ use crate::protocol::Standing;
 use crate::{Site, folder};
 
 const READ_BYTES: u64 = 1 << 20;
+const DRAFT_EXTENSION: &str = "blanked";
 
 impl Site {
     /// For a step of the start that keeps failing.
@@ -37,11 +39,40 @@ impl Site {
             [genesis, store].map(|dir| dir.join(folder::MANIFEST)).into_iter().find(is_unreadable)
         };
         let Some(file) = file else { return Ok(()) };
+        if is_of_log {
+            self.note_unread(true);
+        }
         ensure!(
             self.should_go_on(is_of_log),
             "it is replaced only while the cluster has a leader, or enough other members answer"
         );
-        self.blank(&file).with_context(|| format!("cannot replace {}", file.display()))
+        let draft = file.with_added_extension(DRAFT_EXTENSION);
+        let blanked = self.blank(&file, &draft).inspect_err(|_| drop(folder::remove(&draft)));
+        blanked.with_context(|| format!("cannot replace {}", file.display()))
+    }
+
+    /// Frees the room of copies that an earlier run began.
+    pub(crate) fn remove_drafts(&self) {
+        let files = fs::read_dir(&self.folders.log).into_iter().flatten().flatten();
+        for file in files.map(|it| it.path()) {
+            if file.extension().is_some_and(|it| it == DRAFT_EXTENSION) {
+                let _ = folder::remove(&file);
+            }
+        }
+    }
+
+    /// Whether sectors of the log's end cannot be read.
+    pub fn has_unread(&self) -> bool {
+        self.has_unread.load(SeqCst)
+    }
+
+    pub(crate) fn note_unread(&self, has_unread: bool) {
+        self.has_unread.store(has_unread, SeqCst);
+    }
+
+    /// A forced start gives up what those sectors hold, so it gets this node's vote only by naming it.
+    pub fn abstains_from_force(&self) -> bool {
+        self.has_unread() && !self.forced_by().is_some_and(|order| order.names(self.peers.id()))
     }
 
     /// Whether to stop waiting for the fault to pass. If many nodes did so in a fault that they share, too
@@ -73,10 +104,10 @@ impl Site {
             || count(Standing::Opening) >= members.majority() && is_best()
     }
 
-    fn blank(&self, path: &Path) -> Result<()> {
-        let (disk, draft) = (&self.disk, path.with_added_extension("blanked"));
-        let (old, new) = (disk.open(path)?, disk.create(&draft, Priority::Needed)?);
-        let (size, copy) = (old.size()?, disk.open(&draft)?);
+    fn blank(&self, path: &Path, draft: &Path) -> Result<()> {
+        let disk = &self.disk;
+        let (old, new) = (disk.open(path)?, disk.create(draft, Priority::Needed)?);
+        let (size, copy) = (old.size()?, disk.open(draft)?);
         for offset in (0..size).step_by(READ_BYTES as usize) {
             let length = READ_BYTES.min(size - offset) as usize;
             let bytes = BadSectors::default().read_around(disk, &old, offset, length)?;
@@ -91,7 +122,7 @@ impl Site {
             "{} has bad sectors; what they held will be copied from peers",
             path.display()
         );
-        fs::rename(&draft, path)?;
+        fs::rename(draft, path)?;
         Ok(disk.sync_dir(path.with_file_name("."))?)
     }
 
@@ -103,6 +134,9 @@ impl Site {
         let mut kept = self.unread.lock();
         let Some(kept) = kept.as_mut() else { return Ok(false) };
         *kept = remains;
-        Ok(read? && !kept.is_claim_met())
+        let has_found = read? && !kept.is_claim_met();
+        // Until the restart, the log still lacks them.
+        self.note_unread(kept.has_unread() || !kept.is_claim_met());
+        Ok(has_found)
     }
 }
