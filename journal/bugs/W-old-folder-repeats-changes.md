@@ -15,4 +15,7 @@ Status: fixed
 
 **Test**, seen to fail first: `a_filter_outlasts_a_restart_and_ends_if_its_node_is_put_back_to_before_it` in `crates/cli/tests/filters.rs`. `polls::filters_that_no_other_node_has_vouched_for_…` covers the wait.
 
+**The first version ended filters where syncs took 300 ms**, as the tester of the fixes found. A witness synced at every question, and so was late for each. It now remembers its answers.
+Test, seen to fail first: `polls::a_filter_outlasts_a_restart_however_slow_…`.
+
 **Cost.** At the start of a node that has filters, one synced write on each other member, in `filters-taken`. Their polls wait for that. They end if no majority answers in a minute, or if the node stops again first.

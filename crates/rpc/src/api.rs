@@ -14,6 +14,7 @@ use crate::budget::{Budget, Pinned};
 use crate::error::{Error, Result};
 use crate::leader_head::LeaderHead;
 use crate::limits::WORK_TIMEOUT;
+use crate::methods::handover::Witness;
 use crate::methods::{Feeds, Filters, Marks, SubmitMetrics, Unapplied};
 use crate::pool::{Pool, Pools};
 use crate::relay::Relay;
@@ -28,6 +29,7 @@ pub(crate) struct Api {
     pub pools: Pools,
     pub relay: Relay,
     pub filters: Filters,
+    pub witness: Witness,
     pub feeds: Feeds,
     pub submit_metrics: SubmitMetrics,
     pub budget: Budget,
@@ -56,6 +58,7 @@ impl Api {
             pools: Pools::new(),
             relay: Relay::start(backend.clone(), api.clone()),
             filters,
+            witness: Witness::default(),
             feeds,
             submit_metrics: SubmitMetrics::new(),
             leader_head: LeaderHead::start(backend.clone()),

@@ -100,8 +100,6 @@ pub(crate) struct Filters {
     kept: Mutex<Option<HashMap<U128, Kept>>>,
     /// Shared with the subscriptions.
     room: Arc<Semaphore>,
-    /// Held while another node's handover is noted.
-    pub(super) witnessing: Arc<tokio::sync::Mutex<()>>,
 }
 
 pub(super) type Cursors = Vec<(U128, Cursor)>;
@@ -140,7 +138,7 @@ pub(super) fn not_found() -> Error {
 impl Filters {
     pub fn new() -> Self {
         let kept = Mutex::new(Some(HashMap::new()));
-        Self { kept, room: Arc::new(Semaphore::new(WATCHES_MAX)), witnessing: Arc::default() }
+        Self { kept, room: Arc::new(Semaphore::new(WATCHES_MAX)) }
     }
 
     /// Room on this node for one more filter or subscription.

@@ -4,11 +4,13 @@
 //! start from the same cursors, and the second would repeat changes. Nothing on that disk can show it.
 //! So no cursor moves until a majority of the other members has durably noted which run took them.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use forewarn_types::{Moment, NodeId};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -27,6 +29,8 @@ pub(super) const WITNESS: &str = "forewarn_witnessFilters";
 const AGE_MAX: Duration = Duration::from_secs(60);
 const ANSWER_WAIT: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(50);
+/// Twice the most members.
+const ANSWERS_MAX: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 struct Handover {
@@ -53,7 +57,9 @@ pub(crate) fn take(filters: &Filters, left: &[u8]) -> Option<u64> {
 pub(crate) async fn confirm(api: Arc<Api>, id: u64) {
     let is_first = timeout(AGE_MAX, is_first(&api, id)).await.unwrap_or(false);
     if !is_first {
-        tracing::warn!("ended the clients' filters, which another run may have moved on");
+        tracing::warn!(
+            "ended the clients' filters: no majority confirms that no other run has had them"
+        );
     }
     api.filters.confirm(is_first);
 }
@@ -77,12 +83,30 @@ async fn is_first(api: &Api, id: u64) -> bool {
     }
 }
 
+/// This node's part in the others' handovers.
+#[derive(Default)]
+pub(crate) struct Witness {
+    /// One note is written at a time, so that a disk which hangs keeps one thread.
+    turn: tokio::sync::Mutex<()>,
+    /// By handover and run. An answer that a slow disk made late is given when it is asked for again.
+    answers: Mutex<VecDeque<((u64, u64), bool)>>,
+}
+
 pub(super) async fn witness(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (Plain(id), Plain(run)) = (params.required(0)?, params.required(1)?);
-    let backend = request.api.backend.clone();
-    // One at a time, so that a disk which hangs keeps one thread.
-    let turn = timeout(ANSWER_WAIT, request.api.filters.witnessing.clone().lock_owned()).await;
-    let turn = turn.map_err(Error::internal)?;
-    let noted = spawn_blocking(move || (backend.witness_filters(id, run), turn).0).await;
-    noted.map_err(Error::internal)?.map(Json::of).map_err(Error::internal)
+    let (backend, Witness { turn, answers }) = (request.api.backend.clone(), &request.api.witness);
+    let known = || answers.lock().iter().find(|it| it.0 == (id, run)).map(|it| Json::of(it.1));
+    if let Some(answer) = known() {
+        return Ok(answer);
+    }
+    let _turn = timeout(ANSWER_WAIT, turn.lock()).await.map_err(Error::internal)?;
+    if let Some(answer) = known() {
+        return Ok(answer);
+    }
+    let noted = spawn_blocking(move || backend.witness_filters(id, run)).await;
+    let is_first = noted.map_err(Error::internal)?.map_err(Error::internal)?;
+    let mut answers = answers.lock();
+    answers.truncate(ANSWERS_MAX - 1);
+    answers.push_front(((id, run), is_first));
+    Ok(Json::of(is_first))
 }

@@ -79,6 +79,8 @@ pub struct Script {
     pub left_filters: Option<Vec<u8>>,
     /// The run that each node has noted for each handover.
     pub witnessed: HashMap<(NodeId, u64), u64>,
+    /// How long that takes.
+    pub sync_time: Duration,
 }
 
 pub struct Node {
@@ -283,6 +285,8 @@ impl Backend for Member {
     }
 
     fn witness_filters(&self, handover: u64, run: u64) -> std::io::Result<bool> {
+        let sync_time = self.shared.script.lock().sync_time;
+        std::thread::sleep(sync_time);
         Ok(*self.shared.script.lock().witnessed.entry((self.id, handover)).or_insert(run) == run)
     }
 }

@@ -438,3 +438,14 @@ async fn filters_that_no_other_node_has_vouched_for_neither_move_nor_pass_to_the
         assert_error(&cluster.nodes[0].error(CHANGES, id.clone()).await, code, words);
     }
 }
+
+#[tokio::test]
+async fn a_filter_outlasts_a_restart_however_slow_the_other_nodes_disks_are() {
+    let mut cluster = Cluster::start(3).await;
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    cluster.script().sync_time = Duration::from_secs(2);
+    cluster.nodes[0].stop().await.unwrap().unwrap();
+    cluster.nodes[0] = cluster.run(0, Limits::default(), async {}).await;
+    assert_eq!(values(&poll(&cluster.nodes[1], &id).await.unwrap()), [1]);
+}
