@@ -3,10 +3,15 @@ Status: fixed
 
 **Found by** the third clients tester. The old process ended with signal 11, and 40 of 40 waiting payments lost their connections. systemd's reload was not affected.
 
-**Cause.** A fault of HAProxy 2.6.12's own, which was not traced. It needs the abstract socket of [the second pass](../second-tries.md).
+**Cause.** A new process that cannot bind an address asks the old one to pause, and the abstract socket of [the second pass](../second-tries.md) cannot be paused. The old one then stops, and 2.6.12 crashes as it does.
 
-**Fix.** The file sets `master-worker`, the mode that systemd already uses. A socket with a path also works, but needs a folder that not every installation has, and a second HAProxy would take it over in silence.
+**Fix.** The second pass is on a loopback port, with `noreuseport` so that no other HAProxy shares it in silence.
 
-**Test**, seen to fail first: "a payment that waits in it outlasts a reload" in `tests/clients/haproxy.test.mjs`. The tester's script exits 0.
+| Rejected | Why |
+|---|---|
+| `master-worker` | Built first. It hid the crash, but the tester of the fixes showed that a reload which fails still ended the running balancer |
+| A socket with a path | It needs a folder that not every installation has, and a second HAProxy would take it over in silence |
 
-**Cost.** One more process.
+**Tests**, seen to fail first: "a payment that waits in it outlasts a reload" and "it serves on after a reload that cannot bind an address" in `tests/clients/haproxy.test.mjs`.
+
+**Cost.** Port 8544 on loopback. A reload by `-sf` refuses connections for a moment.

@@ -60,7 +60,7 @@ test("a payment that waits in it outlasts a reload", async () => {
   const [before, send] = [await metric(), (via, raw) => rpc(via, "eth_sendRawTransactionSync", raw)];
   const waiting = send(own, signed[1]).catch((error) => error);
   await until("its arrival", async () => (await metric()) !== before);
-  const ended = once(cluster.reload(own), "exit");
+  const ended = once(cluster.reload(own).old, "exit");
   await sleep(1_000);
   await send(leader.rpc, signed[0]);
   // On a slow machine its wait may have ended, and that is an answer too.
@@ -68,6 +68,14 @@ test("a payment that waits in it outlasts a reload", async () => {
   assert.ok(answer.status === "0x1" || /nonce too high/.test(answer.message), answer);
   assert.deepEqual(await ended, [0, null]);
   await until("the new one", () => rpc(own, "eth_blockNumber").catch(() => null));
+});
+
+test("it serves on after a reload that cannot bind an address", async () => {
+  const { leader } = await whole();
+  const own = await cluster.balance([leader]);
+  const { next } = cluster.reload(own, `frontend taken from common\n    bind ${new URL(leader.rpc).host}\n`);
+  assert.notEqual((await once(next, "exit"))[0], 0);
+  await until("the old one", () => rpc(own, "eth_blockNumber").catch(() => null));
 });
 
 for (const name of Object.keys(libraries)) {

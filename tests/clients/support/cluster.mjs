@@ -2,7 +2,7 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync, writeFileSync } from "node:fs";
+import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after } from "node:test";
 import { promisify } from "node:util";
@@ -32,7 +32,7 @@ export async function startCluster(name) {
     const [address, file] = [`127.0.0.1:${--port}`, join(dir, `haproxy-${port}.cfg`)];
     const own = readFileSync(new URL("../../../packaging/haproxy.cfg", import.meta.url), "utf8")
       .replace("bind :8545", `bind ${address}`)
-      .replaceAll("abns@forewarn", `abns@forewarn-${port}`)
+      .replaceAll("127.0.0.1:8544", `127.0.0.2:${port}`)
       // More would need a higher limit on open files than a test can count on.
       .replace(/maxconn \d+/g, "maxconn 400")
       .replace(/(?<=timeout server ).*/, (shipped) => wait ?? shipped)
@@ -49,11 +49,11 @@ export async function startCluster(name) {
     nodes,
     url: await balance(nodes),
     balance,
-    /** Replaces a HAProxy as its manual says. Gives the old process. */
-    reload(url) {
+    /** Replaces a HAProxy as its manual says, with `more` in its file. Gives both processes. */
+    reload(url, more = "") {
       const old = balancers.get(url);
-      balancers.set(url, start("haproxy", [...old.spawnargs.slice(1, 4), "-sf", old.pid]));
-      return old;
+      appendFileSync(old.spawnargs[3], more);
+      return { old, next: start("haproxy", [...old.spawnargs.slice(1), "-sf", old.pid]) };
     },
     /** The leader and the followers, once no node is down or recovering. */
     whole: () => until("every node", () => roles(nodes).catch(() => null)),
