@@ -6,12 +6,14 @@ Status: partly fixed
 **Cause.** A client that has gone and one that sends no more look alike until bytes are written to them. A proxy acknowledges the first bytes for either.
 
 ## On a WebSocket: fixed
-The node withheld the reply. Now it first pings for 1 s. If the client has gone, each ping carries its reset back through one more proxy, and the changes come with the next poll. Otherwise the reply is written.
+The node withheld the reply. Now it first pings for 1 s. If the client has gone, each ping carries its reset back through one more proxy, and the changes come with the next poll. Otherwise the reply is written, and the filter ends.
+
+At first the filter went on. The tester of the fixes then lost 15 events of 15, with a client that closed and left the network: behind a proxy it looks like one that reads on.
 
 **Tests**, seen to fail first: `polls::a_poll_on_a_websocket_whose_client_only_sends_no_more_…` in `crates/rpc/tests/api`, and "through HAProxy, a WebSocket that only sends no more…" in `tests/clients/faults.test.mjs`.
 The test there of a WebSocket client that has gone is unchanged.
 
-**Cost.** Such a reply comes 1 s late.
+**Cost.** Such a reply comes 1 s late, and is its filter's last.
 
 ## Over HTTP, through HAProxy: open
 HAProxy answers 400. Directly, a node gives the reply. In HTTP mode HAProxy 2.6 does one of two things at the end of a client's input, and tells the node nothing else.

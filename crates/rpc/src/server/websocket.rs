@@ -27,7 +27,7 @@ use super::socket::Input;
 use crate::budget::Hold;
 use crate::limits::STALL_TIMEOUT;
 use crate::methods::{Notice, Subscriber, Subscriptions};
-use crate::reply::Reply;
+use crate::reply::{Fate, Reply};
 use crate::request::{Origin, Request};
 use crate::seat::Seat;
 
@@ -51,8 +51,12 @@ impl Server {
         let mut withheld = Vec::new();
         let ending = self.exchange(input, outbox, seat, &mut withheld).await;
         if !withheld.is_empty() {
-            probe(outbox).await;
-            withheld.into_iter().for_each(|reply| frames::send_reply(outbox, reply));
+            let is_open = probe(outbox).await;
+            // A client that has left the network refuses nothing either, so its filter must end.
+            for mut reply in withheld.into_iter().filter(|_| is_open) {
+                reply.awaiting.drain(..).for_each(|awaiting| _ = awaiting.send(Fate::Unknown));
+                frames::send_reply(outbox, reply);
+            }
             outbox.flush().await;
         }
         let Ok((code, reason)) = ending else { return };
@@ -190,17 +194,18 @@ impl Server {
     }
 }
 
-/// Makes the output fail if the client has gone. A proxy acknowledges bytes for it, and resets the
+/// False if the client is known to have gone. A proxy acknowledges bytes for it, and resets the
 /// connection only when more follow those that the client's machine has refused.
-async fn probe(outbox: &mut Outbox<'_>) {
+async fn probe(outbox: &mut Outbox<'_>) -> bool {
     // First, or a reset might be the answer to a ping alone.
     outbox.settle().await;
     for _ in 0..RESET_WAIT.div_duration_f32(PROBE_PERIOD) as usize {
         frames::send_control(outbox, Control::Ping, Bytes::new());
         outbox.flush().await;
         if outbox.has_failed() {
-            return;
+            return false;
         }
         sleep(PROBE_PERIOD).await;
     }
+    true
 }

@@ -142,21 +142,26 @@ async fn a_poll_whose_client_has_closed_its_websocket_and_gone_takes_nothing() {
 }
 
 #[tokio::test]
-async fn a_poll_on_a_websocket_whose_client_only_sends_no_more_gets_its_changes_once() {
+async fn a_poll_on_a_websocket_whose_client_only_sends_no_more_gets_its_changes_and_ends_the_filter()
+ {
     let (cluster, mut wallet) = (Cluster::start(2).await, Wallet::new(0));
-    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
     for (value, says_so) in [(1, false), (2, true)] {
+        let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
         let mut client = Client::connect(&cluster.nodes[1]).await;
         cluster.commit([wallet.register(0, value)]);
+        // The poll waits until the client has closed.
+        cluster.script().leaderless = true;
         client.0.send(Message::text(call(1, CHANGES, id.clone()).to_string())).await.unwrap();
         if says_so {
             client.0.send(Message::Close(None)).await.unwrap();
         }
         let (stream, mut frames) = (client.0.get_mut(), Vec::new());
         stream.shutdown().await.unwrap();
+        cluster.script().leaderless = false;
         stream.read_to_end(&mut frames).await.unwrap();
         assert_eq!(String::from_utf8_lossy(&frames).matches("logIndex").count(), 1);
-        assert_eq!(poll(&cluster.nodes[0], &id).await, Ok(json!([])));
+        // A proxy acknowledges as much for a client that has left the network.
+        assert_error(&poll(&cluster.nodes[0], &id).await.unwrap_err(), -32000, "filter not found");
     }
 }
 
