@@ -24,6 +24,10 @@ That still left no success in three ways, with no failure. On real nodes, of fou
 The first four tests were seen to fail first. The last tests a part that is new.
 A credit is still lost if a node or a link fails while it is held or on its way. Sending it again could give a second success.
 
+**A change of leader still loses it**, as the tester of the fixes found: in 2 of 3,030 sets over 20 moves, and always if the credited node is a leader that stalls. Questions are given up while there is no leader,
+a new one denies those for gateways that have not written to it, and letters die with the old one. To wait for such gateways would hold up the repeats of a dead leader's clients for 2.5 s at every failover, and would
+not save a letter. So it was not built. Test, expected to fail: `a_repeat_gets_the_credit_after_an_election` in `answers.rs`.
+
 **Cost.** `duplicate` comes two round trips later. If the credited node is frozen it comes after about 2.5 s, when its link has broken; if that node only lags, at the call's timeout at the latest.
 Gateways' messages have one more list, and each call takes one more small allocation.
 

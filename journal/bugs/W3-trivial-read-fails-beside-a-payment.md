@@ -1,5 +1,5 @@
 # W3: ethers and web3.py threw "try another" for a payment that was made
-Status: fixed
+Status: partly fixed
 
 **Found by** the clients tester and the wallets tester.
 
@@ -19,4 +19,7 @@ Not done: failing `/health` while reads are refused. One client's uploads could 
 **Tests**, each seen to fail first: `stale::the_reads_beside_a_payment_…`, `crowded::the_reads_that_go_with_a_payment_…` and `balancer::a_recovering_node_hands_…` in `crates/rpc/tests/api`, and ethers and web3.py
 themselves in `tests/clients/faults.test.mjs`. The test of a recovering node expects the error and its status. The three scripts exit 0.
 
-**Cost.** If all five of web3.py's tries, over 2 s, reach recovering nodes, it throws an HTTP error, which says nothing of the payment.
+**What is left.** If all five of web3.py's tries, over 2 s, reach recovering nodes, it throws an HTTP error, which says nothing of the payment. With one URL, its node must crash just after the answer.
+It throws as well while that node is still down, which no node can help. Test, expected to fail: "known bug: web3.py throws for a payment after which it reaches only recovering nodes".
+
+**Cost.** None.

@@ -125,28 +125,44 @@ test("ethers is told of each payment that a node with a hung disk takes", async 
   assert.equal(await paid(), successes);
 });
 
-test("web3.py is told of a payment after which it reaches a node that is recovering", async (context) => {
+/** Pays with web3.py, whose next `times` calls for the chain's id reach a recovering node. Gives what it was told. */
+async function payBesideRecovery(context, times) {
   const { key, to, paid } = await newPayer();
   const { leader, followers } = await cluster.whole();
   const [crashed, others] = [followers[0], [leader, ...followers.slice(1)]];
   const signal = (name) => others.map(({ pid }) => process.kill(pid, name));
   context.after(() => signal("SIGCONT"));
-  let [isSent, isAsked] = [false, false];
+  let [isSent, asked] = [false, 0];
   const url = await steer(context, async (methods) => {
     isSent ||= methods.includes("eth_sendRawTransaction");
     if (!isSent || !methods.includes("eth_chainId")) return leader;
-    if (isAsked) return signal("SIGCONT") && leader;
+    if (++asked > times) return signal("SIGCONT") && leader;
+    if (asked > 1) return crashed;
     await cluster.kill(crashed);
     signal("SIGSTOP");
     cluster.revive(crashed);
     await until("its start", () => rpc(crashed.rpc, "forewarn_status").catch(() => null));
-    isAsked = true;
     return crashed;
   });
-  await run("python3", ["support/pay.py", url, key, to]);
+  const told = await run("python3", ["support/pay.py", url, key, to]).then(
+    () => "its hash",
+    (error) => error.stderr,
+  );
   signal("SIGCONT");
-  assert.ok(isAsked);
+  assert.ok(asked);
   assert.equal(await paid(), 1);
+  return told;
+}
+
+test("web3.py is told of a payment after which it reaches a node that is recovering", async (context) => {
+  assert.equal(await payBesideRecovery(context, 1), "its hash");
+});
+
+test("known bug: web3.py throws for a payment after which it reaches only recovering nodes", async (context) => {
+  const told = await payBesideRecovery(context, Infinity);
+  // Expected to fail, and so itself fails once the bug is gone.
+  assert.throws(() => assert.equal(told, "its hash", "known bug W3"), /known bug W3/);
+  assert.match(told, /HTTPError: 503/);
 });
 
 test("the manual's first example gets its receipt when its node hears nothing of the outcome", async (context) => {
@@ -459,11 +475,13 @@ async function newPoll() {
   const [signed, id] = [await sign(0), await rpc(leader.rpc, "eth_newPendingTransactionFilter")];
   await rpc(leader.rpc, SYNC, signed);
   const call = { jsonrpc: "2.0", id: 1, method: "eth_getFilterChanges", params: [id] };
-  const again = () => until("its turn", () => rpc(leader.rpc, "eth_getFilterChanges", id).catch(() => null));
+  const poll = () =>
+    rpc(leader.rpc, "eth_getFilterChanges", id).catch(({ code, message }) => code === -32000 && message);
+  const again = () => until("its turn", poll);
   return { sign, call, hash: keccak256(signed), again };
 }
 
-test("through HAProxy, a WebSocket that only sends no more gets its poll's changes, once", async () => {
+test("through HAProxy, a WebSocket that only sends no more gets its poll's changes, and its filter ends", async () => {
   const [{ sign, call, hash, again }, { hostname, port }] = [await newPoll(), new URL(cluster.url)];
   const socket = net.connect(port, hostname);
   const upgrade = "connection: upgrade\r\nupgrade: websocket\r\nsec-websocket-version: 13";
@@ -475,7 +493,7 @@ test("through HAProxy, a WebSocket that only sends no more gets its poll's chang
   const head = Buffer.from([0x81, 0xfe, body.length >> 8, body.length & 0xff, 0, 0, 0, 0]);
   socket.end(Buffer.concat([head, Buffer.from(body)]));
   assert.ok((await socket.toArray()).join("").includes(hash));
-  assert.ok(!(await again()).includes(hash));
+  assert.equal(await again(), "filter not found");
 });
 
 test("known bug: through HAProxy, a poll over HTTP whose client only sends no more gets no reply", async () => {

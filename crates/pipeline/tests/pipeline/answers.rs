@@ -247,3 +247,16 @@ fn a_credit_that_came_too_late_for_its_call_is_there_for_the_next() {
         assert_one_success(&cluster, 3);
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug P9")]
+fn a_repeat_gets_the_credit_after_an_election() {
+    let mut cluster = Cluster::new(&[0], 1);
+    cluster.lagging = Some(1);
+    abandon(&mut cluster, &[1]);
+    cluster.run_for(ms(50));
+    cluster.gateways[1].leader_lost();
+    cluster.lagging = None;
+    cluster.settle();
+    assert!(cluster.fates[1].receipt().is_some(), "known bug P9: no call succeeds");
+}
