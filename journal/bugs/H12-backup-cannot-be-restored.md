@@ -16,7 +16,7 @@ and `damage_is_reported_and_the_next_run_mends_it`, failed on 0.3.0. The three s
 `an_older_segment_is_mended_too` covers a bad record, a bad footer and a lost file in a sealed segment.
 
 **A bad sector** in the backup's own log failed every run, and every restore if it lay in the last segment. It now counts as damage: `restore` reads up to it, and `backup` writes that segment anew.
-`a_bad_sector_in_the_log_is_mended_by_the_next_run`, in `operator/backups.rs`, failed before, and now covers older segments and a footer too. `a_run_that_cannot_read_the_log_for_a_while_leaves_it_whole` shows that a passing fault costs nothing.
+`a_bad_sector_in_the_log_is_mended_by_the_next_run`, in `operator/backups.rs`, failed before, and now covers older segments, a footer and `committed` too. `a_run_that_cannot_read_the_log_for_a_while_leaves_it_whole` shows that a passing fault costs nothing.
 
 **Cost.** A restore writes the log by entries, with a sync for each 16 MiB, where it copied files.
 

@@ -8,7 +8,7 @@
 //! remembered        a recent entry that the node has applied, which shows if data/ goes back
 //! settled           a block that the node has known of for 2 s, and its hash
 //! archive-mount     the archive's folder, once that has been seen to be a mount point
-//! unpacked          with which keys the folder last started; see `packing.rs`
+//! data/unpacked     with which keys the data last started; see `packing.rs`
 //! data/             everything else; empty it and the node fetches it again from its peers
 //! ```
 
@@ -33,7 +33,11 @@ pub struct NodeFolder(PathBuf);
 /// The folder is this process's until this is dropped or the process ends, however it ends.
 #[derive(Debug)]
 #[must_use = "dropping the lock lets another process in"]
-pub struct FolderLock(File);
+pub struct FolderLock {
+    file: File,
+    /// Locked too, since a copy of the folder may replace the file.
+    _dir: Option<File>,
+}
 
 impl NodeFolder {
     pub fn new(dir: impl Into<PathBuf>) -> Self {
@@ -163,9 +167,15 @@ impl FolderLock {
         // A file that root made would keep the folder's owner out. Nobody else may give one away.
         let _ = dir.metadata().and_then(|it| fchown(&file, Some(it.uid()), Some(it.gid())));
         Self::wait(dir, || file.try_lock())?;
+        let _dir = File::open(dir).ok();
+        Self::wait(dir, || match _dir.as_ref().map(File::try_lock) {
+            Some(held @ Err(TryLockError::WouldBlock)) => held,
+            // Not every file system can lock a folder.
+            _ => Ok(()),
+        })?;
         // The note is a courtesy: a full disk must not keep a node from starting.
         let _ = file.set_len(0).and_then(|()| writeln!(file, "{}", std::process::id()));
-        Ok(Self(file))
+        Ok(Self { file, _dir })
     }
 
     /// The same for a process that leaves the folder as it is, and so need not be able to write there.
@@ -173,7 +183,7 @@ impl FolderLock {
         match Self::take(dir) {
             Err(ConfigError::Io { path, error }) if is_unwritable(&error) => {
                 let file = File::open(&path).or_else(|_| File::open(dir)).map_err(failed(dir))?;
-                Self::wait(dir, || file.try_lock_shared()).map(|()| Self(file))
+                Self::wait(dir, || file.try_lock_shared()).map(|()| Self { file, _dir: None })
             }
             taken => taken,
         }
@@ -199,7 +209,7 @@ impl FolderLock {
 
     /// Tells the next process that the folder will soon be free.
     pub fn note_stopping(&self) {
-        let _ = writeln!(&self.0, "{LEAVING_NOTE}");
+        let _ = writeln!(&self.file, "{LEAVING_NOTE}");
     }
 }
 

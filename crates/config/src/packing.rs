@@ -8,7 +8,7 @@
 //! data/packed/, data/log/packed/, data/store/packed/
 //!                         each goes one folder up, and so stays on its volume
 //! data/unpacking          while they do
-//! unpacked                the stamp of the keys with which the folder last started
+//! data/unpacked           the stamp of the keys with which the data last started
 //! ```
 //!
 //! | Beside packed files, a start finds | It |
@@ -31,6 +31,7 @@ const SHIPPED_IN_PLACE: [&str; 3] = ["genesis", "log", "store"];
 const PACKED: &str = "packed";
 const LABEL: &str = "packed-for-";
 const UNPACKING: &str = "unpacking";
+const UNPACKED: &str = "unpacked";
 const LEFTOVERS_NAMED_MAX: usize = 5;
 
 type Result<T, E = ConfigError> = std::result::Result<T, E>;
@@ -50,7 +51,7 @@ impl NodeFolder {
             let moved = make_folder(&packed).and_then(|()| fs::rename(&path, packed.join(name)));
             moved.map_err(failed(&path))?;
         }
-        // A check has left it, and a copy would replace the one that the node holds.
+        // A check has left it, with its own process id.
         remove(&self.dir().join("lock"))?;
         self.mark(&self.label()?)
     }
@@ -122,6 +123,8 @@ impl NodeFolder {
         let is_own = |path: &PathBuf| {
             let is_named = |name: &&str| path.ends_with(name);
             !(SHIPPED_IN_PLACE.iter().chain(&[PACKED, UNPACKING]).any(is_named)
+                // With its draft.
+                || path.with_extension("").ends_with(UNPACKED)
                 || is_label(path)
                 || holds_nothing(path))
         };
@@ -159,7 +162,7 @@ impl NodeFolder {
     }
 
     fn keys_note(&self) -> PathBuf {
-        self.dir().join("unpacked")
+        self.data().join(UNPACKED)
     }
 
     /// Durably makes an empty file in `data/`.

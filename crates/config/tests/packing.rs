@@ -2,7 +2,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use forewarn_config::{ConfigError, NodeFolder};
+use forewarn_config::{ConfigError, FolderLock, NodeFolder};
 use tempfile::TempDir;
 
 const FILES: [&str; 4] = ["data/log/1.log", "data/log/term", "data/store/manifest", "data/sums"];
@@ -65,7 +65,7 @@ fn a_folder_that_is_copied_again_needs_no_room_to_start() {
     run(&folder);
     copy(first.path(), folder.dir());
     // A write to it fails as on a full disk.
-    std::os::unix::fs::symlink("/dev/full", folder.dir().join("unpacked.new")).unwrap();
+    std::os::unix::fs::symlink("/dev/full", folder.data().join("unpacked.new")).unwrap();
     folder.unpack().unwrap();
     assert_holds(&folder, "own");
 }
@@ -121,4 +121,26 @@ fn another_nodes_folder_is_refused_and_destroys_no_data() {
             assert_holds(&folder, "own");
         }
     }
+}
+
+#[test]
+fn a_new_host_with_the_old_ones_data_knows_its_first_folder() {
+    let first = packed("a");
+    let (_old, folder) = host_of(&first);
+    run(&folder);
+    let new = tempfile::tempdir().unwrap();
+    copy(&folder.data(), &new.path().join("data"));
+    copy(first.path(), new.path());
+    let folder = NodeFolder::new(new.path());
+    folder.unpack().unwrap();
+    assert_holds(&folder, "own");
+}
+
+#[test]
+fn a_folder_stays_locked_when_a_copy_replaces_its_lock() {
+    let dir = tempfile::tempdir().unwrap();
+    let _held = FolderLock::take(dir.path()).unwrap();
+    let lock = dir.path().join("lock");
+    fs::remove_file(&lock).and_then(|()| fs::write(&lock, "")).unwrap();
+    assert!(matches!(FolderLock::take_to_read(dir.path()), Err(ConfigError::InUse { .. })));
 }

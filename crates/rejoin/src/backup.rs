@@ -231,10 +231,14 @@ impl Update {
 
     /// Makes what [`Self::copy`] fetched the backup.
     pub fn keep(self) -> Result<()> {
+        let folders = Folders::new(&self.data);
+        // A write in place would not end a bad sector.
+        if Log::has_damaged_mark(&folders.log) {
+            folder::remove(&folders.log.join("committed"))?;
+        }
         // Without the mark, damage in the last write would pass for a run that was interrupted.
         self.reader.set_commit_mark(self.reader.end().index)?;
         self.reader.sync_commit_mark()?;
-        let folders = Folders::new(&self.data);
         self.disk.sync_dir(&folders.log)?;
         self.assemble(&folders)?;
         remove_unlisted(&folders.store, &self.offer.store)?;

@@ -57,7 +57,7 @@ impl NewCluster {
             print(format_args!("{}  ->  {}", cluster.node(host.id).dir().display(), host.rpc));
         }
         print(format_args!(
-            "Copy each folder to an empty one on its host, with hard links kept (rsync -aH --no-owner --no-group), and there run `forewarn node --dir FOLDER`.\n\
+            "Copy each folder to an empty one on its host, with hard links kept (rsync -aHK --no-owner --no-group), and there run `forewarn node --dir FOLDER`.\n\
              Keep {} safe and private: it is the right to administer the cluster.",
             cluster.keys().display()
         ));

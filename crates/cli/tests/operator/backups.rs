@@ -413,6 +413,7 @@ fn a_bad_sector_in_the_log_is_mended_by_the_next_run() {
     check(older, |length| length / 2);
     check(newest_sealed, |length| length - 1);
     check(last, |_| 0);
+    check(&last.with_file_name("committed"), |_| 0);
 }
 
 #[test]

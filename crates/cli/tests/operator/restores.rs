@@ -171,6 +171,8 @@ fn a_newcomer_takes_its_own_data_for_no_leftovers() {
     folder.unpack().unwrap();
     devnet.end_node(4, Signal::TERM);
     copy_over(&devnet.node_dir(4).join("data"), &folder.data());
+    // That data's note becomes the newcomer's at a start.
+    folder.unpack().unwrap();
     copy_over(&copy, folder.dir());
     folder.unpack().unwrap();
 
