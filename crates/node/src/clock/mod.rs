@@ -147,8 +147,7 @@ impl Timekeeper {
         let mut state = self.state.lock();
         change(&mut state);
         let now = Moment::now();
-        let ahead_ms = state.survey.ahead_ms(&state.members, now);
-        self.median_origin_ms.store(now.origin_ms().saturating_sub(ahead_ms), Relaxed);
+        self.median_origin_ms.store(state.survey.latest_origin_ms(&state.members, now), Relaxed);
         let verdict = state.survey.judge(&state.members, now);
         #[cfg(feature = "planted-bugs")]
         let verdict = match forewarn_types::planted("own-clock") {

@@ -64,6 +64,13 @@ impl Survey {
         origins.get(origins.len() / 2).map_or(0, |median| now.origin_ms().saturating_sub(*median))
     }
 
+    /// The latest that the origin of the median of all members' clocks can be, as far as they are heard.
+    pub fn latest_origin_ms(&self, members: &Members, now: Moment) -> i64 {
+        let mut origins: Vec<_> = self.heard(members, now).iter().map(|it| it.origin_ms).collect();
+        origins.sort_unstable();
+        origins.into_iter().take(members.majority()).next_back().unwrap_or(now.origin_ms())
+    }
+
     fn heard(&self, members: &Members, now: Moment) -> Vec<Reading> {
         let own = Reading { origin_ms: now.origin_ms(), expires_ms: u64::MAX };
         let reading = |id| if id == self.id { Some(own) } else { self.readings.get(&id).copied() };
@@ -113,6 +120,15 @@ mod tests {
 
     fn later(ms: u64) -> Moment {
         Moment { wall_ms: NOW.wall_ms + ms, steady_ms: NOW.steady_ms + ms }
+    }
+
+    #[test]
+    fn a_minority_that_is_behind_does_not_set_the_latest_time_however_few_are_heard() {
+        let behind = Moment { wall_ms: TRUE_MS - 3000, ..NOW };
+        for errors_ms in [&[0][..], &[-3000, 0], &[-3000, 0, 0, 0], &[0, 0, YEAR_MS]] {
+            let origin_ms = survey(errors_ms).latest_origin_ms(&members(0..5), behind);
+            assert_eq!(origin_ms, NOW.origin_ms(), "{errors_ms:?}");
+        }
     }
 
     #[test]
