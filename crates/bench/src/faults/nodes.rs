@@ -236,7 +236,9 @@ impl Node {
     /// Flips one bit in each of a few files, under the node's feet if it is running.
     pub fn flip_bits(&mut self, random: &mut SmallRng) -> Result<()> {
         self.flipped = true;
-        let files = files_under(&self.dir.join("data"));
+        let mut files = files_under(&self.dir.join("data"));
+        // Each start writes it again, so a flip there would test nothing.
+        files.retain(|path| !path.ends_with("unpacked"));
         for path in files.sample(random, 3).collect::<Vec<_>>() {
             // A running node deletes files as it goes.
             let Ok(mut file) = File::options().read(true).write(true).open(path) else { continue };
