@@ -32,4 +32,4 @@ If those are unreadable too, it takes their lengths from the repair, and the fil
 
 ## What remains
 
-A cold start waits for the reads to work, or for a forced start, if a majority cannot read their logs' ends or manifests. So it does for a node that cannot read its commit mark either, unless all others answer.
+A cold start waits for the reads to work, or for a forced start, if a majority cannot read their logs' ends or manifests. So it does for [a node that cannot read its commit mark either](bugs/H-unreadable-log-volume.md).

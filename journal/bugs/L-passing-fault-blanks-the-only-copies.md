@@ -18,7 +18,7 @@ The cluster stayed down, and the forced start that its alarm advised lost 20 of 
 The wait between two nodes needed no looser rule. A node that cannot open its log votes meanwhile as an empty disk, and only for a log as good as its commit mark and the best record that it can read.
 It writes nothing for that, so a fault that passes leaves no trace. It replaces the file once there is a leader, or if it alone can read the best entry and a majority answers.
 
-**The tester of this fix broke it three times.**
+**The tester of this fix broke it five times.**
 
 - A node that had gone on without its sectors voted in a forced start that did not name it, and a receipt past its commit mark was lost. It now ignores a forced canvass until an order names it, and `resume` says so.
   A canvass counts as forced by its term, so the same holds for an ordinary one after a forced start that failed.
@@ -26,13 +26,19 @@ It writes nothing for that, so a fault that passes leaves no trace. It replaces 
 - What a node could read was read once, so two whose faults then shrank waited for each other. It is read again every few seconds:
   `a_minority_that_can_read_the_best_log_only_after_a_while_does_not_hold_up_a_cold_start`.
 - A copy that did not fit filled the disk for good. It is removed when it fails, and at a start. The test of [a full disk](H-full-disk-with-a-bad-sector.md) checks the first.
+- A node cast no vote if the bad sector was in a file that damage had already set aside, or if its mark was damaged, though its last record could be read:
+  `a_minority_that_cannot_read_and_is_damaged_too_does_not_hold_up_a_cold_start`.
+- Nor did one with no log and no room to make one: `a_cold_start_does_not_wait_for_room_on_a_disk_that_is_empty`. And without room, each attempt to set a segment aside left one more folder:
+  `attempts_to_set_a_segment_aside_that_fail_leave_one_folder`.
+
+By reading, the tester also saw that a peer was asked about its unread sectors only after it had listed its entries, and that no answer counted as none. It is now asked first, and must answer. That has no test.
 
 **What that vote risks.** Sectors that stay bad must not stop a cluster with two faults of five, and cannot be told from ones that will heal. So they count as what they may be, a lost last write.
-Beside old disks that [show nothing](L18-old-folders-and-one-empty-disk.md), and with which they make a majority, the entries past the commit mark can be lost, as with a torn write. A node with no sound mark does not vote in this way.
+Beside old disks that [show nothing](L18-old-folders-and-one-empty-disk.md), and with which they make a majority, the entries past the commit mark can be lost, as with a torn write. A node with no sound mark votes in this way only if no bad sector hides its log's end.
 
 **Weighed and not built.** Blanking for any majority, now that it destroys nothing. A node would then count as emptied after every fault of 2 s, and two of them beside one new disk would need a forced start.
 
 **Tests.** The three in `crates/cli/tests/rejoin/last_copies.rs` failed before the fix, as did `a_minority_that_cannot_read_does_not_hold_up_a_cold_start` and its sibling with the best log.
 `a_fault_that_passes_does_not_cost_the_only_copies_of_blocks` is the tester's case.
 
-**Cost.** A start with bad sectors scans that segment a few more times. Peers have one more request, which earlier releases do not answer. A forced start may leave a segment on the disk.
+**Cost.** A start with bad sectors scans that segment a few more times. Peers have one more request. A forced start may leave a segment on the disk.

@@ -55,7 +55,6 @@ pub enum Request {
         members: Vec<NodeId>,
         lost: Vec<NodeId>,
         /// Named as lost too, but they run. Only what they cannot read is done without.
-        #[serde(default)]
         running: Vec<NodeId>,
     },
     /// Answered by the last block that the latest forced start kept, if it came after this term.

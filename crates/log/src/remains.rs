@@ -12,6 +12,7 @@ mod unread;
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -57,9 +58,19 @@ pub fn set_aside(
     beyond: &[Position],
 ) -> Result<()> {
     let LogId { term, index } = shape.id_at(first.index);
-    let kept = unused(&dir.join(REMAINS_DIR), &format!("{term}-{index}"));
+    // An attempt that failed, as on a full disk, left a folder that serves again.
+    let is_in = |folder: &Path, after| {
+        let [own, kept] = [dir, folder].map(|it| segment::path(it, after).symlink_metadata().ok());
+        own.zip(kept).is_some_and(|(own, kept)| own.ino() == kept.ino())
+    };
+    let is_free = |folder: &Path, after| segment::path(folder, after).symlink_metadata().is_err();
+    let all = || [&first].into_iter().chain(beyond).copied();
+    let kept = numbered(&dir.join(REMAINS_DIR), &format!("{term}-{index}"), |folder| {
+        !folder.exists()
+            || is_in(folder, first) && all().all(|it| is_in(folder, it) || is_free(folder, it))
+    });
     fs::create_dir_all(&kept)?;
-    for &after in [&first].into_iter().chain(beyond) {
+    for after in all().filter(|it| !is_in(&kept, *it)) {
         fs::hard_link(segment::path(dir, after), segment::path(&kept, after))?;
     }
     for folder in [&kept, &dir.join(REMAINS_DIR), dir] {
@@ -196,7 +207,7 @@ impl Remains {
 
     fn move_aside(&self, names: &[&str]) -> Result<PathBuf> {
         let dir = &self.log.shared.dir;
-        let kept = unused(dir, "given-up");
+        let kept = numbered(dir, "given-up", |path| !path.exists());
         fs::create_dir(&kept)?;
         for name in names {
             unless_absent(fs::rename(dir.join(name), kept.join(name)))?;
@@ -207,15 +218,28 @@ impl Remains {
 
 impl End {
     fn all(dir: &Path, disk: &Disk) -> Result<Vec<Self>> {
+        Self::all_with(dir, disk, Log::is_kept_unread)
+    }
+
+    /// The same, with zeros for the bad sectors of each file that `is_read_around`.
+    fn all_with(dir: &Path, disk: &Disk, is_read_around: fn(&Path) -> bool) -> Result<Vec<Self>> {
         let folders = match fs::read_dir(dir.join(REMAINS_DIR)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             folders => folders?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?,
         };
-        folders.iter().filter_map(|folder| Self::open(dir, disk, folder).transpose()).collect()
+        folders
+            .iter()
+            .filter_map(|folder| Self::open(dir, disk, folder, is_read_around).transpose())
+            .collect()
     }
 
     /// `None` for a folder of anything else, or one that a crash left empty.
-    fn open(dir: &Path, disk: &Disk, folder: &Path) -> Result<Option<Self>> {
+    fn open(
+        dir: &Path,
+        disk: &Disk,
+        folder: &Path,
+        is_read_around: fn(&Path) -> bool,
+    ) -> Result<Option<Self>> {
         let name = folder.file_name().and_then(|name| name.to_str()).unwrap_or_default();
         let mut numbers = name.split('-').map(|number| number.parse().ok());
         let (Some(Some(term)), Some(Some(index))) = (numbers.next(), numbers.next()) else {
@@ -233,8 +257,7 @@ impl End {
                 Err(Error::Damaged { .. }) => continue,
                 walk => walk?,
             };
-            walk.bad_sectors =
-                Log::is_kept_unread(walk.segment.file.path()).then(BadSectors::default);
+            walk.bad_sectors = is_read_around(walk.segment.file.path()).then(BadSectors::default);
             let records = walk.sound_records()?;
             let last = records.last();
             let first = (SEGMENT_MAGIC.len() as u64, after.index);
@@ -289,6 +312,6 @@ fn read(disk: &Disk, file: &ReadFile, offset: u64, length: usize) -> Result<Byte
     }))
 }
 
-fn unused(dir: &Path, stem: &str) -> PathBuf {
-    (1u64..).map(|n| dir.join(format!("{stem}-{n}"))).find(|path| !path.exists()).expect("endless")
+fn numbered(dir: &Path, stem: &str, fits: impl Fn(&Path) -> bool) -> PathBuf {
+    (1u64..).map(|n| dir.join(format!("{stem}-{n}"))).find(|path| fits(path)).expect("endless")
 }

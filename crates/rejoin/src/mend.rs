@@ -35,6 +35,7 @@ struct Source {
     /// Its log comes first.
     pieces: Vec<Piece>,
     rosters: Vec<Members>,
+    has_unread: bool,
 }
 
 impl<'a> Mender<'a> {
@@ -75,7 +76,7 @@ impl<'a> Mender<'a> {
                         self.take(route, writer, &mut sources)?;
                     }
                     ensure!(self.reader.shape().last() == before, "the log is being mended");
-                    return self.give_up_if_forced(claim, &mut sources, force);
+                    return self.give_up_if_forced(claim, &sources, force);
                 }
             }
             counter!("forewarn_log_repairs_total").increment(1);
@@ -123,7 +124,7 @@ impl<'a> Mender<'a> {
     fn give_up_if_forced(
         &self,
         claim: Claim,
-        sources: &mut [Source],
+        sources: &[Source],
         force: Option<Order>,
     ) -> Result<()> {
         let end = self.reader.end();
@@ -131,9 +132,7 @@ impl<'a> Mender<'a> {
         // A fault that passes must not cost the entry, so only the operator may do without these.
         let own_id = self.site.peers.id();
         let mut unread = Vec::from_iter(self.remains.read().has_unread().then_some(own_id));
-        for Source { donor, .. } in &mut *sources {
-            unread.extend(donor.has_unread().unwrap_or(false).then_some(donor.id));
-        }
+        unread.extend(sources.iter().filter(|it| it.has_unread).map(|it| it.donor.id));
         unread.sort_unstable();
         let names_them = |order: &Order| unread.iter().all(|id| order.names(*id));
         if force.as_ref().is_some_and(names_them) && absent.is_empty() {
@@ -223,8 +222,10 @@ impl<'a> Mender<'a> {
 
     fn sources(&self) -> Vec<Source> {
         let ask = |mut donor: Donor| {
+            // First, or sectors that healed in between would show in neither answer.
+            let has_unread = donor.has_unread().ok()?;
             let (pieces, rosters) = (donor.pieces().ok()?, donor.rosters().ok()?);
-            Some(Source { donor, pieces, rosters })
+            Some(Source { donor, pieces, rosters, has_unread })
         };
         donor::find_logs(self.site, Reach::All).into_iter().filter_map(ask).collect()
     }

@@ -31,8 +31,7 @@ pub enum Request {
     Run { first: LogId },
     /// Answered by the last two lists of members in the donor's log.
     Rosters,
-    /// Answered by a [`Flag`]: whether the donor's remains have sectors that it cannot read. Releases
-    /// before 0.4.0 end the call.
+    /// Answered by a [`Flag`]: whether the donor's remains have sectors that it cannot read.
     HasUnread,
 }
 

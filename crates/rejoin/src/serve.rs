@@ -62,9 +62,7 @@ impl Server {
             Request::Pieces => reply(Ok(remains.pieces())),
             Request::Run { first } => reply(sound_run(&remains, first)),
             Request::Rosters => reply(Ok(self.log.shape().last_rosters())),
-            Request::HasUnread => {
-                reply(Ok(Flag(self.site.unread.lock().as_ref().is_some_and(Remains::has_unread))))
-            }
+            Request::HasUnread => reply(Ok(Flag(self.site.has_unread()))),
         })
     }
 

@@ -156,6 +156,19 @@ fn a_write_that_fails_leaves_nothing_for_the_next_run() {
 }
 
 #[test]
+fn a_cold_start_does_not_wait_for_room_on_a_disk_that_is_empty() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(3);
+    cluster.kill(0..5);
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    cluster.run_full(0);
+    cluster.run(1..5);
+    (1..5).for_each(|id| cluster.nodes.wait_until_serving(id));
+    cluster.set_full(0, false);
+    cluster.check();
+}
+
+#[test]
 fn a_cold_start_does_not_wait_for_room_on_one_disk() {
     let mut cluster = Cluster::start(5);
     cluster.pay(3);

@@ -1,6 +1,6 @@
 //! Files of which the device fails reads.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::*;
 
@@ -213,6 +213,49 @@ fn a_minority_that_can_read_the_best_log_only_after_a_while_does_not_hold_up_a_c
     own.iter().for_each(|file| faults.spoil(file, 0..0));
     MEMBERS.into_iter().for_each(|id| cluster.devnet.wait_until_serving(id));
     cluster.check(1);
+}
+
+#[test]
+fn a_minority_that_cannot_read_and_is_damaged_too_does_not_hold_up_a_cold_start() {
+    for damages_mark in [false, true] {
+        let (cluster, mut faults) = stop_with_bad_sectors(&[]);
+        faults.spoil(&log_end(&cluster.data(2)), 0..1);
+        if damages_mark {
+            flip(&cluster.data(1).join("log/committed"), 17);
+            faults.spoil(&manifest(&cluster.data(1)), 0..1);
+            // So that it must go first.
+            give_node_1_the_best_log(&cluster);
+        } else {
+            // As a start leaves it that met the damage first.
+            let end = log_end(&cluster.data(1));
+            flip(&end, 0);
+            Log::salvage(&cluster.data(1).join("log"), Disk::cached().unwrap()).unwrap();
+            let folder = cluster.data(1).join("log/remains").read_dir().unwrap().next();
+            faults.spoil(
+                &folder.unwrap().unwrap().path().join(end.file_name().unwrap()),
+                0..u64::MAX,
+            );
+        }
+        comes_back_whole(cluster);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug H-unreadable-log-volume")]
+fn a_node_whose_whole_log_fails_reads_does_not_hold_up_a_cold_start() {
+    let (mut cluster, faults) = stop_with_bad_sectors(&[]);
+    faults.fail("node1/data/log");
+    MEMBERS.into_iter().for_each(|id| cluster.devnet.start_node(id));
+    let has_started =
+        || matches!(cluster.devnet.client(0).role().as_deref(), Some("leader" | "follower"));
+    let deadline = Instant::now() + Duration::from_secs(15);
+    while !has_started() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let had_started = has_started();
+    faults.end();
+    cluster.check(1);
+    assert!(had_started, "known bug H-unreadable-log-volume: the others wait for it");
 }
 
 /// A limit on file sizes stands in for a full disk.

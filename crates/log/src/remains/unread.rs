@@ -10,6 +10,7 @@ use std::path::Path;
 
 use forewarn_consensus::Claim;
 use forewarn_disk::{Priority, ReadFile};
+use forewarn_types::LogId;
 
 use super::{End, REMAINS_DIR, Remains};
 use crate::segment::{self, Walk};
@@ -96,19 +97,37 @@ impl Log {
     }
 
     /// What can be read of the term and the claim of a log that cannot be opened or mended. Changes
-    /// nothing. Fails if there is no sound commit mark to bound what bad sectors may hide.
+    /// nothing. Fails if there is no sound commit mark to bound what bad sectors hide, and for a log that
+    /// has yet to make its first start.
     pub fn claim_in_place(dir: &Path, disk: &Disk) -> Result<(u64, Claim)> {
-        let committed = mark::read(dir).ok_or_else(|| io::Error::other("no commit mark"))?;
-        let ends = End::all(dir, disk)?;
+        let ends = End::all_with(dir, disk, |_| true)?;
         let mut last = ends.iter().flat_map(End::ids).max().unwrap_or_default();
+        let mut hides = ends.iter().any(|end| end.unread.is_some() && end.reach.is_none());
+        let segments = match segment::list(dir) {
+            Err(Error::Missing(_)) => Vec::new(),
+            segments => segments?,
+        };
         // The last may be empty.
-        for after in segment::list(dir)?.into_iter().rev().take(2) {
+        for &after in segments.iter().rev().take(2) {
             if !segment::path(dir, after).is_symlink() {
                 let mut walk = Walk::new(disk, dir, after, Priority::Needed)?;
                 walk.bad_sectors = Some(BadSectors::default());
-                last = walk.sound_records()?.last().map_or(last, |it| it.id.max(last));
+                let record = walk.sound_records()?.pop();
+                last = record.map_or(last, |it| it.id.max(last));
+                let end = record.map_or(0, |it| it.end());
+                hides |= walk
+                    .bad_sectors
+                    .is_some_and(|bad| bad.0.range(end - end % SECTOR_BYTES..).next().is_some());
             }
         }
+        let is_absent = mark::is_readable(dir);
+        let committed = match mark::read(dir) {
+            Some(mark) => mark,
+            None if hides || is_absent && last.index > 0 => {
+                return Err(io::Error::other("the log has no sound commit mark").into());
+            }
+            None => LogId::default(),
+        };
         let claim = Claim { last, committed };
         Ok((read_number(dir, TERM_FILE).unwrap_or(0).max(claim.best().term), claim))
     }
@@ -127,7 +146,8 @@ impl Remains {
         for end in &mut self.ends {
             if let Some((file, bad_sectors)) = &end.unread
                 && bad_sectors.has_healed(disk, file, self.turn)?
-                && let Some(again) = End::open(dir, disk, file.path().parent().unwrap_or(dir))?
+                && let Some(again) =
+                    End::open(dir, disk, file.path().parent().unwrap_or(dir), |_| true)?
             {
                 tracing::warn!("sectors of {} can be read again", file.path().display());
                 (*end, has_read) = (again, true);

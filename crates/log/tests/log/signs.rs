@@ -183,3 +183,15 @@ fn bytes_that_are_shaped_like_a_record_claim_nothing_if_no_peer_has_their_block(
     let claim = start(&subject).0.claim();
     assert!(claim.best() <= entry.id, "known bug X7: it claims {claim:?}");
 }
+
+#[test]
+fn attempts_to_set_a_segment_aside_that_fail_leave_one_folder() {
+    let subject = subject();
+    ELSEWHERE[2].1(&subject);
+    // No new file can take its place.
+    fs::create_dir(last(&subject).with_added_extension("tmp")).unwrap();
+    for _ in 0..3 {
+        assert!(Log::salvage(subject.dir.path(), subject.disk.clone()).is_err());
+    }
+    assert_eq!(fs::read_dir(subject.dir.path().join("remains")).unwrap().count(), 1);
+}
