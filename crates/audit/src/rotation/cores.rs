@@ -3,7 +3,12 @@
 //! A block is executed in order, and waits for each cold key that it only reads. So it takes many
 //! threads to keep up, of which only a few may run at once, or they would slow the payments.
 
+use std::cell::Cell;
+use std::thread;
+use std::time::{Duration, Instant};
+
 use forewarn_block::Block;
+use forewarn_types::thread_cpu_time;
 use parking_lot::{Condvar, Mutex};
 
 const CORES: usize = 3;
@@ -11,6 +16,14 @@ const CORES: usize = 3;
 const ASIDE_BYTES_MAX: usize = 96 << 20;
 /// About the most memory that a large transaction can buy, by spreading it over its frames.
 const BYTES_PER_GAS: usize = 4;
+/// A thread that is back sooner than this has found nobody to give way to.
+const CROWDED: Duration = Duration::from_micros(50);
+/// Otherwise it rests this many times as long, since payments wait on other processors too.
+const REST_FACTOR: u32 = 8;
+const REST_MAX: Duration = Duration::from_millis(20);
+/// A pause earns this part of its length as time in which nobody is given way to. So the audit
+/// keeps about a quarter of a core, however busy the machine is.
+const PAUSE_PER_RUN: u32 = 4 * CORES as u32 - 1;
 
 #[derive(Default)]
 pub(super) struct Cores {
@@ -22,15 +35,21 @@ pub(super) struct Cores {
 struct Taken {
     cores: usize,
     aside_bytes: usize,
+    /// CPU time that pauses have earned.
+    earned: Duration,
 }
 
-/// The right to run.
-pub(super) struct Core<'a>(&'a Cores);
+/// The right to run, for the thread that took it.
+pub(super) struct Core<'a> {
+    cores: &'a Cores,
+    /// The thread's CPU time, when it was last charged.
+    charged_at: Cell<Duration>,
+}
 
 impl Cores {
     pub fn take(&self) -> Core<'_> {
         self.resume(0);
-        Core(self)
+        Core { cores: self, charged_at: thread_cpu_time().into() }
     }
 
     fn resume(&self, aside_bytes: usize) {
@@ -54,20 +73,37 @@ impl Cores {
 }
 
 impl Core<'_> {
-    /// Lets any thread that waits for this processor go first. Call it often, and with no lock held.
+    /// Lets any thread that waits for this processor go first, and rests if one did. Call it often,
+    /// and with no lock held.
     ///
     /// Niceness does not do that: it leaves a thread its whole slice, and a payment passes a dozen
-    /// threads. `SCHED_IDLE` does, but also while the thread holds a lock that the applier needs.
+    /// threads. `SCHED_IDLE` does, but leaves the audit nothing beside a busy neighbour.
     pub fn give_way(&self) {
-        std::thread::yield_now();
+        if self.charge().is_zero() {
+            let began = Instant::now();
+            thread::yield_now();
+            if began.elapsed() > CROWDED {
+                thread::sleep(REST_MAX.min(began.elapsed() * REST_FACTOR));
+                self.cores.taken.lock().earned += began.elapsed() / PAUSE_PER_RUN;
+            }
+        }
+    }
+
+    /// Returns what is left of the time earned.
+    fn charge(&self) -> Duration {
+        let now = thread_cpu_time();
+        let used = now.saturating_sub(self.charged_at.replace(now));
+        let earned = &mut self.cores.taken.lock().earned;
+        *earned = earned.saturating_sub(used);
+        *earned
     }
 
     /// Lends the core to another while this thread waits for the disk, unless it holds too much.
     pub fn aside<T>(&self, held_bytes: usize, wait: impl FnOnce() -> T) -> T {
-        let has_left = self.0.leave(held_bytes);
+        let has_left = self.cores.leave(held_bytes);
         let result = wait();
         if has_left {
-            self.0.resume(held_bytes);
+            self.cores.resume(held_bytes);
         }
         result
     }
@@ -75,7 +111,8 @@ impl Core<'_> {
 
 impl Drop for Core<'_> {
     fn drop(&mut self) {
-        self.0.leave(0);
+        self.charge();
+        self.cores.leave(0);
     }
 }
 

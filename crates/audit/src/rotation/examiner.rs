@@ -138,8 +138,7 @@ impl Examiner {
         let (mut old_values, mut doubted) = (Ok(()), None);
         if job == Job::Late(number) {
             counter!("forewarn_audit_late_blocks_total").increment(1);
-            let check = || check_old_values(&self.ledger, &block, &mut doubted);
-            old_values = core.aside(block.memory_bytes(), check);
+            old_values = check_old_values(&self.ledger, &block, &mut doubted, Some(core));
         }
         self.end_turn(&block, old_values.and_then(|()| self.examine(&block, Some(core))), doubted)
     }
@@ -321,6 +320,7 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
     use forewarn_ledger::testing::{REGISTER, TestChain, Wallet};
+    use forewarn_types::thread_cpu_time;
     use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
     use super::*;
@@ -335,20 +335,17 @@ mod tests {
         assert!(before.core.unwrap().1 >= code.len().max(1));
     }
 
-    /// How often this thread has left its processor while it could have run on.
-    fn times_set_aside() -> u64 {
+    /// How often this thread has slept.
+    fn times_asleep() -> u64 {
         let status = std::fs::read_to_string("/proc/thread-self/status").unwrap();
-        let count = status.lines().find_map(|it| it.strip_prefix("nonvoluntary_ctxt_switches:"));
+        let count = status.lines().find_map(|it| it.strip_prefix("voluntary_ctxt_switches:"));
         count.unwrap().trim().parse().unwrap()
     }
 
-    #[test]
-    fn a_turn_lets_a_thread_that_wants_its_processor_run_between_transactions() {
-        const PAYMENTS: u64 = 64;
+    /// How often a turn of so many payments gave way to a busy thread, and the CPU time that it took.
+    fn turn_beside_a_busy_thread(payments: u64) -> (u64, Duration) {
         let (mut chain, mut wallet) = (TestChain::default(), Wallet::new(0));
-        let (transactions, writes) = chain.execute((0..PAYMENTS).map(|it| wallet.register(1, it)));
-        let entry = chain.seal(transactions, writes);
-        chain.commit_entries(&[entry]);
+        chain.commit((0..payments).map(|it| wallet.register(1, it)));
         let (ledger, mut one) = (&chain.ledger, CpuSet::new());
         one.set(sched_getcpu());
         sched_setaffinity(None, &one).unwrap();
@@ -356,20 +353,26 @@ mod tests {
         let turn = || {
             Niceness::Upkeep.set();
             let (mut machine, cores) = (Machine::new(ledger.spec()), Cores::default());
-            let before = times_set_aside();
+            let (before, began) = (times_asleep(), thread_cpu_time());
             let verdict = execute_again(ledger, &mut machine, &ledger.head(), Some(&cores.take()));
-            verdict.map(|()| times_set_aside() - before)
+            verdict.map(|()| (times_asleep() - before, thread_cpu_time() - began))
         };
-        let times = std::thread::scope(|scope| {
+        std::thread::scope(|scope| {
             scope.spawn(|| {
                 while !is_over.load(Relaxed) {
                     std::hint::spin_loop()
                 }
             });
-            let times = scope.spawn(turn).join();
+            let turn = scope.spawn(turn).join();
             is_over.store(true, Relaxed);
-            times.unwrap().unwrap()
-        });
-        assert!(times >= PAYMENTS / 4, "it gave way {times} times");
+            turn.unwrap().unwrap()
+        })
+    }
+
+    #[test]
+    fn a_turn_rests_beside_a_busy_thread_but_not_for_every_transaction() {
+        const PAYMENTS: u64 = 400;
+        let (rests, cpu) = turn_beside_a_busy_thread(PAYMENTS);
+        assert!((1..PAYMENTS / 2).contains(&rests), "it rested {rests} times in {cpu:?} of work");
     }
 }

@@ -17,6 +17,7 @@ use forewarn_ledger::Ledger;
 use forewarn_state::Use;
 use forewarn_types::{Key, Niceness, Value, Write};
 
+use super::cores::Core;
 use super::dispute::Event;
 use super::examiner::Examiner;
 use crate::execute::difference;
@@ -121,18 +122,22 @@ impl Reader {
 }
 
 /// For a block that has been applied: execution starts from its own old values, and would agree with
-/// a leader that read a stale one. `doubted` gets the key that differs.
+/// a leader that read a stale one. `doubted` gets the key that differs. `core` gives way
+/// before each search, and is lent to others during it.
 pub(super) fn check_old_values(
     ledger: &Ledger,
     block: &Block,
     doubted: &mut Option<Key>,
+    core: Option<&Core>,
 ) -> Result<()> {
     // Then execution does not believe them either.
     if ledger.is_doubted_by_audit(block.number()) {
         return Ok(());
     }
     for write in &block.writes {
-        match ledger.written_before(&write.key, block.number(), Priority::Audit) {
+        let search = || ledger.written_before(&write.key, block.number(), Priority::Audit);
+        core.inspect(|core| core.give_way());
+        match core.map_or_else(search, |core| core.aside(block.memory_bytes(), search)) {
             // It was last written before this node's history.
             Err(forewarn_ledger::Error::Doubted { .. }) => {}
             held => check_old(block, write, &held?).inspect_err(|_| *doubted = Some(write.key))?,

@@ -89,7 +89,7 @@ impl Sweeper {
             let block = self.ledger.committed_block(number)?;
             hash = block.hash;
             if number > 0 {
-                check_old_values(&self.ledger, &block, &mut doubted)?;
+                check_old_values(&self.ledger, &block, &mut doubted, None)?;
                 execute_again(&self.ledger, machine, &block, None)?;
             }
             Ok(())
