@@ -260,6 +260,26 @@ fn a_stale_value_from_before_any_write_is_confirmed_against_the_genesis() {
 }
 
 #[test]
+fn a_wrong_old_balance_in_a_plain_transfer_of_a_sound_leader_halts_every_node_and_retires_its_program()
+ {
+    let mut replicas = Replicas::new();
+    let payment = replicas.wallet.pay(Wallet::new(3).address, 1);
+    let (transactions, mut writes) = replicas.chains[0].execute([payment]);
+    let sender = Key::Account(replicas.wallet.address);
+    let sender = writes.iter_mut().find(|it| it.key == sender).unwrap();
+    for value in [&mut sender.old, &mut sender.new] {
+        let balance = value.account().balance + U256::ONE;
+        *value = Value::Account(Account { balance, ..value.account() });
+    }
+    let entry = replicas.chains[0].seal(transactions, writes);
+    replicas.commit_entry(entry);
+    for id in 0..NODES {
+        replicas.await_halt(id, 1, "the block takes it to hold");
+        replicas.await_program_alarm(id, &["with 0 bytes of data", "is retired (block 1"]);
+    }
+}
+
+#[test]
 fn a_replica_that_alone_disagrees_is_damaged_and_halts_nobody() {
     let mut replicas = Replicas::new();
     replicas.commit(SOUND);
@@ -372,11 +392,27 @@ fn a_wrong_old_value_of_a_slot_that_has_left_the_leaders_cache_retires_the_progr
     let mut replicas = Replicas::new();
     [SOUND, mistake].into_iter().for_each(|mistake| replicas.commit(mistake));
     (0..NODES).for_each(|id| replicas.await_halt(id, 2, words));
-    let is_retired = |_| {
+    assert!(retires_a_program(&replicas), "no program is retired");
+}
+
+/// Only the leader's state just before the block can tell a wrong program from a wrong store.
+#[test]
+#[should_panic(expected = "known bug L19")]
+fn a_wrong_old_value_retires_the_program_although_the_leader_did_not_compare_its_block() {
+    let (words, mistake) = MISTAKES[6];
+    let mut replicas = leader_that_has_read_the_slot();
+    replicas.stop(0);
+    replicas.commit(mistake);
+    replicas.start(0);
+    (0..NODES).for_each(|id| replicas.await_halt(id, 2, words));
+    assert!(retires_a_program(&replicas), "known bug L19: no program is retired");
+}
+
+fn retires_a_program(replicas: &Replicas) -> bool {
+    (0..60).any(|_| {
         thread::sleep(Duration::from_millis(100));
         (0..NODES).all(|id| replicas.program_alarm(id).is_some())
-    };
-    assert!((0..60).any(is_retired), "no program is retired");
+    })
 }
 
 #[test]
