@@ -60,8 +60,10 @@ pub struct Checked {
     pub receipts: usize,
     pub reverted: usize,
     pub receipts_beside: usize,
-    /// Payments that were never refused and, in the end, not applied either.
+    /// Payments that were not refused in time and, in the end, not applied either.
     pub undecided: usize,
+    /// Those of them that were refused later, within the timeout of their sending.
+    pub refused_late: usize,
     /// Those of them that a call had answered with a hash, or as a duplicate.
     pub successes_not_applied: usize,
     /// Nonces, balances and slots that the load wrote, and how many values each node was asked for.
@@ -162,6 +164,7 @@ pub fn check(
         reverted: applied.iter().filter(|(inclusion, _)| inclusion.outcome.reverted).count(),
         receipts_beside: applied.iter().filter(|(_, record)| is_beside(record)).count(),
         undecided: undecided().count(),
+        refused_late: undecided().filter(|record| record.refused_late).count(),
         successes_not_applied: undecided().filter(|record| record.succeeded).count(),
         values_written,
         values_read: expected.len(),

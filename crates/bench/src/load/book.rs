@@ -81,9 +81,9 @@ impl Record {
         self.decided_us.saturating_sub(self.due_us)
     }
 
-    /// Never refused, and not applied either.
+    /// Not refused in time, and not applied either.
     pub fn is_undecided(&self) -> bool {
-        self.fate == Fate::Lost && !self.refused_late && !self.resent && self.inclusion.is_none()
+        self.fate == Fate::Lost && !self.resent && self.inclusion.is_none()
     }
 
     /// Keeps a receipt for this payment, or says what is wrong with it.
@@ -365,7 +365,7 @@ impl Book {
 }
 
 #[test]
-fn a_payment_that_was_sent_as_its_time_ran_out_is_undecided_only_if_no_verdict_follows() {
+fn a_payment_that_was_sent_as_its_time_ran_out_still_has_its_refusal_noted() {
     use std::time::{Duration, Instant};
 
     use super::{Confirm, Pace, SECOND_US, Settings, Shard, Stream};
@@ -405,6 +405,6 @@ fn a_payment_that_was_sent_as_its_time_ran_out_is_undecided_only_if_no_verdict_f
     let full = RpcError { code: -32005, message: "txpool is full".into(), data: ().into() };
     book.fail(0, &full, 16 * SECOND_US);
     assert!(!book.expire(29 * SECOND_US));
-    let ends = book.records.iter().map(|it| (it.fate, it.is_undecided()));
-    assert!(ends.eq([(Fate::Lost, false), (Fate::Lost, true)]));
+    let ends = book.records.iter().map(|it| (it.is_undecided(), it.refused_late));
+    assert!(ends.eq([(true, true), (true, false)]));
 }
