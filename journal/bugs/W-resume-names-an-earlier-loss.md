@@ -5,7 +5,9 @@ Status: fixed
 
 **Cause.** It asked the leader for the latest forced start, whenever that was.
 
-**Fix.** It asks only for one after the terms in which it first found the nodes' logs.
+**Fix.** It compares that start's term with those in which it first found the nodes' logs, and says whether the start is this run's or an earlier one.
+
+**A fix that failed.** At first it said nothing of an earlier start. The tester of these fixes showed that a first run can time out after its order has taken effect. The second was then silent about five lost receipts.
 
 **Test.** `an_order_that_was_not_needed_names_no_blocks_as_given_up`, in `crates/cli/tests/recovery/forced.rs`, failed without the fix.
 

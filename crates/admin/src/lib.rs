@@ -57,10 +57,8 @@ pub enum Request {
         /// Named as lost too, but they run. Only what they cannot read is done without.
         running: Vec<NodeId>,
     },
-    /// Answered by the last block that the latest forced start kept, if it came after this term.
-    LastForced {
-        after_term: u64,
-    },
+    /// Answered by the term of the latest forced start and the last block that it kept, if there was one.
+    LastForced,
     /// To a node whose removal has committed. Answered once it has recorded that.
     Retire,
     /// To the leader: these removed nodes can never vote again. Answered by a warning, if the cluster

@@ -47,17 +47,17 @@ impl Replica {
     }
 }
 
-fn last_block_before_force(log: &LogReader, after_term: u64) -> anyhow::Result<Option<u64>> {
-    let forced = log.shape().last_forced().filter(|it| it.term > after_term);
-    let Some(forced) = forced else { return Ok(None) };
+/// The term that the latest forced start began, and the last block that it kept.
+fn last_forced(log: &LogReader) -> anyhow::Result<Option<(u64, u64)>> {
+    let Some(forced) = log.shape().last_forced() else { return Ok(None) };
     for index in (1..forced.index).rev() {
         if let [Entry { payload: Payload::Block { number, .. }, .. }, ..] =
             log.entries(index, 1)?[..]
         {
-            return Ok(Some(number));
+            return Ok(Some((forced.term, number)));
         }
     }
-    Ok(Some(0))
+    Ok(Some((forced.term, 0)))
 }
 
 impl Node {
@@ -140,10 +140,8 @@ impl Node {
                 replica.inspect(|replica| replica.replication.force(force));
                 return Ok(Value::Null);
             }
-            Request::LastForced { after_term } => {
-                return last_block_before_force(&replica()?.log, *after_term)
-                    .map(|it| json!(it))
-                    .map_err(for_good);
+            Request::LastForced => {
+                return last_forced(&replica()?.log).map(|it| json!(it)).map_err(for_good);
             }
             Request::Retire => return self.retire().map(|()| Value::Null).map_err(for_good),
             Request::Silenced(nodes) => {

@@ -92,16 +92,21 @@ pub fn run(args: &Args) -> Result<()> {
         Err(Declined::ForNow(why.unwrap_or_else(|| survey.why_leaderless())).into())
     })?;
     print(format_args!("node {leader} leads"));
-    // The cluster may have gone on by itself, and an earlier forced start gave up none of its blocks.
-    let last_forced = Request::LastForced { after_term: terms.into_values().max().unwrap_or(0) };
-    if has_forced
-        && let Some(block) =
-            cluster.ask_leader::<Option<u64>>("asking what is kept", &last_forced)?
-    {
-        print(format_args!(
+    if args.lost.is_empty() {
+        return Ok(());
+    }
+    let is_new = |term| has_forced && terms.values().all(|seen| *seen < term);
+    match cluster.ask_leader::<Option<(u64, u64)>>("asking what is kept", &Request::LastForced)? {
+        Some((term, block)) if is_new(term) => print(format_args!(
             "the blocks up to {block} are kept. Any later ones from before this start are given up, \
              with their receipts"
-        ));
+        )),
+        // An earlier run may have timed out after its order took effect.
+        Some((_, block)) => print(format_args!(
+            "the latest forced start came before this run. The blocks up to {block} are kept, and \
+             any later ones that there were then were given up"
+        )),
+        None => {}
     }
     Ok(())
 }

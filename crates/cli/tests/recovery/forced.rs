@@ -327,7 +327,8 @@ fn an_order_that_was_not_needed_names_no_blocks_as_given_up() {
     cluster.kill(0..5);
     cluster.run(0..4);
     let force = |cluster: &Cluster| cluster.nodes.command(&["resume", "--lost", "4"]);
-    assert!(succeeds(&mut force(&cluster)).contains("are kept"));
+    let first = succeeds(&mut force(&cluster));
+    let (kept, _) = first.split_once("up to ").unwrap().1.split_once(" are kept").unwrap();
     cluster.run([4]);
     cluster.pay(3);
     (2..5).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
@@ -344,5 +345,9 @@ fn an_order_that_was_not_needed_names_no_blocks_as_given_up() {
         said.join().unwrap()
     });
     cluster.check();
-    assert!(!said.contains("given up"), "{said}");
+    assert!(!said.contains("are given up"), "{said}");
+    // A first run may have timed out after its order took effect, so no later one is silent.
+    for said in [said, succeeds(&mut force(&cluster))] {
+        assert!(said.contains(&format!("before this run. The blocks up to {kept} are")), "{said}");
+    }
 }
