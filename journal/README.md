@@ -127,6 +127,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | L | [After a failed read, `backup` deleted the earlier backup's sound files](bugs/L-backup-deletes-sound-parts.md) | Fixed |
 | L | [A backup took blocks that the cluster had given up](bugs/L-backup-takes-given-up-blocks.md) | Fixed |
 | L | [The next run took over a write whose sync had failed](bugs/L-failed-sync-is-taken-over.md) | Fixed |
+| L | [A new archive folder never got the old one's files](bugs/L-new-archive-stays-empty.md) | Fixed |
 | L | [From an old roster, `resume --lost` skipped the guard against a fork](bugs/L-old-roster-skips-the-fork-guard.md) | Fixed |
 | L | [A read fault that passed cost the only sound copies of receipted blocks](bugs/L-passing-fault-blanks-the-only-copies.md) | Fixed |
 | L | [A deployment that was run twice erased the chain](bugs/L-second-deployment-erases-the-chain.md) | Fixed |
@@ -137,7 +138,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | L | [A stale sealed segment with equal counts was trusted, or ended the node](bugs/stale-segment-with-equal-counts.md) | Fixed |
 | W1 | [A node that is not current answered from its own head](bugs/W1-stale-node-answers-as-if-current.md) | Fixed |
 | W2 | [viem gave ten receipts for ten equal payments, of which one was made](bugs/W2-ten-receipts-for-one-payment.md) | Partly fixed |
-| W3 | [ethers and web3.py threw "try another" for a payment that was made](bugs/W3-trivial-read-fails-beside-a-payment.md) | Fixed |
+| W3 | [ethers and web3.py threw "try another" for a payment that was made](bugs/W3-trivial-read-fails-beside-a-payment.md) | Partly fixed |
 | W4 | [Through HAProxy, a payment that was applied got error 5](bugs/W4-balancers-retry-denies-a-payment.md) | Fixed |
 | W5 | [`forewarn pay` advised paying twice, and the manual's example threw for a payment that was made](bugs/W5-advice-that-pays-twice.md) | Fixed |
 | W6 | [`forewarn pay --value 1.000_000ether` paid 0.1 ether](bugs/W6-pay-misreads-an-amount.md) | Fixed |
@@ -159,7 +160,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | W | [`resume --lost` said that blocks were given up, when none were](bugs/W-resume-names-an-earlier-loss.md) | Fixed |
 | W | [A second try succeeded at a node that had restarted, beside its equal](bugs/W-second-try-succeeds-after-a-restart.md) | Fixed |
 | W | [Through HAProxy, two equal payments both succeeded beside a frozen node](bugs/W-second-try-succeeds-twice.md) | Fixed |
-| W | [Through HAProxy, equal payments both succeeded at a node whose clock was behind](bugs/W-slow-clock-hides-a-hold-up.md) | Fixed |
+| W | [Through HAProxy, equal payments both succeeded at a node whose clock was behind](bugs/W-slow-clock-hides-a-hold-up.md) | Partly fixed |
 | X1 | [A removed node's keys could read the chain and stop the cluster](bugs/X1-removed-keys-still-work.md) | Fixed |
 | X2 | [Early nonces, sent once, made the leader refuse every payment](bugs/X2-early-nonces-fill-the-leader.md) | Fixed |
 | X3 | [Pipelined `GET /metrics` took a node to 3.5 GB](bugs/X3-pipelined-metrics-escape-the-budget.md) | Fixed |
@@ -215,6 +216,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H | [A power cut soon after a folder was copied again keeps its node from starting](bugs/H-torn-packing-list.md) | Fixed |
 | H | [With one follower down and one link cut, some blocks were never audited](bugs/H-turns-that-are-nobodys.md) | Fixed |
 | H | [Two `restart` commands at once stopped a cluster that had a member down](bugs/H-two-restarts-stop-the-cluster.md) | Fixed |
+| H | [One node that can read nothing of its log holds up a cold start](bugs/H-unreadable-log-volume.md) | Open |
 | H | [`verify` passed a backup that `restore` refused](bugs/H-verify-passes-what-restore-refuses.md) | Fixed |
 | H | [`add-node` counted on a newcomer with a wrong clock, and stopped all payments](bugs/H-weak-newcomer-stops-payments.md) | Fixed |
 | H | [The listeners of ethers and web3.js fall silent when their node stops](bugs/H-websocket-listeners-go-quiet.md) | Open |
@@ -244,6 +246,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | P | [`restart` from an old roster left newer members out, and exited 0](bugs/P-restart-leaves-new-members-out.md) | Fixed |
 | P | [An id that the roster had retired stayed a member that no command could see](bugs/P-retired-id-is-a-member.md) | Fixed |
 | P | [After a power cut, repeats of old payments got `undated`](bugs/P-settled-is-lost-in-a-power-cut.md) | Fixed |
+| P | [Three small faults of the archive and the scrub](bugs/P-storage-small-things.md) | Fixed |
 | P | [A second backup copied all state again](bugs/operator-3-second-backup-copies-all-state.md) | Fixed |
 | P | [An interrupted check pinned a store's files](bugs/operator-6-interrupted-check-pins-the-store.md) | Fixed |
 | P | [A `--state` of only a line end made a chain without the accounts](bugs/operator-7-blank-state-is-imported.md) | Fixed |
