@@ -1,14 +1,19 @@
 //! The last write of an earlier run, which may have ended while its sync failed. The kernel then keeps
 //! those pages as if they were on the device: reads give them, and a new sync writes nothing.
 
+use std::io;
+
+use bytes::Bytes;
 use forewarn_disk::{Disk, Priority, WriteFile};
 
 use crate::Result;
-use crate::format::{HEADER_BYTES, Header};
+use crate::format::{HEADER_BYTES, Header, SEGMENT_MAGIC, parse_record};
 use crate::segment::Segment;
 
 /// A write of part of a page would first have to read it.
 const PAGE_BYTES: u64 = 4096;
+/// Which a start waits out.
+const EIO: i32 = 5;
 
 /// Writes it again, unless the device gives the same bytes once `uncache` has dropped the kernel's.
 /// So a full disk whose writes all worked needs no room for this.
@@ -25,40 +30,76 @@ pub fn make_durable(
     let header = Header::parse(&read(offset_of(last), HEADER_BYTES)?, offset_of(last));
     let place = header.map(|it| it.link.place).filter(|place| *place < u16::MAX);
     let first = offset_of(place.map_or(0, |place| last.saturating_sub(place.into())));
-    let start = first - first % PAGE_BYTES;
-    let bytes = read(start, (table.end() - start) as usize)?;
+    let page = first - first % PAGE_BYTES;
+    // From the start of a record, so that every byte that may be written has been checked.
+    let bounds = table.span(0, usize::MAX);
+    let bounds = &bounds[bounds.partition_point(|offset| *offset <= page).saturating_sub(1)..];
+    let start = bounds[0].min(page);
+    let bytes = Bytes::from(read(start, (table.end() - start) as usize)?);
+    let is_sound = |it: &[u64]| {
+        let record = bytes.slice((it[0] - start) as usize..(it[1] - start) as usize);
+        parse_record(&record, it[0]).is_some()
+    };
+    if start == 0 && !bytes.starts_with(SEGMENT_MAGIC) || !bounds.windows(2).all(is_sound) {
+        // They were sound a moment ago, and the next attempt judges them again.
+        return Err(io::Error::from_raw_os_error(EIO).into());
+    }
     uncache();
     if read(start, bytes.len()).is_ok_and(|stored| stored == bytes) {
         return Ok(());
     }
     tracing::warn!("the log's last write did not reach the disk, and is made again");
-    file.write_all_at(&bytes, start)?;
+    file.write_all_at(&bytes[(page - start) as usize..], page)?;
     Ok(file.sync()?)
 }
 
-#[test]
-fn a_last_write_that_only_the_kernel_holds_is_made_again() {
+#[cfg(test)]
+mod tests {
+    use std::fs;
     use std::os::unix::fs::FileExt;
 
     use forewarn_types::{Entry, LogId, Payload};
 
-    let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::cached().unwrap());
-    crate::Log::create_empty(dir.path()).unwrap();
-    let (mut writer, log) = crate::Log::open(dir.path(), disk.clone()).unwrap();
-    let block = |index| {
-        let payload = Payload::Block { number: index, bytes: vec![7; 5000].into() };
-        Entry { id: LogId { term: 1, index }, payload }
-    };
-    let path = log.segment_path(1);
-    writer.append(&[block(1)]).unwrap();
-    let stored = path.metadata().unwrap().len();
-    writer.append(&[block(2), block(3)]).unwrap();
-    let whole = std::fs::read(&path).unwrap();
+    use super::*;
+    use crate::Log;
 
-    // The device has only the end of that write.
-    let device = std::fs::File::options().write(true).open(&path).unwrap();
-    let uncache = || device.write_all_at(&[0; 100], stored).unwrap();
-    let file = disk.open_for_write(&path, Priority::Log).unwrap();
-    make_durable(&disk, &log.shared.catalog.read().open, &file, uncache).unwrap();
-    assert!(std::fs::read(&path).unwrap() == whole);
+    /// The start of a last write is zeros either `in_cache` or on the device. Returns whether the check
+    /// passed, and whether the device then has every byte.
+    fn start_with_zeros(in_cache: bool) -> (bool, bool) {
+        let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::cached().unwrap());
+        Log::create_empty(dir.path()).unwrap();
+        let (mut writer, log) = Log::open(dir.path(), disk.clone()).unwrap();
+        let block = |index| {
+            let payload = Payload::Block { number: index, bytes: vec![7; 5000].into() };
+            Entry { id: LogId { term: 1, index }, payload }
+        };
+        let path = log.segment_path(1);
+        writer.append(&[block(1)]).unwrap();
+        let at = path.metadata().unwrap().len();
+        writer.append(&[block(2), block(3)]).unwrap();
+        let whole = fs::read(&path).unwrap();
+        let mut spoilt = whole.clone();
+        spoilt[at as usize - 50..][..100].fill(0);
+
+        let (cache, device) = if in_cache { (&spoilt, &whole) } else { (&whole, &spoilt) };
+        let raw = fs::File::options().write(true).open(&path).unwrap();
+        raw.write_all_at(cache, 0).unwrap();
+        let mut device = Some(device);
+        let mut uncache =
+            || device.take().into_iter().for_each(|it| raw.write_all_at(it, 0).unwrap());
+        let file = disk.open_for_write(&path, Priority::Log).unwrap();
+        let made = make_durable(&disk, &log.shared.catalog.read().open, &file, &mut uncache);
+        uncache();
+        (made.is_ok(), fs::read(&path).unwrap() == whole)
+    }
+
+    #[test]
+    fn a_last_write_that_only_the_kernel_holds_is_made_again() {
+        assert_eq!(start_with_zeros(false), (true, true));
+    }
+
+    #[test]
+    fn a_wrong_read_is_not_written_over_a_sound_last_write() {
+        assert_eq!(start_with_zeros(true), (false, true));
+    }
 }
