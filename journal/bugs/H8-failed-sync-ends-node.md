@@ -8,6 +8,9 @@ Status: fixed
 
 **Fix.** Opening the log, the manifests and the ledger is repeated, with an alarm, while the error is a full disk, a quota, a limit on file sizes or `EIO`. Wrong permissions and the like still end the start.
 
+A later tester saw a node end in the same way after ext4 had turned read-only. That is now waited out too (`a_volume_that_has_turned_read_only_is_waited_for`). A new process on such a volume
+still ends, and says why, since it cannot lock its folder.
+
 **Test.** `a_start_that_cannot_write_waits_for_room`, in `crates/cli/tests/recovery/waits.rs`, which fails on 0.3.0. The script exits 0.
 
 **Cost.** None.

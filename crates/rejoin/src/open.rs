@@ -74,7 +74,7 @@ impl Site {
         remembered: LogId,
         stand_in: impl FnOnce(OpeningLog),
     ) -> Result<Opened> {
-        folder::remove_all(&self.offers())?;
+        self.patiently(|| folder::remove_all(&self.offers()))?;
         self.remove_drafts();
         let mut voter = Voter::new(self, remembered, stand_in);
         let survey = self.patiently_or(|| voter.show_stuck(), || self.survey())?;
@@ -476,11 +476,13 @@ fn manifest(dir: &Path) -> Result<Option<Checkpoint>> {
     }
 }
 
-/// Whether the disk is full or failing, or the archive hangs. A folder that is set up wrongly stays so.
-/// One with a stranger's segment does too, but a node that has ended shows no alarm.
+/// Whether the disk is full, failing or has turned read-only, or the archive hangs. A folder that is set up
+/// wrongly stays so. One with a stranger's segment does too, but a node that has ended shows no alarm.
 fn may_pass(error: &anyhow::Error) -> bool {
     is_out_of_room(error)
-        || io_kind(error).is_some_and(|it| [ErrorKind::TimedOut, failing()].contains(&it))
+        || io_kind(error).is_some_and(|it| {
+            [ErrorKind::TimedOut, ErrorKind::ReadOnlyFilesystem, failing()].contains(&it)
+        })
         || matches!(error.downcast_ref(), Some(ledger::Error::Seam(_)))
 }
 
@@ -542,4 +544,10 @@ fn a_failed_read_of_the_genesis_record_is_waited_out() {
     };
     assert!(may_pass(&opening(rustix::io::Errno::IO.into())));
     assert!(!may_pass(&opening(ErrorKind::PermissionDenied.into())));
+}
+
+#[test]
+fn a_volume_that_has_turned_read_only_is_waited_for() {
+    let error = forewarn_log::Error::Io(rustix::io::Errno::ROFS.into());
+    assert!(may_pass(&anyhow::Error::new(error).context("cannot open the log")));
 }
