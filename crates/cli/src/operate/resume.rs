@@ -140,7 +140,7 @@ impl Survey {
     }
 
     /// A machine that refuses the connection runs no node, but one that is silent or was not asked may.
-    /// So may the one whose keys an empty node has been given.
+    /// So may the one whose keys an empty node has been given, or whose folder has been copied.
     fn check_majority_of(
         &self,
         members: &[NodeId],
@@ -151,7 +151,10 @@ impl Survey {
         for &id in members {
             let asked = self.0.iter().find(|(host, _)| host.id == id && !host.has_rival(logged));
             match asked.map(|(_, report)| report) {
-                Some(Ok(it)) => empty += usize::from(it.last_entry.is_none_or(|it| it.emptied)),
+                Some(Ok(it)) => {
+                    empty +=
+                        usize::from(it.may_be_a_twin || it.last_entry.is_none_or(|it| it.emptied))
+                }
                 Some(Err(Error::Unreachable(it))) if it.kind() == ErrorKind::ConnectionRefused => {}
                 _ if lost.contains(&id) => silent.push(id),
                 Some(Err(_)) => {}

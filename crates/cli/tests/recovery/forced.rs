@@ -238,6 +238,30 @@ fn members_that_may_only_be_cut_off_are_not_forced_out_without_the_operators_wor
 }
 
 #[test]
+fn a_copied_folder_may_stand_in_for_a_member_that_is_only_cut_off() {
+    for is_first_folder in [true, false] {
+        let mut cluster = Cluster::create(5);
+        cluster.save_data(2);
+        cluster.run(0..5);
+        cluster.check();
+        cluster.pay(3);
+        cluster.kill(2..5);
+        (0..2).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+        let (note, old) = (cluster.note(2), cluster.nodes.scratch().join("note"));
+        fs::rename(&note, &old).unwrap();
+        match is_first_folder {
+            true => cluster.roll_back_data(2),
+            false => drop(fs::copy(old, note).unwrap()),
+        }
+        cluster.run(2..5);
+        (2..5).for_each(|id| cluster.await_alarm(id, "the members [0, 1] do not answer"));
+        let mut force = cluster.nodes.command(&["resume", "--lost", "0,1"]);
+        assert!(fails(&mut force).contains("the nodes [0, 1] are silent"));
+        cluster.kill(0..2);
+    }
+}
+
+#[test]
 fn a_store_that_holds_blocks_which_were_given_up_waits_with_an_alarm() {
     let mut cluster = Cluster::start(5);
     cluster.pay(1);
