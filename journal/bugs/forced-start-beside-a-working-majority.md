@@ -1,6 +1,6 @@
 # A cut-off minority advised a forced start, which forked the chain
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the core tester. Four of nine were cut off with the operator. Their alarms advised `resume --lost` on the five, and then a new machine with one of their keys. Both sites gave receipts for one nonce, and the five stopped when the link returned.
 
@@ -14,7 +14,7 @@ Asking for the word whenever a majority is named was the other option. It would 
 **Test.** `members_that_may_only_be_cut_off_are_not_forced_out_without_the_operators_word`, in `crates/cli/tests/recovery/forced.rs`, which fails on 0.3.0. The tester's script exits 0.
 
 The last tester forked the chain again, with a replacement that was started from its first folder, or from a copy of the running one. Those now count as the empty nodes do:
-`a_copied_folder_may_stand_in_for_a_member_that_is_only_cut_off` failed before. A snapshot of a whole volume still passes for the original. Counting every node that recovers would catch it, but would ask for the word
+`a_copied_folder_may_stand_in_for_a_member_that_is_only_cut_off` failed before. A snapshot of a whole volume still passes for the original: `a_snapshot_may_stand_in_for_a_member_that_is_only_cut_off` is expected to fail. Counting every node that recovers would catch it, but would ask for the word
 whenever one machine is silent in a cold start.
 
 **Cost.** A forced start without a majority of destroyed machines needs one more flag. A firewall that rejects connections passes for a stopped node, and so do new machines in the place of every lost one.

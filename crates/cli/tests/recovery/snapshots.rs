@@ -140,3 +140,20 @@ fn snapshots_that_no_other_node_has_seen_past_and_an_empty_disk_wait() {
     let has_started = cluster.starts_without(4, LOST);
     assert!(!has_started, "known bug L18: the cluster started without receipted blocks");
 }
+
+#[test]
+#[should_panic(expected = "known bug forced-start-beside-a-working-majority")]
+fn a_snapshot_may_stand_in_for_a_member_that_is_only_cut_off() {
+    let mut cluster = Cluster::start(5);
+    let notes = cluster.snapshot(2..3);
+    cluster.await_witness(&notes);
+    cluster.kill(2..5);
+    (0..2).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+    cluster.revert(notes);
+    cluster.run(2..5);
+    (2..5).for_each(|id| cluster.await_alarm(id, "the members [0, 1] do not answer"));
+    let said = cluster.nodes.command(&["resume", "--lost", "0,1"]).output().unwrap().stderr;
+    cluster.kill(0..2);
+    let has_refused = String::from_utf8_lossy(&said).contains("the nodes [0, 1] are silent");
+    assert!(has_refused, "known bug forced-start-beside-a-working-majority: it is not refused");
+}
