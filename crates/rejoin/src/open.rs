@@ -3,41 +3,33 @@
 //! Every attempt starts by looking at the folder, and every step leaves it fit for that look, so a
 //! crash or a lost donor costs only the step under way.
 
-use std::collections::BTreeSet;
-use std::fs;
+mod copy;
+
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use forewarn_audit::{Progress, check_store, damaged_alarm_file};
+use anyhow::{Context, Result, ensure};
+use forewarn_audit::damaged_alarm_file;
 use forewarn_block::Genesis;
-use forewarn_ledger::{self as ledger, Ledger, check_seam_past, decode_block, read_genesis};
+use forewarn_ledger::{self as ledger, Ledger, check_seam_past, read_genesis};
 use forewarn_log::{Log, LogReader, LogWriter, Remains};
-use forewarn_store::{Checkpoint, Store};
-use forewarn_types::wire::Wire;
-use forewarn_types::{LogId, Niceness, Position, start_thread};
+use forewarn_store::Checkpoint;
+use forewarn_types::{LogId, Position};
 use parking_lot::RwLock;
 
-use crate::donor::{self, Donor, Turns};
+use crate::donor::{self, Turns};
 use crate::folder;
 use crate::mend::Mender;
-use crate::pool::Pool;
-use crate::protocol::{Offer, Part, Standing};
+use crate::protocol::{Part, Standing};
 use crate::serve::serve_log;
 use crate::standing_in::{Stage, Voter};
 use crate::unreadable::PATIENCE;
 use crate::unreadable::parts::Suspects;
-use crate::upkeep::ARCHIVING;
-use crate::{OpeningLog, Report, Site, log};
+use crate::{OpeningLog, Site, log};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// A node this far behind copies the log from a follower, to spare the leader.
-const FAR_BEHIND_SEGMENTS: u64 = 2;
-/// More would take memory bandwidth from anything else on the machine, and wait for the disk.
-const CHECK_THREADS_MAX: usize = 16;
 
 pub struct Opened {
     pub writer: LogWriter,
@@ -307,147 +299,6 @@ impl Site {
         }
         Ok((writer, reader, remains))
     }
-
-    fn is_far_behind(&self, donor: &Donor) -> bool {
-        donor.description.unapplied_bytes > FAR_BEHIND_SEGMENTS * self.upkeep.segment.as_u64()
-    }
-
-    /// One attempt with one donor.
-    fn fetch(
-        &self,
-        mut donor: Donor,
-        survey: &Survey,
-        writer: &mut LogWriter,
-        reader: &LogReader,
-    ) -> Result<()> {
-        tracing::info!(donor = donor.id, block = donor.description.position.block, "copying");
-        let applied = survey.applied();
-        // A folder that has never been used, in a cluster that has run.
-        if reader.shape().is_unused(writer.term())
-            && donor.description.position.index > reader.end().index
-        {
-            self.mark_emptied()?;
-        }
-        // Applying a byte of log takes longer than copying and checking a byte of store.
-        let kept = survey.store.as_ref().filter(|store| {
-            !self.is_far_behind(&donor) || donor.description.unapplied_bytes < store.bytes
-        });
-        let whole = survey.genesis_is_whole && kept.is_some_and(|store| store.lacking.is_empty());
-        let whole = whole && survey.unreadable.is_empty();
-        let candidate = if whole { None } else { self.fetch_parts(&mut donor, survey, kept)? };
-        // The node's own volume may have no room for the whole log.
-        let archive = |copied| self.note(ARCHIVING, self.archive_old(reader, copied));
-        log::copy(&mut donor, writer, reader, applied, archive)?;
-        let Some(genesis) = candidate else {
-            ensure!(reader.end().index >= applied.max(1), "node {} is too far behind", donor.id);
-            return Ok(());
-        };
-        // Ending the call lets the donor free its checkpoint.
-        drop(donor);
-        self.check_candidate(&genesis, reader)?;
-        folder::remove_all(&self.folders.store)?;
-        fs::rename(self.candidate(), &self.folders.store)?;
-        self.disk.sync_dir(&self.data)?;
-        match donor::find(self, reader.end().index).first_mut() {
-            Some(donor) => log::copy(donor, writer, reader, reader.end().index, archive),
-            None => Ok(()),
-        }
-    }
-
-    /// Completes the genesis, and the `kept` store if the donor has every part that it lacks.
-    /// Otherwise the donor's store becomes the candidate, and this returns its genesis.
-    fn fetch_parts(
-        &self,
-        donor: &mut Donor,
-        survey: &Survey,
-        kept: Option<&OwnStore>,
-    ) -> Result<Option<Genesis>> {
-        let Offer { genesis_record, genesis: first, store } = donor.offer()?;
-        let genesis = self.own_genesis(Genesis::from_bytes(&genesis_record)?)?;
-        let offered = |part: &Part| first.parts.contains(part) || store.parts.contains(part);
-        let mends = |kept: &OwnStore| {
-            let held = survey.unreadable.iter().filter(|it| folder::holds(&self.folders.store, it));
-            Vec::from_iter(kept.lacking.iter().chain(held).cloned())
-        };
-        let mends = kept.map(mends).filter(|parts| parts.iter().all(offered));
-        let for_store = mends.as_ref().unwrap_or(&store.parts);
-        let wanted: BTreeSet<Part> = first.parts.iter().chain(for_store).cloned().collect();
-
-        folder::remove_all(&self.candidate())?;
-        let pool = Pool::open(&self.disk, self.pool(), &self.folders, &wanted)?;
-        pool.distrust(&Vec::from_iter(survey.unreadable.iter().flat_map(|it| self.files_of(it))))?;
-        if mends.is_none() && survey.store.as_ref().is_none_or(|own| !own.lacking.is_empty()) {
-            // It can never be opened again, and the copy may need its room.
-            folder::remove_all(&self.folders.store)?;
-        }
-        let id = donor.id;
-        let is_other = |it: &Donor| it.id != id && it.description.standing != Standing::Leader;
-        let find_others = || donor::find(self, u64::MAX).into_iter().filter(is_other).collect();
-        pool.fill(donor, &wanted, find_others)?;
-        if !survey.genesis_is_whole || !survey.unreadable.is_empty() {
-            folder::assemble(&self.disk, &pool.dir, &self.folders.genesis, &first)?;
-        }
-        if survey.genesis.is_none() {
-            self.disk.replace(self.folders.genesis_record(), &genesis_record)?;
-        }
-        match &mends {
-            Some(parts) => folder::link(&self.disk, &pool.dir, &self.folders.store, parts)?,
-            None => folder::assemble(&self.disk, &pool.dir, &self.candidate(), &store)?,
-        }
-        Ok(mends.is_none().then_some(genesis))
-    }
-
-    /// Removes a damaged alarm file, and with it the store unless a scan shows that to be sound.
-    fn replace_alarm(&self, alarm: &Path, ledger: Ledger) -> Result<()> {
-        tracing::error!(
-            "{} is damaged; checking the state that it may have warned of",
-            alarm.display()
-        );
-        match scan(ledger.store(), ledger.head().header.state_root) {
-            Ok(_) => {}
-            Err(forewarn_audit::Error::Store(error)) => {
-                self.discard_damaged(&error);
-                return Err(error.into());
-            }
-            Err(error) => {
-                let (path, cause) =
-                    (self.folders.store.join(folder::MANIFEST), "its state is wrong");
-                // Closing may save a manifest.
-                drop(ledger);
-                let damage = forewarn_store::Error::Damaged { path: path.into(), offset: 0, cause };
-                ensure!(self.discard_damaged(&damage), error);
-                self.disk.sync_dir(&self.folders.store)?;
-            }
-        }
-        folder::remove(alarm)
-    }
-
-    /// Scans the whole candidate against the state root of the block that it claims to hold.
-    fn check_candidate(&self, genesis: &Genesis, log: &LogReader) -> Result<()> {
-        let checked = || {
-            let store = Store::open(&self.candidate(), self.disk.clone(), Default::default())?;
-            let position = store.position();
-            ensure!(position.index <= log.end().index, "the log does not reach the copied store");
-            let state_root = match position.block {
-                0 => genesis.lattice.digest(),
-                number => {
-                    decode_block(&genesis.spec, number, &log.block(number)?)?.header.state_root
-                }
-            };
-            let entries = scan(&store, state_root)?;
-            tracing::info!(block = position.block, entries, "the copy matches its state root");
-            Ok(())
-        };
-        let Err(error) = checked() else { return Ok(()) };
-        if let Some(forewarn_log::Error::Damaged { index, .. }) = error.downcast_ref() {
-            log::repair(self, log, *index)?;
-        }
-        let audit = error.downcast_ref::<forewarn_audit::Error>();
-        if let Some(cause) = error.downcast_ref().or(audit.and_then(store_error)) {
-            self.discard_damaged(cause);
-        }
-        bail!("the copied store is rejected: {error:#}")
-    }
 }
 
 impl Survey {
@@ -510,30 +361,6 @@ fn io_kind(error: &anyhow::Error) -> Option<ErrorKind> {
         _ => error.downcast_ref::<io::Error>(),
     };
     cause.map(io::Error::kind)
-}
-
-fn store_error(error: &forewarn_audit::Error) -> Option<&forewarn_store::Error> {
-    if let forewarn_audit::Error::Store(cause) = error { Some(cause) } else { None }
-}
-
-fn scan(store: &Store, state_root: alloy_primitives::B256) -> forewarn_audit::Result<u64> {
-    let threads =
-        std::thread::available_parallelism().map_or(1, usize::from).min(CHECK_THREADS_MAX);
-    let (progress, (sender, result)) = (Progress::default(), mpsc::sync_channel(1));
-    std::thread::scope(|scope| {
-        let progress = &progress;
-        start_thread(scope, "check-copy", move || {
-            Niceness::Upkeep.set();
-            sender.send(check_store(store, state_root, threads, progress))
-        });
-        let mut report = Report::new("checking the copy", "entries", 0);
-        loop {
-            match result.recv_timeout(Duration::from_secs(1)) {
-                Err(RecvTimeoutError::Timeout) => report.show(progress.now().1),
-                result => return result.expect("the scan does not panic"),
-            }
-        }
-    })
 }
 
 #[test]
