@@ -320,7 +320,6 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
     use forewarn_ledger::testing::{REGISTER, TestChain, Wallet};
-    use forewarn_types::thread_cpu_time;
     use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
     use super::*;
@@ -342,8 +341,8 @@ mod tests {
         count.unwrap().trim().parse().unwrap()
     }
 
-    /// How often a turn of so many payments gave way to a busy thread, and the CPU time that it took.
-    fn turn_beside_a_busy_thread(payments: u64) -> (u64, Duration) {
+    /// How often a turn of so many payments gave way to a busy thread.
+    fn turn_beside_a_busy_thread(payments: u64) -> u64 {
         let (mut chain, mut wallet) = (TestChain::default(), Wallet::new(0));
         chain.commit((0..payments).map(|it| wallet.register(1, it)));
         let (ledger, mut one) = (&chain.ledger, CpuSet::new());
@@ -353,9 +352,15 @@ mod tests {
         let turn = || {
             Niceness::Upkeep.set();
             let (mut machine, cores) = (Machine::new(ledger.spec()), Cores::default());
-            let (before, began) = (times_asleep(), thread_cpu_time());
-            let verdict = execute_again(ledger, &mut machine, &ledger.head(), Some(&cores.take()));
-            verdict.map(|()| (times_asleep() - before, thread_cpu_time() - began))
+            let mut sleeps = |core| {
+                let before = times_asleep();
+                execute_again(ledger, &mut machine, &ledger.head(), core).unwrap();
+                times_asleep() - before
+            };
+            let core = cores.take();
+            // Its reads sleep too.
+            let reads = sleeps(None);
+            sleeps(Some(&core)).saturating_sub(reads)
         };
         std::thread::scope(|scope| {
             scope.spawn(|| {
@@ -365,14 +370,14 @@ mod tests {
             });
             let turn = scope.spawn(turn).join();
             is_over.store(true, Relaxed);
-            turn.unwrap().unwrap()
+            turn.unwrap()
         })
     }
 
     #[test]
     fn a_turn_rests_beside_a_busy_thread_but_not_for_every_transaction() {
         const PAYMENTS: u64 = 400;
-        let (rests, cpu) = turn_beside_a_busy_thread(PAYMENTS);
-        assert!((1..PAYMENTS / 2).contains(&rests), "it rested {rests} times in {cpu:?} of work");
+        let rests = turn_beside_a_busy_thread(PAYMENTS);
+        assert!((1..PAYMENTS / 2).contains(&rests), "it rested {rests} times");
     }
 }
