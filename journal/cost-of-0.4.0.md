@@ -1,7 +1,7 @@
 # What the fixes of 0.4.0 cost
 
 0.3.0 and two later commits were timed alternately, three times each, on an otherwise idle 32-vCPU machine that nine nodes and the generator shared.
-[performance.md](../docs/performance.md#one-machine) has the command, and the figures of the later commit, c39fa7a. No fix was timed alone.
+[performance.md](../docs/performance.md#one-machine) has the command. The later commit was c39fa7a. No fix was timed alone.
 
 The earlier commit, 128cefa, has the fixes to admission, costs, hints, the API and the log. It lacks the audit's larger share, the followers' check of old values, and the merges for witnesses.
 The first pair of its runs met a busy host.
@@ -22,7 +22,7 @@ Not timed: nine machines, a burst on a large state, the second pass through HAPr
 
 ## Auditing every block
 
-[performance.md](../docs/performance.md#one-machine) now has 0.3.0 against 7119016, in place of c39fa7a. The commits on either side of the audit's new default were timed in the same way. The first run of 02d3970 met a busy host.
+The commits on either side of the audit's new default were timed in the same way. The first run of 02d3970 met a busy host.
 e8d7912 also has fixes to polls, repeats, piles and the log's records, so the audit is the likely cause and was not timed alone.
 
 | | 02d3970 | e8d7912 |
@@ -34,4 +34,14 @@ e8d7912 also has fixes to polls, repeats, piles and the log's records, so the au
 | `bulk` at 20,000: p99 | 184, 125, 102 | 190, 219, 274 |
 | `checkout` at 40,000: thousands of receipts a second | 26, 30, 31 | 26, 27, 23 |
 
-The machine is then full, and the generator sends late. 7119016's p99 is about twice e8d7912's at the same CPU for a payment. They ran on different hosts, and the cause of that was not found.
+The machine is then full, and the generator sends late. 7119016 had p99 306, 211 and 204. On one host the two did not differ clearly, and `audit_share = 0.125` gave both 35 to 42.
+
+[The audit now gives way](bugs/H-audit-delays-payments.md), and [performance.md](../docs/performance.md#one-machine) has 0.3.0 against caf3cf5. What remains of its cost, on this machine:
+
+| | 0.3.0 | caf3cf5 |
+|---|---|---|
+| `checkout` at 20,000: p99 | 34, 37, 35 | 51, 47, 53 |
+| A follower's CPU for a payment, in µs | 111, 103, 103 | 139, 139, 137 |
+| `checkout` at 40,000: thousands of receipts a second | 31, 32, 32 | 27, 25, 26 |
+
+At 20,000 a second it audits about half of the blocks while the load lasts. [Overloads](bugs/T5-scenarios-eased.md) refuse more, and for longer. The bound on the leader's reads for the audit came after that commit, and was not timed.

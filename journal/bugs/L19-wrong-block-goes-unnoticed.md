@@ -1,6 +1,6 @@
 # L19: a wrong block is receipted, and mostly never noticed
 
-Status: fixed
+Status: partly fixed
 
 **Found** in the project's own documents, which admitted it. The script `full_audit_falls_behind` showed that even `audit_share = 1` audited only
 58-80% of blocks. L1, L2 and L16 each made a wrong block that no node noticed.
@@ -26,7 +26,7 @@ In `crates/audit/tests/rotation.rs`, each seen to fail before the fix:
 - `by_default_a_wrong_result_halts_the_cluster_in_a_block_that_a_lesser_share_would_not_draw`. As an expected failure it named the share of 1/8, and it now takes the default
 - `a_wrong_result_has_the_same_contracts_other_functions_checked_too`
 - `a_wrong_old_value_of_a_slot_retires_the_program_that_read_it`. Its leader now has the slot in its cache, as a real one does. `a_program_that_reads_a_wrong_value_is_retired`
-  in `crates/cli/tests/programs.rs` shows that on real nodes, with a planted bug
+  in `crates/cli/tests/programs.rs` shows that on real nodes, with a planted bug, and fails if the leader retires nothing
 
 The alarm's timing and the merging of records have unit tests in `rota.rs` and `coverage.rs`. `the_leader_reports_blocks_as_checked_although_a_follower_is_down`
 runs real nodes. The test of the sweep after a retirement needed a wrong block that the audit misses, and got one from a follower that was down.
@@ -84,6 +84,21 @@ back to block 1, a search that had found nothing was taken for one of the whole 
 
 The higher of the two bounds now counts, at no cost. `the_genesis_is_not_taken_for_the_last_write_while_history_is_restored` in `crates/ledger/tests/ledger.rs` failed before that. The tester's script and its control exit 0.
 
+Auditing every block also [delayed payments](H-audit-delays-payments.md).
+
+Its memory was undercounted, as a tester suspected. A block kept all the code that it had read, and none of that counted towards the 96 MiB. It now keeps 4 MiB, and all that it reads counts.
+`only_so_much_of_the_code_that_is_read_is_kept` and `the_code_that_a_turn_has_read_counts_as_memory_that_it_holds` failed before.
+
+## A key that has left the leader's cache
+
+A review of changed tests found that the first fix had put the slot into the leader's cache in its test. Without that, no program was retired. The leader now asks its store for written keys that its cache lacks, without waiting.
+`a_wrong_old_value_of_a_slot_that_has_left_the_leaders_cache_retires_the_program_too` was an expected failure until then. The test of a stale value from the genesis now has a wrong store, since it requires that nothing is retired.
+
+Those reads at first had no limit of rate, and the audit's tester saw 20,000 to 60,000 a second with a cache of 2 MiB. There are now at most 1,000: `the_leader_asks_its_store_for_only_so_many_keys_in_a_second` failed without that.
+
 ## What remains
+
+A leader that ends before it applies the block, or has used up those reads, retires nothing. The cluster halts all the same, but the program runs again after `clear-halt`, until its next wrong block.
+`a_wrong_old_value_retires_the_program_although_the_leader_did_not_compare_its_block` is expected to fail. Retiring on every wrong old value would end that, but one flipped bit in a leader would then retire sound programs for good. That was not built.
 
 A wrong block is receipted before anyone checks it. To prevent that, followers would have to execute every block before they acknowledge it.

@@ -10,15 +10,17 @@ The flooding sender was given `--queue 8000` in a commit about something else, s
 **Fix.** `bank` has `after-3s-http`, and `flood` has `uncapped` and `uncapped-far-nonce`, with the flags and conditions that they first had.
 The eased runs stay beside them, since the manual's figures are theirs, and it now says which client each figure had.
 
-**All three miss.** They ran three times each at e7dec52, on one machine of 32 vCPUs, and [the manual](../../docs/performance.md#overload-and-hard-traffic) has the figures. No cause was looked for, and no earlier release was run beside them.
+**All three miss,** with nine nodes and the generator on 32 vCPUs. [The manual](../../docs/performance.md#overload-and-hard-traffic) has the figures, beside 0.3.0's and those with the audit off.
 
-| Miss | What it may be |
-|---|---|
-| The bank never catches up | [Its connections fill at a gap](H18-pile-after-a-short-cut.md). `a_bank_whose_connections_fill_at_a_gap_catches_up` is expected to fail |
-| Four in five other payments have no receipt, 4 to 9 s after the overload | Most likely a bug, since service should be normal after a second. `mix` has senders that sign ahead and send refusals again, which [prolonged an overload before](../parking.md#left): 160,000 a second on a machine that carries far less leaves many seconds of arrears. But that should not refuse senders with one payment, and the runs were not read by kind. The share for a pile is new, and was not ruled out |
-| The uncapped flood gets 7-19% of other payments refused | The busiest sender should be refused first. Checking and refusing the flood takes the same cores as the leader here, which separate machines would show |
-| Some of the flood is neither applied nor refused | Not known. Those calls had no verdict when the run ended |
+| Miss | In 0.3.0 | Cause |
+|---|---|---|
+| The bank never catches up | Too | [Its connections fill at a gap](H18-pile-after-a-short-cut.md). `a_bank_whose_connections_fill_at_a_gap_catches_up` is expected to fail |
+| Other payments are refused 4 to 9 s after the overload | No | Mostly the audit: without it, 28 of 100,000 were. The machine carries less, so senders' arrears last longer, and the generator was still 1 to 2 s late. The share for a pile was not timed alone |
+| The uncapped flood gets 7-19% of other payments refused | No, though their p99 is over 200 ms | The audit, on a machine that the flood has filled. They are refused for the leader's backlog. None was with the audit off, or on five nodes |
+| Some of the flood is neither applied nor refused | Too | Partly the generator, which gave a call up 15 s after it fell due, even if it had only just sent it. In these two runs, a refusal within 15 s of the sending now counts. `a_payment_that_was_sent_as_its_time_ran_out_still_has_its_refusal_noted` shows that. Some hundreds remain, and once 3,160, for a cause that was not found |
 
-Only the first has a test. The others have been seen only under a load that takes a whole machine, and the tests of the same rules on a made-up clock pass.
+[Having the audit give way](H-audit-delays-payments.md) did not mend the second or the third. With `SCHED_IDLE`, which leaves it no floor, one run still refused 1% of the others.
+
+The last three have no test. They have been seen only under a load that takes a whole machine. The made-up clock charges no CPU, and there the tests of the same rules pass.
 
 **Cost.** None.
