@@ -123,7 +123,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | L16 | [`clear-halt` passed over a member at another block](bugs/L16-clear-halt-passes-over-a-member.md) | Fixed |
 | L17 | [A forced start took a rival branch, and kept no copy of what it cut](bugs/L17-forced-start-takes-a-rival.md) | Fixed |
 | L18 | [Four old folders and one empty disk started without receipted blocks](bugs/L18-old-folders-and-one-empty-disk.md) | Partly fixed |
-| L19 | [A wrong block is receipted, and mostly never noticed](bugs/L19-wrong-block-goes-unnoticed.md) | Fixed |
+| L19 | [A wrong block is receipted, and mostly never noticed](bugs/L19-wrong-block-goes-unnoticed.md) | Partly fixed |
 | L | [After a failed read, `backup` deleted the earlier backup's sound files](bugs/L-backup-deletes-sound-parts.md) | Fixed |
 | L | [A backup took blocks that the cluster had given up](bugs/L-backup-takes-given-up-blocks.md) | Fixed |
 | L | [The next run took over a write whose sync had failed](bugs/L-failed-sync-is-taken-over.md) | Fixed |
@@ -132,7 +132,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | L | [A read fault that passed cost the only sound copies of receipted blocks](bugs/L-passing-fault-blanks-the-only-copies.md) | Fixed |
 | L | [A deployment that was run twice erased the chain](bugs/L-second-deployment-erases-the-chain.md) | Fixed |
 | L | [A forced mend replaced committed entries with a rival's](bugs/forced-mend-replaces-committed-entries.md) | Fixed |
-| L | [A cut-off minority advised a forced start, which forked the chain](bugs/forced-start-beside-a-working-majority.md) | Fixed |
+| L | [A cut-off minority advised a forced start, which forked the chain](bugs/forced-start-beside-a-working-majority.md) | Partly fixed |
 | L | [A restored cluster's first folders passed for sound disks](bugs/restored-folders-pass-for-sound.md) | Fixed |
 | L | [A deposed leader's uncommitted end was put under a store that had lost its log](bugs/rival-tail-under-a-store.md) | Fixed |
 | L | [A stale sealed segment with equal counts was trusted, or ended the node](bugs/stale-segment-with-equal-counts.md) | Fixed |
@@ -199,6 +199,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H18 | [An unmounted archive, a failed read, and a state that outgrows its buckets](bugs/H18-storage-limits.md) | Fixed |
 | H | [One archive that was away at a start kept the whole cluster down](bugs/H-archive-away-keeps-cluster-down.md) | Partly fixed |
 | H | [A bad sector that the archiver met was never repaired](bugs/H-archiver-meets-a-bad-sector.md) | Fixed |
+| H | [Auditing every block delays payments](bugs/H-audit-delays-payments.md) | Partly fixed |
 | H | [HAProxy closed the WebSockets of nodes that were only behind, or briefly leaderless](bugs/H-balancer-cuts-sockets-of-live-nodes.md) | Fixed |
 | H | [HAProxy gave up when four of nine nodes died together](bugs/H-balancer-gives-up-at-four-dead-nodes.md) | Fixed |
 | H | [A call hung for 65 s if its node's machine was reset and came straight back](bugs/H-balancer-waits-on-a-reset-machine.md) | Fixed |
