@@ -17,4 +17,7 @@ The last tester forked the chain again, with a replacement that was started from
 `a_copied_folder_may_stand_in_for_a_member_that_is_only_cut_off` failed before. A snapshot of a whole volume still passes for the original: `a_snapshot_may_stand_in_for_a_member_that_is_only_cut_off` is expected to fail. Counting every node that recovers would catch it, but would ask for the word
 whenever one machine is silent in a cold start.
 
+That tester also started the replacement while the command waited for it. The command then refused, but its earlier order had not lapsed. No order is now given while members that do not answer could tip the count:
+`no_order_is_given_while_a_member_that_is_down_could_come_up_as_such_a_stand_in` failed before.
+
 **Cost.** A forced start without a majority of destroyed machines needs one more flag. A firewall that rejects connections passes for a stopped node, and so do new machines in the place of every lost one.

@@ -147,7 +147,7 @@ impl Survey {
         logged: &Members,
         lost: &[NodeId],
     ) -> Result<(), Declined> {
-        let (mut silent, mut empty) = (Vec::new(), 0);
+        let (mut silent, mut awaited, mut empty) = (Vec::new(), Vec::new(), 0);
         for &id in members {
             let asked = self.0.iter().find(|(host, _)| host.id == id && !host.has_rival(logged));
             match asked.map(|(_, report)| report) {
@@ -155,14 +155,22 @@ impl Survey {
                     empty +=
                         usize::from(it.may_be_a_twin || it.last_entry.is_none_or(|it| it.emptied))
                 }
+                Some(Err(_)) if !lost.contains(&id) => awaited.push(id),
                 Some(Err(Error::Unreachable(it))) if it.kind() == ErrorKind::ConnectionRefused => {}
                 _ if lost.contains(&id) => silent.push(id),
-                Some(Err(_)) => {}
-                None => empty += 1,
+                _ => empty += 1,
             }
         }
-        if silent.is_empty() || silent.len() + empty < Members::majority_of(members.len()) {
+        let (doubted, majority) = (silent.len() + empty, Members::majority_of(members.len()));
+        if silent.is_empty() || doubted + awaited.len() < majority {
             return Ok(());
+        }
+        // An order cannot be taken back, and would hold when they came up empty.
+        if doubted < majority {
+            return Err(Declined::ForNow(format!(
+                "the members {awaited:?} do not answer. Start them, or mend the network: with the \
+                 silent nodes {silent:?} they may be a majority that still gives receipts"
+            )));
         }
         Err(Declined::ForGood(format!(
             "the nodes {silent:?} are silent, and may be part of a majority that still gives \

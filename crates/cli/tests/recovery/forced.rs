@@ -238,6 +238,20 @@ fn members_that_may_only_be_cut_off_are_not_forced_out_without_the_operators_wor
 }
 
 #[test]
+fn no_order_is_given_while_a_member_that_is_down_could_come_up_as_such_a_stand_in() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(3);
+    cluster.kill(2..5);
+    (0..2).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+    cluster.run(3..5);
+    (3..5).for_each(|id| cluster.await_alarm(id, "do not answer"));
+    let refusal = fails(&mut cluster.nodes.command(&["resume", "--lost", "0,1"]));
+    cluster.kill(0..2);
+    assert!(!cluster.said(3).contains("request=Force"), "an order was given");
+    assert!(refusal.contains("the members [2] do not answer"), "{refusal}");
+}
+
+#[test]
 fn a_copied_folder_may_stand_in_for_a_member_that_is_only_cut_off() {
     for is_first_folder in [true, false] {
         let mut cluster = Cluster::create(5);
