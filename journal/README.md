@@ -181,7 +181,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H6 | [A node that had lost its log waited for a removed node](bugs/H6-lost-log-waits-for-a-removed-node.md) | Fixed |
 | H7 | [Damaged footers, a lost archive, and files that go missing](bugs/H7-footers-and-missing-files.md) | Fixed |
 | H7 | [An old log under a newer store never recovered](bugs/H7-old-log-under-a-newer-store.md) | Fixed |
-| H8 | [Failed syncs ended a node](bugs/H8-failed-sync-ends-node.md) | Fixed |
+| H8 | [Failed syncs ended a node](bugs/H8-failed-sync-ends-node.md) | Partly fixed |
 | H8 | [A restart in place could abort the node](bugs/H8-restart-in-place-aborts.md) | Fixed |
 | H9 | [A hung archive stopped a node's other reads](bugs/H9-hung-archive.md) | Fixed |
 | H9 | [A stalled reader of a node's log hung the node](bugs/H9-stalled-log-reader.md) | Fixed |

@@ -88,3 +88,18 @@ fn a_leader_whose_reads_of_the_log_hang_gives_up_the_lead() {
     faults.end();
     await_health(&nodes, id);
 }
+
+#[test]
+#[should_panic(expected = "known bug H8")]
+fn a_start_on_a_volume_that_is_read_only_waits_for_it() {
+    let (mut nodes, id, faults) = start();
+    nodes.end_own_node(id, Signal::TERM);
+    faults.make_read_only(&nodes.node_dir(id));
+    nodes.start_node(id);
+    let said = || fs::read_to_string(nodes.node_dir(id).join("node.log")).unwrap();
+    let is_named = |line: &&str| line.contains("Read-only file system");
+    let line = eventually("it says why", || said().lines().find(is_named).map(String::from));
+    assert!(!line.starts_with("error:"), "known bug H8: the node ends with {line}");
+    faults.end();
+    nodes.wait_until_serving(id);
+}

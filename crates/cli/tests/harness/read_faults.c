@@ -1,8 +1,10 @@
-// Makes reads fail or hang, and starts of threads fail, as the files in the folder RULES say. See read_faults.rs.
+// Makes reads fail or hang, and opens and starts of threads fail, as the files in the folder RULES say. See read_faults.rs.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <pthread.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -53,4 +55,16 @@ int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*work)(v
     pthread_getname_np(pthread_self(), name, sizeof name);
     if (rule("threads", text) && !strcmp(name, text)) return EAGAIN;
     return REAL(pthread_create)(thread, how, work, input);
+}
+
+int open64(const char *path, int flags, ...) {
+    char text[4096];
+    va_list rest;
+    va_start(rest, flags);
+    mode_t mode = va_arg(rest, mode_t);
+    va_end(rest);
+    if ((flags & O_ACCMODE) == O_RDONLY || !rule("read-only", text) || !strstr(path, text))
+        return REAL(open64)(path, flags, mode);
+    errno = EROFS;
+    return -1;
 }

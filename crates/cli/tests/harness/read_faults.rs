@@ -39,6 +39,11 @@ impl ReadFaults {
         symlink(words, self.rules.join("hang")).unwrap();
     }
 
+    /// No file under `dir` can be opened for writing.
+    pub fn make_read_only(&self, dir: &Path) {
+        symlink(dir, self.rules.join("read-only")).unwrap();
+    }
+
     /// The thread of this name can start no others, as at a limit on tasks.
     pub fn refuse_threads(&self, starter: &str) {
         symlink(starter, self.rules.join("threads")).unwrap();
