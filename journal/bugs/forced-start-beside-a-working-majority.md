@@ -20,4 +20,7 @@ whenever one machine is silent in a cold start.
 That tester also started the replacement while the command waited for it. The command then refused, but its earlier order had not lapsed. No order is now given while members that do not answer could tip the count:
 `no_order_is_given_while_a_member_that_is_down_could_come_up_as_such_a_stand_in` failed before.
 
-**Cost.** A forced start without a majority of destroyed machines needs one more flag. A firewall that rejects connections passes for a stopped node, and so do new machines in the place of every lost one.
+The next tester forked it twice more. That count had left out a named member whose port refused, and a copy on a file system without birth times. Both count now, and both tests have that case, which failed before.
+A node that has yet to open its log is waited for, where it used to count as empty and end the command.
+
+**Cost.** A forced start needs one more flag if some of the lost are silent, and a majority are silent, down, or on folders that may be copies. A firewall that rejects connections passes for a stopped node, and so do new machines in the place of every lost one.

@@ -232,7 +232,8 @@ impl Node {
             started_ms: self.started_ms,
             wall_ms: Moment::now().wall_ms,
             may_be_a_twin: role == Role::Recovering
-                && (self.remembered.origin == Origin::Copy || self.remembered.recall().index == 0),
+                && (self.remembered.origin != Origin::Original
+                    || self.remembered.recall().index == 0),
             has_unread: self.site.has_unread(),
             has_room: self
                 .replica

@@ -139,24 +139,24 @@ impl Survey {
             .try_for_each(|members| self.check_majority_of(members, &logged, lost))
     }
 
-    /// A machine that refuses the connection runs no node, but one that is silent or was not asked may.
-    /// So may the one whose keys an empty node has been given, or whose folder has been copied.
+    /// A machine that refuses the connection runs no node yet, but one that is silent or was not asked
+    /// may. So may the one whose keys an empty node has been given, or whose folder has been copied.
     fn check_majority_of(
         &self,
         members: &[NodeId],
         logged: &Members,
         lost: &[NodeId],
     ) -> Result<(), Declined> {
+        let is_refused = |error: &Error| matches!(error, Error::Unreachable(it) if it.kind() == ErrorKind::ConnectionRefused);
         let (mut silent, mut awaited, mut empty) = (Vec::new(), Vec::new(), 0);
         for &id in members {
             let asked = self.0.iter().find(|(host, _)| host.id == id && !host.has_rival(logged));
             match asked.map(|(_, report)| report) {
-                Some(Ok(it)) => {
-                    empty +=
-                        usize::from(it.may_be_a_twin || it.last_entry.is_none_or(|it| it.emptied))
+                Some(Ok(Report { last_entry: Some(last), may_be_a_twin, .. })) => {
+                    empty += usize::from(*may_be_a_twin || last.emptied)
                 }
-                Some(Err(_)) if !lost.contains(&id) => awaited.push(id),
-                Some(Err(Error::Unreachable(it))) if it.kind() == ErrorKind::ConnectionRefused => {}
+                Some(Ok(_)) => awaited.push(id),
+                Some(Err(error)) if is_refused(error) || !lost.contains(&id) => awaited.push(id),
                 _ if lost.contains(&id) => silent.push(id),
                 _ => empty += 1,
             }
@@ -168,8 +168,10 @@ impl Survey {
         // An order cannot be taken back, and would hold when they came up empty.
         if doubted < majority {
             return Err(Declined::ForNow(format!(
-                "the members {awaited:?} do not answer. Start them, or mend the network: with the \
-                 silent nodes {silent:?} they may be a majority that still gives receipts"
+                "the members {awaited:?} do not answer, or have yet to open their logs. With the \
+                 silent nodes {silent:?} they may be a majority that still gives receipts. Start \
+                 them, mend the network, or make sure that the machines of the lost are off and add \
+                 --lost-are-stopped"
             )));
         }
         Err(Declined::ForGood(format!(

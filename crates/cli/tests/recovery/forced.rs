@@ -245,15 +245,19 @@ fn no_order_is_given_while_a_member_that_is_down_could_come_up_as_such_a_stand_i
     (0..2).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
     cluster.run(3..5);
     (3..5).for_each(|id| cluster.await_alarm(id, "do not answer"));
-    let refusal = fails(&mut cluster.nodes.command(&["resume", "--lost", "0,1"]));
+    let refusals =
+        ["0,1", "0,1,2"].map(|lost| fails(&mut cluster.nodes.command(&["resume", "--lost", lost])));
     cluster.kill(0..2);
     assert!(!cluster.said(3).contains("request=Force"), "an order was given");
-    assert!(refusal.contains("the members [2] do not answer"), "{refusal}");
+    for refusal in refusals {
+        assert!(refusal.contains("the members [2] do not answer"), "{refusal}");
+    }
 }
 
 #[test]
 fn a_copied_folder_may_stand_in_for_a_member_that_is_only_cut_off() {
-    for is_first_folder in [true, false] {
+    // The last is a note that does not show its origin, as on a file system without birth times.
+    for note_lines in [None, Some(3), Some(1)] {
         let mut cluster = Cluster::create(5);
         cluster.save_data(2);
         cluster.run(0..5);
@@ -263,9 +267,12 @@ fn a_copied_folder_may_stand_in_for_a_member_that_is_only_cut_off() {
         (0..2).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
         let (note, old) = (cluster.note(2), cluster.nodes.scratch().join("note"));
         fs::rename(&note, &old).unwrap();
-        match is_first_folder {
-            true => cluster.roll_back_data(2),
-            false => drop(fs::copy(old, note).unwrap()),
+        let text = fs::read_to_string(old).unwrap();
+        match note_lines {
+            None => cluster.roll_back_data(2),
+            Some(lines) => {
+                fs::write(note, String::from_iter(text.split_inclusive('\n').take(lines))).unwrap()
+            }
         }
         cluster.run(2..5);
         (2..5).for_each(|id| cluster.await_alarm(id, "the members [0, 1] do not answer"));
