@@ -22,5 +22,6 @@ That tester also started the replacement while the command waited for it. The co
 
 The next tester forked it twice more. That count had left out a named member whose port refused, and a copy on a file system without birth times. Both count now, and both tests have that case, which failed before.
 A node that has yet to open its log is waited for, where it used to count as empty and end the command.
+That fix made the command wait for removed nodes that an old roster listed, which `an_old_roster_does_not_count_removed_nodes_towards_a_majority` caught. The log's list is now checked first.
 
 **Cost.** A forced start needs one more flag if some of the lost are silent, and a majority are silent, down, or on folders that may be copies. A firewall that rejects connections passes for a stopped node, and so do new machines in the place of every lost one.

@@ -125,7 +125,7 @@ pub fn vouch_for_roster(dir: &Path) -> Result<()> {
 }
 
 impl Survey {
-    /// Checks the operator's list of members, and that of the newest log, since either may be old.
+    /// Checks the newest log's list of members, and then the operator's, since either may be old.
     fn check_no_majority_may_run(
         &self,
         members: &[NodeId],
@@ -134,7 +134,7 @@ impl Survey {
         let logs = self.reports().map(|(_, it)| it).filter(|it| !it.members.0.is_empty());
         let newest = logs.max_by_key(|it| it.last_entry.map(|last| (last.term, last.index)));
         let logged = newest.map(|it| it.members.clone()).unwrap_or_default();
-        [members, &Vec::from_iter(logged.ids())]
+        [&Vec::from_iter(logged.ids()), members]
             .into_iter()
             .try_for_each(|members| self.check_majority_of(members, &logged, lost))
     }
