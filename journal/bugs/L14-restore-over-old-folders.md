@@ -24,5 +24,5 @@ and its twin for a newcomer without the fix. The script exits 0, with
 and the node then took its own data for leftovers. The list now lies in `data/`, and the trial checks it. A newcomer's folder has no data to exclude, so a node keeps
 its list as `unpacked`, and passes over that same list. At first it did so only if the list named no files, and the tester of those fixes found that a second `rsync` then ended a running node
 for good: it restarted for its replaced log, and refused its own folder. Such a node now mends itself, as an old disk does.
-`a_folder_that_is_copied_again_does_not_end_its_node` failed without the fix, and `a_newcomer_takes_its_own_data_for_no_leftovers` without its rule.
+`a_folder_that_is_copied_again_does_not_end_its_node`, which [a wider test](L-second-deployment-erases-the-chain.md) has replaced, failed without the fix, and `a_newcomer_takes_its_own_data_for_no_leftovers` without its rule.
 The script and its control exit 0, as do those of that tester's find that newcomers had no list at first.

@@ -13,7 +13,7 @@ Error 4 for all of them was rejected: viem would wait for the receipt of each pa
 
 **Tests**, seen to fail first: `websocket::a_recovering_node_takes_no_websocket_…` and `submit::each_verdict_has_its_code_wording_and_data` in `crates/rpc/tests/api`.
 
-**Checked again** by a fixer who did not write this. The tester's script can no longer tell: it knew that a payment had been in flight at a kill only when `cast` failed for it. A new script keeps its load and kills,
+**Checked again** by a model that did not write this fix. The tester's script can no longer tell: it knew that a payment had been in flight at a kill only when `cast` failed for it. A new script keeps its load and kills,
 delays replies by 0.1 s, and reads from the chain which payments were made before a kill and reported after it. It fails on any JSON-RPC error but 4 for a payment that is made, whatever the advice, and on a success
 for one that is not made exactly once. On 0.3.0, 9 of 9 such payments were refused. Now `cast` succeeded for 14 of 14, and none of 533 runs was misreported. Over HTTP none was either.
 
