@@ -42,8 +42,8 @@ disk = {disk}
 # own threads, or "off", which waits for each cold read.
 warming = {warming}
 
-# When this node leads and its disk is busy, followers send it the values that they have read. This is
-# the most of the cache that goes to checking them, from 0 (hints carry keys only) to 0.5.
+# When this node leads, followers send it the values that they have read. This is the most of the
+# cache that goes to checking them, from 0 (hints carry keys only) to 0.5.
 witness_share = {witness_share:?}
 
 # The share of committed blocks that followers execute again to check the leader, from 0 to 1.
@@ -57,8 +57,8 @@ programs = {programs}
 # node's other threads. With false it is plain revm, at three to seven times the cost.
 stretches = {stretches}
 
-# Serve state only this many blocks back, and drop its index for the rest, which cannot be undone.
-# Blocks, receipts and logs are kept regardless.
+# Serve state only this many blocks back, and drop its index for the rest. If you raise it, the node
+# makes that index again. Blocks, receipts and logs are kept regardless.
 {history_blocks}
 
 # Threads for requests, signatures and warming. Left out, the node counts its cores.
