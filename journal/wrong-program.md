@@ -28,8 +28,8 @@ end of its log and to the last block for which its executor concluded a run. The
 library's version, and the retirement reads it after changing the version, so no result falls between.
 
 **The audit does not know which program made a block.** It retires those of the calls that write a wrong key or have a wrong result. A wrong
-old value is also what a leader's damaged store gives, and one flipped bit must not cost the main payment its program for good. So only the
-leader retires for that, and only if its own cache held the true value.
+old value is also what a leader's damaged store gives, and one flipped bit must not cost the main payment its program for good. So nothing
+is retired if the leader says that its own state held the wrong value. [Its silence retires them](bugs/L19-wrong-block-goes-unnoticed.md#a-block-that-the-leader-did-not-compare).
 
 **A wrong guess:** the first check only executed the blocks again. History is served from the blocks' own old values, so it agreed with
 a block made on a stale value. It now looks up the write before, as a second follower does, and a test has such a block.

@@ -96,9 +96,20 @@ A review of changed tests found that the first fix had put the slot into the lea
 
 Those reads at first had no limit of rate, and the audit's tester saw 20,000 to 60,000 a second with a cache of 2 MiB. There are now at most 1,000: `the_leader_asks_its_store_for_only_so_many_keys_in_a_second` failed without that.
 
-## What remains
+## A block that the leader did not compare
 
-A leader that ends before it applies the block, or has used up those reads, retires nothing. The cluster halts all the same, but the program runs again after `clear-halt`, until its next wrong block.
-`a_wrong_old_value_retires_the_program_although_the_leader_did_not_compare_its_block` is expected to fail. Retiring on every wrong old value would end that, but one flipped bit in a leader would then retire sound programs for good. That was not built.
+A leader that ended before it applied the block, or had used up those reads, retired nothing. The cluster halted, but the program ran again after `clear-halt` or a restore.
+
+The burden of proof is now the other way round. The follower that confirms a wrong old value asks the leader whether its own state held every old value of that block (`inquiry.rs`).
+Unless it hears a yes within 2 s, it retires the programs, and only then halts. Two other fixes were weighed:
+
+- Retiring on every wrong old value is shorter, but one flipped bit in a leader's store would retire sound programs for good.
+- Retiring in `clear-halt` would do the same, and would miss a restore.
+
+`a_wrong_old_value_retires_the_program_although_the_leader_did_not_compare_its_block` was an expected failure until then. It and `a_wrong_old_value_retires_the_program_before_the_halt_although_the_leader_stays_away` fail without the fix.
+
+It costs up to 2 s before such a halt, if the leader is silent, and the leader keeps a note of its last 16,384 blocks. A leader of 0.3.0 gives no answer.
+
+## What remains
 
 A wrong block is receipted before anyone checks it. To prevent that, followers would have to execute every block before they acknowledge it.

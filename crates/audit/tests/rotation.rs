@@ -397,7 +397,6 @@ fn a_wrong_old_value_of_a_slot_that_has_left_the_leaders_cache_retires_the_progr
 
 /// Only the leader's state just before the block can tell a wrong program from a wrong store.
 #[test]
-#[should_panic(expected = "known bug L19")]
 fn a_wrong_old_value_retires_the_program_although_the_leader_did_not_compare_its_block() {
     let (words, mistake) = MISTAKES[6];
     let mut replicas = leader_that_has_read_the_slot();
@@ -405,7 +404,18 @@ fn a_wrong_old_value_retires_the_program_although_the_leader_did_not_compare_its
     replicas.commit(mistake);
     replicas.start(0);
     (0..NODES).for_each(|id| replicas.await_halt(id, 2, words));
-    assert!(retires_a_program(&replicas), "known bug L19: no program is retired");
+    assert!(retires_a_program(&replicas), "no program is retired");
+}
+
+#[test]
+fn a_wrong_old_value_retires_the_program_before_the_halt_although_the_leader_stays_away() {
+    let (words, mistake) = MISTAKES[6];
+    let mut replicas = leader_that_has_read_the_slot();
+    replicas.stop(0);
+    replicas.commit(mistake);
+    (1..NODES).for_each(|id| replicas.await_halt(id, 2, words));
+    assert!((1..NODES).any(|id| replicas.program_alarm(id).is_some()), "no program is retired");
+    (1..NODES).for_each(|id| replicas.await_program_alarm(id, &["with 64 bytes of data"]));
 }
 
 fn retires_a_program(replicas: &Replicas) -> bool {
@@ -462,7 +472,7 @@ fn only_the_programs_that_touch_a_wrong_key_are_retired() {
 
 proptest! {
     #[test]
-    fn any_bytes_are_refused_or_are_a_message(kind in 0..6u8, rest in prop::collection::vec(0..3u8, 0..60)) {
+    fn any_bytes_are_refused_or_are_a_message(kind in 0..8u8, rest in prop::collection::vec(0..3u8, 0..60)) {
         let bytes = Bytes::from([vec![kind], rest].concat());
         if let Ok(message) = Message::from_bytes(&bytes) {
             prop_assert_eq!(Message::from_bytes(&message.to_bytes()), Ok(message));

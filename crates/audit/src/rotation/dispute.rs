@@ -131,7 +131,10 @@ impl Dispute {
                 self.record.halt.merge(&theirs);
                 (self.record.halt != theirs).then(|| self.tell_halt(from))
             }
-            Message::Retired(_) | Message::Audited { .. } => None,
+            Message::Retired(_)
+            | Message::Audited { .. }
+            | Message::Inquiry { .. }
+            | Message::Account { .. } => None,
         }
     }
 

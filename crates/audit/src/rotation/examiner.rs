@@ -15,6 +15,7 @@ use metrics::counter;
 
 use super::cores::{Core, Cores, held_bytes};
 use super::dispute::Event;
+use super::inquiry::Inquiry;
 use super::message::Question;
 use super::old_values::{check_old, check_old_values};
 use super::recall::Recall;
@@ -52,6 +53,7 @@ pub(super) struct Examiner {
     ledger: Ledger,
     recall: Arc<Recall>,
     pub turns: Arc<Turns>,
+    inquiry: Inquiry,
     cores: Arc<Cores>,
     errands: Receiver<Errand>,
     /// Wakes an idle examiner for a turn.
@@ -64,10 +66,14 @@ impl Examiner {
         ledger: Ledger,
         recall: Arc<Recall>,
         turns: Arc<Turns>,
+        inquiry: Inquiry,
         events: Sender<Event>,
     ) -> (Self, Sender<Errand>) {
         let ((send, errands), bell) = (bounded(ERRANDS_MAX), bounded(EXAMINERS));
-        (Self { ledger, recall, turns, cores: Arc::default(), errands, bell, events }, send)
+        (
+            Self { ledger, recall, turns, inquiry, cores: Arc::default(), errands, bell, events },
+            send,
+        )
     }
 
     pub fn take_turns(self, stopped: &Receiver<()>) {
@@ -101,8 +107,7 @@ impl Examiner {
             match errand {
                 Ok(Errand::Answer { asker, question }) => self.report(self.answer(asker, question)),
                 Ok(Errand::Misread { block, key, held, difference }) => {
-                    let truth = Write { key, old: held.clone(), new: held };
-                    self.retire_suspects(&block, vec![truth], &difference);
+                    self.retire_suspects(&block, vec![truth(key, held)], &difference);
                 }
                 Err(_) => return,
             }
@@ -181,24 +186,26 @@ impl Examiner {
         {
             return None;
         }
+        let mut truths = Vec::new();
         let old_value = match question.doubted.and_then(|key| block.write(&key)) {
             Some(write) => {
                 match self.ledger.written_before(&write.key, block.number(), Priority::Background) {
                     Err(forewarn_ledger::Error::Doubted { .. }) => return None,
-                    held => held
-                        .map_err(Error::from)
-                        .and_then(|held| Ok(check_old(&block, write, &held)?)),
+                    held => held.map_err(Error::from).and_then(|held| {
+                        let note = |_: &_| truths.push(truth(write.key, held.clone()));
+                        Ok(check_old(&block, write, &held).inspect_err(note)?)
+                    }),
                 }
             }
             None => Ok(()),
         };
-        // Only the leader can tell whether a wrong old value is its store's fault or a program's.
-        let had_true_values = old_value.is_ok();
         let verdict =
             conclude(block.number(), old_value.and_then(|()| self.examine(&block, None)))?;
-        if let (Err(difference), true) = (&verdict, had_true_values) {
+        if let Err(difference) = &verdict
+            && (truths.is_empty() || !self.inquiry.blames_state(block.number()))
+        {
             // Two followers have now found it. This comes before the halt, which may be cleared.
-            self.retire_suspects(&block, Vec::new(), difference);
+            self.retire_suspects(&block, truths, difference);
         }
         Some(Event::Examined { asker, block: block.number(), difference: verdict.err() })
     }
@@ -246,6 +253,10 @@ impl Examiner {
         }
         Ok(())
     }
+}
+
+fn truth(key: Key, held: Value) -> Write {
+    Write { key, old: held.clone(), new: held }
 }
 
 /// On this replica's history. `core` is lent to others while the disk is read, and gives way before each

@@ -6,6 +6,8 @@
 //! 2 halt    as in the alarm file
 //! 3 retired as in `retirements`
 //! 4 audited varint head, list of at most one `coverage`
+//! 5 inquiry varint block
+//! 6 account varint block, flag agreed
 //! ```
 
 use alloy_primitives::B256;
@@ -30,6 +32,15 @@ pub enum Message {
     Audited {
         head: u64,
         coverage: Option<Box<Coverage>>,
+    },
+    /// To the leader, about a block with a wrong old value.
+    Inquiry {
+        block: u64,
+    },
+    /// Whether the leader found every old value of that block in its own state.
+    Account {
+        block: u64,
+        agreed: bool,
     },
 }
 
@@ -71,6 +82,15 @@ impl Wire for Message {
                 put_varint(out, *head);
                 Vec::from_iter(coverage.as_deref().cloned()).encode(out);
             }
+            Self::Inquiry { block } => {
+                out.push(5);
+                put_varint(out, *block);
+            }
+            Self::Account { block, agreed } => {
+                out.push(6);
+                put_varint(out, *block);
+                out.push((*agreed).into());
+            }
         }
     }
 
@@ -89,6 +109,8 @@ impl Wire for Message {
                 head: reader.varint()?,
                 coverage: reader.list(1)?.pop().map(Box::new),
             },
+            5 => Self::Inquiry { block: reader.varint()? },
+            6 => Self::Account { block: reader.varint()?, agreed: reader.flag()? },
             _ => return Err(DecodeError("unknown kind of audit message")),
         })
     }

@@ -23,6 +23,7 @@ mod coverage;
 mod dispute;
 mod examiner;
 mod file;
+mod inquiry;
 mod lookout;
 mod message;
 mod old_values;
@@ -54,6 +55,7 @@ use tokio::sync::watch;
 use self::alarm::{AlarmFile, Halt};
 use self::dispute::{Dispute, Event, Output};
 use self::examiner::{EXAMINERS, Errand, Examiner};
+use self::inquiry::{Account, Inquiry};
 use self::lookout::Lookout;
 use self::old_values::{Queue, Reader};
 use self::recall::Recall;
@@ -125,8 +127,10 @@ impl Auditor {
         let waker = events.clone();
         programs.watch(move || drop(waker.try_send(Event::Retired)));
         let recall = Arc::new(Recall::open(data_dir, disk, ledger.clone(), programs));
+        let (inquiry, accounts) = Inquiry::new(cluster.clone());
         let (examiner, errands) =
-            Examiner::new(ledger.clone(), recall.clone(), turns.clone(), events.clone());
+            Examiner::new(ledger.clone(), recall.clone(), turns.clone(), inquiry, events.clone());
+        let lookout = Lookout::new(errands.clone(), contradictions);
         let (reader, queue) = Reader::new(examiner.clone());
         let sweeper = Sweeper {
             id,
@@ -145,7 +149,9 @@ impl Auditor {
             clerk,
             recall: recall.clone(),
             cluster: peers,
-            errands: errands.clone(),
+            errands,
+            lookout: lookout.clone(),
+            accounts,
             ledger: ledger.clone(),
             distant: BTreeMap::new(),
         };
@@ -167,17 +173,7 @@ impl Auditor {
         };
         let threads = spawn().map_err(Error::io(data_dir))?;
         let stop = Some(stop);
-        Ok(Self {
-            ledger,
-            recall,
-            turns,
-            queue,
-            lookout: Lookout::new(errands, contradictions),
-            events,
-            alarm,
-            threads,
-            stop,
-        })
+        Ok(Self { ledger, recall, turns, queue, lookout, events, alarm, threads, stop })
     }
 
     /// Call on the applier's thread, just before it applies `block`: afterwards this replica has
@@ -272,6 +268,8 @@ struct Driver {
     recall: Arc<Recall>,
     cluster: Arc<dyn Cluster>,
     errands: Sender<Errand>,
+    lookout: Arc<Lookout>,
+    accounts: Sender<Account>,
     ledger: Ledger,
     /// Each peer's last halt, while it is too far ahead.
     distant: BTreeMap<NodeId, Halt>,
@@ -304,6 +302,14 @@ impl Driver {
                 Event::Tick => self.clerk.tick(&members),
                 Event::Message { from, message: Message::Audited { head, coverage } } => {
                     self.clerk.hear(*from, *head, coverage.as_deref());
+                }
+                &Event::Message { from, message: Message::Inquiry { block } } => {
+                    if let Some(agreed) = self.lookout.has_agreed(&self.ledger, block) {
+                        self.cluster.send(from, Message::Account { block, agreed }.to_bytes());
+                    }
+                }
+                &Event::Message { message: Message::Account { block, agreed }, .. } => {
+                    let _ = self.accounts.try_send((block, agreed));
                 }
                 _ => {}
             }
