@@ -23,9 +23,10 @@ Each figure is one run of 6 s at 20,000 a second. A machine's first run tended t
 | With rests of 32 times the wait | 45, 49 | 37% | It fell behind at 15,000 a second too |
 | With rests of 8 times, as now | 144, 45, and later 51, 47, 53 | 36%, 49% | It keeps up at 15,000 |
 
-**Tests.** `a_turn_rests_beside_a_busy_thread_but_not_for_every_transaction` in `audit/src/rotation/examiner.rs` failed without the rest, and without the floor. The tester's script and `full_audit_falls_behind` exit 0.
+**Tests.** `a_turn_rests_beside_a_busy_thread_but_not_for_every_transaction` in `audit/src/rotation/examiner.rs` failed without the rest, and without the floor. A review found it weaker than the test before it, since one rest passed. It now also requires that the turn takes at most an eighth of its processor, which fails if only the first 20 transactions give way. The tester's script and `full_audit_falls_behind` exit 0.
 
 **Cost.** A follower whose cores are busy audits less than before, so a wrong block may be found later.
 
 **What remains.** Nine nodes on that machine cannot both pay 20,000 a second and audit it all: the audit falls behind, and raises its alarm. The share stays 1, because a follower with cores to spare carries its 2,500 a second,
-and any lesser share leaves wrong blocks unnoticed for good. [The figures](../../docs/performance.md#040-against-030) are also 15 ms worse than 0.3.0's, and [overloads](T5-scenarios-eased.md) are worse. Only a whole machine shows these, so they have no test.
+and any lesser share leaves wrong blocks unnoticed for good. [The figures](../../docs/performance.md#040-against-030) are also 15 ms worse than 0.3.0's, and [overloads](T5-scenarios-eased.md) are worse.
+`the_audit_keeps_up_on_a_follower_with_no_core_to_spare` is expected to fail: beside a busy thread, examiners get a fifth of a processor, and need half. It stops failing once they neither rest nor run at low priority, which is the delay above.

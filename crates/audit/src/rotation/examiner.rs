@@ -329,8 +329,10 @@ fn count(outcome: &'static str) {
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::time::Instant;
 
     use forewarn_ledger::testing::{REGISTER, TestChain, Wallet};
+    use forewarn_types::thread_cpu_time;
     use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
     use super::*;
@@ -352,43 +354,73 @@ mod tests {
         count.unwrap().trim().parse().unwrap()
     }
 
-    /// How often a turn of so many payments gave way to a busy thread.
-    fn turn_beside_a_busy_thread(payments: u64) -> u64 {
-        let (mut chain, mut wallet) = (TestChain::default(), Wallet::new(0));
-        chain.commit((0..payments).map(|it| wallet.register(1, it)));
-        let (ledger, mut one) = (&chain.ledger, CpuSet::new());
+    /// Runs `work` as an examiner, on one processor with a busy thread.
+    fn beside_a_busy_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+        let (mut one, is_over) = (CpuSet::new(), AtomicBool::new(false));
         one.set(sched_getcpu());
         sched_setaffinity(None, &one).unwrap();
-        let is_over = AtomicBool::new(false);
-        let turn = || {
-            Niceness::Upkeep.set();
-            let (mut machine, cores) = (Machine::new(ledger.spec()), Cores::default());
-            let mut sleeps = |core| {
-                let before = times_asleep();
-                execute_again(ledger, &mut machine, &ledger.head(), core).unwrap();
-                times_asleep() - before
-            };
-            let core = cores.take();
-            // Its reads sleep too.
-            let reads = sleeps(None);
-            sleeps(Some(&core)).saturating_sub(reads)
-        };
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 while !is_over.load(Relaxed) {
                     std::hint::spin_loop()
                 }
             });
-            let turn = scope.spawn(turn).join();
+            let examiner = scope.spawn(|| {
+                Niceness::Upkeep.set();
+                work()
+            });
+            let result = examiner.join();
             is_over.store(true, Relaxed);
-            turn.unwrap()
+            result.unwrap()
         })
+    }
+
+    const PAYMENTS: u64 = 400;
+
+    fn one_block() -> TestChain {
+        let (mut chain, mut wallet) = (TestChain::default(), Wallet::new(0));
+        chain.commit((0..PAYMENTS).map(|it| wallet.register(1, it)));
+        chain
+    }
+
+    /// How often the head's turn slept, its CPU time, and its length.
+    fn turn(ledger: &Ledger, core: Option<&Core>) -> (u64, Duration, Duration) {
+        let mut machine = Machine::new(ledger.spec());
+        let (sleeps, cpu, began) = (times_asleep(), thread_cpu_time(), Instant::now());
+        execute_again(ledger, &mut machine, &ledger.head(), core).unwrap();
+        let (cpu, length) = (thread_cpu_time() - cpu, began.elapsed());
+        (times_asleep() - sleeps, cpu, length)
     }
 
     #[test]
     fn a_turn_rests_beside_a_busy_thread_but_not_for_every_transaction() {
-        const PAYMENTS: u64 = 400;
-        let rests = turn_beside_a_busy_thread(PAYMENTS);
+        let (ledger, cores) = (&one_block().ledger, Cores::default());
+        let ((reads, ..), (sleeps, cpu, length)) =
+            beside_a_busy_thread(|| (turn(ledger, None), turn(ledger, Some(&cores.take()))));
+        // Its reads sleep too.
+        let rests = sleeps.saturating_sub(reads);
         assert!((1..PAYMENTS / 2).contains(&rests), "it rested {rests} times");
+        // It gives way all through the turn: its niceness alone would leave it a quarter.
+        assert!(cpu * 8 <= length, "it ran for {cpu:?} of {length:?}");
+    }
+
+    /// A follower's part of 20,000 payments a second takes half a core or more. This asks for two fifths.
+    #[test]
+    #[should_panic(expected = "known bug: the audit falls behind")]
+    fn the_audit_keeps_up_on_a_follower_with_no_core_to_spare() {
+        let (ledger, cores) = (&one_block().ledger, Cores::default());
+        let (work, length) = beside_a_busy_thread(|| {
+            let began = Instant::now();
+            let examine = || turn(ledger, Some(&cores.take())).1;
+            let work: Duration = std::thread::scope(|scope| {
+                let examiners = Vec::from_iter((0..EXAMINERS / 2).map(|_| scope.spawn(examine)));
+                examiners.into_iter().map(|it| it.join().unwrap()).sum()
+            });
+            (work, began.elapsed())
+        });
+        assert!(
+            length * 2 <= work * 5,
+            "known bug: the audit falls behind: {work:?} took {length:?}"
+        );
     }
 }
