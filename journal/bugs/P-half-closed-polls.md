@@ -5,13 +5,16 @@ Status: partly fixed
 
 **Cause.** A client that has gone and one that sends no more look alike until bytes are written to them. A proxy acknowledges the first bytes for either.
 
-## On a WebSocket: fixed
+## On a WebSocket: the reply comes, and the filter ends
 The node withheld the reply. Now it first pings for 1 s. If the client has gone, each ping carries its reset back through one more proxy, and the changes come with the next poll. Otherwise the reply is written, and the filter ends.
 
 At first the filter went on. The tester of the fixes then lost 15 events of 15, with a client that closed and left the network: behind a proxy it looks like one that reads on.
 
 **Tests**, seen to fail first: `polls::a_poll_on_a_websocket_whose_client_only_sends_no_more_…` in `crates/rpc/tests/api`, and "through HAProxy, a WebSocket that only sends no more…" in `tests/clients/faults.test.mjs`.
 The test there of a WebSocket client that has gone is unchanged.
+
+The filter cannot safely go on. Neither client can send a pong, and a proxy acknowledges for both, so the node sees the same packets. To move the cursor loses the first one's changes, and to leave it repeats the second's.
+Going on for direct clients alone was rejected by reasoning: many proxies add no header, and would bring the silent loss back. Test, expected to fail: `polls::a_filter_goes_on_after_a_poll_on_a_websocket_…`.
 
 **Cost.** Such a reply comes 1 s late, and is its filter's last.
 

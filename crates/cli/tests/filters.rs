@@ -3,35 +3,71 @@
 mod harness;
 
 use std::fs;
+use std::ops::Range;
+use std::thread::sleep;
+use std::time::Duration;
 
 use alloy_primitives::Address;
 use harness::{Devnet, Wallet, eventually};
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
+
+fn poll(nodes: &Devnet, node: u8, id: &Value) -> Result<Value, Value> {
+    eventually("the poll is answered", || {
+        let answer = nodes.client(node).try_call("eth_getFilterChanges", id.clone());
+        answer.as_ref().err().is_none_or(|error| error["code"] == -32000).then_some(answer)
+    })
+}
 
 #[test]
 fn a_filter_outlasts_a_restart_and_ends_if_its_node_is_put_back_to_before_it() {
     let (mut nodes, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     let (keeper, other) = (nodes.follower(), nodes.leader());
     let id = json!([nodes.client(keeper).call("eth_newPendingTransactionFilter", json!([]))]);
-    let poll = |nodes: &Devnet| {
-        eventually("the poll is answered", || {
-            let answer = nodes.client(keeper).try_call("eth_getFilterChanges", id.clone());
-            answer.as_ref().err().is_none_or(|error| error["code"] == -32000).then_some(answer)
-        })
-    };
     let file = nodes.node_dir(keeper).join("filters");
     nodes.end_node(keeper, Signal::TERM);
     let left = fs::read(&file).unwrap();
     nodes.start_node(keeper);
     nodes.wait_until_serving(keeper);
     let receipt = nodes.client(other).send_unrefused(&wallet.pay(Address::repeat_byte(0x77), 1));
-    assert_eq!(poll(&nodes), Ok(json!([receipt["transactionHash"]])));
+    assert_eq!(poll(&nodes, keeper, &id), Ok(json!([receipt["transactionHash"]])));
 
     // No node has it in memory any more.
     (0..5).for_each(|id| nodes.end_node(id, Signal::KILL));
     fs::write(&file, left).unwrap();
     (0..5).for_each(|id| nodes.start_node(id));
     nodes.wait_until_serving(keeper);
-    assert_eq!(poll(&nodes).unwrap_err()["message"], "filter not found");
+    assert_eq!(poll(&nodes, keeper, &id).unwrap_err()["message"], "filter not found");
+}
+
+/// The settings of node 0 name five members, and the log eight.
+#[test]
+fn a_filter_ends_if_its_node_is_put_back_while_only_the_first_members_run() {
+    let (mut nodes, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    (5..8).for_each(|id| nodes.add_node(id));
+    (0..8).for_each(|id| nodes.wait_until_serving(id));
+    let id = json!([nodes.client(0).call("eth_newPendingTransactionFilter", json!([]))]);
+    let receipt = nodes.client(0).send_unrefused(&wallet.pay(Address::repeat_byte(0x77), 1));
+    let file = nodes.node_dir(0).join("filters");
+    nodes.end_node(0, Signal::TERM);
+    let left = fs::read(&file).unwrap();
+    let mut run = |running: Range<u8>, down: Range<u8>| {
+        down.clone().for_each(|id| nodes.end_node(id, Signal::KILL));
+        nodes.start_node(0);
+        for id in running {
+            let notes = nodes.node_dir(id).join("filters-taken");
+            eventually("it has been asked", || notes.exists().then_some(()));
+        }
+        sleep(Duration::from_secs(1));
+        down.for_each(|id| nodes.start_node(id));
+        (0..8).for_each(|id| nodes.wait_until_serving(id));
+        let answer = poll(&nodes, 0, &id);
+        nodes.end_node(0, Signal::KILL);
+        fs::write(&file, &left).unwrap();
+        // As if its log were slow to open.
+        fs::remove_dir_all(nodes.node_dir(0).join("data")).unwrap();
+        answer
+    };
+    assert_eq!(run(4..8, 1..4), Ok(json!([receipt["transactionHash"]])));
+    assert_eq!(run(1..4, 4..8).unwrap_err()["message"], "filter not found");
 }

@@ -10,8 +10,8 @@ use crate::note_file;
 const LEFT_FILE: &str = "filters";
 /// A line for each handover at another node, with the run that took it.
 const TAKEN_FILE: &str = "filters-taken";
-/// Several restarts of every member, which is more than fit in the time that a handover is good for.
-const TAKEN_MAX: usize = 256;
+/// More restarts than fit in the ten minutes that a handover is good for.
+const TAKEN_MAX: usize = 1024;
 
 pub(crate) fn leave(dir: &Path, filters: &[u8]) {
     // Not synced: a file that a power cut has torn is not read, and its filters are not found.

@@ -3,6 +3,7 @@
 //! They wait in the node's folder, which may be copied then and put back later. Two runs would then
 //! start from the same cursors, and the second would repeat changes. Nothing on that disk can show it.
 //! So no cursor moves until a majority of the other members has durably noted which run took them.
+//! The file names those members, since majorities of two different lists need not overlap.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,42 +21,50 @@ use crate::api::Api;
 use crate::args::Plain;
 use crate::error::{Error, Result};
 use crate::json::Json;
+use crate::limits::FILTER_LIFETIME;
 use crate::protocol::Params;
 use crate::request::Request;
 
 /// Only a node may call it.
 pub(super) const WITNESS: &str = "forewarn_witnessFilters";
 /// From the stop to the start, and again until the witnesses have answered. They forget old handovers.
-const AGE_MAX: Duration = Duration::from_secs(60);
+const AGE_MAX: Duration = FILTER_LIFETIME;
 const ANSWER_WAIT: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(50);
 /// Twice the most members.
 const ANSWERS_MAX: usize = 64;
 
 #[derive(Serialize, Deserialize)]
-struct Handover {
-    id: u64,
+struct Left {
+    handover: Handover,
     left_ms: u64,
     cursors: Cursors,
 }
 
-/// Gives up all filters, so that no cursor moves after it has been written down.
-pub(crate) fn leave(filters: &Filters) -> Option<Vec<u8>> {
-    let cursors = Some(filters.hand_over()).filter(|cursors| !cursors.is_empty())?;
-    let handover = Handover { id: rand::random(), left_ms: Moment::now().wall_ms, cursors };
-    serde_json::to_vec(&handover).ok()
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Handover {
+    id: u64,
+    witnesses: Vec<NodeId>,
 }
 
-/// Returns the id to [`confirm`]. What is old or cannot be read is dropped, and those filters are not found.
-pub(crate) fn take(filters: &Filters, left: &[u8]) -> Option<u64> {
-    let Handover { id, left_ms, cursors } = serde_json::from_slice(left).ok()?;
+/// Gives up all filters, so that no cursor moves after it has been written down.
+pub(crate) fn leave(api: &Api) -> Option<Vec<u8>> {
+    let cursors = Some(api.filters.hand_over()).filter(|cursors| !cursors.is_empty())?;
+    let witnesses = api.backend.members().into_iter().filter(|it| *it != api.id).collect();
+    let handover = Handover { id: rand::random(), witnesses };
+    serde_json::to_vec(&Left { handover, left_ms: Moment::now().wall_ms, cursors }).ok()
+}
+
+/// Returns what to [`confirm`]. What is old or cannot be read is dropped, and those filters are not found.
+pub(crate) fn take(filters: &Filters, left: &[u8]) -> Option<Handover> {
+    let Left { handover, left_ms, cursors } = serde_json::from_slice(left).ok()?;
     let age = Duration::from_millis(Moment::now().wall_ms.checked_sub(left_ms)?);
-    (age < AGE_MAX).then(|| filters.take_over(cursors)).map(|()| id)
+    (age < AGE_MAX).then(|| filters.take_over(cursors)).map(|()| handover)
 }
 
 /// Frees the filters that were taken if no other run has had them, and otherwise ends them.
-pub(crate) async fn confirm(api: Arc<Api>, id: u64) {
-    let is_first = timeout(AGE_MAX, is_first(&api, id)).await.unwrap_or(false);
+pub(crate) async fn confirm(api: Arc<Api>, handover: Handover) {
+    let is_first = timeout(AGE_MAX, is_first(&api, handover)).await.unwrap_or(false);
     if !is_first {
         tracing::warn!(
             "ended the clients' filters: no majority confirms that no other run has had them"
@@ -64,19 +73,18 @@ pub(crate) async fn confirm(api: Arc<Api>, id: u64) {
     api.filters.confirm(is_first);
 }
 
-async fn is_first(api: &Api, id: u64) -> bool {
+async fn is_first(api: &Api, Handover { id, witnesses }: Handover) -> bool {
     let run = rand::random::<u64>();
     let ask = async |node: NodeId| {
         let answer = api.relay.call(node, WITNESS, (id, run), ANSWER_WAIT).await?.ok()?;
         serde_json::from_slice::<bool>(&answer.0).ok()
     };
     loop {
-        let others = Vec::from_iter(api.backend.members().into_iter().filter(|it| *it != api.id));
-        let answers = join_all(others.iter().copied().map(ask)).await;
+        let answers = join_all(witnesses.iter().copied().map(ask)).await;
         if answers.contains(&Some(false)) {
             return false;
         }
-        if others.is_empty() || 2 * answers.iter().flatten().count() > others.len() {
+        if witnesses.is_empty() || 2 * answers.iter().flatten().count() > witnesses.len() {
             return true;
         }
         sleep(PAUSE).await;

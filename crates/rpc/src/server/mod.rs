@@ -93,7 +93,7 @@ pub async fn serve(
     let taken = left.ok().and_then(|left| handover::take(&filters, &left.ok()??));
     let (api, mut shutdown) = (Api::start(backend.clone(), limits, filters)?, pin!(shutdown));
     let _confirming =
-        taken.map(|id| AbortOnDropHandle::new(tokio::spawn(handover::confirm(api.clone(), id))));
+        taken.map(|it| AbortOnDropHandle::new(tokio::spawn(handover::confirm(api.clone(), it))));
     let is_open = tokio::select! {
         () = &mut shutdown => false,
         () = opening => true,
@@ -101,7 +101,7 @@ pub async fn serve(
     if is_open {
         serve_clients(listener, share, api.clone(), shutdown).await?;
     }
-    if let Some(filters) = handover::leave(&api.filters) {
+    if let Some(filters) = handover::leave(&api) {
         let _ =
             timeout(HANDOVER_WAIT, spawn_blocking(move || backend.leave_filters(&filters))).await;
     }

@@ -141,10 +141,9 @@ async fn a_poll_whose_client_has_closed_its_websocket_and_gone_takes_nothing() {
     assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), [1]);
 }
 
-#[tokio::test]
-async fn a_poll_on_a_websocket_whose_client_only_sends_no_more_gets_its_changes_and_ends_the_filter()
- {
-    let (cluster, mut wallet) = (Cluster::start(2).await, Wallet::new(0));
+/// Polls on a WebSocket that sends no more, with a closing frame and without. Returns each filter's next answer.
+async fn poll_after_half_closed_polls() -> Vec<Result<Value, Value>> {
+    let (cluster, mut wallet, mut answers) = (Cluster::start(2).await, Wallet::new(0), Vec::new());
     for (value, says_so) in [(1, false), (2, true)] {
         let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
         let mut client = Client::connect(&cluster.nodes[1]).await;
@@ -160,9 +159,25 @@ async fn a_poll_on_a_websocket_whose_client_only_sends_no_more_gets_its_changes_
         cluster.script().leaderless = false;
         stream.read_to_end(&mut frames).await.unwrap();
         assert_eq!(String::from_utf8_lossy(&frames).matches("logIndex").count(), 1);
-        // A proxy acknowledges as much for a client that has left the network.
-        assert_error(&poll(&cluster.nodes[0], &id).await.unwrap_err(), -32000, "filter not found");
+        answers.push(poll(&cluster.nodes[0], &id).await);
     }
+    answers
+}
+
+#[tokio::test]
+async fn a_poll_on_a_websocket_whose_client_only_sends_no_more_gets_its_changes_and_ends_the_filter()
+ {
+    // A proxy acknowledges as much for a client that has left the network.
+    for answer in poll_after_half_closed_polls().await {
+        assert_error(&answer.unwrap_err(), -32000, "filter not found");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug P-half-closed")]
+async fn a_filter_goes_on_after_a_poll_on_a_websocket_whose_client_only_sends_no_more() {
+    let answers = poll_after_half_closed_polls().await;
+    assert_eq!(answers, [Ok(json!([])), Ok(json!([]))], "known bug P-half-closed");
 }
 
 #[tokio::test]
@@ -453,4 +468,42 @@ async fn a_filter_outlasts_a_restart_however_slow_the_other_nodes_disks_are() {
     cluster.nodes[0].stop().await.unwrap().unwrap();
     cluster.nodes[0] = cluster.run(0, Limits::default(), async {}).await;
     assert_eq!(values(&poll(&cluster.nodes[1], &id).await.unwrap()), [1]);
+}
+
+/// Stops node 0, and returns the file of its filters.
+async fn stop_keeper(cluster: &mut Cluster) -> Vec<u8> {
+    cluster.nodes[0].stop().await.unwrap().unwrap();
+    cluster.script().left_filters.clone().unwrap()
+}
+
+#[tokio::test]
+async fn two_runs_do_not_take_the_same_filters_whomever_they_take_for_members() {
+    let mut cluster = Cluster::start(5).await;
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    let left = stop_keeper(&mut cluster).await;
+    cluster.script().removed = vec![3, 4];
+    cluster.nodes[0] = cluster.run(0, Limits::default(), async {}).await;
+    assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), [1]);
+    stop_keeper(&mut cluster).await;
+    cluster.script().left_filters = Some(left);
+    cluster.script().removed = vec![1, 2];
+    cluster.nodes[0] = cluster.run(0, Limits::default(), async {}).await;
+    assert_error(&poll(&cluster.nodes[0], &id).await.unwrap_err(), -32000, "filter not found");
+}
+
+#[tokio::test]
+async fn a_filter_outlasts_a_stop_for_as_long_as_it_would_wait_for_a_poll() {
+    let mut cluster = Cluster::start(3).await;
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    for (stopped_ms, expected) in [(240_000, Ok(json!([]))), (300_000, Err(json!(-32000)))] {
+        let mut left: Value = serde_json::from_slice(&stop_keeper(&mut cluster).await).unwrap();
+        left["left_ms"] = json!(left["left_ms"].as_u64().unwrap() - stopped_ms);
+        cluster.script().left_filters = Some(left.to_string().into());
+        cluster.nodes[0] = cluster.run(0, Limits::default(), async {}).await;
+        assert_eq!(
+            poll(&cluster.nodes[0], &id).await.map_err(|mut it| it["code"].take()),
+            expected
+        );
+    }
 }
