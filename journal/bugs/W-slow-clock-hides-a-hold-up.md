@@ -1,5 +1,5 @@
 # W: through HAProxy, equal payments both succeeded at a node whose clock was behind
-Status: partly fixed
+Status: fixed
 
 **Found by** the third clients tester. One follower's clock was 5 s behind, and the balancer could not reach it for 1.8 s. Each call that was held up was a second success: 7 of 40 wallets in each round.
 
@@ -11,9 +11,15 @@ Doubting every call at a node that lacks the agreed time was rejected: its late 
 The median was first of those that are heard, and the tester of the fixes showed the bug again with two slow clocks and a partial cut. It is now the latest that the median of all members can be
 (`a_minority_that_is_behind_does_not_set_the_latest_time_…` in `node/src/clock/survey.rs`).
 
-**What is left.** A balancer whose own clock is ahead hides as much of a delay: that request is the same bytes as a prompt one from a right clock. Learning each balancer's offset from its earlier requests
-would narrow that, and was not built. Test, expected to fail: `balancer::a_balancer_whose_clock_is_ahead_hides_no_hold_up`.
+**A balancer whose own clock was ahead** hid as much of a delay, since that request is the same bytes as a prompt one from a right clock. With the tester's script and a balancer 3 s ahead, all 9 calls that were held up were second successes.
+Now its health checks carry its time too, and a node dates a stamp by how far it lags the others from that address in the last 30 to 60 s. That needs neither clock to be right, and only adds doubt. None of 10 is a second success.
+Test, which had been expected to fail: `balancer::a_balancer_whose_clock_is_ahead_hides_no_hold_up`. It now sends health checks during the hold-up, and a test in `tests/clients/faults.test.mjs` shows that HAProxy's have the header.
+
+| Rejected by reasoning | Why |
+|---|---|
+| The balancer states a duration, or its count of retries | HAProxy writes its headers before it connects, and no duration covers packets that are sent again |
+| One offset for all senders | Any client could then make every repeat `undated` |
 
 **Tests**, seen to fail first: `a_node_with_a_wrong_clock_dates_a_repeat_…` in `crates/cli/tests/repeats.rs`. `balancer::a_payment_is_dated_…` in `crates/rpc/tests/api` had expected no doubt from a balancer that is an hour ahead, and now expects 30 s.
 
-**Cost.** Behind a balancer whose clock is over 1 s ahead, repeats are `undated` for 30 s.
+**Cost.** Behind a balancer whose clock is over 1 s ahead, repeats are `undated` for 30 s. A request through a balancer takes one more lock, and a connection one more system call.

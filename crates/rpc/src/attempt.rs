@@ -7,10 +7,19 @@ use serde::{Deserialize, Serialize};
 use crate::{Arrival, Backend};
 
 /// Longer than a balancer looks for a node that takes a request, and than all of its tries together.
-const SEARCH_MAX: Duration = Duration::from_secs(30);
+pub(crate) const SEARCH_MAX: Duration = Duration::from_secs(30);
 const TRIES_MAX: Duration = Duration::from_secs(600);
 /// A balancer whose clock is further ahead says nothing of how long it has had a request.
 const AHEAD_MS_MAX: u64 = 1000;
+
+/// When a request came to a balancer, from the header `Forewarn-Time`.
+#[derive(Clone, Copy)]
+pub(crate) struct Stamp {
+    /// By the balancer's clock.
+    pub time_ms: u64,
+    /// By comparison with that balancer's other stamps.
+    pub made: Instant,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Attempt {
@@ -39,22 +48,22 @@ impl Attempt {
     /// The earliest that the request can have come to the balancer, if it `arrived` here then. Dated
     /// here, an equal payment that a dead node had held up would pass for a late repeat, and succeed too.
     ///
-    /// `time_ms` is from the header `Forewarn-Time`. It is by another clock, so it only adds doubt.
-    pub fn began(self, arrived: Instant, time_ms: Option<u64>, backend: &dyn Backend) -> Arrival {
+    /// `stamp` is by another clock, so it only adds doubt.
+    pub fn began(self, arrived: Instant, stamp: Option<Stamp>, backend: &dyn Backend) -> Arrival {
         let before = |at: Instant, age| at.checked_sub(age).unwrap_or(at);
-        let earliest = match time_ms {
+        let earliest = match stamp {
             _ if self.is_second => before(arrived, TRIES_MAX),
-            Some(time_ms) => {
+            Some(Stamp { time_ms, made }) => {
                 let (now, now_ms) = (Instant::now(), backend.latest_time_ms());
                 let age = match time_ms.saturating_sub(now_ms) > AHEAD_MS_MAX {
                     true => SEARCH_MAX,
                     false => Duration::from_millis(now_ms.saturating_sub(time_ms)),
                 };
-                before(now, age).clamp(before(arrived, SEARCH_MAX), arrived)
+                before(now, age).min(made).clamp(before(arrived, SEARCH_MAX), arrived)
             }
             None => arrived,
         };
-        Arrival { earliest, is_relayed: self.is_second || time_ms.is_some() }
+        Arrival { earliest, is_relayed: self.is_second || stamp.is_some() }
     }
 
     /// The first try of the same request.

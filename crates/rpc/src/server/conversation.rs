@@ -48,8 +48,10 @@ impl Server {
         // Until it is known to be readable, a read would find nothing, and take it for empty.
         let has_waited = rustix::io::ioctl_fionread(&stream).is_ok_and(|bytes| bytes > 0)
             && stream.readable().await.is_ok();
+        let from = stream.peer_addr().ok().map(|address| address.ip());
         let (mut input, mut output) = stream.split();
         let mut input = Input::new(&mut input, self);
+        input.from = from;
         if has_waited {
             input.arrivals.backdate(came);
         }
@@ -92,6 +94,7 @@ impl Server {
             let Some(head) = next.await? else { return Ok(Ending::Quiet) };
             // Not by its end, which the client may have had no room to send.
             let arrived = input.arrived();
+            let stamp = head.time_ms.map(|time_ms| self.clocks.note(input.from, time_ms));
             let body = self.body(&head, input, turns, seat).await?;
             let Head { target, manner, .. } = head;
             match (target, body) {
@@ -118,7 +121,7 @@ impl Server {
                     let share = if is_call { Share::of(&body) } else { Share::read(&body) };
                     let kept = target.bytes();
                     turns.push(
-                        self.respond(target, body, hold, arrived, seat),
+                        self.respond(target, body, hold, arrived, stamp, seat),
                         Some(manner),
                         share,
                         kept,

@@ -30,6 +30,8 @@ pub(super) struct Head {
     /// `None` if the body comes in chunks.
     pub length: Option<usize>,
     pub expects_continue: bool,
+    /// The time that a balancer gives it.
+    pub time_ms: Option<u64>,
     pub manner: Manner,
 }
 
@@ -48,8 +50,7 @@ impl Manner {
 }
 
 pub(super) enum Target {
-    /// With the time that a balancer gives it.
-    Post(Attempt, Option<u64>),
+    Post(Attempt),
     /// A `POST` whose body is compressed.
     Encoded,
     Get(String),
@@ -192,10 +193,10 @@ impl Head {
             .map_err(|_| Broken::malformed("the request's target is no URI"))?;
         let target = match request.method.unwrap_or_default() {
             "POST" if values("content-encoding").any(is_encoding) => Target::Encoded,
-            "POST" => Target::Post(
-                Attempt::of(values("forewarn-request").next(), values("forewarn-try").next()),
-                values("forewarn-time").next().and_then(decimal).map(|ms| ms as u64),
-            ),
+            "POST" => Target::Post(Attempt::of(
+                values("forewarn-request").next(),
+                values("forewarn-try").next(),
+            )),
             "GET" if let Some(key) = text("sec-websocket-key") => Target::WebSocket(match () {
                 _ if is_old
                     || !lists("connection", "upgrade")
@@ -226,6 +227,7 @@ impl Head {
             target,
             length,
             expects_continue: !is_old && lists("expect", "100-continue"),
+            time_ms: values("forewarn-time").next().and_then(decimal).map(|ms| ms as u64),
             manner: Manner {
                 body_wanted: request.method != Some("HEAD"),
                 keep_alive: !lists("connection", "close")

@@ -1,6 +1,7 @@
 //! Accepts connections on the public port, and ends them gracefully.
 
 mod arrival;
+mod clocks;
 mod conversation;
 mod delivery;
 mod files;
@@ -33,6 +34,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::arrival::{Arrivals, Vigil};
+use self::clocks::Clocks;
 use self::files::Share;
 use self::health::Progress;
 use crate::api::Api;
@@ -58,6 +60,7 @@ struct Server {
     api: Arc<Api>,
     bulk: Background,
     vigil: Vigil,
+    clocks: Clocks,
     progress: Progress,
     /// Set when a stop begins.
     stopping: AtomicBool,
@@ -69,6 +72,7 @@ impl Server {
             api,
             bulk: Background::start("bulk", BULK_THREADS)?,
             vigil: Vigil::new(),
+            clocks: Clocks::default(),
             progress: Progress::default(),
             stopping: AtomicBool::new(false),
         }))

@@ -10,6 +10,7 @@ use serde_json::json;
 use super::Server;
 use super::http::{DRAIN, Target};
 use super::response::{JSON, Response};
+use crate::attempt::Stamp;
 use crate::budget::{Claim, Hold};
 use crate::error::Error;
 use crate::reply::{Reply, with_kept};
@@ -28,13 +29,14 @@ impl Server {
         body: Vec<u8>,
         hold: Hold,
         arrived: Instant,
+        stamp: Option<Stamp>,
         seat: &Seat,
     ) -> Response {
         match target {
-            Target::Post(attempt, time_ms) => {
+            Target::Post(attempt) => {
                 let mut request = Request::new(&self.api, Origin::Http(seat), hold, arrived);
                 (request.attempt, request.arrived) =
-                    (attempt, attempt.began(arrived, time_ms, &*self.api.backend));
+                    (attempt, attempt.began(arrived, stamp, &*self.api.backend));
                 let reply = request.reply(&body).await;
                 let status = match reply.is_for_another {
                     true => StatusCode::SERVICE_UNAVAILABLE,

@@ -4,6 +4,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
+use std::net::IpAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -31,13 +32,23 @@ pub(super) struct Input<'a> {
     consumed: usize,
     hold: Hold,
     pub arrivals: Arrivals,
+    /// The other end.
+    pub from: Option<IpAddr>,
     abort: Abort,
 }
 
 impl<'a> Input<'a> {
     pub fn new(stream: &'a mut (dyn AsyncRead + Send + Unpin), server: &Server) -> Self {
         let (hold, arrivals) = (server.api.budget.hold(), Arrivals::new(&server.vigil));
-        Self { stream, buffer: Vec::new(), consumed: 0, hold, arrivals, abort: Abort::default() }
+        Self {
+            stream,
+            buffer: Vec::new(),
+            consumed: 0,
+            hold,
+            arrivals,
+            from: None,
+            abort: Abort::default(),
+        }
     }
 
     /// The earliest that the bytes which have just been read can have come.

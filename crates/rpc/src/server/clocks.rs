@@ -1,0 +1,73 @@
+//! How long a load balancer has had a request, by its own clock alone.
+//!
+//! It stamps each request as it comes, and each health check as it sends it. So a stamp that lags more than
+//! its recent ones has been held up by the difference, however wrong that clock is.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use forewarn_types::Moment;
+use parking_lot::Mutex;
+
+use crate::attempt::{SEARCH_MAX, Stamp};
+
+/// A stamp counts for one to two of these, so that a clock which is set back is believed again.
+const PERIOD_MS: u64 = SEARCH_MAX.as_millis() as u64;
+/// Further ones are judged only by the members' clocks.
+const BALANCERS_MAX: usize = 1024;
+
+/// By address, so that no other sender's stamps cast doubt on a balancer's requests.
+#[derive(Default)]
+pub(super) struct Clocks(Mutex<HashMap<Option<IpAddr>, Clock>>);
+
+struct Clock {
+    since_ms: u64,
+    /// The most that its stamps were ahead of the steady clock, in this period and in the last.
+    leads_ms: [i128; 2],
+}
+
+impl Clocks {
+    /// Takes a stamp that has just been read.
+    pub fn note(&self, balancer: Option<IpAddr>, time_ms: u64) -> Stamp {
+        let (now, age) = (Instant::now(), self.age(balancer, time_ms, Moment::now().steady_ms));
+        Stamp { time_ms, made: now.checked_sub(age).unwrap_or(now) }
+    }
+
+    fn age(&self, balancer: Option<IpAddr>, time_ms: u64, now_ms: u64) -> Duration {
+        let (mut clocks, lead_ms) = (self.0.lock(), i128::from(time_ms) - i128::from(now_ms));
+        if clocks.len() >= BALANCERS_MAX && !clocks.contains_key(&balancer) {
+            clocks.retain(|_, clock| now_ms < clock.since_ms + 2 * PERIOD_MS);
+            if clocks.len() >= BALANCERS_MAX {
+                return Duration::ZERO;
+            }
+        }
+        let new = Clock { since_ms: now_ms, leads_ms: [lead_ms; 2] };
+        let Clock { since_ms, leads_ms: [this, last] } = clocks.entry(balancer).or_insert(new);
+        // The last period's stay after any silence, since a pause makes every stamp late.
+        if now_ms >= *since_ms + PERIOD_MS {
+            (*since_ms, *last, *this) = (now_ms, *this, lead_ms);
+        }
+        *this = lead_ms.max(*this);
+        Duration::from_millis(((*this).max(*last) - lead_ms).min(PERIOD_MS.into()) as u64)
+    }
+}
+
+#[test]
+fn a_stamp_is_as_old_as_the_recent_ones_of_its_balancer_show() {
+    let clocks = Clocks::default();
+    let age = |host: u32, time_ms, now_ms| {
+        clocks.age(Some(IpAddr::V4(host.into())), time_ms, now_ms).as_millis()
+    };
+    assert_eq!([age(1, 9_000, 0), age(2, u64::MAX, 0), age(1, 9_500, 3_500)], [0, 0, 3_000]);
+    // A pause.
+    assert_eq!(age(1, 104_000, 100_000), 5_000);
+    // Its clock was set back.
+    assert_eq!([age(1, 120_000, 120_000), age(1, 130_000, 130_000)], [9_000, 4_000]);
+    assert_eq!(age(1, 160_000, 160_000), 0);
+
+    (3..5_000).for_each(|host| _ = age(host, 0, 160_000));
+    assert_eq!(clocks.0.lock().len(), BALANCERS_MAX);
+    assert_eq!(age(1, 160_000, 161_000), 1_000);
+    assert_eq!([age(0, 0, 220_000), age(0, 0, 222_000)], [0, 2_000]);
+}
