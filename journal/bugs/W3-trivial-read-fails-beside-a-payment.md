@@ -19,7 +19,11 @@ Not done: failing `/health` while reads are refused. One client's uploads could 
 **Tests**, each seen to fail first: `stale::the_reads_beside_a_payment_…`, `crowded::the_reads_that_go_with_a_payment_…` and `balancer::a_recovering_node_hands_…` in `crates/rpc/tests/api`, and ethers and web3.py
 themselves in `tests/clients/faults.test.mjs`. The test of a recovering node expects the error and its status. The three scripts exit 0.
 
-**What is left.** If all five of web3.py's tries, over 2 s, reach recovering nodes, it throws an HTTP error, which says nothing of the payment. With one URL, its node must crash just after the answer.
-It throws as well while that node is still down, which no node can help. Test, expected to fail: "known bug: web3.py throws for a payment after which it reaches only recovering nodes".
+**web3.py's five tries took 2 s**, less than many recoveries. Now each waits 5 s for the recovery to end, unless a balancer will try another node. Tests, seen to fail first: `stale::a_lone_call_for_the_chains_id_…`, and
+"web3.py is told of a payment after which it reaches only a node that recovers in 6 s".
 
-**Cost.** None.
+**What is left, and why.** If all five tries, over 27 s, reach recovering nodes, web3.py throws an HTTP error, which says nothing of the payment. With one URL, its node must crash just after the answer.
+A node cannot tell that call from any other `eth_chainId`, so only answering them all would help, which was tried and undone as above. web3.py throws as well while the node is down, which no node can help.
+Test, expected to fail: "known bug: web3.py throws for a payment after which it reaches only recovering nodes".
+
+**Cost.** A lone `eth_chainId` at a recovering node fails after 5 s, and not at once.

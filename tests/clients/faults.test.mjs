@@ -125,8 +125,11 @@ test("ethers is told of each payment that a node with a hung disk takes", async 
   assert.equal(await paid(), successes);
 });
 
-/** Pays with web3.py, whose next `times` calls for the chain's id reach a recovering node. Gives what it was told. */
-async function payBesideRecovery(context, times) {
+/**
+ * Pays with web3.py, whose next `times` calls for the chain's id reach a node that is recovering, for `ms` at most.
+ * Gives what it was told.
+ */
+async function payBesideRecovery(context, times, ms) {
   const { key, to, paid } = await newPayer();
   const { leader, followers } = await cluster.whole();
   const [crashed, others] = [followers[0], [leader, ...followers.slice(1)]];
@@ -142,6 +145,7 @@ async function payBesideRecovery(context, times) {
     signal("SIGSTOP");
     cluster.revive(crashed);
     await until("its start", () => rpc(crashed.rpc, "forewarn_status").catch(() => null));
+    if (ms) setTimeout(signal, ms, "SIGCONT");
     return crashed;
   });
   const told = await run("python3", ["support/pay.py", url, key, to]).then(
@@ -156,6 +160,10 @@ async function payBesideRecovery(context, times) {
 
 test("web3.py is told of a payment after which it reaches a node that is recovering", async (context) => {
   assert.equal(await payBesideRecovery(context, 1), "its hash");
+});
+
+test("web3.py is told of a payment after which it reaches only a node that recovers in 6 s", async (context) => {
+  assert.equal(await payBesideRecovery(context, Infinity, 6_000), "its hash");
 });
 
 test("known bug: web3.py throws for a payment after which it reaches only recovering nodes", async (context) => {
@@ -395,6 +403,20 @@ test("HAProxy probes a node that is silent on a payment, and in the end says not
   const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: SYNC, params: ["0x"] });
   const reply = await (await fetch(url, { method: "POST", body })).text();
   assert.deepEqual({ probed, isAdvised: reply.includes("do not sign again") }, { probed: true, isAdvised: true });
+});
+
+test("HAProxy's health checks show a node its clock", async (context) => {
+  const times = [];
+  const server = http.createServer((request, response) => {
+    if (request.url === "/health?drain") times.push(Number(request.headers["forewarn-time"]));
+    response.end(JSON.stringify({ jsonrpc: "2.0", id: 1, result: "0x1" }));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const began = Date.now();
+  await cluster.balance([{ id: 0, rpc: `http://127.0.0.1:${server.address().port}` }]);
+  await until("two checks", () => times.length >= 2);
+  assert.ok(began <= times[0] && times[0] < times[1] && times[1] <= Date.now(), String(times));
 });
 
 test("through HAProxy, a poll whose client has gone takes nothing", async (context) => {

@@ -7,13 +7,14 @@ mod chain;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use forewarn_ledger::Ledger;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, oneshot};
 use tokio::task::unconstrained;
+use tokio::time::sleep;
 
 use self::chain::Head;
 pub(crate) use self::chain::{strictly, strictly_at};
@@ -36,6 +37,7 @@ use crate::seat::{Aside, Seat};
 pub(crate) const RECOVERING: &str = "the node is recovering and serves nothing yet; try another";
 const CLOSING: &str =
     "the node is stopping or cut off, and is closing this connection; try another";
+const RECOVERY_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Origin<'a> {
@@ -109,6 +111,13 @@ impl<'a> Request<'a> {
         if let Err(error) = self.take_on(&body).await {
             return Reply::refusal_of(&body, &error, self.api.budget.hold());
         }
+        // web3.py asks for the chain's id after each payment, and reports the payment as failed if five
+        // tries fail. So each waits for a recovery to end, unless a balancer will try another node.
+        let asks_id = self.ledger.is_err()
+            && matches!(calls, [it] if it.open().is_ok_and(|it| it.0 == "eth_chainId"));
+        if asks_id && self.attempt.request.is_none() {
+            Box::pin(self.await_recovery()).await;
+        }
         let reads = || calls.iter().filter_map(Call::read_bytes);
         let bulk =
             reads().count() > INLINE_READS_MAX || reads().sum::<usize>() > INLINE_READ_BYTES_MAX;
@@ -130,15 +139,23 @@ impl<'a> Request<'a> {
         let mut held = self.held.into_inner();
         let awaiting = std::mem::take(&mut held.awaiting);
         let has_done_nothing = || awaiting.is_empty() && !calls.iter().any(Call::pays);
-        // A balancer takes a while to notice, and its client may be asking after a payment. web3.py asks for
-        // the chain's id after each, and would report the payment as failed unless it is made to ask again.
-        let asks_id = |call: &Call| call.open().is_ok_and(|(method, _)| method == "eth_chainId");
-        let may_retry = || self.attempt.request.is_some() || matches!(calls, [it] if asks_id(it));
+        // A balancer takes a while to notice, and its client may be asking after a payment.
+        let may_retry = self.attempt.request.is_some() || asks_id;
         let is_unfit = self.ledger.is_err() || self.is_behind.into_inner() && has_done_nothing();
-        let is_for_another = is_unfit && may_retry();
+        let is_for_another = is_unfit && may_retry;
         let mut reply = writer.finish(held);
         (reply.awaiting, reply.is_for_another) = (awaiting, is_for_another);
         reply
+    }
+
+    async fn await_recovery(&mut self) {
+        while self.ledger.as_ref().is_err_and(|cause| *cause == RECOVERING)
+            && !self.api.closing.is_cancelled()
+            && tokio::time::Instant::now() < self.deadline
+        {
+            sleep(RECOVERY_PAUSE).await;
+            self.ledger = self.api.backend.ledger().ok_or(RECOVERING);
+        }
     }
 
     /// `fate` is told what becomes of the reply.

@@ -132,6 +132,21 @@ async fn the_reads_beside_a_payment_are_answered_by_a_node_that_cannot_apply_it(
     assert_error(&refusal.json::<Value>().await.unwrap()["error"], -32002, "recovering");
 }
 
+#[tokio::test]
+async fn a_lone_call_for_the_chains_id_waits_for_a_recovery_to_end() {
+    let cluster = Cluster::start(1).await;
+    cluster.script().recovering = true;
+    let recover = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        cluster.script().recovering = false;
+    };
+    let ask = async {
+        let answer = cluster.nodes[0].try_ask("eth_chainId", json!([])).await;
+        assert!(answer.is_ok() && !cluster.script().recovering, "{answer:?}");
+    };
+    tokio::join!(recover, ask);
+}
+
 /// `cast send` asks at once, and shows only the error if that fails.
 #[tokio::test]
 async fn a_node_that_cannot_apply_a_payment_gives_its_receipt_or_else_its_hash() {
