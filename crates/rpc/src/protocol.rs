@@ -207,6 +207,10 @@ impl<'a> Call<'a> {
         self.method.is_some_and(|method| method.starts_with(SEND))
     }
 
+    pub fn polls(&self) -> bool {
+        !self.pays() && self.method().is_ok_and(|method| method == "eth_getFilterChanges")
+    }
+
     /// Whether its method is strict, or the block tag `pending` is among its arguments, at any depth.
     pub fn needs_current_head(&self) -> bool {
         !self.pays()

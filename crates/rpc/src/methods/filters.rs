@@ -19,13 +19,12 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cursors::{Order, Outcome, Place, Poll, SILENCE_MAX, Topic, not_found};
-use super::logs;
+use super::logs::{self, Portion};
 use crate::api::{Api, read_block};
 use crate::args::{Filter, Plain};
 use crate::attempt::Attempt;
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::limits::POLL_BYTES_MAX;
 use crate::objects::transaction_bytes;
 use crate::protocol::Params;
 use crate::reply::Fate;
@@ -121,6 +120,7 @@ pub(super) async fn all_logs(request: &Request<'_>, params: &Params<'_>) -> Resu
 pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (api, id) = (request.api, id(params)?);
     let head = request.identify(request.current().await?).await?;
+    request.await_other_reads().await;
     let deadline = Instant::now() + TURN_WAIT;
     loop {
         let found = give(api, id, Order::Look(request.attempt)).await?;
@@ -141,7 +141,7 @@ pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Resul
     }
 }
 
-/// The first changes from `from` on. `None` if another poll has taken them.
+/// The first changes from `from` on. `None` if another poll has taken them, or their room in the reply.
 async fn deliver(
     request: &Request<'_>,
     id: U128,
@@ -154,18 +154,19 @@ async fn deliver(
         _ => (0, u64::MAX),
     };
     let (api, range) = (request.api, from.block.max(first)..=head.number.min(last));
-    let to = *range.end();
+    let (to, portion) =
+        (*range.end(), Portion { given: from.given, bytes_max: request.room_for_changes() });
     let (changes, next) = match topic {
         _ if range.is_empty() => return Ok(Some(Json(NO_CHANGES.into()))),
         Topic::Logs(filter) => {
             let _room = request.reserve(filter.terms() * size_of::<B256>())?;
-            let page = logs::page(request, filter, range, Some(from.given)).await?;
+            let page = logs::page(request, filter, range, Some(portion)).await?;
             (page.logs, page.next)
         }
         topic => {
             let ledger = request.ledger()?.clone();
             let list = move |room: &mut Room, deadline| {
-                list(&ledger, &topic, range, from.given, room, deadline)
+                list(&ledger, &topic, range, portion, room, deadline)
             };
             api.work(&api.pools.scans, list).await?
         }
@@ -177,7 +178,10 @@ async fn deliver(
         return (next.block > to).then_some(Some(changes)).ok_or_else(more);
     }
     // The cursor moves only once nothing can refuse the changes any more.
-    let changes = request.admit(changes)?;
+    let Some(changes) = request.admit_changes(changes)? else {
+        let full = || Error::limit("the batch's reply has no room for these changes; poll again");
+        return (request.room_for_changes() < portion.bytes_max).then_some(None).ok_or_else(full);
+    };
     let poll = Poll { ticket: rand::random(), from, attempt: request.attempt };
     // Begun first, since an order whose answer is lost may have been carried out.
     let (teller, fate) = oneshot::channel();
@@ -203,13 +207,12 @@ async fn settle(api: Arc<Api>, id: U128, poll: Poll, mut fate: oneshot::Receiver
     }
 }
 
-/// The first blocks of `range`, or their transactions, less those `given` of the first,
-/// and the place after them.
+/// The first blocks of `range`, or their transactions, and the place after them.
 fn list(
     ledger: &Ledger,
     topic: &Topic,
     range: RangeInclusive<u64>,
-    mut given: usize,
+    Portion { mut given, bytes_max }: Portion,
     room: &mut Room,
     deadline: std::time::Instant,
 ) -> Result<(Json, Place)> {
@@ -219,7 +222,7 @@ fn list(
         let block = read_block(ledger, number)?;
         if let Topic::Transactions { whole } = *topic {
             for (index, included) in block.transactions.iter().enumerate().skip(take(&mut given)) {
-                if json.len() + transaction_bytes(included) > POLL_BYTES_MAX {
+                if json.len() > 1 && json.len() + transaction_bytes(included) > bytes_max {
                     json.raw("]");
                     return Ok((json, Place { block: number, given: index }));
                 }
@@ -235,7 +238,7 @@ fn list(
             json.element().data(block.hash);
         }
         through = number;
-        if json.len() >= LIST_BYTES || std::time::Instant::now() > deadline {
+        if json.len() >= LIST_BYTES.min(bytes_max) || std::time::Instant::now() > deadline {
             break;
         }
     }

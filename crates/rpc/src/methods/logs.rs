@@ -18,7 +18,7 @@ use crate::api::read_block;
 use crate::args::{Blocks, Filter};
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::limits::{POLL_BYTES_MAX, REPLY_BYTES_MAX};
+use crate::limits::REPLY_BYTES_MAX;
 use crate::request::{Request, strictly};
 use crate::room::Room;
 
@@ -29,6 +29,15 @@ pub(super) struct Page {
     pub next: Place,
     /// The limit that ended the page early.
     cut: Option<String>,
+}
+
+/// What a poll asks for.
+#[derive(Clone, Copy)]
+pub(super) struct Portion {
+    /// The changes of its first block that were given before.
+    pub given: usize,
+    /// Its first change may pass this.
+    pub bytes_max: usize,
 }
 
 pub(super) async fn get(request: &Request<'_>, filter: Filter) -> Result<Json> {
@@ -65,17 +74,17 @@ async fn range(request: &Request<'_>, blocks: Blocks) -> Result<RangeInclusive<u
     Ok(from..=to)
 }
 
-/// As much of `range` as the limits allow, and at least its first block. But a poll, which names the
-/// logs of that block that were `given` before, may end within a block.
+/// As much of `range` as the limits allow, and at least its first block. But a poll's `portion` may
+/// begin and end within a block.
 pub(super) async fn page(
     request: &Request<'_>,
     filter: Arc<Filter>,
     range: RangeInclusive<u64>,
-    given: Option<usize>,
+    portion: Option<Portion>,
 ) -> Result<Page> {
     let (ledger, limits) = (request.ledger()?.clone(), request.api.limits.clone());
     let search = move |room: &mut Room, deadline| {
-        search(&ledger, &filter, range, given, &limits, room, deadline)
+        search(&ledger, &filter, range, portion, &limits, room, deadline)
     };
     request.api.work(&request.api.pools.scans, search).await
 }
@@ -84,7 +93,7 @@ fn search(
     ledger: &Ledger,
     filter: &Filter,
     range: RangeInclusive<u64>,
-    given: Option<usize>,
+    portion: Option<Portion>,
     limits: &Limits,
     room: &mut Room,
     deadline: Instant,
@@ -98,13 +107,13 @@ fn search(
         let number = number?;
         let (count_before, bytes_before) = (count, page.logs.len());
         let block = read_block(ledger, number)?;
-        let skipped = given.filter(|_| number == first).unwrap_or(0);
+        let skipped = portion.filter(|_| number == first).map_or(0, |it| it.given);
         for (at, (index, log_index, log)) in matching(&block, filter).enumerate().skip(skipped) {
             let end = page.logs.len();
             // The buffer grows by doubling, and is copied as it does.
             room.fit(2 * (page.logs.len() + 2 * log.data.len()))?;
             page.logs.element().log(&block, index, log_index, log);
-            if given.is_some() && count > 0 && page.logs.len() > POLL_BYTES_MAX {
+            if count > 0 && portion.is_some_and(|it| page.logs.len() > it.bytes_max) {
                 page.logs.0.truncate(end);
                 page.next = Place { block: number, given: at };
                 break 'blocks;

@@ -10,11 +10,13 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use forewarn_ledger::Ledger;
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, oneshot};
 use tokio::task::unconstrained;
 use tokio::time::sleep;
+use tokio_util::task::TaskTracker;
 
 use self::chain::Head;
 pub(crate) use self::chain::{strictly, strictly_at};
@@ -27,7 +29,7 @@ use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::{
     CALL_BYTES, INLINE_BODY_BYTES_MAX, INLINE_READ_BYTES_MAX, INLINE_READS_MAX, PENDING_WAIT,
-    REPLY_BYTES_MAX, SHORT_ANSWER_BYTES, SMALL_BYTES_MAX,
+    POLL_BYTES_MAX, POLL_REPLY_BYTES_MAX, REPLY_BYTES_MAX, SHORT_ANSWER_BYTES, SMALL_BYTES_MAX,
 };
 use crate::methods::{self, Subscriber};
 use crate::protocol::{Body, Call};
@@ -64,6 +66,8 @@ pub(crate) struct Request<'a> {
     deadline: tokio::time::Instant,
     /// Whether one of them has ended in vain.
     is_behind: AtomicBool,
+    /// In a batch with polls, the reads that are not polls.
+    other_reads: Option<TaskTracker>,
     held: Mutex<Held>,
 }
 
@@ -91,6 +95,7 @@ impl<'a> Request<'a> {
             strict: false,
             deadline: tokio::time::Instant::now() + PENDING_WAIT,
             is_behind: AtomicBool::new(false),
+            other_reads: None,
             held: Mutex::new(Held { hold, results: 0, aside: None, awaiting: Vec::new() }),
         }
     }
@@ -189,9 +194,16 @@ impl<'a> Request<'a> {
         }
     }
 
-    async fn answer_batch(&self, calls: &[Call<'_>]) -> ReplyWriter {
+    async fn answer_batch(&mut self, calls: &[Call<'_>]) -> ReplyWriter {
+        self.other_reads = calls.iter().any(Call::polls).then(TaskTracker::new);
+        let answers = join_all(calls.iter().map(|call| {
+            let reads = self.other_reads.as_ref().filter(|_| !call.pays() && !call.polls());
+            let running = reads.map(TaskTracker::token);
+            self.answer(call).inspect(|_| drop(running))
+        }));
+        self.other_reads.iter().for_each(|reads| _ = reads.close());
         // Tokio's fairness budget would make a long batch poll its calls many times over.
-        let answers = unconstrained(join_all(calls.iter().map(|call| self.answer(call)))).await;
+        let answers = unconstrained(answers).await;
         let (mut writer, mut opened) = (ReplyWriter::for_answers(&answers), false);
         for (call, answer) in calls.iter().zip(answers).filter(|(call, _)| !call.is_notification())
         {
@@ -223,6 +235,25 @@ impl<'a> Request<'a> {
 
     pub fn admit_as(&self, result: Json, claim: Claim) -> Result<Json> {
         self.count(result.len(), result.0.capacity(), claim).map(|()| result)
+    }
+
+    /// Waits for the batch's other reads, which cannot be cut short as a poll can.
+    pub async fn await_other_reads(&self) {
+        if let Some(reads) = &self.other_reads {
+            reads.wait().await;
+        }
+    }
+
+    /// About how many bytes of changes a poll should find.
+    pub fn room_for_changes(&self) -> usize {
+        POLL_BYTES_MAX.saturating_sub(self.held.lock().results).max(SHORT_ANSWER_BYTES)
+    }
+
+    /// `None` if a client might drop a reply with these too.
+    pub fn admit_changes(&self, changes: Json) -> Result<Option<Json>> {
+        let results = self.held.lock().results;
+        let fits = results == 0 || results + changes.len() <= POLL_REPLY_BYTES_MAX;
+        fits.then(|| self.admit(changes)).transpose()
     }
 
     fn count(&self, bytes: usize, memory: usize, claim: Claim) -> Result<()> {

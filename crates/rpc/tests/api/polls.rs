@@ -507,3 +507,63 @@ async fn a_filter_outlasts_a_stop_for_as_long_as_it_would_wait_for_a_poll() {
         );
     }
 }
+
+/// Commits `count` transactions, each of which logs 128 KiB. Returns their hashes.
+fn log_much(cluster: &Cluster, wallet: &mut Wallet, count: usize) -> Vec<Value> {
+    let code = alloy_primitives::hex!("620200005fa000");
+    let block = cluster.commit((0..count).map(|_| wallet.sign(None.into(), U256::ZERO, &code)));
+    block.transactions.iter().map(|it| json!(it.hash)).collect()
+}
+
+#[tokio::test]
+async fn the_polls_of_a_batch_keep_its_reply_within_what_viem_reads() {
+    let (cluster, mut wallet) = (Cluster::start(1).await, Wallet::new(0));
+    let node = &cluster.nodes[0];
+    log_much(&cluster, &mut wallet, 16);
+    let mut calls = Vec::new();
+    for at in 0..3 {
+        calls.push(call(at, CHANGES, json!([node.ask("eth_newFilter", json!([{}])).await])));
+    }
+    calls.push(call(3, "eth_getLogs", json!([{"fromBlock": "0x1", "toBlock": "0x1"}])));
+    let (hashes, mut seen) = (log_much(&cluster, &mut wallet, 25), [(); 3].map(|()| Vec::new()));
+    for _ in 0..20 {
+        let replies = node.exchange(json!(calls)).await;
+        assert!(replies.to_string().len() < 10 << 20, "the reply is too large");
+        assert_eq!(replies[3]["result"].as_array().unwrap().len(), 16);
+        for (at, seen) in seen.iter_mut().enumerate() {
+            match replies[at]["result"].as_array() {
+                Some(page) => seen.extend(page.iter().map(|it| it["transactionHash"].clone())),
+                None => assert_error(&replies[at]["error"], -32005, "poll again"),
+            }
+        }
+        if seen.iter().all(|seen| seen.len() >= hashes.len()) {
+            break;
+        }
+    }
+    assert_eq!(seen, [(); 3].map(|()| hashes.clone()));
+}
+
+#[tokio::test]
+async fn a_poll_takes_nothing_beside_a_read_that_viem_would_drop() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let id = json!([node.ask("eth_newBlockFilter", json!([])).await]);
+    log_much(&cluster, &mut Wallet::new(0), 42);
+    let calls = json!([call(0, CHANGES, id.clone()), call(1, "eth_getLogs", json!([{}]))]);
+    let replies = node.exchange(calls).await;
+    assert_eq!(replies[1]["result"].as_array().unwrap().len(), 42);
+    assert_error(&replies[0]["error"], -32005, "poll again");
+    assert_eq!(poll(node, &id).await.unwrap().as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_busy_filter_has_the_room_that_the_idle_ones_of_its_batch_leave() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut calls) = (&cluster.nodes[0], Vec::new());
+    for at in 0..100 {
+        let filter = if at == 50 { json!([{}]) } else { json!([{"fromBlock": "0xffff"}]) };
+        calls.push(call(at, CHANGES, json!([node.ask("eth_newFilter", filter).await])));
+    }
+    log_much(&cluster, &mut Wallet::new(0), 25);
+    assert_eq!(node.exchange(json!(calls)).await[50]["result"].as_array().unwrap().len(), 25);
+}
