@@ -23,4 +23,4 @@ A made-up clock shows two ways in which they can be, and both are closed. Whethe
 **The lost job.** With the sweep turned off, the pipeline's 103 tests were run with 1,000 cases for each property. Nearly all of them require every job to end, and all memory to come back.
 Only the three tests of the sweep itself failed. So no job is lost in what those tests do; a fault in the threads that drive a real leader would not show there.
 
-It has no test that fails, since it was not reproduced. Nor would the sweep hide one: its client is refused, and `forewarn_overloads_total{cause="overdue"}` counts it.
+A tester later found [one such job](H-created-contract-moves-a-nonce.md), which is fixed. The sweep leaves a trace of any other: its client is refused, and `forewarn_overloads_total{cause="overdue"}` counts it.

@@ -398,16 +398,17 @@ impl Leader {
     }
 
     fn include(&mut self, mut job: Box<Job>, executed: Executed) {
-        let Transaction { raw, hash, envelope, .. } = &*job.transaction;
-        self.advance(job.label.seat.window, job.transaction.nonce() + 1);
-        // An EIP-7702 authorisation moves a nonce too, the sender's own included.
-        if envelope.is_eip7702() {
-            for write in &executed.writes {
-                if let Key::Account(address) = &write.key
-                    && let Some(window) = self.windows.of(address)
-                {
-                    self.advance(window, write.new.account().nonce);
-                }
+        let Transaction { raw, hash, .. } = &*job.transaction;
+        let next = job.transaction.nonce() + 1;
+        self.advance(job.label.seat.window, next);
+        // An EIP-7702 authorisation moves a nonce too, and so does an account's code that creates a contract.
+        for write in &executed.writes {
+            if let (Key::Account(address), Value::Account(new)) = (&write.key, &write.new)
+                && new.nonce
+                    != if *address == job.sender { next } else { write.old.account().nonce }
+                && let Some(window) = self.windows.of(address)
+            {
+                self.advance(window, new.nonce);
             }
         }
         let included = Included {

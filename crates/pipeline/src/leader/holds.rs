@@ -84,7 +84,7 @@ impl Leader {
         let mut holds_any = window.has_parked();
         for held in window.held(NONCES_MAX) {
             if is_overdue {
-                // Its verdict comes from the state, since a contract can move a nonce unnoticed.
+                // Like any verdict, it comes from the state.
                 let mut job = held.take().expect("it is held");
                 job.label.overdue_for = gap;
                 self.ready.push(job);

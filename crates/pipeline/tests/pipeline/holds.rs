@@ -299,3 +299,27 @@ fn a_bank_whose_connections_fill_at_a_gap_catches_up() {
     let arrears = bank_arrears(228, false);
     assert!(arrears < 100, "known bug H18: {arrears} of 6,000 payments have no receipt");
 }
+
+#[test]
+fn a_nonce_that_a_smart_accounts_code_uses_up_releases_the_next() {
+    let owner = Wallet::new(0).address;
+    let [(key, account), code] = contract(owner, &[&hex!("ef0100"), CONTRACT.as_slice()].concat());
+    let funded = Account { balance: U256::from(1u128 << 80), ..account.account() };
+    // Each call of the account creates a contract.
+    let mut cluster =
+        Cluster::with_state(&hex!("5f5f5ff0"), 2, [(key, Value::Account(funded)), code]);
+    let create = |cluster: &mut Cluster, wallet: usize, nonce| {
+        cluster.wallets[wallet].nonce = nonce;
+        cluster.send(wallet, |it| {
+            let raw = it.sign(owner.into(), U256::ZERO, &[]);
+            check(it, raw)
+        });
+        cluster.run_for(ms(20));
+    };
+    // Its own run, in reverse. Then one that waits for another's call.
+    [5, 3, 1, 8].into_iter().for_each(|nonce| create(&mut cluster, 0, nonce));
+    assert_eq!(cluster.included.len(), 3);
+    create(&mut cluster, 1, 0);
+    assert_eq!(cluster.included.len(), 5);
+    cluster.settle_receipted();
+}
