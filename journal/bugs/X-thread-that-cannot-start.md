@@ -8,8 +8,10 @@ Status: fixed
 **Fix.** That work now waits for its thread, in `start_thread`. After a minute the node still ends, since the threads may be its own. A new leader hands over instead, as waiting would hold up every payment.
 
 **What that missed.** The tester of these fixes ended three nodes with a used nonce, since the runtime's `spawn_blocking` panics if it has no thread and can start none. It now starts one at once, and keeps them.
-A node that cannot start its standing threads still ends at its start, with the system's error, as it would for a port that is taken. The tester's script counts that as a fault, and exits 1 with 6 or 10 threads to spare.
+With 6 or 10 threads to spare, a start still ended, with the system's bare error. And if the thread that writes `remembered` or `settled` was refused, the node served on without those notes.
+Any such start now says why, and begins again in the same process a second later. Waiting at each of its thirty starts of a thread was weighed: a node that waits after replication has begun could be elected, and serve nobody.
+`init`, `restore`, `verify` and `replay` name the cause. If a runtime of the API gets no thread at all, the library panics, and names it too. The tester's script exits 0 with 0, 3, 6, 10, 25 and 40 to spare.
 
-**Tests.** The four in `crates/cli/tests/threads.rs`, which refuse one thread of a real node any others. Each failed without the fix.
+**Tests.** The six in `crates/cli/tests/threads.rs`, which refuse a real node threads. Each failed without the fix.
 
 **Cost.** None on a payment's path.

@@ -13,6 +13,7 @@ mod process;
 mod progress;
 mod setup;
 mod spares;
+mod threads;
 
 use std::path::PathBuf;
 
@@ -84,6 +85,10 @@ fn main() {
     let command = Command::parse();
     process::raise_open_files_limit();
     process::refuse_unasked_huge_pages();
+    let is_offline = matches!(
+        command,
+        Command::Init(_) | Command::Restore(_) | Command::Replay { .. } | Command::Verify(_)
+    );
     let result = match command {
         Command::Devnet(args) => devnet::run(&args),
         Command::Pay(args) => pay::run(&args),
@@ -106,6 +111,7 @@ fn main() {
         }
         Command::Verify(StoppedDir { dir }) => check::command(forewarn_audit::verify, &dir),
     };
+    let result = if is_offline { result.map_err(threads::name_shortage) } else { result };
     if let Err(error) = &result {
         say(format_args!("error: {error:#}"));
     }

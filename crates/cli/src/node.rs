@@ -2,6 +2,9 @@
 //!
 //! A restart replaces the program but keeps the process, so a supervisor need not notice, and keeps
 //! the public socket, so clients wait in its backlog instead of being refused.
+//!
+//! A start that cannot get its threads begins again in the same way, without the socket. It must not
+//! wait where it is: half started, it could be elected and then serve nobody.
 
 use std::net::TcpListener;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, RawFd};
@@ -9,6 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use forewarn_config::NodeFolder;
@@ -17,8 +21,10 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Uid, geteuid};
 
 use crate::logging::start_queued_logging;
-use crate::memory;
-use crate::process::{installed_program, print, replace};
+use crate::process::{installed_program, print, replace, say};
+use crate::{memory, threads};
+
+const SHORTAGE_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,6 +40,9 @@ pub struct Args {
     /// Where the program is installed, if this process was not started from there
     #[arg(long, hide = true)]
     program: Option<PathBuf>,
+    /// The run before could not start a thread, so this one first pauses
+    #[arg(long, hide = true)]
+    after_shortage: bool,
     /// Only say whether this program could take over from the running node that this describes
     #[arg(long, hide = true)]
     succeed: Option<String>,
@@ -50,26 +59,38 @@ pub fn run(args: &Args) -> Result<()> {
          without it, and then name the rest in `forewarn resume --lost`"
     );
     let signals = StopSignals::block().context("cannot catch signals")?;
+    if args.after_shortage && signals.arrives_within(SHORTAGE_PAUSE) {
+        return Ok(());
+    }
     let listener = args.listener.map(inherit).transpose()?;
-    let config = NodeFolder::new(&args.dir).load_config()?;
-    start_queued_logging(&config.logging).context("cannot start logging")?;
-    memory::watch(config.cache.as_u64())?;
-    refuse_root_in_a_users_folder(&args.dir, geteuid())?;
     let installed = args.program.clone().map_or_else(installed_program, Ok)?;
     let start = Start { program: installed.clone(), listener };
-    let Exit::Restart { listener, program } = forewarn_node::run(&args.dir, start, signals)? else {
-        return Ok(());
+    let run_again = |program: &Path, flag: &str| {
+        let mut again = Command::new(program);
+        again.arg0(&installed).args(["node", "--dir"]).arg(&args.dir);
+        again.arg("--program").arg(&installed).arg(flag);
+        Err(replace(&mut again)).with_context(|| format!("cannot restart as {}", program.display()))
     };
-    fcntl_setfd(&listener, FdFlags::empty())?;
-    let mut again = Command::new(&program);
-    again
-        .arg0(&installed)
-        .args(["node", "--dir"])
-        .arg(&args.dir)
-        .arg("--program")
-        .arg(&installed)
-        .arg(format!("--listener={}", listener.as_raw_fd()));
-    Err(replace(&mut again)).with_context(|| format!("cannot restart as {}", program.display()))
+    match run_once(&args.dir, start, signals) {
+        Ok(Exit::Signalled) => Ok(()),
+        Ok(Exit::Restart { listener, program }) => {
+            fcntl_setfd(&listener, FdFlags::empty())?;
+            run_again(&program, &format!("--listener={}", listener.as_raw_fd()))
+        }
+        Err(error) if threads::is_shortage(&error) => {
+            say(format_args!("{}, and will start again: {error:#}", threads::SHORTAGE));
+            run_again(successor::RUNNING_PROGRAM.as_ref(), "--after-shortage")
+        }
+        Err(error) => Err(error),
+    }
+}
+
+fn run_once(dir: &Path, start: Start, signals: StopSignals) -> Result<Exit> {
+    let config = NodeFolder::new(dir).load_config()?;
+    start_queued_logging(&config.logging).context("cannot start logging")?;
+    memory::watch(config.cache.as_u64())?;
+    refuse_root_in_a_users_folder(dir, geteuid())?;
+    forewarn_node::run(dir, start, signals)
 }
 
 /// The service's user could afterwards not append to, link or lease the files that root made.

@@ -88,3 +88,31 @@ fn a_search_for_a_used_nonce_needs_no_new_thread() {
     let message = answer.unwrap_err()["message"].to_string();
     assert!(message.contains("nonce too low"), "{message}");
 }
+
+fn shortages(nodes: &Devnet, id: u8) -> usize {
+    let said = fs::read_to_string(nodes.node_dir(id).join("node.log")).unwrap();
+    assert!(!said.contains("\nerror:") && !said.contains("panicked"), "{said}");
+    said.matches("as at a limit on tasks").count()
+}
+
+#[test]
+fn a_start_that_is_short_of_threads_begins_again_until_it_has_them() {
+    let (mut nodes, id, faults) = start("applier", true);
+    nodes.end_own_node(id, Signal::TERM);
+    nodes.start_node(id);
+    eventually("it says why, and tries again", || (shortages(&nodes, id) >= 2).then_some(()));
+    nodes.client(nodes.leader()).send_unrefused(&Wallet::new(0).pay(PAYEE, 1));
+    faults.end();
+    nodes.wait_until_serving(id);
+    assert!(nodes.end_own_node(id, Signal::TERM).success());
+}
+
+#[test]
+fn a_start_that_gets_no_thread_at_all_can_still_be_stopped() {
+    let (mut nodes, id, faults) = start("none", true);
+    nodes.end_own_node(id, Signal::TERM);
+    faults.limit_threads(0);
+    nodes.start_node(id);
+    eventually("it says why, and tries again", || (shortages(&nodes, id) >= 2).then_some(()));
+    assert!(nodes.end_own_node(id, Signal::TERM).success());
+}

@@ -8,7 +8,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::Address;
-use harness::{Devnet, Signal, Wallet, eventually, succeeds};
+use harness::{Devnet, Signal, Wallet, eventually, fails, forewarn, succeeds};
 use read_faults::ReadFaults;
 
 /// A cluster, a follower of it that has just restarted, and what makes its reads fail.
@@ -90,7 +90,6 @@ fn a_leader_whose_reads_of_the_log_hang_gives_up_the_lead() {
 }
 
 #[test]
-#[should_panic(expected = "known bug H8")]
 fn a_start_on_a_volume_that_is_read_only_waits_for_it() {
     let (mut nodes, id, faults) = start();
     nodes.end_own_node(id, Signal::TERM);
@@ -99,7 +98,29 @@ fn a_start_on_a_volume_that_is_read_only_waits_for_it() {
     let said = || fs::read_to_string(nodes.node_dir(id).join("node.log")).unwrap();
     let is_named = |line: &&str| line.contains("Read-only file system");
     let line = eventually("it says why", || said().lines().find(is_named).map(String::from));
-    assert!(!line.starts_with("error:"), "known bug H8: the node ends with {line}");
+    assert!(!line.starts_with("error:"), "the node ends with {line}");
+    eventually("status says why", || nodes.problems().contains("Read-only").then_some(()));
+    // It holds its folder meanwhile, though it could not write the lock.
+    let error = fails(forewarn(["node", "--dir"]).arg(nodes.node_dir(id)));
+    assert!(error.contains("in use"), "{error}");
     faults.end();
     nodes.wait_until_serving(id);
+    nodes.client(id).send_unrefused(&Wallet::new(0).pay(Address::ZERO, 1));
+}
+
+#[test]
+fn a_refused_permission_is_not_taken_for_a_full_disk() {
+    let (nodes, id, faults) = start();
+    faults.forbid_writes(&nodes.node_dir(id).join("data"));
+    // A new term is written to a new file.
+    let leader = nodes.leader();
+    let to = nodes.ids().into_iter().find(|it| ![id, leader].contains(it)).unwrap();
+    succeeds(&mut nodes.command(&["move-leader", "--to", &to.to_string()]));
+    let alarm = || nodes.client(id).call("forewarn_status", serde_json::json!([]))["alarm"].take();
+    let is_of_disk = |it: &&str| it.contains("disk");
+    let alarm =
+        eventually("it has an alarm", || alarm().as_str().filter(is_of_disk).map(String::from));
+    assert!(alarm.contains("Permission denied") && !alarm.contains("full"), "{alarm}");
+    faults.end();
+    await_health(&nodes, id);
 }

@@ -70,7 +70,7 @@ impl NodeFolder {
 
     /// Reads the configuration and takes the lock: the first step of anything that uses `data/`.
     pub fn open(&self) -> Result<(NodeConfig, FolderLock), ConfigError> {
-        Ok((self.load_config()?, FolderLock::take(&self.0)?))
+        Ok((self.load_config()?, FolderLock::take_to_run(&self.0)?))
     }
 
     /// Removes what an interrupted check has left, whose links would keep old files' room. For the
@@ -163,7 +163,25 @@ impl FolderLock {
             .truncate(false)
             .custom_flags(flags)
             .open(&path);
-        let mut file = file.map_err(failed(&path))?;
+        Self::hold(dir, file.map_err(failed(&path))?)
+    }
+
+    /// The same for a node, which waits with an alarm for a volume that has turned read-only.
+    fn take_to_run(dir: &Path) -> Result<Self, ConfigError> {
+        match Self::take(dir) {
+            Err(ConfigError::Io { path, error })
+                if error.kind() == io::ErrorKind::ReadOnlyFilesystem =>
+            {
+                match File::open(&path).map(|file| Self::hold(dir, file)) {
+                    Ok(held @ (Ok(_) | Err(ConfigError::InUse { .. }))) => held,
+                    _ => Err(ConfigError::Io { path, error }),
+                }
+            }
+            taken => taken,
+        }
+    }
+
+    fn hold(dir: &Path, mut file: File) -> Result<Self, ConfigError> {
         // A file that root made would keep the folder's owner out. Nobody else may give one away.
         let _ = dir.metadata().and_then(|it| fchown(&file, Some(it.uid()), Some(it.gid())));
         Self::wait(dir, || file.try_lock())?;

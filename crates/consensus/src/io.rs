@@ -205,7 +205,7 @@ pub enum Wait {
          too few to commit"
     )]
     Unable(Vec<NodeId>),
-    #[error("node {0} has the newest log, but is copying the chain, or its disk is full or hung")]
+    #[error("node {0} has the newest log, but is copying the chain, or cannot write its disk")]
     NewestUnable(NodeId),
     #[error(
         "the logs of nodes {newest} and {rival} end differently, and either may hold a receipted \

@@ -268,3 +268,9 @@ impl Disk {
 fn operations(bytes: usize) -> u64 {
     bytes.div_ceil(OPERATION_BYTES_MAX).max(1) as u64
 }
+
+/// Whether a volume is full, or a quota or a limit on file sizes has been reached.
+pub fn is_out_of_room(kind: io::ErrorKind) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(kind, StorageFull | QuotaExceeded | FileTooLarge)
+}

@@ -156,15 +156,16 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         tracing::info!(term, leader, "following");
     }
 
-    fn serve(&mut self) {
+    fn serve(&mut self) -> Result<()> {
         let (node, Replica { log, ledger, router, .. }) = (self.rest.0, self.replica);
         node.site.caught_up();
         router.gateway().applied(log.shape().id_at(ledger.position().index).term);
-        node.remembered.clone().keep(log.clone(), ledger.clone());
+        node.remembered.clone().keep(log.clone(), ledger.clone())?;
         let (path, is_restarting) = (node.folder.settled_file(), node.is_restarting.clone());
-        crate::settled::resume(path, ledger.clone(), router.clone(), is_restarting);
+        crate::settled::resume(path, ledger.clone(), router.clone(), is_restarting)?;
         self.replica.caught_up.store(true, Ordering::Release);
         tracing::info!(head = self.head(), "caught up");
+        Ok(())
     }
 }
 

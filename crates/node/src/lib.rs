@@ -21,6 +21,7 @@ mod retry;
 mod router;
 mod settled;
 mod signals;
+mod stall;
 mod standby;
 mod strength;
 pub mod successor;

@@ -114,7 +114,7 @@ impl Remembered {
 
     /// For a node that has just caught up. What it remembered until now, the cluster either holds or
     /// was forced to give up.
-    pub fn keep(mut self, log: LogReader, ledger: Ledger) {
+    pub fn keep(mut self, log: LogReader, ledger: Ledger) -> io::Result<()> {
         self.settled_at = (self.origin == Origin::Copy).then(|| Instant::now() + SETTLING);
         // Before the node serves, so that no copy of its folder lacks the note. The first write may make
         // the file, and only the second can then date it. A failure is met again, and reported, below.
@@ -138,9 +138,7 @@ impl Remembered {
                 thread::sleep(INTERVAL);
             }
         };
-        if let Err(error) = thread::Builder::new().name("remembered".into()).spawn(keep) {
-            tracing::warn!("cannot note the applied entries: {error}");
-        }
+        thread::Builder::new().name("remembered".into()).spawn(keep).map(drop)
     }
 
     /// Always of one length.

@@ -31,6 +31,8 @@ pub(crate) struct Replica {
     pub caught_up: AtomicBool,
     /// The applier is waiting out a fault.
     pub stuck: AtomicBool,
+    /// The last such fault.
+    pub stuck_on: Mutex<String>,
     removed: Arc<AtomicBool>,
     /// A block, and the lattice that a majority's scans gave after it, against its state root.
     pub correction: Mutex<Option<(u64, Lattice)>>,
@@ -85,7 +87,7 @@ impl Replica {
             crate::planted::lose_unsynced_writes(node, writer, reader.end(), ledger.position())?,
         );
         let (replication, events) =
-            Replication::start(writer, &reader, peers.clone(), ledger.position(), options);
+            Replication::start(writer, &reader, peers.clone(), ledger.position(), options)?;
         crate::borrow::start(site.clone(), replication.clone(), reader.clone())?;
         let store = forewarn_ledger::Folders::new(&node.folder.data()).store;
         let vitals = Vitals::start(
@@ -124,6 +126,7 @@ impl Replica {
                 donor,
                 caught_up: false.into(),
                 stuck: false.into(),
+                stuck_on: Mutex::default(),
                 removed: node.removed.clone(),
                 correction: Mutex::default(),
             },
@@ -133,13 +136,11 @@ impl Replica {
 
     /// Why this node can give no receipts, and so takes no transactions.
     pub fn alarm(&self) -> Option<String> {
-        let stalled = || "the disk is full, failing or hung".into();
-        let is_stalled = self.replication.is_stalled() || self.stuck.load(Ordering::Relaxed);
         let audit = self.auditor.alarm().map(|alarm| match self.auditor.program_alarm() {
             Some(programs) => format!("{alarm}; {programs}"),
             None => alarm.to_string(),
         });
         let removed = self.removed.load(Ordering::Relaxed).then(|| REMOVED.into());
-        removed.or(audit).or_else(|| is_stalled.then(stalled))
+        removed.or(audit).or_else(|| self.stall())
     }
 }

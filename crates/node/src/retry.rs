@@ -22,6 +22,7 @@ pub(crate) fn patiently<T>(replica: &Replica, mut work: impl FnMut() -> Result<T
                 )
                 | Error::Foreign(_)),
             ) => {
+                *replica.stuck_on.lock() = crate::stall::of_ledger(&error);
                 if !replica.stuck.swap(true, Relaxed) {
                     tracing::error!("the ledger cannot go on, and will keep trying: {error}");
                     // Only once: when every disk is full, leadership would go round without end.

@@ -27,7 +27,7 @@ pub(crate) fn resume(
     ledger: Ledger,
     router: Arc<Router>,
     is_restarting: Arc<AtomicBool>,
-) {
+) -> io::Result<()> {
     let mut noted = recall(&path, &ledger).unwrap_or(0);
     router.gateway().caught_up(noted);
     let keep = move || {
@@ -50,9 +50,7 @@ pub(crate) fn resume(
             }
         }
     };
-    if let Err(error) = thread::Builder::new().name("settled".into()).spawn(keep) {
-        tracing::warn!("cannot note the settled blocks: {error}");
-    }
+    thread::Builder::new().name("settled".into()).spawn(keep).map(drop)
 }
 
 /// A run's first note may make the file.

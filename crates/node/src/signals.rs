@@ -7,7 +7,8 @@
 
 use std::io;
 use std::mem::MaybeUninit;
-use std::os::fd::{FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::time::Duration;
 
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -35,6 +36,14 @@ impl StopSignals {
         }
         // SAFETY: the descriptor is new, and nothing else owns it.
         Ok(Self(unsafe { OwnedFd::from_raw_fd(descriptor) }))
+    }
+
+    /// Waits for up to `time`, and says whether a signal has come.
+    pub fn arrives_within(&self, time: Duration) -> bool {
+        let (fd, time_ms) = (self.0.as_raw_fd(), time.as_millis().try_into().unwrap_or(i32::MAX));
+        let mut watched = libc::pollfd { fd, events: libc::POLLIN, revents: 0 };
+        // SAFETY: it is given one `pollfd`, which outlives the call.
+        unsafe { libc::poll(&mut watched, 1, time_ms) > 0 }
     }
 
     /// Ends once a signal has come, however long ago. Call it within the runtime.

@@ -104,7 +104,7 @@ pub(crate) fn spare(
             )));
         } else if Instant::now() > deadline {
             let weak = (!weak.is_empty()).then(|| {
-                format!(". Of the first, {weak:?} have a nearly full disk or a wrong clock, or are restarting")
+                format!(". Of the first, {weak:?} have a nearly full disk or a wrong clock, cannot use their disk, or are restarting")
             });
             return Err(Declined::ForGood(format!(
                 "without node {spared} there would be no majority: a commit needs {needed} nodes, \

@@ -338,8 +338,7 @@ fn may_pass(error: &anyhow::Error) -> bool {
 }
 
 fn is_out_of_room(error: &anyhow::Error) -> bool {
-    use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
-    matches!(io_kind(error), Some(StorageFull | QuotaExceeded | FileTooLarge))
+    io_kind(error).is_some_and(forewarn_disk::is_out_of_room)
 }
 
 /// The kind of `EIO` has no name.

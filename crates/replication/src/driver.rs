@@ -36,6 +36,8 @@ pub struct Driver {
     abstention: Abstention,
     /// When the write under way will count as stalled: at once if it has failed, never if none is.
     pub stalled_at_ms: AtomicU64,
+    /// Why the last write failed, if it did.
+    pub write_failure: Mutex<Option<forewarn_log::Error>>,
     /// What the node has said of itself. Both change only under the lock.
     pub has_wrong_clock: AtomicBool,
     pub cannot_read: AtomicBool,
@@ -111,6 +113,7 @@ impl Driver {
             started: Instant::now(),
             abstention,
             stalled_at_ms: u64::MAX.into(),
+            write_failure: Mutex::default(),
             has_wrong_clock: false.into(),
             cannot_read: false.into(),
             wake,

@@ -24,6 +24,7 @@ mod tail;
 mod writer;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
@@ -81,7 +82,7 @@ impl Replication {
         peers: Peers,
         applied: Position,
         options: Options,
-    ) -> (Self, Events) {
+    ) -> io::Result<(Self, Events)> {
         let boot = Boot {
             id: peers.id(),
             nonce: rand::random(),
@@ -105,12 +106,12 @@ impl Replication {
             driver.peers.on(channel, move |from, event| handler.on_incoming(channel, from, event));
         }
         let threads = vec![
-            spawn("raft-timer", &driver, Driver::run_timer),
-            spawn("log-loader", &driver, Driver::run_loader),
-            spawn("log-writer", &driver, move |driver| driver.run_writer(writer)),
+            spawn("raft-timer", &driver, Driver::run_timer)?,
+            spawn("log-loader", &driver, Driver::run_loader)?,
+            spawn("log-writer", &driver, move |driver| driver.run_writer(writer))?,
         ];
         let events = Events(driver.clone());
-        (Self { driver, threads: Arc::new(Mutex::new(threads)) }, events)
+        Ok((Self { driver, threads: Arc::new(Mutex::new(threads)) }, events))
     }
 
     /// Appends block `number` if this node still leads in `term`, without blocking. After one
@@ -158,6 +159,11 @@ impl Replication {
     pub fn is_stalled(&self) -> bool {
         self.driver.stalled_at_ms.load(Relaxed) <= self.driver.now_ms()
             || self.driver.cannot_read.load(Relaxed)
+    }
+
+    /// Describes why the log's last write failed, if it did.
+    pub fn write_failure(&self, describe: fn(&forewarn_log::Error) -> String) -> Option<String> {
+        self.driver.write_failure.lock().as_ref().map(describe)
     }
 
     /// How long the log's unfinished write has taken so far, if there is one. It takes no lock.
@@ -313,11 +319,10 @@ fn spawn(
     name: &str,
     driver: &Arc<Driver>,
     work: impl FnOnce(&Driver) + Send + 'static,
-) -> JoinHandle<()> {
+) -> io::Result<JoinHandle<()>> {
     let driver = driver.clone();
-    let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+    std::thread::Builder::new().name(name.into()).spawn(move || {
         Niceness::Urgent.set();
         work(&driver);
-    });
-    thread.expect("the system can start a thread")
+    })
 }

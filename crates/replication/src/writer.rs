@@ -81,7 +81,6 @@ impl Driver {
     pub fn run_writer(&self, mut log: LogWriter) {
         let durations = histogram!("forewarn_log_write_seconds");
         let failures = counter!("forewarn_log_write_failures_total");
-        let mut failing = false;
         let mut state = self.state.lock();
         while !state.stopped {
             let Some(group) = state.writes.groups.pop_front() else {
@@ -103,10 +102,10 @@ impl Driver {
                 }
                 .inspect(|()| durations.record(started.elapsed()))
             });
-            self.stalled_at_ms.store(if result.is_ok() { u64::MAX } else { 0 }, Relaxed);
             match result {
                 Ok(()) => {
-                    if std::mem::take(&mut failing) {
+                    self.stalled_at_ms.store(u64::MAX, Relaxed);
+                    if self.write_failure.lock().take().is_some() {
                         tracing::info!("the log takes writes again");
                     }
                     state.writes.bytes -= group.bytes;
@@ -117,9 +116,11 @@ impl Driver {
                 Err(error @ forewarn_log::Error::OutOfOrder { .. }) => panic!("{error}"),
                 Err(error) => {
                     failures.increment(1);
-                    if !std::mem::replace(&mut failing, true) {
+                    if self.write_failure.lock().is_none() {
                         tracing::error!("cannot write the log, and will keep trying: {error}");
                     }
+                    *self.write_failure.lock() = Some(error);
+                    self.stalled_at_ms.store(0, Relaxed);
                     state.writes.groups.push_front(group);
                     self.step(&mut state, |state, now_ms| state.core.write_failed(now_ms));
                     MutexGuard::unlocked(&mut state, || std::thread::sleep(RETRY_DELAY));

@@ -151,7 +151,8 @@ impl Cluster {
             peers.clone(),
             Position::default(),
             Options::default(),
-        );
+        )
+        .unwrap();
         let gate = Arc::new(Mutex::new(()));
         let (news, shared) = (events.news(), proclaimed.clone());
         std::thread::spawn(move || {

@@ -188,9 +188,10 @@ impl Host for Wiring<'_> {
         }
     }
 
-    fn serve(&mut self) {
+    fn serve(&mut self) -> Result<(), Self::Error> {
         let (station, memory) = self.world.station(self.id);
         station.caught_up(memory);
         self.process().is_serving = true;
+        Ok(())
     }
 }

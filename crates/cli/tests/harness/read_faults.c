@@ -5,7 +5,9 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdarg.h>
+#include <stdatomic.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -51,9 +53,11 @@ ssize_t preadv2(int fd, const struct iovec *to, int count, off_t at, int flags) 
 }
 
 int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*work)(void *), void *input) {
+    static atomic_int started;
     char name[16], text[4096];
     pthread_getname_np(pthread_self(), name, sizeof name);
     if (rule("threads", text) && !strcmp(name, text)) return EAGAIN;
+    if (rule("spare-threads", text) && atomic_fetch_add(&started, 1) >= atoi(text)) return EAGAIN;
     return REAL(pthread_create)(thread, how, work, input);
 }
 
@@ -63,8 +67,9 @@ int open64(const char *path, int flags, ...) {
     va_start(rest, flags);
     mode_t mode = va_arg(rest, mode_t);
     va_end(rest);
-    if ((flags & O_ACCMODE) == O_RDONLY || !rule("read-only", text) || !strstr(path, text))
+    int refusal = rule("read-only", text) ? EROFS : rule("forbidden", text) ? EACCES : 0;
+    if ((flags & O_ACCMODE) == O_RDONLY || !refusal || !strstr(path, text))
         return REAL(open64)(path, flags, mode);
-    errno = EROFS;
+    errno = refusal;
     return -1;
 }

@@ -44,6 +44,18 @@ impl ReadFaults {
         symlink(dir, self.rules.join("read-only")).unwrap();
     }
 
+    /// The same, as if it were another user's.
+    pub fn forbid_writes(&self, dir: &Path) {
+        symlink(dir, self.rules.join("forbidden")).unwrap();
+    }
+
+    /// Each run of a program can start only so many threads.
+    pub fn limit_threads(&self, spare: usize) {
+        let draft = self.rules.join("draft");
+        symlink(spare.to_string(), &draft).unwrap();
+        fs::rename(draft, self.rules.join("spare-threads")).unwrap();
+    }
+
     /// The thread of this name can start no others, as at a limit on tasks.
     pub fn refuse_threads(&self, starter: &str) {
         symlink(starter, self.rules.join("threads")).unwrap();

@@ -109,6 +109,11 @@ impl Vitals {
         Ok(vitals)
     }
 
+    /// Why this node cannot read its data, if it cannot.
+    pub fn read_fault(&self) -> Option<String> {
+        self.disk.fault()
+    }
+
     pub fn report(&self) -> Option<Report> {
         self.rule.lock().report(Moment::now().steady_ms)
     }

@@ -40,7 +40,7 @@ pub trait Host: Audience {
     fn follow(&mut self, term: u64, leader: Option<NodeId>);
 
     /// Lets clients in.
-    fn serve(&mut self);
+    fn serve(&mut self) -> Result<(), Self::Error>;
 }
 
 /// The one place where the ledger and the node's role change. It takes events in order, so a leader
@@ -85,7 +85,7 @@ impl Applier {
             }
             Event::CaughtUp => {
                 self.is_caught_up = true;
-                host.serve();
+                host.serve()?;
             }
             Event::Halted(_) | Event::Removed => {}
         }
