@@ -9,4 +9,8 @@ Status: fixed
 
 **Test.** `a_new_archive_gets_the_files_of_the_old_one`, in `rejoin/archive.rs`, failed before.
 
-**Cost.** One look at every link after a start. A move writes the whole archive at `copy_rate`, even files that the operator has already copied.
+**What that missed.** A later tester of the operator's tools lost 596 receipts on every node. The alarm rose only with the first copy: a second after the start, and never if the new volume hung. So `status` was clean, and the old folder was deleted.
+A start now reads its links before it serves, which touches no archive, and raises the alarm there. Only a round that has seen every link ends it. The first touch of the configured folder has a deadline of 3 s, on threads apart from those that read the old one. So a node with nothing archived yet reports a hung volume too.
+`a_move_has_its_alarm_from_the_first_and_while_the_new_volume_hangs_or_is_away` failed before.
+
+**Cost.** One look at every link in a start, for up to a second. With more links than that, the alarm is up until the rest have been seen. A start during a move waits up to 3 s for a new volume that hangs. A move writes the whole archive at `copy_rate`, even files that the operator has already copied.

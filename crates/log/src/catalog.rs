@@ -15,7 +15,7 @@ use forewarn_disk::{Disk, Priority};
 use forewarn_types::{Entry, Position};
 use parking_lot::{Mutex, RwLock};
 
-use self::far::Far;
+pub use self::far::Far;
 use self::sealed::Sealed;
 use crate::format::Table;
 use crate::segment::{self, Segment, Walk, damaged};

@@ -33,6 +33,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
+pub use catalog::Far;
 use catalog::{Catalog, Found, Shared};
 use forewarn_disk::Disk;
 use forewarn_types::{Entry, LogId, Members, Payload, Position};

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use alloy_primitives::{hex, keccak256};
 use anyhow::{Context, Result, ensure};
-use forewarn_disk::Priority;
+use forewarn_disk::{Disk, Priority};
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_store::Checkpoint;
@@ -166,42 +166,48 @@ impl Site {
         Ok(())
     }
 
-    /// A mount point whose volume is away looks like a new volume. So one that is seen mounted is noted,
-    /// beside `data/`, which may be emptied.
-    fn ensure_mounted(&self, volume: &Path) -> Result<()> {
-        let (note, path) =
-            (self.data.with_file_name("archive-mount"), volume.as_os_str().as_encoded_bytes());
-        let is_noted = fs::read(&note).is_ok_and(|noted| noted == path);
-        let device = |path: &Path| path.metadata().map(|folder| folder.dev());
-        let above = std::path::absolute(volume)?.parent().map(device).transpose()?;
-        let is_mounted = above != Some(device(volume)?);
-        ensure!(
-            is_mounted || !is_noted,
-            "its volume is not mounted. If it is a plain folder from now on, remove {}",
-            note.display()
-        );
-        if is_mounted && !is_noted {
-            // A full disk is no reason not to archive.
-            let _ = self.disk.replace(note, path);
-        }
-        Ok(())
+    /// This node's folder there, so that several can share a volume. It does not touch the volume.
+    fn archive_path(&self, volume: &Path) -> PathBuf {
+        volume.join(format!("node-{}", self.peers.id()))
     }
 
-    /// This node's folder there, so that several can share a volume.
+    /// That folder, once the volume has shown within a deadline that it is there.
     fn archive(&self) -> Result<Option<PathBuf>> {
         let Some(volume) = &self.upkeep.archive else { return Ok(None) };
-        let unusable = || format!("the archive {} is unusable", volume.display());
-        self.ensure_mounted(volume).with_context(unusable)?;
-        let dir = volume.join(format!("node-{}", self.peers.id()));
+        let (dir, note) = (self.archive_path(volume), self.data.with_file_name("archive-mount"));
         self.disk.leave_out(&dir);
-        // Not its parents: they are the operator's word that the volume is there.
-        match fs::create_dir(&dir) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => {
-                Err(error).with_context(unusable)
+        let (disk, root) = (self.disk.clone(), volume.clone());
+        let reach = move || {
+            ensure_mounted(&disk, &root, &note)?;
+            // Not its parents: they are the operator's word that the volume is there.
+            match fs::create_dir(&dir) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error.into()),
+                _ => Ok(Some(dir)),
             }
-            _ => Ok(Some(dir)),
-        }
+        };
+        let reached = self.far.run(reach).unwrap_or_else(|hung| Err(anyhow::Error::new(hung)));
+        reached.with_context(|| format!("the archive {} is unusable", volume.display()))
     }
+}
+
+/// A mount point whose volume is away looks like a new volume. So one that is seen mounted gets a `note`,
+/// beside `data/`, which may be emptied.
+fn ensure_mounted(disk: &Disk, volume: &Path, note: &Path) -> Result<()> {
+    let path = volume.as_os_str().as_encoded_bytes();
+    let is_noted = fs::read(note).is_ok_and(|noted| noted == path);
+    let device = |path: &Path| path.metadata().map(|folder| folder.dev());
+    let above = std::path::absolute(volume)?.parent().map(device).transpose()?;
+    let is_mounted = above != Some(device(volume)?);
+    ensure!(
+        is_mounted || !is_noted,
+        "its volume is not mounted. If it is a plain folder from now on, remove {}",
+        note.display()
+    );
+    if is_mounted && !is_noted {
+        // A full disk is no reason not to archive.
+        let _ = disk.replace(note, path);
+    }
+    Ok(())
 }
 
 /// Goes round the links, from the newest, a few at a time. Nothing may read an old segment for years.

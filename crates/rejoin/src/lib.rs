@@ -43,6 +43,7 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
@@ -53,7 +54,7 @@ use forewarn_config::Upkeep;
 use forewarn_consensus::{Claim, Force};
 use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
-use forewarn_log::{Log, Remains};
+use forewarn_log::{Far, Log, Remains};
 use forewarn_peers::Peers;
 use forewarn_types::{LogId, NodeId};
 pub use lender::Lender;
@@ -72,6 +73,8 @@ pub struct Site {
     /// The genesis's identity.
     genesis: B256,
     upkeep: Upkeep,
+    /// For the folder that `upkeep.archive` names. The log has its own, as its links may lead elsewhere.
+    far: Arc<Far>,
     /// Why each job of upkeep failed, if it did the last time.
     failing: Mutex<BTreeMap<&'static str, String>>,
     waiting: Mutex<Option<String>>,
@@ -110,6 +113,7 @@ impl Site {
             peers,
             genesis,
             upkeep,
+            far: Arc::default(),
             failing: Mutex::default(),
             waiting: Mutex::default(),
             waits_at: Mutex::default(),

@@ -105,8 +105,8 @@ impl Site {
         self.repeat("log-archive", ARCHIVING, POLL, move |site| {
             site.archive_applied(&reader, &applier)
         })?;
-        if self.upkeep.archive.is_some() {
-            let (reader, mut files) = (log.clone(), Move::new(&log));
+        if let Some(volume) = &self.upkeep.archive {
+            let (reader, mut files) = (log.clone(), Move::begin(self, &log, volume));
             self.repeat("archive-move", MOVING, POLL, move |site| files.round(site, &reader))?;
         }
         if ledger.history_lacking() > 0 {

@@ -52,6 +52,12 @@ ssize_t preadv2(int fd, const struct iovec *to, int count, off_t at, int flags) 
     return fails(fd, at, to->iov_len) ? -1 : REAL(preadv2)(fd, to, count, at, flags);
 }
 
+int mkdir(const char *path, mode_t mode) {
+    char text[4096];
+    while (rule("hang-mkdir", text) && strstr(path, text)) usleep(20000);
+    return REAL(mkdir)(path, mode);
+}
+
 int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*work)(void *), void *input) {
     static atomic_int started;
     char name[16], text[4096];

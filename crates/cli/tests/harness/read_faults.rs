@@ -39,6 +39,11 @@ impl ReadFaults {
         symlink(words, self.rules.join("hang")).unwrap();
     }
 
+    /// As on an empty volume that does not answer.
+    pub fn hang_new_folders(&self, dir: &Path) {
+        symlink(dir, self.rules.join("hang-mkdir")).unwrap();
+    }
+
     /// No file under `dir` can be opened for writing.
     pub fn make_read_only(&self, dir: &Path) {
         symlink(dir, self.rules.join("read-only")).unwrap();

@@ -204,6 +204,53 @@ fn a_new_archive_gets_the_files_of_the_old_one() {
     cluster.check(0);
 }
 
+/// The operator deletes the old folder as soon as there is no alarm.
+#[test]
+fn a_move_has_its_alarm_from_the_first_and_while_the_new_volume_hangs_or_is_away() {
+    let mut cluster = start();
+    let [old, new] = ["archive", "larger"].map(|it| cluster.devnet.scratch().join(it));
+    let faults = ReadFaults::new(&mut cluster.devnet);
+    fs::create_dir(&new).unwrap();
+    faults.hang_new_folders(&new);
+    let id = cluster.stop_follower();
+    let before = archived(&cluster, id);
+    configure(&cluster.devnet, id, |upkeep| upkeep.archive = Some(new.clone()));
+    cluster.devnet.start_node(id);
+    cluster.devnet.wait_until_serving(id);
+    let await_alarm = |cause: &str| {
+        eventually(cause, || {
+            let problems = cluster.devnet.problems();
+            let keep = format!("{}/node-{id}, so keep it", old.canonicalize().unwrap().display());
+            assert!(problems.contains(&keep), "no alarm keeps the old folder: {problems}");
+            let mut alarms = problems.split("; ");
+            alarms.any(|it| it.contains("archiving the log") && it.contains(cause)).then_some(())
+        })
+    };
+    await_alarm("does not answer");
+    // The old volume is sound, and still read.
+    cluster.devnet.client(id).call("eth_getBlockByNumber", json!(["0x1", true]));
+    fs::remove_dir(&new).unwrap();
+    faults.end();
+    await_alarm("No such file");
+    fs::create_dir(&new).unwrap();
+    await_return(&cluster, &[]);
+    fs::remove_dir_all(old.join(format!("node-{id}"))).unwrap();
+    assert!(before.iter().all(|(link, _)| link.exists()));
+    cluster.check(id);
+}
+
+#[test]
+fn an_archive_that_is_named_by_a_link_is_not_taken_for_another() {
+    let mut cluster = start();
+    let [volume, link] = ["archive", "link"].map(|it| cluster.devnet.scratch().join(it));
+    std::os::unix::fs::symlink(volume, &link).unwrap();
+    let id = cluster.stop_follower();
+    configure(&cluster.devnet, id, |upkeep| upkeep.archive = Some(link));
+    cluster.devnet.start_node(id);
+    cluster.check(id);
+    assert!(!cluster.log(id).contains("so keep it"), "{}", cluster.log(id));
+}
+
 /// A link to another file system stands in for a mount, which needs root.
 #[test]
 fn the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume() {

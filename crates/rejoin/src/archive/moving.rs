@@ -1,7 +1,12 @@
 //! When `upkeep.archive` names another folder, the files that are still elsewhere are copied there.
 //! The old ones stay, since another cluster may link to them.
+//!
+//! The operator deletes the old folder once there is no alarm. So the alarm is up before the node
+//! serves, and only a look at every link ends it.
 
-use std::path::Path;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow};
@@ -12,41 +17,81 @@ use crate::Site;
 use crate::pace::Pace;
 
 pub(crate) const MOVING: &str = "keeping every old file in the archive";
+/// For a start's look at the links, of which there may be a million.
+const LOOK_PATIENCE: Duration = Duration::from_secs(1);
+const UNSEEN: &str = "it has yet to see where they all are, so keep any older folder";
 
 /// The first index of each segment that may be elsewhere. New ones never are.
 pub(crate) struct Move(Vec<u64>);
 
 impl Move {
-    pub fn new(log: &LogReader) -> Self {
-        Self(log.segments())
+    /// Raises the alarm, unless every link leads to the archive on `volume`.
+    pub fn begin(site: &Site, log: &LogReader, volume: &Path) -> Self {
+        let (mut left, mut archive) = (log.segments(), site.archive_path(volume));
+        let mut look = |archive: &Path| {
+            let deadline = Instant::now() + LOOK_PATIENCE;
+            left.retain(|&first| {
+                Instant::now() > deadline || !matches!(elsewhere(log, first, archive), Ok(None))
+            });
+            left.first().copied()
+        };
+        let mut first = look(&archive);
+        // Links hold the folder's real path, which only the volume can give.
+        let named = archive.clone();
+        if first.is_some()
+            && let Ok(Ok(real)) = site.far.run(move || named.canonicalize())
+        {
+            archive = real;
+            first = look(&archive);
+        }
+        if let Some(first) = first {
+            let old = elsewhere(log, first, &archive).ok().flatten();
+            site.note(MOVING, Err(anyhow!(old.map_or(UNSEEN.into(), |old| keep(&old)))));
+        }
+        Self(left)
     }
 
     /// Gives each a turn.
     pub fn round(&mut self, site: &Site, log: &LogReader) -> Result<()> {
-        if self.0.is_empty() {
-            return Ok(());
-        }
-        // The archiver says so if it is away.
-        let Ok(Some(archive)) = site.archive() else { return Ok(()) };
-        let archive = archive.canonicalize()?;
-        let elsewhere = |first: u64| {
-            let file = fs::read_link(log.segment_path(first)).ok()?;
-            file.parent().filter(|dir| *dir != archive).map(Path::to_owned)
+        let Some(&first) = self.0.first() else { return Ok(()) };
+        let reach = || {
+            let archive = site.archive()?.context("no archive is set")?.canonicalize()?;
+            // The folder may be new.
+            site.disk.sync_dir(archive.join(".."))?;
+            anyhow::Ok(archive)
         };
+        let archive = reach().with_context(|| match folder_of(log, first) {
+            Ok(Some(old)) => keep(&old),
+            _ => UNSEEN.into(),
+        })?;
         let (mut pace, mut outcome) = (Pace::new(site.upkeep.copy_rate.as_u64()), Ok(()));
         self.0.retain(|&first| {
-            let Some(old) = elsewhere(first) else { return false };
-            let keep = || format!("some are still to be copied from {}, so keep it", old.display());
-            if !site.failing.lock().contains_key(MOVING) {
-                site.note(MOVING, Err(anyhow!(keep())));
-            }
-            let copied = copy(site, log, first).map(|bytes| pace.pay(bytes)).with_context(keep);
+            let copied = elsewhere(log, first, &archive).context(UNSEEN).and_then(|old| {
+                let Some(old) = old else { return Ok(()) };
+                copy(site, log, first).map(|bytes| pace.pay(bytes)).with_context(|| keep(&old))
+            });
             let is_left = copied.is_err();
             outcome = std::mem::replace(&mut outcome, Ok(())).and(copied);
             is_left
         });
         outcome
     }
+}
+
+fn keep(old: &Path) -> String {
+    format!("some are still to be copied from {}, so keep it", old.display())
+}
+
+/// The folder of the segment's file, if that is archived. It touches only the node's own volume.
+fn folder_of(log: &LogReader, first: u64) -> io::Result<Option<PathBuf>> {
+    match fs::read_link(log.segment_path(first)) {
+        Err(it) if matches!(it.kind(), ErrorKind::InvalidInput | ErrorKind::NotFound) => Ok(None),
+        file => Ok(file?.parent().map(Path::to_owned)),
+    }
+}
+
+fn elsewhere(log: &LogReader, first: u64, archive: &Path) -> io::Result<Option<PathBuf>> {
+    Ok(folder_of(log, first)?.filter(|dir| dir != archive))
 }
 
 /// Returns the file's length. Only sound records are copied, so a file of that name loses nothing.
