@@ -4,6 +4,7 @@
 //! crash or a lost donor costs only the step under way.
 
 mod copy;
+mod spares;
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -19,6 +20,7 @@ use forewarn_store::Checkpoint;
 use forewarn_types::{LogId, Position};
 use parking_lot::RwLock;
 
+use self::spares::Spares;
 use crate::donor::{self, Turns};
 use crate::folder;
 use crate::mend::Mender;
@@ -114,6 +116,7 @@ impl Site {
             }
         }
         let (mut turns, mut suspects) = (Turns::default(), Suspects::noted(self));
+        let mut spares = Spares::default();
         loop {
             let unreadable = suspects.confirm(self);
             let survey = Survey { unreadable, ..self.patiently(|| self.survey())? };
@@ -176,7 +179,10 @@ impl Site {
                     if unnoted == 0 {
                         begin_copying();
                     }
-                    self.wait_out(&error, &reader)
+                    match spares.take_back(self) {
+                        Ok(()) => self.wait_out(&error, &reader),
+                        Err(cause) => self.wait_out(&cause.context(format!("{error:#}")), &reader),
+                    }
                 }
             }
         }

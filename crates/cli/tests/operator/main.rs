@@ -1,6 +1,7 @@
 //! Operators' commands under faults, on real processes: each does what it says, or fails.
 
 mod backups;
+mod deployments;
 mod durable;
 mod halts;
 #[path = "../harness/mod.rs"]
