@@ -131,7 +131,9 @@ pub(crate) fn check_newcomer(
     }
     // Only for now, since one that has just opened its data has yet to measure its room.
     let leave = spare(replica, leaves, own, id, Absence::WeakNewcomer).map_err(|why| {
-        Declined::ForNow(format!("node {id} has a nearly full disk or a wrong clock, or has just started; {why}"))
+        Declined::ForNow(format!(
+            "node {id} has a nearly full disk or a wrong clock, or has just started; {why}"
+        ))
     })?;
     leaves.end(leave);
     Ok(())

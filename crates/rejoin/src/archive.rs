@@ -148,6 +148,11 @@ impl Site {
         relink(link, &own)
     }
 
+    /// For once in a run. A repair that is under way then fails, and is made again.
+    pub(crate) fn remove_archived_drafts(&self) -> Result<()> {
+        self.archive()?.map_or(Ok(()), |dir| folder::remove_rebuilds(&dir, &self.tag()))
+    }
+
     /// Tells this cluster's files from those of others, even of one that was restored from it.
     fn tag(&self) -> String {
         let authority = String::from_iter(self.peers.authority().split_whitespace());

@@ -242,6 +242,7 @@ impl Update {
         self.disk.sync_dir(&folders.log)?;
         self.assemble(&folders)?;
         remove_unlisted(&folders.store, &self.offer.store)?;
+        folder::remove_rebuilds(&folders.log, "")?;
         folder::remove_all(&self.candidate())?;
         folder::remove_all(&self.pool())
     }

@@ -72,6 +72,22 @@ pub fn remove_all(dir: &Path) -> Result<()> {
     unless_absent(fs::remove_dir_all(dir), dir)
 }
 
+/// Removes the folders in which segments whose names have this `prefix` were being written anew. A run
+/// that ends meanwhile leaves one, and the next may have no cause to write that segment.
+pub fn remove_rebuilds(dir: &Path, prefix: &str) -> Result<()> {
+    for file in fs::read_dir(dir)? {
+        let file = file?;
+        if file
+            .file_name()
+            .to_str()
+            .is_some_and(|it| it.starts_with(prefix) && it.ends_with(".log.new"))
+        {
+            remove_all(&file.path())?;
+        }
+    }
+    Ok(())
+}
+
 fn unless_absent(removed: std::io::Result<()>, path: &Path) -> Result<()> {
     match removed {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),

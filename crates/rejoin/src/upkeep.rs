@@ -107,7 +107,11 @@ impl Site {
         })?;
         if let Some(volume) = &self.upkeep.archive {
             let (reader, mut files) = (log.clone(), Move::begin(self, &log, volume));
-            self.repeat("archive-move", MOVING, POLL, move |site| files.round(site, &reader))?;
+            let mut is_tidy = false;
+            self.repeat("archive-move", MOVING, POLL, move |site| {
+                is_tidy = is_tidy || site.remove_archived_drafts().is_ok();
+                files.round(site, &reader)
+            })?;
         }
         if ledger.history_lacking() > 0 {
             let ledger = ledger.clone();

@@ -240,6 +240,25 @@ fn a_move_has_its_alarm_from_the_first_and_while_the_new_volume_hangs_or_is_away
 }
 
 #[test]
+fn what_an_interrupted_rebuild_left_is_removed_unless_it_is_another_clusters() {
+    let mut cluster = start();
+    let id = cluster.stop_follower();
+    let link = archived(&cluster, id).remove(0).0;
+    let theirs =
+        archive(&cluster, id).join(format!("0123-{}", link.file_name().unwrap().display()));
+    let [here, there, theirs] = [link.clone(), link.canonicalize().unwrap(), theirs].map(|file| {
+        let drafts = file.with_added_extension("new");
+        fs::create_dir(&drafts).unwrap();
+        fs::copy(&link, drafts.join(link.file_name().unwrap())).unwrap();
+        drafts
+    });
+    cluster.devnet.start_node(id);
+    eventually("they are removed", || (!here.exists() && !there.exists()).then_some(()));
+    cluster.check(id);
+    assert!(theirs.exists());
+}
+
+#[test]
 fn an_archive_that_is_named_by_a_link_is_not_taken_for_another() {
     let mut cluster = start();
     let [volume, link] = ["archive", "link"].map(|it| cluster.devnet.scratch().join(it));

@@ -59,6 +59,7 @@ impl Site {
                 let _ = folder::remove(&file);
             }
         }
+        let _ = folder::remove_rebuilds(&self.folders.log, "");
     }
 
     /// Whether sectors of the log's end cannot be read.
