@@ -178,7 +178,7 @@ impl Core {
         match body {
             Body::Poll { last } => self.on_poll(from, last),
             Body::Answer(answer) => self.on_answer(from, term, answer),
-            Body::Canvass { candidate, last, muster } => {
+            Body::Canvass { candidate, last, muster, .. } => {
                 self.on_canvass(from, term, candidate, last, muster);
             }
             Body::Vote { candidate, granted, stored } => {

@@ -10,6 +10,7 @@ use forewarn_types::{LogId, Members, NodeId};
 
 use crate::core::{Core, Seat};
 use crate::message::{Answer, Body};
+use crate::muster::Muster;
 use crate::{Force, Origin, Wait};
 
 /// Timeouts double with each election that brings no leader, so that slow disks can finish one.
@@ -44,6 +45,7 @@ pub(crate) struct Canvass {
     votes: BTreeMap<NodeId, bool>,
     /// The nonce of every other node that must vote. `None` in an ordinary election.
     muster: Option<BTreeMap<NodeId, u64>>,
+    forced: bool,
     began_ms: u64,
     expires_ms: u64,
 }
@@ -155,7 +157,7 @@ impl Core {
         if self.now_ms >= since_ms + muster.patience_ms {
             let leap =
                 if muster.forced { Force::TERM_LEAP + self.draw(Force::TERM_LEAP) } else { 0 };
-            self.canvass(term + leap, Some(muster.nonces));
+            self.canvass(term + leap, Some(muster));
         }
     }
 
@@ -164,16 +166,18 @@ impl Core {
         self.canvass(self.term + 1, None);
     }
 
-    fn canvass(&mut self, term: u64, muster: Option<BTreeMap<NodeId, u64>>) {
+    fn canvass(&mut self, term: u64, muster: Option<Muster>) {
         self.join_election(term);
+        let (muster, forced) = muster.map_or((None, false), |it| (Some(it.nonces), it.forced));
         let (votes, began_ms, expires_ms) = (BTreeMap::new(), self.now_ms, self.deadline_ms);
-        self.seat = Seat::Canvassing(Canvass { votes, muster, began_ms, expires_ms });
+        self.seat = Seat::Canvassing(Canvass { votes, muster, forced, began_ms, expires_ms });
         self.ask_for_votes();
     }
 
     /// Repeated, since one lost message would otherwise end a muster.
     fn ask_for_votes(&mut self) {
-        let Seat::Canvassing(Canvass { votes, muster, expires_ms, .. }) = self.seat.clone() else {
+        let Seat::Canvassing(Canvass { votes, muster, forced, expires_ms, .. }) = self.seat.clone()
+        else {
             return;
         };
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
@@ -185,7 +189,7 @@ impl Core {
             muster.as_ref().map_or_else(|| self.others(), |it| it.keys().copied().collect());
         for id in asked.into_iter().filter(|id| votes.get(id) != Some(&true)) {
             let (last, muster) = (self.log.last(), muster.as_ref().map(|nonces| nonces[&id]));
-            self.send(id, Body::Canvass { candidate: self.nonce, last, muster });
+            self.send(id, Body::Canvass { candidate: self.nonce, last, muster, forced });
         }
     }
 

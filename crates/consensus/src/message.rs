@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{Entry, LogId, NodeId};
 
-use crate::{Force, Origin};
+use crate::Origin;
 
 /// Far above any real term or index, and low enough that arithmetic on them cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
@@ -61,6 +61,8 @@ pub(crate) enum Body {
         candidate: u64,
         last: LogId,
         muster: Option<u64>,
+        /// By the operator's order. The term does not show it, since one that failed has raised that too.
+        forced: bool,
     },
     Vote {
         candidate: u64,
@@ -131,10 +133,9 @@ impl Message {
         matches!(self.body, Body::Append { .. })
     }
 
-    /// Whether it asks for a vote in a forced muster, or in a muster that follows one which failed.
+    /// Whether it asks for a vote in a forced muster.
     pub fn is_forced_canvass(&self) -> bool {
-        matches!(self.body, Body::Canvass { last, muster: Some(_), .. }
-            if Force::came_between(last.term, self.term))
+        matches!(self.body, Body::Canvass { forced: true, .. })
     }
 
     /// Whether it tells a node of its removal, which cannot be taken back.
@@ -214,12 +215,13 @@ impl Wire for Message {
                 out.extend([*trusted, *emptied, *unused, *led, *member, *unable].map(u8::from));
                 out.push(*origin as u8);
             }
-            Body::Canvass { candidate, last, muster } => {
+            Body::Canvass { candidate, last, muster, forced } => {
                 out.push(8);
                 out.extend(candidate.to_le_bytes());
                 last.encode(out);
                 out.push(muster.is_some().into());
                 out.extend(muster.iter().flat_map(|nonce| nonce.to_le_bytes()));
+                out.push((*forced).into());
             }
             Body::Vote { candidate, granted, stored } => {
                 out.push(9);
@@ -282,6 +284,7 @@ impl Wire for Message {
                 candidate: nonce(reader)?,
                 last: log_id(reader)?,
                 muster: option(reader, nonce)?,
+                forced: reader.flag()?,
             },
             9 => Body::Vote {
                 candidate: nonce(reader)?,

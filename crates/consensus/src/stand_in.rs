@@ -68,7 +68,7 @@ impl StandIn {
                 };
                 Some(Message { term: disk.term, body: Body::Answer(answer) })
             }
-            Body::Canvass { candidate, last, muster } if muster == Some(self.nonce) => {
+            Body::Canvass { candidate, last, muster, .. } if muster == Some(self.nonce) => {
                 let body = Body::Vote { candidate, granted: last >= disk.last, stored: false };
                 Some(Message { term: message.term, body })
             }

@@ -1,5 +1,6 @@
 //! Files of which the device fails reads.
 
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use super::*;
@@ -195,6 +196,25 @@ fn a_minority_that_cannot_read_does_not_hold_up_a_cold_start_though_it_has_the_b
     faults.spoil(&manifest(&cluster.data(1)), 0..1);
     faults.spoil(&log_end(&cluster.data(2)), 0..1);
     comes_back_whole(cluster);
+}
+
+#[test]
+fn a_node_that_cannot_read_votes_again_after_a_forced_start_has_been_abandoned() {
+    let (mut cluster, mut faults) = stop_with_bad_sectors(&[]);
+    give_node_1_the_best_log(&cluster);
+    faults.spoil(&log_end(&cluster.data(2)), 0..1);
+    (0..4).for_each(|id| cluster.devnet.start_node(id));
+    let status = || cluster.devnet.client(1).try_call("forewarn_status", json!([])).ok();
+    eventually("node 2 answers polls", || status()?["alarm"].as_str()?.find("members [5] do not"));
+    // The order does not reach node 2, which withholds its vote.
+    let mut force = cluster.devnet.command(&["resume", "--lost", "5", "--members", "0,1,3,5"]);
+    let mut force = force.stderr(Stdio::null()).spawn().unwrap();
+    eventually("the terms leap", || status()?["term"].as_u64().filter(|term| *term >= 1 << 24));
+    force.kill().and_then(|()| force.wait()).unwrap();
+    assert!((0..4).all(|id| cluster.devnet.client(id).role().unwrap() == "recovering"));
+    cluster.devnet.start_node(5);
+    MEMBERS.into_iter().for_each(|id| cluster.devnet.wait_until_serving(id));
+    cluster.check(2);
 }
 
 #[test]

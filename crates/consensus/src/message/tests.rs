@@ -56,7 +56,9 @@ fn any_message() -> impl Strategy<Value = Message> {
                 origin: [Origin::Unknown, Origin::Original, Origin::Copy, Origin::Settling]
                     [usize::from(a) + 2 * usize::from(c)],
             }),
-            8 => Body::Canvass { candidate: nonce, last: id, muster: a.then_some(!nonce) },
+            8 => {
+                Body::Canvass { candidate: nonce, last: id, muster: a.then_some(!nonce), forced: b }
+            }
             9 => Body::Vote { candidate: nonce, granted: a, stored: b },
             10 => Body::Outdated,
             11 => Body::Roll { call: number },
