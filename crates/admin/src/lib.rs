@@ -144,10 +144,6 @@ pub struct Report {
     /// It cannot read sectors of its log's end, which may hold entries that nothing else names.
     #[serde(default)]
     pub has_unread: bool,
-    /// Its folder may be a copy, or has never served, and it has not caught up since. So another machine may
-    /// run the same node.
-    #[serde(default)]
-    pub may_be_a_twin: bool,
 }
 
 /// Of two logs, the one whose last entry has the later term is the newer, and then the longer.

@@ -10,7 +10,7 @@ use anyhow::Context;
 use forewarn_admin::{Declined, LastEntry, Report, Request, Role};
 use forewarn_log::LogReader;
 use forewarn_peers::{Connection, Credentials, serve_operators};
-use forewarn_replication::{ChangeError, Force, Origin};
+use forewarn_replication::{ChangeError, Force};
 use forewarn_rpc::Backend;
 use forewarn_types::{AgreedClock, Entry, Moment, Payload};
 use serde_json::{Value, json};
@@ -231,9 +231,6 @@ impl Node {
             version,
             started_ms: self.started_ms,
             wall_ms: Moment::now().wall_ms,
-            may_be_a_twin: role == Role::Recovering
-                && (self.remembered.origin != Origin::Original
-                    || self.remembered.recall().index == 0),
             has_unread: self.site.has_unread(),
             has_room: self
                 .replica

@@ -1,14 +1,14 @@
 //! `forewarn resume`: the operator's word, without which a cluster does not start if it has
 //! four members, or has lost any.
 
-use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind::ConnectionRefused;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use forewarn_admin::{Declined, Error, Report, Request};
 use forewarn_config::Host;
-use forewarn_types::{Members, NodeId};
+use forewarn_types::NodeId;
 
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, retry};
 use crate::process::{print, say};
@@ -25,7 +25,7 @@ pub struct Args {
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     lost: Vec<NodeId>,
     /// Your word that the lost members are powered off, and not just cut off from here. It is needed
-    /// if they could be part of a majority that still gives receipts
+    /// if any of their machines is silent
     #[arg(long, requires = "lost")]
     lost_are_stopped: bool,
 }
@@ -63,7 +63,7 @@ pub fn run(args: &Args) -> Result<()> {
             ));
         }
         if !args.lost_are_stopped && survey.leader().is_none() {
-            survey.check_no_majority_may_run(&members, &lost)?;
+            survey.check_stopped(&lost, &cluster.roster.retired)?;
         }
         if !args.lost.is_empty() && survey.leader().is_none() {
             let unread = survey.reports().filter(|it| it.1.has_unread).map(|it| it.0.id);
@@ -125,54 +125,23 @@ pub fn vouch_for_roster(dir: &Path) -> Result<()> {
 }
 
 impl Survey {
-    /// Checks the newest log's list of members, and then the operator's, since either may be old.
-    fn check_no_majority_may_run(
-        &self,
-        members: &[NodeId],
-        lost: &[NodeId],
-    ) -> Result<(), Declined> {
+    /// A machine that refuses the connection runs no node, but one that is silent or was not asked may.
+    /// One such is enough: any node that has restarted may be a snapshot, whose original runs beside it.
+    fn check_stopped(&self, lost: &[NodeId], retired: &[NodeId]) -> Result<(), Declined> {
         let logs = self.reports().map(|(_, it)| it).filter(|it| !it.members.0.is_empty());
         let newest = logs.max_by_key(|it| it.last_entry.map(|last| (last.term, last.index)));
         let logged = newest.map(|it| it.members.clone()).unwrap_or_default();
-        [&Vec::from_iter(logged.ids()), members]
-            .into_iter()
-            .try_for_each(|members| self.check_majority_of(members, &logged, lost))
-    }
-
-    /// A machine that refuses the connection runs no node yet, but one that is silent or was not asked
-    /// may. So may the one whose keys an empty node has been given, or whose folder has been copied.
-    fn check_majority_of(
-        &self,
-        members: &[NodeId],
-        logged: &Members,
-        lost: &[NodeId],
-    ) -> Result<(), Declined> {
-        let is_refused = |error: &Error| matches!(error, Error::Unreachable(it) if it.kind() == ErrorKind::ConnectionRefused);
-        let (mut silent, mut awaited, mut empty) = (Vec::new(), Vec::new(), 0);
-        for &id in members {
-            let asked = self.0.iter().find(|(host, _)| host.id == id && !host.has_rival(logged));
-            match asked.map(|(_, report)| report) {
-                Some(Ok(Report { last_entry: Some(last), may_be_a_twin, .. })) => {
-                    empty += usize::from(*may_be_a_twin || last.emptied)
-                }
-                Some(Ok(_)) => awaited.push(id),
-                Some(Err(error)) if is_refused(error) || !lost.contains(&id) => awaited.push(id),
-                _ if lost.contains(&id) => silent.push(id),
-                _ => empty += 1,
-            }
-        }
-        let (doubted, majority) = (silent.len() + empty, Members::majority_of(members.len()));
-        if silent.is_empty() || doubted + awaited.len() < majority {
+        let refuses = |id| {
+            self.0.iter().any(|(host, answer)| {
+                let Err(Error::Unreachable(error)) = answer else { return false };
+                host.id == id && !host.has_rival(&logged) && error.kind() == ConnectionRefused
+            })
+        };
+        let may_count = |id: &NodeId| logged.contains(*id) || !retired.contains(id);
+        let silent = lost.iter().copied().filter(|id| may_count(id) && !refuses(*id));
+        let silent = Vec::from_iter(BTreeSet::from_iter(silent));
+        if silent.is_empty() {
             return Ok(());
-        }
-        // An order cannot be taken back, and would hold when they came up empty.
-        if doubted < majority {
-            return Err(Declined::ForNow(format!(
-                "the members {awaited:?} do not answer, or have yet to open their logs. With the \
-                 silent nodes {silent:?} they may be a majority that still gives receipts. Start \
-                 them, mend the network, or make sure that the machines of the lost are off and add \
-                 --lost-are-stopped"
-            )));
         }
         Err(Declined::ForGood(format!(
             "the nodes {silent:?} are silent, and may be part of a majority that still gives \

@@ -250,7 +250,7 @@ fn no_order_is_given_while_a_member_that_is_down_could_come_up_as_such_a_stand_i
     cluster.kill(0..2);
     assert!(!cluster.said(3).contains("request=Force"), "an order was given");
     for refusal in refusals {
-        assert!(refusal.contains("the members [2] do not answer"), "{refusal}");
+        assert!(refusal.contains("the nodes [0, 1] are silent"), "{refusal}");
     }
 }
 

@@ -142,7 +142,6 @@ fn snapshots_that_no_other_node_has_seen_past_and_an_empty_disk_wait() {
 }
 
 #[test]
-#[should_panic(expected = "known bug forced-start-beside-a-working-majority")]
 fn a_snapshot_may_stand_in_for_a_member_that_is_only_cut_off() {
     let mut cluster = Cluster::start(5);
     let notes = cluster.snapshot(2..3);
@@ -152,8 +151,8 @@ fn a_snapshot_may_stand_in_for_a_member_that_is_only_cut_off() {
     cluster.revert(notes);
     cluster.run(2..5);
     (2..5).for_each(|id| cluster.await_alarm(id, "the members [0, 1] do not answer"));
-    let said = cluster.nodes.command(&["resume", "--lost", "0,1"]).output().unwrap().stderr;
+    let refusal = fails(&mut cluster.nodes.command(&["resume", "--lost", "0,1"]));
     cluster.kill(0..2);
-    let has_refused = String::from_utf8_lossy(&said).contains("the nodes [0, 1] are silent");
-    assert!(has_refused, "known bug forced-start-beside-a-working-majority: it is not refused");
+    assert!(refusal.contains("the nodes [0, 1] are silent"), "{refusal}");
+    assert!(!cluster.said(3).contains("request=Force"), "an order was given");
 }
