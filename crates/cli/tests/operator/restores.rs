@@ -170,11 +170,12 @@ fn a_newcomer_takes_its_own_data_for_no_leftovers() {
     copy_over(folder.dir(), &copy);
     folder.unpack().unwrap();
     devnet.end_node(4, Signal::TERM);
+    // As peers send it, without their note of their keys.
+    fs::remove_file(devnet.node_dir(4).join("data/unpacked")).unwrap();
     copy_over(&devnet.node_dir(4).join("data"), &folder.data());
-    // That data's note becomes the newcomer's at a start.
-    folder.unpack().unwrap();
     copy_over(&copy, folder.dir());
     folder.unpack().unwrap();
+    assert!(folder.data().join("store/manifest").exists());
 
     // Another newcomer does not inherit that.
     succeeds(&mut devnet.command(&["add-node", "--create-only", "--host", &devnet.host(6)]));
