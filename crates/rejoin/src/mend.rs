@@ -7,6 +7,9 @@
 //! An entry is given up only by force, and only when every member has answered that it has no sound
 //! copy. So an attempt that meets any other failure proves nothing, and is made again.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -221,13 +224,7 @@ impl<'a> Mender<'a> {
     }
 
     fn sources(&self) -> Vec<Source> {
-        let ask = |mut donor: Donor| {
-            // First, or sectors that healed in between would show in neither answer.
-            let has_unread = donor.has_unread().ok()?;
-            let (pieces, rosters) = (donor.pieces().ok()?, donor.rosters().ok()?);
-            Some(Source { donor, pieces, rosters, has_unread })
-        };
-        donor::find_logs(self.site, Reach::All).into_iter().filter_map(ask).collect()
+        donor::find_logs(self.site, Reach::All).into_iter().filter_map(Source::ask).collect()
     }
 
     /// Succeeds if the log has come as far as there are sound copies.
@@ -300,6 +297,14 @@ impl<'a> Mender<'a> {
 }
 
 impl Source {
+    /// One that fails any question counts as absent.
+    fn ask(mut donor: Donor) -> Option<Self> {
+        // First, or sectors that healed in between would show in neither answer.
+        let has_unread = donor.has_unread().ok()?;
+        let (pieces, rosters) = (donor.pieces().ok()?, donor.rosters().ok()?);
+        Some(Self { donor, pieces, rosters, has_unread })
+    }
+
     fn log_end(&self) -> LogId {
         self.pieces.first().map(Piece::last).unwrap_or_default()
     }
