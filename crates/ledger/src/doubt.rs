@@ -97,9 +97,9 @@ impl Ledger {
     /// Notes the last correction that the store holds.
     pub(crate) fn recall_correction(&self) -> Result<()> {
         let last = if posts_corrections(self.store())? {
-            let corrects = |block: Arc<Block>| block.correction().map(drop);
-            let blocks = 2..self.head_number() + 1;
-            self.find_last(correction_tag(&self.0.salt), blocks, corrects)?.map(|found| found.0)
+            // The block is not checked, since only the archive may have it. A block hash with the same
+            // 61 bits would only put sound values in doubt.
+            self.last_posting(correction_tag(&self.0.salt), 2..self.head_number() + 1)?
         } else {
             self.last_correction_in_log()?
         };

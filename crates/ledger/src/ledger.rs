@@ -376,7 +376,7 @@ impl Ledger {
     }
 
     /// Postings are searched forwards, so this bisects. Most tags have so few that one search will do.
-    fn last_posting(&self, tag: u64, mut range: Range<u64>) -> Result<Option<u64>> {
+    pub(crate) fn last_posting(&self, tag: u64, mut range: Range<u64>) -> Result<Option<u64>> {
         const FEW: usize = 16;
         let (mut middle, mut last) = (range.start, None);
         while !range.is_empty() {
