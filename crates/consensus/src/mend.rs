@@ -176,11 +176,14 @@ impl Claim {
 
 impl Lineage {
     fn of(end: LogId, pieces: &[Piece]) -> Self {
+        let terms = |piece: &Piece| BTreeSet::from_iter(piece.0.iter().map(|run| run.term));
+        let mut unused = Vec::from_iter(pieces.iter().map(|piece| (terms(piece), piece)));
         let mut lasts = BTreeMap::from([(end.term, end.index)]);
         let mut next = Some(end.term);
         while let Some(term) = next {
-            let related = pieces.iter().filter(|piece| piece.0.iter().any(|run| run.term == term));
-            for run in related.flat_map(|piece| &piece.0).filter(|run| run.term < term) {
+            // A piece gives all that it can at the latest term that it shares.
+            let related = unused.extract_if(.., |(terms, _)| terms.contains(&term));
+            for run in related.flat_map(|(_, piece)| &piece.0).filter(|run| run.term < term) {
                 let last = lasts.entry(run.term).or_default();
                 *last = run.last.max(*last);
             }
@@ -292,6 +295,21 @@ mod tests {
     fn a_gap_with_no_copy_gives_way_only_to_a_better_log() {
         assert_eq!(mended("122.2", LogId::default(), &["122"]), "122");
         assert_eq!(mended("122.2", LogId::default(), &["1233"]), "123");
+    }
+
+    /// This takes a fraction of a second. Work for each pair of terms would take many minutes.
+    #[test]
+    fn a_log_of_many_terms_is_mended_in_good_time() {
+        const TERMS: u64 = 50_000;
+        let id = |term| LogId { term, index: term };
+        let mut log = LogShape::default();
+        (1..TERMS - 5).for_each(|term| log.push(&Entry { id: id(term), payload: Payload::Blank }));
+        let pieces = vec![Piece::from_iter((1..=TERMS).map(id)); 9];
+        let (claim, (sender, routes)) =
+            (Claim { last: id(TERMS), committed: id(TERMS) }, std::sync::mpsc::channel());
+        std::thread::spawn(move || sender.send(claim.route(&log, 0, &pieces)));
+        let route = routes.recv_timeout(std::time::Duration::from_secs(30)).unwrap();
+        assert_eq!((route.kept, route.runs.len()), (TERMS - 6, 6));
     }
 
     #[test]
