@@ -39,9 +39,10 @@ pub enum Request {
     Spare(NodeId),
     /// To the node that gave this leave: it is no longer needed.
     EndLeave(u64),
-    /// To the leader, with what a newcomer has just reported. Declined if it would stop the cluster.
-    CheckNewcomer {
-        id: NodeId,
+    /// As `AddMember`, with what the newcomer has just reported. Declined if it would stop the cluster.
+    /// It is one request, so that no other change comes between the check and the addition.
+    AddIfFit {
+        member: Member,
         wall_ms: u64,
         has_room: bool,
     },
@@ -91,7 +92,7 @@ impl Request {
     /// A node that takes longer than this is hung. `None` for work that grows with the chain.
     fn patience(&self) -> Option<Duration> {
         match self {
-            Self::Scan | Self::AddMember(_) => None,
+            Self::Scan | Self::AddMember(_) | Self::AddIfFit { .. } => None,
             Self::Status | Self::BackupNotes => Some(Duration::from_secs(5)),
             _ => Some(Duration::from_secs(60)),
         }
@@ -192,7 +193,7 @@ pub enum Declined {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("{0}")]
+    #[error(transparent)]
     Unreachable(#[from] io::Error),
     #[error(transparent)]
     Declined(#[from] Declined),

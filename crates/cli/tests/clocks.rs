@@ -156,6 +156,33 @@ fn no_node_is_taken_away_from_members_with_wrong_clocks() {
     devnet.client(0).send(&Wallet::new(0).pay(PAYEE, 1));
 }
 
+/// Four sound nodes are a majority of seven, but not of eight.
+#[test]
+#[ignore = "needs libfaketime"]
+fn of_two_newcomers_with_wrong_clocks_that_come_at_once_only_one_is_added() {
+    let mut devnet = Devnet::start(6, &[]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
+    let adds = [6, 7].map(|id| {
+        let add = ["add-node", "--host", &devnet.host(id)];
+        succeeds(devnet.command(&add).arg("--create-only"));
+        devnet.shift_clock(id, -3600);
+        devnet.start_node(id);
+        eventually("it has copied", || {
+            let status = devnet.client(id).try_call("forewarn_status", json!([])).ok()?;
+            (status["term"] != 0).then_some(())
+        });
+        devnet.command(&add)
+    });
+    [4, 5].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    let adds = adds.map(|mut add| std::thread::spawn(move || add.output().unwrap()));
+    let adds = adds.map(|add| add.join().unwrap());
+    let refused = Vec::from_iter(adds.iter().filter(|it| !it.status.success()));
+    assert_eq!(refused.len(), 1, "{adds:?}");
+    let error = String::from_utf8_lossy(&refused[0].stderr);
+    assert!(error.contains("has a nearly full disk or a wrong clock"), "{error}");
+    devnet.client(1).send(&Wallet::new(0).pay(PAYEE, 1));
+}
+
 #[test]
 #[ignore = "needs libfaketime"]
 fn a_newcomer_with_a_wrong_clock_is_not_added_if_the_majority_would_need_it() {

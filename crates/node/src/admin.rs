@@ -108,14 +108,6 @@ impl Node {
                 let leave = spare(replica()?, &self.leaves, self.config.id, *id, Absence::Restart);
                 return leave.map(Value::from);
             }
-            &Request::CheckNewcomer { id, wall_ms, has_room } => {
-                let means = Means {
-                    is_able: Moment::now().wall_ms.abs_diff(wall_ms) <= AgreedClock::TOLERANCE_MS,
-                    has_room,
-                };
-                let fit = check_newcomer(replica()?, &self.leaves, self.config.id, id, means);
-                return fit.map(|()| Value::Null);
-            }
             Request::EndLeave(leave) => {
                 self.leaves.end(*leave);
                 return Ok(Value::Null);
@@ -169,6 +161,14 @@ impl Node {
                 replica()?.replication.transfer_leadership(*to).map(Value::from)
             }
             Request::AddMember(member) => {
+                replica()?.replication.add_member(member.clone()).map(Value::from)
+            }
+            &Request::AddIfFit { ref member, wall_ms, has_room } => {
+                let means = Means {
+                    is_able: Moment::now().wall_ms.abs_diff(wall_ms) <= AgreedClock::TOLERANCE_MS,
+                    has_room,
+                };
+                check_newcomer(replica()?, &self.leaves, self.config.id, member.id, means)?;
                 replica()?.replication.add_member(member.clone()).map(Value::from)
             }
             Request::RemoveMember(id) => {

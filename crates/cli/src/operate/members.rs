@@ -115,12 +115,13 @@ fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Resu
     let added = retry(&doing, LEADER_PATIENCE, || {
         let (leader, _) = cluster.find_leader()?;
         cluster.tell_silenced(&leader)?;
-        // If it does not answer, the leader says why it cannot be added.
-        if let Ok(Report { wall_ms, has_room, .. }) = cluster.ask(&host, &Request::Status) {
-            cluster.ask::<()>(&leader, &Request::CheckNewcomer { id, wall_ms, has_room })?;
-        }
-        let add = || cluster.ask::<()>(&leader, &Request::AddMember(member.clone()));
-        ProgressLine::during(|| doing.clone(), add)
+        let member = member.clone();
+        let request = match cluster.ask(&host, &Request::Status) {
+            Ok(Report { wall_ms, has_room, .. }) => Request::AddIfFit { member, wall_ms, has_room },
+            // The leader says why it cannot be added.
+            Err(_) => Request::AddMember(member),
+        };
+        ProgressLine::during(|| doing.clone(), || cluster.ask::<()>(&leader, &request))
     });
     if added.is_err() {
         // It may know why.
