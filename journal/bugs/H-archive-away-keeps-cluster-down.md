@@ -16,8 +16,11 @@ The second also shows that a start outlasts a hung archive. The tester's script 
 or flushes if that makes them needless. `a_node_that_has_just_copied_its_log_starts_while_its_archive_is_away` and `a_node_takes_back_what_its_start_needs_and_an_earlier_version_archived` both failed before.
 The test of a start that needs a hung archive now removes `held/` to come by that need.
 
-**What remains.** The first start after an upgrade has no other copy than the archive's, and a node that is stopped far behind its own log may have archived what it has yet to apply. A start also reads the last correction of the state root, and in a store that 0.2.0 or earlier began, one block of each term.
-These wait for the archive, and hold up no other node. `the_first_start_after_an_upgrade_does_without_the_archive` is expected to fail. Borrowing those blocks from peers would help only while their archives are there.
+**A start read the last correction of the state root,** however old, to check its posting. It now believes the posting. A block hash with the same 61 bits would only put sound old values in doubt.
+`a_start_recalls_a_correction_without_reading_it`, in `ledger/tests/archive.rs`, failed before.
+
+**What remains.** The first start after an upgrade has no other copy than the archive's, and a node that is stopped far behind its own log may have archived what it has yet to apply. A store that 0.2.0 or earlier began has no such postings, so its start reads one block of each term. To doubt those unread would refuse sound old state until the next start.
+These wait for the archive, and hold up no other node. `the_first_start_after_an_upgrade_does_without_the_archive` and `a_store_that_an_early_release_began_opens_without_the_archive` are expected to fail. Borrowing those blocks from peers would help only while their archives are there.
 
 **A first fix** did not archive those segments at all. That delayed what `archive_after` promises, and `lost-archive-and-bad-footer-end-start`, which writes 230 blocks, saw nothing move.
 Loading fewer blocks at a start is no way out: a leader needs their hashes for `BLOCKHASH`.

@@ -5,7 +5,7 @@ Status: fixed
 
 **Cause.** The guard counted only the roster's hosts, so a member that it did not list passed for stopped. Its majority was that of the operator's list, which is too large if the cluster has shrunk. The tester showed the first, and the second was found by reading.
 
-**Fix.** A member that was not asked counts as silent. The guard must hold for the newest log's members too.
+**Fix.** A member that was not asked counts as silent. The guard has since [stopped counting a majority](forced-start-beside-a-working-majority.md), so the size of a list no longer matters.
 
 **Tests.** `an_old_roster_does_not_take_members_that_it_cannot_ask_for_stopped` and `an_old_roster_does_not_count_removed_nodes_towards_a_majority`, in `crates/cli/tests/members.rs`, failed without the fix.
 

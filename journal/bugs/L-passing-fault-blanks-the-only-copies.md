@@ -21,7 +21,7 @@ It writes nothing for that, so a fault that passes leaves no trace. It replaces 
 **The tester of this fix broke it five times.**
 
 - A node that had gone on without its sectors voted in a forced start that did not name it, and a receipt past its commit mark was lost. It now ignores a forced canvass until an order names it, and `resume` says so.
-  A canvass counts as forced by its term, so the same holds for an ordinary one after a forced start that failed.
+  That fix [had a bug of its own](H-abandoned-force-keeps-cluster-down.md).
   `entries_that_no_mark_names_are_taken_up_when_they_can_be_read_again` has that step, and failed without it.
 - What a node could read was read once, so two whose faults then shrank waited for each other. It is read again every few seconds:
   `a_minority_that_can_read_the_best_log_only_after_a_while_does_not_hold_up_a_cold_start`.
@@ -31,10 +31,19 @@ It writes nothing for that, so a fault that passes leaves no trace. It replaces 
 - Nor did one with no log and no room to make one: `a_cold_start_does_not_wait_for_room_on_a_disk_that_is_empty`. And without room, each attempt to set a segment aside left one more folder:
   `attempts_to_set_a_segment_aside_that_fail_leave_one_folder`.
 
-By reading, the tester also saw that a peer was asked about its unread sectors only after it had listed its entries, and that no answer counted as none. It is now asked first, and must answer. That has no test.
+By reading, the tester also saw that a peer was asked about its unread sectors only after it had listed its entries, and that no answer counted as none. It is now asked first, and must answer.
+The two tests in `rejoin/src/mend/tests.rs` fail without that.
 
-**What that vote risks.** Sectors that stay bad must not stop a cluster with two faults of five, and cannot be told from ones that will heal. So they count as what they may be, a lost last write.
-Beside old disks that [show nothing](L18-old-folders-and-one-empty-disk.md), and with which they make a majority, the entries past the commit mark can be lost, as with a torn write. A node with no sound mark votes in this way only if no bad sector hides its log's end.
+**What that vote risks.** Before it, such a node never started, and the cluster waited. Now it counts as what it may be, a disk that has lost its last writes. That loses nothing within four faults of nine:
+
+- A receipted block has five holders. The vote can pass over it only if this node is one, and no other refuses the candidate.
+- A holder refuses unless its disk is old, empty or unreadable too. One whose log is merely damaged casts no vote until it is mended, so any number of those are no risk.
+- So all five are at fault. If each shows it, the muster waits, since it counts unreadable disks with the empty ones. At least one must be an old disk that [shows nothing](L18-old-folders-and-one-empty-disk.md).
+- The node also refuses any log that lacks its commit mark or a record that it can read, and its `remembered` stops the muster like any other. With no sound mark it votes only if no bad sector hides its log's end.
+  So the blocks at risk are those of the last second before a power cut, and the old disks must be so recent that it has noted no later sync of theirs.
+
+That is the case of a torn last write beside old disks, which the promises have always left out. No rule can wait in it and keep the tolerance. Take the same disks, but let the old ones be sound, and their power fail at the instant from which they date.
+Every message of the start is the same. That is a power cut and one bad sector, after which the cluster must start by itself, and the sector may never heal. Where it does heal, waiting for good would have kept the blocks, but a bounded wait would only move the line.
 
 **Weighed and not built.** Blanking for any majority, now that it destroys nothing. A node would then count as emptied after every fault of 2 s, and two of them beside one new disk would need a forced start.
 

@@ -15,6 +15,7 @@ Status: fixed
 | `lose_the_end_of_a_term` | Only the headers of 0.3.0 | Three cases run on both kinds. The fourth had a test for each | A record's link is misread |
 | The halt for a wrong result, by default | 30 s in place of 6 | 6 s, for every node | A finding is held back for 7 s |
 | A wrong old value retires its program | The leader first cached the slot | The case without is `a_wrong_old_value_of_a_slot_that_has_left_the_leaders_cache_retires_the_program_too` | It failed as it stood: see [L19](L19-wrong-block-goes-unnoticed.md) |
+| `a_newcomer_takes_its_own_data_for_no_leftovers` | It gained a second start, which noted the keys if the first had not | One start, and data as peers send it | The first start notes no keys |
 
 ## Storms that showed less than they seemed to
 
