@@ -1,7 +1,7 @@
 # W: viem dropped a batch of polls, and its watchers stopped or lost events
 Status: fixed
 
-**Found by** the fourth clients tester, with no fault. Two watchers on one client with `batch: true` had 9,500 events each. An idle client never heard one again, and a busy one lost 19,000 with no error.
+**Found by** the fourth clients tester, with no fault. Two watchers on one client with `batch: true` had 9,500 events each. Neither heard one again. A client whose event loop was busy lost 19,000 with no error.
 
 **Cause.** [A poll's 8 MiB](W9-poll-loses-its-changes.md) was for each call, and viem's 10 MiB is for the reply.
 
@@ -10,5 +10,8 @@ Status: fixed
 Equal shares were rejected by reasoning: a busy filter among ethers' batch of 100 would get 130 logs a poll, and never catch up.
 
 **Tests** in `crates/rpc/tests/api/polls.rs`, seen to fail first: `the_polls_of_a_batch_keep_its_reply_within_what_viem_reads` and `a_poll_takes_nothing_beside_a_read_that_viem_would_drop`.
+
+The script exits 0. Its busy client still loses events: it takes over its own 10 s to read even 5 MB that its machine has acknowledged, and repeats the poll. [No node can tell that](W9-poll-loses-its-changes.md).
+With `retryCount: 0`, as the manual advises, it gets an error.
 
 **Cost.** A poll beside over 8.5 MiB of other results must be sent again without them.

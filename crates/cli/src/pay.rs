@@ -50,11 +50,13 @@ pub fn run(Args { endpoint, to, value }: &Args) -> Result<()> {
 
     let client = Client::new(&endpoint.rpc, Duration::from_secs(60));
     let number = |method, params| client.call::<U64>(method, params).map(|number| number.to());
+    let price = client.call::<U128>("eth_gasPrice", json!([]))?;
+    let terms = json!([{"from": from, "to": to, "value": value, "maxFeePerGas": price}]);
     let transaction = TxEip1559 {
         chain_id: number("eth_chainId", json!([]))?,
         nonce: number("eth_getTransactionCount", json!([from, "pending"]))?,
-        gas_limit: number("eth_estimateGas", json!([{"from": from, "to": to, "value": value}]))?,
-        max_fee_per_gas: client.call::<U128>("eth_gasPrice", json!([]))?.to(),
+        gas_limit: number("eth_estimateGas", terms)?,
+        max_fee_per_gas: price.to(),
         to: (*to).into(),
         value: *value,
         ..TxEip1559::default()

@@ -85,3 +85,22 @@ fn an_amount_is_read_exactly_or_refused() {
         assert_eq!(TxEnvelope::decode_2718_exact(&raw).unwrap().value().to_string(), wei, "{text}");
     }
 }
+
+#[test]
+fn its_gas_is_estimated_at_the_price_that_it_pays() {
+    let (asked, estimates) = std::sync::mpsc::channel();
+    let address = stand_in::serve(move |request| match request["method"].as_str()? {
+        "eth_sendRawTransactionSync" => {
+            Some(json!({"result": {"status": "0x1", "blockNumber": "0x1"}}))
+        }
+        method => {
+            if method == "eth_estimateGas" {
+                asked.send(request["params"][0]["maxFeePerGas"].clone()).unwrap();
+            }
+            Some(json!({"result": if method == "eth_gasPrice" { "0x7" } else { "0x1" }}))
+        }
+    });
+    let payee = format!("0x{}", "11".repeat(20));
+    harness::succeeds(&mut forewarn(["pay", "--rpc", &address, "--to", &payee, "--value", "1"]));
+    assert_eq!(Vec::from_iter(estimates.try_iter()), ["0x7"]);
+}

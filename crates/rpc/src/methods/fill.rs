@@ -32,16 +32,21 @@ pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<J
     forewarn_evm::check_request(&call, spec.chain_id)?;
     let sender =
         state::read(request, request.current().await?, Key::Account(from)).await?.account();
-    let gas = match call.gas {
-        Some(gas) => gas,
-        None => execute::estimate_now(request, call.clone()).await?,
-    };
 
     let has_one_price = call.gas_price.is_some()
         || call.transaction_type.is_some_and(|kind| kind < 2) && !call.has_eip1559_fields();
     let tip = call.max_priority_fee_per_gas.unwrap_or(0);
     let given_price = call.gas_price.or(call.max_fee_per_gas);
     let price = given_price.unwrap_or(tip.saturating_add(spec.base_fee.into()));
+    // With no price, the estimate would show a contract a price and a base fee of zero.
+    match has_one_price {
+        true => call.gas_price = Some(price),
+        false => call.max_fee_per_gas = Some(price),
+    }
+    let gas = match call.gas {
+        Some(gas) => gas,
+        None => execute::estimate_now(request, call.clone()).await?,
+    };
     let nonce = call.nonce.unwrap_or(sender.nonce);
     let funds = sender.balance.saturating_sub(call.value.unwrap_or_default()).saturating_to();
     // Libraries add to what they are told.

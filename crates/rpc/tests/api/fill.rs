@@ -176,3 +176,21 @@ async fn equal_payments_differ_however_they_are_written() {
         assert!(raws.insert(node.ask(FILL, json!([call])).await["raw"].to_string()), "{call}");
     }
 }
+
+#[tokio::test]
+async fn the_gas_is_enough_at_the_price_that_is_filled_in() {
+    let cluster = Cluster::start(1).await;
+    let (node, from) = (&cluster.nodes[0], Wallet::new(0).address);
+    // They store the gas price and the base fee, which costs far more unless that is zero.
+    for input in ["0x3a5f55", "0x485f55"] {
+        for mut call in [json!({}), json!({"type": "0x0"}), json!({"maxPriorityFeePerGas": "0x0"})]
+        {
+            // A nonce that is ahead gets hardly more gas than it needs.
+            (call["from"], call["input"], call["nonce"]) =
+                (json!(from), json!(input), json!("0x9"));
+            let tx = node.ask(FILL, json!([call])).await["tx"].take();
+            let terms = json!([{"from": from, "input": input, "gas": tx["gas"], "gasPrice": tx["gasPrice"]}]);
+            assert_eq!(node.try_ask("eth_call", terms).await, Ok(json!("0x")), "{call}");
+        }
+    }
+}

@@ -1,0 +1,12 @@
+# W: `eth_fillTransaction` gave too little gas to a contract that reads the gas price
+Status: fixed
+
+**Found by** the fourth clients tester. Ten of ten calls from viem, to a contract that pays its caller's gas back, ran out of gas and paid their fee.
+
+**Cause.** [The fill](W2-ten-receipts-for-one-payment.md) estimated before it chose a price. A call with no price runs with a price and a base fee of zero, as in geth. `forewarn pay` did the same.
+
+**Fix.** Both estimate at the price that will be paid.
+
+**Tests**, seen to fail first: `fill::the_gas_is_enough_at_the_price_that_is_filled_in` in `crates/rpc/tests/api`, and `its_gas_is_estimated_at_the_price_that_it_pays` in `crates/cli/tests/pay.rs`.
+
+**Cost.** A payer who cannot pay the fee is now told so by the fill, as geth does, and not only by the send.
