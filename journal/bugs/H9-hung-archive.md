@@ -14,3 +14,6 @@ The patrol of links goes the same way, so it raises the alarm with no client ask
 **Test.** `a_hung_archive_fails_its_own_reads_at_once_and_no_others`, which fails with the deadline taken out. `hung-archive` and `hung-archive-stops-all-cold-reads` exit 0, and so do their controls.
 
 **Cost.** Each read of the archive starts a thread and opens its file. A volume that takes over 3 s for one read counts as hung.
+
+**A start that copies the log** archives as it goes, and so hung with no alarm, even with nothing to archive. The operator's tester found that. Its first touch of the volume now has the same deadline, and the copy goes on. If the volume hangs only within a move, the copy
+waits, since the node's own volume may have no room for the log, and has an alarm after 30 s. `an_emptied_node_copies_the_chain_while_its_archive_hangs` and `a_copy_that_waits_for_its_archive_says_so` failed before.

@@ -49,6 +49,8 @@ pub struct Shared {
     /// See [`crate::LogReader::judge_by`].
     pub judge: RwLock<Option<Judge>>,
     pub far: Arc<Far>,
+    /// The segments that are being written anew, each of which has one draft.
+    pub rebuilding: Mutex<BTreeSet<Position>>,
     /// When the present step of a move to the archive began.
     pub moving_since: Mutex<Option<Instant>>,
 }
@@ -88,6 +90,7 @@ impl Shared {
             wants_seal: false.into(),
             judge: RwLock::default(),
             far: Arc::default(),
+            rebuilding: Mutex::default(),
             moving_since: Mutex::default(),
         })
     }

@@ -155,7 +155,15 @@ pub struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     pub fn new(disk: &'a Disk, dir: &Path, after: Position, priority: Priority) -> Result<Self> {
-        let file = open_file(disk, dir, after)?;
+        Self::over(disk, open_file(disk, dir, after)?, after, priority)
+    }
+
+    pub fn over(
+        disk: &'a Disk,
+        file: ReadFile,
+        after: Position,
+        priority: Priority,
+    ) -> Result<Self> {
         let size = file.size()?;
         let segment = Segment { after, file, table: Table::default() };
         let (window, window_bytes) = (Bytes::new(), WINDOW_BYTES);

@@ -2,6 +2,7 @@
 //!
 //! A segment whose file is gone from there gets an empty stand-in, which the log then mends like
 //! any other damage. So a lost volume is filled again in place, and takes no room from the node's own.
+//! A link leaves its folder only for a file that is whole.
 
 pub(crate) mod moving;
 
@@ -30,6 +31,7 @@ impl Site {
     /// Moves every segment that is due, and ends before the `committed` index. For a log that is being
     /// copied, and may reach far past its store: only the blocks around the store's are also held here.
     pub(crate) fn archive_old(&self, log: &LogReader, committed: u64) -> Result<()> {
+        self.copied_log.get_or_init(|| log.clone());
         self.archive_holding(&log.with_priority(Priority::Background), committed, |after, end| {
             let store = [self.candidate(), self.folders.store.clone()];
             let store = store.iter().find_map(|dir| Checkpoint::read(dir).ok());
@@ -91,17 +93,18 @@ impl Site {
         Ok(archive.map_or(path.into(), archived))
     }
 
-    /// The volume may have been mounted elsewhere, with the segment that holds `index` still on it
-    /// under its name from before 0.4.0. Returns whether it is, and is sound, and so needs no copy.
-    pub(crate) fn find_untagged(&self, log: &LogReader, index: u64) -> Result<bool> {
+    /// The volume may have been mounted elsewhere, with the segment that holds `index` still on it,
+    /// perhaps under its name from before 0.4.0. Returns whether it is, and is sound, and so needs no copy.
+    pub(crate) fn find_moved(&self, log: &LogReader, index: u64) -> Result<bool> {
         let link = log.segment_path(index);
         // This has a deadline, so that a volume that hangs does not hold the repairing thread.
         if !link.is_symlink() || !is_lost(log, index)? || link.exists() {
             return Ok(false);
         }
-        match self.archive()?.map(|archive| archive.join(name(&link))) {
-            Some(file) if file.exists() => relink(&link, &file).map(|()| log.recheck(index)),
-            _ => Ok(false),
+        let Some(archive) = self.archive()? else { return Ok(false) };
+        match self.names_in(&archive, &link).iter().find(|file| log.is_whole_in(index, file)) {
+            Some(file) => relink(&link, file).map(|()| log.recheck(index)),
+            None => Ok(false),
         }
     }
 
@@ -110,42 +113,49 @@ impl Site {
     pub(crate) fn mend_from_archive(&self, log: &LogReader, index: u64) -> bool {
         let link = log.segment_path(index);
         // The archive may hang, and must not hold up the repair of a file that is here.
-        let archive = link.is_symlink().then(|| self.archive());
-        let Some(Ok(Some(archive))) = archive else { return false };
-        let names = [LogReader::archived_name(&self.tag(), &link), name(&link).into()];
+        let Ok(target) = fs::read_link(&link) else { return false };
+        let archive = self.archive().ok().flatten();
+        let dirs = archive.as_deref().into_iter().chain(target.parent());
         let is_other = |file: &PathBuf| !folder::is_same_file(file, &link);
-        let mut files = names.into_iter().map(|name| archive.join(name)).filter(is_other);
+        let mut files = dirs.flat_map(|dir| self.names_in(dir, &link)).filter(is_other);
         files.any(|file| log.repair_from(index, &file).is_ok())
     }
 
-    /// Makes a `link` lead to a file that this cluster may mend: in the archive, or without one in
-    /// the link's own place. Another cluster may link to a file without this one's tag, so that is copied.
-    pub(crate) fn stand_in_if_lost(&self, link: &Path) -> Result<()> {
-        let Ok(target) = fs::read_link(link) else { return Ok(()) };
-        let own_name = LogReader::archived_name(&self.tag(), link);
+    /// What the file of the segment at `link` may be called in `dir`.
+    fn names_in(&self, dir: &Path, link: &Path) -> [PathBuf; 2] {
+        [dir.join(LogReader::archived_name(&self.tag(), link)), dir.join(name(link))]
+    }
+
+    /// Makes a `link` lead to a file that this cluster may mend. Another cluster may link to a file
+    /// without this one's tag, so that is copied.
+    ///
+    /// If that would take the link from a folder that is not the archive, this returns the folder instead.
+    /// Nothing else records it, and it may only be away, so the link must stay until a new file is whole.
+    pub(crate) fn stand_in_if_lost(&self, link: &Path) -> Result<Option<PathBuf>> {
+        let Ok(target) = fs::read_link(link) else { return Ok(None) };
         let exists =
             link.try_exists().with_context(|| format!("cannot reach {}", link.display()))?;
-        if exists && name(&target) == own_name {
-            return Ok(());
+        if exists && name(&target) == LogReader::archived_name(&self.tag(), link) {
+            return Ok(None);
         }
+        let old = target.parent().unwrap_or(&target);
         let Some(archive) = self.archive()? else {
-            self.ensure_room(&self.folders.log)?;
-            let draft = draft(link)?;
-            copy_first([link], &draft)?;
-            return Ok(fs::rename(draft, link)?);
+            return self.ensure_room(&self.folders.log).map(|()| Some(old.into()));
         };
-        // The volume may have been mounted elsewhere, with the file still on it.
-        let own = archive.join(own_name);
+        let [own, untagged] = self.names_in(&archive, link);
+        // A whole volume that is lost may not fit, but one damaged file does.
+        if !exists && !own.exists() && !untagged.exists() {
+            self.ensure_room(&archive)?;
+        }
+        if archive.canonicalize()? != old {
+            return Ok(Some(old.into()));
+        }
         if !own.exists() {
-            // A whole volume that is lost may not fit, but one damaged file does.
-            if !exists {
-                self.ensure_room(&archive)?;
-            }
-            copy_first([link, &archive.join(name(link))], &own)?;
+            copy_first([link, &untagged], &own)?;
             self.disk.sync_dir(&archive)?;
             self.disk.sync_dir(archive.join(".."))?;
         }
-        relink(link, &own)
+        relink(link, &own).map(|()| None)
     }
 
     /// For once in a run. A repair that is under way then fails, and is made again.

@@ -43,8 +43,8 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
@@ -54,7 +54,7 @@ use forewarn_config::Upkeep;
 use forewarn_consensus::{Claim, Force};
 use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
-use forewarn_log::{Far, Log, Remains};
+use forewarn_log::{Far, Log, LogReader, Remains};
 use forewarn_peers::Peers;
 use forewarn_types::{LogId, NodeId};
 pub use lender::Lender;
@@ -75,6 +75,8 @@ pub struct Site {
     upkeep: Upkeep,
     /// For the folder that `upkeep.archive` names. The log has its own, as its links may lead elsewhere.
     far: Arc<Far>,
+    /// Once a copy has archived it, and so may be waiting for the archive.
+    copied_log: OnceLock<LogReader>,
     /// Why each job of upkeep failed, if it did the last time.
     failing: Mutex<BTreeMap<&'static str, String>>,
     waiting: Mutex<Option<String>>,
@@ -114,6 +116,7 @@ impl Site {
             genesis,
             upkeep,
             far: Arc::default(),
+            copied_log: OnceLock::new(),
             failing: Mutex::default(),
             waiting: Mutex::default(),
             waits_at: Mutex::default(),
@@ -126,7 +129,8 @@ impl Site {
 
     /// What keeps [`Self::open`] from going on, if anything does.
     pub fn waiting(&self) -> Option<String> {
-        self.waiting.lock().clone()
+        let hang = || Some(self.copied_log.get()?.check_archive().err()?.to_string());
+        self.waiting.lock().clone().or_else(hang)
     }
 
     /// Where the log ended when [`Self::open`] last had to wait.

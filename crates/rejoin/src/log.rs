@@ -111,13 +111,16 @@ pub fn repair(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
 
 /// What one donor lacks is asked of the next.
 fn repair_one(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
-    if site.find_untagged(reader, index)? {
+    if site.find_moved(reader, index)? {
         return Ok(());
     }
     if reader.is_unreadable(index) {
         return rebuild(site, reader, reader.next_to_rebuild(index)?);
     }
-    site.stand_in_if_lost(&reader.segment_path(index))?;
+    if let Some(old) = site.stand_in_if_lost(&reader.segment_path(index))? {
+        let keep = || format!("a file may be only in {}, so keep that", old.display());
+        return rebuild(site, reader, index).with_context(keep);
+    }
     let mut failure = None;
     for mut donor in each_log(site) {
         let fetch = |first| {

@@ -240,6 +240,87 @@ fn a_move_has_its_alarm_from_the_first_and_while_the_new_volume_hangs_or_is_away
 }
 
 #[test]
+fn an_old_archive_that_is_away_on_every_node_is_used_again_once_it_is_back() {
+    for is_moving in [false, true] {
+        let mut cluster = start();
+        release_held(&mut cluster, 3);
+        let [old, new, away] =
+            ["archive", "larger", "away"].map(|it| cluster.devnet.scratch().join(it));
+        cluster.devnet.stop();
+        let before = Vec::from_iter((0..5).flat_map(|id| archived(&cluster, id)));
+        // What a copy by hand has left, when the volume went.
+        for (link, bytes) in &before {
+            let file = link.canonicalize().unwrap();
+            let copy = new.join(file.strip_prefix(old.canonicalize().unwrap()).unwrap());
+            fs::create_dir_all(copy.parent().unwrap()).unwrap();
+            fs::write(copy, &fs::read(file).unwrap()[..*bytes as usize / 2]).unwrap();
+        }
+        fs::rename(&old, &away).unwrap();
+        for id in 0..5 {
+            configure(&cluster.devnet, id, |it| it.archive = is_moving.then(|| new.clone()));
+            cluster.devnet.start_node(id);
+        }
+        (0..5).for_each(|id| cluster.await_log(id, "repairing the log fails"));
+        let firsts = Vec::from_iter((0..5).map(|id| segments(&cluster.data(id)).remove(0)));
+        let is_kept = |link: &PathBuf| link.read_link().is_ok_and(|it| it.starts_with(&old));
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        assert!(firsts.iter().all(is_kept), "a link has forgotten its file");
+        let named = format!("{}/node-", old.display());
+        let warnings =
+            || cluster.devnet.problems().lines().filter(|it| it.contains(&named)).count();
+        eventually("every node names the old folder", || (warnings() == 5).then_some(()));
+        fs::rename(&away, &old).unwrap();
+        await_return(&cluster, &before);
+        cluster.check(0);
+    }
+}
+
+#[test]
+fn a_volume_that_is_mounted_elsewhere_is_used_as_it_is() {
+    let mut cluster = start();
+    let [old, new] = ["archive", "elsewhere"].map(|it| cluster.devnet.scratch().join(it));
+    cluster.devnet.stop();
+    let before = Vec::from_iter((0..5).flat_map(|id| archived(&cluster, id)));
+    flip(&before[1].0, 100);
+    fs::rename(old, &new).unwrap();
+    for id in 0..5 {
+        configure(&cluster.devnet, id, |upkeep| upkeep.archive = Some(new.clone()));
+        cluster.devnet.start_node(id);
+    }
+    await_return(&cluster, &before);
+    cluster.check(0);
+}
+
+#[test]
+fn an_emptied_node_copies_the_chain_while_its_archive_hangs() {
+    let (mut cluster, faults) = bad_sectors::with_faults(start());
+    let id = cluster.devnet.follower();
+    cluster.wipe(id);
+    faults.hang_new_folders(&archive(&cluster, id));
+    cluster.devnet.start_node(id);
+    cluster.devnet.wait_until_serving(id);
+    let warns = || cluster.devnet.problems().contains("does not answer");
+    eventually("it says so", || warns().then_some(()));
+    faults.end();
+    await_return(&cluster, &[]);
+    cluster.check(id);
+}
+
+#[test]
+fn a_copy_that_waits_for_its_archive_says_so() {
+    let (mut cluster, faults) = bad_sectors::with_faults(start());
+    let id = cluster.devnet.follower();
+    cluster.wipe(id);
+    // It reads the files that it had there.
+    faults.hang(&format!("/archive/node-{id}/"));
+    cluster.devnet.start_node(id);
+    let warns = || cluster.devnet.problems().contains("the archive's volume takes no writes");
+    eventually("it says so", || warns().then_some(()));
+    faults.end();
+    cluster.check(id);
+}
+
+#[test]
 fn what_an_interrupted_rebuild_left_is_removed_unless_it_is_another_clusters() {
     let mut cluster = start();
     let id = cluster.stop_follower();

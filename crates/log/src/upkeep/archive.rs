@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use forewarn_types::{LogId, Position};
 
+use super::Bounds;
 use crate::catalog::Shared;
 use crate::segment::{self, Segment, Walk};
 use crate::{LogReader, Result, format};
@@ -86,12 +87,31 @@ impl LogReader {
         })
     }
 
+    /// Whether `file` is a sound copy of the sealed segment that holds `index`.
+    pub fn is_whole_in(&self, index: u64, file: &Path) -> bool {
+        let (shared, Bounds { after, end, .. }) = (&*self.shared, self.bounds(index));
+        let check = || -> Result<bool> {
+            let (disk, priority) = (&shared.disk, self.priority);
+            let file = disk.open(file)?;
+            let footer = Segment::read_footer(disk, &file, priority)?;
+            if footer.is_none_or(|(_, shape)| shape.last_index != end.index) {
+                return Ok(false);
+            }
+            let mut walk = Walk::over(disk, file, after, priority)?;
+            let mut is_sound = walk.has_magic()?;
+            while is_sound && walk.segment.end().index < end.index {
+                let run = shared.own_run(&mut walk, end.index)?;
+                is_sound = !run.is_empty() && shared.is_of_chain(&run)?;
+            }
+            Ok(is_sound)
+        };
+        check().unwrap_or(false)
+    }
+
     /// Mends the segment that holds `index` from another `file` of it, as from a peer.
     pub fn repair_from(&self, index: u64, file: &Path) -> Result<u64> {
         let (disk, after) = (&self.shared.disk, self.bounds(index).after);
-        let (file, dir) = (disk.open(file)?, &self.shared.dir);
-        let mut walk = Walk::new(disk, dir, after, self.priority)?;
-        (walk.size, walk.segment.file) = (file.size()?, file);
+        let mut walk = Walk::over(disk, disk.open(file)?, after, self.priority)?;
         let records = walk.sound_records()?;
         self.repair(index, |first| {
             let record = records.get(records.partition_point(|it| it.id.index < first));
@@ -111,6 +131,13 @@ impl LogReader {
     ) -> Result<()> {
         let Shared { dir, disk, .. } = &*self.shared;
         let (path, draft) = (segment::path(dir, after), archive.join(format!("{tag}.tmp")));
+        let target = archive.canonicalize()?.join(Self::archived_name(tag, &path));
+        // The file that is there may have the only sound copy of what is damaged here.
+        if target.try_exists()?
+            && let Err(error) = self.verify_segment(after.index + 1, |_| pace(0))
+        {
+            self.repair_from(after.index + 1, &target).map_err(|_| error)?;
+        }
         let source = segment::open_file(disk, dir, after)?;
         let copy = disk.create(&draft, self.priority)?;
         let size = source.size()?;
@@ -121,7 +148,6 @@ impl LogReader {
             copy.sync()?;
             pace(length);
         }
-        let target = archive.canonicalize()?.join(Self::archived_name(tag, &path));
         self.keep_if_unmatched(&target)?;
         fs::rename(&draft, &target)?;
         // The folder may be new too.

@@ -86,6 +86,10 @@ impl LogReader {
         let truncations_before = *truncations.lock();
         let bounds @ Bounds { after, sealed, .. } = self.bounds(index);
         let drafts = target.with_added_extension("new");
+        // A second writer would empty the draft that the first is about to rename.
+        if !shared.rebuilding.lock().insert(after) {
+            return Err(io::Error::other("it is being written anew already").into());
+        }
         let replace = || {
             fs::create_dir_all(&drafts)?;
             self.write_anew(&bounds, &drafts, fetch)?;
@@ -103,6 +107,7 @@ impl LogReader {
         };
         let replaced: Result<()> = replace();
         let _ = fs::remove_dir_all(&drafts);
+        shared.rebuilding.lock().remove(&after);
         replaced?;
         shared.forget(after);
         shared.damage.lock().remove(&(after.index + 1));

@@ -90,3 +90,32 @@ fn a_file_of_an_earlier_copy_is_not_replaced_by_one_that_lacks_its_entries() {
     archive_all(&copy, &archive, "tag");
     assert_eq!(copies(), 0);
 }
+
+#[test]
+fn a_segment_that_is_damaged_is_not_moved_over_a_sound_file_of_it() {
+    let (archive, mut subject) = (TempDir::new().unwrap(), Subject::filled());
+    archive_all(&subject, &archive, "tag");
+    // As 0.3.0 left them, if it ran with no archive while that was away.
+    for link in subject.segments().iter().filter(|path| path.is_symlink()) {
+        fs::remove_file(link).and_then(|()| fs::write(link, "")).unwrap();
+    }
+    subject.reopen();
+    archive_all(&subject, &archive, "tag");
+    subject.reopen();
+    subject.check();
+}
+
+#[test]
+fn a_segment_is_written_anew_by_one_thread_at_a_time() {
+    let subject = Subject::filled();
+    let (reader, path) = (&subject.reader, subject.segments().remove(0));
+    let rebuild =
+        |link: &dyn Fn() -> std::io::Result<()>| reader.rebuild(1, &path, |_| Ok(Vec::new()), link);
+    let meanwhile = || {
+        let error = rebuild(&|| Ok(())).unwrap_err().to_string();
+        assert!(error.contains("already"), "{error}");
+        Ok(())
+    };
+    rebuild(&meanwhile).unwrap();
+    rebuild(&|| Ok(())).unwrap();
+}

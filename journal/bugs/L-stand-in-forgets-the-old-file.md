@@ -1,0 +1,16 @@
+# L: an archive that was away for seconds was forgotten, and then overwritten
+Status: fixed
+
+**Found by** the operator's tester, in two forms. A shared archive was away while `upkeep.archive` was unset, and came back whole. Once it was set again, every node renamed empty files over the only copies: 504 of 1,600 payments were on no disk. 0.3.0 lost one segment so.
+Or the old volume was away for 10 s during a move. Its blocks then stayed unreadable, and no alarm named the old folder any more.
+
+**Cause.** A link that led nowhere was replaced by an empty stand-in before any peer had given a byte, and the link was the only record of the file's place. The archiver then moved such a stand-in unchecked, and judged the file in its way by the log's shape alone.
+
+**Fix.** A link leaves its folder only for a whole file: one that is found in the new folder and checked in full, or one written anew from peers. Until then the alarm names the old folder. Stand-ins are made only within the archive's own folder.
+A segment that would replace a file in the archive is checked first, and mended from that file. And only one thread at a time writes a segment anew, since a move and a repair shared one draft.
+
+**Weighed and not built.** A note of the old place beside each stand-in. It would need its own alarm after a restart, which the link gives for nothing.
+
+**Tests.** `an_old_archive_that_is_away_on_every_node_is_used_again_once_it_is_back`, in `rejoin/archive.rs`, and `a_segment_that_is_damaged_is_not_moved_over_a_sound_file_of_it` and `a_segment_is_written_anew_by_one_thread_at_a_time`, in the log's tests, failed before. The tester's scripts exit 0.
+
+**Cost.** Such a repair keeps nothing of an attempt that fails. So if the old folder is gone for good, and no node has a whole file, partial ones in the new folder are not used until they are put at the old path.
