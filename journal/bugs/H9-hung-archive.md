@@ -17,3 +17,6 @@ The patrol of links goes the same way, so it raises the alarm with no client ask
 
 **A start that copies the log** archives as it goes, and so hung with no alarm, even with nothing to archive. The operator's tester found that. Its first touch of the volume now has the same deadline, and the copy goes on. If the volume hangs only within a move, the copy
 waits, since the node's own volume may have no room for the log, and has an alarm after 30 s. `an_emptied_node_copies_the_chain_while_its_archive_hangs` and `a_copy_that_waits_for_its_archive_says_so` failed before.
+
+**A restart in place** hung for as long as the volume was frozen, since `execve` waits for every thread, and the archiver called `mkdir` there each second. The same tester found it. The folder is now made only if it is missing, and `restart` is refused while any touch of the archive is overdue.
+A thread that began to wait less than 3 s before, or 30 s in a move, is not yet known, and a restart for damage is not refused. `an_archive_for_which_nothing_is_due_is_not_written` failed before, and so did the test of the emptied node, which now tries a restart.

@@ -99,6 +99,12 @@ impl Node {
             }
             Request::Head => return replica()?.current_head().map(|head| json!(head)),
             Request::Restart { program } => {
+                if let Some(replica) = self.replica.get() {
+                    // A process is replaced only once all its threads have ended.
+                    let risk = "a restart could hang on the archive; mend its volume, or stop and \
+                                start the node by hand";
+                    self.site.check_archive(&replica.log).context(risk).map_err(for_good)?;
+                }
                 let vouched = program.or_else(|| successor::digest(&self.program).ok());
                 *self.vouched_program.lock() = vouched;
                 self.set_leaving(true);

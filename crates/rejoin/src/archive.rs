@@ -158,6 +158,12 @@ impl Site {
         relink(link, &own).map(|()| None)
     }
 
+    /// Fails while a thread is overdue from the archive.
+    pub fn check_archive(&self, log: &LogReader) -> Result<()> {
+        self.far.check()?;
+        Ok(log.check_archive()?)
+    }
+
     /// For once in a run. A repair that is under way then fails, and is made again.
     pub(crate) fn remove_archived_drafts(&self) -> Result<()> {
         self.archive()?.map_or(Ok(()), |dir| folder::remove_rebuilds(&dir, &self.tag()))
@@ -194,6 +200,10 @@ impl Site {
         let (disk, root) = (self.disk.clone(), volume.clone());
         let reach = move || {
             ensure_mounted(&disk, &root, &note)?;
+            // On a volume that is frozen, even a folder that exists cannot be made without a wait.
+            if dir.is_dir() {
+                return Ok(Some(dir));
+            }
             // Not its parents: they are the operator's word that the volume is there.
             match fs::create_dir(&dir) {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error.into()),
@@ -233,16 +243,13 @@ pub(crate) struct Patrol {
 }
 
 impl Patrol {
-    /// Has the log note segments that are lost or empty, once it has mended those that it knows of.
+    /// Has the log note segments that are lost or empty, as many as it has room to remember.
     pub fn round(&mut self, log: &LogReader) -> Result<()> {
         log.check_archive()?;
-        if log.damage().is_some() {
-            return Ok(());
-        }
         if self.left.is_empty() {
             self.left = log.segments();
         }
-        for _ in 0..LINKS_PER_ROUND {
+        for _ in log.all_damage().len()..LINKS_PER_ROUND {
             let Some(&first) = self.left.last() else { break };
             if is_lost(log, first)? {
                 drop(log.verify_segment(first, |_| {}));

@@ -296,14 +296,51 @@ fn an_emptied_node_copies_the_chain_while_its_archive_hangs() {
     let (mut cluster, faults) = bad_sectors::with_faults(start());
     let id = cluster.devnet.follower();
     cluster.wipe(id);
+    fs::remove_dir_all(archive(&cluster, id)).unwrap();
     faults.hang_new_folders(&archive(&cluster, id));
     cluster.devnet.start_node(id);
     cluster.devnet.wait_until_serving(id);
     let warns = || cluster.devnet.problems().contains("does not answer");
     eventually("it says so", || warns().then_some(()));
+    let error = harness::fails(&mut cluster.devnet.command(&["restart", &id.to_string()]));
+    assert!(error.contains("could hang on the archive"), "{error}");
     faults.end();
     await_return(&cluster, &[]);
     cluster.check(id);
+}
+
+/// A thread that waits on a frozen volume cannot be ended, and would hold up a restart.
+#[test]
+fn an_archive_for_which_nothing_is_due_is_not_written() {
+    let (mut cluster, faults) = bad_sectors::with_faults(start());
+    let id = cluster.stop_follower();
+    configure(&cluster.devnet, id, |upkeep| upkeep.archive_after = ByteSize::gib(1));
+    faults.hang_new_folders(&archive(&cluster, id));
+    cluster.devnet.start_node(id);
+    cluster.devnet.wait_until_serving(id);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(!cluster.log(id).contains("does not answer"), "{}", cluster.log(id));
+    succeeds(&mut cluster.devnet.command(&["restart", &id.to_string()]));
+    cluster.check(id);
+}
+
+#[test]
+fn a_file_that_no_node_has_does_not_end_the_search_for_other_lost_ones() {
+    let mut cluster = start();
+    release_held(&mut cluster, 3);
+    let id = cluster.devnet.follower();
+    cluster.devnet.stop();
+    let before = archived(&cluster, id);
+    for id in 0..5 {
+        configure(&cluster.devnet, id, |upkeep| upkeep.scrub_rate = ByteSize::b(0));
+        fs::remove_file(archived(&cluster, id)[0].0.canonicalize().unwrap()).unwrap();
+        cluster.devnet.start_node(id);
+    }
+    cluster.await_log(id, "repairing the log fails");
+    // No peer's first file reaches this far.
+    let (link, bytes) = &before[2];
+    fs::remove_file(link.canonicalize().unwrap()).unwrap();
+    eventually("it is back", || link.metadata().is_ok_and(|it| it.len() == *bytes).then_some(()));
 }
 
 #[test]
