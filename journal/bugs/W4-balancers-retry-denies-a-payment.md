@@ -12,4 +12,7 @@ Status: fixed
 
 **Tests**, seen to fail first: `balancer::a_second_try_is_refused_only_…` in `crates/rpc/tests/api`, and "HAProxy sends a large request again…" in `tests/clients/faults.test.mjs`. The script exits 0.
 
+**HAProxy's own errors lacked that advice**, as the fourth clients tester found when all nodes died at once. Each that it can give after a request was sent on now has it.
+Test, seen to fail first: "HAProxy says not to sign again when its only node is taken out…".
+
 **Cost.** HAProxy parses each request twice, which was not timed. The node reads two more headers and hashes one. Operators must install the new file.

@@ -405,6 +405,23 @@ test("HAProxy probes a node that is silent on a payment, and in the end says not
   assert.deepEqual({ probed, isAdvised: reply.includes("do not sign again") }, { probed: true, isAdvised: true });
 });
 
+test("HAProxy says not to sign again when its only node is taken out under a payment", async (context) => {
+  let isDead;
+  const server = http.createServer(async (request, response) => {
+    isDead ||= (await request.toArray()).join("").includes(SYNC);
+    if (!isDead) response.end(JSON.stringify({ jsonrpc: "2.0", id: 1, result: "0x1" }));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  // The larger is not tried again.
+  for (const bytes of [100, 200_000]) {
+    isDead = false;
+    const url = await cluster.balance([{ id: 0, rpc: `http://127.0.0.1:${server.address().port}` }]);
+    const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: SYNC, params: [`0x${"00".repeat(bytes / 2)}`] });
+    assert.match(await (await fetch(url, { method: "POST", body })).text(), /do not sign again/);
+  }
+});
+
 test("HAProxy's health checks show a node its clock", async (context) => {
   const times = [];
   const server = http.createServer((request, response) => {
@@ -526,6 +543,7 @@ test("known bug: through HAProxy, a poll over HTTP whose client only sends no mo
   const reply = (await socket.toArray()).join("");
   // Expected to fail, and so itself fails once the bug is gone.
   assert.throws(() => assert.ok(reply.includes(hash), "known bug P-half-closed"), /known bug P-half-closed/);
+  assert.match(reply, /do not sign again/);
   assert.ok((await again()).includes(hash));
 });
 
