@@ -9,4 +9,7 @@ Status: fixed
 
 **Tests**, seen to fail first: `fill::the_gas_is_enough_at_the_price_that_is_filled_in` in `crates/rpc/tests/api`, and `its_gas_is_estimated_at_the_price_that_it_pays` in `crates/cli/tests/pay.rs`.
 
-**Cost.** A payer who cannot pay the fee is now told so by the fill, as geth does, and not only by the send.
+**That refused a smart account with little ether**, as the tester of the fixes found. An estimate first runs with all the gas that its sender can buy, which left nothing for the call to spend.
+Now an estimate that fails so starts again from what the call needs at no price. Test, seen to fail first: `execute::an_estimate_at_a_price_leaves_its_sender_…`.
+
+**Cost.** An estimate with a price that reverts runs twice. A payer who cannot pay the fee is now told so by the fill, as geth does, and not only by the send.

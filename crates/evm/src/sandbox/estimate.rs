@@ -20,7 +20,7 @@ impl Sandbox<'_> {
         request.gas = request.gas.filter(|&gas| gas >= TRANSFER_GAS);
         let block_gas = self.block.gas_limit.unwrap_or(self.spec.block_gas_limit);
         let allowance = request.gas.unwrap_or(block_gas).min(TRANSACTION_GAS_MAX);
-        let mut tx = self.prepare(request, allowance)?;
+        let mut tx = self.prepare(request.clone(), allowance)?;
         tx.gas_limit = tx.gas_limit.min(self.affordable_gas(&tx)?);
         let mut enough = tx.gas_limit;
         let spent = match self.run(tx.clone())? {
@@ -28,7 +28,12 @@ impl Sandbox<'_> {
                 let message = format!("gas required exceeds allowance ({enough})");
                 return Err(CallError::Failed(message));
             }
-            result => {
+            mut result => {
+                if !result.is_success()
+                    && let Some(success) = self.with_less_gas_bought(request, &tx)?
+                {
+                    (enough, result) = success;
+                }
                 let spent = result.gas().total_gas_spent().max(result.gas().floor_gas());
                 output(result).map(|_| spent)?
             }
@@ -47,5 +52,32 @@ impl Sandbox<'_> {
             }
         }
         Ok(enough)
+    }
+
+    /// A lower limit with which `tx` succeeds, and its result. Gas is paid for first, so a high limit
+    /// may leave too little for a call that spends its sender's ether from within.
+    fn with_less_gas_bought(
+        &mut self,
+        mut request: TransactionRequest,
+        tx: &TxEnv,
+    ) -> Result<Option<(u64, ExecutionResult)>> {
+        if tx.gas_price == 0 {
+            return Ok(None);
+        }
+        (request.gas_price, request.max_fee_per_gas, request.max_priority_fee_per_gas) =
+            (None, None, None);
+        let mut gas_limit = match self.estimate_gas(request) {
+            Err(CallError::Failed(_) | CallError::Reverted(_)) => return Ok(None),
+            gas => gas?,
+        };
+        // It may need more once it has a price.
+        while gas_limit < tx.gas_limit {
+            match self.run(TxEnv { gas_limit, ..tx.clone() }) {
+                Ok(result) if result.is_success() => return Ok(Some((gas_limit, result))),
+                Ok(_) | Err(CallError::Failed(_)) => gas_limit += gas_limit / 2,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
     }
 }

@@ -170,3 +170,26 @@ async fn a_trace_that_would_fill_memory_is_refused() {
         assert_error(&cluster.nodes[0].error("debug_traceCall", params).await, -32000, "exceeds");
     }
 }
+
+#[tokio::test]
+async fn an_estimate_at_a_price_leaves_its_sender_the_ether_that_the_call_spends() {
+    let cluster = Cluster::start(1).await;
+    // Each reverts if its account has under 2^20 wei. The second also stores the gas price.
+    let (plain, priced) =
+        ("0x63001000004710600b57005b5f5ffd", "0x3a5f5563001000004710600e57005b5f5ffd");
+    for (code, gas, succeeds) in
+        [(plain, 21_100, true), (priced, 100_000, true), (plain, 21_000, false)]
+    {
+        let balance = U64::from((1 << 20) + 7 * gas);
+        let state = json!({PROBE.to_string(): {"code": code, "balance": balance}});
+        let mut call = json!({"from": PROBE, "to": PROBE, "maxFeePerGas": "0x7"});
+        let ask =
+            |method, call: &Value| cluster.nodes[0].try_ask(method, json!([call, "latest", state]));
+        match ask("eth_estimateGas", &call).await {
+            Ok(gas) if succeeds => call["gas"] = gas,
+            Err(error) if !succeeds => return assert_error(&error, 3, "reverted"),
+            other => panic!("{code} with {gas}: {other:?}"),
+        }
+        assert_eq!(ask("eth_call", &call).await, Ok(json!("0x")));
+    }
+}
