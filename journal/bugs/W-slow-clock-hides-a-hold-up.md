@@ -22,4 +22,4 @@ Test, which had been expected to fail: `balancer::a_balancer_whose_clock_is_ahea
 
 **Tests**, seen to fail first: `a_node_with_a_wrong_clock_dates_a_repeat_…` in `crates/cli/tests/repeats.rs`. `balancer::a_payment_is_dated_…` in `crates/rpc/tests/api` had expected no doubt from a balancer that is an hour ahead, and now expects 30 s.
 
-**Cost.** Behind a balancer whose clock is over 1 s ahead, repeats are `undated` for 30 s. A request through a balancer takes one more lock, and a connection one more system call.
+**Cost.** Behind a balancer whose clock is over 1 s ahead, repeats are `undated` for 30 s. A clock that is set back adds its step to the doubt for up to a minute, since that looks like a hold-up. A request through a balancer takes one more lock, and a connection one more system call.

@@ -130,6 +130,10 @@ impl Backend for Node {
         self.peers.known().contains(&id)
     }
 
+    fn has_removed(&self, id: NodeId) -> bool {
+        self.peers.is_removed(id)
+    }
+
     fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool {
         self.peers.send(to, Channel::Rpc, message)
     }

@@ -207,6 +207,10 @@ impl Peers {
         heard_of.filter(|&id| id != self.id() && !registry.gate.is_removed(id)).collect()
     }
 
+    pub fn is_removed(&self, id: NodeId) -> bool {
+        self.0.registry.read().gate.is_removed(id)
+    }
+
     /// Links with these nodes are kept up. Any other keeps its links until they break.
     pub fn set_members(&self, members: Members) {
         let mut registry = self.0.registry.write();

@@ -51,6 +51,11 @@ pub trait Backend: Send + Sync + 'static {
         true
     }
 
+    /// Whether the log, as far as this node has it, has removed that one.
+    fn has_removed(&self, _id: NodeId) -> bool {
+        false
+    }
+
     /// Sends a message to another node's API server. False if it was dropped.
     fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool;
 

@@ -81,10 +81,13 @@ async fn is_first(api: &Api, Handover { id, witnesses }: Handover) -> bool {
     };
     loop {
         let answers = join_all(witnesses.iter().copied().map(ask)).await;
-        if answers.contains(&Some(false)) {
+        let remaining = witnesses.iter().zip(&answers).filter(|it| !api.backend.has_removed(*it.0));
+        let remaining = Vec::from_iter(remaining.map(|it| *it.1));
+        if answers.contains(&Some(false)) || 2 * remaining.len() < witnesses.len() {
             return false;
         }
-        if witnesses.is_empty() || 2 * answers.iter().flatten().count() > witnesses.len() {
+        // Half will do if the rest are removed: it meets every majority, and no other half remains.
+        if !remaining.contains(&None) || 2 * answers.iter().flatten().count() > witnesses.len() {
             return true;
         }
         sleep(PAUSE).await;

@@ -257,6 +257,10 @@ impl Backend for Member {
         !self.shared.script.lock().removed.contains(&id)
     }
 
+    fn has_removed(&self, id: NodeId) -> bool {
+        !self.has_peer(id)
+    }
+
     fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool {
         let mut script = self.shared.script.lock();
         if script.muted == Some(self.id) {

@@ -567,3 +567,21 @@ async fn a_busy_filter_has_the_room_that_the_idle_ones_of_its_batch_leave() {
     log_much(&cluster, &mut Wallet::new(0), 25);
     assert_eq!(node.exchange(json!(calls)).await[50]["result"].as_array().unwrap().len(), 25);
 }
+
+#[tokio::test]
+async fn a_filter_outlasts_the_removal_of_half_its_witnesses_and_ends_at_once_after_more() {
+    for (removed, expected) in [(vec![3, 4], Ok(json!([]))), (vec![2, 3, 4], Err(json!(-32000)))] {
+        let mut cluster = Cluster::start(5).await;
+        let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+        stop_keeper(&mut cluster).await;
+        for &gone in &removed {
+            cluster.nodes[usize::from(gone)].stop().await.unwrap().unwrap();
+        }
+        cluster.script().removed = removed;
+        cluster.nodes[0] = cluster.run(0, Limits::default(), async {}).await;
+        assert_eq!(
+            poll(&cluster.nodes[0], &id).await.map_err(|mut it| it["code"].take()),
+            expected
+        );
+    }
+}
