@@ -54,3 +54,16 @@ pub enum Error {
     #[error(transparent)]
     Log(#[from] forewarn_log::Error),
 }
+
+impl Error {
+    /// Whether an open ledger can go on once its disk works again, or its log has been repaired.
+    pub fn may_pass(&self) -> bool {
+        use forewarn_log::Error::{Damaged, Io};
+        matches!(
+            self,
+            Self::Store(forewarn_store::Error::Io(_))
+                | Self::Log(Damaged { .. } | Io(_))
+                | Self::Foreign(_)
+        )
+    }
+}

@@ -90,6 +90,7 @@ fn a_tip_that_cannot_be_read_is_worth_waiting_for() {
     fs::rename(&first, &away).and_then(|()| fs::create_dir(&first)).unwrap();
     let error = chain.ledger.tip().map(drop).unwrap_err();
     assert!(matches!(error, Error::Log(forewarn_log::Error::Io(_))), "{error:?}");
+    assert!(error.may_pass());
     fs::remove_dir(&first).and_then(|()| fs::rename(&away, &first)).unwrap();
     chain.ledger.tip().unwrap();
 }

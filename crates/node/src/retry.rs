@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
-use forewarn_ledger::{Error, Result};
+use forewarn_ledger::Result;
 
 use crate::replica::Replica;
 
@@ -15,13 +15,7 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(crate) fn patiently<T>(replica: &Replica, mut work: impl FnMut() -> Result<T>) -> Result<T> {
     loop {
         match work() {
-            Err(
-                error @ (Error::Store(forewarn_store::Error::Io(_))
-                | Error::Log(
-                    forewarn_log::Error::Damaged { .. } | forewarn_log::Error::Io(_),
-                )
-                | Error::Foreign(_)),
-            ) => {
+            Err(error) if error.may_pass() => {
                 *replica.stuck_on.lock() = crate::stall::of_ledger(&error);
                 if !replica.stuck.swap(true, Relaxed) {
                     tracing::error!("the ledger cannot go on, and will keep trying: {error}");
