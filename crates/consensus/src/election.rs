@@ -14,7 +14,8 @@ use crate::muster::Muster;
 use crate::{Force, Origin, Wait};
 
 /// Timeouts double with each election that brings no leader, so that slow disks can finish one.
-const DOUBLINGS_MAX: u32 = 2;
+/// The longest must outlast a term's two syncs on a disk that is only just not stalled.
+const DOUBLINGS_MAX: u32 = 4;
 
 /// What lasts from losing one leader to finding the next.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

@@ -43,6 +43,10 @@ impl WriteQueue {
             LogWrite::Term(_) | LogWrite::Copied | LogWrite::TruncateAfter(_) => 0,
         };
         self.bytes += bytes;
+        // Terms only rise. A slow disk would otherwise work through those of every failed election.
+        if matches!(write, LogWrite::Term(_)) {
+            self.groups.pop_back_if(|last| matches!(last.write, LogWrite::Term(_)));
+        }
         if let Some(last) = self.groups.back_mut().filter(|last| last.bytes < GROUP_BYTES_MAX)
             && let (LogWrite::Append(earlier), LogWrite::Append(entries)) =
                 (&mut last.write, &write)
@@ -128,4 +132,14 @@ impl Driver {
             }
         }
     }
+}
+
+#[test]
+fn a_term_replaces_only_the_one_that_waits_just_before_it() {
+    use LogWrite::{Term, TruncateAfter};
+    let mut queue = WriteQueue::default();
+    let writes = [Term(1), Term(2), TruncateAfter(7), Term(3), Term(4)];
+    (1..).zip(writes).for_each(|(ticket, write)| queue.push(ticket, write));
+    let left = Vec::from_iter(queue.groups.into_iter().map(|it| (it.ticket, it.write)));
+    assert_eq!(left, [(2, Term(2)), (3, TruncateAfter(7)), (5, Term(4))]);
 }

@@ -58,6 +58,8 @@ pub struct Disk {
     pub written: Image,
     pub unsynced: VecDeque<(u64, LogWrite)>,
     pub stalled_until_ms: u64,
+    /// Added to each flush. A term takes two.
+    pub sync_ms: u64,
 }
 
 impl Disk {

@@ -202,13 +202,15 @@ impl World {
         };
         let flush = disk.unsynced.back().map(|(ticket, _)| *ticket).filter(|_| !process.flushing);
         process.flushing |= flush.is_some();
+        let has_term = disk.unsynced.iter().any(|(_, write)| matches!(write, LogWrite::Term(_)));
+        let slow_ms = disk.sync_ms << u8::from(has_term);
         let deadline_ms = process.core.deadline_ms();
         if deadline_ms < process.timer_ms {
             process.timer_ms = deadline_ms;
             self.schedule(deadline_ms, id, Input::Timer);
         }
         if let Some(ticket) = flush {
-            let at_ms = now_ms + self.rng.random_range(1..=self.weather.flush_ms_max);
+            let at_ms = now_ms + slow_ms + self.rng.random_range(1..=self.weather.flush_ms_max);
             self.schedule(at_ms, id, Input::Flush { ticket });
         }
         self.wake_applier_and_herald(id);

@@ -82,6 +82,37 @@ fn a_leader_that_is_heard_but_cannot_commit_is_replaced() {
     });
 }
 
+/// From half of what counts as hung, to nearly that.
+const SLOW_SYNCS_MS: [u64; 3] = [700, 1_000, 1_400];
+
+#[test]
+fn an_election_outlasts_the_slow_disks_whose_votes_it_needs() {
+    for sync_ms in SLOW_SYNCS_MS {
+        assert_within(
+            30_000,
+            &format!("leader killed, four syncs of {sync_ms} ms"),
+            |world, old| {
+                for &slow in &others(old)[4..] {
+                    world.nodes[usize::from(slow)].disk.sync_ms = sync_ms;
+                }
+                world.crash(old, Crash::Kill);
+                Ok(world.run_until(60_000, |it| it.leader().is_some())?.expect("nobody took over"))
+            },
+        );
+    }
+}
+
+#[test]
+fn a_first_start_outlasts_one_slow_disk() -> Checked {
+    for sync_ms in SLOW_SYNCS_MS {
+        let mut world = World::new(Setup::nine(sync_ms));
+        world.nodes[8].disk.sync_ms = sync_ms;
+        world.ids().for_each(|id| world.start(id));
+        world.run_until(30_000, |it| it.leader().is_some())?.expect("nobody leads");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_leader_that_hears_nobody_resigns() {
     assert_within(900, "leader deaf", |world, leader| {
