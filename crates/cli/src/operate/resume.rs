@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind::ConnectionRefused;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use forewarn_admin::{Declined, Error, Report, Request};
 use forewarn_config::Host;
 use forewarn_types::NodeId;
@@ -90,6 +90,13 @@ pub fn run(args: &Args) -> Result<()> {
         let refusals = cluster.tell(&told, &request);
         let why = refusals.into_iter().chain(survey.waits()).next();
         Err(Declined::ForNow(why.unwrap_or_else(|| survey.why_leaderless())).into())
+    });
+    let leader = leader.map_err(|error| match has_forced {
+        true => anyhow!(
+            "{error:#}. The order was given, and may yet take effect. If `forewarn status` then shows \
+             a leader, run this again to learn which blocks were kept"
+        ),
+        false => error,
     })?;
     print(format_args!("node {leader} leads"));
     if args.lost.is_empty() {

@@ -318,7 +318,9 @@ fn a_forced_start_needs_every_member_that_it_does_not_name() {
     assert!(problems.contains(&line), "{problems}");
 
     let mut force = cluster.nodes.command(&["resume", "--lost", "0"]);
-    assert!(fails(&mut force).contains("the members [2, 3] do not answer"));
+    let error = fails(&mut force);
+    assert!(error.contains("the members [2, 3] do not answer"), "{error}");
+    assert!(error.contains("may yet take effect"), "{error}");
     cluster.assert_stopped();
     cluster.run(2..4);
     succeeds(&mut force);
