@@ -124,3 +124,27 @@ fn a_refused_permission_is_not_taken_for_a_full_disk() {
     faults.end();
     await_health(&nodes, id);
 }
+
+/// Each channel to the leader has a thread that dials it, and all have one name.
+#[test]
+fn a_follower_that_has_lost_only_its_link_for_transactions_fails_health() {
+    let (nodes, id, faults) = start();
+    let tasks = format!("/proc/{}/task", nodes.pid(id).as_raw_nonzero());
+    let loses_only_that = |thread: &fs::DirEntry| {
+        await_health(&nodes, id);
+        let name = fs::read_to_string(thread.path().join("comm")).unwrap_or_default();
+        if name.trim() != format!("link-to-{}", nodes.leader()) {
+            return false;
+        }
+        faults.mute(thread.file_name().to_str().unwrap());
+        std::thread::sleep(Duration::from_millis(1500));
+        let problem = nodes.client(id).health_problem();
+        faults.end();
+        problem.is_some_and(|it| it.contains("no link to the leader"))
+    };
+    eventually("the loss of one link fails /health", || {
+        fs::read_dir(&tasks).unwrap().flatten().find(loses_only_that)
+    });
+    await_health(&nodes, id);
+    nodes.client(id).send_unrefused(&Wallet::new(0).pay(Address::ZERO, 1));
+}

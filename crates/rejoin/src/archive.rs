@@ -121,6 +121,13 @@ impl Site {
         files.any(|file| log.repair_from(index, &file).is_ok())
     }
 
+    /// Whether `link` leads to another folder than the archive, which is there.
+    pub(crate) fn is_in_another_archive(&self, link: &Path) -> bool {
+        let is_other =
+            |file: PathBuf| Some(file.parent()? != self.archive().ok()??.canonicalize().ok()?);
+        fs::read_link(link).ok().and_then(is_other).unwrap_or(false)
+    }
+
     /// What the file of the segment at `link` may be called in `dir`.
     fn names_in(&self, dir: &Path, link: &Path) -> [PathBuf; 2] {
         [dir.join(LogReader::archived_name(&self.tag(), link)), dir.join(name(link))]

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use forewarn_config::is_unwritable;
 use forewarn_consensus::Piece;
 use forewarn_log::{LogReader, LogWriter};
 use forewarn_types::{Entry, LogId, NodeId};
@@ -140,6 +141,12 @@ fn repair_one(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
             counter!("forewarn_log_repairs_total").increment(1);
             tracing::warn!(segment = index, "repaired the log, from another file in the archive");
             Ok(())
+        }
+        // An archive that is being left may take no more writes.
+        Some(forewarn_log::Error::Io(error))
+            if is_unwritable(&error) && site.is_in_another_archive(&reader.segment_path(index)) =>
+        {
+            rebuild(site, reader, index)
         }
         Some(error) => Err(error.into()),
         None => bail!("no peer answers"),

@@ -58,6 +58,17 @@ int mkdir(const char *path, mode_t mode) {
     return REAL(mkdir)(path, mode);
 }
 
+static int is_mute(void) {
+    char text[4096];
+    if (!rule("mute", text) || atoi(text) != gettid()) return 0;
+    errno = ECONNRESET;
+    return 1;
+}
+
+ssize_t writev(int fd, const struct iovec *from, int count) {
+    return is_mute() ? -1 : REAL(writev)(fd, from, count);
+}
+
 int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*work)(void *), void *input) {
     static atomic_int started;
     char name[16], text[4096];

@@ -54,6 +54,11 @@ impl ReadFaults {
         symlink(dir, self.rules.join("forbidden")).unwrap();
     }
 
+    /// The thread with this id can write to no peer.
+    pub fn mute(&self, thread: &str) {
+        symlink(thread, self.rules.join("mute")).unwrap();
+    }
+
     /// Each run of a program can start only so many threads.
     pub fn limit_threads(&self, spare: usize) {
         let draft = self.rules.join("draft");

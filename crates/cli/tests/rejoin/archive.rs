@@ -276,6 +276,23 @@ fn an_old_archive_that_is_away_on_every_node_is_used_again_once_it_is_back() {
 }
 
 #[test]
+fn a_damaged_file_on_an_old_volume_that_is_read_only_does_not_hold_up_a_move() {
+    let (mut cluster, faults) = bad_sectors::with_faults(start());
+    let (id, new) = (cluster.stop_follower(), cluster.devnet.scratch().join("larger"));
+    let before = archived(&cluster, id);
+    let link = &before[1].0;
+    flip(&link.canonicalize().unwrap(), 100);
+    let _ = fs::remove_file(link.with_file_name("held").join(link.file_name().unwrap()));
+    faults.make_read_only(link);
+    fs::create_dir(&new).unwrap();
+    configure(&cluster.devnet, id, |upkeep| upkeep.archive = Some(new.clone()));
+    cluster.devnet.start_node(id);
+    await_return(&cluster, &before);
+    fs::remove_dir_all(archive(&cluster, id)).unwrap();
+    cluster.check(id);
+}
+
+#[test]
 fn a_volume_that_is_mounted_elsewhere_is_used_as_it_is() {
     let mut cluster = start();
     let [old, new] = ["archive", "elsewhere"].map(|it| cluster.devnet.scratch().join(it));

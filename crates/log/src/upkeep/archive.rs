@@ -40,7 +40,8 @@ impl LogReader {
         }
         let step = |is_busy: bool| *shared.moving_since.lock() = is_busy.then(Instant::now);
         step(true);
-        let moved = self.remove_superseded(archive, tag, end, committed).and_then(|()| {
+        let removed = self.remove_superseded(archive, tag, end, committed, || step(true));
+        let moved = removed.and_then(|()| {
             let moved = self.move_to(archive, tag, after, |bytes| {
                 step(false);
                 pace(bytes);
@@ -184,15 +185,24 @@ impl LogReader {
     }
 
     /// A log that was copied again is cut into segments at other places. Of the files from before
-    /// that, this removes those that begin before `end`, and whose entries the log has as committed.
+    /// that, this removes those that begin before `end`, and whose entries the log has as committed,
+    /// and can read. `step` is called after each piece that it reads.
     fn remove_superseded(
         &self,
         archive: &Path,
         tag: &str,
         end: Position,
         committed: u64,
+        step: impl Fn(),
     ) -> Result<()> {
         let shared = &*self.shared;
+        let is_sound = |mut first: u64, last: u64| {
+            while first <= last {
+                let Ok(end) = self.verify_segment(first, |_| step()) else { return false };
+                first = end + 1;
+            }
+            true
+        };
         for file in fs::read_dir(archive)? {
             let (path, name) = file.map(|file| (file.path(), file.file_name()))?;
             let name = name.to_str().and_then(|name| name.strip_prefix(tag)?.strip_prefix('-'));
@@ -204,7 +214,8 @@ impl LogReader {
             }
             if let Some(last) = self.last_in(&path)?
                 && last.index <= committed
-                && shared.catalog.read().shape.contains(last)
+                && self.shape().contains(last)
+                && is_sound(after.index + 1, last.index)
             {
                 fs::remove_file(&path)?;
                 tracing::info!("removed {}, whose entries the log has again", path.display());

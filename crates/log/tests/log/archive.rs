@@ -119,3 +119,20 @@ fn a_segment_is_written_anew_by_one_thread_at_a_time() {
     rebuild(&meanwhile).unwrap();
     rebuild(&|| Ok(())).unwrap();
 }
+
+#[test]
+fn a_file_of_an_earlier_copy_stays_while_the_log_cannot_read_its_entries() {
+    let (archive, lost) = (TempDir::new().unwrap(), Subject::filled());
+    archive_all(&lost, &archive, "tag");
+    let second = lost.segments()[1].canonicalize().unwrap();
+    let mut copy = Subject::new();
+    copy.expected = lost.expected.clone();
+    copy.expected[1..].chunks(7).for_each(|entries| copy.writer.append(entries).unwrap());
+    let first = lost.reader.segments()[1];
+    assert!(!copy.reader.segments().contains(&first), "the copy is cut at the same place");
+    let damaged = copy.reader.segment_path(lost.reader.segments()[2] - 1);
+    assert_ne!(damaged, copy.segments()[0]);
+    fs::write(&damaged, vec![0; damaged.metadata().unwrap().len() as usize]).unwrap();
+    archive_all(&copy, &archive, "tag");
+    assert!(second.exists());
+}
