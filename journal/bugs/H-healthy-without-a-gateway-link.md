@@ -7,6 +7,6 @@ Status: fixed
 
 **Fix.** `/health` fails while that link is down. A silent one is found within 2 s.
 
-**Test.** A case of `server::health_names_what_is_wrong` in `crates/rpc/tests/api`, written with the fix. It covers the answer, and not the look at the link, which was checked with the firewall.
+**Test.** A case of `server::health_names_what_is_wrong` in `crates/rpc/tests/api`, covers the answer. `a_follower_that_has_lost_only_its_link_for_transactions_fails_health`, in `crates/cli/tests/unreadable.rs`, covers the look at the link, on a real node. Each fails with its half of the fix taken out.
 
 **Cost.** None.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** Opening the log, the manifests and the ledger is repeated, with an alarm, while the error is a full disk, a quota, a limit on file sizes or `EIO`. Wrong permissions and the like still end the start.
 
-A later tester saw a node end in the same way after ext4 had turned read-only. That is now waited out too (`a_volume_that_has_turned_read_only_is_waited_for`). A new process on such a volume
+A later tester saw a node end in the same way after ext4 had turned read-only. That is now waited out too (`a_volume_that_has_turned_read_only_is_waited_for`, which fails with the fix taken out). A new process on such a volume
 ended still, since it could not open `lock` for writing. It now locks that file through a descriptor that only reads, and waits with the same alarm. `a_start_on_a_volume_that_is_read_only_waits_for_it` failed before.
 A folder that has never run has no such file, and is refused with the cause.
 

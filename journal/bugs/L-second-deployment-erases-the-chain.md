@@ -21,6 +21,8 @@ The genesis stays in its place: it never changes, so `rsync` skips it, and `--ge
 It also replaced a `data/` that was a symbolic link, which stopped the cluster until the link was put back. No node can prevent that. With `-K` the link stays, though some versions of `rsync` then fail.
 
 A check of a first folder left a `lock` there, which a copy put over the node's. The folder itself is now locked too. And `unpacked` now lies in `data/`, so a reinstalled host that kept that volume is not refused.
-`a_folder_stays_locked_when_a_copy_replaces_its_lock` and `a_new_host_with_the_old_ones_data_knows_its_first_folder` failed before.
+`a_folder_stays_locked_when_a_copy_replaces_its_lock` and `a_new_host_with_the_old_ones_data_knows_its_first_folder` each fail with that fix taken out.
+
+[Other tools](H-copy-in-place-stops-the-cluster.md) were tried later.
 
 **Not covered.** A folder that 0.3.0 or earlier made still has the old names, and `rsync --delete` removes whatever it is told to. No node can prevent either.

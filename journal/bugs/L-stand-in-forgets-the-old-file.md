@@ -9,8 +9,11 @@ Or the old volume was away for 10 s during a move. Its blocks then stayed unread
 **Fix.** A link leaves its folder only for a whole file: one that is found in the new folder and checked in full, or one written anew from peers. Until then the alarm names the old folder. Stand-ins are made only within the archive's own folder.
 A segment that would replace a file in the archive is checked first, and mended from that file. And only one thread at a time writes a segment anew, since a move and a repair shared one draft.
 
+Two of the tester's leads were true as well. A file from an earlier copy of the log was removed by the log's shape alone, and now only once the log has read those entries (`a_file_of_an_earlier_copy_stays_while_the_log_cannot_read_its_entries`).
+A damaged file on an old volume that was read-only could not be mended in place, and so never moved. It is now written anew in the new folder (`a_damaged_file_on_an_old_volume_that_is_read_only_does_not_hold_up_a_move`). Both tests fail without their fixes.
+
 **Weighed and not built.** A note of the old place beside each stand-in. It would need its own alarm after a restart, which the link gives for nothing.
 
 **Tests.** `an_old_archive_that_is_away_on_every_node_is_used_again_once_it_is_back`, in `rejoin/archive.rs`, and `a_segment_that_is_damaged_is_not_moved_over_a_sound_file_of_it` and `a_segment_is_written_anew_by_one_thread_at_a_time`, in the log's tests, failed before. The tester's scripts exit 0.
 
-**Cost.** Such a repair keeps nothing of an attempt that fails. So if the old folder is gone for good, and no node has a whole file, partial ones in the new folder are not used until they are put at the old path.
+**Cost.** A node that archives its log a second time reads it up to three times more. Such a repair keeps nothing of an attempt that fails. So if the old folder is gone for good, and no node has a whole file, partial ones in the new folder are not used until they are put at the old path.

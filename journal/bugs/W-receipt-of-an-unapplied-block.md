@@ -9,4 +9,4 @@ Status: fixed
 
 **Test**, seen to fail first: `stale::a_node_that_cannot_apply_a_payment_gives_its_receipt_or_else_its_hash` in `crates/rpc/tests/api`.
 
-**Cost.** One lock for each plain send call and each look-up by hash, and that memory.
+**Cost.** One lock for each plain send call and each look-up by hash, and that memory. It counts against the API's budget: `blocks_count_against_the_budget_until_they_are_applied` fails if it does not.
