@@ -7,7 +7,6 @@ use std::path::Path;
 use alloy_primitives::{Address, B256, address, b256};
 use forewarn_block::GenesisHeader;
 use forewarn_types::{ChainSpec, Fork, Moment};
-use serde_json::value::RawValue;
 
 use crate::account::AccountFields;
 use crate::source::Source;
@@ -66,7 +65,7 @@ impl GenesisFile {
     pub fn parse(name: &str, json: &str) -> Result<Self, Error> {
         let source = Source { name, json };
         let root = source.object(json)?;
-        let config = source.object(root.get("config").map_or("{}", RawValue::get))?;
+        let config = source.section(&root, "config")?;
         let number = |object, field| source.field(object, field, scalar::small_quantity);
         source.check_header(&root)?;
 
@@ -115,7 +114,7 @@ impl GenesisFile {
             block_gas_limit,
             coinbase: source.field(&root, "coinbase", scalar::address)?.unwrap_or_default(),
         };
-        let alloc = source.object(root.get("alloc").map_or("{}", RawValue::get))?;
+        let alloc = source.section(&root, "alloc")?;
         let alloc = alloc.0.iter().map(|(key, account)| source.account(key, account.get()));
         Ok(Self {
             spec,

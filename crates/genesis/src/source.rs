@@ -40,6 +40,15 @@ impl<'a> Source<'a> {
         self.decode(fragment)
     }
 
+    /// A member that is an object. Go would merge two of one name, and other readers keep only the last.
+    pub fn section(&self, object: &Object<'a>, name: &str) -> Result<Object<'a>, Error> {
+        let mut mentions = object.0.iter().filter(|(key, _)| key.eq_ignore_ascii_case(name));
+        match mentions.nth(1) {
+            Some((_, json)) => Err(self.mistake(json.get(), 1, format!("{name} is given twice"))),
+            None => self.object(object.get(name).map_or("{}", RawValue::get)),
+        }
+    }
+
     pub fn field<T>(
         &self,
         object: &Object,

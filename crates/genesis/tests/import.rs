@@ -311,6 +311,11 @@ fn a_mistake_in_a_genesis_is_named_with_its_line() {
         (r#""baseFee": 0"#, "does not have this setting"),
         (r#""parentHash": "0x01""#, "block 0"),
         (r#""coinbase" "0x""#, "not valid JSON"),
+        (r#""Config": {"chainId": 5}"#, "config is given twice"),
+        (
+            &format!(r#""alloc": {{"{A}": {{"balance": 1}}}}, "alloc": {{}}"#),
+            "alloc is given twice",
+        ),
     ] {
         let error =
             parse(&format!("{{\n\"config\": {{\"chainId\": 5}},\n{third_line}\n}}")).unwrap_err();
