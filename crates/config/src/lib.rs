@@ -19,6 +19,7 @@ pub use check::{parse_cache, parse_share, parse_witness_share};
 pub use folder::{FolderLock, NodeFolder, is_unwritable, make_folder, replace_file};
 pub use limits::Limits;
 pub use operator::{Host, OperatorFolder, Roster};
+pub use packing::KeysNote;
 pub use settings::{Cluster, Faults, Listen, LogFormat, Logging, NodeConfig, Upkeep};
 
 #[derive(Debug, thiserror::Error)]

@@ -42,6 +42,23 @@ enum Packing {
     CopiedAgain,
 }
 
+/// Says which keys the data runs with: those of the start, whatever is copied in later.
+#[derive(Debug)]
+pub struct KeysNote {
+    path: PathBuf,
+    stamp: String,
+}
+
+impl KeysNote {
+    fn is_written(&self) -> bool {
+        fs::read(&self.path).is_ok_and(|it| it == self.stamp.as_bytes())
+    }
+
+    pub fn write(&self) -> Result<()> {
+        if self.is_written() { Ok(()) } else { replace_file(&self.path, &self.stamp) }
+    }
+}
+
 impl NodeFolder {
     /// For a folder that has its keys, and has never run.
     pub fn pack(&self) -> Result<()> {
@@ -56,14 +73,14 @@ impl NodeFolder {
         self.mark(&self.label()?)
     }
 
-    /// Comes before anything is written in the folder.
-    pub fn unpack(&self) -> Result<()> {
+    /// Comes before anything is written in the folder. Returns a note that the disk has not taken yet.
+    pub fn unpack(&self) -> Result<Option<KeysNote>> {
         match self.packing()? {
             // Neither a full disk nor a copy that is still under way may keep the node down.
-            Packing::None => drop(self.note_keys()),
+            Packing::None => return Ok(self.keys_note().ok().filter(|it| it.write().is_err())),
             Packing::CopiedAgain => drop(self.remove_packaging()),
             Packing::ToUnpack => {
-                self.note_keys()?;
+                self.keys_note()?.write()?;
                 self.mark(UNPACKING)?;
                 for dir in self.homes() {
                     for path in list(&dir.join(PACKED))? {
@@ -77,7 +94,7 @@ impl NodeFolder {
                 sync(&self.data())?;
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Fails if [`Self::unpack`] would refuse the folder.
@@ -150,19 +167,11 @@ impl NodeFolder {
     }
 
     fn has_run_with_its_keys(&self) -> Result<bool> {
-        let stamp = self.stamp()?;
-        Ok(fs::read(self.keys_note()).is_ok_and(|it| it == stamp.as_bytes()))
+        Ok(self.keys_note()?.is_written())
     }
 
-    fn note_keys(&self) -> Result<()> {
-        if self.has_run_with_its_keys()? {
-            return Ok(());
-        }
-        replace_file(&self.keys_note(), &self.stamp()?)
-    }
-
-    fn keys_note(&self) -> PathBuf {
-        self.data().join(UNPACKED)
+    fn keys_note(&self) -> Result<KeysNote> {
+        Ok(KeysNote { path: self.data().join(UNPACKED), stamp: self.stamp()? })
     }
 
     /// Durably makes an empty file in `data/`.

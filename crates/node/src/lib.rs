@@ -111,7 +111,7 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
     let folder = NodeFolder::new(dir);
     let (config, lock) = folder.open()?;
     check_memory(&config)?;
-    folder.unpack()?;
+    let keys_note = folder.unpack()?;
     folder.clear_scratch();
     // Only the end of the process closes the store, so only that may let another process in.
     let lock = ManuallyDrop::new(lock);
@@ -131,6 +131,13 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
     let listener = listen(address, start.listener)
         .with_context(|| format!("cannot listen for clients on {address}"))?;
     let node = Arc::new(Node::new(folder, config, start.program)?);
+    if let Some(note) = keys_note {
+        thread::Builder::new().name("keys-note".into()).spawn(move || {
+            while note.write().is_err() {
+                thread::sleep(SYNC_RETRY_DELAY);
+            }
+        })?;
+    }
     let result = runtime.block_on(serve(node, listener, grace, signals, &lock));
     // A slow read for a client that has gone must not hold up the exit.
     runtime.shutdown_background();

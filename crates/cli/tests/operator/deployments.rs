@@ -99,3 +99,26 @@ fn a_slow_copy_in_place_over_every_node_stops_them_only_until_it_is_done() {
         pay(&nodes, &mut wallet, 1);
     }
 }
+
+#[test]
+fn a_node_that_was_emptied_on_a_read_only_volume_still_outlasts_a_second_copy() {
+    let mut nodes = made();
+    deploy(&nodes, TOOLS[0]);
+    let faults = read_faults::ReadFaults::new(&mut nodes);
+    (0..5).for_each(|id| nodes.start_node(id));
+    await_payments(&nodes, 0);
+    pay(&nodes, &mut Wallet::new(0), 3);
+    nodes.end_node(0, Signal::TERM);
+    fs::remove_dir_all(nodes.node_dir(0).join("data")).unwrap();
+    faults.make_read_only(&nodes.node_dir(0));
+    nodes.start_node(0);
+    let said = || fs::read_to_string(nodes.node_dir(0).join("node.log")).unwrap();
+    eventually("it waits", || said().contains("Read-only file system").then_some(()));
+    faults.end();
+    await_payments(&nodes, 3);
+    deploy(&nodes, TOOLS[0]);
+    NodeFolder::new(nodes.node_dir(0)).check_packing().unwrap();
+    nodes.end_node(0, Signal::KILL);
+    nodes.start_node(0);
+    await_payments(&nodes, 3);
+}
