@@ -10,8 +10,11 @@ Status: fixed
 **What that missed.** The tester of these fixes ended three nodes with a used nonce, since the runtime's `spawn_blocking` panics if it has no thread and can start none. It now starts one at once, and keeps them.
 With 6 or 10 threads to spare, a start still ended, with the system's bare error. And if the thread that writes `remembered` or `settled` was refused, the node served on without those notes.
 Any such start now says why, and begins again in the same process a second later. Waiting at each of its thirty starts of a thread was weighed: a node that waits after replication has begun could be elected, and serve nobody.
-`init`, `restore`, `verify` and `replay` name the cause. If a runtime of the API gets no thread at all, the library panics, and names it too. The tester's script exits 0 with 0, 3, 6, 10, 25 and 40 to spare.
+`init`, `restore`, `verify` and `replay` name the cause.
 
-**Tests.** The six in `crates/cli/tests/threads.rs`, which refuse a real node threads. Each failed without the fix.
+The next tester tried every limit from 1 to 115, and eleven still aborted a start. A runtime that failed to build was dropped within async code, so it is now built on a plain thread. And a library's panic that names the shortage now begins the start again too.
+A node that had only just enough threads passed `/health` and failed most reads, since its pools started theirs on demand. Each now begins with one, and makes do with those that it has.
+
+**Tests.** The eight in `crates/cli/tests/threads.rs`, which refuse a real node threads. Each failed without the fix.
 
 **Cost.** None on a payment's path.

@@ -7,7 +7,7 @@
 //! wait where it is: half started, it could be elected and then serve nobody.
 
 use std::net::TcpListener;
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, RawFd};
+use std::os::fd::{BorrowedFd, FromRawFd, IntoRawFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -21,7 +21,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Uid, geteuid};
 
 use crate::logging::start_queued_logging;
-use crate::process::{installed_program, print, replace, say};
+use crate::process::{installed_program, print, replace};
 use crate::{memory, threads};
 
 const SHORTAGE_PAUSE: Duration = Duration::from_secs(1);
@@ -65,29 +65,33 @@ pub fn run(args: &Args) -> Result<()> {
     let listener = args.listener.map(inherit).transpose()?;
     let installed = args.program.clone().map_or_else(installed_program, Ok)?;
     let start = Start { program: installed.clone(), listener };
-    let run_again = |program: &Path, flag: &str| {
+    let again = |program: &Path, flag: &str| {
         let mut again = Command::new(program);
         again.arg0(&installed).args(["node", "--dir"]).arg(&args.dir);
         again.arg("--program").arg(&installed).arg(flag);
-        Err(replace(&mut again)).with_context(|| format!("cannot restart as {}", program.display()))
+        again
     };
-    match run_once(&args.dir, start, signals) {
-        Ok(Exit::Signalled) => Ok(()),
+    let retry = || again(successor::RUNNING_PROGRAM.as_ref(), "--after-shortage");
+    let mut next = match run_once(&args.dir, start, signals, retry()) {
+        Ok(Exit::Signalled) => return Ok(()),
         Ok(Exit::Restart { listener, program }) => {
             fcntl_setfd(&listener, FdFlags::empty())?;
-            run_again(&program, &format!("--listener={}", listener.as_raw_fd()))
+            again(&program, &format!("--listener={}", listener.into_raw_fd()))
         }
         Err(error) if threads::is_shortage(&error) => {
-            say(format_args!("{}, and will start again: {error:#}", threads::SHORTAGE));
-            run_again(successor::RUNNING_PROGRAM.as_ref(), "--after-shortage")
+            threads::announce_retry(&error);
+            retry()
         }
-        Err(error) => Err(error),
-    }
+        Err(error) => return Err(error),
+    };
+    Err(replace(&mut next))
+        .with_context(|| format!("cannot restart as {}", next.get_program().display()))
 }
 
-fn run_once(dir: &Path, start: Start, signals: StopSignals) -> Result<Exit> {
+fn run_once(dir: &Path, start: Start, signals: StopSignals, retry: Command) -> Result<Exit> {
     let config = NodeFolder::new(dir).load_config()?;
     start_queued_logging(&config.logging).context("cannot start logging")?;
+    threads::retry_after_panic(retry);
     memory::watch(config.cache.as_u64())?;
     refuse_root_in_a_users_folder(dir, geteuid())?;
     forewarn_node::run(dir, start, signals)

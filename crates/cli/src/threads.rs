@@ -1,8 +1,17 @@
-//! Telling that a command has failed for want of a thread.
+//! A command that has failed for want of a thread.
 
-use std::io;
+use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
+use std::panic;
+use std::process::Command;
 
-pub const SHORTAGE: &str =
+use anyhow::anyhow;
+use parking_lot::Mutex;
+
+use crate::logging::Stderr;
+use crate::process::say;
+
+const SHORTAGE: &str =
     "cannot start a thread, as at a limit on tasks (`ulimit -u`, or systemd's TasksMax)";
 
 /// For a command that waits on no socket, since one that times out gives the same error. It is known
@@ -13,4 +22,23 @@ pub fn is_shortage(error: &anyhow::Error) -> bool {
 
 pub fn name_shortage(error: anyhow::Error) -> anyhow::Error {
     if is_shortage(&error) { error.context(SHORTAGE) } else { error }
+}
+
+pub fn announce_retry(error: &anyhow::Error) {
+    say(format_args!("{SHORTAGE}, and will start again: {error:#}"));
+}
+
+/// Runs `retry` in place of this program if a library panics because it was refused a thread.
+pub fn retry_after_panic(retry: Command) {
+    let (retry, otherwise) = (Mutex::new(retry), panic::take_hook());
+    panic::set_hook(Box::new(move |panic| {
+        let error = anyhow!("{}", panic.payload_as_str().unwrap_or_default());
+        if is_shortage(&error) {
+            // Any other thread that panics for the same cause waits here.
+            let mut retry = retry.lock();
+            announce_retry(&error);
+            let _ = (Stderr.flush(), retry.exec());
+        }
+        otherwise(panic);
+    }));
 }

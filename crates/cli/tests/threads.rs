@@ -9,6 +9,7 @@ use std::fs;
 use alloy_primitives::Address;
 use harness::{Devnet, Signal, Wallet, eventually, succeeds};
 use read_faults::ReadFaults;
+use serde_json::json;
 
 const PAYEE: Address = Address::repeat_byte(0x77);
 
@@ -83,8 +84,7 @@ fn a_search_for_a_used_nonce_needs_no_new_thread() {
     faults.end();
     faults.refuse_threads("api");
     let rival = alloy_primitives::hex::encode_prefixed(Wallet::new(0).pay(PAYEE, 2));
-    let answer =
-        nodes.client(id).try_call("eth_sendRawTransactionSync", serde_json::json!([rival]));
+    let answer = nodes.client(id).try_call("eth_sendRawTransactionSync", json!([rival]));
     let message = answer.unwrap_err()["message"].to_string();
     assert!(message.contains("nonce too low"), "{message}");
 }
@@ -115,4 +115,40 @@ fn a_start_that_gets_no_thread_at_all_can_still_be_stopped() {
     nodes.start_node(id);
     eventually("it says why, and tries again", || (shortages(&nodes, id) >= 2).then_some(()));
     assert!(nodes.end_own_node(id, Signal::TERM).success());
+}
+
+/// Each limit refuses another of the start's threads, until the node has them all.
+#[test]
+fn no_limit_on_threads_ends_a_start() {
+    let (mut nodes, id, faults) = start("none", true);
+    let log = nodes.node_dir(id).join("node.log");
+    // Its links to the others wait for their threads.
+    let waits = || fs::read_to_string(&log).unwrap().matches("there is no leader").count();
+    for spare in 0.. {
+        nodes.end_own_node(id, Signal::KILL);
+        let before = (shortages(&nodes, id), waits());
+        faults.limit_threads(spare);
+        nodes.start_node(id);
+        let has_started = eventually("it begins again, or has started", || {
+            let serves = nodes.client(id).try_call("eth_blockNumber", json!([])).is_ok();
+            let has_started = serves || waits() > before.1;
+            (has_started || shortages(&nodes, id) > before.0).then_some(has_started)
+        });
+        if has_started {
+            assert!(spare > 20, "it started with {spare} threads");
+            break;
+        }
+    }
+    faults.end();
+    nodes.wait_until_serving(id);
+}
+
+#[test]
+fn a_node_that_can_start_no_more_threads_still_serves_every_kind_of_read() {
+    let (nodes, id, faults) = start("none", true);
+    faults.limit_threads(0);
+    let client = nodes.client(id);
+    assert_eq!(client.call("eth_getBalance", json!([PAYEE, "0x0"])), "0x0");
+    assert_eq!(client.call("eth_call", json!([{"to": PAYEE}, "0x0"])), "0x");
+    assert_eq!(client.call("eth_getLogs", json!([{"fromBlock": "0x0"}])), json!([]));
 }

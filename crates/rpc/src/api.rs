@@ -50,12 +50,12 @@ impl Api {
         limits: Limits,
         filters: Filters,
     ) -> std::io::Result<Arc<Self>> {
-        let feeds = Feeds::start()?;
+        let (feeds, pools) = (Feeds::start()?, Pools::start()?);
         Ok(Arc::new_cyclic(|api| Self {
             id: backend.status().id,
             started: Instant::now(),
             limits,
-            pools: Pools::new(),
+            pools,
             relay: Relay::start(backend.clone(), api.clone()),
             filters,
             witness: Witness::default(),

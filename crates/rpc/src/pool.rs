@@ -4,9 +4,9 @@
 //! slower work has its own pool, so that a flood of one kind refuses only its own kind.
 
 use std::collections::VecDeque;
-use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use forewarn_types::Niceness;
 use metrics::{Counter, counter};
@@ -41,12 +41,12 @@ pub(crate) struct Pools {
 }
 
 impl Pools {
-    pub fn new() -> Self {
-        Self {
-            lookups: Pool::new("lookups", 32, 8_192, 256),
-            calls: Pool::new("calls", 16, 2_048, 32),
-            scans: Pool::new("scans", 4, 1_024, 8),
-        }
+    pub fn start() -> io::Result<Self> {
+        Ok(Self {
+            lookups: Pool::start("lookups", 32, 8_192, 256)?,
+            calls: Pool::start("calls", 16, 2_048, 32)?,
+            scans: Pool::start("scans", 4, 1_024, 8)?,
+        })
     }
 }
 
@@ -89,10 +89,25 @@ impl Drop for Open {
 }
 
 impl Pool {
-    fn new(name: &'static str, threads_max: usize, jobs_max: usize, open_max: usize) -> Self {
+    /// With one thread, so that it works even if a limit on tasks refuses it any more.
+    fn start(
+        name: &'static str,
+        threads_max: usize,
+        jobs_max: usize,
+        open_max: usize,
+    ) -> io::Result<Self> {
         let shared = Arc::new(Shared { open_max, queue: Mutex::default(), work: Condvar::new() });
         let refusals = counter!("forewarn_rpc_busy_total", "pool" => name);
-        Self { name, threads_max, jobs_max, refusals, shared }
+        let pool = Self { name, threads_max, jobs_max, refusals, shared };
+        pool.add_thread(&mut pool.shared.queue.lock())?;
+        Ok(pool)
+    }
+
+    fn add_thread(&self, queue: &mut Queue) -> io::Result<()> {
+        let shared = self.shared.clone();
+        thread::Builder::new().name(format!("rpc-{}", self.name)).spawn(move || shared.work())?;
+        queue.threads += 1;
+        Ok(())
     }
 
     /// Runs `job`, or refuses at once if the pool is full. A job whose caller has gone is skipped.
@@ -120,10 +135,7 @@ impl Pool {
             return Err(Error::limit(format_args!("server busy: too many {name} queued; retry")));
         }
         if !self.shared.work.notify_one() && queue.threads < self.threads_max {
-            let shared = self.shared.clone();
-            let thread = std::thread::Builder::new().name(format!("rpc-{}", self.name));
-            thread.spawn(move || shared.work()).map_err(Error::internal)?;
-            queue.threads += 1;
+            let _ = self.add_thread(&mut queue);
         }
         queue.jobs.push_back((now, job));
         Ok(())
@@ -172,7 +184,10 @@ impl Background {
     pub fn start(name: &str, threads: usize) -> io::Result<Self> {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(threads).thread_name(format!("rpc-{name}"));
-        Ok(Self(Some(builder.on_thread_start(|| Niceness::Spare.set()).enable_time().build()?)))
+        builder.on_thread_start(|| Niceness::Spare.set()).enable_time();
+        // A build that fails waits for its threads, which async code may not do.
+        let built = thread::Builder::new().spawn(move || builder.build())?.join();
+        Ok(Self(Some(built.expect("it does not panic")?)))
     }
 
     pub fn handle(&self) -> &Handle {
@@ -197,7 +212,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_full_pool_refuses_at_once_and_recovers() {
-        let pool = Pool::new("scans", 1, 1, 2);
+        let pool = Pool::start("scans", 1, 1, 2).unwrap();
         let (release, released) = mpsc::channel();
         let (start, started) = mpsc::channel();
         let mut running = Box::pin(pool.run(move || {
@@ -219,7 +234,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_job_starts_only_once_earlier_results_have_been_taken() {
-        let pool = Pool::new("scans", 2, 2, 1);
+        let pool = Pool::start("scans", 2, 2, 1).unwrap();
         let (start, started) = mpsc::channel();
         let [mut first, mut second] = [1, 2].map(|number| {
             let start = start.clone();
