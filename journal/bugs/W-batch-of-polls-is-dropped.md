@@ -5,13 +5,17 @@ Status: fixed
 
 **Cause.** [A poll's 8 MiB](W9-poll-loses-its-changes.md) was for each call, and viem's 10 MiB is for the reply.
 
-**Fix.** A batch's polls wait for its other reads, and then share what is left of 8 MiB. One that finds its room taken searches again for less. If not even one change fits, it takes nothing and gets -32005.
+**Fix.** A batch's polls wait for its other reads, and then share what is left of 8 MiB. Each first finds its changes, and one with more than an equal share of what the smaller ones leave searches again for less. If not even one change fits, it takes nothing and gets -32005.
 
-Equal shares were rejected by reasoning: a busy filter among ethers' batch of 100 would get 130 logs a poll, and never catch up.
+| Rejected | Why |
+|---|---|
+| Equal shares, whether wanted or not | A busy filter among ethers' batch of 100 would get 130 logs a poll. Reasoned |
+| First come, first served | Built first. The tester of the fixes showed that the same filters lose each time: two of six were a minute behind, and four were current |
 
-**Tests** in `crates/rpc/tests/api/polls.rs`, seen to fail first: `the_polls_of_a_batch_keep_its_reply_within_what_viem_reads` and `a_poll_takes_nothing_beside_a_read_that_viem_would_drop`.
+**Tests** in `crates/rpc/tests/api/polls.rs`, seen to fail first: `the_polls_of_a_batch_keep_its_reply_within_what_viem_reads`, `the_busy_filters_of_a_batch_have_equal_shares_of_its_reply` and `a_poll_takes_nothing_beside_a_read_that_viem_would_drop`.
 
 The script exits 0. Its busy client still loses events: it takes over its own 10 s to read even 5 MB that its machine has acknowledged, and repeats the poll. [No node can tell that](W9-poll-loses-its-changes.md).
 With `retryCount: 0`, as the manual advises, it gets an error.
 
-**Cost.** A poll beside over 8.5 MiB of other results must be sent again without them.
+**Cost.** A batch's changes had 30 MiB, and nothing in a request names viem. So ethers' listeners, which share a batch, now fall behind at 3,000 events a second in all, unless `batchMaxCount` is 1.
+They lose nothing. A poll beside over 8.5 MiB of other results must be sent again without them.

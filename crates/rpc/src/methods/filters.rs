@@ -25,6 +25,7 @@ use crate::args::{Filter, Plain};
 use crate::attempt::Attempt;
 use crate::error::{Error, Result};
 use crate::json::Json;
+use crate::limits::POLL_BYTES_MAX;
 use crate::objects::transaction_bytes;
 use crate::protocol::Params;
 use crate::reply::Fate;
@@ -120,7 +121,6 @@ pub(super) async fn all_logs(request: &Request<'_>, params: &Params<'_>) -> Resu
 pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (api, id) = (request.api, id(params)?);
     let head = request.identify(request.current().await?).await?;
-    request.await_other_reads().await;
     let deadline = Instant::now() + TURN_WAIT;
     loop {
         let found = give(api, id, Order::Look(request.attempt)).await?;
@@ -141,7 +141,7 @@ pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Resul
     }
 }
 
-/// The first changes from `from` on. `None` if another poll has taken them, or their room in the reply.
+/// The first changes from `from` on. `None` if another poll has taken them.
 async fn deliver(
     request: &Request<'_>,
     id: U128,
@@ -154,22 +154,17 @@ async fn deliver(
         _ => (0, u64::MAX),
     };
     let (api, range) = (request.api, from.block.max(first)..=head.number.min(last));
-    let (to, portion) =
-        (*range.end(), Portion { given: from.given, bytes_max: request.room_for_changes() });
-    let (changes, next) = match topic {
-        _ if range.is_empty() => return Ok(Some(Json(NO_CHANGES.into()))),
-        Topic::Logs(filter) => {
-            let _room = request.reserve(filter.terms() * size_of::<B256>())?;
-            let page = logs::page(request, filter, range, Some(portion)).await?;
-            (page.logs, page.next)
-        }
-        topic => {
-            let ledger = request.ledger()?.clone();
-            let list = move |room: &mut Room, deadline| {
-                list(&ledger, &topic, range, portion, room, deadline)
-            };
-            api.work(&api.pools.scans, list).await?
-        }
+    if range.is_empty() {
+        return Ok(Some(Json(NO_CHANGES.into())));
+    }
+    let to = *range.end();
+    let search = |bytes_max| {
+        search(request, topic.clone(), range.clone(), Portion { given: from.given, bytes_max })
+    };
+    let (changes, next) = match search(POLL_BYTES_MAX).await? {
+        found if found.0.0 == NO_CHANGES => found,
+        // The cursor moves only once nothing can refuse the changes any more.
+        found => request.admit_changes(found, search).await?,
     };
     if changes.0 == NO_CHANGES {
         give(api, id, Order::Pass { from, next, head }).await?;
@@ -177,11 +172,6 @@ async fn deliver(
         let more = || Error::limit("server busy: the filter has more blocks to search; poll again");
         return (next.block > to).then_some(Some(changes)).ok_or_else(more);
     }
-    // The cursor moves only once nothing can refuse the changes any more.
-    let Some(changes) = request.admit_changes(changes)? else {
-        let full = || Error::limit("the batch's reply has no room for these changes; poll again");
-        return (request.room_for_changes() < portion.bytes_max).then_some(None).ok_or_else(full);
-    };
     let poll = Poll { ticket: rand::random(), from, attempt: request.attempt };
     // Begun first, since an order whose answer is lost may have been carried out.
     let (teller, fate) = oneshot::channel();
@@ -191,6 +181,24 @@ async fn deliver(
     };
     request.tell_fate(teller);
     Ok(Some(changes))
+}
+
+/// The first changes in `range`, and the place after them.
+async fn search(
+    request: &Request<'_>,
+    topic: Topic,
+    range: RangeInclusive<u64>,
+    portion: Portion,
+) -> Result<(Json, Place)> {
+    if let Topic::Logs(filter) = topic {
+        let _room = request.reserve(filter.terms() * size_of::<B256>())?;
+        let page = logs::page(request, filter, range, Some(portion)).await?;
+        return Ok((page.logs, page.next));
+    }
+    let ledger = request.ledger()?.clone();
+    let list =
+        move |room: &mut Room, deadline| list(&ledger, &topic, range, portion, room, deadline);
+    request.api.work(&request.api.pools.scans, list).await
 }
 
 /// Tells the keeper what becomes of a poll's changes. A batch or a slow client may take long.

@@ -4,6 +4,7 @@
 //! is a consistent snapshot.
 
 mod chain;
+mod sharing;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -16,10 +17,10 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, oneshot};
 use tokio::task::unconstrained;
 use tokio::time::sleep;
-use tokio_util::task::TaskTracker;
 
 use self::chain::Head;
 pub(crate) use self::chain::{strictly, strictly_at};
+use self::sharing::Sharing;
 use crate::Arrival;
 use crate::Batch;
 use crate::api::Api;
@@ -66,8 +67,8 @@ pub(crate) struct Request<'a> {
     deadline: tokio::time::Instant,
     /// Whether one of them has ended in vain.
     is_behind: AtomicBool,
-    /// In a batch with polls, the reads that are not polls.
-    other_reads: Option<TaskTracker>,
+    /// In a batch with polls.
+    sharing: Option<Box<Sharing>>,
     held: Mutex<Held>,
 }
 
@@ -95,7 +96,7 @@ impl<'a> Request<'a> {
             strict: false,
             deadline: tokio::time::Instant::now() + PENDING_WAIT,
             is_behind: AtomicBool::new(false),
-            other_reads: None,
+            sharing: None,
             held: Mutex::new(Held { hold, results: 0, aside: None, awaiting: Vec::new() }),
         }
     }
@@ -195,13 +196,11 @@ impl<'a> Request<'a> {
     }
 
     async fn answer_batch(&mut self, calls: &[Call<'_>]) -> ReplyWriter {
-        self.other_reads = calls.iter().any(Call::polls).then(TaskTracker::new);
+        self.sharing = Sharing::of(calls);
         let answers = join_all(calls.iter().map(|call| {
-            let reads = self.other_reads.as_ref().filter(|_| !call.pays() && !call.polls());
-            let running = reads.map(TaskTracker::token);
-            self.answer(call).inspect(|_| drop(running))
+            let sharing = self.sharing.as_ref().filter(|_| !call.pays());
+            self.answer(call).inspect(move |_| sharing.iter().for_each(|it| it.note(None)))
         }));
-        self.other_reads.iter().for_each(|reads| _ = reads.close());
         // Tokio's fairness budget would make a long batch poll its calls many times over.
         let answers = unconstrained(answers).await;
         let (mut writer, mut opened) = (ReplyWriter::for_answers(&answers), false);
@@ -237,23 +236,31 @@ impl<'a> Request<'a> {
         self.count(result.len(), result.0.capacity(), claim).map(|()| result)
     }
 
-    /// Waits for the batch's other reads, which cannot be cut short as a poll can.
-    pub async fn await_other_reads(&self) {
-        if let Some(reads) = &self.other_reads {
-            reads.wait().await;
+    /// Cuts a poll's `changes` down to its share of a batch's reply, if need be with a new `search` for so
+    /// many bytes. Fails if a client might drop the reply even so.
+    pub async fn admit_changes<T, F: Future<Output = Result<(Json, T)>>>(
+        &self,
+        mut changes: (Json, T),
+        search: impl FnOnce(usize) -> F,
+    ) -> Result<(Json, T)> {
+        let results = || self.held.lock().results;
+        if let Some(sharing) = &self.sharing {
+            let wanted = changes.0.len();
+            let kept = (wanted <= POLL_BYTES_MAX / sharing.polls).then_some(changes);
+            let _room = self.reserve(kept.as_ref().map_or(0, |it| it.0.0.capacity()))?;
+            sharing.note(Some(wanted));
+            let share = sharing.share(results).await;
+            changes = match kept.filter(|_| wanted <= share) {
+                Some(changes) => changes,
+                None => search(share).await?,
+            };
         }
-    }
-
-    /// About how many bytes of changes a poll should find.
-    pub fn room_for_changes(&self) -> usize {
-        POLL_BYTES_MAX.saturating_sub(self.held.lock().results).max(SHORT_ANSWER_BYTES)
-    }
-
-    /// `None` if a client might drop a reply with these too.
-    pub fn admit_changes(&self, changes: Json) -> Result<Option<Json>> {
-        let results = self.held.lock().results;
-        let fits = results == 0 || results + changes.len() <= POLL_REPLY_BYTES_MAX;
-        fits.then(|| self.admit(changes)).transpose()
+        if results() > 0 && results() + changes.0.len() > POLL_REPLY_BYTES_MAX {
+            return Err(Error::limit(
+                "the batch's reply has no room for these changes; poll again",
+            ));
+        }
+        Ok((self.admit(changes.0)?, changes.1))
     }
 
     fn count(&self, bytes: usize, memory: usize, claim: Claim) -> Result<()> {

@@ -585,3 +585,21 @@ async fn a_filter_outlasts_the_removal_of_half_its_witnesses_and_ends_at_once_af
         );
     }
 }
+
+#[tokio::test]
+async fn the_busy_filters_of_a_batch_have_equal_shares_of_its_reply() {
+    let (cluster, mut wallet) = (Cluster::start(1).await, Wallet::new(0));
+    let (node, mut calls) = (&cluster.nodes[0], Vec::new());
+    for count in [0, 0, 30, 2] {
+        calls.push(call(
+            calls.len(),
+            CHANGES,
+            json!([node.ask("eth_newFilter", json!([{}])).await]),
+        ));
+        log_much(&cluster, &mut wallet, count);
+    }
+    let replies = node.exchange(json!(calls)).await;
+    let counts = [0, 1, 2, 3].map(|at| replies[at]["result"].as_array().map(Vec::len));
+    // 31 fit in all.
+    assert_eq!(counts, [9, 9, 9, 2].map(Some));
+}
