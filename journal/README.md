@@ -131,8 +131,9 @@ The testers were models, and their scripts are not in this repository. [What the
 | L | [From an old roster, `resume --lost` skipped the guard against a fork](bugs/L-old-roster-skips-the-fork-guard.md) | Fixed |
 | L | [A read fault that passed cost the only sound copies of receipted blocks](bugs/L-passing-fault-blanks-the-only-copies.md) | Fixed |
 | L | [A deployment that was run twice erased the chain](bugs/L-second-deployment-erases-the-chain.md) | Fixed |
+| L | [An archive that was away for seconds was forgotten, and then overwritten](bugs/L-stand-in-forgets-the-old-file.md) | Fixed |
 | L | [A forced mend replaced committed entries with a rival's](bugs/forced-mend-replaces-committed-entries.md) | Fixed |
-| L | [A cut-off minority advised a forced start, which forked the chain](bugs/forced-start-beside-a-working-majority.md) | Partly fixed |
+| L | [A cut-off minority advised a forced start, which forked the chain](bugs/forced-start-beside-a-working-majority.md) | Fixed |
 | L | [A restored cluster's first folders passed for sound disks](bugs/restored-folders-pass-for-sound.md) | Fixed |
 | L | [A deposed leader's uncommitted end was put under a store that had lost its log](bugs/rival-tail-under-a-store.md) | Fixed |
 | L | [A stale sealed segment with equal counts was trusted, or ended the node](bugs/stale-segment-with-equal-counts.md) | Fixed |
@@ -148,8 +149,10 @@ The testers were models, and their scripts are not in this repository. [What the
 | W10 | [Valid payments were refused while their sender's next nonce was unknown](bugs/W10-refusals-for-an-unknown-nonce.md) | Fixed |
 | W11 | [Equal bytes succeeded twice at a node that was briefly held up](bugs/W11-second-success-after-a-brief-hold-up.md) | Fixed |
 | W12 | [A genesis balance or nonce of zero on one line and something else on another was no conflict](bugs/W12-genesis-zero-is-no-conflict.md) | Fixed |
+| W | [Viem dropped a batch of polls, and its watchers stopped or lost events](bugs/W-batch-of-polls-is-dropped.md) | Fixed |
 | W | [A poll that is read on a closing WebSocket is given again](bugs/W-closing-websocket-repeats-changes.md) | Fixed |
 | W | [A node that was not current estimated gas from its own head](bugs/W-estimate-from-an-old-head.md) | Fixed |
+| W | [`eth_fillTransaction` gave too little gas to a contract that reads the gas price](bugs/W-fill-estimates-at-no-price.md) | Fixed |
 | W | [After a forced start, a filter skipped the new blocks with no error](bugs/W-filter-skips-blocks-after-a-forced-start.md) | Fixed |
 | W | [`cast` was told "did not take the transaction; try another" of a payment that was made](bugs/W-library-repeats-a-payment.md) | Fixed |
 | W | [A node that was cut off during a forced start answered from the given-up blocks as if it were current](bugs/W-lost-node-passes-for-current.md) | Fixed |
@@ -160,7 +163,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | W | [`resume --lost` said that blocks were given up, when none were](bugs/W-resume-names-an-earlier-loss.md) | Fixed |
 | W | [A second try succeeded at a node that had restarted, beside its equal](bugs/W-second-try-succeeds-after-a-restart.md) | Fixed |
 | W | [Through HAProxy, two equal payments both succeeded beside a frozen node](bugs/W-second-try-succeeds-twice.md) | Fixed |
-| W | [Through HAProxy, equal payments both succeeded at a node whose clock was behind](bugs/W-slow-clock-hides-a-hold-up.md) | Partly fixed |
+| W | [Through HAProxy, equal payments both succeeded at a node whose clock was behind](bugs/W-slow-clock-hides-a-hold-up.md) | Fixed |
 | X1 | [A removed node's keys could read the chain and stop the cluster](bugs/X1-removed-keys-still-work.md) | Fixed |
 | X2 | [Early nonces, sent once, made the leader refuse every payment](bugs/X2-early-nonces-fill-the-leader.md) | Fixed |
 | X3 | [Pipelined `GET /metrics` took a node to 3.5 GB](bugs/X3-pipelined-metrics-escape-the-budget.md) | Fixed |
@@ -181,7 +184,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H6 | [A node that had lost its log waited for a removed node](bugs/H6-lost-log-waits-for-a-removed-node.md) | Fixed |
 | H7 | [Damaged footers, a lost archive, and files that go missing](bugs/H7-footers-and-missing-files.md) | Fixed |
 | H7 | [An old log under a newer store never recovered](bugs/H7-old-log-under-a-newer-store.md) | Fixed |
-| H8 | [Failed syncs ended a node](bugs/H8-failed-sync-ends-node.md) | Partly fixed |
+| H8 | [Failed syncs ended a node](bugs/H8-failed-sync-ends-node.md) | Fixed |
 | H8 | [A restart in place could abort the node](bugs/H8-restart-in-place-aborts.md) | Fixed |
 | H9 | [A hung archive stopped a node's other reads](bugs/H9-hung-archive.md) | Fixed |
 | H9 | [A stalled reader of a node's log hung the node](bugs/H9-stalled-log-reader.md) | Fixed |
@@ -197,6 +200,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H18 | [Cheap transfers with much gas wait up to 1.2 s, and the 8 s sweep may hide a lost job](bugs/H18-cheap-transfers-wait-and-lost-jobs.md) | Partly fixed |
 | H18 | [The pile of a short cut shuts newcomers out, and an HTTP bank fills its connections](bugs/H18-pile-after-a-short-cut.md) | Partly fixed |
 | H18 | [An unmounted archive, a failed read, and a state that outgrows its buckets](bugs/H18-storage-limits.md) | Fixed |
+| H | [After an abandoned forced start, one bad sector kept the cluster down](bugs/H-abandoned-force-keeps-cluster-down.md) | Fixed |
 | H | [One archive that was away at a start kept the whole cluster down](bugs/H-archive-away-keeps-cluster-down.md) | Partly fixed |
 | H | [A bad sector that the archiver met was never repaired](bugs/H-archiver-meets-a-bad-sector.md) | Fixed |
 | H | [Auditing every block delays payments](bugs/H-audit-delays-payments.md) | Partly fixed |
@@ -205,14 +209,19 @@ The testers were models, and their scripts are not in this repository. [What the
 | H | [A call hung for 65 s if its node's machine was reset and came straight back](bugs/H-balancer-waits-on-a-reset-machine.md) | Fixed |
 | H | [H-batch: ethers' nonce manager gets valid payments refused, and then never pays again](bugs/H-batch-waits-for-itself.md) | Open |
 | H | [`restart` took a node into a cache that its machine could not hold](bugs/H-cache-larger-than-memory.md) | Fixed |
+| H | [A second `cp -r` of the first folders stopped the cluster for good](bugs/H-copy-in-place-stops-the-cluster.md) | Fixed |
+| H | [A smart account that creates a contract stalled its next transaction](bugs/H-created-contract-moves-a-nonce.md) | Fixed |
 | H | [A newcomer refused to start if its log had a volume of its own](bugs/H-empty-volume-passes-for-leftovers.md) | Fixed |
 | H | [One failed read of the genesis record ended a start](bugs/H-failed-read-ends-a-start.md) | Fixed |
 | H | [Twice the fee is not enough for a payment that viem has had filled in](bugs/H-filled-fee-outgrows-a-tight-budget.md) | Fixed |
 | H | [A node with a full disk and a bad sector keeps a cold cluster down](bugs/H-full-disk-with-a-bad-sector.md) | Fixed |
 | H | [A follower that had lost only its link for transactions passed `/health`](bugs/H-healthy-without-a-gateway-link.md) | Fixed |
 | H | [An archive that hung under the archiver passed for the node's own disk](bugs/H-hung-archive-passes-for-the-disk.md) | Fixed |
+| H | [An emptied node that started on a full or read-only volume was later refused its own data](bugs/H-keys-are-never-noted.md) | Fixed |
 | H | [A leader that cannot read its archive leaves a returning follower behind](bugs/H-leader-cannot-read-its-archive.md) | Fixed |
+| H | [After many elections, one flipped bit kept a node down for minutes](bugs/H-many-terms-keep-a-node-down.md) | Fixed |
 | H | [Before Osaka, a quick MODEXP was refused under traffic](bugs/H-modexp-refused-under-traffic.md) | Fixed |
+| H | [No election ended while it needed the vote of a slow disk](bugs/H-slow-votes-come-too-late.md) | Fixed |
 | H | [Archived files that came back were never read again](bugs/H-stand-in-hides-an-untagged-file.md) | Fixed |
 | H | [A power cut soon after a folder was copied again keeps its node from starting](bugs/H-torn-packing-list.md) | Fixed |
 | H | [With one follower down and one link cut, some blocks were never audited](bugs/H-turns-that-are-nobodys.md) | Fixed |
@@ -236,11 +245,13 @@ The testers were models, and their scripts are not in this repository. [What the
 | P11 | [The manual named deadlines, and contradicted itself in 16 places](bugs/P11-documents-contradict-each-other.md) | Fixed |
 | P12 | [Six small things, each seen once](bugs/P12-small-things.md) | Partly fixed |
 | P | [Each poll of a removed node's filter took 5 s](bugs/P-filters-of-a-removed-node.md) | Partly fixed |
+| P | [A genesis with two `alloc` sections silently lost the first one's accounts](bugs/P-genesis-section-given-twice.md) | Fixed |
 | P | [A poll whose client had shut only its sending side got no reply](bugs/P-half-closed-polls.md) | Partly fixed |
 | P | [After an interrupted `restart`, its node never counted again](bugs/P-interrupted-restart-leaves-a-node-weak.md) | Fixed |
 | P | [HAProxy does not send a request of over 60 KB to another node when its own dies](bugs/P-large-request-is-not-tried-again.md) | Open |
 | P | [From an old roster, `remove-node` removed the wrong machine, and other commands found no leader](bugs/P-old-roster-and-no-leader.md) | Fixed |
 | P | [Folders and backups of 0.3.0 with a very long or short `idle_timeout` were refused](bugs/P-old-settings-are-refused.md) | Fixed |
+| P | [A refused permission passed for a full disk](bugs/P-permission-passes-for-a-full-disk.md) | Fixed |
 | P | [HAProxy crashed when `-sf` replaced it, with the shipped file](bugs/P-reload-crashes-the-balancer.md) | Fixed |
 | P | [A newcomer with data that was removed while down was never told](bugs/P-removed-newcomer-is-never-told.md) | Fixed |
 | P | [A replacement on its predecessor's host blocked every other addition](bugs/P-replacement-blocks-other-changes.md) | Fixed |
