@@ -5,7 +5,7 @@ Status: fixed
 
 **Cause.** [A poll's 8 MiB](W9-poll-loses-its-changes.md) was for each call, and viem's 10 MiB is for the reply.
 
-**Fix.** A batch's polls wait for its other reads, and then share what is left of 8 MiB. Each first finds its changes, and one with more than an equal share of what the smaller ones leave searches again for less. If not even one change fits, it takes nothing and gets -32005.
+**Fix.** A batch's polls wait for its other reads, and then share what is left of 8 MiB, less 4 KiB for each payment. Each first finds its changes, and one with more than an equal share of what the smaller ones leave searches again for less. If not even one change fits, it takes nothing and gets -32005.
 
 | Rejected | Why |
 |---|---|

@@ -10,8 +10,12 @@ use tokio::sync::watch;
 use crate::limits::{POLL_BYTES_MAX, SHORT_ANSWER_BYTES};
 use crate::protocol::Call;
 
+/// Left for each payment, which a poll does not wait for. It holds a receipt with several logs.
+const RECEIPT_BYTES: usize = 4 << 10;
+
 pub(super) struct Sharing {
     pub polls: usize,
+    room: usize,
     tally: watch::Sender<Tally>,
     share: OnceLock<usize>,
 }
@@ -29,7 +33,8 @@ impl Sharing {
         (polls > 0).then(|| {
             let awaited = calls.iter().filter(|call| !call.pays()).count();
             let tally = watch::Sender::new(Tally { awaited, wanted: Vec::new() });
-            Box::new(Self { polls, tally, share: OnceLock::new() })
+            let room = POLL_BYTES_MAX.saturating_sub((calls.len() - awaited) * RECEIPT_BYTES);
+            Box::new(Self { polls, room, tally, share: OnceLock::new() })
         })
     }
 
@@ -48,7 +53,7 @@ impl Sharing {
         *self.share.get_or_init(|| {
             let mut wanted = self.tally.borrow().wanted.clone();
             wanted.sort_unstable();
-            let (mut room, mut share) = (POLL_BYTES_MAX.saturating_sub(taken()), 0);
+            let (mut room, mut share) = (self.room.saturating_sub(taken()), 0);
             for (at, &bytes) in wanted.iter().enumerate() {
                 share = room / (wanted.len() - at);
                 room -= bytes.min(share);

@@ -603,3 +603,17 @@ async fn the_busy_filters_of_a_batch_have_equal_shares_of_its_reply() {
     // 31 fit in all.
     assert_eq!(counts, [9, 9, 9, 2].map(Some));
 }
+
+#[tokio::test]
+async fn a_poll_leaves_room_for_the_receipts_of_its_batch() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let mut calls = vec![call(0, CHANGES, json!([node.ask("eth_newFilter", json!([{}])).await]))];
+    log_much(&cluster, &mut Wallet::new(0), 32);
+    // It logs 640 bytes.
+    let raw = hex(Wallet::new(1).sign(None.into(), U256::ZERO, &[0x61, 2, 0x80, 0x5f, 0xa0]));
+    calls.extend((1..1000).map(|at| call(at, "eth_sendRawTransactionSync", json!([raw]))));
+    let replies = node.exchange(json!(calls)).await;
+    assert!(replies[0]["result"].is_array() && replies[999]["result"].is_object());
+    assert!(replies.to_string().len() < 10 << 20, "the reply is too large");
+}
