@@ -75,25 +75,42 @@ async fn a_payment_is_dated_from_when_it_came_to_the_balancer() {
     }
 }
 
-#[tokio::test]
-async fn a_balancer_whose_clock_is_ahead_hides_no_hold_up() {
+/// Whether requests that a balancer holds up are dated in time, though its clock is as far ahead.
+async fn hold_ups_show(stamps_checks: bool) -> bool {
     let cluster = Cluster::start(1).await;
     let (node, raw) = (&cluster.nodes[0], hex(Wallet::new(0).register(1, 1)));
     let send = call(1, "eth_sendRawTransactionSync", json!([raw]));
     let (held, ahead) = (Duration::from_secs(3), Duration::from_secs(3));
     let time_ms = || (SystemTime::UNIX_EPOCH.elapsed().unwrap() + ahead).as_millis() as u64;
-    for _ in 0..3 {
+    // A new or busy server takes its bytes for old ones.
+    for _ in 0..10 {
         let (came, stamp) = (Instant::now(), time_ms());
         for _ in 0..6 {
             let check = node.http.get(node.url("/health?drain"));
-            check.header("forewarn-time", time_ms()).send().await.unwrap();
+            let check =
+                if stamps_checks { check.header("forewarn-time", time_ms()) } else { check };
+            check.send().await.unwrap();
             tokio::time::sleep(held / 6).await;
         }
         let post = node.http.post(node.url("/")).json(&send);
         post.header("forewarn-time", stamp).send().await.unwrap();
         let arrival = cluster.script().last_arrival.unwrap();
-        assert!(arrival < came + Duration::from_secs(2), "it passes for late");
+        if arrival >= came + Duration::from_secs(2) {
+            return false;
+        }
     }
+    true
+}
+
+#[tokio::test]
+async fn a_balancer_whose_clock_is_ahead_hides_no_hold_up() {
+    assert!(hold_ups_show(true).await, "it passes for late");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug W-clock")]
+async fn a_balancer_that_stamps_no_checks_hides_no_hold_up() {
+    assert!(hold_ups_show(false).await, "known bug W-clock: it passes for late");
 }
 
 #[tokio::test]
