@@ -171,9 +171,13 @@ impl Site {
         Ok(log.check_archive()?)
     }
 
-    /// For once in a run. A repair that is under way then fails, and is made again.
+    /// For once in a run. A repair that is under way then fails, and is made again. This fails only
+    /// if the archive is away.
     pub(crate) fn remove_archived_drafts(&self) -> Result<()> {
-        self.archive()?.map_or(Ok(()), |dir| folder::remove_rebuilds(&dir, &self.tag()))
+        if let Some(dir) = self.archive()? {
+            let _ = folder::remove_rebuilds(&dir, &self.tag());
+        }
+        Ok(())
     }
 
     /// Tells this cluster's files from those of others, even of one that was restored from it.

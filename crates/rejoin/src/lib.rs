@@ -179,6 +179,10 @@ impl Site {
     fn discard_damaged(&self, error: &forewarn_store::Error) -> bool {
         let forewarn_store::Error::Damaged { path, .. } = error else { return false };
         tracing::error!("{error}; it will be replaced from a peer");
+        // Every start sees for itself whether this one is sound, and a copy may just be writing it.
+        if **path == self.folders.genesis.join(folder::MANIFEST) {
+            return true;
+        }
         keep_in(&self.set_aside(), path);
         let mut links = vec![path.to_path_buf()];
         if let Some(name) = path.file_name().filter(|&name| name != folder::MANIFEST) {

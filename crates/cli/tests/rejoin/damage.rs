@@ -179,3 +179,27 @@ fn the_scrubs_alarm_ends_with_its_cause_and_not_with_its_next_pass() {
     let failing = || cluster.devnet.client(0).metric("forewarn_upkeep_failing");
     eventually("it fails no more", || (failing() == 0.0).then_some(()));
 }
+
+/// As by a `cp` of the first folders that stalls.
+#[test]
+fn a_file_of_the_genesis_that_every_node_saw_empty_is_used_once_it_is_whole_and_readable() {
+    for name in ["manifest", "entries"] {
+        let (mut cluster, faults) = bad_sectors::with_faults(Cluster::start(|_, _| {}));
+        let dirs = Vec::from_iter((0..5).map(|id| cluster.data(id).join("genesis")));
+        let file = |dir: &PathBuf| files(dir, |it| it == name).pop().unwrap_or(dir.join(name));
+        let paths = Vec::from_iter(dirs.iter().map(file));
+        let bytes = fs::read(&paths[0]).unwrap();
+        (0..5).for_each(|id| cluster.devnet.signal(id, Signal::STOP));
+        let emptied = Vec::from_iter(paths.iter().map(|it| fs::File::create(it).unwrap()));
+        (0..5).for_each(|id| cluster.devnet.signal(id, Signal::CONT));
+        (0..5).for_each(|id| cluster.await_log(id, "not whole yet"));
+        faults.fail("/data/damaged/");
+        for file in &emptied {
+            std::os::unix::fs::FileExt::write_all_at(file, &bytes, 0).unwrap();
+        }
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        faults.end();
+        (0..5).for_each(|id| cluster.devnet.wait_until_serving(id));
+        cluster.check(0);
+    }
+}
