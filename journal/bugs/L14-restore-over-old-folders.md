@@ -26,3 +26,7 @@ its list as `unpacked`, and passes over that same list. At first it did so only 
 for good: it restarted for its replaced log, and refused its own folder. Such a node now mends itself, as an old disk does.
 `a_folder_that_is_copied_again_does_not_end_its_node`, which [a wider test](L-second-deployment-erases-the-chain.md) has replaced, failed without the fix, and `a_newcomer_takes_its_own_data_for_no_leftovers` without its rule.
 The script and its control exit 0, as do those of that tester's find that newcomers had no list at first.
+
+**Keys that come first.** A later tester pushed a restore's keys and settings, started the nodes, and then copied the rest. That start noted the new keys beside the old data, and ran the old chain. The next took the restore for a second copy, and deleted it.
+The note now has the cluster's stamp too, and a start refuses data that has run in another cluster. Data that was copied by hand from another member is still adopted. `another_clusters_keys_do_not_adopt_the_data_before_their_own_has_come` failed without that.
+Data that 0.4.0 has never started has no note, and so cannot show it.

@@ -8,7 +8,7 @@
 //! data/packed/, data/log/packed/, data/store/packed/
 //!                         each goes one folder up, and so stays on its volume
 //! data/unpacking          while they do
-//! data/unpacked           the stamp of the keys with which the data last started
+//! data/unpacked           the stamps of the node's and the cluster's keys, as the data last started
 //! ```
 //!
 //! | Beside packed files, a start finds | It |
@@ -16,6 +16,8 @@
 //! | No data | Unpacks them |
 //! | Data that has run with the same keys | Deletes them |
 //! | Any other data, which it would take for its own | Fails |
+//!
+//! It also fails on data that has run in another cluster, since a copy may bring the keys first.
 
 use std::fs::{self, File};
 use std::io;
@@ -32,6 +34,8 @@ const PACKED: &str = "packed";
 const LABEL: &str = "packed-for-";
 const UNPACKING: &str = "unpacking";
 const UNPACKED: &str = "unpacked";
+const NODE_CERTIFICATE: &str = "node.pem";
+const CLUSTER_CERTIFICATE: &str = "authority.pem";
 const LEFTOVERS_NAMED_MAX: usize = 5;
 
 type Result<T, E = ConfigError> = std::result::Result<T, E>;
@@ -46,16 +50,27 @@ enum Packing {
 #[derive(Debug)]
 pub struct KeysNote {
     path: PathBuf,
-    stamp: String,
+    /// The node's and the cluster's.
+    stamps: [String; 2],
 }
 
 impl KeysNote {
     fn is_written(&self) -> bool {
-        fs::read(&self.path).is_ok_and(|it| it == self.stamp.as_bytes())
+        fs::read_to_string(&self.path).is_ok_and(|it| it == self.stamps.join(" "))
+    }
+
+    /// Both stamps must differ, and be well formed, so that damage to the note does not pass for that.
+    fn is_another_clusters(&self) -> bool {
+        let noted = fs::read_to_string(&self.path).unwrap_or_default();
+        let differs = |noted: &str, own: &String| {
+            noted != own && noted.len() == own.len() && hex::decode(noted).is_ok()
+        };
+        let [node, cluster] = &self.stamps;
+        noted.split_once(' ').is_some_and(|it| differs(it.0, node) && differs(it.1, cluster))
     }
 
     pub fn write(&self) -> Result<()> {
-        if self.is_written() { Ok(()) } else { replace_file(&self.path, &self.stamp) }
+        if self.is_written() { Ok(()) } else { replace_file(&self.path, &self.stamps.join(" ")) }
     }
 }
 
@@ -113,7 +128,9 @@ impl NodeFolder {
         let labels = self.labels().unwrap_or_default();
         let is_unpacking = self.data().join(UNPACKING).exists();
         let is_packed = self.homes().iter().any(|dir| dir.join(PACKED).exists());
-        if labels.is_empty() && !is_packed && !is_unpacking {
+        let is_plain = labels.is_empty() && !is_packed && !is_unpacking;
+        let is_foreign = || self.keys_note().is_ok_and(|it| it.is_another_clusters());
+        if is_plain && (!is_foreign() || self.own_files()?.is_empty()) {
             return Ok(Packing::None);
         }
         let (mut leftovers, own_label) = (self.own_files()?, self.data().join(self.label()?));
@@ -157,12 +174,12 @@ impl NodeFolder {
     }
 
     fn label(&self) -> Result<String> {
-        Ok(format!("{LABEL}{}", self.stamp()?))
+        Ok(format!("{LABEL}{}", self.stamp(NODE_CERTIFICATE)?))
     }
 
-    /// No two nodes have the same, whatever their ids and clusters.
-    fn stamp(&self) -> Result<String> {
-        let path = self.keys().join("node.pem");
+    /// No two nodes have the same, whatever their ids and clusters, nor do two clusters.
+    fn stamp(&self, certificate: &str) -> Result<String> {
+        let path = self.keys().join(certificate);
         Ok(hex::encode(&keccak256(fs::read(&path).map_err(failed(&path))?)[..8]))
     }
 
@@ -171,7 +188,8 @@ impl NodeFolder {
     }
 
     fn keys_note(&self) -> Result<KeysNote> {
-        Ok(KeysNote { path: self.data().join(UNPACKED), stamp: self.stamp()? })
+        let stamps = [self.stamp(NODE_CERTIFICATE)?, self.stamp(CLUSTER_CERTIFICATE)?];
+        Ok(KeysNote { path: self.data().join(UNPACKED), stamps })
     }
 
     /// Durably makes an empty file in `data/`.

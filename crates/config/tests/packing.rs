@@ -10,7 +10,9 @@ const FILES: [&str; 4] = ["data/log/1.log", "data/log/term", "data/store/manifes
 /// A first folder, each of whose files holds `name`.
 fn packed(name: &str) -> TempDir {
     let dir = tempfile::tempdir().unwrap();
-    for file in FILES.iter().chain(&["keys/node.pem"]).map(|it| dir.path().join(it)) {
+    for file in
+        FILES.iter().chain(&["keys/node.pem", "keys/authority.pem"]).map(|it| dir.path().join(it))
+    {
         fs::create_dir_all(file.parent().unwrap()).and_then(|()| fs::write(file, name)).unwrap();
     }
     NodeFolder::new(dir.path()).pack().unwrap();
@@ -120,6 +122,34 @@ fn another_nodes_folder_is_refused_and_destroys_no_data() {
         if has_run {
             assert_holds(&folder, "own");
         }
+    }
+}
+
+#[test]
+fn another_clusters_keys_do_not_adopt_the_data_before_their_own_has_come() {
+    let (first, restored) = (packed("a"), packed("b"));
+    let (_host, folder) = host_of(&first);
+    run(&folder);
+    for part in ["keys", ""] {
+        copy(&restored.path().join(part), &folder.dir().join(part));
+        assert!(matches!(folder.unpack(), Err(ConfigError::Leftovers { .. })));
+        assert_holds(&folder, "own");
+    }
+}
+
+#[test]
+fn no_flipped_bit_in_the_note_of_the_keys_keeps_a_node_down() {
+    let first = packed("a");
+    let (_host, folder) = host_of(&first);
+    run(&folder);
+    let path = folder.data().join("unpacked");
+    let note = fs::read(&path).unwrap();
+    for bit in 0..note.len() * 8 {
+        let mut damaged = note.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        fs::write(&path, damaged).unwrap();
+        folder.unpack().unwrap();
+        assert_eq!(fs::read(&path).unwrap(), note);
     }
 }
 

@@ -125,7 +125,6 @@ pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
     let folder = NodeFolder::new(dir);
     let config = folder.load_config()?;
     crate::check_memory(&config)?;
-    folder.check_packing()?;
     let keys = Credentials::load(&folder.keys()).context("cannot load the node's keys")?;
     keys.check(config.id).context("cannot load the node's keys")?;
     if let Some(Place { id, authority, listen_peers }) = place {
@@ -135,6 +134,7 @@ pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
             check_reachable(&config)?;
         }
     }
+    folder.check_packing()?;
     if let Ok(genesis) = forewarn_ledger::read_genesis(&folder.data()) {
         ensure!(genesis.identity() == config.cluster.genesis, "cluster.genesis is not the data's");
     }
