@@ -12,8 +12,11 @@ The median was first of those that are heard, and the tester of the fixes showed
 (`a_minority_that_is_behind_does_not_set_the_latest_time_…` in `node/src/clock/survey.rs`).
 
 **A balancer whose own clock was ahead** hid as much of a delay, since that request is the same bytes as a prompt one from a right clock. With the tester's script and a balancer 3 s ahead, all 9 calls that were held up were second successes.
-Now its health checks carry its time too, and a node dates a stamp by how far it lags the others from that address in the last 2 to 4 s. That needs neither clock to be right, and only adds doubt. None of 10 is a second success.
+Now its health checks carry its time too, and a node dates a stamp by how far it lags the others from that address in the last 30 to 60 s. That needs neither clock to be right, and only adds doubt. None of 10 is a second success.
 Test, which had been expected to fail: `balancer::a_balancer_whose_clock_is_ahead_hides_no_hold_up`. It now sends health checks during the hold-up, and a test in `tests/clients/faults.test.mjs` shows that HAProxy's have the header.
+
+**A fix that was undone.** One tester found that minute of `undated` answers long, and it was cut to 4 s. The next then got two successes again, from a request that was held up while the clock was put right.
+`undated` is at least true, so the minute is back. `a_request_that_is_held_up_while_its_balancers_clock_is_put_right_keeps_its_age` failed with 4 s.
 
 **What is left.** Another balancer, which stamps no checks, may show a node no prompt stamp to compare with. Test, expected to fail: `balancer::a_balancer_that_stamps_no_checks_hides_no_hold_up`.
 
@@ -24,4 +27,4 @@ Test, which had been expected to fail: `balancer::a_balancer_whose_clock_is_ahea
 
 **Tests**, seen to fail first: `a_node_with_a_wrong_clock_dates_a_repeat_…` in `crates/cli/tests/repeats.rs`. `balancer::a_payment_is_dated_…` in `crates/rpc/tests/api` had expected no doubt from a balancer that is an hour ahead, and now expects 30 s.
 
-**Cost.** Behind a balancer whose clock is over 1 s ahead, repeats are `undated` for 30 s. A clock that is set back adds its step to the doubt for 4 s, since that looks like a hold-up. At first it was a minute, as the tester of the fixes found. A request through a balancer takes one more lock, and a connection one more system call.
+**Cost.** Behind a balancer whose clock is over 1 s ahead, repeats are `undated` for 30 s. A clock that is set back adds its step to the doubt for up to a minute, since that looks like a hold-up. A request through a balancer takes one more lock, and a connection one more system call.

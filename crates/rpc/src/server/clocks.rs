@@ -13,9 +13,8 @@ use parking_lot::Mutex;
 use crate::attempt::{SEARCH_MAX, Stamp};
 
 /// A stamp counts for one to two of these, so that a clock which is set back is believed again.
-/// It spans several health checks.
-const PERIOD_MS: u64 = 2_000;
-const AGE_MS_MAX: u64 = SEARCH_MAX.as_millis() as u64;
+/// With less, a request that was stamped before such a step could still come, and pass for prompt.
+const PERIOD_MS: u64 = SEARCH_MAX.as_millis() as u64;
 /// Further ones are judged only by the members' clocks.
 const BALANCERS_MAX: usize = 1024;
 
@@ -39,7 +38,7 @@ impl Clocks {
     fn age(&self, balancer: Option<IpAddr>, time_ms: u64, now_ms: u64) -> Duration {
         let (mut clocks, lead_ms) = (self.0.lock(), i128::from(time_ms) - i128::from(now_ms));
         if clocks.len() >= BALANCERS_MAX && !clocks.contains_key(&balancer) {
-            clocks.retain(|_, clock| now_ms < clock.since_ms + AGE_MS_MAX);
+            clocks.retain(|_, clock| now_ms < clock.since_ms + 2 * PERIOD_MS);
             if clocks.len() >= BALANCERS_MAX {
                 return Duration::ZERO;
             }
@@ -51,7 +50,7 @@ impl Clocks {
             (*since_ms, *last, *this) = (now_ms, *this, lead_ms);
         }
         *this = lead_ms.max(*this);
-        Duration::from_millis(((*this).max(*last) - lead_ms).min(AGE_MS_MAX.into()) as u64)
+        Duration::from_millis(((*this).max(*last) - lead_ms).min(PERIOD_MS.into()) as u64)
     }
 }
 
@@ -62,15 +61,24 @@ fn a_stamp_is_as_old_as_the_recent_ones_of_its_balancer_show() {
         clocks.age(Some(IpAddr::V4(host.into())), time_ms, now_ms).as_millis()
     };
     assert_eq!([age(1, 9_000, 0), age(2, u64::MAX, 0), age(1, 9_500, 3_500)], [0, 0, 3_000]);
-    // A prompt one, and then a pause.
-    assert_eq!(age(1, 13_000, 4_000), 0);
+    // A pause.
     assert_eq!(age(1, 104_000, 100_000), 5_000);
     // Its clock was set back.
-    assert_eq!([age(1, 101_000, 101_000), age(1, 103_000, 103_000)], [9_000, 4_000]);
-    assert_eq!(age(1, 105_000, 105_000), 0);
+    assert_eq!([age(1, 120_000, 120_000), age(1, 130_000, 130_000)], [9_000, 4_000]);
+    assert_eq!(age(1, 160_000, 160_000), 0);
 
-    (3..5_000).for_each(|host| _ = age(host, 0, 105_000));
+    (3..5_000).for_each(|host| _ = age(host, 0, 160_000));
     assert_eq!(clocks.0.lock().len(), BALANCERS_MAX);
-    assert_eq!(age(1, 105_000, 106_000), 1_000);
+    assert_eq!(age(1, 160_000, 161_000), 1_000);
     assert_eq!([age(0, 0, 220_000), age(0, 0, 222_000)], [0, 2_000]);
+}
+
+#[test]
+fn a_request_that_is_held_up_while_its_balancers_clock_is_put_right_keeps_its_age() {
+    let clocks = Clocks::default();
+    let age = |time_ms, now_ms| clocks.age(None, time_ms, now_ms).as_millis();
+    assert_eq!(age(25_000, 0), 0);
+    // Only health checks get through.
+    (1..25).for_each(|second| _ = age(second * 1000, second * 1000));
+    assert_eq!(age(25_000, 25_000), 25_000);
 }
