@@ -149,10 +149,10 @@ The testers were models, and their scripts are not in this repository. [What the
 | W10 | [Valid payments were refused while their sender's next nonce was unknown](bugs/W10-refusals-for-an-unknown-nonce.md) | Fixed |
 | W11 | [Equal bytes succeeded twice at a node that was briefly held up](bugs/W11-second-success-after-a-brief-hold-up.md) | Fixed |
 | W12 | [A genesis balance or nonce of zero on one line and something else on another was no conflict](bugs/W12-genesis-zero-is-no-conflict.md) | Fixed |
-| W | [Viem dropped a batch of polls, and its watchers stopped or lost events](bugs/W-batch-of-polls-is-dropped.md) | Fixed |
+| W | [Viem dropped a batch of polls, and its watchers stopped or lost events](bugs/W-batch-of-polls-is-dropped.md) | Partly fixed |
 | W | [A poll that is read on a closing WebSocket is given again](bugs/W-closing-websocket-repeats-changes.md) | Fixed |
 | W | [A node that was not current estimated gas from its own head](bugs/W-estimate-from-an-old-head.md) | Fixed |
-| W | [`eth_fillTransaction` gave too little gas to a contract that reads the gas price](bugs/W-fill-estimates-at-no-price.md) | Fixed |
+| W | [`eth_fillTransaction` gave too little gas to a contract that reads the gas price](bugs/W-fill-estimates-at-no-price.md) | Partly fixed |
 | W | [After a forced start, a filter skipped the new blocks with no error](bugs/W-filter-skips-blocks-after-a-forced-start.md) | Fixed |
 | W | [`cast` was told "did not take the transaction; try another" of a payment that was made](bugs/W-library-repeats-a-payment.md) | Fixed |
 | W | [A node that was cut off during a forced start answered from the given-up blocks as if it were current](bugs/W-lost-node-passes-for-current.md) | Fixed |
@@ -163,7 +163,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | W | [`resume --lost` said that blocks were given up, when none were](bugs/W-resume-names-an-earlier-loss.md) | Fixed |
 | W | [A second try succeeded at a node that had restarted, beside its equal](bugs/W-second-try-succeeds-after-a-restart.md) | Fixed |
 | W | [Through HAProxy, two equal payments both succeeded beside a frozen node](bugs/W-second-try-succeeds-twice.md) | Fixed |
-| W | [Through HAProxy, equal payments both succeeded at a node whose clock was behind](bugs/W-slow-clock-hides-a-hold-up.md) | Fixed |
+| W | [Through HAProxy, equal payments both succeeded at a node whose clock was behind](bugs/W-slow-clock-hides-a-hold-up.md) | Partly fixed |
 | X1 | [A removed node's keys could read the chain and stop the cluster](bugs/X1-removed-keys-still-work.md) | Fixed |
 | X2 | [Early nonces, sent once, made the leader refuse every payment](bugs/X2-early-nonces-fill-the-leader.md) | Fixed |
 | X3 | [Pipelined `GET /metrics` took a node to 3.5 GB](bugs/X3-pipelined-metrics-escape-the-budget.md) | Fixed |

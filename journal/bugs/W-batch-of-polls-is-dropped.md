@@ -1,5 +1,5 @@
 # W: viem dropped a batch of polls, and its watchers stopped or lost events
-Status: fixed
+Status: partly fixed
 
 **Found by** the fourth clients tester, with no fault. Two watchers on one client with `batch: true` had 9,500 events each. Neither heard one again. A client whose event loop was busy lost 19,000 with no error.
 
@@ -18,4 +18,4 @@ The script exits 0. Its busy client still loses events: it takes over its own 10
 With `retryCount: 0`, as the manual advises, it gets an error.
 
 **Cost.** A batch's changes had 30 MiB, and nothing in a request names viem. So ethers' listeners, which share a batch, now fall behind at 3,000 events a second in all, unless `batchMaxCount` is 1.
-They lose nothing. A poll beside over 8.5 MiB of other results must be sent again without them.
+They lose nothing, where viem did, so the fix stays. `the_listeners_of_one_ethers_provider_keep_up_with_three_megabytes_a_second` is expected to fail. A poll beside over 8.5 MiB of other results must be sent again without them.

@@ -75,7 +75,10 @@ pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<J
     let (to, value) = (call.to.unwrap_or(TxKind::Create), call.value.unwrap_or_default());
     let input = call.input.input().cloned().unwrap_or_default();
     let mark = api.marks.next((from, nonce, to, value, input));
-    let mark = if is_ahead { mark.lowest_first() } else { mark };
+    // A payer's own code may spend nearly all of its funds, once the gas has been bought.
+    let has_code =
+        sender.has_code() || call.authorization_list.as_ref().is_some_and(|it| !it.is_empty());
+    let mark = if is_ahead || has_code { mark.lowest_first() } else { mark };
     let residue = Residue::of(api.id, api.backend.members());
     let (gas, price, tip) = room.vary((gas, price, tip), mark, residue);
 

@@ -193,3 +193,21 @@ async fn an_estimate_at_a_price_leaves_its_sender_the_ether_that_the_call_spends
         assert_eq!(ask("eth_call", &call).await, Ok(json!("0x")));
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug W-fill")]
+async fn an_estimate_finds_the_few_limits_that_a_nearly_empty_account_can_afford() {
+    let cluster = Cluster::start(1).await;
+    // It stores the gas price, and reverts if its account has under 2^20 wei.
+    let (code, gas) = ("0x3a5f5563001000004710600e57005b5f5ffd", 44_000);
+    let balance = U64::from((1 << 20) + 7 * gas);
+    let state = json!({PROBE.to_string(): {"code": code, "balance": balance}});
+    let call = json!({"from": PROBE, "to": PROBE, "maxFeePerGas": "0x7"});
+    let ask =
+        |method, call: &Value| cluster.nodes[0].try_ask(method, json!([call, "latest", state]));
+    let mut with_gas = call.clone();
+    with_gas["gas"] = json!(U64::from(gas));
+    assert_eq!(ask("eth_call", &with_gas).await, Ok(json!("0x")));
+    let estimate = ask("eth_estimateGas", &call).await;
+    assert!(estimate.is_ok(), "known bug W-fill: {estimate:?}");
+}

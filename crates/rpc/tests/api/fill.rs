@@ -194,3 +194,19 @@ async fn the_gas_is_enough_at_the_price_that_is_filled_in() {
         }
     }
 }
+
+/// Gas is bought before the call, which may spend nearly all of the rest.
+#[tokio::test]
+async fn a_payer_with_code_gets_hardly_more_gas_than_it_needs() {
+    let (cluster, mut wallet) = (Cluster::start(1).await, Wallet::new(0));
+    let one_stop = alloy_primitives::hex!("60015ff3");
+    cluster.commit([wallet.sign(None.into(), U256::from(BALANCE / 2), &one_stop)]);
+    let (from, price) = (wallet.address.create(0), quantity(u128::from(SPEC.base_fee)));
+    let call =
+        json!([{"from": from, "to": from, "maxFeePerGas": price, "maxPriorityFeePerGas": "0x0"}]);
+    let mut limits = HashSet::new();
+    for _ in 0..10 {
+        let gas = number(&cluster.nodes[0].ask(FILL, call.clone()).await["tx"]["gas"]);
+        assert!((21_000..=21_160).contains(&gas) && limits.insert(gas), "{gas}");
+    }
+}

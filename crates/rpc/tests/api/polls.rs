@@ -617,3 +617,18 @@ async fn a_poll_leaves_room_for_the_receipts_of_its_batch() {
     assert!(replies[0]["result"].is_array() && replies[999]["result"].is_object());
     assert!(replies.to_string().len() < 10 << 20, "the reply is too large");
 }
+
+/// ethers polls all its listeners in one batch every 4 s, and reads a reply of any size.
+#[tokio::test]
+#[should_panic(expected = "known bug W-batch")]
+async fn the_listeners_of_one_ethers_provider_keep_up_with_three_megabytes_a_second() {
+    let (cluster, mut calls) = (Cluster::start(1).await, Vec::new());
+    let node = &cluster.nodes[0];
+    for at in 0..6 {
+        calls.push(call(at, CHANGES, json!([node.ask("eth_newFilter", json!([{}])).await])));
+    }
+    log_much(&cluster, &mut Wallet::new(0), 8);
+    let replies = node.exchange(json!(calls)).await;
+    let counts = [0, 1, 2, 3, 4, 5].map(|at| replies[at]["result"].as_array().unwrap().len());
+    assert_eq!(counts, [8; 6], "known bug W-batch");
+}
