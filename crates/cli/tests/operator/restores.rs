@@ -177,6 +177,14 @@ fn a_newcomer_takes_its_own_data_for_no_leftovers() {
     folder.unpack().unwrap();
     assert!(folder.data().join("store/manifest").exists());
 
+    // The note in data that was copied by hand becomes the newcomer's at a start.
+    devnet.end_node(3, Signal::TERM);
+    fs::remove_dir_all(folder.data()).unwrap();
+    copy_over(&devnet.node_dir(3).join("data"), &folder.data());
+    folder.unpack().unwrap();
+    copy_over(&copy, folder.dir());
+    folder.unpack().unwrap();
+
     // Another newcomer does not inherit that.
     succeeds(&mut devnet.command(&["add-node", "--create-only", "--host", &devnet.host(6)]));
     copy_over(&devnet.node_dir(6), folder.dir());
