@@ -16,6 +16,8 @@ use crate::{Force, Origin, Wait};
 /// Timeouts double with each election that brings no leader, so that slow disks can finish one.
 /// The longest must outlast a term's two syncs on a disk that is only just not stalled.
 const DOUBLINGS_MAX: u32 = 4;
+/// A refusal cuts only so many elections short. One that is always there would leave no time for slow votes.
+const HASTY_ELECTIONS_MAX: u32 = 4;
 
 /// What lasts from losing one leader to finding the next.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -240,11 +242,11 @@ impl Core {
         if candidate != self.nonce {
             return;
         }
-        if !granted {
+        if !granted && self.campaign.elections <= HASTY_ELECTIONS_MAX {
             // The vote may be split, and waiting out a whole timeout would double the pause.
             canvass.expires_ms = canvass.expires_ms.min(retry_ms);
             self.deadline_ms = self.deadline_ms.min(retry_ms);
-        } else if term == self.term {
+        } else if granted && term == self.term {
             *canvass.votes.entry(from).or_default() |= stored;
             self.count_votes();
         }

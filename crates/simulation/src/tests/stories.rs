@@ -103,6 +103,28 @@ fn an_election_outlasts_the_slow_disks_whose_votes_it_needs() {
 }
 
 #[test]
+fn an_election_outlasts_slow_disks_though_a_node_that_cannot_stand_refuses_it() {
+    for sync_ms in SLOW_SYNCS_MS {
+        assert_within(
+            30_000,
+            &format!("leader refuses, four syncs of {sync_ms} ms"),
+            |world, old| {
+                for &slow in &others(old)[4..] {
+                    world.nodes[usize::from(slow)].disk.sync_ms = sync_ms;
+                }
+                world.isolate(old);
+                world.run_for(300)?;
+                world.stall_disk(old, 120_000, false);
+                world.run_for(700)?;
+                world.network.cuts.clear();
+                let is_replaced = |world: &World| world.leader().is_some_and(|id| id != old);
+                Ok(world.run_until(60_000, is_replaced)?.expect("nobody took over"))
+            },
+        );
+    }
+}
+
+#[test]
 fn a_first_start_outlasts_one_slow_disk() -> Checked {
     for sync_ms in SLOW_SYNCS_MS {
         let mut world = World::new(Setup::nine(sync_ms));
