@@ -89,6 +89,7 @@ impl Leader {
 
     fn refuse_highest(&mut self, seat: Seat) -> Seat {
         self.meter.note_refusal();
+        self.windows.get(seat.window).expect("it has a place").was_shed = true;
         let highest = self.windows.highest(seat);
         self.end(highest, Outcome::Dropped(Cause::Backlog));
         highest

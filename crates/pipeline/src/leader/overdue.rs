@@ -3,6 +3,7 @@
 //! Admission goes by a guess of the leader's speed, and queues, lanes and slow threads each let other
 //! work go first. So none of them bounds a job's wait in time. This does, wherever the job is, while its
 //! call still waits to be told. A job's time runs from when the last of its own and its earlier nonces came.
+//! For a sender in overload it runs from its own coming, since such a sender fills gaps for as long as that lasts.
 
 use std::time::Duration;
 
@@ -31,6 +32,9 @@ impl Leader {
             for (seat, cause) in seats {
                 self.end(seat, Outcome::Dropped(cause));
             }
+        }
+        for (seat, cause) in self.windows.shed_before(now.saturating_sub(WAIT_MAX)) {
+            self.end(seat, Outcome::Dropped(cause));
         }
     }
 }

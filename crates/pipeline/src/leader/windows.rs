@@ -88,6 +88,8 @@ pub(super) struct Window {
     pub waits_since: Duration,
     /// When its held jobs are to be looked at.
     pub review_at: Option<Duration>,
+    /// Whether the overload rule has refused one of its jobs.
+    pub was_shed: bool,
 }
 
 impl Window {
@@ -218,6 +220,7 @@ impl Windows {
                 moved_at,
                 waits_since: now,
                 review_at,
+                was_shed: false,
             })
         });
         self.serial += 1;
@@ -471,6 +474,19 @@ impl Windows {
             .filter(|(_, it)| it.waits_since < time)
             .map(|(index, _)| index)
             .collect()
+    }
+
+    /// In the windows that were shed, the jobs that came before `time`, with their later nonces. Highest first.
+    pub fn shed_before(&self, time: Duration) -> Vec<(Seat, Cause)> {
+        let mut seats = Vec::new();
+        for (index, Window { places, .. }) in self.windows.iter().filter(|(_, it)| it.was_shed) {
+            // A slow job that has had its turn is not kept waiting by a gap.
+            let is_late = |it: &Place| it.came_at < time && it.cause == Cause::Overdue;
+            if let Some(first) = places.iter().position(is_late) {
+                seats.extend(self.highest_first(index).into_iter().take(places.len() - first));
+            }
+        }
+        seats
     }
 
     /// A window's seats, each with its [`Place::cause`]. In this order, none is released by another's end.

@@ -8,6 +8,7 @@ mod costly;
 mod counters;
 mod driver;
 mod execution;
+mod flood;
 mod gateway;
 mod heap;
 mod holds;

@@ -82,6 +82,10 @@ impl Crowd {
         self.ids[places].iter().map(|id| &cluster.fates[*id]).collect()
     }
 
+    pub fn refused(&self, cluster: &Cluster) -> usize {
+        self.ids.iter().filter(|id| cluster.fates[**id].is_shed()).count()
+    }
+
     /// Requires a receipt for each of these, and returns the longest wait.
     #[track_caller]
     pub fn slowest(&self, cluster: &Cluster, places: Range<usize>) -> Duration {
