@@ -45,3 +45,21 @@ The machine is then full, and the generator sends late. 7119016 had p99 306, 211
 | `checkout` at 40,000: thousands of receipts a second | 31, 32, 32 | 27, 25, 26 |
 
 At 20,000 a second it audits about half of the blocks while the load lasts. [Overloads](bugs/T5-scenarios-eased.md) refuse more, and for longer. The bound on the leader's reads for the audit came after that commit, and was not timed.
+
+## On a busy host
+
+The same command was run again after the later fixes. The host was busy: the machine waited 78 to 1,888 s of CPU for it in a run, and the generator sent late in every run of 0.4.0. So these are no measure of either version.
+0.4.0's runs may also have differed in that two other loads ran after each.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Cores that other work took meanwhile | 4.6, 1.5, 0 | 16.8, 1.0, 4.4 |
+| `checkout` at 20,000: p50 | 65, 29, 23 | Most were not receipted; 40, 345 |
+| Its p99 | 157, 68, 58 | The same; 151, 815 |
+| A follower's CPU for a payment, in µs | 110, 110, 106 | 304, 132, 124 |
+| The leader's | 181, 182, 178 | 357, 179, 183 |
+| `mix` at 20,000: p99 | 153, 91, 133 | Some were not receipted; 270, 544 |
+| `bulk` at 20,000: p99 | 320, some were not receipted, 221 | Some were not receipted, twice; 406 |
+| `checkout` at 40,000: thousands of receipts a second | 21, 21, 29 | 11, 17, 23 |
+
+They do show that 0.4.0, which keeps 26 of the 32 cores busy, has far less room for a neighbour.
