@@ -20,3 +20,5 @@ waits, since the node's own volume may have no room for the log, and has an alar
 
 **A restart in place** hung for as long as the volume was frozen, since `execve` waits for every thread, and the archiver called `mkdir` there each second. The same tester found it. The folder is now made only if it is missing, and `restart` is refused while any touch of the archive is overdue.
 A thread that began to wait less than 3 s before, or 30 s in a move, is not yet known, and a restart for damage is not refused. `an_archive_for_which_nothing_is_due_is_not_written` failed before, and so did the test of the emptied node, which now tries a restart.
+
+The tester of that fix froze the new volume during a move, whose writes nothing timed. Those of moves and repairs now count too (`a_move_that_hangs_in_the_new_volume_says_so_and_refuses_a_restart`, which failed before). The refusal also advised a stop by hand, which hangs in the same way, and now says to mend the volume first.

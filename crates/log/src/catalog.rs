@@ -53,6 +53,8 @@ pub struct Shared {
     pub rebuilding: Mutex<BTreeSet<Position>>,
     /// When the present step of a move to the archive began.
     pub moving_since: Mutex<Option<Instant>>,
+    /// When each other write to the archive that is under way began.
+    pub writing_since: Mutex<Vec<Instant>>,
 }
 
 /// Holds durable entries only.
@@ -92,7 +94,22 @@ impl Shared {
             far: Arc::default(),
             rebuilding: Mutex::default(),
             moving_since: Mutex::default(),
+            writing_since: Mutex::default(),
         })
+    }
+
+    /// Does a `write`, which if it `is_far` may hang in the archive.
+    pub fn timing<T>(&self, is_far: bool, write: impl FnOnce() -> T) -> T {
+        if !is_far {
+            return write();
+        }
+        let began = Instant::now();
+        self.writing_since.lock().push(began);
+        let outcome = write();
+        let mut all = self.writing_since.lock();
+        let at = all.iter().position(|it| *it == began);
+        all.swap_remove(at.expect("each write is listed"));
+        outcome
     }
 
     /// Has the segment that starts at `after` repaired.

@@ -101,8 +101,7 @@ impl Node {
             Request::Restart { program } => {
                 if let Some(replica) = self.replica.get() {
                     // A process is replaced only once all its threads have ended.
-                    let risk = "a restart could hang on the archive; mend its volume, or stop and \
-                                start the node by hand";
+                    let risk = "a restart could hang on the archive, and so could a stop; mend its volume first";
                     self.site.check_archive(&replica.log).context(risk).map_err(for_good)?;
                 }
                 let vouched = program.or_else(|| successor::digest(&self.program).ok());

@@ -2,7 +2,7 @@
 //!
 //! A segment whose file is gone from there gets an empty stand-in, which the log then mends like
 //! any other damage. So a lost volume is filled again in place, and takes no room from the node's own.
-//! A link leaves its folder only for a file that is whole.
+//! A link leaves its folder only for a file that has been written to its end.
 
 pub(crate) mod moving;
 
@@ -101,8 +101,12 @@ impl Site {
         if !link.is_symlink() || !is_lost(log, index)? || link.exists() {
             return Ok(false);
         }
-        let Some(archive) = self.archive()? else { return Ok(false) };
-        match self.names_in(&archive, &link).iter().find(|file| log.is_whole_in(index, file)) {
+        let (archive, target) = (self.archive().ok().flatten(), fs::read_link(&link)?);
+        let dirs = archive.as_deref().into_iter().chain(target.parent());
+        let files = dirs.flat_map(|dir| self.names_in(dir, &link));
+        let files = Vec::from_iter(files.filter(|file| log.ends_in(index, file)));
+        // One that is damaged gives peers its other records, and is then mended like any other.
+        match files.iter().find(|file| log.is_whole_in(index, file)).or(files.first()) {
             Some(file) => relink(&link, file).map(|()| log.recheck(index)),
             None => Ok(false),
         }
@@ -230,7 +234,9 @@ impl Site {
 /// beside `data/`, which may be emptied.
 fn ensure_mounted(disk: &Disk, volume: &Path, note: &Path) -> Result<()> {
     let path = volume.as_os_str().as_encoded_bytes();
-    let is_noted = fs::read(note).is_ok_and(|noted| noted == path);
+    let noted = fs::read(note).unwrap_or_default();
+    let (lines, line) = ([b"\n", &*noted, b"\n"].concat(), [b"\n", path, b"\n"].concat());
+    let is_noted = lines.windows(line.len()).any(|it| it == line);
     let device = |path: &Path| path.metadata().map(|folder| folder.dev());
     let above = std::path::absolute(volume)?.parent().map(device).transpose()?;
     let is_mounted = above != Some(device(volume)?);
@@ -241,7 +247,7 @@ fn ensure_mounted(disk: &Disk, volume: &Path, note: &Path) -> Result<()> {
     );
     if is_mounted && !is_noted {
         // A full disk is no reason not to archive.
-        let _ = disk.replace(note, path);
+        let _ = disk.replace(note, [path, b"\n", &noted].concat().as_slice());
     }
     Ok(())
 }

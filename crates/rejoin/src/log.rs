@@ -118,7 +118,8 @@ fn repair_one(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
     if reader.is_unreadable(index) {
         return rebuild(site, reader, reader.next_to_rebuild(index)?);
     }
-    if let Some(old) = site.stand_in_if_lost(&reader.segment_path(index))? {
+    let link = reader.segment_path(index);
+    if let Some(old) = reader.timing_archive(|| site.stand_in_if_lost(&link))? {
         let keep = || format!("a file may be only in {}, so keep that", old.display());
         return rebuild(site, reader, index).with_context(keep);
     }
@@ -144,7 +145,7 @@ fn repair_one(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
         }
         // An archive that is being left may take no more writes.
         Some(forewarn_log::Error::Io(error))
-            if is_unwritable(&error) && site.is_in_another_archive(&reader.segment_path(index)) =>
+            if is_unwritable(&error) && site.is_in_another_archive(&link) =>
         {
             rebuild(site, reader, index)
         }

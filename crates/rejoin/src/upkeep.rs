@@ -18,7 +18,7 @@ use forewarn_store::Checkpoint;
 use metrics::gauge;
 
 use crate::archive::Patrol;
-use crate::archive::moving::{MOVING, Move};
+use crate::archive::moving::{MOVING, Move, Unset};
 use crate::pace::Pace;
 use crate::protocol::{Part, Standing};
 use crate::serve::Server;
@@ -109,9 +109,16 @@ impl Site {
             let (reader, mut files) = (log.clone(), Move::begin(self, &log, volume));
             let mut is_tidy = false;
             self.repeat("archive-move", MOVING, POLL, move |site| {
-                is_tidy = is_tidy || site.remove_archived_drafts().is_ok();
+                is_tidy =
+                    is_tidy || reader.timing_archive(|| site.remove_archived_drafts()).is_ok();
                 files.round(site, &reader)
             })?;
+        } else {
+            let (reader, mut links) = (log.clone(), Unset::new(&log));
+            if let Err(error) = links.round(&log) {
+                self.note(MOVING, Err(error));
+                self.repeat("archive-move", MOVING, POLL, move |_| links.round(&reader))?;
+            }
         }
         if ledger.history_lacking() > 0 {
             let ledger = ledger.clone();

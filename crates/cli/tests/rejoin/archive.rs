@@ -293,6 +293,102 @@ fn a_damaged_file_on_an_old_volume_that_is_read_only_does_not_hold_up_a_move() {
 }
 
 #[test]
+fn a_node_with_no_archive_set_says_which_folder_it_still_needs() {
+    let mut cluster = start();
+    let id = cluster.stop_follower();
+    configure(&cluster.devnet, id, |upkeep| upkeep.archive = None);
+    cluster.devnet.start_node(id);
+    cluster.devnet.wait_until_serving(id);
+    let problems = cluster.devnet.problems();
+    assert!(problems.contains(&format!("archive/node-{id}, so keep it")), "{problems}");
+}
+
+#[test]
+fn files_that_are_mounted_elsewhere_mend_each_other_if_each_is_damaged() {
+    let mut cluster = start();
+    release_held(&mut cluster, 3);
+    let [old, new] = ["archive", "elsewhere"].map(|it| cluster.devnet.scratch().join(it));
+    cluster.devnet.stop();
+    let mut sound = Vec::new();
+    for id in 0..5 {
+        let (link, bytes) = archived(&cluster, id).remove(0);
+        sound.push((link.clone(), fs::read(&link).unwrap()));
+        flip(&link.canonicalize().unwrap(), (bytes * (u64::from(id) + 1) / 7) as _);
+        configure(&cluster.devnet, id, |upkeep| upkeep.archive = Some(new.clone()));
+    }
+    fs::rename(old, &new).unwrap();
+    (0..5).for_each(|id| cluster.devnet.start_node(id));
+    let is_back = |(link, bytes): &(PathBuf, Vec<u8>)| {
+        link.metadata().is_ok_and(|it| it.len() == bytes.len() as u64)
+    };
+    eventually("each is linked", || sound.iter().all(is_back).then_some(()));
+    await_return(&cluster, &[]);
+    cluster.check(0);
+}
+
+/// As when a mount hides the stand-ins that were made under its mount point.
+#[test]
+fn files_without_a_tag_are_found_in_a_folder_that_is_the_archive_no_more() {
+    let mut cluster = start();
+    release_held(&mut cluster, 3);
+    let new = cluster.devnet.scratch().join("larger");
+    fs::create_dir(&new).unwrap();
+    cluster.devnet.stop();
+    let mut before = Vec::new();
+    for id in 0..5 {
+        for (link, bytes) in archived(&cluster, id) {
+            let untagged = archive(&cluster, id).join(link.file_name().unwrap());
+            fs::rename(link.canonicalize().unwrap(), untagged).unwrap();
+            before.push((link, bytes));
+        }
+        configure(&cluster.devnet, id, |upkeep| upkeep.archive = Some(new.clone()));
+    }
+    (0..5).for_each(|id| cluster.devnet.start_node(id));
+    await_return(&cluster, &before);
+    cluster.check(0);
+}
+
+#[test]
+fn a_mount_point_is_remembered_after_a_move_to_another() {
+    let mut cluster = start();
+    let volumes = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
+    let points = ["one", "two"].map(|it| cluster.devnet.scratch().join(it));
+    let id = cluster.stop_follower();
+    for (volume, point) in volumes.iter().zip(&points) {
+        std::os::unix::fs::symlink(volume.path(), point).unwrap();
+        configure(&cluster.devnet, id, |upkeep| upkeep.archive = Some(point.clone()));
+        cluster.devnet.start_node(id);
+        await_return(&cluster, &[]);
+        cluster.devnet.end_node(id, Signal::TERM);
+    }
+    fs::remove_file(&points[0]).and_then(|()| fs::create_dir(&points[0])).unwrap();
+    configure(&cluster.devnet, id, |upkeep| upkeep.archive = Some(points[0].clone()));
+    cluster.devnet.start_node(id);
+    eventually("it warns", || {
+        assert!(points[0].read_dir().unwrap().next().is_none(), "the mount point is written");
+        cluster.devnet.problems().contains("is not mounted").then_some(())
+    });
+}
+
+#[test]
+fn a_move_that_hangs_in_the_new_volume_says_so_and_refuses_a_restart() {
+    let (mut cluster, faults) = bad_sectors::with_faults(start());
+    let (id, new) = (cluster.stop_follower(), cluster.devnet.scratch().join("larger"));
+    fs::create_dir(&new).unwrap();
+    faults.hang_new_folders(Path::new(".log.new"));
+    configure(&cluster.devnet, id, |upkeep| upkeep.archive = Some(new));
+    cluster.devnet.start_node(id);
+    eventually("it says so", || {
+        cluster.devnet.problems().contains("takes no writes").then_some(())
+    });
+    let error = harness::fails(&mut cluster.devnet.command(&["restart", &id.to_string()]));
+    assert!(error.contains("could hang on the archive"), "{error}");
+    faults.end();
+    await_return(&cluster, &[]);
+    cluster.check(id);
+}
+
+#[test]
 fn a_volume_that_is_mounted_elsewhere_is_used_as_it_is() {
     let mut cluster = start();
     let [old, new] = ["archive", "elsewhere"].map(|it| cluster.devnet.scratch().join(it));

@@ -71,10 +71,17 @@ impl LogReader {
 
     /// Fails while a read or a move waits too long for the archive.
     pub fn check_archive(&self) -> Result<()> {
-        if self.shared.moving_since.lock().is_some_and(|it| it.elapsed() > STEP_PATIENCE) {
+        let is_overdue = |began: &Instant| began.elapsed() > STEP_PATIENCE;
+        let is_moving_overdue = self.shared.moving_since.lock().iter().any(is_overdue);
+        if is_moving_overdue || self.shared.writing_since.lock().iter().any(is_overdue) {
             return Err(io::Error::other("the archive's volume takes no writes").into());
         }
         Ok(self.shared.far.check()?)
+    }
+
+    /// Does some short `work` in the archive, so that [`Self::check_archive`] knows if it hangs.
+    pub fn timing_archive<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.shared.timing(true, work)
     }
 
     /// Whether the file of the segment that holds `index` is gone, or empty.
@@ -88,17 +95,18 @@ impl LogReader {
         })
     }
 
-    /// Whether `file` is a sound copy of the sealed segment that holds `index`.
+    /// Whether `file` has the footer of the sealed segment that holds `index`.
+    pub fn ends_in(&self, index: u64, file: &Path) -> bool {
+        let last = self.shape().id_at(self.bounds(index).end.index);
+        self.last_in(file).is_ok_and(|it| it == Some(last))
+    }
+
+    /// Whether every record of that segment is sound in `file`.
     pub fn is_whole_in(&self, index: u64, file: &Path) -> bool {
         let (shared, Bounds { after, end, .. }) = (&*self.shared, self.bounds(index));
         let check = || -> Result<bool> {
             let (disk, priority) = (&shared.disk, self.priority);
-            let file = disk.open(file)?;
-            let footer = Segment::read_footer(disk, &file, priority)?;
-            if footer.is_none_or(|(_, shape)| shape.last_index != end.index) {
-                return Ok(false);
-            }
-            let mut walk = Walk::over(disk, file, after, priority)?;
+            let mut walk = Walk::over(disk, disk.open(file)?, after, priority)?;
             let mut is_sound = walk.has_magic()?;
             while is_sound && walk.segment.end().index < end.index {
                 let run = shared.own_run(&mut walk, end.index)?;
@@ -164,7 +172,7 @@ impl LogReader {
     }
 
     /// Gives the `file` that an earlier log left another name, unless this log has all its entries.
-    fn keep_if_unmatched(&self, file: &Path) -> Result<()> {
+    pub(super) fn keep_if_unmatched(&self, file: &Path) -> Result<()> {
         if file.try_exists()?
             && let Some(last) = self.last_in(file)?
             && !self.shared.catalog.read().shape.contains(last)

@@ -90,23 +90,27 @@ impl LogReader {
         if !shared.rebuilding.lock().insert(after) {
             return Err(io::Error::other("it is being written anew already").into());
         }
+        let is_far = !target.starts_with(dir);
         let replace = || {
-            fs::create_dir_all(&drafts)?;
+            shared.timing(is_far, || fs::create_dir_all(&drafts))?;
             self.write_anew(&bounds, &drafts, fetch)?;
             // What is archived is committed, and a rename that hangs there must not hold the writer's lock.
             let now = (!shared.is_archived(after)).then(|| truncations.lock());
             if !sealed || now.as_ref().is_some_and(|now| **now != truncations_before) {
                 return Err(io::Error::other(TRUNCATED).into());
             }
-            fs::rename(segment::path(&drafts, after), target)?;
+            if is_far {
+                shared.timing(is_far, || self.keep_if_unmatched(target))?;
+            }
+            shared.timing(is_far, || fs::rename(segment::path(&drafts, after), target))?;
             drop(now);
             shared.forget(after);
-            disk.sync_dir(drafts.join(".."))?;
+            shared.timing(is_far, || disk.sync_dir(drafts.join("..")))?;
             link()?;
             Result::Ok(disk.sync_dir(dir)?)
         };
         let replaced: Result<()> = replace();
-        let _ = fs::remove_dir_all(&drafts);
+        let _ = shared.timing(is_far, || fs::remove_dir_all(&drafts));
         shared.rebuilding.lock().remove(&after);
         replaced?;
         shared.forget(after);
@@ -127,8 +131,14 @@ impl LogReader {
             return Err(io::Error::other(TRUNCATED).into());
         }
         shape.truncate_after(end.index);
-        let file = disk.create(segment::path(dir, after), self.priority)?;
-        file.write_all_at(SEGMENT_MAGIC, 0)?;
+        let is_far = !dir.starts_with(&self.shared.dir);
+        let create = || disk.create(segment::path(dir, after), self.priority);
+        let file = self.shared.timing(is_far, create)?;
+        self.shared.timing(is_far, || file.write_all_at(SEGMENT_MAGIC, 0))?;
+        let write = |bytes: &[u8], offset| {
+            self.shared
+                .timing(is_far, || file.write_all_at(bytes, offset).and_then(|()| file.sync()))
+        };
         // On a device that fails every read, a new file would be no better.
         Walk::new(disk, dir, after, self.priority)?.has_magic()?;
         while let first = after.index + 1 + table.records() as u64
@@ -148,11 +158,9 @@ impl LogReader {
             if records.is_empty() {
                 return Err(io::Error::other(TRUNCATED).into());
             }
-            file.write_all_at(&records, start)?;
-            file.sync()?;
+            write(&records, start)?;
         }
-        file.write_all_at(&format::encode_footer(&table, &shape), table.end())?;
-        file.sync()?;
+        write(&format::encode_footer(&table, &shape), table.end())?;
         Segment::open_sealed(disk, dir, (after, end), self.priority).map(drop)
     }
 }

@@ -50,7 +50,7 @@ impl LogReader {
             if truncations.as_ref().is_some_and(|now| **now != truncations_before) {
                 return Err(io::Error::other(TRUNCATED));
             }
-            change()
+            shared.timing(!may_be_cut, change)
         };
         let path = segment::path(dir, after);
         if sealed && !path.exists() {
@@ -59,7 +59,7 @@ impl LogReader {
         let mut file = disk.open_for_write(&path, self.priority)?;
         let mut walk = Walk::new(disk, dir, after, self.priority)?;
         if !walk.has_magic()? {
-            file.write_all_at(SEGMENT_MAGIC, 0)?;
+            shared.timing(!may_be_cut, || file.write_all_at(SEGMENT_MAGIC, 0))?;
         }
 
         let (mut fetched, mut foreign_through) = (VecDeque::<Entry>::new(), 0);
@@ -102,7 +102,7 @@ impl LogReader {
                 file.set_len(offset + footer.len() as u64)
             })?;
         }
-        file.sync()?;
+        shared.timing(!may_be_cut, || file.sync())?;
         disk.sync_dir(dir)?;
         if sealed {
             shared.by_footer((after, end), self.priority)?;

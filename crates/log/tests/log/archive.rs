@@ -136,3 +136,15 @@ fn a_file_of_an_earlier_copy_stays_while_the_log_cannot_read_its_entries() {
     archive_all(&copy, &archive, "tag");
     assert!(second.exists());
 }
+
+#[test]
+fn a_segment_that_is_written_anew_keeps_a_file_in_its_way_that_has_other_entries() {
+    let (archive, subject, mut other) =
+        (TempDir::new().unwrap(), Subject::filled(), Subject::new());
+    (0..20).for_each(|_| other.append(99, &[700]));
+    let (theirs, target) = (fs::read(&other.segments()[0]).unwrap(), archive.path().join("a.log"));
+    fs::write(&target, &theirs).unwrap();
+    subject.reader.rebuild(1, &target, |_| Ok(Vec::new()), || Ok(())).unwrap();
+    let mut files = fs::read_dir(archive.path()).unwrap().map(|it| it.unwrap().path());
+    assert!(files.any(|file| fs::read(file).unwrap() == theirs));
+}

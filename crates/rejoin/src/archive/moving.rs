@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use forewarn_log::LogReader;
 
 use super::relink;
@@ -75,6 +75,27 @@ impl Move {
             is_left
         });
         outcome
+    }
+}
+
+/// For a node with no archive set, which copies nothing that it can still read: the first index of each
+/// segment that may be a link, from the newest.
+pub(crate) struct Unset(Vec<u64>);
+
+impl Unset {
+    pub fn new(log: &LogReader) -> Self {
+        Self(log.segments().into_iter().rev().collect())
+    }
+
+    /// Fails while any link is left.
+    pub fn round(&mut self, log: &LogReader) -> Result<()> {
+        while let Some(&first) = self.0.last() {
+            if let Some(old) = folder_of(log, first).context(UNSEEN)? {
+                bail!("upkeep.archive is not set, and some are in {}, so keep it", old.display());
+            }
+            self.0.pop();
+        }
+        Ok(())
     }
 }
 
