@@ -270,6 +270,16 @@ fn an_old_archive_that_is_away_on_every_node_is_used_again_once_it_is_back() {
             || cluster.devnet.problems().lines().filter(|it| it.contains(&named)).count();
         eventually("every node names the old folder", || (warnings() == 5).then_some(()));
         fs::rename(&away, &old).unwrap();
+        if !is_moving {
+            let is_mended = || !cluster.devnet.problems().contains("repairing the log");
+            eventually("the files are used again", || is_mended().then_some(()));
+            // Until it is set again, an alarm says to keep the folder.
+            for id in 0..5 {
+                cluster.devnet.end_node(id, Signal::TERM);
+                configure(&cluster.devnet, id, |it| it.archive = Some(old.clone()));
+                cluster.devnet.start_node(id);
+            }
+        }
         await_return(&cluster, &before);
         cluster.check(0);
     }
