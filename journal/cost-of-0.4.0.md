@@ -36,15 +36,20 @@ e8d7912 also has fixes to polls, repeats, piles and the log's records, so the au
 
 The machine is then full, and the generator sends late. 7119016 had p99 306, 211 and 204. On one host the two did not differ clearly, and `audit_share = 0.125` gave both 35 to 42.
 
-[The audit now gives way](bugs/H-audit-delays-payments.md), and [performance.md](../docs/performance.md#one-machine) has 0.3.0 against caf3cf5. What remains of its cost, on this machine:
+[The audit now gives way](bugs/H-audit-delays-payments.md), and caf3cf5 was timed against 0.3.0. What remains of its cost, on this machine:
 
 | | 0.3.0 | caf3cf5 |
 |---|---|---|
-| `checkout` at 20,000: p99 | 34, 37, 35 | 51, 47, 53 |
+| `checkout` at 20,000: p50 | 23, 22, 22 | 27, 27, 30 |
+| Its p99 | 34, 37, 35 | 51, 47, 53 |
 | A follower's CPU for a payment, in µs | 111, 103, 103 | 139, 139, 137 |
+| The leader's | 185, 176, 176 | 181, 180, 182 |
+| Busy cores, of 32 | 21, 19, 20 | 26, 26, 26 |
+| `mix` at 20,000: p99 | 83, 81, 86 | 83, 119, 97 |
+| `bulk` at 20,000: p99 | 155, 204, 151 | 153, 130, 166 |
 | `checkout` at 40,000: thousands of receipts a second | 31, 32, 32 | 27, 25, 26 |
 
-At 20,000 a second it audits about half of the blocks while the load lasts. [Overloads](bugs/T5-scenarios-eased.md) refuse more, and for longer. The bound on the leader's reads for the audit came after that commit, and was not timed.
+At 20,000 a second it audits about half of the blocks while the load lasts. [Overloads](bugs/T5-scenarios-eased.md) refuse more, and for longer. The bound on the leader's reads for the audit came after that commit, and was not timed alone.
 
 ## On a busy host
 
@@ -63,3 +68,6 @@ The same command was run again after the later fixes. The host was busy: the mac
 | `checkout` at 40,000: thousands of receipts a second | 21, 21, 29 | 11, 17, 23 |
 
 They do show that 0.4.0, which keeps 26 of the 32 cores busy, has far less room for a neighbour.
+
+A last set, of 9c9eedc, is in [performance.md](../docs/performance.md#040-against-030). In its one undisturbed pair, CPU for a payment was as at caf3cf5, but `checkout`'s p99 was 73 against 47 to 53, and `bulk`'s 339 against 130 to 166.
+0.3.0's were 37 and 214. One pair cannot tell a later fix's cost from the host's noise.
