@@ -29,4 +29,5 @@ The script and its control exit 0, as do those of that tester's find that newcom
 
 **Keys that come first.** A later tester pushed a restore's keys and settings, started the nodes, and then copied the rest. That start noted the new keys beside the old data, and ran the old chain. The next took the restore for a second copy, and deleted it.
 The note now has the cluster's stamp too, and a start refuses data that has run in another cluster. Data that was copied by hand from another member is still adopted. `another_clusters_keys_do_not_adopt_the_data_before_their_own_has_come` failed without that.
+That at first refused a node whose certificates had been saved again with other line ends, as the last tester found. The stamps now leave whitespace out, and `certificates_that_are_saved_with_other_line_ends_are_the_same_keys` failed before.
 Data that 0.4.0 has never started has no note, and so cannot show it.

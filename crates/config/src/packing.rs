@@ -180,7 +180,10 @@ impl NodeFolder {
     /// No two nodes have the same, whatever their ids and clusters, nor do two clusters.
     fn stamp(&self, certificate: &str) -> Result<String> {
         let path = self.keys().join(certificate);
-        Ok(hex::encode(&keccak256(fs::read(&path).map_err(failed(&path))?)[..8]))
+        let mut text = fs::read(&path).map_err(failed(&path))?;
+        // Tools that deploy keys change their line ends.
+        text.retain(|byte| !byte.is_ascii_whitespace());
+        Ok(hex::encode(&keccak256(text)[..8]))
     }
 
     fn has_run_with_its_keys(&self) -> Result<bool> {

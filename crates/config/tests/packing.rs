@@ -138,6 +138,22 @@ fn another_clusters_keys_do_not_adopt_the_data_before_their_own_has_come() {
 }
 
 #[test]
+fn certificates_that_are_saved_with_other_line_ends_are_the_same_keys() {
+    let first = packed("a\nb\n");
+    for text in ["a\nb", "a\r\nb\r\n"] {
+        let (_host, folder) = host_of(&first);
+        run(&folder);
+        for name in ["node.pem", "authority.pem"] {
+            fs::write(folder.keys().join(name), text).unwrap();
+        }
+        folder.unpack().unwrap();
+        copy(first.path(), folder.dir());
+        folder.unpack().unwrap();
+        assert_holds(&folder, "own");
+    }
+}
+
+#[test]
 fn no_flipped_bit_in_the_note_of_the_keys_keeps_a_node_down() {
     let first = packed("a");
     let (_host, folder) = host_of(&first);
