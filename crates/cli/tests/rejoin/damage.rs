@@ -138,6 +138,17 @@ fn a_damaged_alarm_file_costs_the_store_only_if_that_is_wrong() {
 }
 
 #[test]
+fn a_bad_sector_in_the_alarm_file_does_not_keep_a_node_down() {
+    let mut cluster = Cluster::start(|_, _| {});
+    let (id, mut faults) = (cluster.stop_follower(), ReadFaults::new(&mut cluster.devnet));
+    let alarm = cluster.data(id).join("alarm");
+    fs::write(&alarm, b"FWALARMS\x01 and then a bad sector").unwrap();
+    faults.spoil(&alarm, 0..4096);
+    cluster.devnet.start_node(id);
+    cluster.check(id);
+}
+
+#[test]
 fn whatever_interrupted_work_left_behind_may_be_damaged() {
     let mut cluster = Cluster::start(|_, _| {});
     let id = cluster.stop_follower();
