@@ -2,7 +2,7 @@
 //!
 //! A segment whose file is gone from there gets an empty stand-in, which the log then mends like
 //! any other damage. So a lost volume is filled again in place, and takes no room from the node's own.
-//! A link leaves its folder only for a file that has been written to its end.
+//! A link leaves its folder only for a file that is whole.
 
 pub(crate) mod moving;
 
@@ -105,8 +105,9 @@ impl Site {
         let dirs = archive.as_deref().into_iter().chain(target.parent());
         let files = dirs.flat_map(|dir| self.names_in(dir, &link));
         let files = Vec::from_iter(files.filter(|file| log.ends_in(index, file)));
-        // One that is damaged gives peers its other records, and is then mended like any other.
-        match files.iter().find(|file| log.is_whole_in(index, file)).or(files.first()) {
+        // One that is damaged may be past mending, so the link does not leave its folder for that.
+        let beside = files.iter().find(|file| file.parent() == target.parent());
+        match files.iter().find(|file| log.is_whole_in(index, file)).or(beside) {
             Some(file) => relink(&link, file).map(|()| log.recheck(index)),
             None => Ok(false),
         }
