@@ -18,3 +18,5 @@ A node that had only just enough threads passed `/health` and failed most reads,
 **Tests.** The eight in `crates/cli/tests/threads.rs`, which refuse a real node threads. Each failed without the fix.
 
 **Cost.** None on a payment's path.
+
+**A wrong test.** `no_limit_on_threads_ends_a_start` at first hung in a third of its runs on two cores. It knew a finished start only by its serving or having no leader, and a node with a thread for just its link to the leader does neither.

@@ -122,8 +122,11 @@ fn a_start_that_gets_no_thread_at_all_can_still_be_stopped() {
 fn no_limit_on_threads_ends_a_start() {
     let (mut nodes, id, faults) = start("none", true);
     let log = nodes.node_dir(id).join("node.log");
-    // Its links to the others wait for their threads.
-    let waits = || fs::read_to_string(&log).unwrap().matches("there is no leader").count();
+    // Its links to the others then wait for their threads. One may have reached the leader.
+    let waits = || {
+        let said = fs::read_to_string(&log).unwrap();
+        said.matches("there is no leader").count() + said.matches("following").count()
+    };
     for spare in 0.. {
         nodes.end_own_node(id, Signal::KILL);
         let before = (shortages(&nodes, id), waits());
