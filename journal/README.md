@@ -204,6 +204,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H | [One archive that was away at a start kept the whole cluster down](bugs/H-archive-away-keeps-cluster-down.md) | Partly fixed |
 | H | [A bad sector that the archiver met was never repaired](bugs/H-archiver-meets-a-bad-sector.md) | Fixed |
 | H | [Auditing every block delays payments](bugs/H-audit-delays-payments.md) | Partly fixed |
+| H | [A log file with a bad sector in its footer gives none of its sound records](bugs/H-bad-sector-in-a-footer.md) | Open |
 | H | [A bad sector in `data/alarm` ended every start of its node](bugs/H-bad-sector-in-the-alarm.md) | Fixed |
 | H | [HAProxy closed the WebSockets of nodes that were only behind, or briefly leaderless](bugs/H-balancer-cuts-sockets-of-live-nodes.md) | Fixed |
 | H | [HAProxy gave up when four of nine nodes died together](bugs/H-balancer-gives-up-at-four-dead-nodes.md) | Fixed |

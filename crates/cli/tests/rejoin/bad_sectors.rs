@@ -48,6 +48,43 @@ fn segments_with_bad_sectors_are_replaced_on_every_node_while_it_serves() {
     cluster.check(0);
 }
 
+/// Whether one segment is replaced on every node, if its first sector is bad on one, and on the others that
+/// with the byte at `offset` for its length.
+fn is_mended_everywhere(offset: fn(u64) -> u64) -> bool {
+    let mut cluster = Cluster::start(|upkeep, _| upkeep.segment = ByteSize::kib(16));
+    let mut faults = ReadFaults::new(&mut cluster.devnet);
+    while (0..5).any(|id| segments(&cluster.data(id)).len() < 4) {
+        cluster.pay(20);
+    }
+    cluster.devnet.stop();
+    let files = Vec::from_iter((0..5).map(|id| segments(&cluster.data(id)).remove(1)));
+    for (id, file) in files.iter().enumerate() {
+        let at = if id == 0 { 100 } else { offset(file.metadata().unwrap().len()) };
+        faults.spoil(file, at..at + 1);
+    }
+    (0..5).for_each(|id| cluster.devnet.start_node(id));
+    let is_mended = || files.iter().all(|it| faults.is_replaced(it));
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !is_mended() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let was_mended = is_mended();
+    faults.end();
+    cluster.check(0);
+    was_mended
+}
+
+#[test]
+fn a_segment_with_a_bad_sector_on_every_node_is_mended_from_the_rest() {
+    assert!(is_mended_everywhere(|length| length * 2 / 3));
+}
+
+#[test]
+#[should_panic(expected = "known bug H-footer")]
+fn a_segment_gives_its_sound_records_although_its_footer_has_a_bad_sector() {
+    assert!(is_mended_everywhere(|length| length - 1), "known bug H-footer: it gives none");
+}
+
 #[test]
 fn a_start_replaces_what_it_cannot_read() {
     let (mut cluster, mut faults) = with_faults(Cluster::start(|_, _| {}));
