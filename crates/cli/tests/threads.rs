@@ -5,6 +5,7 @@ mod harness;
 mod read_faults;
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::Address;
 use harness::{Devnet, Signal, Wallet, eventually, succeeds};
@@ -80,7 +81,7 @@ fn a_search_for_a_used_nonce_needs_no_new_thread() {
     let (nodes, id, faults) = start("none", true);
     nodes.client(id).send(&Wallet::new(0).pay(PAYEE, 1));
     // Longer than the runtime keeps an idle thread by default.
-    std::thread::sleep(std::time::Duration::from_secs(11));
+    std::thread::sleep(Duration::from_secs(11));
     faults.end();
     faults.refuse_threads("api");
     let rival = alloy_primitives::hex::encode_prefixed(Wallet::new(0).pay(PAYEE, 2));
@@ -117,33 +118,27 @@ fn a_start_that_gets_no_thread_at_all_can_still_be_stopped() {
     assert!(nodes.end_own_node(id, Signal::TERM).success());
 }
 
-/// Each limit refuses another of the start's threads, until the node has them all.
+/// Each limit refuses another of the start's threads. Once it has those, its links wait for theirs, in silence.
 #[test]
 fn no_limit_on_threads_ends_a_start() {
     let (mut nodes, id, faults) = start("none", true);
-    let log = nodes.node_dir(id).join("node.log");
-    // Its links to the others then wait for their threads. One may have reached the leader.
-    let waits = || {
-        let said = fs::read_to_string(&log).unwrap();
-        said.matches("there is no leader").count() + said.matches("following").count()
-    };
-    for spare in 0.. {
+    let mut begins_again = |spare: &usize| {
         nodes.end_own_node(id, Signal::KILL);
-        let before = (shortages(&nodes, id), waits());
-        faults.limit_threads(spare);
+        let before = shortages(&nodes, id);
+        faults.limit_threads(*spare);
         nodes.start_node(id);
-        let has_started = eventually("it begins again, or has started", || {
-            let serves = nodes.client(id).try_call("eth_blockNumber", json!([])).is_ok();
-            let has_started = serves || waits() > before.1;
-            (has_started || shortages(&nodes, id) > before.0).then_some(has_started)
-        });
-        if has_started {
-            assert!(spare > 20, "it started with {spare} threads");
-            break;
-        }
-    }
+        let deadline = Instant::now() + Duration::from_secs(15);
+        eventually("it begins again, or waits", || {
+            let has_said = shortages(&nodes, id) > before;
+            (has_said || Instant::now() > deadline).then_some(has_said)
+        })
+    };
+    let enough = (0..).find(|spare| !begins_again(spare)).unwrap();
+    assert!(enough > 20, "it did not begin again with {enough} threads");
+    // The same process.
     faults.end();
     nodes.wait_until_serving(id);
+    shortages(&nodes, id);
 }
 
 #[test]
