@@ -71,3 +71,17 @@ They do show that 0.4.0, which keeps 26 of the 32 cores busy, has far less room 
 
 A last set, of 9c9eedc, is in [performance.md](../docs/performance.md#040-against-030). In its one undisturbed pair, CPU for a payment was as at caf3cf5, but `checkout`'s p99 was 73 against 47 to 53, and `bulk`'s 339 against 130 to 166.
 0.3.0's were 37 and 214. One pair cannot tell a later fix's cost from the host's noise.
+
+## The last fixes
+
+So ca87d3c was timed against 4e7115f, which has the last fixes on a payment's path: a smart account's nonces, a flooder's verdicts, and a balancer's stamps. This load sends no stamps. It was `checkout` alone, four times each, alternately.
+
+| | ca87d3c | 4e7115f |
+|---|---|---|
+| Seconds of CPU that the machine waited for its host | 12, 27, 5, 3 | 1, 54, 1, 1 |
+| p50 | 42, 42, 29, 29 | 27, 69, 28, 28 |
+| p99 | 125, 93, 55, 50 | 51, 183, 54, 48 |
+| The leader's CPU for a payment, in µs | 183, 178, 179, 178 | 177, 180, 177, 177 |
+| A follower's | 136, 132, 137, 138 | 138, 128, 139, 138 |
+
+Latency follows the host, and those fixes cost nothing that this can show.
