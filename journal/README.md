@@ -126,6 +126,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | L19 | [A wrong block is receipted, and mostly never noticed](bugs/L19-wrong-block-goes-unnoticed.md) | Partly fixed |
 | L | [After a failed read, `backup` deleted the earlier backup's sound files](bugs/L-backup-deletes-sound-parts.md) | Fixed |
 | L | [A backup took blocks that the cluster had given up](bugs/L-backup-takes-given-up-blocks.md) | Fixed |
+| L | [Damage to `data/alarm` on every node lifts a halt](bugs/L-damage-lifts-a-halt.md) | Open |
 | L | [The next run took over a write whose sync had failed](bugs/L-failed-sync-is-taken-over.md) | Fixed |
 | L | [A new archive folder never got the old one's files](bugs/L-new-archive-stays-empty.md) | Fixed |
 | L | [From an old roster, `resume --lost` skipped the guard against a fork](bugs/L-old-roster-skips-the-fork-guard.md) | Fixed |
@@ -205,7 +206,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H | [A bad sector that the archiver met was never repaired](bugs/H-archiver-meets-a-bad-sector.md) | Fixed |
 | H | [Auditing every block delays payments](bugs/H-audit-delays-payments.md) | Partly fixed |
 | H | [A log file with a bad sector in its footer gives none of its sound records](bugs/H-bad-sector-in-a-footer.md) | Open |
-| H | [A bad sector in `data/alarm` ended every start of its node](bugs/H-bad-sector-in-the-alarm.md) | Fixed |
+| H | [A bad sector in `data/alarm` ends every start of its node](bugs/H-bad-sector-in-the-alarm.md) | Open |
 | H | [HAProxy closed the WebSockets of nodes that were only behind, or briefly leaderless](bugs/H-balancer-cuts-sockets-of-live-nodes.md) | Fixed |
 | H | [HAProxy gave up when four of nine nodes died together](bugs/H-balancer-gives-up-at-four-dead-nodes.md) | Fixed |
 | H | [A call hung for 65 s if its node's machine was reset and came straight back](bugs/H-balancer-waits-on-a-reset-machine.md) | Fixed |

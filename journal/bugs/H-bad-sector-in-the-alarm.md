@@ -1,12 +1,10 @@
-# A bad sector in `data/alarm` ended every start of its node
-Status: fixed
+# A bad sector in `data/alarm` ends every start of its node
+Status: open
 
-**Found by** the core tester, by reading. The test below then showed it on a real node.
+**Found by** the core tester, by reading. The test below then showed it on a real node. The error names the file, and emptying that node's `data/` ends it.
 
-**Cause.** The file counted as damaged only if it could be read, and did not decode. A failed read was passed over, and then ended the audit's start.
+**Cause.** The file counts as damaged only if it can be read, and does not decode. A failed read is passed over, and then ends the audit's start.
 
-**Fix.** A read that the device fails counts as damage. The node scans its state, removes the file, and learns any halt from its peers. Other errors, such as a refused permission, still end the start, and leave the file.
+**A fix that was undone.** A failed read counted as damage, so the node scanned its state and removed the file. The tester of that fix made the read fail once on every node, and so [lifted a halt](L-damage-lifts-a-halt.md). That is worse than one node that is down.
 
-**Test.** `a_bad_sector_in_the_alarm_file_does_not_keep_a_node_down`, which failed without the fix.
-
-**Cost.** A fault that would have passed costs a scan.
+**Test.** `a_bad_sector_in_the_alarm_file_does_not_keep_a_node_down` is expected to fail.

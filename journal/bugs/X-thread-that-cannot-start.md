@@ -19,4 +19,4 @@ A node that had only just enough threads passed `/health` and failed most reads,
 
 **Cost.** None on a payment's path.
 
-**A wrong test.** `no_limit_on_threads_ends_a_start` at first hung in a third of its runs on two cores. It knew a finished start only by its serving or having no leader, and a node with threads for only some of its links does neither. Adding a third sign still left one run in six. It now takes 15 s of silence for a wait, and requires that the same process serves once the limit is lifted.
+**A wrong test.** `no_limit_on_threads_ends_a_start` at first hung in a third of its runs on two cores. It knew a finished start only by its serving or having no leader, and a node with threads for only some of its links does neither. Adding a third sign still left one run in six. It now takes 15 s of silence for a wait, and requires that the limits reached the audit's threads, which come late, and that the same process serves once the limit is lifted.

@@ -134,7 +134,9 @@ fn no_limit_on_threads_ends_a_start() {
         })
     };
     let enough = (0..).find(|spare| !begins_again(spare)).unwrap();
-    assert!(enough > 20, "it did not begin again with {enough} threads");
+    let said = fs::read_to_string(nodes.node_dir(id).join("node.log")).unwrap();
+    // The audit is among the last to start.
+    assert!(said.contains("cannot start the audit"), "it fell silent with {enough} threads");
     // The same process.
     faults.end();
     nodes.wait_until_serving(id);

@@ -16,7 +16,6 @@ use forewarn_disk::Disk;
 use forewarn_ledger::Ledger;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use metrics::gauge;
-use rustix::io::Errno;
 use tokio::sync::watch;
 
 use super::file::{self, Magic};
@@ -113,15 +112,11 @@ fn read_finding(reader: &mut Reader) -> Result<Option<Difference>, DecodeError> 
     present.then(|| Ok(Difference { block: reader.varint()?, what: reader.read()? })).transpose()
 }
 
-/// The alarm file of `data_dir`, if it is damaged or has a bad sector. Its halt would come again from
-/// peers, but it may have been all that said that this replica's state is wrong.
+/// The alarm file of `data_dir`, if it is damaged. Its halt would come again from peers, but it may
+/// have been all that said that this replica's state is wrong.
 pub fn damaged_alarm_file(data_dir: &Path) -> Option<PathBuf> {
     let path = data_dir.join(FILE_NAME);
-    let is_damaged = match std::fs::read(&path) {
-        Ok(bytes) => file::decode::<Record>(MAGIC, &bytes).is_err(),
-        Err(error) => Errno::from_io_error(&error) == Some(Errno::IO),
-    };
-    is_damaged.then_some(path)
+    file::decode::<Record>(MAGIC, &std::fs::read(&path).ok()?).is_err().then_some(path)
 }
 
 /// Keeps the record on disk, and its alarm in the ledger, the logs, the metrics and a watch.

@@ -46,3 +46,22 @@ fn a_halted_cluster_starts_again_beside_a_node_that_was_emptied_for_it() {
     devnet.wait_until_serving(2);
     devnet.client(2).send(&wallet.pay(PAYEE, 1));
 }
+
+#[test]
+#[should_panic(expected = "known bug L-halt")]
+fn a_halt_outlasts_damage_to_every_nodes_record_of_it() {
+    let mut devnet = Devnet::start(5, &[]);
+    invent(&mut devnet, 2, &[PAYEE]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
+    devnet.client(2).send(&Wallet::new(0).pay(PAYEE, 1));
+    (0..5).for_each(|id| drop(eventually("it halts", || alarm(&devnet, id))));
+    devnet.stop();
+    // A scan would show this one's state to be wrong.
+    fs::remove_dir_all(devnet.node_dir(2).join("data")).unwrap();
+    let others = [0, 1, 3, 4];
+    others.iter().for_each(|id| flip(&devnet.node_dir(*id).join("data/alarm"), |_| 12));
+    (0..5).for_each(|id| devnet.start_node(id));
+    devnet.wait_until_serving(0);
+    let is_halted = alarm(&devnet, 0).is_some_and(|it| it.contains("halted"));
+    assert!(is_halted, "known bug L-halt: it serves with no halt");
+}
