@@ -272,4 +272,5 @@ The testers were models, and their scripts are not in this repository. [What the
 | T4 | [The planted stale fill and the planted uncommitted refusal were not run](bugs/T4-planted-bugs-left-out.md) | Fixed |
 | T5 | [The HTTP bank and the uncapped flood had left their scenarios](bugs/T5-scenarios-eased.md) | Partly fixed |
 | T6 | [Measured misses left the manual with no new run](bugs/T6-misses-dropped.md) | Fixed |
+| T | [The test of a slow copy in place had to win a race](bugs/T-slow-copy-test-raced.md) | Fixed |
 | T | [Tests that fixes had made weaker](bugs/T-tests-eased-by-fixes.md) | Fixed |
