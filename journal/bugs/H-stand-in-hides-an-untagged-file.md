@@ -8,6 +8,6 @@ Status: fixed
 **Fix.** When no peer can mend an archived segment, any other file of it in the archive gives the records that it lacks, under the same checks as a peer's. After each failed repair, one other damaged segment gets a turn.
 Taking the longer of the two files was considered: the untagged one may be another cluster's, and would then replace a nearly sound copy.
 
-**Test.** `files_without_a_tag_that_come_back_after_their_stand_ins_are_used` and `files_that_were_moved_before_the_setting_followed_them_are_used`, in `rejoin/archive.rs`, failed before. The tester's scripts and their controls exit 0.
+**Test.** `files_without_a_tag_that_come_back_after_their_stand_ins_are_used` and `files_that_were_moved_before_the_setting_followed_them_are_used`, in `rejoin/`, failed before. The tester's scripts and their controls exit 0.
 
 **Cost.** Such a segment then lies in the archive twice, or in the old folder until that is deleted.

@@ -7,7 +7,7 @@ Status: fixed
 
 **Fix.** A thread writes each file that lies elsewhere anew in the archive, from its sound records, and moves the link. Until all are there the node has an alarm that names the old folder. The old files stay, since another cluster may link to them.
 
-**Test.** `a_new_archive_gets_the_files_of_the_old_one`, in `rejoin/archive.rs`, failed before.
+**Test.** `a_new_archive_gets_the_files_of_the_old_one`, in `rejoin/moves.rs`, failed before.
 
 **What that missed.** A later tester of the operator's tools lost 596 receipts on every node. The alarm rose only with the first copy: a second after the start, and never if the new volume hung. So `status` was clean, and the old folder was deleted.
 A start now reads its links before it serves, which touches no archive, and raises the alarm there. Only a round that has seen every link ends it. The first touch of the configured folder has a deadline of 3 s, on threads apart from those that read the old one. So a node with nothing archived yet reports a hung volume too.

@@ -24,6 +24,6 @@ A symbolic link at the old path ends it, as `damaged_copies_mend_each_other_once
 
 **Weighed and not built.** A note of the old place beside each stand-in. It would need its own alarm after a restart, which the link gives for nothing.
 
-**Tests.** `an_old_archive_that_is_away_on_every_node_is_used_again_once_it_is_back`, in `rejoin/archive.rs`, and `a_segment_that_is_damaged_is_not_moved_over_a_sound_file_of_it` and `a_segment_is_written_anew_by_one_thread_at_a_time`, in the log's tests, failed before. The tester's scripts exit 0.
+**Tests.** `an_old_archive_that_is_away_on_every_node_is_used_again_once_it_is_back`, in `rejoin/moves.rs`, and `a_segment_that_is_damaged_is_not_moved_over_a_sound_file_of_it` and `a_segment_is_written_anew_by_one_thread_at_a_time`, in the log's tests, failed before. The tester's scripts exit 0.
 
 **Cost.** A node that archives its log a second time reads it up to three times more. Such a repair keeps nothing of an attempt that fails. So if the old folder is gone for good, and no node has a whole file, partial ones in the new folder are not used until they are put at the old path.

@@ -22,6 +22,14 @@ fn await_calm(cluster: &Cluster) {
     eventually("nothing is wrong", || cluster.devnet.problems().is_empty().then_some(()));
 }
 
+fn holds_within(seconds: u64, condition: impl Fn() -> bool) -> bool {
+    let deadline = Instant::now() + Duration::from_secs(seconds);
+    while !condition() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    condition()
+}
+
 /// The parts of the store that no other node has.
 fn own_parts(cluster: &Cluster, id: u8) -> Vec<PathBuf> {
     let (genesis, mut parts) =
@@ -63,12 +71,7 @@ fn is_mended_everywhere(offset: fn(u64) -> u64) -> bool {
         faults.spoil(file, at..at + 1);
     }
     (0..5).for_each(|id| cluster.devnet.start_node(id));
-    let is_mended = || files.iter().all(|it| faults.is_replaced(it));
-    let deadline = Instant::now() + Duration::from_secs(30);
-    while !is_mended() && Instant::now() < deadline {
-        std::thread::sleep(Duration::from_millis(100));
-    }
-    let was_mended = is_mended();
+    let was_mended = holds_within(30, || files.iter().all(|it| faults.is_replaced(it)));
     faults.end();
     cluster.check(0);
     was_mended
@@ -305,11 +308,7 @@ fn a_node_whose_whole_log_fails_reads_does_not_hold_up_a_cold_start() {
     MEMBERS.into_iter().for_each(|id| cluster.devnet.start_node(id));
     let has_started =
         || matches!(cluster.devnet.client(0).role().as_deref(), Some("leader" | "follower"));
-    let deadline = Instant::now() + Duration::from_secs(15);
-    while !has_started() && Instant::now() < deadline {
-        std::thread::sleep(Duration::from_millis(100));
-    }
-    let had_started = has_started();
+    let had_started = holds_within(15, has_started);
     faults.end();
     cluster.check(1);
     assert!(had_started, "known bug H-unreadable-log-volume: the others wait for it");

@@ -9,6 +9,7 @@ mod history;
 mod last_copies;
 mod members;
 mod missing;
+mod moves;
 #[path = "../harness/read_faults.rs"]
 mod read_faults;
 mod shaped;
