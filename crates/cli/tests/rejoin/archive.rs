@@ -167,7 +167,7 @@ fn an_emptied_node_copies_the_chain_while_its_archive_hangs() {
     faults.hang_new_folders(&archive(&cluster, id));
     cluster.devnet.start_node(id);
     cluster.devnet.wait_until_serving(id);
-    let warns = || cluster.devnet.problems().contains("does not answer");
+    let warns = || cluster.devnet.problems().contains("volume does not answer");
     eventually("it says so", || warns().then_some(()));
     let error = harness::fails(&mut cluster.devnet.command(&["restart", &id.to_string()]));
     assert!(error.contains("could hang on the archive"), "{error}");

@@ -56,16 +56,30 @@ fn segments_with_bad_sectors_are_replaced_on_every_node_while_it_serves() {
     cluster.check(0);
 }
 
+/// A segment ends only between writes, and nodes may have stored different runs of entries with one.
+fn cut_entry_by_entry(data: &Path, segment: ByteSize) {
+    let (mut writer, log) = Log::open(&data.join("log"), Disk::cached().unwrap()).unwrap();
+    let entry = |index| log.entries(index, 1).unwrap().remove(0);
+    let entries = Vec::from_iter((2..=log.end().index).map(entry));
+    writer.truncate_after(1).unwrap();
+    writer.set_segment_bytes(segment.as_u64());
+    entries.chunks(1).for_each(|entry| writer.append(entry).unwrap());
+}
+
 /// Whether one segment is replaced on every node, if its first sector is bad on one, and on the others that
 /// with the byte at `offset` for its length.
 fn is_mended_everywhere(offset: fn(u64) -> u64) -> bool {
-    let mut cluster = Cluster::start(|upkeep, _| upkeep.segment = ByteSize::kib(16));
+    let segment = ByteSize::kib(16);
+    let mut cluster = Cluster::start(|upkeep, _| upkeep.segment = segment);
     let mut faults = ReadFaults::new(&mut cluster.devnet);
     while (0..5).any(|id| segments(&cluster.data(id)).len() < 4) {
         cluster.pay(20);
     }
     cluster.devnet.stop();
+    // Or a peer may have the first of its entries in another file.
+    (0..5).for_each(|id| cut_entry_by_entry(&cluster.data(id), segment));
     let files = Vec::from_iter((0..5).map(|id| segments(&cluster.data(id)).remove(1)));
+    assert!(files.iter().all(|it| it.file_name() == files[0].file_name()), "{files:?}");
     for (id, file) in files.iter().enumerate() {
         let at = if id == 0 { 100 } else { offset(file.metadata().unwrap().len()) };
         faults.spoil(file, at..at + 1);

@@ -29,7 +29,7 @@ fn start_with_one_unreadable_copy(sign: Sign, emptied: bool) -> (Cluster, ReadFa
     let notes = [cluster.data(0).join("log/committed"), cluster.data(0).join("../remembered")];
     let noted = notes.each_ref().map(|note| fs::read(note).unwrap());
     cluster.pay(1);
-    eventually("all have it", || (0..5).all(|id| cluster.shows_every_payment(id)).then_some(()));
+    cluster.await_payments();
     [3, 4].into_iter().for_each(|id| cluster.devnet.end_node(id, Signal::TERM));
     cluster.pay(1);
     let ends = [0, 1, 2].map(|id| segments(&cluster.data(id)).pop().unwrap());

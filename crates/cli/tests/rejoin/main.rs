@@ -61,7 +61,11 @@ impl Cluster {
         }
         devnet.open(&[]);
         let mut cluster = Self { devnet, wallet: Wallet::new(0), paid: 0, third: json!(null) };
-        cluster.pay(150);
+        // A node that fell behind would store many blocks with one write, and so in few segments.
+        for _ in 0..30 {
+            cluster.pay(5);
+            cluster.await_payments();
+        }
         cluster
     }
 
@@ -94,6 +98,11 @@ impl Cluster {
     fn shows_every_payment(&self, id: u8) -> bool {
         let balance = self.devnet.client(id).try_call("eth_getBalance", json!([PAYEE, "latest"]));
         balance == Ok(json!(U256::from(self.paid)))
+    }
+
+    fn await_payments(&self) {
+        let all_have_them = || (0..5).all(|id| self.shows_every_payment(id));
+        eventually("all have every payment", || all_have_them().then_some(()));
     }
 
     fn stop_follower(&mut self) -> u8 {
