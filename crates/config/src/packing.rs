@@ -23,7 +23,8 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use alloy_primitives::{hex, keccak256};
+use alloy_primitives::hex;
+use forewarn_types::{AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, certificate_stamp};
 
 use crate::folder::failed;
 use crate::{ConfigError, NodeFolder, make_folder, replace_file};
@@ -34,8 +35,6 @@ const PACKED: &str = "packed";
 const LABEL: &str = "packed-for-";
 const UNPACKING: &str = "unpacking";
 const UNPACKED: &str = "unpacked";
-const NODE_CERTIFICATE: &str = "node.pem";
-const CLUSTER_CERTIFICATE: &str = "authority.pem";
 const LEFTOVERS_NAMED_MAX: usize = 5;
 
 type Result<T, E = ConfigError> = std::result::Result<T, E>;
@@ -180,10 +179,7 @@ impl NodeFolder {
     /// No two nodes have the same, whatever their ids and clusters, nor do two clusters.
     fn stamp(&self, certificate: &str) -> Result<String> {
         let path = self.keys().join(certificate);
-        let mut text = fs::read(&path).map_err(failed(&path))?;
-        // Tools that deploy keys change their line ends.
-        text.retain(|byte| !byte.is_ascii_whitespace());
-        Ok(hex::encode(&keccak256(text)[..8]))
+        Ok(certificate_stamp(&fs::read(&path).map_err(failed(&path))?))
     }
 
     fn has_run_with_its_keys(&self) -> Result<bool> {
@@ -191,7 +187,7 @@ impl NodeFolder {
     }
 
     fn keys_note(&self) -> Result<KeysNote> {
-        let stamps = [self.stamp(NODE_CERTIFICATE)?, self.stamp(CLUSTER_CERTIFICATE)?];
+        let stamps = [self.stamp(NODE_CERTIFICATE)?, self.stamp(AUTHORITY_CERTIFICATE)?];
         Ok(KeysNote { path: self.data().join(UNPACKED), stamps })
     }
 

@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use alloy_primitives::{B256, hex, keccak256};
-use forewarn_types::NodeId;
+use forewarn_types::{AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, NodeId};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
@@ -20,9 +20,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-const AUTHORITY_CERTIFICATE: &str = "authority.pem";
 const AUTHORITY_KEY: &str = "authority.key";
-const NODE_CERTIFICATE: &str = "node.pem";
 const NODE_KEY: &str = "node.key";
 
 /// Signs the certificates of one cluster's nodes.

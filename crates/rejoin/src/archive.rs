@@ -12,7 +12,6 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
-use alloy_primitives::{hex, keccak256};
 use anyhow::{Context, Result, ensure};
 use forewarn_disk::{Disk, Priority};
 use forewarn_ledger::Ledger;
@@ -187,8 +186,7 @@ impl Site {
 
     /// Tells this cluster's files from those of others, even of one that was restored from it.
     fn tag(&self) -> String {
-        let authority = String::from_iter(self.peers.authority().split_whitespace());
-        hex::encode(&keccak256(authority)[..8])
+        forewarn_types::certificate_stamp(self.peers.authority().as_bytes())
     }
 
     /// This may be a disk that others need.

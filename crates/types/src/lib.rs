@@ -1,5 +1,6 @@
 //! The vocabulary that all of Forewarn's crates share. Nothing here does I/O.
 
+mod certificate;
 mod chain;
 mod clock;
 mod cpu_time;
@@ -17,6 +18,7 @@ pub mod wire;
 mod witness;
 mod witnesses;
 
+pub use certificate::{AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, certificate_stamp};
 pub use chain::{BlockEnv, ChainSpec, Fork};
 pub use clock::{AgreedClock, Moment};
 pub use cpu_time::{process_cpu_time, rough_thread_cpu_time, thread_cpu_time};
