@@ -73,14 +73,14 @@ pub fn backup(args: &BackupArgs) -> Result<()> {
     let end = loop {
         say(format_args!("copying from node {}", donor.id));
         match cluster.update(args, &donor, head, mends) {
-            Err(error) if !mends && may_be_the_backups(&error) => {
+            Err(error) if !mends && is_unsound(&error) => {
                 say(format_args!(
                     "{error:#}; trying again, with all that the backup holds in doubt"
                 ));
                 mends = true;
             }
             // With no leader, another node may have less than this one.
-            Err(error) if error.is::<DonorFailed>() && head.is_some() => {
+            Err(error) if (error.is::<DonorFailed>() || is_unsound(&error)) && head.is_some() => {
                 failed.push(donor.id);
                 let Ok(next) = choose(&failed) else { return Err(error) };
                 say(format_args!("{error:#}"));
@@ -230,8 +230,8 @@ impl Cluster {
     }
 }
 
-/// Whether `error` came of reading or checking files, and not of the call.
-fn may_be_the_backups(error: &anyhow::Error) -> bool {
+/// Whether `error` came of reading or checking files, the backup's or the donor's, and not of the call.
+fn is_unsound(error: &anyhow::Error) -> bool {
     error.is::<forewarn_audit::Error>()
         || error.is::<forewarn_ledger::Error>()
         || matches!(error.downcast_ref(), Some(forewarn_store::Error::Damaged { .. }))

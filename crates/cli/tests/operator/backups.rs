@@ -128,6 +128,17 @@ fn a_donor_that_cannot_read_gives_way_to_another() {
 }
 
 #[test]
+fn donors_whose_state_fails_the_check_give_way_to_a_sound_one() {
+    let mut devnet = Devnet::start(5, &[]);
+    let receipted = pay(&devnet, &mut Wallet::new(0), 3);
+    (1..5).for_each(|id| invent(&mut devnet, id, &[Address::repeat_byte(0x79)]));
+    // A leader is asked last.
+    succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
+    assert!(last_number(&succeeds(&mut backup(&devnet, &[]))) >= receipted);
+    succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
+}
+
+#[test]
 fn a_wrong_state_does_not_replace_the_backups() {
     let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     pay(&devnet, &mut wallet, 3);
