@@ -48,4 +48,11 @@ On nine real nodes it showed no clear gain, and signs of harm. These are three a
 | And 4 to 9 s after it | 23, 16, 18 | 10, 9, 22 |
 
 With the flood held to 48 a second, 14% of the others were still refused. So the share is not the only cause. The likely other is the CPU that it takes to read, check and refuse the flood on the same machine.
-That, and the refusals after an overload, have no test of their own: the made-up clock charges no CPU.
+That has no test of its own: the made-up clock charges no CPU.
+
+## Refusals after an overload
+
+The same share shows here. A bank falls behind during the overload, and once its resends have filled its gaps, its arrears take their third of the leader.
+On the made-up clock, with a bank of 4% that resends after 3 s, others at 50% or 70% of the leader's capacity were refused only in the first second after the overload.
+At 90%, about 350 were refused 4 to 6 s after it, and without the bank none. So a machine that carries less, as with the audit, crosses that line.
+`a_banks_arrears_get_nobody_else_refused_after_an_overload` is expected to fail. It has 4% refused, where real nodes have 13-81%, so the machine's CPU is likely most of it.
