@@ -10,11 +10,11 @@ The node withheld the reply. Now it first pings for 1 s. If the client has gone,
 
 At first the filter went on. The tester of the fixes then lost 15 events of 15, with a client that closed and left the network: behind a proxy it looks like one that reads on.
 
-**Tests**, seen to fail first: `polls::a_poll_on_a_websocket_whose_client_only_sends_no_more_…` in `crates/rpc/tests/api`, and "through HAProxy, a WebSocket that only sends no more…" in `tests/clients/faults.test.mjs`.
+**Tests**, seen to fail first: `deliveries::a_poll_on_a_websocket_whose_client_only_sends_no_more_…` in `crates/rpc/tests/api`, and "through HAProxy, a WebSocket that only sends no more…" in `tests/clients/faults.test.mjs`.
 The test there of a WebSocket client that has gone is unchanged.
 
 The filter cannot safely go on. Neither client can send a pong, and a proxy acknowledges for both, so the node sees the same packets. To move the cursor loses the first one's changes, and to leave it repeats the second's.
-Going on for direct clients alone was rejected by reasoning: many proxies add no header, and would bring the silent loss back. Test, expected to fail: `polls::a_filter_goes_on_after_a_poll_on_a_websocket_…`.
+Going on for direct clients alone was rejected by reasoning: many proxies add no header, and would bring the silent loss back. Test, expected to fail: `deliveries::a_filter_goes_on_after_a_poll_on_a_websocket_…`.
 
 **Cost.** Such a reply comes 1 s late, and is its filter's last.
 

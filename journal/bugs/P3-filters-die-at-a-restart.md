@@ -11,6 +11,6 @@ repeat changes. Polls through other nodes wait up to 5 s for it. A crash still e
 **Test**, seen to fail first: "ethers hears each event once…" in `tests/clients/faults.test.mjs`. The script exits 0.
 
 **A slow restart still gave `filter not found`**, as the clients tester suspected. A restarted node began its API only once it had caught up, or after 10 s, so it answered no other node about its filters either. One that was
-cut off from the leader as it restarted showed it. Now only its own clients wait. Test, seen to fail with the old order: `polls::a_filter_goes_on_while_its_restarted_node_…` in `crates/rpc/tests/api`.
+cut off from the leader as it restarted showed it. Now only its own clients wait. Test, seen to fail with the old order: `handovers::a_filter_goes_on_while_its_restarted_node_…` in `crates/rpc/tests/api`.
 
 **Cost.** One small file at a stop. The upgrade from 0.3.0 itself still ends filters.

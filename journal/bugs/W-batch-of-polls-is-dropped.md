@@ -12,7 +12,7 @@ Status: partly fixed
 | Equal shares, whether wanted or not | A busy filter among ethers' batch of 100 would get 130 logs a poll. Reasoned |
 | First come, first served | Built first. The tester of the fixes showed that the same filters lose each time: two of six were a minute behind, and four were current |
 
-**Tests** in `crates/rpc/tests/api/polls.rs`, seen to fail first: `the_polls_of_a_batch_keep_its_reply_within_what_viem_reads`, `the_busy_filters_of_a_batch_have_equal_shares_of_its_reply` and `a_poll_takes_nothing_beside_a_read_that_viem_would_drop`.
+**Tests** in `crates/rpc/tests/api/pages.rs`, seen to fail first: `the_polls_of_a_batch_keep_its_reply_within_what_viem_reads`, `the_busy_filters_of_a_batch_have_equal_shares_of_its_reply` and `a_poll_takes_nothing_beside_a_read_that_viem_would_drop`.
 
 The script exits 0. Its busy client still loses events: it takes over its own 10 s to read even 5 MB that its machine has acknowledged, and repeats the poll. [No node can tell that](W9-poll-loses-its-changes.md).
 With `retryCount: 0`, as the manual advises, it gets an error.

@@ -7,4 +7,4 @@ Found by the tester of the last fixes, in 4 of 4 runs. 0.3.0 does not have it. A
 
 **Fix.** Each reply is settled by [its own acknowledgement](../acknowledged-replies.md), whatever follows it.
 
-**Test**, seen to fail first: `polls::a_poll_that_is_read_on_a_closing_websocket_is_not_given_again` in `crates/rpc/tests/api`.
+**Test**, seen to fail first: `deliveries::a_poll_that_is_read_on_a_closing_websocket_is_not_given_again` in `crates/rpc/tests/api`.

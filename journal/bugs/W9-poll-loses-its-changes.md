@@ -13,13 +13,13 @@ and a page of over 10 MiB, which it drops.
 
 What is left: a reply that reaches the client's machine or its balancer and is then dropped, with a client that repeats the poll. JSON-RPC has no acknowledgement, and that poll is the same bytes as the next of a client who read the reply, so no node can tell. The manual says not to repeat.
 
-**Tests**, seen to fail first: five in `crates/rpc/tests/api/polls.rs`, and "a poll whose node dies…" in `tests/clients/faults.test.mjs`. The test of a muted keeper expected its filter to end; nothing is taken
+**Tests**, seen to fail first: five in `crates/rpc/tests/api` (`polls`, `deliveries` and `pages`), and "a poll whose node dies…" in `tests/clients/faults.test.mjs`. The test of a muted keeper expected its filter to end; nothing is taken
 now, so it expects every change, and a muted poller ends the filter in a test of its own. The script and the two later ones exit 0.
 
 **Cost.** A second poll of one filter waits until the first one's reply is acknowledged, and after 3 s is told to poll again.
 
 ## What the filters tester found in the fix
-Each of these lost events with no error. The three tests in `polls.rs` were seen to fail first, and their scripts exit 0.
+Each of these lost events with no error. The three tests were seen to fail first, and their scripts exit 0.
 
 - **A third try skipped what the second had taken**, since HAProxy names them alike. Now a node gives each a random number, and a filter ends when two of one request reach it. The tester proposed that the newer should replace
   the older. But the one that comes last may be the older, from a frozen node, and would then take changes that nobody reads. The cost is a `filter not found` after two faults in one poll. Test: `a_filter_ends_if_two_later_tries_of_one_poll_reach_it`.

@@ -11,8 +11,7 @@ use tokio::time::sleep;
 
 use crate::cluster::{Cluster, PATIENT, assert_error, eventually};
 use crate::logs::values;
-
-const CHANGES: &str = "eth_getFilterChanges";
+use crate::polls::CHANGES;
 
 #[tokio::test]
 async fn each_change_is_delivered_once_whichever_node_is_polled() {
