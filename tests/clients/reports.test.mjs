@@ -7,6 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { keccak256, parseEther, toHex } from "viem";
 
+import { dated, knownFor } from "./support/repeats.mjs";
 import { rpc } from "./support/rpc.mjs";
 import { balancer, chain, connect, followers, newAccount, whilePaused } from "./support/setting.mjs";
 
@@ -81,9 +82,10 @@ test("a timeout may still be applied, a refusal never is, and sending again pays
   const receipt = await rpc(follower(1), SYNC, first);
   // The call that timed out may have been the first.
   await rpc(follower(2), SYNC, second).catch((error) => assert.match(error.message, /^duplicate:/));
-  await sleep(2_100);
-  assert.deepEqual(await rpc(follower(3), SYNC, first), receipt);
-  assert.equal(await rpc(follower(2), "eth_sendRawTransaction", first), receipt.transactionHash);
+  await knownFor(followers, receipt.transactionHash, 2_100);
+  const repeat = (url, method) => dated(() => rpc(url, method, first).catch(({ message }) => message));
+  assert.deepEqual(await repeat(follower(3), SYNC), receipt);
+  assert.equal(await repeat(follower(2), "eth_sendRawTransaction"), receipt.transactionHash);
   assert.equal(await rpc(balancer, "eth_getBalance", to, "pending"), "0x2");
 });
 

@@ -15,8 +15,9 @@ import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
 import { startDevnet } from "./support/devnet.mjs";
 import { example, exampleFile } from "./support/manual.mjs";
+import { dated, knownFor } from "./support/repeats.mjs";
 import { rpc } from "./support/rpc.mjs";
-import { balancer, binary, chain, connect, newAccount, scratch } from "./support/setting.mjs";
+import { balancer, binary, chain, connect, newAccount, nodes, scratch } from "./support/setting.mjs";
 
 async function newPayer() {
   const key = generatePrivateKey();
@@ -39,13 +40,14 @@ async function lossy(context, retryMs) {
     const body = (await request.toArray()).join("");
     const ask = async () => (await fetch(balancer, { method: "POST", body })).text();
     const send = [JSON.parse(body)].flat().find(({ method }) => method.startsWith("eth_sendRaw"));
-    if (send && !seen.has(send.params[0])) {
-      seen.add(send.params[0]);
-      await ask();
-      if (retryMs === undefined) return response.destroy();
-      await sleep(retryMs);
-    }
-    response.setHeader("content-type", "application/json").end(await ask());
+    const reply = (text) => response.setHeader("content-type", "application/json").end(text);
+    if (!send || seen.has(send.params[0])) return reply(await ask());
+    seen.add(send.params[0]);
+    await ask();
+    if (retryMs === undefined) return response.destroy();
+    if (retryMs === 0) return reply(await ask());
+    await knownFor(nodes, keccak256(send.params[0]), retryMs);
+    reply(await dated(ask));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
@@ -164,14 +166,14 @@ test("known bug: with gas and fees fixed, viem gives two receipts for one paymen
 test("viem's equal payments differ where gas is free, though the payer has no ether", async (context) => {
   const genesis = join(scratch, "free.json");
   writeFileSync(genesis, JSON.stringify({ config: { chainId: chain.id, zeroBaseFee: true } }));
-  const { nodes, stop } = await startDevnet(binary, join(scratch, "free"), ["--genesis", genesis]);
-  context.after(stop);
+  const free = await startDevnet(binary, join(scratch, "free"), ["--genesis", genesis]);
+  context.after(free.stop);
   const [account, to] = [newAccount(), newAccount().address];
-  const pay = (_, at) => connect(nodes[at % nodes.length].rpc, account).sendTransactionSync({ to });
+  const pay = (_, at) => connect(free.nodes[at % free.nodes.length].rpc, account).sendTransactionSync({ to });
   const outcomes = await Promise.allSettled(Array.from({ length: 10 }, pay));
   const errors = outcomes.flatMap(({ reason }) => reason ?? []);
   for (const { details } of errors) assert.match(details, /^nonce too low/);
-  assert.equal(Number(await rpc(nodes[0].rpc, "eth_getTransactionCount", account.address)), 10 - errors.length);
+  assert.equal(Number(await rpc(free.nodes[0].rpc, "eth_getTransactionCount", account.address)), 10 - errors.length);
 });
 
 // The send of nonce 1 waits for nonce 0, whose last read before signing is in the same batch.
