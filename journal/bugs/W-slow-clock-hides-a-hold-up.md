@@ -16,7 +16,7 @@ Now its health checks carry its time too, and a node dates a stamp by how far it
 Test, which had been expected to fail: `balancer::a_balancer_whose_clock_is_ahead_hides_no_hold_up`. It now sends health checks during the hold-up, and a test in `tests/clients/faults.test.mjs` shows that HAProxy's have the header.
 
 **A fix that was undone.** One tester found that minute of `undated` answers long, and it was cut to 4 s. The next then got two successes again, from a request that was held up while the clock was put right.
-`undated` is at least true, so the minute is back. `a_request_that_is_held_up_while_its_balancers_clock_is_put_right_keeps_its_age` failed with 4 s.
+`undated` is at least true, so [the minute is back](P-clock-set-back.md). `a_request_that_is_held_up_while_its_balancers_clock_is_put_right_keeps_its_age` failed with 4 s.
 
 **What is left.** Another balancer, which stamps no checks, may show a node no prompt stamp to compare with. Test, expected to fail: `balancer::a_balancer_that_stamps_no_checks_hides_no_hold_up`.
 

@@ -11,7 +11,7 @@ and a page of over 10 MiB, which it drops.
 - A write to a client that has gone succeeds. So the node waits for TCP's acknowledgement. Refusing such polls would have broken clients that only stop sending.
 - A page is at most 8 MiB, and may end within a block.
 
-What is left: a reply that reaches the client's machine or its balancer and is then dropped, with a client that repeats the poll. JSON-RPC has no acknowledgement, and that poll is the same bytes as the next of a client who read the reply, so no node can tell. The manual says not to repeat.
+[What is left](W-busy-viem-client-repeats-a-poll.md): a reply that reaches the client's machine or its balancer and is then dropped, with a client that repeats the poll. JSON-RPC has no acknowledgement, and that poll is the same bytes as the next of a client who read the reply, so no node can tell. The manual says not to repeat.
 
 **Tests**, seen to fail first: five in `crates/rpc/tests/api` (`polls`, `deliveries` and `pages`), and "a poll whose node dies…" in `tests/clients/faults.test.mjs`. The test of a muted keeper expected its filter to end; nothing is taken
 now, so it expects every change, and a muted poller ends the filter in a test of its own. The script and the two later ones exit 0.

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test } from "node:test";
 
-import { createPublicClient, encodeFunctionData, parseEther, webSocket } from "viem";
+import { createPublicClient, encodeFunctionData, http, parseEther, webSocket } from "viem";
 
 import { rpc, until } from "./support/rpc.mjs";
 import { balancer, chain, connect, deployToken, followers, newAccount, websocket } from "./support/setting.mjs";
@@ -70,6 +71,38 @@ test("deploys a token, pays, and reads its events and history", async () => {
     blocks,
   );
   assert.equal(await client.uninstallFilter({ filter }), true);
+});
+
+/** A poll of one event, by a program that is too busy to read the first reply before viem's timeout. */
+async function busyPoll(token, options) {
+  let isBusy = true;
+  const fetchFn = async (url, { signal, ...init }) => {
+    const reply = await (await fetch(url, init)).text();
+    if (reply.includes("logIndex") && isBusy) {
+      isBusy = false;
+      if (!signal.aborted) await once(signal, "abort");
+      throw signal.reason;
+    }
+    return new Response(reply);
+  };
+  const busy = createPublicClient({ transport: http(balancer, { fetchFn, ...options }) });
+  const to = newAccount().address;
+  const filter = await busy.createContractEventFilter({ ...token, eventName: "Transfer", args: { to } });
+  await client.writeContractSync({ ...token, functionName: "transfer", args: [to, 1n] });
+  return () =>
+    busy.getFilterChanges({ filter }).then(
+      (events) => events.length,
+      (error) => error.name,
+    );
+}
+
+test("known bug: a busy viem client that times out on a poll's reply polls again, and loses its events", async () => {
+  const token = await deployToken(client, 10n);
+  const polls = [await busyPoll(token, {}), await busyPoll(token, { retryCount: 0 })];
+  const [byDefault, asAdvised] = await Promise.all(polls.map((poll) => poll()));
+  // Expected to fail, and so itself fails once the bug is gone.
+  assert.throws(() => assert.notEqual(byDefault, 0, "known bug W-busy"), /known bug W-busy/);
+  assert.equal(asAdvised, "TimeoutError");
 });
 
 test("explains a payment that would fail, and one that did", async () => {

@@ -82,3 +82,14 @@ fn a_request_that_is_held_up_while_its_balancers_clock_is_put_right_keeps_its_ag
     (1..25).for_each(|second| _ = age(second * 1000, second * 1000));
     assert_eq!(age(25_000, 25_000), 25_000);
 }
+
+#[test]
+#[should_panic(expected = "known bug P-clock-set-back")]
+fn a_balancer_whose_clock_was_set_back_is_believed_once_it_has_passed_its_old_stamps() {
+    let clocks = Clocks::default();
+    let age = |time_ms, now_ms| clocks.age(None, time_ms, now_ms).as_millis();
+    assert_eq!(age(20_000, 0), 0);
+    (1..55).for_each(|second| _ = age(second * 1000, second * 1000));
+    // No request from before the step has so late a stamp, or can still be on its way.
+    assert_eq!(age(55_000, 55_000), 0, "known bug P-clock-set-back: a late repeat is undated");
+}
