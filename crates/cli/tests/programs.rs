@@ -146,6 +146,22 @@ fn a_mismatch_that_spoiled_no_block_raises_an_alarm_and_payments_go_on() {
 }
 
 #[test]
+fn a_program_stays_retired_although_every_nodes_record_of_it_is_damaged() {
+    let mut bank = Bank::start(&["--audit-share", "0"]);
+    bank.lead_with(1);
+    bank.teach();
+    assert_eq!(bank.credit(SAMPLED).1, SAMPLED);
+    bank.await_alarms(&["is retired"]);
+    bank.devnet.stop();
+    for id in 0..5 {
+        fs::write(bank.devnet.node_dir(id).join("data/retired"), b"FWRETIRE\x01 noise").unwrap();
+    }
+    bank.devnet.open(&[]);
+    bank.lead_with(1);
+    bank.assert_revm_serves();
+}
+
+#[test]
 fn an_audit_retires_the_program_and_a_backup_leads_back_to_before_its_block() {
     let mut bank = Bank::start(&[]);
     let backup = bank.devnet.scratch().join("backup");

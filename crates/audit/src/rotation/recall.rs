@@ -30,9 +30,11 @@ impl Recall {
         let path = data_dir.join(FILE_NAME);
         let saved = file::read(MAGIC, &path).unwrap_or_else(|error| {
             tracing::error!(
-                "{}: {error}; peers will say which programs are retired",
+                "{}: {error}; no program is used until a peer has said which are retired",
                 path.display()
             );
+            // The file is there only if some are, and stays as it is until then.
+            programs.suspend(true);
             None
         });
         let saved: Retirements = saved.unwrap_or_default();
@@ -54,6 +56,9 @@ impl Recall {
         let new = retirements.merge(other);
         for Mismatch { program, .. } in &new {
             retirements.reach(self.programs.retire(*program));
+        }
+        if !other.programs().is_empty() {
+            self.programs.suspend(false);
         }
         // Only this node knows what it sealed before it heard, perhaps before a restart. One that
         // hears long after, as a new member does, adds nothing.

@@ -123,6 +123,15 @@ impl Programs {
         self.0.retire(&mut self.0.stock.lock(), program);
         self.0.served_through.0.load(SeqCst)
     }
+
+    /// While it is not known which programs are retired, every call is treated as if its own were.
+    pub fn suspend(&self, is_suspended: bool) {
+        let mut stock = self.0.stock.lock();
+        if std::mem::replace(&mut stock.is_suspended, is_suspended) != is_suspended {
+            stock.retain(|_| !is_suspended);
+            self.0.publish(&mut stock);
+        }
+    }
 }
 
 /// On a cache line of its own.
@@ -162,6 +171,7 @@ struct Stock {
     retired: HashSet<ProgramId>,
     /// At most one for each of them.
     untold: Vec<Mismatch>,
+    is_suspended: bool,
     totals: Totals,
 }
 
@@ -269,7 +279,7 @@ impl Library {
     fn retire(&self, stock: &mut Stock, program: ProgramId) -> bool {
         let is_new = stock.retired.len() < RETIRED_MAX && stock.retired.insert(program);
         if is_new {
-            let some_trust = stock.retired.len() < RETIRED_MAX;
+            let some_trust = stock.has_some_trust();
             stock.retain(|path| some_trust && path.program() != program);
             self.publish(stock);
         }
@@ -280,7 +290,8 @@ impl Library {
         // Among equals the older comes first: a common path is likely to be met early.
         stock.paths.sort_by_cached_key(|path| (Reverse(path.hits.load(Relaxed)), path.serial));
         let retired = stock.retired.iter().map(|program| program.shape).collect();
-        stock.shelf = Arc::new(Shelf { retired, ..stock.shelf.next(&stock.paths) });
+        let distrusts_all = !stock.has_some_trust();
+        stock.shelf = Arc::new(Shelf { retired, distrusts_all, ..stock.shelf.next(&stock.paths) });
         stock.totals.paths = stock.paths.len();
         metrics::gauge!("forewarn_program_paths").set(stock.totals.paths as f64);
         self.version.0.store(stock.shelf.version, SeqCst);
@@ -288,6 +299,10 @@ impl Library {
 }
 
 impl Stock {
+    fn has_some_trust(&self) -> bool {
+        !self.is_suspended && self.retired.len() < RETIRED_MAX
+    }
+
     fn admits(&self, path: &Path) -> bool {
         let decisions = path.trail.len() - 1;
         let is_new =
@@ -295,7 +310,7 @@ impl Stock {
         let fits = |kin: &&Path| {
             kin.habits.generation < path.habits.generation || kin.habits == path.habits && is_new()
         };
-        self.retired.len() < RETIRED_MAX
+        self.has_some_trust()
             && !self.retired.contains(&path.program())
             && self.shelf.paths_of(path.program()).first().is_none_or(fits)
     }

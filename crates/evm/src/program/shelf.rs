@@ -6,7 +6,6 @@ use alloy_primitives::map::HashMap;
 
 use super::call::Shape;
 use super::id::ProgramId;
-use super::limits::RETIRED_MAX;
 use super::path::Path;
 
 #[derive(Default)]
@@ -16,6 +15,8 @@ pub struct Shelf {
     pub families: HashMap<Shape, Arc<Family>>,
     /// One for each retired program.
     pub retired: Vec<Shape>,
+    /// Any program may be a retired one.
+    pub distrusts_all: bool,
 }
 
 /// The paths of one shape, the most used first.
@@ -63,12 +64,13 @@ impl Shelf {
             paths: paths.iter().map(|path| (path.serial, path.clone())).collect(),
             families: families.collect(),
             retired: Vec::new(),
+            distrusts_all: false,
         }
     }
 
     #[inline]
     pub fn is_retired(&self, shape: Shape) -> bool {
-        self.retired.len() >= RETIRED_MAX || self.retired.contains(&shape)
+        self.distrusts_all || self.retired.contains(&shape)
     }
 
     #[inline]
