@@ -1,11 +1,23 @@
-# Damage to `data/alarm` on every node lifts a halt
-Status: open
+# Damage to `data/alarm` on every node lifted a halt
+Status: fixed
 
 **Found by** the last tester. A cluster was halted for a wrong block, and stopped, and one bit of that file was flipped on each node. It then took payments and served the wrong balance, with no alarm.
-That is past the tolerated faults, where a cluster may stop but may not answer wrongly. One sound file keeps the halt.
+That is past the tolerated faults, where a cluster may stop but may not answer wrongly.
 
-**Cause.** A node removes a damaged file once a scan has found that its state matches the root, and counts on its peers for the halt. A wrong block's root can match.
+**Cause.** A node removed a damaged file once a scan had found that its state matched the root, and counted on its peers for the halt. So "I have forgotten" became "there is none", and a wrong block's root can match.
 
-**Not tried,** for lack of time. Such a node could withhold its vote until a peer with a sound file has told it whether there is a halt.
+**Fix.** The file is renamed to `alarm.lost`, and while that is there the node is *unsure*, which has the effects of a halt (`audit/src/rotation/certainty.rs`). It asks its peers, and is sure again once a majority that are sure have answered.
+The tolerated faults always leave so many. One peer would not do, since an emptied node knows of no halt either. For the same reason a node that hears that no majority can be sure becomes unsure itself: else an emptied node could lead, and commit.
+`clear-halt` ends the doubt on every node, after its usual scans, and says that there may have been a halt.
 
-**Test.** `a_halt_outlasts_damage_to_every_nodes_record_of_it` is expected to fail. With one file left sound, its assertion holds.
+**Weighed and not built.** Withholding the vote leaves no leader, which `clear-halt` needs. Raising an ordinary halt at the head would name a wrong block that may be sound, and a restore to just before it would keep the real one.
+
+**The same mistake elsewhere.** Damage to `data/retired` on every node brought a wrong program back. That file exists only if some program is retired, so a node that cannot read it now uses none until a peer has said which.
+Losing `data/audited` everywhere moves the audit's beginning to the head, as an upgrade does, and the blocks before it are not taken for sound.
+
+**Tests.** In `operator/halts.rs`, `a_halt_outlasts_damage_to_every_nodes_record_of_it` and two about failed reads fail on the old program. Another holds a minority to stopping nothing.
+`a_program_stays_retired_although_every_nodes_record_of_it_is_damaged` failed before too. The tester's script exits 0 with failed reads, with flipped bits, and with neither.
+
+**Cost.** Two kinds of message, and one file. Damaged files on half the members or more now need `clear-halt`, even if there was no halt.
+
+**Not covered.** A file that is *deleted* on every node looks like a cluster that never had a finding.

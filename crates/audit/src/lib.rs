@@ -19,5 +19,5 @@ pub use error::{Difference, Error, Result};
 pub use offline::{Report, check_store, replay, scan_state, verify};
 pub use progress::Progress;
 pub use rotation::{
-    Alarm, Auditor, Cluster, Message, check_retirements, damaged_alarm_file, inherit_retirements,
+    Alarm, Auditor, Cluster, LostAlarm, Message, check_retirements, inherit_retirements,
 };

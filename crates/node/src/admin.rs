@@ -155,7 +155,7 @@ impl Node {
             Request::ClearHalt => {
                 let halted = replica()?.auditor.clear_halt();
                 return halted
-                    .map(|cause| cause.to_string().into())
+                    .map(Value::from)
                     .ok_or_else(|| Declined::ForGood("commits are not halted".into()));
             }
             Request::AcknowledgePrograms => {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use forewarn_audit::damaged_alarm_file;
+use forewarn_audit::LostAlarm;
 use forewarn_block::Genesis;
 use forewarn_ledger::{self as ledger, Ledger, check_seam_past, read_genesis};
 use forewarn_log::{Log, LogReader, LogWriter, Remains};
@@ -132,7 +132,7 @@ impl Site {
                 }
             } else {
                 match Ledger::open(&self.data, self.disk.clone(), reader.clone(), options.clone()) {
-                    Ok(ledger) if let Some(alarm) = damaged_alarm_file(&self.data) => {
+                    Ok(ledger) if let Some(alarm) = LostAlarm::find(&self.data) => {
                         self.replace_alarm(&alarm, ledger)
                     }
                     Ok(ledger) => {

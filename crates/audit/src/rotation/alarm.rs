@@ -9,19 +9,25 @@
 //!
 //! finding    flag present, then varint block and text
 //! ```
+//!
+//! A file that is damaged, or cannot be read, becomes `data/alarm.lost`. While that is there and
+//! gives no record, the node is unsure whether there is a halt (`certainty`).
 
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use forewarn_disk::Disk;
 use forewarn_ledger::Ledger;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use metrics::gauge;
+use rustix::io::Errno;
 use tokio::sync::watch;
 
 use super::file::{self, Magic};
 use crate::{Difference, Error, Result};
 
 const FILE_NAME: &str = "alarm";
+const LOST_NAME: &str = "alarm.lost";
 const MAGIC: Magic = *b"FWALARMS\x01";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,6 +39,12 @@ pub enum Alarm {
          its data folder, and start it to rejoin"
     )]
     Damaged(Difference),
+    #[error(
+        "commits may have been halted for a wrong block: the record of that was damaged, here or on \
+         too many members. This ends once a majority with sound records have answered. If there \
+         are not so many, run `forewarn replay`, and then `forewarn clear-halt` to accept the chain"
+    )]
+    Unsure,
 }
 
 /// What the whole cluster must come to agree on. Both parts only rise, so nodes merge their copies
@@ -48,9 +60,9 @@ impl Halt {
         self.confirmed.as_ref().filter(|difference| difference.block > self.accepted_through)
     }
 
-    /// The last block that may hold a wrong old value.
-    fn doubted_through(&self) -> u64 {
-        if self.cause().is_some() { u64::MAX } else { self.accepted_through }
+    /// The highest block that it speaks of.
+    pub fn reach(&self) -> u64 {
+        self.confirmed.as_ref().map_or(0, |found| found.block).max(self.accepted_through)
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -68,12 +80,21 @@ impl Halt {
 pub(super) struct Record {
     pub halt: Halt,
     pub damage: Option<Difference>,
+    /// `halt` may lack something that this node once knew.
+    pub is_unsure: bool,
 }
 
 impl Record {
     pub fn alarm(&self) -> Option<Alarm> {
         let halted = || self.halt.cause().cloned().map(Alarm::Halted);
-        self.damage.clone().map(Alarm::Damaged).or_else(halted)
+        let known = self.damage.clone().map(Alarm::Damaged).or_else(halted);
+        known.or(self.is_unsure.then_some(Alarm::Unsure))
+    }
+
+    /// The last block that may hold a wrong old value.
+    pub fn doubted_through(&self) -> u64 {
+        let may_be_halted = self.is_unsure || self.halt.cause().is_some();
+        if may_be_halted { u64::MAX } else { self.halt.accepted_through }
     }
 }
 
@@ -84,7 +105,7 @@ impl Wire for Record {
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self { halt: reader.read()?, damage: read_finding(reader)? })
+        Ok(Self { halt: reader.read()?, damage: read_finding(reader)?, is_unsure: false })
     }
 }
 
@@ -112,11 +133,41 @@ fn read_finding(reader: &mut Reader) -> Result<Option<Difference>, DecodeError> 
     present.then(|| Ok(Difference { block: reader.varint()?, what: reader.read()? })).transpose()
 }
 
-/// The alarm file of `data_dir`, if it is damaged. Its halt would come again from peers, but it may
-/// have been all that said that this replica's state is wrong.
-pub fn damaged_alarm_file(data_dir: &Path) -> Option<PathBuf> {
-    let path = data_dir.join(FILE_NAME);
-    file::decode::<Record>(MAGIC, &std::fs::read(&path).ok()?).is_err().then_some(path)
+/// An alarm file that gives no record. Peers can say whether there is a halt, but it may have been
+/// all that said that this replica's state is wrong.
+pub struct LostAlarm {
+    pub path: PathBuf,
+    /// If the device failed the read. The file may then be sound.
+    pub failure: Option<io::Error>,
+}
+
+impl LostAlarm {
+    pub fn find(data_dir: &Path) -> Option<Self> {
+        let path = data_dir.join(FILE_NAME);
+        let failure = match fs::read(&path) {
+            Ok(bytes) if file::decode::<Record>(MAGIC, &bytes).is_err() => None,
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Some(error),
+            _ => return None,
+        };
+        Some(Self { path, failure })
+    }
+
+    /// Lets the audit start without it.
+    pub fn set_aside(&self, disk: &Disk) -> io::Result<()> {
+        let lost = self.path.with_file_name(LOST_NAME);
+        if lost.try_exists()? {
+            // Neither file has the whole record, so neither may end the doubt.
+            disk.replace(&lost, &[])?;
+            fs::remove_file(&self.path)?;
+        } else {
+            fs::rename(&self.path, &lost)?;
+        }
+        sync_folder(disk, &lost)
+    }
+}
+
+fn sync_folder(disk: &Disk, file: &Path) -> io::Result<()> {
+    disk.sync_dir(file.parent().expect("it is in the data folder"))
 }
 
 /// Keeps the record on disk, and its alarm in the ledger, the logs, the metrics and a watch.
@@ -131,11 +182,17 @@ pub(super) struct AlarmFile {
 impl AlarmFile {
     pub fn open(data_dir: &Path, disk: Disk, ledger: Ledger) -> Result<(Self, Record)> {
         let path = data_dir.join(FILE_NAME);
-        let record: Record =
+        let mut record: Record =
             file::read(MAGIC, &path).map_err(Error::io(&path))?.unwrap_or_default();
+        let lost = data_dir.join(LOST_NAME);
+        record.is_unsure = lost.try_exists().map_err(Error::io(&lost))?;
         let (saved, alarm) = (record.clone(), watch::Sender::new(None));
-        let file = Self { path, disk, ledger, saved, alarm };
-        file.raise(&record);
+        if let Ok(Some(Record { halt, damage, .. })) = file::read(MAGIC, &lost) {
+            record.halt.merge(&halt);
+            (record.damage, record.is_unsure) = (record.damage.or(damage), false);
+        }
+        let mut file = Self { path, disk, ledger, saved, alarm };
+        file.save(&record);
         Ok((file, record))
     }
 
@@ -146,7 +203,7 @@ impl AlarmFile {
     /// The alarm takes effect even if the disk fails. The next call then tries the disk again.
     pub fn save(&mut self, record: &Record) {
         if self.saved != *record {
-            match self.disk.replace(&self.path, &file::encode(MAGIC, record)) {
+            match self.write(record) {
                 Ok(()) => self.saved = record.clone(),
                 Err(error) => tracing::error!("could not save the audit's alarm: {error}"),
             }
@@ -154,13 +211,30 @@ impl AlarmFile {
         self.raise(record);
     }
 
+    /// The mark of doubt goes only once the record that ends it is durable.
+    fn write(&self, record: &Record) -> io::Result<()> {
+        let lost = self.path.with_file_name(LOST_NAME);
+        if record.is_unsure && !self.saved.is_unsure {
+            self.disk.replace(&lost, &[])?;
+        }
+        self.disk.replace(&self.path, &file::encode(MAGIC, record))?;
+        if !record.is_unsure && lost.try_exists()? {
+            fs::remove_file(&lost)?;
+            sync_folder(&self.disk, &lost)?;
+        }
+        Ok(())
+    }
+
     fn raise(&self, record: &Record) {
-        self.ledger.doubt_through(record.halt.doubted_through());
+        self.ledger.doubt_through(record.doubted_through());
         let alarm = record.alarm();
         gauge!("forewarn_audit_alarm").set(u8::from(alarm.is_some()));
         if *self.alarm.borrow() != alarm {
             match &alarm {
                 Some(alarm) => tracing::error!("{alarm}"),
+                None if *self.alarm.borrow() == Some(Alarm::Unsure) => {
+                    tracing::warn!("commits are not halted, by the word of peers or an operator");
+                }
                 None => tracing::warn!("an operator has lifted the halt"),
             }
             self.alarm.send_replace(alarm);

@@ -3,6 +3,7 @@
 use forewarn_types::NodeId;
 
 use super::alarm::{Halt, Record};
+use super::certainty::Certainty;
 use super::message::{Message, Question};
 use crate::Difference;
 
@@ -43,6 +44,7 @@ pub(super) enum Output {
 pub(super) struct Dispute {
     id: NodeId,
     record: Record,
+    certainty: Certainty,
     /// One at a time: either outcome stops the audit on this node.
     open: Option<Open>,
 }
@@ -56,7 +58,7 @@ struct Open {
 
 impl Dispute {
     pub fn new(id: NodeId, record: Record) -> Self {
-        Self { id, record, open: None }
+        Self { id, record, certainty: Certainty::default(), open: None }
     }
 
     /// To be saved before any output is acted on.
@@ -71,8 +73,9 @@ impl Dispute {
         followers: &[NodeId],
     ) -> Vec<Output> {
         let mut outputs = Vec::new();
-        let before = self.record.halt.clone();
-        let (mut ask, mut announce) = (false, false);
+        let (before, was_unsure) = (self.record.halt.clone(), self.record.is_unsure);
+        let (mut ask, mut announce, mut cleared) = (false, false, false);
+        let is_tick = matches!(event, Event::Tick);
         match event {
             Event::Found { question, difference }
                 if self.open.as_ref().is_none_or(|open| open.asks >= ASKS_BEFORE_YIELDING) =>
@@ -88,24 +91,34 @@ impl Dispute {
             Event::Examined { difference: confirmed, .. } => {
                 self.record.halt.merge(&Halt { accepted_through: 0, confirmed });
             }
-            Event::Message { from, message } => outputs.extend(self.hear(from, message)),
+            Event::Message { from, message } => outputs.extend(self.hear(from, message, members)),
             // At once, so that it knows which old values to doubt before it has caught up.
             Event::Linked(peer) => {
                 outputs.extend(self.record.halt.confirmed.is_some().then(|| self.tell_halt(peer)));
+                outputs.push(self.tell_certainty(peer, false));
             }
             Event::Clear { head } => {
-                if let Some(cause) = self.record.halt.cause() {
-                    self.record.halt.accepted_through = head.max(cause.block);
+                let Record { halt, is_unsure, .. } = &mut self.record;
+                cleared = std::mem::take(is_unsure) || halt.cause().is_some();
+                if cleared {
+                    halt.accepted_through = head.max(halt.reach());
+                    self.certainty.note_clearing();
                 }
             }
-            Event::Tick => (ask, announce) = (true, self.record.halt.cause().is_some()),
+            Event::Tick => {
+                self.certainty.tick();
+                (ask, announce) = (true, self.record.halt.cause().is_some());
+            }
         }
-        let Record { halt, .. } = &self.record;
+        let Record { halt, is_unsure, .. } = &self.record;
         let halted = halt.cause().is_some();
         self.open.take_if(|open| halted || open.question.block <= halt.accepted_through);
+        let others = || members.iter().filter(|&&id| id != self.id);
         if announce || *halt != before {
-            let others = members.iter().filter(|&&id| id != self.id);
-            outputs.extend(others.map(|&to| self.tell_halt(to)));
+            outputs.extend(others().map(|&to| self.tell_halt(to)));
+        }
+        if cleared || *is_unsure != was_unsure || *is_unsure && is_tick {
+            outputs.extend(others().map(|&to| self.tell_certainty(to, cleared)));
         }
         if ask {
             outputs.extend(self.ask_next(followers));
@@ -113,7 +126,7 @@ impl Dispute {
         outputs
     }
 
-    fn hear(&mut self, from: NodeId, message: Message) -> Option<Output> {
+    fn hear(&mut self, from: NodeId, message: Message, members: &[NodeId]) -> Option<Output> {
         match message {
             // The asker has missed a clearing.
             Message::Ask(question) if question.block <= self.record.halt.accepted_through => {
@@ -131,6 +144,24 @@ impl Dispute {
                 self.record.halt.merge(&theirs);
                 (self.record.halt != theirs).then(|| self.tell_halt(from))
             }
+            Message::Unsure => {
+                let is_outnumbered = self.certainty.hear_question(from, members);
+                if is_outnumbered && self.record.alarm().is_none() {
+                    self.certainty.forget_answers();
+                    self.record.is_unsure = true;
+                }
+                (!self.record.is_unsure).then(|| self.tell_certainty(from, false))
+            }
+            Message::Sure { halt, cleared } => {
+                self.record.halt.merge(&halt);
+                if cleared {
+                    self.certainty.note_clearing();
+                }
+                if self.certainty.hear_answer(from, members) || cleared {
+                    self.record.is_unsure = false;
+                }
+                None
+            }
             Message::Retired(_)
             | Message::Audited { .. }
             | Message::Inquiry { .. }
@@ -140,6 +171,11 @@ impl Dispute {
 
     fn tell_halt(&self, to: NodeId) -> Output {
         Output::Send { to, message: Message::Halt(self.record.halt.clone()) }
+    }
+
+    fn tell_certainty(&self, to: NodeId, cleared: bool) -> Output {
+        let sure = || Message::Sure { halt: self.record.halt.clone(), cleared };
+        Output::Send { to, message: if self.record.is_unsure { Message::Unsure } else { sure() } }
     }
 
     /// A follower that is down, or has not reached the block, says nothing, and the next is asked.
@@ -173,11 +209,41 @@ fn an_unanswerable_question_yields_to_a_later_one() {
 fn a_peer_that_connects_hears_of_a_halt_at_once() {
     let mut dispute = Dispute::new(1, Record::default());
     let mut handle = |event| dispute.handle(event, &[0, 1, 2], &[1, 2]);
-    assert!(handle(Event::Linked(2)).is_empty());
+    let told = handle(Event::Linked(2));
+    assert!(matches!(&told[..], [Output::Send { message: Message::Sure { .. }, .. }]));
     let difference = Some(Difference { block: 5, what: String::new() });
     handle(Event::Examined { asker: 0, block: 5, difference });
     let told = handle(Event::Linked(2));
     assert!(
-        matches!(&told[..], [Output::Send { to: 2, message: Message::Halt(it) }] if it.cause().is_some())
+        matches!(&told[..], [Output::Send { to: 2, message: Message::Halt(it) }, _] if it.cause().is_some())
     );
+}
+
+#[test]
+fn doubt_ends_on_a_majoritys_word_and_spreads_only_once_no_majority_is_left() {
+    let members = [0, 1, 2, 3, 4];
+    let sure = || Message::Sure { halt: Halt::default(), cleared: false };
+    let mut dispute = Dispute::new(0, Record::default());
+    let mut is_unsure_after = |event| {
+        dispute.handle(event, &members, &members[1..]);
+        dispute.record().is_unsure
+    };
+    let from = |from, message| Event::Message { from, message };
+    // One at a time, or too long ago, or no member.
+    for id in 1..5 {
+        assert!(!is_unsure_after(from(id, Message::Unsure)) && !is_unsure_after(from(id, sure())));
+    }
+    assert!(![1, 2].into_iter().any(|id| is_unsure_after(from(id, Message::Unsure))));
+    assert!(!(0..3).any(|_| is_unsure_after(Event::Tick)));
+    assert!(![3, 9, 4].into_iter().any(|id| is_unsure_after(from(id, Message::Unsure))));
+
+    assert!(is_unsure_after(from(1, Message::Unsure)));
+    assert!([1, 1, 9, 3].into_iter().all(|id| is_unsure_after(from(id, sure()))));
+    assert!(!is_unsure_after(from(4, sure())));
+
+    // Questions from before a clearing do not undo it.
+    (1..5).for_each(|id| _ = is_unsure_after(from(id, Message::Unsure)));
+    assert!(!is_unsure_after(Event::Clear { head: 7 }));
+    assert!(!(1..5).any(|id| is_unsure_after(from(id, Message::Unsure))));
+    assert_eq!(dispute.record().doubted_through(), 7);
 }

@@ -8,6 +8,8 @@
 //! 4 audited varint head, list of at most one `coverage`
 //! 5 inquiry varint block
 //! 6 account varint block, flag agreed
+//! 7 unsure
+//! 8 sure    halt, flag cleared
 //! ```
 
 use alloy_primitives::B256;
@@ -41,6 +43,14 @@ pub enum Message {
     Account {
         block: u64,
         agreed: bool,
+    },
+    /// The sender does not know whether there is a halt, and asks.
+    Unsure,
+    /// The sender knows, and `halt` is all of it.
+    Sure {
+        halt: Halt,
+        /// An operator has just accepted the chain, whatever any node has forgotten.
+        cleared: bool,
     },
 }
 
@@ -91,6 +101,12 @@ impl Wire for Message {
                 put_varint(out, *block);
                 out.push((*agreed).into());
             }
+            Self::Unsure => out.push(7),
+            Self::Sure { halt, cleared } => {
+                out.push(8);
+                halt.encode(out);
+                out.push((*cleared).into());
+            }
         }
     }
 
@@ -111,6 +127,8 @@ impl Wire for Message {
             },
             5 => Self::Inquiry { block: reader.varint()? },
             6 => Self::Account { block: reader.varint()?, agreed: reader.flag()? },
+            7 => Self::Unsure,
+            8 => Self::Sure { halt: reader.read()?, cleared: reader.flag()? },
             _ => return Err(DecodeError("unknown kind of audit message")),
         })
     }

@@ -18,6 +18,7 @@
 //! retired on every node (`recall`). The followers then check earlier blocks between them (`sweeper`).
 
 mod alarm;
+mod certainty;
 mod cores;
 mod coverage;
 mod dispute;
@@ -39,7 +40,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-pub use alarm::{Alarm, damaged_alarm_file};
+pub use alarm::{Alarm, LostAlarm};
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use forewarn_block::Block;
@@ -61,7 +62,7 @@ use self::old_values::{Queue, Reader};
 use self::recall::Recall;
 use self::sweeper::Sweeper;
 use self::turns::{Clerk, Turns};
-use crate::{Difference, Error, Result};
+use crate::{Error, Result};
 
 /// Every message is sent again until it has its effect, so one that finds the queue full is
 /// dropped.
@@ -218,8 +219,12 @@ impl Auditor {
 
     /// An operator accepts the chain as it is up to this node's head, which lifts a halt on every
     /// node. Returns the halt's cause, if there was one. Damage takes an emptied `data/` instead.
-    pub fn clear_halt(&self) -> Option<Difference> {
-        let Some(Alarm::Halted(cause)) = self.alarm() else { return None };
+    pub fn clear_halt(&self) -> Option<String> {
+        let cause = match self.alarm()? {
+            Alarm::Halted(cause) => cause.to_string(),
+            Alarm::Unsure => "they may have been halted for a wrong block".into(),
+            Alarm::Damaged(_) => return None,
+        };
         let _ = self.events.send(Event::Clear { head: self.ledger.head_number() });
         Some(cause)
     }
@@ -333,17 +338,16 @@ impl Driver {
 
     /// Returns `event` unless it is a distant halt, and the halts that are no longer distant.
     fn defer_distant_halts(&mut self, event: Event) -> Vec<Event> {
-        let mut events = Vec::new();
+        let (mut events, reach) = (Vec::new(), self.ledger.head_number() + HALT_AHEAD_BLOCKS_MAX);
         match event {
+            // A node that needs this answer asks again.
+            Event::Message { message: Message::Sure { halt, .. }, .. } if halt.reach() > reach => {}
             Event::Message { from, message: Message::Halt(halt) } => {
                 self.distant.insert(from, halt);
             }
             event => events.push(event),
         }
-        let reach = self.ledger.head_number() + HALT_AHEAD_BLOCKS_MAX;
-        let near = self.distant.extract_if(.., |_, Halt { accepted_through, confirmed }| {
-            confirmed.as_ref().map_or(0, |found| found.block).max(*accepted_through) <= reach
-        });
+        let near = self.distant.extract_if(.., |_, halt| halt.reach() <= reach);
         events.extend(near.map(|(from, it)| Event::Message { from, message: Message::Halt(it) }));
         events
     }

@@ -1,6 +1,9 @@
-//! `clear-halt` accounts for every member.
+//! A halt lasts until `clear-halt`, which accounts for every member.
+
+use alloy_primitives::{TxKind, hex};
 
 use crate::harness::{fails, succeeds};
+use crate::read_faults::ReadFaults;
 use crate::*;
 
 #[test]
@@ -47,21 +50,128 @@ fn a_halted_cluster_starts_again_beside_a_node_that_was_emptied_for_it() {
     devnet.client(2).send(&wallet.pay(PAYEE, 1));
 }
 
-#[test]
-#[should_panic(expected = "known bug L-halt")]
-fn a_halt_outlasts_damage_to_every_nodes_record_of_it() {
+/// Halts for a block that only reads node 2's invented balance, so that every other state matches its
+/// root. Then stops the cluster, and empties that node.
+fn stopped_in_a_halt() -> Devnet {
     let mut devnet = Devnet::start(5, &[]);
     invent(&mut devnet, 2, &[PAYEE]);
     succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
-    devnet.client(2).send(&Wallet::new(0).pay(PAYEE, 1));
-    (0..5).for_each(|id| drop(eventually("it halts", || alarm(&devnet, id))));
+    // PUSH20 PAYEE, BALANCE, PUSH0, SSTORE
+    let code = [&[0x73], PAYEE.as_slice(), &[0x31, 0x5f, 0x55]].concat();
+    devnet.client(2).send(&Wallet::new(0).sign(TxKind::Create, U256::ZERO, &code));
+    await_alarms(&devnet, HALTED);
     devnet.stop();
-    // A scan would show this one's state to be wrong.
     fs::remove_dir_all(devnet.node_dir(2).join("data")).unwrap();
-    let others = [0, 1, 3, 4];
-    others.iter().for_each(|id| flip(&devnet.node_dir(*id).join("data/alarm"), |_| 12));
+    devnet
+}
+
+const HALTED: &str = "commits are halted until";
+const UNSURE: &str = "commits may have been halted";
+
+#[track_caller]
+fn await_alarms(devnet: &Devnet, words: &str) {
+    for id in 0..5 {
+        eventually(words, || alarm(devnet, id).filter(|it| it.contains(words)));
+    }
+}
+
+/// Starts every node, and checks that each has this alarm and takes no payment.
+#[track_caller]
+fn starts_with_alarms(devnet: &mut Devnet, words: &str) {
     (0..5).for_each(|id| devnet.start_node(id));
-    devnet.wait_until_serving(0);
-    let is_halted = alarm(&devnet, 0).is_some_and(|it| it.contains("halted"));
-    assert!(is_halted, "known bug L-halt: it serves with no halt");
+    (0..5).for_each(|id| devnet.wait_until_serving(id));
+    await_alarms(devnet, words);
+    let payment = json!([hex::encode_prefixed(Wallet::new(1).pay(PAYEE, 1))]);
+    for id in 0..5 {
+        devnet.client(id).try_call("eth_sendRawTransactionSync", payment.clone()).unwrap_err();
+    }
+}
+
+fn damage_alarms(devnet: &Devnet, ids: &[u8]) {
+    ids.iter().for_each(|id| flip(&devnet.node_dir(*id).join("data/alarm"), |_| 12));
+}
+
+/// Each node takes a payment, and is then known to have noted that it may.
+fn pay_through_all(devnet: &Devnet, wallet: &mut Wallet) {
+    for id in 0..5 {
+        devnet.wait_until_serving(id);
+        devnet.client(id).send(&wallet.pay(PAYEE, 1));
+        assert!(!devnet.node_dir(id).join("data/alarm.lost").exists());
+    }
+}
+
+#[test]
+fn a_halt_outlasts_damage_to_every_nodes_record_of_it() {
+    let (mut devnet, mut wallet) = (stopped_in_a_halt(), Wallet::new(2));
+    damage_alarms(&devnet, &[0, 1, 3, 4]);
+    starts_with_alarms(&mut devnet, UNSURE);
+    devnet.stop();
+    starts_with_alarms(&mut devnet, UNSURE);
+
+    let said = succeeds(&mut devnet.command(&["clear-halt"]));
+    assert!(said.contains("although they may have been halted for a wrong block"), "{said}");
+    pay_through_all(&devnet, &mut wallet);
+}
+
+#[test]
+fn one_sound_record_brings_a_halt_back_and_a_minority_of_damaged_ones_stops_nothing() {
+    let (mut devnet, mut wallet) = (stopped_in_a_halt(), Wallet::new(2));
+    damage_alarms(&devnet, &[0, 1, 3]);
+    starts_with_alarms(&mut devnet, HALTED);
+    succeeds(&mut devnet.command(&["clear-halt"]));
+    pay_through_all(&devnet, &mut wallet);
+
+    devnet.stop();
+    damage_alarms(&devnet, &[0, 4]);
+    (0..5).for_each(|id| devnet.start_node(id));
+    pay_through_all(&devnet, &mut wallet);
+}
+
+#[test]
+fn a_halt_comes_back_whole_after_a_fault_that_kept_every_node_from_reading_it() {
+    let mut devnet = stopped_in_a_halt();
+    let faults = ReadFaults::new(&mut devnet);
+    faults.fail("data/alarm");
+    starts_with_alarms(&mut devnet, UNSURE);
+    devnet.stop();
+    faults.end();
+    starts_with_alarms(&mut devnet, HALTED);
+}
+
+#[test]
+fn stores_that_a_wrong_root_discredits_are_kept_when_every_record_of_the_halt_is_lost() {
+    let mut devnet = Devnet::start(5, &[]);
+    invent(&mut devnet, 2, &[PAYEE]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
+    let wrong = block_of(&devnet.client(2).send(&Wallet::new(0).pay(PAYEE, 1)));
+    await_alarms(&devnet, HALTED);
+    for id in 0..5 {
+        let status = || devnet.client(id).call("eth_blockNumber", json!([]));
+        let head = || serde_json::from_value::<U256>(status()).unwrap().to::<u64>();
+        eventually("it has the block", || (head() >= wrong).then_some(()));
+        // Giving a backup makes the node save its store.
+        succeeds(&mut backup(&devnet, &["--node", &id.to_string()]));
+        fs::remove_dir_all(backup_dir(&devnet)).unwrap();
+    }
+    devnet.stop();
+    let faults = ReadFaults::new(&mut devnet);
+    faults.fail("data/alarm");
+    (0..5).for_each(|id| devnet.start_node(id));
+    await_alarms(&devnet, "cannot read");
+    faults.end();
+    await_alarms(&devnet, HALTED);
+
+    devnet.stop();
+    damage_alarms(&devnet, &[0, 1, 2, 3, 4]);
+    (0..5).for_each(|id| devnet.start_node(id));
+    let folders = [0, 1, 2, 3, 4].map(|id| devnet.node_dir(id).join("data"));
+    let is_set_aside = |data: &PathBuf| data.join("alarm.lost").exists();
+    eventually("they have scanned", || folders.iter().all(is_set_aside).then_some(()));
+    devnet.stop();
+    for data in folders {
+        fs::rename(data.join("damaged/manifest"), data.join("store/manifest")).unwrap();
+    }
+    starts_with_alarms(&mut devnet, UNSURE);
+    succeeds(&mut devnet.command(&["clear-halt"]));
+    pay_through_all(&devnet, &mut Wallet::new(2));
 }

@@ -138,7 +138,6 @@ fn a_damaged_alarm_file_costs_the_store_only_if_that_is_wrong() {
 }
 
 #[test]
-#[should_panic(expected = "known bug H-alarm")]
 fn a_bad_sector_in_the_alarm_file_does_not_keep_a_node_down() {
     let mut cluster = Cluster::start(|_, _| {});
     let (id, mut faults) = (cluster.stop_follower(), ReadFaults::new(&mut cluster.devnet));
@@ -151,7 +150,7 @@ fn a_bad_sector_in_the_alarm_file_does_not_keep_a_node_down() {
         let serves = cluster.devnet.client(id).role().as_deref() == Some("follower");
         (has_ended || serves).then_some(has_ended)
     });
-    assert!(!has_ended, "known bug H-alarm: its start fails");
+    assert!(!has_ended, "its start fails");
     cluster.check(id);
 }
 

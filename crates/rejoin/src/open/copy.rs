@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use forewarn_audit::{Progress, check_store};
+use forewarn_audit::{LostAlarm, Progress, check_store};
 use forewarn_block::Genesis;
 use forewarn_ledger::{Ledger, decode_block};
 use forewarn_log::{LogReader, LogWriter};
@@ -117,18 +116,20 @@ impl Site {
         Ok(mends.is_none().then_some(genesis))
     }
 
-    /// Removes a damaged alarm file, and with it the store unless a scan shows that to be sound.
-    pub(super) fn replace_alarm(&self, alarm: &Path, ledger: Ledger) -> Result<()> {
-        tracing::error!(
-            "{} is damaged; checking the state that it may have warned of",
-            alarm.display()
-        );
+    /// Sets aside a lost alarm file, and with it the store unless a scan shows that to be sound.
+    pub(super) fn replace_alarm(&self, alarm: &LostAlarm, ledger: Ledger) -> Result<()> {
+        let file = alarm.path.display();
+        tracing::error!("{file} is damaged; checking the state that it may have warned of");
         match scan(ledger.store(), ledger.head().header.state_root) {
             Ok(_) => {}
             Err(forewarn_audit::Error::Store(error)) => {
                 self.discard_damaged(&error);
                 return Err(error.into());
             }
+            // A halt can leave every store like this, and a fault that passes must not cost them all.
+            Err(error) if let Some(failure) = &alarm.failure => bail!(
+                "cannot read {file} ({failure}), and {error}. If that lasts, empty this node's data"
+            ),
             Err(error) => {
                 let (path, cause) =
                     (self.folders.store.join(folder::MANIFEST), "its state is wrong");
@@ -139,7 +140,7 @@ impl Site {
                 self.disk.sync_dir(&self.folders.store)?;
             }
         }
-        folder::remove(alarm)
+        Ok(alarm.set_aside(&self.disk)?)
     }
 
     /// Scans the whole candidate against the state root of the block that it claims to hold.
