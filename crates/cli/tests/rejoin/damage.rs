@@ -126,6 +126,8 @@ fn the_sums_are_made_again() {
 fn a_damaged_alarm_file_costs_the_store_only_if_that_is_wrong() {
     let mut cluster = Cluster::start(|_, _| {});
     let id = cluster.stop_follower();
+    // A node that starts two segments behind may copy a store anyway, before any scan.
+    configure(&cluster.devnet, id, |upkeep| upkeep.segment = ByteSize::mib(64));
     for is_wrong in [false, true] {
         if is_wrong {
             add_wrong_slot(&cluster.data(id));
