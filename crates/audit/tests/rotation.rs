@@ -13,7 +13,7 @@ use forewarn_block::{Block, Body, Lattice, Tip, seal_correction};
 use forewarn_config::NodeConfig;
 use forewarn_disk::{Disk, Priority};
 use forewarn_evm::Programs;
-use forewarn_ledger::testing::{REGISTER, TestChain, Wallet, register_slot};
+use forewarn_ledger::testing::{REGISTER, TestChain, Wallet, contract, register_slot};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Account, BlockEnv, Entry, Key, LogId, NodeId, Payload, Value, Write};
 use parking_lot::RwLock;
@@ -478,4 +478,35 @@ proptest! {
             prop_assert_eq!(Message::from_bytes(&message.to_bytes()), Ok(message));
         }
     }
+}
+
+/// Block 1 is wrong, but right by the store of its `maker`, which is by now a follower.
+fn with_a_block_of_a_former_leader(maker: NodeId) -> Replicas {
+    let mut replicas = Replicas::new();
+    let chain = &mut replicas.chains[usize::from(maker)];
+    // The call only reads this, so the block has no old value that would give it away.
+    let account = chain.ledger.at(0).unwrap().value(&Key::Account(REGISTER)).unwrap().account();
+    let [_, (_, stop)] = contract(REGISTER, &[0]);
+    let rot = Write { key: Key::Code(account.code_hash), old: Value::Absent, new: stop };
+    chain.ledger.state().apply(chain.ledger.position(), &[rot], &[]).unwrap();
+    let (transactions, writes) = chain.execute([replicas.wallet.register(1, 1)]);
+    let entry = chain.seal(transactions, writes);
+    replicas.auditors[usize::from(maker)].read().as_ref().unwrap().leads(entry.id.term);
+    replicas.stop(maker);
+    replicas.start(maker);
+    replicas.commit_entry(entry);
+    replicas
+}
+
+#[test]
+fn a_former_leaders_turn_at_its_own_block_goes_to_another() {
+    let replicas = with_a_block_of_a_former_leader(2);
+    (0..NODES).for_each(|id| replicas.await_halt(id, 1, ""));
+}
+
+#[test]
+fn a_former_leader_is_no_second_opinion_on_its_own_block() {
+    // The turn is node 2's, which asks node 3 first.
+    let replicas = with_a_block_of_a_former_leader(3);
+    (0..NODES).for_each(|id| replicas.await_halt(id, 1, ""));
 }

@@ -262,6 +262,13 @@ impl Ledger {
         Ok(block)
     }
 
+    /// The term in which a committed block, other than 0, was made. It reads the log.
+    pub fn term_of(&self, number: u64) -> Result<u64> {
+        self.check_committed(number)?;
+        let index = self.0.log.index_of_block(number)?;
+        Ok(self.0.log.shape().id_at(index).term)
+    }
+
     /// The log may hold later blocks, but they may yet be discarded.
     pub(crate) fn check_committed(&self, number: u64) -> Result<()> {
         let head = self.head_number();

@@ -33,6 +33,8 @@ pub(super) enum Event {
     },
     /// This node has retired a program, or an operator has acknowledged one.
     Retired,
+    /// This node has begun a term.
+    Leading,
     Tick,
 }
 
@@ -84,7 +86,7 @@ impl Dispute {
                 self.open = Some(Open { question, difference, last_asked: self.id, asks: 0 });
                 ask = true;
             }
-            Event::Found { .. } | Event::Retired => {}
+            Event::Found { .. } | Event::Retired | Event::Leading => {}
             Event::Examined { asker, block, difference: None } => {
                 outputs.push(Output::Send { to: asker, message: Message::Sound { block } });
             }
@@ -164,6 +166,7 @@ impl Dispute {
             }
             Message::Retired(_)
             | Message::Audited { .. }
+            | Message::Made(_)
             | Message::Inquiry { .. }
             | Message::Account { .. } => None,
         }

@@ -128,8 +128,13 @@ impl Examiner {
 
     fn take_turn(&self, job: Job, core: &Core) -> Option<Event> {
         let (Job::Execute(number) | Job::Late(number)) = job;
-        let block = match self.due_block(number) {
-            Ok(Some(block)) => block,
+        let is_own = |block| Ok((self.turns.makers.disown(&self.ledger, number)?, block));
+        let block = match self.due_block(number).and_then(|it| it.map(is_own).transpose()) {
+            Ok(Some((false, block))) => block,
+            Ok(Some((true, _))) => {
+                self.turns.rota.lock().fail(number);
+                return None;
+            }
             Ok(None) => {
                 self.turns.rota.lock().pass_over(number);
                 return None;
@@ -201,6 +206,11 @@ impl Examiner {
         };
         let verdict =
             conclude(block.number(), old_value.and_then(|()| self.examine(&block, None)))?;
+        if verdict.is_ok()
+            && self.turns.makers.own_term(&self.ledger, block.number()).ok()?.is_some()
+        {
+            return None;
+        }
         if let Err(difference) = &verdict
             && (truths.is_empty() || !self.inquiry.blames_state(block.number()))
         {

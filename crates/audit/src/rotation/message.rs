@@ -10,6 +10,7 @@
 //! 6 account varint block, flag agreed
 //! 7 unsure
 //! 8 sure    halt, flag cleared
+//! 9 made    list of varint first and last blocks
 //! ```
 
 use alloy_primitives::B256;
@@ -18,6 +19,7 @@ use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 
 use super::alarm::Halt;
 use super::coverage::Coverage;
+use super::makers::{Span, TERMS_MAX};
 use super::retirements::Retirements;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,6 +54,8 @@ pub enum Message {
         /// An operator has just accepted the chain, whatever any node has forgotten.
         cleared: bool,
     },
+    /// The sender made these blocks, so its turns at them go to others.
+    Made(Vec<Span>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +111,10 @@ impl Wire for Message {
                 halt.encode(out);
                 out.push((*cleared).into());
             }
+            Self::Made(spans) => {
+                out.push(9);
+                spans.encode(out);
+            }
         }
     }
 
@@ -129,6 +137,7 @@ impl Wire for Message {
             6 => Self::Account { block: reader.varint()?, agreed: reader.flag()? },
             7 => Self::Unsure,
             8 => Self::Sure { halt: reader.read()?, cleared: reader.flag()? },
+            9 => Self::Made(reader.list(TERMS_MAX)?),
             _ => return Err(DecodeError("unknown kind of audit message")),
         })
     }

@@ -12,7 +12,7 @@
 //! restart. Every node also compares each block's old values with those in its cache (`lookout`).
 //!
 //! The audit never holds up the applier. A turn that is missed is taken late (`rota`), and the nodes
-//! tell each other which turns are left (`coverage`, `turns`).
+//! tell each other which turns are left (`coverage`, `turns`). No node passes a block that it made (`makers`).
 //!
 //! A program that disagrees with revm, in a node's own sample or in a confirmed difference, is
 //! retired on every node (`recall`). The followers then check earlier blocks between them (`sweeper`).
@@ -26,6 +26,7 @@ mod examiner;
 mod file;
 mod inquiry;
 mod lookout;
+mod makers;
 mod message;
 mod old_values;
 mod recall;
@@ -58,6 +59,7 @@ use self::dispute::{Dispute, Event, Output};
 use self::examiner::{EXAMINERS, Errand, Examiner};
 use self::inquiry::{Account, Inquiry};
 use self::lookout::Lookout;
+use self::makers::Makers;
 use self::old_values::{Queue, Reader};
 use self::recall::Recall;
 use self::sweeper::Sweeper;
@@ -120,7 +122,8 @@ impl Auditor {
     ) -> Result<Self> {
         let (file, record) = AlarmFile::open(data_dir, disk.clone(), ledger.clone())?;
         let alarm = file.subscribe();
-        let turns = Arc::new(Turns::new(id, share, cluster.clone(), alarm.clone()));
+        let makers = Makers::open(id, data_dir, disk.clone());
+        let turns = Arc::new(Turns::new(id, share, cluster.clone(), alarm.clone(), makers));
         let clerk = Clerk::open(data_dir, disk.clone(), ledger.clone(), turns.clone());
         let (contradictions, contradicted) = bounded(1);
         let (events, inbox) = bounded(EVENTS_MAX);
@@ -187,6 +190,12 @@ impl Auditor {
         if followers.is_some_and(|followers| self.turns.is_ours(block.number(), &followers)) {
             self.queue.offer(&self.ledger, block, self.turns.is_drawn(block));
         }
+    }
+
+    /// Call before this node makes a block of `term`. Never blocks.
+    pub fn leads(&self, term: u64) {
+        self.turns.makers.note_leading(term);
+        let _ = self.events.try_send(Event::Leading);
     }
 
     /// Takes a message that another node's auditor sent. Never blocks.
@@ -305,6 +314,10 @@ impl Driver {
             self.spread_retirements(&event, &members);
             match &event {
                 Event::Tick => self.clerk.tick(&members),
+                Event::Leading => self.clerk.turns.makers.save(),
+                Event::Message { from, message: Message::Made(spans) } => {
+                    self.clerk.turns.makers.hear(*from, spans);
+                }
                 Event::Message { from, message: Message::Audited { head, coverage } } => {
                     self.clerk.hear(*from, *head, coverage.as_deref());
                 }
@@ -334,6 +347,7 @@ impl Driver {
         self.recall.collect();
         self.recall.save();
         self.clerk.save();
+        self.clerk.turns.makers.save();
     }
 
     /// Returns `event` unless it is a distant halt, and the halts that are no longer distant.

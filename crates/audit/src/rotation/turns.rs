@@ -22,6 +22,7 @@ use tokio::sync::watch;
 
 use super::coverage::Coverage;
 use super::file::{self, Magic};
+use super::makers::Makers;
 use super::rota::{Job, Rota, follower_for};
 use super::{Alarm, Cluster, Message};
 
@@ -38,6 +39,7 @@ pub(super) struct Turns {
     alarm: watch::Receiver<Option<Alarm>>,
     /// Never held during I/O, and never by the applier, which must not wait for an examiner.
     pub rota: Mutex<Rota>,
+    pub makers: Makers,
     absent: RwLock<Vec<NodeId>>,
     warning: RwLock<Option<String>>,
 }
@@ -48,9 +50,10 @@ impl Turns {
         share: f64,
         cluster: Arc<dyn Cluster>,
         alarm: watch::Receiver<Option<Alarm>>,
+        makers: Makers,
     ) -> Self {
         let (rota, absent, warning) = Default::default();
-        Self { id, share, cluster, alarm, rota, absent, warning }
+        Self { id, share, cluster, alarm, rota, makers, absent, warning }
     }
 
     /// The followers, if this node is one of them and audits.
@@ -81,7 +84,11 @@ impl Turns {
     /// A node that has become the leader still executes what it deferred.
     pub fn next(&self, head: u64) -> Option<Job> {
         let followers = self.is_on().then(|| self.cluster.followers())?;
-        self.rota.lock().next(head, |block| self.is_ours(block, &followers))
+        self.rota.lock().next(head, |block| {
+            let absent =
+                Vec::from_iter(self.absent.read().iter().copied().chain(self.makers.of(block)));
+            follower_for(block, &followers, &absent) == Some(self.id)
+        })
     }
 
     pub fn warning(&self) -> Option<String> {
@@ -109,7 +116,7 @@ impl Wire for Saved {
 
 /// Does the rota's I/O.
 pub(super) struct Clerk {
-    turns: Arc<Turns>,
+    pub turns: Arc<Turns>,
     ledger: Ledger,
     path: PathBuf,
     disk: Disk,
@@ -161,8 +168,14 @@ impl Clerk {
         self.report(checked, is_behind && turns.is_on(), head);
         if turns.is_on() {
             let message = Message::Audited { head, coverage: coverage.map(Box::new) }.to_bytes();
-            peers.into_iter().for_each(|to| turns.cluster.send(to, message.clone()));
+            peers.iter().for_each(|&to| turns.cluster.send(to, message.clone()));
         }
+        let made = turns.makers.tick(checked.unwrap_or(0));
+        if !made.is_empty() {
+            let message = Message::Made(made).to_bytes();
+            peers.iter().for_each(|&to| turns.cluster.send(to, message.clone()));
+        }
+        turns.makers.save();
         self.ticks += 1;
         if self.ticks.is_multiple_of(SAVE_TICKS) {
             self.save();
