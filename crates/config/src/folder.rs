@@ -40,6 +40,9 @@ pub struct FolderLock {
 }
 
 impl NodeFolder {
+    /// A check's folders in `data/`, for the store and the genesis. They hold links, and so share its volume.
+    pub const SCRATCH: [&str; 2] = ["scratch-store", "scratch-genesis"];
+
     pub fn new(dir: impl Into<PathBuf>) -> Self {
         Self(dir.into())
     }
@@ -76,9 +79,9 @@ impl NodeFolder {
     /// Removes what an interrupted check has left, whose links would keep old files' room. For the
     /// holder of the lock. What cannot be removed does no other harm.
     pub fn clear_scratch(&self) {
-        // Up to 0.3.0, a running node made the last.
-        for name in ["scratch-store", "scratch-genesis", "data/scratch-genesis"] {
-            let _ = fs::remove_dir_all(self.0.join(name));
+        // Up to 0.3.0, they were beside `data/`.
+        for dir in [self.data(), self.0.clone()] {
+            Self::SCRATCH.iter().for_each(|name| drop(fs::remove_dir_all(dir.join(name))));
         }
     }
 

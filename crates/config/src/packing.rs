@@ -155,7 +155,7 @@ impl NodeFolder {
     fn own_files(&self) -> Result<Vec<PathBuf>> {
         let is_own = |path: &PathBuf| {
             let is_named = |name: &&str| path.ends_with(name);
-            !(SHIPPED_IN_PLACE.iter().chain(&[PACKED, UNPACKING]).any(is_named)
+            !(SHIPPED_IN_PLACE.iter().chain(&[PACKED, UNPACKING]).chain(&Self::SCRATCH).any(is_named)
                 // With its draft.
                 || path.with_extension("").ends_with(UNPACKED)
                 || is_label(path)

@@ -23,6 +23,8 @@ pub struct Folders {
 }
 
 impl Folders {
+    pub const RECORD: &str = "chain";
+
     pub fn new(data_dir: &Path) -> Self {
         Self {
             genesis: data_dir.join("genesis"),
@@ -34,7 +36,7 @@ impl Folders {
 
     /// The file that holds the encoded [`Genesis`].
     pub fn genesis_record(&self) -> PathBuf {
-        self.genesis.join("chain")
+        self.genesis.join(Self::RECORD)
     }
 }
 

@@ -126,12 +126,15 @@ pub fn back_up(
             at.block
         );
     }
+    // Hosts that each imported it have parts of other names.
+    if !mends && let Some(listing) = folder::whole_listing(&folders.genesis) {
+        offer.genesis = listing;
+    }
     let lacking = folder::lacking(&folders.store, &offer.store.parts);
     let mut builds = false;
     if !mends
         && let Ok(own) = Checkpoint::read(&folders.store)
-        && let listing = folder::listing(&folders.store)?
-        && folder::lacking(&folders.store, &listing.parts).is_empty()
+        && let Some(listing) = folder::whole_listing(&folders.store)
     {
         donor.describe(own.position.index)?;
         builds = donor.description.unapplied_bytes < lacking.iter().map(|it| it.bytes).sum();
@@ -242,6 +245,7 @@ impl Update {
         self.disk.sync_dir(&folders.log)?;
         self.assemble(&folders)?;
         remove_unlisted(&folders.store, &self.offer.store)?;
+        remove_unlisted(&folders.genesis, &self.offer.genesis)?;
         folder::remove_rebuilds(&folders.log, "")?;
         folder::remove_all(&self.candidate())?;
         folder::remove_all(&self.pool())
@@ -294,13 +298,8 @@ fn tip(genesis: &Genesis, log: &LogReader, block: u64) -> Result<Tip> {
 }
 
 fn remove_unlisted(dir: &Path, listing: &Listing) -> Result<()> {
-    for path in files(dir)? {
-        let named = |name: &str| path.ends_with(name);
-        if !named(folder::MANIFEST) && !listing.parts.iter().any(|part| named(&part.name)) {
-            folder::remove(&path)?;
-        }
-    }
-    Ok(())
+    let parts = listing.parts.iter().map(|part| &*part.name);
+    folder::remove_files(dir, &Vec::from_iter(parts.chain([folder::MANIFEST, Folders::RECORD])))
 }
 
 fn files(dir: &Path) -> Result<Vec<PathBuf>> {

@@ -23,6 +23,11 @@ pub fn listing(dir: &Path) -> Result<Listing> {
     Ok(Listing { manifest: fs::read(dir.join(MANIFEST))?.into(), parts })
 }
 
+/// If `dir` has a file of the right length for each part.
+pub fn whole_listing(dir: &Path) -> Option<Listing> {
+    listing(dir).ok().filter(|it| lacking(dir, &it.parts).is_empty())
+}
+
 pub fn holds(dir: &Path, part: &Part) -> bool {
     fs::metadata(dir.join(&part.name)).is_ok_and(|file| file.len() == part.bytes)
 }
@@ -65,6 +70,19 @@ pub fn assemble(disk: &Disk, from: &Path, dir: &Path, listing: &Listing) -> Resu
 /// Removes a file, if it is there.
 pub fn remove(path: &Path) -> Result<()> {
     unless_absent(fs::remove_file(path), path)
+}
+
+/// Removes the files in `dir` but the `kept`. Folders stay: one that a second copy by root has left
+/// could not be removed.
+pub fn remove_files(dir: &Path, kept: &[&str]) -> Result<()> {
+    let entries = fs::create_dir_all(dir).and_then(|()| fs::read_dir(dir));
+    for entry in entries.with_context(|| format!("cannot list {}", dir.display()))? {
+        let entry = entry?;
+        if !entry.file_type()?.is_dir() && !kept.iter().any(|name| entry.file_name() == **name) {
+            remove(&entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 /// Removes a folder, if it is there.

@@ -1,5 +1,5 @@
 //! The checks of a stopped node, however it stopped. They hold its lock, read `data/`, and write
-//! only to `scratch-*` folders beside it, which they delete. On a volume that is full or read-only,
+//! only to `scratch-*` folders in it, which they delete. On a volume that is full or read-only,
 //! they copy the state to the temporary folder instead.
 //!
 //! After a crash the log runs ahead of the store, and may end in blocks that were never committed.
@@ -75,17 +75,19 @@ fn check(node_dir: &Path, executed_from: Option<u64>, progress: &Progress) -> Re
     let threads = rayon::current_num_threads();
     let log = Log::read_only(&node.place_of(&folders.log)?, disk.clone())?;
     let elsewhere = OnceCell::new();
-    let scratch = |store: &Path, name: &str| match Scratch::copy(store, node_dir.join(name), &disk)
-    {
-        Err(forewarn_store::Error::Io(error)) if is_unwritable(&error) => {
-            let made = elsewhere.get_or_init(|| tempfile::tempdir().map_err(Arc::new));
-            let dir = made.as_ref().map_err(|error| forewarn_store::Error::Io(error.clone()))?;
-            Scratch::copy(store, dir.path().join(name), &disk)
-        }
-        copied => copied,
-    };
-    let newest = scratch(&node.place_of(&folders.store)?, "scratch-store")?;
-    let oldest = scratch(&folders.genesis, "scratch-genesis")?;
+    let scratch =
+        |store: &Path, name: &str| match Scratch::copy(store, node.data().join(name), &disk) {
+            Err(forewarn_store::Error::Io(error)) if is_unwritable(&error) => {
+                let made = elsewhere.get_or_init(|| tempfile::tempdir().map_err(Arc::new));
+                let dir =
+                    made.as_ref().map_err(|error| forewarn_store::Error::Io(error.clone()))?;
+                Scratch::copy(store, dir.path().join(name), &disk)
+            }
+            copied => copied,
+        };
+    let [for_store, for_genesis] = NodeFolder::SCRATCH;
+    let newest = scratch(&node.place_of(&folders.store)?, for_store)?;
+    let oldest = scratch(&folders.genesis, for_genesis)?;
     let stored = newest.store.position();
 
     progress.start("scanning the genesis state", None);

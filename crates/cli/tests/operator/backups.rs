@@ -185,6 +185,30 @@ fn another_donor_does_not_send_the_state_again() {
 }
 
 #[test]
+fn a_donor_that_imported_the_genesis_for_itself_adds_no_second_copy_of_it() {
+    let (mut devnet, other) = (Devnet::start(4, &[]), Devnet::start(4, &[]));
+    devnet.end_node(2, Signal::TERM);
+    let genesis = |dir: PathBuf| dir.join("data/genesis");
+    fs::remove_dir_all(genesis(devnet.node_dir(2))).unwrap();
+    copy_over(&genesis(other.node_dir(2)), &genesis(devnet.node_dir(2)));
+    devnet.start_node(2);
+    devnet.wait_until_serving(2);
+    pay(&devnet, &mut Wallet::new(0), 3);
+    succeeds(&mut backup(&devnet, &["--node", "1"]));
+    let held = || parts(&genesis(backup_dir(&devnet)));
+    let first = held();
+    succeeds(&mut backup(&devnet, &["--node", "2"]));
+    assert_eq!(held(), first);
+
+    // With a part gone it takes the donor's, and then keeps no other.
+    fs::remove_file(&first[0]).unwrap();
+    fs::write(genesis(backup_dir(&devnet)).join("0000000000000000.entries"), "left").unwrap();
+    succeeds(&mut backup(&devnet, &["--node", "2"]));
+    assert_eq!(held().len(), first.len());
+    succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
+}
+
+#[test]
 fn a_part_may_take_longer_to_check_than_its_donor_waits() {
     let devnet = Devnet::start(4, &[]);
     let part = parts(&devnet.node_dir(0).join("data/genesis")).remove(0);

@@ -93,11 +93,42 @@ fn a_node_clears_what_an_interrupted_check_left() {
     let mut devnet = Devnet::start(4, &[]);
     devnet.end_node(1, Signal::TERM);
     let (store, left) =
-        (devnet.node_dir(1).join("data/store"), devnet.node_dir(1).join("scratch-store"));
+        (devnet.node_dir(1).join("data/store"), devnet.node_dir(1).join("data/scratch-store"));
     copy_over(&store, &left);
     devnet.start_node(1);
     devnet.wait_until_serving(1);
     assert!(!left.exists());
+}
+
+/// A second copy by root leaves one that the node's user cannot delete.
+#[test]
+fn a_store_is_replaced_without_deleting_a_folder_in_it() {
+    let mut devnet = Devnet::start(4, &[]);
+    pay(&devnet, &mut Wallet::new(0), 3);
+    devnet.end_node(1, Signal::TERM);
+    let store = devnet.node_dir(1).join("data/store");
+    fs::create_dir(store.join("roots")).unwrap();
+    fs::remove_file(store.join("manifest")).unwrap();
+    devnet.start_node(1);
+    let balance = || devnet.client(1).try_call("eth_getBalance", json!([PAYEE, "pending"])).ok();
+    assert_eq!(eventually("it serves", balance), json!(U256::from(3)));
+    assert!(store.join("roots").exists());
+}
+
+#[test]
+fn a_check_copies_no_state_from_a_volume_that_holds_only_the_data() {
+    let mut devnet = Devnet::start(4, &[]);
+    devnet.end_node(1, Signal::TERM);
+    let volume = tempfile::tempdir_in("/dev/shm").unwrap();
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    copy_over(&devnet.node_dir(1).join("data"), volume.path());
+    std::os::unix::fs::symlink(volume.path(), folder.path().join("data")).unwrap();
+    fs::copy(devnet.node_dir(1).join("forewarn.toml"), folder.path().join("forewarn.toml"))
+        .unwrap();
+    // No file may grow past 4 KiB, which is less than any part.
+    let mut limited = Command::new("prlimit");
+    limited.arg("--fsize=4096").arg(harness::program());
+    succeeds(limited.args(["verify", "--dir"]).arg(folder.path()));
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Fetching what a start lacks from one donor, and checking a store before it is used.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -64,9 +63,11 @@ impl Site {
         // Ending the call lets the donor free its checkpoint.
         drop(donor);
         self.check_candidate(&genesis, reader)?;
-        folder::remove_all(&self.folders.store)?;
-        fs::rename(self.candidate(), &self.folders.store)?;
-        self.disk.sync_dir(&self.data)?;
+        let (candidate, store) = (self.candidate(), &self.folders.store);
+        let listing = folder::listing(&candidate)?;
+        folder::remove_files(store, &[])?;
+        folder::assemble(&self.disk, &candidate, store, &listing)?;
+        folder::remove_all(&candidate)?;
         match donor::find(self, reader.end().index).first_mut() {
             Some(donor) => log::copy(donor, writer, reader, reader.end().index, archive),
             None => Ok(()),
@@ -97,7 +98,7 @@ impl Site {
         pool.distrust(&Vec::from_iter(survey.unreadable.iter().flat_map(|it| self.files_of(it))))?;
         if mends.is_none() && survey.store.as_ref().is_none_or(|own| !own.lacking.is_empty()) {
             // It can never be opened again, and the copy may need its room.
-            folder::remove_all(&self.folders.store)?;
+            folder::remove_files(&self.folders.store, &[])?;
         }
         let id = donor.id;
         let is_other = |it: &Donor| it.id != id && it.description.standing != Standing::Leader;
