@@ -126,8 +126,9 @@ The testers were models, and their scripts are not in this repository. [What the
 | L19 | [A wrong block is receipted, and mostly never noticed](bugs/L19-wrong-block-goes-unnoticed.md) | Partly fixed |
 | L | [After a failed read, `backup` deleted the earlier backup's sound files](bugs/L-backup-deletes-sound-parts.md) | Fixed |
 | L | [A backup took blocks that the cluster had given up](bugs/L-backup-takes-given-up-blocks.md) | Fixed |
-| L | [Damage to `data/alarm` on every node lifts a halt](bugs/L-damage-lifts-a-halt.md) | Open |
+| L | [Damage to `data/alarm` on every node lifts a halt](bugs/L-damage-lifts-a-halt.md) | Fixed |
 | L | [The next run took over a write whose sync had failed](bugs/L-failed-sync-is-taken-over.md) | Fixed |
+| L | [A former leader audited its own wrong block](bugs/L-former-leader-audits-itself.md) | Fixed |
 | L | [A new archive folder never got the old one's files](bugs/L-new-archive-stays-empty.md) | Fixed |
 | L | [From an old roster, `resume --lost` skipped the guard against a fork](bugs/L-old-roster-skips-the-fork-guard.md) | Fixed |
 | L | [A read fault that passed cost the only sound copies of receipted blocks](bugs/L-passing-fault-blanks-the-only-copies.md) | Fixed |
@@ -151,6 +152,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | W11 | [Equal bytes succeeded twice at a node that was briefly held up](bugs/W11-second-success-after-a-brief-hold-up.md) | Fixed |
 | W12 | [A genesis balance or nonce of zero on one line and something else on another was no conflict](bugs/W12-genesis-zero-is-no-conflict.md) | Fixed |
 | W | [Viem dropped a batch of polls, and its watchers stopped or lost events](bugs/W-batch-of-polls-is-dropped.md) | Partly fixed |
+| W | [A busy viem client times out on a poll's reply, repeats the poll, and loses its events](bugs/W-busy-viem-client-repeats-a-poll.md) | Open |
 | W | [A poll that is read on a closing WebSocket is given again](bugs/W-closing-websocket-repeats-changes.md) | Fixed |
 | W | [A node that was not current estimated gas from its own head](bugs/W-estimate-from-an-old-head.md) | Fixed |
 | W | [`eth_fillTransaction` gave too little gas to a contract that reads the gas price](bugs/W-fill-estimates-at-no-price.md) | Partly fixed |
@@ -205,8 +207,9 @@ The testers were models, and their scripts are not in this repository. [What the
 | H | [One archive that was away at a start kept the whole cluster down](bugs/H-archive-away-keeps-cluster-down.md) | Partly fixed |
 | H | [A bad sector that the archiver met was never repaired](bugs/H-archiver-meets-a-bad-sector.md) | Fixed |
 | H | [Auditing every block delays payments](bugs/H-audit-delays-payments.md) | Partly fixed |
+| H | [One damaged follower failed every backup](bugs/H-backup-keeps-an-unsound-donor.md) | Fixed |
 | H | [A log file with a bad sector in its footer gives none of its sound records](bugs/H-bad-sector-in-a-footer.md) | Open |
-| H | [A bad sector in `data/alarm` ends every start of its node](bugs/H-bad-sector-in-the-alarm.md) | Open |
+| H | [A bad sector in `data/alarm` ends every start of its node](bugs/H-bad-sector-in-the-alarm.md) | Fixed |
 | H | [HAProxy closed the WebSockets of nodes that were only behind, or briefly leaderless](bugs/H-balancer-cuts-sockets-of-live-nodes.md) | Fixed |
 | H | [HAProxy gave up when four of nine nodes died together](bugs/H-balancer-gives-up-at-four-dead-nodes.md) | Fixed |
 | H | [A call hung for 65 s if its node's machine was reset and came straight back](bugs/H-balancer-waits-on-a-reset-machine.md) | Fixed |
@@ -224,6 +227,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H | [A leader that cannot read its archive leaves a returning follower behind](bugs/H-leader-cannot-read-its-archive.md) | Fixed |
 | H | [After many elections, one flipped bit kept a node down for minutes](bugs/H-many-terms-keep-a-node-down.md) | Fixed |
 | H | [Before Osaka, a quick MODEXP was refused under traffic](bugs/H-modexp-refused-under-traffic.md) | Fixed |
+| H | [After a second copy by root, a node could not replace its store](bugs/H-roots-second-copy-blocks-a-repair.md) | Fixed |
 | H | [No election ended while it needed the vote of a slow disk](bugs/H-slow-votes-come-too-late.md) | Fixed |
 | H | [Archived files that came back were never read again](bugs/H-stand-in-hides-an-untagged-file.md) | Fixed |
 | H | [A power cut soon after a folder was copied again keeps its node from starting](bugs/H-torn-packing-list.md) | Fixed |
@@ -247,6 +251,9 @@ The testers were models, and their scripts are not in this repository. [What the
 | P10 | [A build from outside the source's folder lost the memory bound](bugs/P10-build-loses-the-allocators-flag.md) | Fixed |
 | P11 | [The manual named deadlines, and contradicted itself in 16 places](bugs/P11-documents-contradict-each-other.md) | Fixed |
 | P12 | [Six small things, each seen once](bugs/P12-small-things.md) | Partly fixed |
+| P | [A backup kept a genesis from each donor](bugs/P-backup-keeps-every-genesis.md) | Fixed |
+| P | [`verify` and `replay` copied the state onto the system's volume](bugs/P-check-fills-the-system-volume.md) | Fixed |
+| P | [Repeats are `undated` for a minute after a balancer's clock is set back](bugs/P-clock-set-back.md) | Open |
 | P | [Each poll of a removed node's filter took 5 s](bugs/P-filters-of-a-removed-node.md) | Partly fixed |
 | P | [A genesis with two `alloc` sections silently lost the first one's accounts](bugs/P-genesis-section-given-twice.md) | Fixed |
 | P | [A poll whose client had shut only its sending side got no reply](bugs/P-half-closed-polls.md) | Partly fixed |
@@ -272,5 +279,8 @@ The testers were models, and their scripts are not in this repository. [What the
 | T4 | [The planted stale fill and the planted uncommitted refusal were not run](bugs/T4-planted-bugs-left-out.md) | Fixed |
 | T5 | [The HTTP bank and the uncapped flood had left their scenarios](bugs/T5-scenarios-eased.md) | Partly fixed |
 | T6 | [Measured misses left the manual with no new run](bugs/T6-misses-dropped.md) | Fixed |
+| T | [The client tests of late repeats raced a follower](bugs/T-late-repeats-race-a-follower.md) | Fixed |
+| T | [Tests took every node's segments to end in the same places](bugs/T-segments-end-in-different-places.md) | Fixed |
 | T | [The test of a slow copy in place had to win a race](bugs/T-slow-copy-test-raced.md) | Fixed |
 | T | [Tests that fixes had made weaker](bugs/T-tests-eased-by-fixes.md) | Fixed |
+| T | [Thirty-two tests at once can come near the machine's limits](bugs/T-tests-near-the-machines-limits.md) | Fixed |
