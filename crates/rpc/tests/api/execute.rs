@@ -5,7 +5,7 @@ use alloy_sol_types::{Revert, SolError};
 use forewarn_ledger::testing::{REGISTER, Wallet};
 use serde_json::{Value, from_value, json};
 
-use crate::cluster::{Cluster, Node, assert_error, hex};
+use crate::cluster::{Cluster, Node, assert_error, eventually, hex};
 
 pub const PROBE: Address = Address::repeat_byte(0xaa);
 
@@ -167,7 +167,14 @@ async fn a_trace_that_would_fill_memory_is_refused() {
         let options =
             json!({"tracer": tracer, "stateOverrides": {PROBE.to_string(): {"code": code}}});
         let params = json!([{"to": PROBE}, "latest", options]);
-        assert_error(&cluster.nodes[0].error("debug_traceCall", params).await, -32000, "exceeds");
+        // A busy machine may give it so little of a core that its time ends first.
+        eventually(async || {
+            let error = cluster.nodes[0].error("debug_traceCall", params.clone()).await;
+            let is_late = error.to_string().contains("timeout");
+            assert_error(&error, -32000, if is_late { "aborted" } else { "exceeds" });
+            !is_late
+        })
+        .await;
     }
 }
 
