@@ -1,13 +1,16 @@
 //! Real nodes on a machine that is slow for some of them.
 
 mod harness;
+#[path = "harness/read_faults.rs"]
+mod read_faults;
 
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::thread;
 use std::time::Duration;
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, U256};
 use harness::{Devnet, Signal, Wallet, eventually};
+use read_faults::ReadFaults;
 use rustix::process::kill_process;
 
 const PAUSE: &str = r#"forewarn_vital_seconds{vital="pause"}"#;
@@ -141,5 +144,30 @@ fn two_of_three_starved_followers_fail_their_health_check_until_they_are_fed() {
             (0..5).for_each(|_| assert!(failing().len() <= 2));
         });
         eventually("they pass again", || failing().is_empty().then_some(()));
+    });
+}
+
+#[test]
+fn a_leader_that_payments_cannot_reach_hands_over() {
+    let mut devnet = Devnet::start(5, &[]);
+    devnet.stop();
+    let faults = ReadFaults::new(&mut devnet);
+    devnet.open(&[]);
+    let mut wallets = [0, 1, 2, 3].map(Wallet::new);
+    // On a busy machine an election may come first, and then its winner is tried.
+    eventually("a leader hands over", || {
+        let leader = devnet.leader();
+        faults.end();
+        faults.narrow(devnet.ports.base() + 33 + u16::from(leader));
+        thread::scope(|scope| {
+            let followers = devnet.ids().into_iter().filter(|id| *id != leader);
+            for (id, wallet) in followers.zip(&mut wallets) {
+                let raw = wallet.sign(Address::repeat_byte(7).into(), U256::ZERO, &[0; 10_000]);
+                let client = devnet.client(id);
+                scope.spawn(move || client.send(&raw));
+            }
+        });
+        let log = std::fs::read_to_string(devnet.node_dir(leader).join("node.log")).unwrap();
+        log.contains("unfit to lead: payments cannot pass").then_some(())
     });
 }

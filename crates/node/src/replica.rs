@@ -91,7 +91,7 @@ impl Replica {
         crate::borrow::start(site.clone(), replication.clone(), reader.clone())?;
         let store = forewarn_ledger::Folders::new(&node.folder.data()).store;
         let vitals = Vitals::start(
-            config.id,
+            peers.clone(),
             replication.clone(),
             ledger.state().clone(),
             (node.disk.clone(), store),

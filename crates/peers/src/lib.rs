@@ -185,7 +185,12 @@ impl Peers {
 
     /// Whether the link is up in both directions.
     pub fn is_connected(&self, peer: NodeId, channel: Channel) -> bool {
-        self.with_link(peer, channel, Link::is_connected).unwrap_or(false)
+        self.link_age(peer, channel).is_some()
+    }
+
+    /// For how long it has been so, without a break.
+    pub fn link_age(&self, peer: NodeId, channel: Channel) -> Option<Duration> {
+        self.with_link(peer, channel, Link::age).flatten()
     }
 
     /// Why `peer` cannot be reached, if the last attempt failed.

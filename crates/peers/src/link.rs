@@ -53,6 +53,8 @@ pub(crate) struct Link {
 struct State {
     outbound: Option<Socket>,
     inbound: Option<Socket>,
+    /// When the newer of the two was opened.
+    opened: Option<Instant>,
     queue: Vec<Bytes>,
     /// Includes the batch being written.
     queued_bytes: usize,
@@ -118,9 +120,10 @@ impl Link {
         true
     }
 
-    pub fn is_connected(&self) -> bool {
+    pub fn age(&self) -> Option<Duration> {
         let state = self.state.lock();
-        state.outbound.is_some() && state.inbound.is_some()
+        let is_connected = state.outbound.is_some() && state.inbound.is_some();
+        state.opened.filter(|_| is_connected).map(|opened| opened.elapsed())
     }
 
     pub fn problem(&self) -> Option<String> {
@@ -144,6 +147,7 @@ impl Link {
                 return;
             }
             state.inbound.replace(socket.clone()).iter().for_each(Socket::close);
+            state.opened = Some(Instant::now());
             self.nudge(&mut state);
         }
         let _delivering = self.delivering.lock();
@@ -238,6 +242,7 @@ impl Link {
         {
             let mut state = self.state.lock();
             (state.outbound, state.problem) = (Some(connection.socket()), None);
+            state.opened = Some(Instant::now());
         }
         connection.send_keepalive()?;
         *self.writer.lock() = Some(connection);

@@ -38,9 +38,10 @@ pub struct Driver {
     pub stalled_at_ms: AtomicU64,
     /// Why the last write failed, if it did.
     pub write_failure: Mutex<Option<forewarn_log::Error>>,
-    /// What the node has said of itself. Both change only under the lock.
+    /// What the node has said of itself. They change only under the lock.
     pub has_wrong_clock: AtomicBool,
     pub cannot_read: AtomicBool,
+    pub is_unlinked: AtomicBool,
     pub wake: Wakers,
 }
 
@@ -116,6 +117,7 @@ impl Driver {
             write_failure: Mutex::default(),
             has_wrong_clock: false.into(),
             cannot_read: false.into(),
+            is_unlinked: false.into(),
             wake,
         }
     }

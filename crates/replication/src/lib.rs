@@ -182,11 +182,17 @@ impl Replication {
         self.set_defect(&self.driver.cannot_read, !is_readable);
     }
 
+    /// And one that the others cannot hand payments to.
+    pub fn set_linked(&self, is_linked: bool) {
+        self.set_defect(&self.driver.is_unlinked, !is_linked);
+    }
+
     fn set_defect(&self, defect: &AtomicBool, has_it: bool) {
-        let (mut state, Driver { has_wrong_clock, cannot_read, .. }) =
+        let (mut state, Driver { has_wrong_clock, cannot_read, is_unlinked, .. }) =
             (self.driver.state.lock(), &*self.driver);
         defect.store(has_it, Relaxed);
-        state.core.set_clock_agreed(!has_wrong_clock.load(Relaxed) && !cannot_read.load(Relaxed));
+        let defects = [has_wrong_clock, cannot_read, is_unlinked];
+        state.core.set_clock_agreed(!defects.iter().any(|it| it.load(Relaxed)));
     }
 
     /// Names the member that stands first when the leader goes. All should name the same.

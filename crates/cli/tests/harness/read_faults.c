@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <pthread.h>
 #include <stdarg.h>
 #include <stdatomic.h>
@@ -65,8 +66,20 @@ static int is_mute(void) {
     return 1;
 }
 
+static int is_too_large(int fd, const struct iovec *from, size_t count) {
+    char text[4096];
+    struct sockaddr_in peer;
+    socklen_t length = sizeof peer;
+    size_t bytes = 0;
+    while (count) bytes += from[--count].iov_len;
+    if (bytes < 4000 || !rule("narrow", text) || getpeername(fd, &peer, &length)) return 0;
+    if (ntohs(peer.sin_port) != atoi(text)) return 0;
+    errno = ETIMEDOUT;
+    return 1;
+}
+
 ssize_t writev(int fd, const struct iovec *from, int count) {
-    return is_mute() ? -1 : REAL(writev)(fd, from, count);
+    return is_mute() || is_too_large(fd, from, count) ? -1 : REAL(writev)(fd, from, count);
 }
 
 int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*work)(void *), void *input) {

@@ -59,6 +59,11 @@ impl ReadFaults {
         symlink(thread, self.rules.join("mute")).unwrap();
     }
 
+    /// A message of over 8 KiB to this port ends its connection, as on a path that loses large packets.
+    pub fn narrow(&self, port: u16) {
+        symlink(port.to_string(), self.rules.join("narrow")).unwrap();
+    }
+
     /// Each run of a program can start only so many threads.
     pub fn limit_threads(&self, spare: usize) {
         let draft = self.rules.join("draft");

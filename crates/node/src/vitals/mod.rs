@@ -2,9 +2,11 @@
 //!
 //! Every node measures its own machine in the same way four times a second, and the results travel
 //! with the clock's questions. A leader that is ill in one [`Vital`] leaves within seconds, by the
-//! [`rule`]. Lesser differences take longer to be sure of, and are for the [`ranking`].
+//! [`rule`]. Lesser differences take longer to be sure of, and are for the [`ranking`]. A leader that
+//! payments cannot reach leaves by its [`links`].
 
 mod disk;
+mod links;
 mod power;
 mod ranking;
 mod report;
@@ -23,6 +25,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use forewarn_disk::Disk;
+use forewarn_peers::{Channel, Peers};
 use forewarn_replication::{Replication, Role, Status};
 use forewarn_state::State;
 use forewarn_types::{Members, Moment, Niceness, NodeId, process_cpu_time};
@@ -30,6 +33,7 @@ use metrics::{counter, gauge};
 use parking_lot::Mutex;
 
 use self::disk::{DiskProbe, Pages};
+use self::links::{Ages, Links};
 use self::power::{Probe, time_sum};
 use self::ranking::{Period, Ranking};
 pub(crate) use self::report::Report;
@@ -56,6 +60,8 @@ const WORK: &str = "work";
 
 pub(crate) struct Vitals {
     id: NodeId,
+    peers: Peers,
+    links: Mutex<Links>,
     started: Instant,
     replication: Replication,
     state: State,
@@ -74,15 +80,18 @@ pub(crate) struct Vitals {
 impl Vitals {
     /// It runs for the life of the process.
     pub fn start(
-        id: NodeId,
+        peers: Peers,
         replication: Replication,
         state: State,
         (device, store): (Disk, PathBuf),
     ) -> io::Result<Arc<Self>> {
+        let id = peers.id();
         let (rule, ranking) = (Mutex::new(Rule::new(id)), Mutex::new(Ranking::new(id)));
         let (started, (tally, round_trips, disk)) = (Instant::now(), Default::default());
         let vitals = Arc::new(Self {
             id,
+            peers,
+            links: Mutex::default(),
             started,
             replication,
             state,
@@ -112,6 +121,17 @@ impl Vitals {
     /// Why this node cannot read its data, if it cannot.
     pub fn read_fault(&self) -> Option<String> {
         self.disk.fault()
+    }
+
+    /// With whom it cannot exchange payments, if that is most of the others.
+    pub fn alarm(&self) -> Option<String> {
+        let jammed = &self.links.lock().jammed;
+        (!jammed.is_empty()).then(|| {
+            format!(
+                "payments cannot pass between this node and nodes {jammed:?}, though small \
+                 messages do; check the network's MTU"
+            )
+        })
     }
 
     pub fn report(&self) -> Option<Report> {
@@ -173,6 +193,7 @@ impl Vitals {
                 }
             }
             let (status, now_ms) = (self.replication.status(), Moment::now().steady_ms);
+            self.judge_links(now_ms, &status.members);
             reading.levels[Vital::Network] = self.round_trip_ms(now_ms, &status.members) * 1000;
             let leads = status.role == Role::Leader && ceded_term != Some(status.term);
             let mut rule = self.rule.lock();
@@ -205,6 +226,26 @@ impl Vitals {
                     "handing over to node {to}, whose machine is {times:.1} times as fast"
                 );
             }
+        }
+    }
+
+    fn judge_links(&self, now_ms: u64, members: &Members) {
+        let ages = |peer| {
+            let age = |channel| self.peers.link_age(peer, channel).unwrap_or_default();
+            Ages { peer, clock: age(Channel::Clock), gateway: age(Channel::Gateway) }
+        };
+        let ages = Vec::from_iter(members.ids().filter(|id| *id != self.id).map(ages));
+        let mut links = self.links.lock();
+        let was_unfit = links.is_unfit;
+        links.step(now_ms, &ages);
+        let is_unfit = links.is_unfit;
+        drop(links);
+        if is_unfit != was_unfit {
+            match self.alarm() {
+                Some(alarm) => tracing::error!("unfit to lead: {alarm}"),
+                None => tracing::info!("payments can reach this node again"),
+            }
+            self.replication.set_linked(!is_unfit);
         }
     }
 

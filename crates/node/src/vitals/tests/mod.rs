@@ -1,3 +1,4 @@
+mod links;
 mod power;
 mod ranking;
 mod rule;
