@@ -146,8 +146,10 @@ fn no_limit_on_threads_ends_a_start() {
 #[test]
 fn a_node_that_can_start_no_more_threads_still_serves_every_kind_of_read() {
     let (nodes, id, faults) = start("none", true);
-    faults.limit_threads(0);
     let client = nodes.client(id);
+    // A node may serve before the leader has dialled it for transactions, and that link takes a thread.
+    eventually("it has its link", || client.health_problem().is_none().then_some(()));
+    faults.limit_threads(0);
     assert_eq!(client.call("eth_getBalance", json!([PAYEE, "0x0"])), "0x0");
     assert_eq!(client.call("eth_call", json!([{"to": PAYEE}, "0x0"])), "0x");
     assert_eq!(client.call("eth_getLogs", json!([{"fromBlock": "0x0"}])), json!([]));
