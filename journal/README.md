@@ -155,9 +155,11 @@ The testers were models, and their scripts are not in this repository. [What the
 | W | [A busy viem client times out on a poll's reply, repeats the poll, and loses its events](bugs/W-busy-viem-client-repeats-a-poll.md) | Open |
 | W | [A poll that is read on a closing WebSocket is given again](bugs/W-closing-websocket-repeats-changes.md) | Fixed |
 | W | [A node that was not current estimated gas from its own head](bugs/W-estimate-from-an-old-head.md) | Fixed |
+| W | [Ethers' polling listeners hear each event several times](bugs/W-ethers-polling-repeats-events.md) | Open |
 | W | [`eth_fillTransaction` gave too little gas to a contract that reads the gas price](bugs/W-fill-estimates-at-no-price.md) | Partly fixed |
 | W | [After a forced start, a filter skipped the new blocks with no error](bugs/W-filter-skips-blocks-after-a-forced-start.md) | Fixed |
 | W | [`cast` was told "did not take the transaction; try another" of a payment that was made](bugs/W-library-repeats-a-payment.md) | Fixed |
+| W | [A web3.js listener with a `fromBlock` lost or repeated events as it began](bugs/W-listener-from-a-block-leaves-a-gap.md) | Fixed |
 | W | [A node that was cut off during a forced start answered from the given-up blocks as if it were current](bugs/W-lost-node-passes-for-current.md) | Fixed |
 | W | [Two nodes, or two spellings, gave equal payments equal bytes](bugs/W-nodes-fill-in-equal-bytes.md) | Fixed |
 | W | [A node that returned on an old copy of its folder made its filters repeat changes](bugs/W-old-folder-repeats-changes.md) | Fixed |
@@ -167,6 +169,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | W | [A second try succeeded at a node that had restarted, beside its equal](bugs/W-second-try-succeeds-after-a-restart.md) | Fixed |
 | W | [Through HAProxy, two equal payments both succeeded beside a frozen node](bugs/W-second-try-succeeds-twice.md) | Fixed |
 | W | [Through HAProxy, equal payments both succeeded at a node whose clock was behind](bugs/W-slow-clock-hides-a-hold-up.md) | Partly fixed |
+| W | [A trace of the top call gave a log another's index](bugs/W-top-call-log-index.md) | Fixed |
 | X1 | [A removed node's keys could read the chain and stop the cluster](bugs/X1-removed-keys-still-work.md) | Fixed |
 | X2 | [Early nonces, sent once, made the leader refuse every payment](bugs/X2-early-nonces-fill-the-leader.md) | Fixed |
 | X3 | [Pipelined `GET /metrics` took a node to 3.5 GB](bugs/X3-pipelined-metrics-escape-the-budget.md) | Fixed |
@@ -225,6 +228,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H | [An archive that hung under the archiver passed for the node's own disk](bugs/H-hung-archive-passes-for-the-disk.md) | Fixed |
 | H | [An emptied node that started on a full or read-only volume was later refused its own data](bugs/H-keys-are-never-noted.md) | Fixed |
 | H | [A leader that cannot read its archive leaves a returning follower behind](bugs/H-leader-cannot-read-its-archive.md) | Fixed |
+| H | [A leader that no follower could hand a payment to stayed in office](bugs/H-leader-that-gets-no-payments.md) | Fixed |
 | H | [After many elections, one flipped bit kept a node down for minutes](bugs/H-many-terms-keep-a-node-down.md) | Fixed |
 | H | [Before Osaka, a quick MODEXP was refused under traffic](bugs/H-modexp-refused-under-traffic.md) | Fixed |
 | H | [After a second copy by root, a node could not replace its store](bugs/H-roots-second-copy-blocks-a-repair.md) | Fixed |
@@ -269,6 +273,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | P | [An id that the roster had retired stayed a member that no command could see](bugs/P-retired-id-is-a-member.md) | Fixed |
 | P | [After a power cut, repeats of old payments got `undated`](bugs/P-settled-is-lost-in-a-power-cut.md) | Fixed |
 | P | [Three small faults of the archive and the scrub](bugs/P-storage-small-things.md) | Fixed |
+| P | [The range that `eth_getLogs` suggested was too large for viem](bugs/P-suggested-range-too-large-for-viem.md) | Fixed |
 | P | [A second backup copied all state again](bugs/operator-3-second-backup-copies-all-state.md) | Fixed |
 | P | [An interrupted check pinned a store's files](bugs/operator-6-interrupted-check-pins-the-store.md) | Fixed |
 | P | [A `--state` of only a line end made a chain without the accounts](bugs/operator-7-blank-state-is-imported.md) | Fixed |
@@ -280,7 +285,9 @@ The testers were models, and their scripts are not in this repository. [What the
 | T5 | [The HTTP bank and the uncapped flood had left their scenarios](bugs/T5-scenarios-eased.md) | Partly fixed |
 | T6 | [Measured misses left the manual with no new run](bugs/T6-misses-dropped.md) | Fixed |
 | T | [The client tests of late repeats raced a follower](bugs/T-late-repeats-race-a-follower.md) | Fixed |
+| T | [A test refused a node threads before it had its link to the leader](bugs/T-limit-comes-before-a-link.md) | Fixed |
 | T | [Tests took every node's segments to end in the same places](bugs/T-segments-end-in-different-places.md) | Fixed |
 | T | [The test of a slow copy in place had to win a race](bugs/T-slow-copy-test-raced.md) | Fixed |
 | T | [Tests that fixes had made weaker](bugs/T-tests-eased-by-fixes.md) | Fixed |
 | T | [Thirty-two tests at once can come near the machine's limits](bugs/T-tests-near-the-machines-limits.md) | Fixed |
+| T | [The test of a trace's memory limit raced the trace's time limit](bugs/T-trace-races-its-time-limit.md) | Fixed |

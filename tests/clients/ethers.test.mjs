@@ -75,3 +75,20 @@ test("hears each event once, by a polled filter and over a WebSocket", async (co
   await until("the last event", () => heard.every((amounts) => amounts.includes(3n)));
   for (const amounts of heard) assert.deepEqual(amounts.filter(Boolean), [1n, 2n, 3n]);
 });
+
+test("known bug: a listener that polls with eth_getLogs hears an event several times", async (context) => {
+  const polling = new JsonRpcProvider(balancer, undefined, { cacheTimeout: -1, polling: true });
+  const [contract, payee, heard] = [await deploy(1000), newAddress(), []];
+  const listener = contract.connect(polling);
+  context.after(() => listener.removeAllListeners());
+  await listener.on(contract.filters.Transfer(null, payee), ({ args }) => heard.push(args.value));
+  await until("the listener", () => contract.transfer(payee, 0).then(() => heard.length));
+  // Each is a block, so some poll finds several.
+  for (const amount of [1, 2, 3, 4, 5, 6, 7, 8]) await contract.transfer(payee, amount);
+  await until("the last event", () => heard.includes(8n));
+  await contract.transfer(payee, 9);
+  await until("the next poll", () => heard.includes(9n));
+  const paid = heard.filter(Boolean);
+  // Expected to fail, and so itself fails once the bug is gone.
+  assert.throws(() => assert.equal(paid.length, new Set(paid).size, "known bug W-polling"), /known bug W-polling/);
+});

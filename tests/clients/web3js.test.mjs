@@ -53,3 +53,27 @@ test("hears an event over a WebSocket", async (context) => {
   await until("the event", () => heard.length);
   assert.deepEqual(heard, [3n]);
 });
+
+test("a listener from an earlier block hears each event once, though payments are made as it begins", async (context) => {
+  const [contract, to] = [await deploy(1000n), newAccount().address];
+  const socket = connect(websocket(followers[0])).web3;
+  context.after(() => socket.provider.disconnect());
+  const pay = (amount) => contract.methods.transfer(to, amount).send({ from });
+  await pay(1n);
+  // The subscription is sent only after another payment, and its reply is read with whatever follows it.
+  const send = socket.provider._sendToSocket.bind(socket.provider);
+  let subscribe;
+  socket.provider._sendToSocket = (call) => (call.method === "eth_subscribe" ? (subscribe = call) : send(call));
+  const heard = [];
+  const listener = new socket.eth.Contract(token.abi, contract.options.address);
+  const events = listener.events.Transfer({ filter: { to }, fromBlock: 0 });
+  events.on("data", (event) => heard.push(event.returnValues.value));
+  await until("the past events", () => heard.length && subscribe);
+  await pay(2n);
+  send(subscribe);
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 300);
+  await until("the subscription", () => events.id);
+  await pay(3n);
+  await until("the last event", () => heard.includes(3n));
+  assert.deepEqual(heard, [1n, 2n, 3n]);
+});

@@ -18,8 +18,8 @@ use crate::api::read_block;
 use crate::args::{Blocks, Filter};
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::limits::REPLY_BYTES_MAX;
-use crate::request::{Request, strictly};
+use crate::limits::{POLL_BYTES_MAX, REPLY_BYTES_MAX};
+use crate::request::{Origin, Request, strictly};
 use crate::room::Room;
 
 /// The logs of a range's first blocks.
@@ -27,8 +27,8 @@ pub(super) struct Page {
     pub logs: Json,
     /// The first log not covered.
     pub next: Place,
-    /// The limit that ended the page early.
-    cut: Option<String>,
+    /// The limit that ended the page early, and the last block of a range that will fit.
+    cut: Option<(String, u64)>,
 }
 
 /// What a poll asks for.
@@ -41,10 +41,15 @@ pub(super) struct Portion {
 }
 
 pub(super) async fn get(request: &Request<'_>, filter: Filter) -> Result<Json> {
+    let is_to_newest = filter.blocks.bounds().is_some_and(|it| *it.end() == u64::MAX);
+    let seam = match request.origin {
+        Origin::Socket(_, subscriber) if is_to_newest => Some(subscriber.seams().note(&filter)),
+        _ => None,
+    };
     let (from, to) = range(request, filter.blocks).await?.into_inner();
-    let Page { logs, next, cut } = page(request, Arc::new(filter), from..=to, None).await?;
-    let Some(limit) = cut else { return Ok(logs) };
-    let through = next.block - 1;
+    let _ = seam.map(|seam| seam.send(to));
+    let Page { logs, cut, .. } = page(request, Arc::new(filter), from..=to, None).await?;
+    let Some((limit, through)) = cut else { return Ok(logs) };
     let message = format_args!("{limit}. Try with this block range [{from:#x}, {through:#x}].");
     Err(Error::limit(message).with_data(json!({"from": U64::from(from), "to": U64::from(through)})))
 }
@@ -102,6 +107,8 @@ fn search(
     let mut page = Page { logs: Json::default(), next: Place::after(*range.end()), cut: None };
     page.logs.raw("[");
     let (first, mut count) = (*range.start(), 0);
+    // The block that takes the logs past what every library accepts.
+    let mut overfilling = None;
     'blocks: for (opened, number) in ledger.blocks_with_logs(range, addresses, topics)?.enumerate()
     {
         let number = number?;
@@ -121,7 +128,10 @@ fn search(
             count += 1;
         }
         let grew = count_before > 0 && count > count_before;
-        page.cut = Some(match () {
+        if grew && page.logs.len() > POLL_BYTES_MAX {
+            overfilling.get_or_insert(number);
+        }
+        let limit = match () {
             _ if opened == 0 => continue,
             _ if grew && count > limits.logs_max => {
                 format!("query returned more than {} results", limits.logs_max)
@@ -134,7 +144,8 @@ fn search(
             }
             _ if Instant::now() > deadline => "query timeout exceeded".into(),
             _ => continue,
-        });
+        };
+        page.cut = Some((limit, overfilling.unwrap_or(number) - 1));
         page.logs.0.truncate(bytes_before);
         page.next = Place { block: number, given: 0 };
         break;

@@ -11,6 +11,7 @@ mod logs;
 mod marks;
 mod node;
 mod prefetch;
+mod seams;
 mod sleepers;
 mod state;
 mod submit;
@@ -140,7 +141,7 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
         "eth_getFilterChanges" => Box::pin(filters::changes(request, params)).await,
         "eth_getFilterLogs" => filters::all_logs(request, params).await,
         "eth_uninstallFilter" => filters::uninstall(request, params).await,
-        "eth_subscribe" => subscribe::subscribe(request, params),
+        "eth_subscribe" => subscribe::subscribe(request, params).await,
         "eth_unsubscribe" => subscribe::unsubscribe(request, params),
 
         "eth_sendTransaction" | "eth_sign" | "eth_signTransaction" => Err(Error::failed(

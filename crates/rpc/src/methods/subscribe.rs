@@ -21,6 +21,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::cursors::Topic;
 use super::filters::{self, new_id};
 use super::logs;
+use super::seams::Seams;
 use super::sleepers::Sleepers;
 use crate::Backend;
 use crate::api::Api;
@@ -37,6 +38,8 @@ use crate::request::{Origin, Request};
 const NOTICE_BYTES: usize = 16 << 10;
 /// How often a feed looks for room in a full budget.
 const BUDGET_POLL: Duration = Duration::from_millis(100);
+/// For a client that answers no pings.
+const PONG_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The thread that renders notifications.
 pub(crate) struct Feeds {
@@ -90,11 +93,23 @@ pub(crate) enum Notice {
 pub(crate) struct Subscriptions {
     outbox: mpsc::Sender<Notice>,
     active: Mutex<HashMap<U128, DropGuard>>,
+    seams: Seams,
+    /// The numbers of the last ping that a feed waits for, and of the last that was answered.
+    pings: watch::Sender<(u64, u64)>,
 }
 
 impl Subscriptions {
     pub fn new(outbox: mpsc::Sender<Notice>) -> Self {
-        Self { outbox, active: Mutex::default() }
+        Self {
+            outbox,
+            active: Mutex::default(),
+            seams: Seams::default(),
+            pings: watch::Sender::default(),
+        }
+    }
+
+    pub fn note_pong(&self, number: u64) {
+        self.pings.send_modify(|(_, answered)| *answered = number);
     }
 }
 
@@ -109,11 +124,30 @@ impl Subscriber {
         Self { subscriptions, new: Mutex::default() }
     }
 
-    /// Starts the subscriptions that the message made.
-    pub fn start_feeds(self, api: &Arc<Api>) {
-        for (feed, ended) in self.new.into_inner() {
-            api.feeds.spawn(ended.run_until_cancelled_owned(feed.run(api.clone())));
+    pub(super) fn seams(&self) -> &Seams {
+        &self.subscriptions.seams
+    }
+
+    /// Starts the subscriptions that the message made. Returns the number of a ping that must follow its reply.
+    ///
+    /// web3.js drops a notification that it reads together with the reply. So a feed that goes on from a
+    /// query, and may leave no gap, waits until the client has read that far.
+    pub fn start_feeds(self, api: &Arc<Api>) -> Option<u64> {
+        let (new, pings) = (self.new.into_inner(), &self.subscriptions.pings);
+        let ping = new.iter().any(|(feed, _)| feed.is_joined).then(|| {
+            pings.send_modify(|(sent, _)| *sent += 1);
+            pings.borrow().0
+        });
+        for (feed, ended) in new {
+            let (api_of_feed, mut pings) = (api.clone(), pings.subscribe());
+            api.feeds.spawn(ended.run_until_cancelled_owned(async move {
+                if let Some(ping) = ping {
+                    let _ = timeout(PONG_PATIENCE, pings.wait_for(|it| it.1 >= ping)).await;
+                }
+                feed.run(api_of_feed).await
+            }));
         }
+        ping
     }
 }
 
@@ -124,7 +158,7 @@ fn subscriber<'a>(request: &Request<'a>) -> Result<&'a Subscriber> {
     }
 }
 
-pub(super) fn subscribe(request: &Request, params: &Params) -> Result<Json> {
+pub(super) async fn subscribe(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (subscriber, ledger) = (subscriber(request)?, request.ledger()?);
     let topic = match &*params.at_most(2)?.required::<Cow<str>>(0)? {
         "newHeads" => params.at_most(1).map(|_| Topic::Blocks)?,
@@ -145,6 +179,12 @@ pub(super) fn subscribe(request: &Request, params: &Params) -> Result<Json> {
             return Err(Error::invalid_params(format_args!("unknown subscription; use {known}")));
         }
     };
+    let joined = match &topic {
+        Topic::Logs(filter) => subscriber.seams().join(filter).await,
+        _ => None,
+    };
+    // A block whose receipts this node has given is not new, though it may not be applied yet.
+    let after = joined.unwrap_or_else(|| ledger.head_number().max(request.api.backend.answered()));
     let mut active = subscriber.subscriptions.active.lock();
     if active.len() >= SUBSCRIPTIONS_MAX {
         let message =
@@ -158,8 +198,8 @@ pub(super) fn subscribe(request: &Request, params: &Params) -> Result<Json> {
     let feed = Feed {
         id,
         topic,
-        // A block whose receipts this node has given is not new, though it may not be applied yet.
-        next: ledger.head_number().max(request.api.backend.answered()) + 1,
+        next: after + 1,
+        is_joined: joined.is_some(),
         heads,
         sleepers,
         outbox: subscriber.subscriptions.outbox.clone(),
@@ -178,6 +218,8 @@ struct Feed {
     id: U128,
     topic: Topic,
     next: u64,
+    /// It goes on from a query.
+    is_joined: bool,
     heads: watch::Receiver<u64>,
     sleepers: Arc<Sleepers>,
     outbox: mpsc::Sender<Notice>,

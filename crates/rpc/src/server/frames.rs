@@ -28,6 +28,8 @@ pub(super) enum Incoming {
     /// With the earliest that it can have begun to come.
     Message(Vec<u8>, Hold, std::time::Instant),
     Ping(Bytes),
+    /// The answer to a ping that had a number.
+    Pong(u64),
     /// The socket must be closed, with this code and reason.
     Close(CloseCode, String),
 }
@@ -87,6 +89,9 @@ impl<'a, 'b> Reader<'a, 'b> {
                 unmask(&mut payload, mask, 0);
                 return Ok(match kind {
                     Control::Ping => Some(Incoming::Ping(payload.into())),
+                    Control::Pong => {
+                        payload.try_into().ok().map(u64::from_be_bytes).map(Incoming::Pong)
+                    }
                     Control::Close => Some(answer_close(&payload)),
                     _ => None,
                 });

@@ -134,6 +134,7 @@ impl Server {
                         requests.push(answer.map(move |answer| (answer, share, is_late)));
                     }
                     Ok(Incoming::Ping(data)) => frames::send_control(outbox, Control::Pong, data),
+                    Ok(Incoming::Pong(number)) => subscriptions.note_pong(number),
                     Ok(Incoming::Close(code, reason)) => {
                         (ending, has_read_all) = (Some(Ok((code, reason))), true);
                     }
@@ -159,7 +160,13 @@ impl Server {
                 }
                 frames::send_reply(outbox, reply);
                 // Only now, so that no notification overtakes the reply that gives its id.
-                subscriber.start_feeds(&self.api);
+                if let Some(number) = subscriber.start_feeds(&self.api) {
+                    frames::send_control(
+                        outbox,
+                        Control::Ping,
+                        number.to_be_bytes().to_vec().into(),
+                    );
+                }
             });
             while pings.poll_tick(context).is_ready() {
                 frames::send_control(outbox, Control::Ping, Bytes::new());

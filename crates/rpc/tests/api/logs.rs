@@ -93,3 +93,16 @@ async fn one_wallets_logs_open_only_that_wallets_blocks() {
     let filter = json!([{"fromBlock": "earliest", "address": REGISTER, "topics": [topic]}]);
     assert_eq!(values(&cluster.nodes[0].ask("eth_getLogs", filter).await), [40, 80]);
 }
+
+#[tokio::test]
+async fn the_suggested_range_is_small_enough_for_viem() {
+    let cluster = Cluster::with(1, Limits { logs_max: 12, ..Limits::default() }).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    // Each creation logs 480 KiB, which is twice that as text.
+    for _ in 0..13 {
+        let code = alloy_primitives::hex!("62078000 5f a0");
+        cluster.commit([wallet.sign(alloy_primitives::TxKind::Create, U256::ZERO, &code)]);
+    }
+    let error = node.error("eth_getLogs", json!([{"fromBlock": "0x0"}])).await;
+    assert_eq!(error["data"], json!({"from": "0x0", "to": "0x8"}), "{error}");
+}

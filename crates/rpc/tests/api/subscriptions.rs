@@ -139,3 +139,29 @@ async fn subscriptions_and_filters_keep_to_their_blocks_and_give_whole_transacti
     assert_eq!(node.ask("eth_getFilterChanges", json!([ids[0]])).await, json!([]));
     assert_eq!(node.ask("eth_getFilterChanges", json!([ids[1]])).await, json!(transactions));
 }
+
+/// As web3.js begins a listener that has a `fromBlock`.
+#[tokio::test]
+async fn a_subscription_goes_on_from_the_query_of_its_logs_just_before_it() {
+    let cluster = Cluster::start(1).await;
+    let (mut client, mut wallet) = (Client::connect(&cluster.nodes[0]).await, Wallet::new(0));
+    let topics = [wallet.address.into_word()];
+    client.ask("eth_getLogs", json!([{"fromBlock": "0x0", "topics": topics}])).await;
+    let between = cluster.commit([wallet.register(0, 1)]);
+    // Only the first that wants the same logs does.
+    let other = client.ask("eth_subscribe", json!(["logs", {}])).await;
+    let joined = client.ask("eth_subscribe", json!(["logs", {"topics": topics}])).await;
+    let heard = client.next().await["params"].take();
+    assert_eq!(
+        (&heard["subscription"], &heard["result"]["blockHash"]),
+        (&joined, &json!(between.hash))
+    );
+    let second = client.ask("eth_subscribe", json!(["logs", {"topics": topics}])).await;
+    let next = cluster.commit([wallet.register(0, 2)]);
+    let mut ids = vec![other, joined, second];
+    while !ids.is_empty() {
+        let heard = client.next().await["params"].take();
+        assert_eq!(heard["result"]["blockHash"], json!(next.hash));
+        ids.retain(|id| *id != heard["subscription"]);
+    }
+}

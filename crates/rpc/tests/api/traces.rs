@@ -153,6 +153,16 @@ async fn a_call_that_fails_has_no_logs_in_its_trace() {
 }
 
 #[tokio::test]
+async fn a_log_of_the_top_call_keeps_its_index_after_an_equal_one_of_an_inner_call() {
+    let cluster = Cluster::start(1).await;
+    let options =
+        json!({"tracer": "callTracer", "tracerConfig": {"withLog": true, "onlyTopCall": true}});
+    // With no input it first calls itself with one byte. Either call then logs.
+    let top = trace(&cluster.nodes[0], "0x36600e575f5f60015f5f305af1505b5f5fa000", options).await;
+    assert_eq!(top.unwrap()["logs"][0]["index"], "0x1");
+}
+
+#[tokio::test]
 async fn a_self_destruct_names_its_contract_and_its_heir_even_if_they_are_one() {
     let cluster = Cluster::start(1).await;
     let (doomed, other) = (Address::with_last_byte(0xd0), Address::with_last_byte(0xd1));

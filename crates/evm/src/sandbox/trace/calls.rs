@@ -19,7 +19,14 @@ impl Sandbox<'_> {
         let tracer = TracingInspector::new(TracingInspectorConfig::from_geth_call_config(&options));
         let (top_only, logs) =
             (options.only_top_call == Some(true), options.with_log == Some(true));
-        let mut recorder = Recorder { tracer, top_only, logs, depth: 0, has_heir: false };
+        let mut recorder = Recorder {
+            tracer,
+            top_only,
+            logs,
+            depth: 0,
+            has_heir: false,
+            earlier_logs: Vec::new(),
+        };
         let ran = self.inspect(tx.clone(), &mut recorder)?;
         let mut tracer = recorder.tracer;
         tracer.set_transaction_gas_limit(tx.gas_limit);
@@ -32,14 +39,8 @@ impl Sandbox<'_> {
         }
         if top_only {
             // The calls that were not recorded may have logged too.
-            let mut all = ran.result.logs().iter().zip(self.logs_before..);
-            for own in &mut top.logs {
-                let same = |log: &Log| {
-                    own.address == Some(log.address)
-                        && own.topics.as_deref() == Some(log.topics())
-                        && own.data.as_ref() == Some(&log.data.data)
-                };
-                own.index = all.find(|(log, _)| same(log)).map(|(_, index)| index);
+            for (log, earlier) in top.logs.iter_mut().zip(recorder.earlier_logs) {
+                log.index = Some(self.logs_before + earlier);
             }
         } else {
             number_logs(&mut top, &mut self.logs_before.clone());
@@ -81,6 +82,8 @@ struct Recorder {
     depth: usize,
     /// Whether revm has reported a self-destruct of the frame that is ending.
     has_heir: bool,
+    /// For each log of the top frame, how many of the transaction's come before it.
+    earlier_logs: Vec<u64>,
 }
 
 impl Recorder {
@@ -138,6 +141,10 @@ impl Inspector<Context<'_, '_>> for Recorder {
 
     fn log(&mut self, context: &mut Context, log: Log) {
         if self.logs && self.records(context, RECORD_BYTES + log.data.data.len()) {
+            if self.depth == 1 {
+                // The journal has this one already.
+                self.earlier_logs.push(context.journaled_state.logs.len().saturating_sub(1) as u64);
+            }
             self.tracer.log(context, log);
         }
     }
