@@ -2,12 +2,14 @@
 
 use alloy_primitives::{U256, hex};
 use forewarn_ledger::testing::Wallet;
+use futures::SinkExt;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_tungstenite::connect_async;
+use tokio_tungstenite::tungstenite::Message;
 
 use crate::cluster::{Cluster, Node, assert_error, call, eventually, hex};
+use crate::websocket::Client;
 
 /// The arguments of a call that ends with 3 MiB of data, which is 6 MiB of hex.
 fn large_call(opcode: &str) -> Value {
@@ -24,12 +26,23 @@ async fn post_and_stall(node: &Node, body: &str) -> TcpStream {
     stream
 }
 
-async fn send_half_and_stall(node: &Node) -> impl Sized + use<> {
-    let mut socket = connect_async(format!("ws://{}", node.address)).await.unwrap().0;
-    // The header of a 5 MiB text frame, with a mask of zero.
-    let header = hex!("81ff 0000000000500000 00000000");
-    socket.get_mut().write_all(&[&header[..], &vec![b' '; 4 << 20]].concat()).await.unwrap();
-    socket
+async fn send_four_mib(node: &Node, header: &[u8]) -> Client {
+    let mut client = Client::connect(node).await;
+    client.0.get_mut().write_all(&[header, &vec![b' '; 4 << 20]].concat()).await.unwrap();
+    client
+}
+
+/// Stops within a 5 MiB text frame. The node may have yet to read it.
+async fn send_half_and_stall(node: &Node) -> Client {
+    send_four_mib(node, &hex!("81ff 0000000000500000 00000000")).await
+}
+
+/// Stops after a message's first frame, and returns once the node has read that.
+async fn send_fragment_and_stall(node: &Node) -> Client {
+    let mut client = send_four_mib(node, &hex!("01ff 0000000000400000 00000000")).await;
+    client.0.send(Message::Ping("".into())).await.unwrap();
+    assert!(client.message().await.is_pong());
+    client
 }
 
 async fn assert_small_calls_are_served(node: &Node) {
@@ -60,11 +73,15 @@ async fn half_sent_messages_refuse_only_large_requests_until_their_clients_go() 
     let node = &cluster.nodes[0];
     let mut stalled = Vec::new();
     let large = call(1, "eth_chainId", json!([])).to_string() + &" ".repeat((5 << 20) - 100);
-    // Messages that overflow together are all dropped, so no fixed number is sure to leave it full.
-    while node.post(&large).await.status() != 503 {
-        assert!(stalled.len() < 64, "{} messages of 4 MiB are held", stalled.len());
+    assert_eq!(node.post(&large).await.status(), 200);
+    for _ in 0..32 {
         stalled.push(send_half_and_stall(node).await);
     }
+    // The last come one by one, with no request beside them, since any that overflow together are all dropped.
+    for _ in 0..32 {
+        stalled.push(send_fragment_and_stall(node).await);
+    }
+    assert_eq!(node.post(&large).await.status(), 503, "64 messages of 4 MiB are held");
     assert_small_calls_are_served(node).await;
     drop(stalled);
     eventually(async || node.post(&large).await.status() == 200).await;
@@ -79,9 +96,9 @@ async fn a_call_that_has_made_a_filter_is_never_refused_for_the_size_of_its_id()
     let large_read = json!([{"to": hex([0; 20])}, "latest", code]);
     let mut stalled = Vec::new();
     while node.try_ask("eth_call", large_read.clone()).await.is_ok() {
-        stalled.push(send_half_and_stall(node).await);
+        stalled.push(send_fragment_and_stall(node).await);
     }
-    stalled.push(send_half_and_stall(node).await);
+    stalled.push(send_fragment_and_stall(node).await);
     // So many calls make the request a large one.
     let replies = node.exchange(json!(vec![call(1, "eth_newBlockFilter", json!([])); 100])).await;
     assert!(replies.as_array().unwrap().iter().all(|it| it["result"].is_string()), "{replies}");

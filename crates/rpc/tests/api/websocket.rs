@@ -25,7 +25,7 @@ impl Client {
         Self(connect_async(format!("ws://{}", node.address)).await.unwrap().0)
     }
 
-    async fn message(&mut self) -> Message {
+    pub async fn message(&mut self) -> Message {
         loop {
             let message = timeout(PATIENT, self.0.next()).await.unwrap().unwrap().unwrap();
             if !message.is_ping() {
