@@ -172,6 +172,8 @@ fn a_fault_of_every_nodes_files_that_passes_costs_none_of_them() {
     // Some have begun new ones.
     let ends = (0..5).map(|id| segments(&cluster.data(id)).pop().unwrap());
     ends.for_each(|end| faults.spoil(&end, 0..u64::MAX));
+    // Or the last to find the fault gone may be two segments behind a leader, and copy for that reason.
+    (0..5).for_each(|id| configure(&cluster.devnet, id, |it| it.segment = ByteSize::mib(64)));
     (0..5).for_each(|id| cluster.devnet.start_node(id));
     (0..5).for_each(|id| cluster.await_log(id, "it is replaced only while"));
     faults.end();
