@@ -62,15 +62,15 @@ test("a listener from an earlier block hears each event once, though payments ar
   await pay(1n);
   // The subscription is sent only after another payment, and its reply is read with whatever follows it.
   const send = socket.provider._sendToSocket.bind(socket.provider);
-  let subscribe;
-  socket.provider._sendToSocket = (call) => (call.method === "eth_subscribe" ? (subscribe = call) : send(call));
+  const held = [];
+  socket.provider._sendToSocket = (call) => (call.method === "eth_subscribe" ? held.push(call) : send(call));
   const heard = [];
   const listener = new socket.eth.Contract(token.abi, contract.options.address);
   const events = listener.events.Transfer({ filter: { to }, fromBlock: 0 });
   events.on("data", (event) => heard.push(event.returnValues.value));
-  await until("the past events", () => heard.length && subscribe);
+  await until("the past events", () => heard.length && held.length);
   await pay(2n);
-  send(subscribe);
+  send(held[0]);
   Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 300);
   await until("the subscription", () => events.id);
   await pay(3n);
