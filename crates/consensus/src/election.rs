@@ -18,6 +18,9 @@ use crate::{Force, Origin, Wait};
 const DOUBLINGS_MAX: u32 = 4;
 /// A refusal cuts only so many elections short. One that is always there would leave no time for slow votes.
 const HASTY_ELECTIONS_MAX: u32 = 4;
+/// For so long a stranger is heeded after its last poll. One that cannot stand polls seldom, and one that
+/// has finished its copy says nothing until its first timeout.
+const STRANGER_MS: u64 = 3_000;
 
 /// What lasts from losing one leader to finding the next.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -30,13 +33,13 @@ pub(crate) struct Campaign {
     pub word: Option<Vec<NodeId>>,
     /// The operator's order, and when it lapses.
     pub force: Option<(Force, u64)>,
+    /// Nodes that are not asked, but have polled with a better log: its end, and when that lapses.
+    strangers: BTreeMap<NodeId, (LogId, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Poll {
     pub answers: BTreeMap<NodeId, Answer>,
-    /// A node that was not asked, but has polled meanwhile with a better log.
-    pub stranger: Option<NodeId>,
     highest_term: u64,
     /// Then the answers are too old to go by.
     expires_ms: u64,
@@ -89,7 +92,7 @@ impl Core {
             return self.ask_for_votes();
         }
         if !self.may_stand() {
-            self.ask_if_removed();
+            self.ask_without_standing();
             self.seat = Seat::Follower;
             return self.await_leader();
         }
@@ -106,7 +109,6 @@ impl Core {
         if !matches!(self.seat, Seat::Polling(_)) {
             self.seat = Seat::Polling(Poll {
                 answers: BTreeMap::from([(self.id, self.answer())]),
-                stranger: None,
                 highest_term: self.term,
                 expires_ms: self.now_ms + self.config.quorum_ms,
             });
@@ -118,13 +120,19 @@ impl Core {
     }
 
     pub(crate) fn on_poll(&mut self, from: NodeId, last: LogId) {
-        if last > self.log.last()
-            && !self.polled().contains(&from)
-            && let Seat::Polling(poll) = &mut self.seat
-        {
-            poll.stranger = Some(from);
+        if self.is_stranger(from, last) {
+            self.campaign.strangers.insert(from, (last, self.now_ms + STRANGER_MS));
         }
         self.send(from, Body::Answer(self.answer()));
+    }
+
+    fn is_stranger(&self, id: NodeId, last: LogId) -> bool {
+        last > self.log.last() && !self.polled().contains(&id)
+    }
+
+    pub(crate) fn stranger(&self) -> Option<NodeId> {
+        let mut heard = self.campaign.strangers.iter().filter(|(_, it)| self.now_ms < it.1);
+        heard.find(|(id, (last, _))| self.is_stranger(**id, *last)).map(|(id, _)| *id)
     }
 
     pub(crate) fn on_answer(&mut self, from: NodeId, term: u64, answer: Answer) {

@@ -125,7 +125,7 @@ impl Core {
 
     /// `None` if it is another node's turn to act.
     pub(crate) fn possible_muster(&self, poll: &Poll) -> Result<Option<Muster>, Wait> {
-        let (Poll { answers, stranger, .. }, summoned) = (poll, self.polled());
+        let (Poll { answers, .. }, summoned) = (poll, self.polled());
         let present = || answers.iter().filter(|(id, _)| summoned.contains(id));
         let those = |test: &dyn Fn(&Answer) -> bool| -> Vec<NodeId> {
             present().filter(|(_, answer)| test(answer)).map(|(id, _)| *id).collect()
@@ -231,7 +231,7 @@ impl Core {
             return Err(Wait::Rival { newest: self.id, rival });
         }
         // Every disk on this log's list may be old, and so may the operator's list.
-        if let Some(node) = stranger.filter(|_| !planted!(self.config, MusterPastStranger)) {
+        if let Some(node) = self.stranger().filter(|_| !planted!(self.config, MusterPastStranger)) {
             return Err(Wait::Stranger(node));
         }
         let patience_ms = if forced {

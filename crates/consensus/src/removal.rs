@@ -83,10 +83,11 @@ impl Core {
 
     /// For a node that cannot stand, and so would not poll. An emptied one may have copied its own
     /// removal, from a member that did not yet know it to be committed. A newcomer's log ends before
-    /// its bar.
-    pub(crate) fn ask_if_removed(&mut self) {
-        if !self.log.voters().contains(self.id) {
-            let poll = StandIn::ask_if_removed().body;
+    /// its bar. A member whose disk fails may have joined after the others' disks were copied.
+    pub(crate) fn ask_without_standing(&mut self) {
+        let has_joined = self.log.rosters().iter().any(|(_, members)| !members.contains(self.id));
+        if !self.log.voters().contains(self.id) || has_joined && !self.is_healthy() {
+            let poll = StandIn::poll(self.log.id_at(self.known_commit())).body;
             self.others().into_iter().for_each(|id| self.send(id, poll.clone()));
         }
     }

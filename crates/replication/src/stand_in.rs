@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
+use bytes::Bytes;
 use forewarn_consensus::{self as consensus, Message, Shown};
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_types::wire::Wire;
@@ -11,8 +12,6 @@ use parking_lot::Mutex;
 
 use crate::Options;
 use crate::dismissals::Dismissals;
-
-const ASKING_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Holds the channel `Control` until it is dropped, which must be before replication starts.
 pub struct StandIn(Arc<Peers>);
@@ -31,8 +30,16 @@ impl StandIn {
         let links = Arc::new(peers.clone());
         let (while_alive, asker) = (Arc::downgrade(&links), Arc::downgrade(&links));
         let dismissals = Mutex::new(Dismissals::default());
+        let shown = Arc::new(shown);
+        let own = shown.clone();
+        let poll = move || consensus::StandIn::poll(own().unwrap_or_default().committed).to_bytes();
+        let greeting = poll.clone();
         peers.on(Channel::Control, move |from, incoming| {
-            let Incoming::Message(bytes) = incoming else { return };
+            let Incoming::Message(bytes) = incoming else {
+                // A muster may not listen until the next poll.
+                while_alive.upgrade().inspect(|it| _ = it.send(from, Channel::Control, greeting()));
+                return;
+            };
             let Ok(message) = Message::from_bytes(&bytes) else { return };
             if message.is_dismissal() && dismissals.lock().is_seconded(from) {
                 dismissed();
@@ -44,21 +51,21 @@ impl StandIn {
                 peers.send(from, Channel::Control, reply.to_bytes());
             }
         });
-        if let Err(error) = thread::Builder::new().spawn(move || keep_asking(&asker)) {
+        if let Err(error) = thread::Builder::new().spawn(move || keep_asking(&asker, poll)) {
             tracing::warn!("cannot ask whether this node has been removed: {error}");
         }
         Self(links)
     }
 }
 
-fn keep_asking(while_alive: &Weak<Peers>) {
-    let question = consensus::StandIn::ask_if_removed().to_bytes();
+fn keep_asking(while_alive: &Weak<Peers>, poll: impl Fn() -> Bytes) {
     while let Some(peers) = while_alive.upgrade() {
+        let question = poll();
         for id in peers.known() {
             peers.send(id, Channel::Control, question.clone());
         }
         drop(peers);
-        thread::sleep(ASKING_INTERVAL);
+        thread::sleep(Duration::from_millis(consensus::StandIn::POLL_MS));
     }
 }
 

@@ -68,6 +68,8 @@ pub enum Input {
     Mend,
     /// The same, for one that has been copying the chain.
     Copied(StandIn),
+    /// For one that still is.
+    Poll(StandIn),
     /// Encoded, so that the codec is under test too.
     Message {
         from: NodeId,
@@ -106,6 +108,12 @@ impl World {
                 self.copying.remove(&id);
                 self.boot(id);
             }
+            (&Input::Poll(due), Some(stand_in)) if due == *stand_in => {
+                let poll =
+                    StandIn::poll(self.nodes[usize::from(id)].disk.durable.shown().committed);
+                self.ids().filter(|to| *to != id).for_each(|to| self.send(id, to, &poll));
+                self.schedule(now_ms + StandIn::POLL_MS, id, Input::Poll(due));
+            }
             (Input::Message { from, bytes }, Some(stand_in)) => {
                 let message = Message::from_bytes(bytes).expect("a core encoded it");
                 let reply =
@@ -128,7 +136,7 @@ impl World {
                 }
                 self.force.iter().for_each(|force| core.force(now_ms, force.clone()));
             }
-            Input::Mend | Input::Copied(_) => {}
+            Input::Mend | Input::Copied(_) | Input::Poll(_) => {}
             Input::Message { from, bytes } => {
                 core.receive(now_ms, from, Message::from_bytes(&bytes).expect("a core encoded it"));
             }

@@ -218,15 +218,19 @@ impl World {
         if !copies || self.setup.copy_ms_max == 0 || !is_idle {
             self.boot(id);
         } else if !self.copying.contains_key(&id) {
-            let stand_in = StandIn {
-                nonce: self.rng.random(),
-                remembered: node.note.remembered,
-                origin: node.origin,
-            };
-            self.copying.insert(id, stand_in);
-            let at_ms = self.now_ms + self.rng.random_range(0..=self.setup.copy_ms_max);
-            self.schedule(at_ms, id, Input::Copied(stand_in));
+            let copy_ms = self.rng.random_range(0..=self.setup.copy_ms_max);
+            self.copy_for(id, copy_ms);
         }
+    }
+
+    /// Starts a node that has only a stand-in for so long.
+    pub fn copy_for(&mut self, id: NodeId, copy_ms: u64) {
+        let Node { note, origin, .. } = &self.nodes[usize::from(id)];
+        let stand_in =
+            StandIn { nonce: self.rng.random(), remembered: note.remembered, origin: *origin };
+        self.copying.insert(id, stand_in);
+        self.schedule(self.now_ms + copy_ms, id, Input::Copied(stand_in));
+        self.schedule(self.now_ms, id, Input::Poll(stand_in));
     }
 
     pub fn boot(&mut self, id: NodeId) {
@@ -459,7 +463,11 @@ impl World {
         if self.is_up(id)
             || matches!(
                 input,
-                Input::Message { .. } | Input::Payments { .. } | Input::Mend | Input::Copied(_)
+                Input::Message { .. }
+                    | Input::Payments { .. }
+                    | Input::Mend
+                    | Input::Copied(_)
+                    | Input::Poll(_)
             )
         {
             self.scheduled += 1;

@@ -280,6 +280,39 @@ fn old_founders_wait_for_a_later_member_that_they_hear() {
     });
 }
 
+/// The same, and neither of them can stand. The muster must not slip in between their polls, nor
+/// between the end of a copy and the first timeout.
+#[test]
+fn old_founders_wait_for_later_members_that_are_copying_their_stores() {
+    needs_its_rule(Bug::MusterPastStranger, 5, |world| {
+        relapse(world, &[0, 1, 2, 3, 4], 0, |world| grow(world, 5..7))?;
+        (0..5).for_each(|id| world.start(id));
+        (5..7).for_each(|id| world.copy_for(id, 10_000));
+        (5..7).for_each(|id| world.cut(id, 4));
+        world.run_for(15_000)?;
+        assert!(matches!(world.status(0).expect("it runs").waiting, Some(Wait::Stranger(5 | 6))));
+        Ok(())
+    });
+}
+
+#[test]
+fn old_founders_wait_for_later_members_whose_disks_fail() {
+    needs_its_rule(Bug::MusterPastStranger, 5, |world| {
+        let backups = Vec::from_iter((0..5).map(|id| world.backup(id)));
+        grow(world, 5..7)?;
+        (5..7).for_each(|id| world.stall_disk(id, 20_000, true));
+        world.run_for(2_000)?;
+        for (id, image) in (0..5).zip(backups) {
+            world.crash(id, Crash::PowerLoss);
+            world.restore(id, image);
+        }
+        (0..5).for_each(|id| world.start(id));
+        world.run_for(10_000)?;
+        assert!(matches!(world.status(0).expect("it runs").waiting, Some(Wait::Stranger(5 | 6))));
+        world.run_for(10_000)
+    });
+}
+
 /// Of the five that hold the last entries, one is gone, one is empty, and three are late.
 #[test]
 fn a_forced_start_waits_for_every_member_that_is_not_named() {

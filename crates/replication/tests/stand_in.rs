@@ -1,0 +1,38 @@
+//! A stand-in, over real sockets.
+
+#[path = "../../peers/tests/support/mod.rs"]
+mod support;
+
+use std::sync::mpsc;
+use std::time::Duration;
+
+use forewarn_consensus::{self as consensus, Message, Shown};
+use forewarn_peers::{Authority, Channel, Incoming, Peers};
+use forewarn_replication::{Options, StandIn};
+use forewarn_types::wire::Wire;
+use forewarn_types::{LogId, Members};
+
+#[test]
+fn a_stand_in_shows_what_it_knows_to_be_committed_to_a_node_that_does_not_name_it() {
+    let (authority, both) = (Authority::generate().unwrap(), support::members(2));
+    let start = |id: u8, members| {
+        let (listen, credentials) =
+            (both.0[usize::from(id)].address.clone(), authority.issue(id).unwrap());
+        let genesis = Default::default();
+        Peers::start(forewarn_peers::Options { id, listen, members, credentials, genesis }).unwrap()
+    };
+    let (founder, later) = (start(0, Members(both.0[..1].to_vec())), start(1, both.clone()));
+    let (sender, heard) = mpsc::channel();
+    founder.on(Channel::Control, move |_, incoming| {
+        if let Incoming::Message(bytes) = incoming {
+            let _ = sender.send(Message::from_bytes(&bytes));
+        }
+    });
+    let committed = LogId { term: 3, index: 77 };
+    let shown = Shown { last: LogId { term: 4, index: 80 }, committed, ..Shown::default() };
+    let _stand_in = StandIn::start(&later, &Options::default(), move || Some(shown), || ());
+    for _ in 0..3 {
+        let poll = heard.recv_timeout(Duration::from_secs(30)).unwrap();
+        assert_eq!(poll, Ok(consensus::StandIn::poll(committed)));
+    }
+}
