@@ -46,17 +46,29 @@ and a rule can only do the same in both. The second has a power cut and a minori
 | Copies of folders that an earlier release last wrote, such as the five founders of a cluster that it grew to eleven, while the later members are down | The upgrade of that cluster, at that instant |
 | Copies of every folder that is left | A move of the cluster at that instant |
 
-Two narrow cases could be told, and are not. A node syncs its note every 5 s, so another must outlive the snapshot by that long: closing that would put one more sync on every node for every block.
-And a node that is still copying its store does not show its log to those that do not ask. It once hid what it had heard too: `a_majority_of_snapshots_waits_beside_nodes_that_must_copy_their_stores` failed before that was fixed.
+**Two narrow cases were left at first.** Real nodes lost receipts in each, in five runs of five, and in none of five after these fixes.
+
+*Another node outlives the snapshot by under 5 s,* and so hears of no later sync. We had taken that to need a sync for every block, but the log's own will do: an applied entry is committed, and durable in that node's log.
+So each node also tells what it has applied, and one whose log ends before that counts as old. Both notes stay, since a copy can move the log's end and not the synced note. The window is now the next block, the 250 ms between messages and the
+100 ms between writes of the note. A witness that loses *power* keeps only what it had synced, so there it is up to 5 s more, where it was up to 10. Only a sync or a message for every block could close the rest.
+
+The others' logs prove too little by themselves. A commit mark shows that a majority held an entry, so with *h* holders left it shows that a majority less *h* went back. The node with the mark is a holder, so that never passes a minority.
+
+*A later member that is still copying its store* did not show its log to founders that do not ask it, nor did one whose disk fails. Both now poll with what they know to be committed. Their logs' ends would not do: one that cannot lead
+could then hold up a tolerated start with entries that never committed. A muster used to forget a stranger with each round of polls, and could have slipped in between two of these, or just after the copy. It now heeds one for 3 s.
+Such a node once hid what it had heard too: `a_majority_of_snapshots_waits_beside_nodes_that_must_copy_their_stores` failed before that was fixed.
+
+Having *every* member with a failing disk poll was tried first. It tells no founder anything, and with the added messages a story of slow elections took 31.6 s of its 30. Only later members do.
 
 **Snapshots of every volume, seconds apart, cannot start by themselves again.** 0.3.0 started from them. Say that three of five are taken at *t*, and the other two 10 s later, by when those have noted later syncs of the three.
 Build a second history: the two lose power at that later instant, the three go on giving receipts, and are then put back to *t*. All five disks have the same bytes and times of birth in both. The second is
 this very bug, and must wait, so the first must too. The operator knows which it is, and says so with `resume --lost`, naming the nodes that the alarm lists. They run, so the newest of all five logs is kept, as in 0.3.0.
-That one command is the cost. It is needed only if a majority of the snapshots are each from before a sync that another has noted.
+That one command is the cost. It is needed only if a majority of the snapshots are each from before an entry or a sync that another has noted, which under traffic is half a second.
 
 **Tests.** `folders_from_copies_and_an_empty_disk_that_make_a_majority_wait`, in `crates/cli/tests/recovery/signs.rs`, fails on 0.3.0. Another shows that moved folders start. Both modes of the script exit 0.
 In `snapshots.rs`, two tests fail without the notes of others. The founders' test lost its race in three runs of six before, and a story of the simulation loses it every time.
-`a_minority_of_snapshots_stops_nothing` holds the rules to their bound. `snapshots_that_no_other_node_has_seen_past_and_an_empty_disk_wait` is expected to fail, for what remains.
+`snapshots_wait_if_another_node_has_seen_only_their_logs_move_on` fails without the applied entry, and two stories, `old_founders_wait_for_later_members_…`, fail if strangers are not heeded.
+In the simulation every commit is witnessed at once, and no tolerated storm waits for that. `a_minority_of_snapshots_stops_nothing` holds the rules to their bound. `snapshots_that_no_other_node_has_seen_past_and_an_empty_disk_wait` is expected to fail, for what remains.
 
 **Cost.** `remembered` has two more lines, which earlier releases ignore. Moving a majority of the folders, but not all, while the cluster is stopped now needs `resume --lost`, which then loses nothing. So may putting back snapshots of every volume that were
-taken seconds apart. A cold start takes 370 ms longer, of which 250 are for links to come up, which the simulation does not have.
+taken one after another. A cold start takes 370 ms longer, of which 250 are for links to come up, which the simulation does not have.

@@ -10,7 +10,9 @@ use crate::follower::Following;
 use crate::leader::Leadership;
 use crate::message::Body;
 use crate::writes::{Stored, Writes};
-use crate::{Boot, Config, Event, LogShape, LogWrite, Message, Origin, Output, Role, Status};
+use crate::{
+    Boot, Config, Event, LogShape, LogWrite, Message, Origin, Output, Role, Status, Witnessed,
+};
 
 /// More than 2,000 forced starts skip. A term never falls, so one wild message could otherwise use
 /// up all that there are.
@@ -24,7 +26,7 @@ pub struct Core {
     pub(crate) copied: bool,
     pub(crate) origin: Origin,
     pub(crate) remembered: LogId,
-    pub(crate) witnessed: BTreeMap<NodeId, LogId>,
+    pub(crate) witnessed: BTreeMap<NodeId, Witnessed>,
     /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
     pub(crate) clock_agreed: bool,
     pub(crate) heir: Option<NodeId>,

@@ -29,7 +29,16 @@ pub struct Boot {
     /// counts as copied, and only a forced muster goes on if every log is.
     pub remembered: LogId,
     /// What [`Core::witness`](crate::Core::witness) was last told of each other node, in any run.
-    pub witnessed: BTreeMap<NodeId, LogId>,
+    pub witnessed: BTreeMap<NodeId, Witnessed>,
+}
+
+/// What a node has told the others of its disk. One that later shows less of either has gone back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Witnessed {
+    /// It is durable as the node's next [`Boot::remembered`], which no copy from a peer can move.
+    pub noted: LogId,
+    /// It is committed, and durable in the node's log. That takes no further sync, so it is more recent.
+    pub applied: LogId,
 }
 
 /// Whether a node's folder is the one that it last ran in. A muster counts a copy, of any age, as an

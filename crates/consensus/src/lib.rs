@@ -71,6 +71,7 @@ pub use config::Bug;
 pub use config::Config;
 pub use io::{
     Alarm, Boot, ChangeError, Event, FollowerStatus, LogWrite, Origin, Output, Role, Status, Wait,
+    Witnessed,
 };
 pub use mend::{Claim, Joint, Piece, Route, Run};
 pub use message::Message;

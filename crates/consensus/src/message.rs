@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{Entry, LogId, NodeId};
 
-use crate::Origin;
+use crate::{Origin, Witnessed};
 
 /// Far above any real term or index, and low enough that arithmetic on them cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
@@ -111,7 +111,7 @@ pub(crate) struct Answer {
     /// As [`Boot::remembered`](crate::Boot::remembered).
     pub remembered: LogId,
     /// As [`Boot::witnessed`](crate::Boot::witnessed).
-    pub witnessed: BTreeMap<NodeId, LogId>,
+    pub witnessed: BTreeMap<NodeId, Witnessed>,
     pub trusted: bool,
     /// Its disk shows that it may have lost entries, and cannot say which.
     pub emptied: bool,
@@ -208,9 +208,9 @@ impl Wire for Message {
                 committed.encode(out);
                 remembered.encode(out);
                 put_varint(out, witnessed.len() as u64);
-                for (node, id) in witnessed {
+                for (node, told) in witnessed {
                     out.push(*node);
-                    id.encode(out);
+                    told.encode(out);
                 }
                 out.extend([*trusted, *emptied, *unused, *led, *member, *unable].map(u8::from));
                 out.push(*origin as u8);
@@ -320,7 +320,7 @@ fn origin(reader: &mut Reader) -> Result<Origin, DecodeError> {
 }
 
 /// These are only compared, so no size is too large. A limit would let one node spoil another's answers.
-fn witnessed(reader: &mut Reader) -> Result<BTreeMap<NodeId, LogId>, DecodeError> {
+fn witnessed(reader: &mut Reader) -> Result<BTreeMap<NodeId, Witnessed>, DecodeError> {
     let (count, mut all) = (reader.count()?, BTreeMap::new());
     for _ in 0..count {
         let node = reader.byte()?;
@@ -330,6 +330,17 @@ fn witnessed(reader: &mut Reader) -> Result<BTreeMap<NodeId, LogId>, DecodeError
         all.insert(node, reader.read()?);
     }
     Ok(all)
+}
+
+impl Wire for Witnessed {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.noted.encode(out);
+        self.applied.encode(out);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self { noted: reader.read()?, applied: reader.read()? })
+    }
 }
 
 fn admission(reader: &mut Reader) -> Result<Admission, DecodeError> {

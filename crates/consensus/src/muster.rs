@@ -21,7 +21,7 @@ use forewarn_types::{Entry, LogId, Members, NodeId};
 use crate::core::{Core, Seat};
 use crate::election::Poll;
 use crate::message::{Answer, check_sequence};
-use crate::{Origin, Wait};
+use crate::{Origin, Wait, Witnessed};
 
 /// A cluster of nine tolerates four old disks, which could be all the members that it once had.
 pub(crate) const UNVOUCHED_MEMBERS_MIN: usize = 5;
@@ -71,10 +71,8 @@ impl Core {
         self.campaign.word = Some(members);
     }
 
-    /// `node` has made `remembered` durable, as its next [`Boot::remembered`](crate::Boot::remembered).
-    /// If it ever shows an earlier one, its whole disk has gone back.
-    pub fn witness(&mut self, node: NodeId, remembered: LogId) {
-        self.witnessed.insert(node, remembered);
+    pub fn witness(&mut self, node: NodeId, told: Witnessed) {
+        self.witnessed.insert(node, told);
     }
 
     /// It lapses once there is a leader, or after [`Force::LAPSE_MS`].
@@ -167,8 +165,9 @@ impl Core {
             let is_put_back = |it: &Answer| it.origin == Origin::Copy && !is_moved;
             // A node that is trusted, or whose note is damaged, remembers nothing.
             let has_gone_back = |id, it: &Answer| {
-                let seen = present().filter_map(|(_, witness)| witness.witnessed.get(id)).max();
-                it.remembered.index > 0 && Some(&it.remembered) < seen
+                let mut seen = present().filter_map(|(_, witness)| witness.witnessed.get(id));
+                it.remembered.index > 0
+                    && seen.any(|seen| it.remembered < seen.noted || it.last < seen.applied)
             };
             let is_empty = |(id, it): &(_, &Answer)| {
                 it.emptied || it.unused && has_run || is_put_back(it) || has_gone_back(*id, it)

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use forewarn_types::{LogId, NodeId};
 
 use crate::message::{Answer, Body};
-use crate::{Message, Origin};
+use crate::{Message, Origin, Witnessed};
 
 /// Only until a [`Core`](crate::Core) starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,7 +46,7 @@ impl StandIn {
 
     /// Adds to a `reply` what its node has [witnessed](crate::Boot::witnessed). It may be the only one
     /// that knows other disks to be old.
-    pub fn testify(mut reply: Message, witnessed: &BTreeMap<NodeId, LogId>) -> Message {
+    pub fn testify(mut reply: Message, witnessed: &BTreeMap<NodeId, Witnessed>) -> Message {
         if let Body::Answer(answer) = &mut reply.body {
             answer.witnessed.clone_from(witnessed);
         }

@@ -8,7 +8,7 @@
 //! no copy of the file can imitate. A copy that leaves the note out shows itself by that.
 //!
 //! A snapshot of the volume imitates even that. So each node tells the others what it has synced here,
-//! and they note it in turn: any of them can then show that this note has gone back.
+//! and what it has applied, and they note both in turn: any of them can then show that this disk has gone back.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -21,7 +21,7 @@ use forewarn_config::NodeFolder;
 use forewarn_ledger::{Folders, Ledger};
 use forewarn_log::{Log, LogReader};
 use forewarn_peers::Credentials;
-use forewarn_replication::Origin;
+use forewarn_replication::{Origin, Witnessed};
 use forewarn_types::{LogId, Niceness, NodeId};
 use parking_lot::Mutex;
 
@@ -42,10 +42,10 @@ pub(crate) struct Remembered {
     /// Until then a folder that came as a copy does not call itself an original. The rest of a moved
     /// cluster may not have caught up yet, and would pass for old copies beside it.
     settled_at: Option<Instant>,
-    /// The last entry that this run has synced, or the default.
-    synced: Arc<Mutex<LogId>>,
+    /// By this run, or the default.
+    told: Arc<Mutex<Witnessed>>,
     /// The same of each other node, as last heard in any run.
-    witnessed: Arc<Mutex<BTreeMap<NodeId, LogId>>>,
+    witnessed: Arc<Mutex<BTreeMap<NodeId, Witnessed>>>,
 }
 
 impl Remembered {
@@ -56,31 +56,34 @@ impl Remembered {
     }
 
     fn at(path: PathBuf, cluster: &str) -> Self {
-        let (cluster, synced, witnessed) = (cluster.into(), Arc::default(), Arc::default());
+        let (cluster, told, witnessed) = (cluster.into(), Arc::default(), Arc::default());
         let this =
-            Self { path, cluster, origin: Origin::Unknown, settled_at: None, synced, witnessed };
+            Self { path, cluster, origin: Origin::Unknown, settled_at: None, told, witnessed };
         *this.witnessed.lock() = this.recall_witnessed();
         this
     }
 
-    pub fn synced(&self) -> LogId {
-        *self.synced.lock()
+    pub fn told(&self) -> Witnessed {
+        *self.told.lock()
     }
 
-    pub fn witnessed(&self) -> BTreeMap<NodeId, LogId> {
+    pub fn witnessed(&self) -> BTreeMap<NodeId, Witnessed> {
         self.witnessed.lock().clone()
     }
 
-    /// Takes note of what `node` has [synced](Self::synced), and returns whether that is news.
-    pub fn witness(&self, node: NodeId, synced: LogId) -> bool {
-        synced.index > 0 && self.witnessed.lock().insert(node, synced) != Some(synced)
+    /// Takes note of what `node` has [told](Self::told), and returns whether that is news.
+    pub fn witness(&self, node: NodeId, told: Witnessed) -> bool {
+        told.noted.index > 0 && self.witnessed.lock().insert(node, told) != Some(told)
     }
 
-    fn recall_witnessed(&self) -> BTreeMap<NodeId, LogId> {
+    fn recall_witnessed(&self) -> BTreeMap<NodeId, Witnessed> {
         let text = note_file::read(&self.path);
         let line = text.split_inclusive('\n').nth(2).unwrap_or_default();
         let numbers = Vec::from_iter(line.split(' ').map_while(|it| it.parse::<u64>().ok()));
-        let entry = |&[node, term, index]: &[u64; 3]| (node as NodeId, LogId { term, index });
+        let id = |term, index| LogId { term, index };
+        let entry = |it: &[u64; 5]| {
+            (it[0] as NodeId, Witnessed { noted: id(it[1], it[2]), applied: id(it[3], it[4]) })
+        };
         let all = numbers.as_chunks().0.iter().map(entry).collect();
         if line == self.witnessing(&all) { all } else { BTreeMap::new() }
     }
@@ -150,8 +153,10 @@ impl Remembered {
         self.line(format!("{birth_ns:020} {}", u8::from(is_settling)))
     }
 
-    fn witnessing(&self, all: &BTreeMap<NodeId, LogId>) -> String {
-        let each = all.iter().map(|(node, LogId { term, index })| format!("{node} {term} {index}"));
+    fn witnessing(&self, all: &BTreeMap<NodeId, Witnessed>) -> String {
+        let each = all.iter().map(|(node, Witnessed { noted, applied })| {
+            format!("{node} {} {} {} {}", noted.term, noted.index, applied.term, applied.index)
+        });
         self.line(Vec::from_iter(each).join(" "))
     }
 
@@ -166,12 +171,13 @@ impl Remembered {
     }
 
     fn overwrite(&self, id: LogId, syncs: bool) -> io::Result<()> {
+        self.told.lock().applied = id;
         let is_settling = self.settled_at.is_some_and(|at| Instant::now() < at);
         let note = self.note(id) + &self.dating(self.birth_ns(), is_settling);
         let file = note_file::overwrite(&self.path, &(note + &self.witnessing(&self.witnessed())))?;
         if syncs {
             file.sync_data()?;
-            *self.synced.lock() = id;
+            self.told.lock().noted = id;
         }
         Ok(())
     }
@@ -201,13 +207,14 @@ fn what_the_others_have_synced_outlasts_a_restart_unless_it_is_damaged() {
     let dir = tempfile::tempdir().unwrap();
     let start = || Remembered::at(dir.path().join("note"), "own");
     let (own, id) = (start(), LogId { term: 3, index: 77 });
-    for heard in [LogId { term: 1 << 40, index: 5 }, id] {
+    for noted in [LogId { term: 1 << 40, index: 5 }, id] {
+        let heard = Witnessed { noted, applied: LogId { index: 90, ..noted } };
         assert!(own.witness(7, heard) && !own.witness(7, heard));
-        assert!(!own.witness(7, LogId::default()));
+        assert!(!own.witness(7, Witnessed::default()));
         own.overwrite(id, false).unwrap();
         assert_eq!(start().witnessed(), [(7, heard)].into());
     }
-    assert_eq!(own.synced(), LogId::default());
+    assert_eq!(own.told(), Witnessed { noted: LogId::default(), applied: id });
     let text = note_file::read(&own.path);
     std::fs::write(&own.path, text.replace("7 3 77 ", "7 3 78 ")).unwrap();
     assert_eq!((start().witnessed().len(), own.recall()), (0, id));

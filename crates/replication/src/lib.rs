@@ -38,7 +38,7 @@ pub use events::Events;
 #[cfg(feature = "planted-bugs")]
 pub use forewarn_consensus::Bug;
 pub use forewarn_consensus::{
-    Alarm, ChangeError, Config, FollowerStatus, Force, Origin, Role, Status, Wait,
+    Alarm, ChangeError, Config, FollowerStatus, Force, Origin, Role, Status, Wait, Witnessed,
 };
 use forewarn_consensus::{Boot, Core};
 use forewarn_disk::Priority;
@@ -62,7 +62,7 @@ pub struct Options {
     /// See [`Boot::remembered`].
     pub remembered: LogId,
     /// See [`Boot::witnessed`].
-    pub witnessed: BTreeMap<NodeId, LogId>,
+    pub witnessed: BTreeMap<NodeId, Witnessed>,
     pub abstention: Abstention,
 }
 
@@ -248,8 +248,8 @@ impl Replication {
     }
 
     /// See [`Core::witness`].
-    pub fn witness(&self, node: NodeId, remembered: LogId) {
-        self.driver.state.lock().core.witness(node, remembered);
+    pub fn witness(&self, node: NodeId, told: Witnessed) {
+        self.driver.state.lock().core.witness(node, told);
     }
 
     /// Passes on the operator's word that the cluster has no members but these.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_consensus::{
-    Alarm, Core, Event, LogWrite, Message, Origin, Output, StandIn, Status, Wait,
+    Alarm, Core, Event, LogWrite, Message, Origin, Output, StandIn, Status, Wait, Witnessed,
 };
 use forewarn_replication::apply::{Applier, Herald, Mailbox};
 use forewarn_types::wire::Wire;
@@ -37,7 +37,7 @@ pub struct Note {
     /// An entry that the node has applied.
     pub remembered: LogId,
     /// The same of each other node, as last heard.
-    pub witnessed: BTreeMap<NodeId, LogId>,
+    pub witnessed: BTreeMap<NodeId, Witnessed>,
 }
 
 /// Everything that a crash loses.
@@ -272,20 +272,24 @@ impl World {
         }
     }
 
-    /// Writes a node's note, and tells those that can hear it.
-    fn remember(&mut self, id: NodeId, applied: LogId) {
+    /// Tells those that can hear it what a node has applied, and perhaps first `syncs` its note.
+    fn remember(&mut self, id: NodeId, applied: LogId, syncs: bool) {
         if !self.setup.remembers {
             return;
         }
-        self.nodes[usize::from(id)].note.remembered = applied;
+        let noted = &mut self.nodes[usize::from(id)].note.remembered;
+        if syncs {
+            *noted = applied;
+        }
+        let told = Witnessed { noted: *noted, applied };
         for (peer, node) in (0..).zip(&mut self.nodes).filter(|_| self.setup.witnesses) {
             if let Some(process) = &mut node.process
                 && peer != id
                 && process.paused_until_ms <= self.now_ms
                 && !self.network.cuts.contains(&(id, peer))
             {
-                node.note.witnessed.insert(id, applied);
-                process.core.witness(id, applied);
+                node.note.witnessed.insert(id, told);
+                process.core.witness(id, told);
             }
         }
     }
@@ -308,12 +312,12 @@ impl World {
                     }
                 }
                 process.announced = index;
-                if self.rng.random_bool(0.2) {
-                    let mark = written.log[index as usize - 1].id;
+                let (mark, syncs) = (written.log[index as usize - 1].id, self.rng.random_bool(0.2));
+                if syncs {
                     node.disk.durable.commit_mark = Some(mark);
-                    if process.is_serving {
-                        self.remember(id, mark);
-                    }
+                }
+                if process.is_serving {
+                    self.remember(id, mark, syncs);
                 }
             }
             Event::Leading { .. } => self.force = None,
@@ -334,7 +338,7 @@ impl World {
                 // At once, as a real node does, or it would pass for a snapshot still.
                 if self.setup.takes_snapshots {
                     let applied = node.disk.written.shape().id_at(has);
-                    self.remember(id, applied);
+                    self.remember(id, applied, true);
                 }
             }
             Event::MembersChanged(result) => self.changes_reported += u64::from(result.is_ok()),

@@ -1,7 +1,14 @@
 //! A snapshot of a volume keeps its files' ages, so only other nodes can show that it is old.
 
+use alloy_primitives::keccak256;
+use forewarn_peers::Credentials;
+
 use super::signs::LOST;
 use super::*;
+
+fn numbers(line: &str) -> Vec<u64> {
+    line.split(' ').map_while(|it| it.parse().ok()).collect()
+}
 
 impl Cluster {
     /// Returns the notes, which `save` leaves out.
@@ -29,15 +36,30 @@ impl Cluster {
         fs::remove_file(self.note(id)).unwrap();
     }
 
+    /// What node 4 has noted of node `id`: the indexes that it had synced in its note, and applied.
+    fn witnessed(&self, id: u8) -> Option<(u64, u64)> {
+        let seen = numbers(fs::read_to_string(self.note(4)).ok()?.lines().nth(2)?);
+        let seen = seen.as_chunks::<5>().0.iter().find(|it| it[0] == u64::from(id))?;
+        Some((seen[2], seen[4]))
+    }
+
+    /// As if a stopped node had heard of no sync since the first entry.
+    fn forget_syncs(&self, id: u8) {
+        let keys = Credentials::load(&NodeFolder::new(self.nodes.node_dir(id)).keys()).unwrap();
+        let text = fs::read_to_string(self.note(id)).unwrap();
+        let lines = Vec::from_iter(text.lines());
+        let each = |it: &[u64]| format!("{} 0 1 {} {}", it[0], it[3], it[4]);
+        let seen = Vec::from_iter(numbers(lines[2]).chunks(5).map(each)).join(" ");
+        let sum = keccak256(format!("{seen}{}", keys.authority()));
+        fs::write(self.note(id), format!("{}\n{}\n{seen} {sum}\n", lines[0], lines[1])).unwrap();
+    }
+
     /// Waits until node 4 has noted that each of these nodes is past its snapshot.
     fn await_witness(&self, notes: &[(u8, Vec<u8>)]) {
-        let numbers =
-            |line: &str| Vec::from_iter(line.split(' ').map_while(|it| it.parse::<u64>().ok()));
         for (id, note) in notes {
             let then = numbers(&String::from_utf8_lossy(note))[1];
             eventually("node 4 has heard of a later note", || {
-                let seen = numbers(fs::read_to_string(self.note(4)).ok()?.lines().nth(2)?);
-                seen.chunks(3).any(|it| it[0] == u64::from(*id) && it[2] > then).then_some(())
+                self.witnessed(*id).filter(|(synced, _)| *synced > then)
             });
         }
     }
@@ -89,6 +111,26 @@ fn a_majority_of_snapshots_waits_beside_nodes_that_must_copy_their_stores() {
         cluster.run_full(id);
     }
     cluster.run(0..3);
+    assert!(!cluster.starts_without(0, LOST), "the cluster started without receipted blocks");
+}
+
+/// As if the snapshots came just after a sync of the notes, and the others stopped before the next.
+#[test]
+fn snapshots_wait_if_another_node_has_seen_only_their_logs_move_on() {
+    let mut cluster = Cluster::start(5);
+    let notes = cluster.snapshot(0..2);
+    cluster.pay(1);
+    let later = numbers(&fs::read_to_string(cluster.note(4)).unwrap())[1];
+    for id in 0..2 {
+        eventually("node 4 has heard", || cluster.witnessed(id).filter(|it| it.1 >= later));
+    }
+    cluster.kill(3..5);
+    cluster.pay(1);
+    cluster.kill(0..3);
+    cluster.empty(2);
+    cluster.revert(notes);
+    (3..5).for_each(|id| cluster.forget_syncs(id));
+    cluster.run(0..5);
     assert!(!cluster.starts_without(0, LOST), "the cluster started without receipted blocks");
 }
 

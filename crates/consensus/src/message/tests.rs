@@ -47,7 +47,12 @@ fn any_message() -> impl Strategy<Value = Message> {
                 committed: id,
                 trusted: a,
                 remembered: LogId { index: number, ..id },
-                witnessed: successor.map(|node| (node, id)).into_iter().collect(),
+                witnessed: successor
+                    .map(|node| {
+                        (node, Witnessed { noted: id, applied: LogId { index: number, ..id } })
+                    })
+                    .into_iter()
+                    .collect(),
                 emptied: b,
                 unused: a != b,
                 led: c,

@@ -21,9 +21,9 @@ use std::time::Duration;
 
 use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming, Peers};
-use forewarn_replication::Replication;
+use forewarn_replication::{Replication, Witnessed};
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
-use forewarn_types::{AgreedClock, LogId, Members, Moment, NodeId};
+use forewarn_types::{AgreedClock, Members, Moment, NodeId};
 use metrics::gauge;
 use parking_lot::Mutex;
 
@@ -112,8 +112,8 @@ impl Timekeeper {
 
     fn ask(&self, peer: NodeId) {
         let (standing, report) = (self.vitals.standing(), self.vitals.report());
-        let (synced, asked_ms) = (self.remembered.synced(), Moment::now().steady_ms);
-        self.send(peer, Message::Question { asked_ms, synced, standing, report });
+        let (told, asked_ms) = (self.remembered.told(), Moment::now().steady_ms);
+        self.send(peer, Message::Question { asked_ms, told, standing, report });
     }
 
     fn send(&self, to: NodeId, message: Message) {
@@ -127,11 +127,11 @@ impl Timekeeper {
         };
         let now = Moment::now();
         match Message::from_bytes(&bytes) {
-            Ok(Message::Question { asked_ms, synced, standing, report }) => {
+            Ok(Message::Question { asked_ms, told, standing, report }) => {
                 self.send(from, Message::Answer { asked_ms, wall_ms: now.wall_ms });
                 self.vitals.hear(from, standing, report);
-                if self.remembered.witness(from, synced) {
-                    self.replication.witness(from, synced);
+                if self.remembered.witness(from, told) {
+                    self.replication.witness(from, told);
                 }
             }
             Ok(Message::Answer { asked_ms, wall_ms }) => {
@@ -196,17 +196,17 @@ impl Timekeeper {
 }
 
 enum Message {
-    Question { asked_ms: u64, synced: LogId, standing: Standing, report: Option<Report> },
+    Question { asked_ms: u64, told: Witnessed, standing: Standing, report: Option<Report> },
     Answer { asked_ms: u64, wall_ms: u64 },
 }
 
 impl Wire for Message {
     fn encode(&self, out: &mut Vec<u8>) {
         match *self {
-            Self::Question { asked_ms, synced, ref standing, report } => {
+            Self::Question { asked_ms, told, ref standing, report } => {
                 out.push(0);
                 put_varint(out, asked_ms);
-                synced.encode(out);
+                told.encode(out);
                 standing.encode(out);
                 report.iter().for_each(|report| report.encode(out));
             }
@@ -221,11 +221,11 @@ impl Wire for Message {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         match reader.byte()? {
             0 => {
-                let (asked_ms, synced) = (reader.varint()?, reader.read()?);
+                let (asked_ms, told) = (reader.varint()?, reader.read()?);
                 let standing = Standing::decode(reader)?;
                 let report =
                     (reader.remaining() > 0).then(|| Report::decode(reader)).transpose()?;
-                Ok(Self::Question { asked_ms, synced, standing, report })
+                Ok(Self::Question { asked_ms, told, standing, report })
             }
             1 => Ok(Self::Answer { asked_ms: reader.varint()?, wall_ms: reader.varint()? }),
             _ => Err(DecodeError("unknown kind of clock message")),
