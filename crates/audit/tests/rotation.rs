@@ -220,6 +220,36 @@ fn turns_that_every_follower_missed_are_taken_after_a_restart() {
     (0..NODES).for_each(|id| replicas.await_halt(id, 67, words));
 }
 
+/// A forced start has given the number of node 3's block to another, which no follower has had time for.
+#[test]
+fn a_lost_nodes_audit_of_its_own_history_counts_for_no_block_of_ours() {
+    let ((words, mistake), others) = (MISTAKES[0], [0, 1, 2, 4]);
+    let mut replicas = Replicas::new();
+    let [first, second] = [1, 2].map(|value| replicas.wallet.register(1, value));
+    let seal = |chain: &mut TestChain, call: &Bytes, mistake: Mistake| {
+        let (mut transactions, mut writes) = chain.execute([call.clone()]);
+        mistake(&mut transactions[0], &mut writes);
+        chain.seal(transactions, writes)
+    };
+    let [common, _] = [0, 3].map(|id| seal(&mut replicas.chains[id], &first, SOUND));
+    replicas.commit_entry(common);
+    others.into_iter().for_each(|id| replicas.stop(id));
+    let lost = seal(&mut replicas.chains[3], &second, SOUND);
+    let mut kept = seal(&mut replicas.chains[0], &second, mistake);
+    kept.id.term += 1;
+    let Payload::Block { bytes, .. } = &lost.payload else { panic!() };
+    let block = replicas.chains[3].ledger.decode(2, bytes).unwrap();
+    replicas.auditors[3].read().as_ref().unwrap().before_apply(&block);
+    for (id, chain) in replicas.chains.iter_mut().enumerate() {
+        chain.commit_entries(std::slice::from_ref(if id == 3 { &lost } else { &kept }));
+    }
+    others.into_iter().for_each(|id| replicas.start(id));
+    // It reports at each tick, until it learns of the fork.
+    thread::sleep(Duration::from_millis(2500));
+    replicas.stop(3);
+    others.into_iter().for_each(|id| replicas.await_halt(id, 2, words));
+}
+
 #[test]
 fn a_halt_or_a_clearing_for_a_block_that_is_never_reached_hides_no_later_one() {
     let last = [[0xff; 9].as_slice(), &[1]].concat();

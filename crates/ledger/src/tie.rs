@@ -8,7 +8,7 @@ use std::sync::Arc;
 use forewarn_block::Block;
 use forewarn_log::LogReader;
 use forewarn_store::{Store, TagKind};
-use forewarn_types::{ChainSpec, Entry, Payload, Position};
+use forewarn_types::{ChainSpec, Entry, LogId, Payload, Position};
 
 use crate::{Error, Ledger, Result, decode_block};
 
@@ -19,6 +19,11 @@ pub fn holds_block(store: &Store, block: &Block) -> Result<bool> {
 }
 
 impl Ledger {
+    /// Of an entry that has been applied. It does no I/O.
+    pub fn entry_id(&self, index: u64) -> LogId {
+        self.0.log.shape().id_at(index)
+    }
+
     /// Has the log treat blocks that are not this chain's as damage.
     pub(crate) fn judge_log(&self) {
         // The ledger holds the log.

@@ -5,7 +5,7 @@
 //! 1 sound   varint block
 //! 2 halt    as in the alarm file
 //! 3 retired as in `retirements`
-//! 4 audited varint head, list of at most one `coverage`
+//! 4 audited varint head, its last applied entry's id, list of at most one `coverage`
 //! 5 inquiry varint block
 //! 6 account varint block, flag agreed
 //! 7 unsure
@@ -14,8 +14,8 @@
 //! ```
 
 use alloy_primitives::B256;
-use forewarn_types::Key;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
+use forewarn_types::{Key, LogId};
 
 use super::alarm::Halt;
 use super::coverage::Coverage;
@@ -35,6 +35,8 @@ pub enum Message {
     /// Sent at each tick by a node that would take its turns.
     Audited {
         head: u64,
+        /// Says which history the coverage is of.
+        applied: LogId,
         coverage: Option<Box<Coverage>>,
     },
     /// To the leader, about a block with a wrong old value.
@@ -91,9 +93,10 @@ impl Wire for Message {
                 out.push(3);
                 retirements.encode(out);
             }
-            Self::Audited { head, coverage } => {
+            Self::Audited { head, applied, coverage } => {
                 out.push(4);
                 put_varint(out, *head);
+                applied.encode(out);
                 Vec::from_iter(coverage.as_deref().cloned()).encode(out);
             }
             Self::Inquiry { block } => {
@@ -131,6 +134,7 @@ impl Wire for Message {
             3 => Self::Retired(Box::new(reader.read()?)),
             4 => Self::Audited {
                 head: reader.varint()?,
+                applied: reader.read()?,
                 coverage: reader.list(1)?.pop().map(Box::new),
             },
             5 => Self::Inquiry { block: reader.varint()? },

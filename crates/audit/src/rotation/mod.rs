@@ -318,8 +318,8 @@ impl Driver {
                 Event::Message { from, message: Message::Made(spans) } => {
                     self.clerk.turns.makers.hear(*from, spans);
                 }
-                Event::Message { from, message: Message::Audited { head, coverage } } => {
-                    self.clerk.hear(*from, *head, coverage.as_deref());
+                Event::Message { from, message: Message::Audited { head, applied, coverage } } => {
+                    self.clerk.hear(*from, *head, *applied, coverage.as_deref());
                 }
                 &Event::Message { from, message: Message::Inquiry { block } } => {
                     if let Some(agreed) = self.lookout.has_agreed(&self.ledger, block) {

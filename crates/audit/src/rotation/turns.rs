@@ -14,8 +14,8 @@ use alloy_primitives::B256;
 use forewarn_block::Block;
 use forewarn_disk::Disk;
 use forewarn_ledger::Ledger;
-use forewarn_types::NodeId;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
+use forewarn_types::{LogId, NodeId, Position};
 use metrics::gauge;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -148,8 +148,12 @@ impl Clerk {
         self.unproven = None;
     }
 
-    pub fn hear(&self, peer: NodeId, head: u64, coverage: Option<&Coverage>) {
-        let coverage = coverage.and_then(|it| it.up_to(self.ledger.head_number()));
+    /// A node that a forced start left out may have checked other blocks of the same numbers. Two logs
+    /// are the same up to an entry whose term is that of the other's end.
+    pub fn hear(&self, peer: NodeId, head: u64, applied: LogId, coverage: Option<&Coverage>) {
+        let own = self.ledger.position();
+        let is_ours = self.ledger.entry_id(own.index.min(applied.index)).term == applied.term;
+        let coverage = coverage.filter(|_| is_ours).and_then(|it| it.up_to(own.block.min(head)));
         let mut rota = self.turns.rota.lock();
         rota.hear(peer, head);
         coverage.into_iter().for_each(|coverage| rota.merge(coverage));
@@ -157,7 +161,7 @@ impl Clerk {
 
     pub fn tick(&mut self, members: &[NodeId]) {
         self.prove();
-        let (turns, head) = (&*self.turns, self.ledger.head_number());
+        let (turns, Position { index, block: head }) = (&*self.turns, self.ledger.position());
         let peers: Vec<_> = members.iter().copied().filter(|id| *id != turns.id).collect();
         let (absent, is_behind, coverage) = {
             let mut rota = turns.rota.lock();
@@ -167,7 +171,8 @@ impl Clerk {
         let checked = coverage.as_ref().map(Coverage::checked);
         self.report(checked, is_behind && turns.is_on(), head);
         if turns.is_on() {
-            let message = Message::Audited { head, coverage: coverage.map(Box::new) }.to_bytes();
+            let (applied, coverage) = (self.ledger.entry_id(index), coverage.map(Box::new));
+            let message = Message::Audited { head, applied, coverage }.to_bytes();
             peers.iter().for_each(|&to| turns.cluster.send(to, message.clone()));
         }
         let made = turns.makers.tick(checked.unwrap_or(0));
