@@ -162,6 +162,8 @@ pub enum ChangeError {
     NoSuccessor,
     #[error("node {0} does not answer")]
     Silent(NodeId),
+    #[error("node {0} answers, but stores no entries; its disk may be full")]
+    NotStoring(NodeId),
     #[error("leadership ended first, so the change may or may not take effect")]
     Interrupted,
 }

@@ -126,6 +126,8 @@ impl Core {
                     self.change_to(members);
                 } else if !progress.is_heard(self.now_ms, self.config.joiner_silence_ms) {
                     self.end_change(Err(ChangeError::Silent(member.id)));
+                } else if !progress.is_storing(self.now_ms, self.config.joiner_silence_ms) {
+                    self.end_change(Err(ChangeError::NotStoring(member.id)));
                 }
             }
             _ => {}

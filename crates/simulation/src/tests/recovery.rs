@@ -513,6 +513,18 @@ fn an_abandoned_force_lapses() -> Checked {
     Ok(())
 }
 
+#[test]
+fn a_newcomer_that_stores_nothing_does_not_hold_up_other_changes() -> Checked {
+    let mut world = World::new(Setup { members: 5, spares: 1, ..Setup::nine(0) });
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    world.stall_disk(5, 60_000, true);
+    assert_eq!(add(&mut world, 5)?, Ok(()));
+    world.run_for(world.setup.consensus.joiner_silence_ms + 1_000)?;
+    assert!(!world.history.members.contains(5));
+    remove(&mut world, 4)
+}
+
 fn grow(world: &mut World, ids: impl IntoIterator<Item = NodeId>) -> Checked {
     ids.into_iter().try_for_each(|id| {
         assert_eq!(add(world, id)?, Ok(()));
