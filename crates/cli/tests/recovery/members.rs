@@ -237,3 +237,24 @@ fn a_removal_that_a_power_cut_interrupts_stops_nothing_and_can_be_finished() {
         cluster.check();
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug P-replace")]
+fn a_dead_founder_is_replaced_in_a_cluster_that_grew_to_an_even_size() {
+    let mut cluster = Cluster::start(4);
+    (4..6).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
+    cluster.check();
+    succeeds(&mut cluster.nodes.command(&["move-leader", "--to", "1"]));
+    cluster.kill([0]);
+    // It has then missed an election.
+    succeeds(&mut cluster.nodes.command(&["move-leader", "--to", "2"]));
+    let replace = ["replace-node", "0", "--host", &cluster.nodes.host(6)];
+    succeeds(cluster.nodes.command(&replace).arg("--create-only"));
+    cluster.run([6]);
+    let output = cluster.nodes.command(&replace).output().unwrap();
+    assert!(
+        output.status.success(),
+        "known bug P-replace: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+}
