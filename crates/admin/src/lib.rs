@@ -70,6 +70,9 @@ pub enum Request {
     /// Answered by whether the next block has set the state root to the scan's. If not, the node
     /// seals that block when it next takes office.
     CorrectRoot(Scan),
+    /// Halts commits on every node, since a majority's scans contradict the state root. Answered by
+    /// whether the halt has taken effect here.
+    HaltForRoot,
     /// Lifts the audit's halt, on every node.
     ClearHalt,
     /// Ends the alarm about retired programs, on every node. Answered by that alarm, if there is one.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::U256;
 use bytes::Bytes;
-use forewarn_audit::{Alarm, Auditor, Cluster, Message, inherit_retirements};
+use forewarn_audit::{Alarm, Auditor, Cluster, Message, check_retirements, inherit_retirements};
 use forewarn_block::{Block, Body, Lattice, Tip, seal_correction};
 use forewarn_config::NodeConfig;
 use forewarn_disk::{Disk, Priority};
@@ -218,6 +218,38 @@ fn turns_that_every_follower_missed_are_taken_after_a_restart() {
     (2..=70).for_each(|block| replicas.commit(if block == 67 { mistake } else { SOUND }));
     (0..NODES).for_each(|id| replicas.start(id));
     (0..NODES).for_each(|id| replicas.await_halt(id, 67, words));
+}
+
+/// Later saves come every ten seconds.
+#[test]
+fn where_the_audit_began_is_saved_with_its_first_turn() {
+    let began = std::time::SystemTime::now();
+    let mut replicas = Replicas::new();
+    replicas.commit(SOUND);
+    let path = replicas.chains[2].data_dir().join("audited");
+    await_that("it is saved", || path.exists());
+    assert!(path.metadata().unwrap().modified().unwrap() < began + Duration::from_millis(9_900));
+}
+
+/// A restore leaves a file that lists no program.
+#[test]
+fn a_damaged_record_of_retired_programs_is_replaced_once_a_majority_knows_of_none() {
+    let replicas = Replicas::new();
+    let path = replicas.chains[1].data_dir().join("retired");
+    replicas.stop(1);
+    std::fs::write(&path, b"noise").unwrap();
+    replicas.start(1);
+    [0, 2, 3].into_iter().for_each(|id| replicas.auditors[id].read().as_ref().unwrap().linked(1));
+    await_that("it is sound", || check_retirements(&std::fs::read(&path).unwrap()).is_ok());
+}
+
+#[track_caller]
+fn await_that(what: &str, holds: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(2));
+    }
 }
 
 /// A forced start has given the number of node 3's block to another, which no follower has had time for.

@@ -152,6 +152,14 @@ impl Node {
             Request::CorrectRoot(scan) => {
                 return replica()?.expect_correction(scan).map(Value::from).map_err(for_good);
             }
+            Request::HaltForRoot => {
+                let auditor = &replica()?.auditor;
+                let is_halted = auditor.alarm().is_some();
+                if !is_halted {
+                    auditor.halt_for_root();
+                }
+                return Ok(is_halted.into());
+            }
             Request::ClearHalt => {
                 let halted = replica()?.auditor.clear_halt();
                 return halted

@@ -15,8 +15,8 @@ impl Replica {
         let snapshot = self.ledger.store().snapshot()?;
         let (lattice, _) = scan_state(&snapshot, threads, &Progress::default())?;
         let block = snapshot.position().block;
-        let root = self.ledger.block(block)?.map(|block| block.header.state_root);
-        let matches_root = root == Some(lattice.digest());
+        let matches_root =
+            self.ledger.committed_block(block)?.header.state_root == lattice.digest();
         Ok(Scan { block, lattice: lattice.to_bytes().into(), matches_root })
     }
 

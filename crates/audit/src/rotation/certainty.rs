@@ -53,6 +53,6 @@ impl Certainty {
     }
 }
 
-fn is_majority(members: &[NodeId], counts: impl Fn(&NodeId) -> bool) -> bool {
+pub(super) fn is_majority(members: &[NodeId], counts: impl Fn(&NodeId) -> bool) -> bool {
     2 * members.iter().filter(|id| counts(id)).count() > members.len()
 }

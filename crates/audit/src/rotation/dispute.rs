@@ -33,6 +33,10 @@ pub(super) enum Event {
     },
     /// This node has retired a program, or an operator has acknowledged one.
     Retired,
+    /// By the scans of a majority.
+    Confirmed(Difference),
+    /// The audit has no record of an earlier turn than this node's present one.
+    Began,
     /// This node has begun a term.
     Leading,
     Tick,
@@ -86,7 +90,10 @@ impl Dispute {
                 self.open = Some(Open { question, difference, last_asked: self.id, asks: 0 });
                 ask = true;
             }
-            Event::Found { .. } | Event::Retired | Event::Leading => {}
+            Event::Found { .. } | Event::Retired | Event::Leading | Event::Began => {}
+            Event::Confirmed(difference) => {
+                self.record.halt.merge(&Halt { accepted_through: 0, confirmed: Some(difference) });
+            }
             Event::Examined { asker, block, difference: None } => {
                 outputs.push(Output::Send { to: asker, message: Message::Sound { block } });
             }

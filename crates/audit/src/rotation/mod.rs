@@ -64,7 +64,7 @@ use self::old_values::{Queue, Reader};
 use self::recall::Recall;
 use self::sweeper::Sweeper;
 use self::turns::{Clerk, Turns};
-use crate::{Error, Result};
+use crate::{Difference, Error, Result};
 
 /// Every message is sent again until it has its effect, so one that finds the queue full is
 /// dropped.
@@ -226,6 +226,14 @@ impl Auditor {
         self.alarm.clone()
     }
 
+    /// Halts commits on every node, for a wrong state root that the audit has missed.
+    pub fn halt_for_root(&self) {
+        let what = "its state root is wrong, by its own fault or that of an earlier block".into();
+        let _ = self
+            .events
+            .send(Event::Confirmed(Difference { block: self.ledger.head_number(), what }));
+    }
+
     /// An operator accepts the chain as it is up to this node's head, which lifts a halt on every
     /// node. Returns the halt's cause, if there was one. Damage takes an emptied `data/` instead.
     pub fn clear_halt(&self) -> Option<String> {
@@ -314,6 +322,7 @@ impl Driver {
             self.spread_retirements(&event, &members);
             match &event {
                 Event::Tick => self.clerk.tick(&members),
+                Event::Began => self.clerk.save(),
                 Event::Leading => self.clerk.turns.makers.save(),
                 Event::Message { from, message: Message::Made(spans) } => {
                     self.clerk.turns.makers.hear(*from, spans);
@@ -369,8 +378,8 @@ impl Driver {
     /// News is saved and told at once, and the sweep's progress at each tick.
     fn spread_retirements(&self, event: &Event, members: &[NodeId]) {
         let told = match event {
-            Event::Message { message: Message::Retired(theirs), .. } => {
-                let is_news = self.recall.merge(theirs);
+            Event::Message { from, message: Message::Retired(theirs) } => {
+                let is_news = self.recall.hear(*from, theirs, members);
                 if !is_news {
                     return;
                 }
@@ -383,7 +392,8 @@ impl Driver {
         self.recall.collect();
         let retirements = self.recall.retirements.lock().clone();
         // Before the save, so that a slow disk does not keep a leader from hearing.
-        if !retirements.programs().is_empty() {
+        let is_asked = matches!(event, Event::Linked(_)) && !self.recall.is_unsure();
+        if is_asked || !retirements.programs().is_empty() {
             let message = Message::Retired(Box::new(retirements)).to_bytes();
             let others = told.iter().filter(|id| **id != self.id);
             others.for_each(|&to| self.cluster.send(to, message.clone()));

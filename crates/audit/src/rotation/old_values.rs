@@ -102,7 +102,10 @@ impl Reader {
 
     fn begin(&self, Turn { number, drawn }: Turn) -> Option<Event> {
         let rota = &self.examiner.turns.rota;
+        let is_first = rota.lock().coverage().is_none();
         rota.lock().begin(number);
+        // If every node crashed before that is saved, the audit would begin anew, after the turns that are left.
+        self.examiner.report(is_first.then_some(Event::Began));
         let Some((block, held)) = drawn else {
             rota.lock().pass_over(number);
             return None;

@@ -1,13 +1,16 @@
 //! Keeps this node's [`Retirements`] in step with its programs, its peers and `data/retired`.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use forewarn_disk::Disk;
 use forewarn_evm::{Mismatch, Programs};
 use forewarn_ledger::Ledger;
+use forewarn_types::NodeId;
 use metrics::gauge;
 use parking_lot::Mutex;
 
+use super::certainty::is_majority;
 use super::file::{self, Magic};
 use super::retirements::Retirements;
 use crate::{Error, Result};
@@ -18,7 +21,10 @@ const MAGIC: Magic = *b"FWRETIRE\x01";
 pub(super) struct Recall {
     /// Never held during I/O.
     pub retirements: Mutex<Retirements>,
-    saved: Mutex<Retirements>,
+    /// `None` if the file is lost.
+    saved: Mutex<Option<Retirements>>,
+    /// From then until this node knows which programs are retired: the peers that know of none.
+    deniers: Mutex<Option<BTreeSet<NodeId>>>,
     programs: Programs,
     ledger: Ledger,
     path: PathBuf,
@@ -28,19 +34,18 @@ pub(super) struct Recall {
 impl Recall {
     pub fn open(data_dir: &Path, disk: Disk, ledger: Ledger, programs: Programs) -> Self {
         let path = data_dir.join(FILE_NAME);
-        let saved = file::read(MAGIC, &path).unwrap_or_else(|error| {
+        let saved = file::read(MAGIC, &path).map(Option::unwrap_or_default).inspect_err(|error| {
             tracing::error!(
-                "{}: {error}; no program is used until a peer has said which are retired",
+                "{}: {error}; no program is used until peers have said which are retired",
                 path.display()
             );
-            // The file is there only if some are, and stays as it is until then.
-            programs.suspend(true);
-            None
         });
-        let saved: Retirements = saved.unwrap_or_default();
-        saved.programs().into_iter().for_each(|program| _ = programs.retire(program));
-        let (retirements, saved) = (Mutex::new(saved.clone()), Mutex::new(saved));
-        let recall = Self { retirements, saved, programs, ledger, path, disk };
+        programs.suspend(saved.is_err());
+        let (deniers, saved) = (Mutex::new(saved.is_err().then(BTreeSet::new)), saved.ok());
+        let retirements: Retirements = saved.clone().unwrap_or_default();
+        retirements.programs().into_iter().for_each(|program| _ = programs.retire(program));
+        let (retirements, saved) = (Mutex::new(retirements), Mutex::new(saved));
+        let recall = Self { retirements, saved, deniers, programs, ledger, path, disk };
         recall.save();
         recall
     }
@@ -50,15 +55,29 @@ impl Recall {
         self.merge(&Retirements::of(self.programs.take_mismatches()))
     }
 
+    pub fn is_unsure(&self) -> bool {
+        self.deniers.lock().is_some()
+    }
+
+    /// Merges a peer's word. That none is retired takes a majority's, since an empty disk says so too.
+    pub fn hear(&self, from: NodeId, theirs: &Retirements, members: &[NodeId]) -> bool {
+        let is_news = self.merge(theirs);
+        let is_settled = |deniers: &mut BTreeSet<NodeId>| {
+            deniers.insert(from);
+            !theirs.programs().is_empty() || is_majority(members, |id| deniers.contains(id))
+        };
+        if self.deniers.lock().take_if(is_settled).is_some() {
+            self.programs.suspend(false);
+        }
+        is_news
+    }
+
     /// Returns whether a program is newly retired.
     pub fn merge(&self, other: &Retirements) -> bool {
         let mut retirements = self.retirements.lock();
         let new = retirements.merge(other);
         for Mismatch { program, .. } in &new {
             retirements.reach(self.programs.retire(*program));
-        }
-        if !other.programs().is_empty() {
-            self.programs.suspend(false);
         }
         // Only this node knows what it sealed before it heard, perhaps before a restart. One that
         // hears long after, as a new member does, adds nothing.
@@ -83,9 +102,10 @@ impl Recall {
         gauge!("forewarn_programs_retired").set(now.programs().len() as f64);
         gauge!("forewarn_program_alarm").set(u8::from(now.alarm(head).is_some()));
         gauge!("forewarn_program_blocks_unchecked").set(now.unchecked(head) as f64);
-        if *saved != now {
+        // A lost file stays until then, so that a restart forgets no doubt.
+        if saved.as_ref() != Some(&now) && !self.is_unsure() {
             match self.disk.replace(&self.path, &file::encode(MAGIC, &now)) {
-                Ok(()) => *saved = now,
+                Ok(()) => *saved = Some(now),
                 Err(error) => tracing::error!("could not save the retired programs: {error}"),
             }
         }

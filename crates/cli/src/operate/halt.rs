@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_admin::{Declined, Request, Scan};
 use forewarn_config::Host;
-use forewarn_types::NodeId;
+use forewarn_types::{Members, NodeId};
 
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
 use crate::process::print;
@@ -29,13 +29,25 @@ pub struct Args {
     /// Your word that these members, which cannot scan their state, will never start on the data that they had
     #[arg(long, value_delimiter = ',', value_name = "ID,...")]
     emptied: Vec<NodeId>,
+    /// If commits are not halted: scan the state, and halt them if its root is wrong. A second run, without this, then corrects it
+    #[arg(long, conflicts_with = "emptied")]
+    check_root: bool,
 }
 
 pub fn clear(args: &Args) -> Result<()> {
     let mut cluster = Cluster::open(&args.cluster)?;
     let (_, leader) = cluster.list_members()?;
+    if args.check_root {
+        if let Some(alarm) = leader.alarm {
+            bail!("the leader has an alarm already: {alarm}");
+        }
+        return cluster.check_root(&leader.members);
+    }
     if leader.alarm.is_none() {
-        ensure!(cluster.acknowledge_programs()?, "commits are not halted");
+        ensure!(
+            cluster.acknowledge_programs()?,
+            "commits are not halted. If copies of the state do not match its root, add --check-root"
+        );
         return Ok(());
     }
     let expected: Vec<_> = leader.members.ids().filter(|id| !args.emptied.contains(id)).collect();
@@ -60,6 +72,41 @@ impl Cluster {
             print(format_args!("this alarm ends once no block is left to check: {alarm}"));
         }
         Ok(alarm.is_some())
+    }
+
+    /// For a wrong old value that the audit has missed. Blocks come meanwhile, so each state is
+    /// compared only with its own block's root.
+    fn check_root(&self, members: &Members) -> Result<()> {
+        let (mut counts, mut failures) = ([0, 0], String::new());
+        for host in self.roster.nodes.iter().filter(|host| members.contains(host.id)) {
+            let (id, scan) = (host.id, || self.ask::<Scan>(host, &Request::Scan));
+            match ProgressLine::during(|| format!("scanning node {id}'s state"), scan) {
+                Ok(Scan { block, matches_root, .. }) => {
+                    let verdict = if matches_root { "matches" } else { "does not match" };
+                    print(format_args!("node {id}'s state {verdict} the root of block {block}"));
+                    counts[usize::from(matches_root)] += 1;
+                }
+                Err(error) => failures += &format!("\nnode {id}: {error}"),
+            }
+            match counts.map(|count| count >= members.majority()) {
+                [true, _] => return self.halt_for_root(),
+                [_, true] => return Ok(()),
+                _ => {}
+            }
+        }
+        bail!("no majority of scans agrees, so nothing was done{failures}")
+    }
+
+    fn halt_for_root(&self) -> Result<()> {
+        retry("halting commits", LEADER_PATIENCE, || {
+            let is_halted: bool = self.ask(&self.find_leader()?.0, &Request::HaltForRoot)?;
+            if is_halted { Ok(()) } else { Err(Declined::ForNow("they still go on".into()).into()) }
+        })?;
+        print(format_args!(
+            "the state root is wrong, and commits are now halted. Find the wrong block with \
+             `forewarn replay`. Then restore to before it, or accept it with `forewarn clear-halt`"
+        ));
+        Ok(())
     }
 
     /// Scans take long, and those of different blocks cannot be compared.

@@ -87,6 +87,11 @@ fn starts_with_alarms(devnet: &mut Devnet, words: &str) {
     }
 }
 
+fn await_block(devnet: &Devnet, id: u8, block: u64) {
+    let head = || devnet.client(id).call("forewarn_status", json!([]))["head"].as_u64();
+    eventually("it has the block", || head().filter(|head| *head >= block));
+}
+
 fn damage_alarms(devnet: &Devnet, ids: &[u8]) {
     ids.iter().for_each(|id| flip(&devnet.node_dir(*id).join("data/alarm"), |_| 12));
 }
@@ -146,9 +151,7 @@ fn stores_that_a_wrong_root_discredits_are_kept_when_every_record_of_the_halt_is
     let wrong = block_of(&devnet.client(2).send(&Wallet::new(0).pay(PAYEE, 1)));
     await_alarms(&devnet, HALTED);
     for id in 0..5 {
-        let status = || devnet.client(id).call("eth_blockNumber", json!([]));
-        let head = || serde_json::from_value::<U256>(status()).unwrap().to::<u64>();
-        eventually("it has the block", || (head() >= wrong).then_some(()));
+        await_block(&devnet, id, wrong);
         // Giving a backup makes the node save its store.
         succeeds(&mut backup(&devnet, &["--node", &id.to_string()]));
         fs::remove_dir_all(backup_dir(&devnet)).unwrap();
@@ -174,4 +177,24 @@ fn stores_that_a_wrong_root_discredits_are_kept_when_every_record_of_the_halt_is
     starts_with_alarms(&mut devnet, UNSURE);
     succeeds(&mut devnet.command(&["clear-halt"]));
     pay_through_all(&devnet, &mut Wallet::new(2));
+}
+
+#[test]
+fn a_wrong_root_that_no_audit_has_caught_is_corrected_in_place() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &["--audit-share", "0"]), Wallet::new(0));
+    let check = |devnet: &Devnet| succeeds(&mut devnet.command(&["clear-halt", "--check-root"]));
+    invent(&mut devnet, 2, &[PAYEE]);
+    let said = check(&devnet);
+    assert!(said.contains("node 2's state does not match") && !said.contains("halted"), "{said}");
+
+    succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
+    let wrong = block_of(&devnet.client(2).send(&wallet.pay(PAYEE, 1)));
+    (0..5).for_each(|id| await_block(&devnet, id, wrong));
+    assert!(fails(&mut devnet.command(&["clear-halt"])).contains("add --check-root"));
+    assert!(check(&devnet).contains("commits are now halted"));
+    await_alarms(&devnet, HALTED);
+    let said = succeeds(&mut devnet.command(&["clear-halt"]));
+    assert!(said.contains("the state root was wrong"), "{said}");
+    pay_through_all(&devnet, &mut wallet);
+    succeeds(&mut backup(&devnet, &[]));
 }
