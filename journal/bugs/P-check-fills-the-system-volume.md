@@ -9,4 +9,7 @@ Status: fixed
 
 **Test.** `a_check_copies_no_state_from_a_volume_that_holds_only_the_data` failed before. The tester's script and its control exit 0.
 
-**Cost.** None.
+**What the fix broke.** The tester of the fix left 8 MiB free on the data's volume. The links fitted, `replay`'s scratch then did not, and it failed where it had passed. Only making the scratch had fallen back to `TMPDIR`.
+Now the whole check begins again there. That tester's script exits 0. `work_that_fills_the_datas_volume_begins_again_elsewhere_but_only_once` tests the rule alone, since a replay must write millions of slots before it needs room.
+
+**Cost.** A `replay` that fills the volume does its work twice.

@@ -1,6 +1,6 @@
 //! The checks of a stopped node, however it stopped. They hold its lock, read `data/`, and write
-//! only to `scratch-*` folders in it, which they delete. On a volume that is full or read-only,
-//! they copy the state to the temporary folder instead.
+//! only to `scratch-*` folders in it, which they delete. If that volume is read-only, or fills,
+//! they begin again with a copy of the state in the temporary folder.
 //!
 //! After a crash the log runs ahead of the store, and may end in blocks that were never committed.
 //! Those are checked too: a leader sealed them all on one chain.
@@ -9,13 +9,12 @@ mod chain;
 mod rerun;
 mod scan;
 
-use std::cell::OnceCell;
 use std::fmt;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
+use forewarn_block::Genesis;
 use forewarn_config::{FolderLock, NodeFolder, is_unwritable};
 use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, read_genesis};
@@ -70,24 +69,33 @@ fn check(node_dir: &Path, executed_from: Option<u64>, progress: &Progress) -> Re
             return Err(Error::Genesis { found, configured });
         }
     }
+    with_room(&node.data(), |scratch| check_in(scratch, &node, &genesis, executed_from, progress))
+}
+
+/// Does `work` with `data` for its scratch, and again in a temporary folder if it could not write there.
+fn with_room<T>(data: &Path, work: impl Fn(&Path) -> Result<T>) -> Result<T> {
+    match work(data) {
+        Err(Error::Store(forewarn_store::Error::Io(error))) if is_unwritable(&error) => {
+            work(tempfile::tempdir().map_err(Error::io(std::env::temp_dir()))?.path())
+        }
+        done => done,
+    }
+}
+
+fn check_in(
+    scratch: &Path,
+    node: &NodeFolder,
+    genesis: &Genesis,
+    executed_from: Option<u64>,
+    progress: &Progress,
+) -> Result<Report> {
     let folders = Folders::new(&node.data());
-    let disk = Disk::cached().map_err(Error::io(node_dir))?;
+    let disk = Disk::cached().map_err(Error::io(node.dir()))?;
     let threads = rayon::current_num_threads();
     let log = Log::read_only(&node.place_of(&folders.log)?, disk.clone())?;
-    let elsewhere = OnceCell::new();
-    let scratch =
-        |store: &Path, name: &str| match Scratch::copy(store, node.data().join(name), &disk) {
-            Err(forewarn_store::Error::Io(error)) if is_unwritable(&error) => {
-                let made = elsewhere.get_or_init(|| tempfile::tempdir().map_err(Arc::new));
-                let dir =
-                    made.as_ref().map_err(|error| forewarn_store::Error::Io(error.clone()))?;
-                Scratch::copy(store, dir.path().join(name), &disk)
-            }
-            copied => copied,
-        };
-    let [for_store, for_genesis] = NodeFolder::SCRATCH;
-    let newest = scratch(&node.place_of(&folders.store)?, for_store)?;
-    let oldest = scratch(&folders.genesis, for_genesis)?;
+    let [for_store, for_genesis] = NodeFolder::SCRATCH.map(|name| scratch.join(name));
+    let newest = Scratch::copy(&node.place_of(&folders.store)?, for_store, &disk)?;
+    let oldest = Scratch::copy(&folders.genesis, for_genesis, &disk)?;
     let stored = newest.store.position();
 
     progress.start("scanning the genesis state", None);
@@ -96,8 +104,8 @@ fn check(node_dir: &Path, executed_from: Option<u64>, progress: &Progress) -> Re
     let stage = if executed_from.is_some() { "replaying blocks" } else { "checking blocks" };
     progress.start(stage, Some(log.end().block));
     let started = Instant::now();
-    let mut chain = Chain::new(&genesis);
-    let mut rerun = executed_from.map(|from| Rerun::new(&genesis, &oldest.store, from));
+    let mut chain = Chain::new(genesis);
+    let mut rerun = executed_from.map(|from| Rerun::new(genesis, &oldest.store, from));
     let mut index = IndexCheck::new(&newest.store)?;
     let mut stored_root = (stored == Position::default()).then(|| genesis.lattice.digest());
     let mut unchecked = Vec::new();
@@ -149,5 +157,21 @@ impl fmt::Display for Report {
              {store_block}",
             self.log_time,
         )
+    }
+}
+
+#[test]
+fn work_that_fills_the_datas_volume_begins_again_elsewhere_but_only_once() {
+    use std::io::ErrorKind::{InvalidData, StorageFull};
+
+    let (data, tries) = (Path::new("data"), std::cell::Cell::new(0));
+    let fail = |kind| Err(forewarn_store::Error::Io(std::io::Error::from(kind).into()).into());
+    let elsewhere =
+        with_room(data, |dir| if dir == data { fail(StorageFull) } else { Ok(dir.is_dir()) });
+    assert!(elsewhere.unwrap());
+    for (kind, expected) in [(StorageFull, 2), (InvalidData, 1)] {
+        tries.set(0);
+        let counted = |_: &Path| (tries.set(tries.get() + 1), fail(kind)).1;
+        assert_eq!((with_room(data, counted).is_err(), tries.get()), (true, expected));
     }
 }

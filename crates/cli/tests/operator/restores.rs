@@ -92,12 +92,12 @@ fn a_restored_folder_that_is_copied_over_an_old_one_is_refused() {
 fn a_node_clears_what_an_interrupted_check_left() {
     let mut devnet = Devnet::start(4, &[]);
     devnet.end_node(1, Signal::TERM);
-    let (store, left) =
-        (devnet.node_dir(1).join("data/store"), devnet.node_dir(1).join("data/scratch-store"));
-    copy_over(&store, &left);
+    let store = devnet.node_dir(1).join("data/store");
+    let left = ["data/scratch-store", "scratch-store"].map(|it| devnet.node_dir(1).join(it));
+    left.iter().for_each(|left| copy_over(&store, left));
     devnet.start_node(1);
     devnet.wait_until_serving(1);
-    assert!(!left.exists());
+    assert!(left.iter().all(|it| !it.exists()));
 }
 
 /// A second copy by root leaves one that the node's user cannot delete.
