@@ -25,7 +25,7 @@ import { chain, connect, deployToken, newAccount, whilePaused } from "./support/
 const SYNC = "eth_sendRawTransactionSync";
 const run = promisify(execFile);
 const cluster = await startCluster("faults");
-const [shim, flag] = ["stall.so", "stall"].map((name) => join(cluster.dir, name));
+const shim = join(cluster.dir, "stall.so");
 await run("cc", ["-shared", "-fPIC", "-o", shim, "support/stall.c"]);
 
 async function newPayer() {
@@ -53,6 +53,8 @@ async function steer(context, choose) {
 /** A follower whose disk `hang` stops, until `mend` or the test's end. */
 async function frailFollower(context) {
   const [frail] = (await cluster.whole()).followers;
+  // Its own, since another node may still have the shim from an earlier test.
+  const flag = join(cluster.dir, `stall-${frail.id}`);
   await cluster.kill(frail);
   cluster.revive(frail, { LD_PRELOAD: shim, STALL_FLAG: flag });
   await balanced();
