@@ -6,7 +6,9 @@ Status: fixed
 **Cause.** Three tests in `tests/clients/retries.test.mjs` repeated a payment 2.2 s after one follower had answered it, and one in `reports.test.mjs` after 2.1 s. They expected success from another follower.
 But each node counts its 2 s from when it learnt of the commit, so one that was 0.1 or 0.2 s late rightly says `duplicate`. And one that is held up just then rightly says `undated`.
 
-**Fix**, in the tests (`support/repeats.mjs`). The same 2.1 or 2.2 s now begin once every node has the receipt, and `duplicate` still fails at once. After `undated` the repeat is sent again, three times at most, 0.2 s apart.
-None of 48 runs failed under the same pauses.
+**Fix**, in the tests (`support/repeats.mjs`). The same 2.1 or 2.2 s now begin once every node has the receipt. Any answer but success still fails them.
 
-**Cost.** These tests would no longer notice 0.6 s more of `undated`. The tests in `crates/rpc/src/server/arrival.rs` check how a repeat is dated.
+**Undone.** The first version also sent the repeat again after `undated`, up to three times, and so passed 48 of 48 runs under the pauses. A review called that weaker, as it was in [T2](T2-judge-excused-undated.md).
+So a node that is paused just as the repeat comes still fails these tests, which is [P9](P9-repeats-get-neither-answer.md).
+
+**Cost.** None.

@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { keccak256, parseEther, toHex } from "viem";
 
-import { dated, knownFor } from "./support/repeats.mjs";
+import { knownFor } from "./support/repeats.mjs";
 import { rpc } from "./support/rpc.mjs";
 import { balancer, chain, connect, followers, newAccount, whilePaused } from "./support/setting.mjs";
 
@@ -83,9 +83,8 @@ test("a timeout may still be applied, a refusal never is, and sending again pays
   // The call that timed out may have been the first.
   await rpc(follower(2), SYNC, second).catch((error) => assert.match(error.message, /^duplicate:/));
   await knownFor(followers, receipt.transactionHash, 2_100);
-  const repeat = (url, method) => dated(() => rpc(url, method, first).catch(({ message }) => message));
-  assert.deepEqual(await repeat(follower(3), SYNC), receipt);
-  assert.equal(await repeat(follower(2), "eth_sendRawTransaction"), receipt.transactionHash);
+  assert.deepEqual(await rpc(follower(3), SYNC, first), receipt);
+  assert.equal(await rpc(follower(2), "eth_sendRawTransaction", first), receipt.transactionHash);
   assert.equal(await rpc(balancer, "eth_getBalance", to, "pending"), "0x2");
 });
 

@@ -15,7 +15,7 @@ import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
 import { startDevnet } from "./support/devnet.mjs";
 import { example, exampleFile } from "./support/manual.mjs";
-import { dated, knownFor } from "./support/repeats.mjs";
+import { knownFor } from "./support/repeats.mjs";
 import { rpc } from "./support/rpc.mjs";
 import { balancer, binary, chain, connect, newAccount, nodes, scratch } from "./support/setting.mjs";
 
@@ -45,9 +45,8 @@ async function lossy(context, retryMs) {
     seen.add(send.params[0]);
     await ask();
     if (retryMs === undefined) return response.destroy();
-    if (retryMs === 0) return reply(await ask());
-    await knownFor(nodes, keccak256(send.params[0]), retryMs);
-    reply(await dated(ask));
+    if (retryMs > 0) await knownFor(nodes, keccak256(send.params[0]), retryMs);
+    reply(await ask());
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
