@@ -7,10 +7,16 @@ That is past the tolerated faults, where a cluster may stop but may not answer w
 **Cause.** A node removed a damaged file once a scan had found that its state matched the root, and counted on its peers for the halt. So "I have forgotten" became "there is none", and a wrong block's root can match.
 
 **Fix.** The file is renamed to `alarm.lost`, and while that is there the node is *unsure*, which has the effects of a halt (`audit/src/rotation/certainty.rs`). It asks its peers, and is sure again once a majority that are sure have answered.
-The tolerated faults always leave so many. One peer would not do, since an emptied node knows of no halt either. For the same reason a node that hears that no majority can be sure becomes unsure itself: else an emptied node could lead, and commit.
+The tolerated faults always leave so many. One peer would not do, since an emptied node knows of no halt either. For the same reason every node has the alarm while it hears that no majority can be sure: else an emptied node could lead, and commit.
 `clear-halt` ends the doubt on every node, after its usual scans, and says that there may have been a halt.
 
 **Weighed and not built.** Withholding the vote leaves no leader, which `clear-halt` needs. Raising an ordinary halt at the head would name a wrong block that may be sound, and a restore to just before it would keep the real one.
+
+**What the tester of this fix broke.** At first an outnumbered node became unsure itself, durably. After a passing fault on a majority, each node that restarted was outnumbered again at once, and only `clear-halt` helped.
+Now that state is derived from the peers' last words, is not saved, and does not keep a node from answering. That also removed two timers. `doubt_from_a_passing_fault_ends_as_the_nodes_restart_one_at_a_time` failed before.
+
+And a node whose scan contradicted the root gave up its store's manifest, and then, on finding a donor, its parts. After a wrong old value every state does, so a majority deleted their stores for copies that could never pass.
+The store now stays until a copy has passed, which needs room for both. `stores_that_a_wrong_root_discredits_are_kept_when_records_of_the_halt_are_lost` failed before.
 
 **The same mistake elsewhere.** Damage to `data/retired` on every node brought a wrong program back. A node that cannot read it now uses none until a peer has said which are retired, or a majority that none is.
 The first version lacked that second half, taking the file to exist only if some were. A restore always writes one, so the tester of this fix turned a node's programs off for good with one bit.

@@ -82,18 +82,20 @@ pub(super) struct Record {
     pub damage: Option<Difference>,
     /// `halt` may lack something that this node once knew.
     pub is_unsure: bool,
+    /// So many peers are unsure that the rest are no majority. It is not saved.
+    pub is_outnumbered: bool,
 }
 
 impl Record {
     pub fn alarm(&self) -> Option<Alarm> {
         let halted = || self.halt.cause().cloned().map(Alarm::Halted);
         let known = self.damage.clone().map(Alarm::Damaged).or_else(halted);
-        known.or(self.is_unsure.then_some(Alarm::Unsure))
+        known.or((self.is_unsure || self.is_outnumbered).then_some(Alarm::Unsure))
     }
 
     /// The last block that may hold a wrong old value.
     pub fn doubted_through(&self) -> u64 {
-        let may_be_halted = self.is_unsure || self.halt.cause().is_some();
+        let may_be_halted = self.is_unsure || self.is_outnumbered || self.halt.cause().is_some();
         if may_be_halted { u64::MAX } else { self.halt.accepted_through }
     }
 }
@@ -105,7 +107,7 @@ impl Wire for Record {
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self { halt: reader.read()?, damage: read_finding(reader)?, is_unsure: false })
+        Ok(Self { halt: reader.read()?, damage: read_finding(reader)?, ..Self::default() })
     }
 }
 
@@ -135,32 +137,27 @@ fn read_finding(reader: &mut Reader) -> Result<Option<Difference>, DecodeError> 
 
 /// An alarm file that gives no record. Peers can say whether there is a halt, but it may have been
 /// all that said that this replica's state is wrong.
-pub struct LostAlarm {
-    pub path: PathBuf,
-    /// If the device failed the read. The file may then be sound.
-    pub failure: Option<io::Error>,
-}
+pub struct LostAlarm(pub PathBuf);
 
 impl LostAlarm {
     pub fn find(data_dir: &Path) -> Option<Self> {
         let path = data_dir.join(FILE_NAME);
-        let failure = match fs::read(&path) {
-            Ok(bytes) if file::decode::<Record>(MAGIC, &bytes).is_err() => None,
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Some(error),
-            _ => return None,
+        let is_lost = match fs::read(&path) {
+            Ok(bytes) => file::decode::<Record>(MAGIC, &bytes).is_err(),
+            Err(error) => Errno::from_io_error(&error) == Some(Errno::IO),
         };
-        Some(Self { path, failure })
+        is_lost.then_some(Self(path))
     }
 
     /// Lets the audit start without it.
     pub fn set_aside(&self, disk: &Disk) -> io::Result<()> {
-        let lost = self.path.with_file_name(LOST_NAME);
+        let lost = self.0.with_file_name(LOST_NAME);
         if lost.try_exists()? {
             // Neither file has the whole record, so neither may end the doubt.
             disk.replace(&lost, &[])?;
-            fs::remove_file(&self.path)?;
+            fs::remove_file(&self.0)?;
         } else {
-            fs::rename(&self.path, &lost)?;
+            fs::rename(&self.0, &lost)?;
         }
         sync_folder(disk, &lost)
     }
@@ -202,9 +199,10 @@ impl AlarmFile {
 
     /// The alarm takes effect even if the disk fails. The next call then tries the disk again.
     pub fn save(&mut self, record: &Record) {
-        if self.saved != *record {
-            match self.write(record) {
-                Ok(()) => self.saved = record.clone(),
+        let lasting = Record { is_outnumbered: false, ..record.clone() };
+        if self.saved != lasting {
+            match self.write(&lasting) {
+                Ok(()) => self.saved = lasting,
                 Err(error) => tracing::error!("could not save the audit's alarm: {error}"),
             }
         }
@@ -214,9 +212,6 @@ impl AlarmFile {
     /// The mark of doubt goes only once the record that ends it is durable.
     fn write(&self, record: &Record) -> io::Result<()> {
         let lost = self.path.with_file_name(LOST_NAME);
-        if record.is_unsure && !self.saved.is_unsure {
-            self.disk.replace(&lost, &[])?;
-        }
         self.disk.replace(&self.path, &file::encode(MAGIC, record))?;
         if !record.is_unsure && lost.try_exists()? {
             fs::remove_file(&lost)?;

@@ -100,25 +100,24 @@ impl Dispute {
             Event::Examined { difference: confirmed, .. } => {
                 self.record.halt.merge(&Halt { accepted_through: 0, confirmed });
             }
-            Event::Message { from, message } => outputs.extend(self.hear(from, message, members)),
+            Event::Message { from, message } => outputs.extend(self.hear(from, message)),
             // At once, so that it knows which old values to doubt before it has caught up.
             Event::Linked(peer) => {
                 outputs.extend(self.record.halt.confirmed.is_some().then(|| self.tell_halt(peer)));
                 outputs.push(self.tell_certainty(peer, false));
             }
             Event::Clear { head } => {
-                let Record { halt, is_unsure, .. } = &mut self.record;
-                cleared = std::mem::take(is_unsure) || halt.cause().is_some();
+                let Record { halt, is_unsure, is_outnumbered, .. } = &mut self.record;
+                cleared = *is_unsure || *is_outnumbered || halt.cause().is_some();
                 if cleared {
                     halt.accepted_through = head.max(halt.reach());
-                    self.certainty.note_clearing();
+                    self.forget_doubts();
                 }
             }
-            Event::Tick => {
-                self.certainty.tick();
-                (ask, announce) = (true, self.record.halt.cause().is_some());
-            }
+            Event::Tick => (ask, announce) = (true, self.record.halt.cause().is_some()),
         }
+        self.record.is_unsure &= !self.certainty.is_vouched_for(members);
+        self.record.is_outnumbered = self.certainty.is_outnumbered(members);
         let Record { halt, is_unsure, .. } = &self.record;
         let halted = halt.cause().is_some();
         self.open.take_if(|open| halted || open.question.block <= halt.accepted_through);
@@ -135,7 +134,7 @@ impl Dispute {
         outputs
     }
 
-    fn hear(&mut self, from: NodeId, message: Message, members: &[NodeId]) -> Option<Output> {
+    fn hear(&mut self, from: NodeId, message: Message) -> Option<Output> {
         match message {
             // The asker has missed a clearing.
             Message::Ask(question) if question.block <= self.record.halt.accepted_through => {
@@ -154,21 +153,15 @@ impl Dispute {
                 (self.record.halt != theirs).then(|| self.tell_halt(from))
             }
             Message::Unsure => {
-                let is_outnumbered = self.certainty.hear_question(from, members);
-                if is_outnumbered && self.record.alarm().is_none() {
-                    self.certainty.forget_answers();
-                    self.record.is_unsure = true;
-                }
+                self.certainty.hear(from, false);
                 (!self.record.is_unsure).then(|| self.tell_certainty(from, false))
             }
             Message::Sure { halt, cleared } => {
                 self.record.halt.merge(&halt);
                 if cleared {
-                    self.certainty.note_clearing();
+                    self.forget_doubts();
                 }
-                if self.certainty.hear_answer(from, members) || cleared {
-                    self.record.is_unsure = false;
-                }
+                self.certainty.hear(from, true);
                 None
             }
             Message::Retired(_)
@@ -181,6 +174,11 @@ impl Dispute {
 
     fn tell_halt(&self, to: NodeId) -> Output {
         Output::Send { to, message: Message::Halt(self.record.halt.clone()) }
+    }
+
+    /// An operator has accepted the chain. A peer that misses that will ask again.
+    fn forget_doubts(&mut self) {
+        (self.record.is_unsure, self.certainty) = (false, Certainty::default());
     }
 
     fn tell_certainty(&self, to: NodeId, cleared: bool) -> Output {
@@ -230,30 +228,31 @@ fn a_peer_that_connects_hears_of_a_halt_at_once() {
 }
 
 #[test]
-fn doubt_ends_on_a_majoritys_word_and_spreads_only_once_no_majority_is_left() {
+fn doubt_ends_on_a_majoritys_word() {
     let members = [0, 1, 2, 3, 4];
-    let sure = || Message::Sure { halt: Halt::default(), cleared: false };
-    let mut dispute = Dispute::new(0, Record::default());
-    let mut is_unsure_after = |event| {
-        dispute.handle(event, &members, &members[1..]);
-        dispute.record().is_unsure
+    let mut dispute = Dispute::new(0, Record { is_unsure: true, ..Record::default() });
+    let mut has_alarm_after = |from| {
+        let message = Message::Sure { halt: Halt::default(), cleared: false };
+        dispute.handle(Event::Message { from, message }, &members, &[]);
+        dispute.record().alarm().is_some()
     };
-    let from = |from, message| Event::Message { from, message };
-    // One at a time, or too long ago, or no member.
-    for id in 1..5 {
-        assert!(!is_unsure_after(from(id, Message::Unsure)) && !is_unsure_after(from(id, sure())));
-    }
-    assert!(![1, 2].into_iter().any(|id| is_unsure_after(from(id, Message::Unsure))));
-    assert!(!(0..3).any(|_| is_unsure_after(Event::Tick)));
-    assert!(![3, 9, 4].into_iter().any(|id| is_unsure_after(from(id, Message::Unsure))));
+    assert!([1, 1, 9, 3].into_iter().all(&mut has_alarm_after) && !has_alarm_after(4));
+}
 
-    assert!(is_unsure_after(from(1, Message::Unsure)));
-    assert!([1, 1, 9, 3].into_iter().all(|id| is_unsure_after(from(id, sure()))));
-    assert!(!is_unsure_after(from(4, sure())));
+#[test]
+fn a_node_has_the_alarm_just_while_too_many_are_unsure_and_still_answers_them() {
+    let (members, mut dispute) = ([0, 1, 2, 3, 4], Dispute::new(0, Record::default()));
+    let mut hear = |from, is_sure| {
+        let sure = Message::Sure { halt: Halt::default(), cleared: false };
+        let message = if is_sure { sure.clone() } else { Message::Unsure };
+        let told = dispute.handle(Event::Message { from, message }, &members, &[]);
+        assert!(is_sure || matches!(&told[..], [Output::Send { message, .. }] if *message == sure));
+        dispute.record().alarm().is_some()
+    };
+    assert!((1..5).all(|id| !hear(id, false) && !hear(id, true)));
+    assert!(![3, 9, 4].into_iter().any(|id| hear(id, false)));
+    assert!(hear(1, false) && !hear(3, true) && hear(2, false));
 
-    // Questions from before a clearing do not undo it.
-    (1..5).for_each(|id| _ = is_unsure_after(from(id, Message::Unsure)));
-    assert!(!is_unsure_after(Event::Clear { head: 7 }));
-    assert!(!(1..5).any(|id| is_unsure_after(from(id, Message::Unsure))));
-    assert_eq!(dispute.record().doubted_through(), 7);
+    dispute.handle(Event::Clear { head: 7 }, &members, &[]);
+    assert_eq!((dispute.record().alarm(), dispute.record().doubted_through()), (None, 7));
 }

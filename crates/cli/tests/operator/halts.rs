@@ -66,6 +66,7 @@ fn stopped_in_a_halt() -> Devnet {
 }
 
 const HALTED: &str = "commits are halted until";
+const DISCREDITED: &str = "its alarm file is lost, and its state contradicts its root";
 const UNSURE: &str = "commits may have been halted";
 
 #[track_caller]
@@ -144,7 +145,7 @@ fn a_halt_comes_back_whole_after_a_fault_that_kept_every_node_from_reading_it() 
 }
 
 #[test]
-fn stores_that_a_wrong_root_discredits_are_kept_when_every_record_of_the_halt_is_lost() {
+fn stores_that_a_wrong_root_discredits_are_kept_when_records_of_the_halt_are_lost() {
     let mut devnet = Devnet::start(5, &[]);
     invent(&mut devnet, 2, &[PAYEE]);
     succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
@@ -160,21 +161,22 @@ fn stores_that_a_wrong_root_discredits_are_kept_when_every_record_of_the_halt_is
     let faults = ReadFaults::new(&mut devnet);
     faults.fail("data/alarm");
     (0..5).for_each(|id| devnet.start_node(id));
-    await_alarms(&devnet, "cannot read");
+    await_alarms(&devnet, DISCREDITED);
     faults.end();
     await_alarms(&devnet, HALTED);
 
     devnet.stop();
-    damage_alarms(&devnet, &[0, 1, 2, 3, 4]);
+    damage_alarms(&devnet, &[0, 1, 3]);
     (0..5).for_each(|id| devnet.start_node(id));
-    let folders = [0, 1, 2, 3, 4].map(|id| devnet.node_dir(id).join("data"));
-    let is_set_aside = |data: &PathBuf| data.join("alarm.lost").exists();
-    eventually("they have scanned", || folders.iter().all(is_set_aside).then_some(()));
-    devnet.stop();
-    for data in folders {
-        fs::rename(data.join("damaged/manifest"), data.join("store/manifest")).unwrap();
+    for id in [0, 1, 3] {
+        let has_tried = |it: &String| it.contains(DISCREDITED) && it.contains("store is rejected");
+        eventually("it has refused a copy", || alarm(&devnet, id).filter(has_tried));
     }
-    starts_with_alarms(&mut devnet, UNSURE);
+    for data in [0, 1, 3].map(|id| devnet.node_dir(id).join("data")) {
+        fs::rename(data.join("alarm"), data.join("alarm.lost")).unwrap();
+    }
+    (0..5).for_each(|id| devnet.wait_until_serving(id));
+    await_alarms(&devnet, HALTED);
     succeeds(&mut devnet.command(&["clear-halt"]));
     pay_through_all(&devnet, &mut Wallet::new(2));
 }
@@ -197,4 +199,21 @@ fn a_wrong_root_that_no_audit_has_caught_is_corrected_in_place() {
     assert!(said.contains("the state root was wrong"), "{said}");
     pay_through_all(&devnet, &mut wallet);
     succeeds(&mut backup(&devnet, &[]));
+}
+
+#[test]
+fn doubt_from_a_passing_fault_ends_as_the_nodes_restart_one_at_a_time() {
+    let (mut devnet, mut wallet) = (stopped_in_a_halt(), Wallet::new(2));
+    starts_with_alarms(&mut devnet, HALTED);
+    succeeds(&mut devnet.command(&["clear-halt"]));
+    pay_through_all(&devnet, &mut wallet);
+    devnet.stop();
+
+    let (mut faults, hit) = (ReadFaults::new(&mut devnet), [0, 1, 3]);
+    hit.iter().for_each(|id| faults.spoil(&devnet.node_dir(*id).join("data/alarm"), 0..4096));
+    starts_with_alarms(&mut devnet, UNSURE);
+    faults.end();
+    devnet.end_node(0, Signal::TERM);
+    devnet.start_node(0);
+    pay_through_all(&devnet, &mut wallet);
 }

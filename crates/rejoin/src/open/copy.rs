@@ -47,7 +47,7 @@ impl Site {
             self.mark_emptied()?;
         }
         // Applying a byte of log takes longer than copying and checking a byte of store.
-        let kept = survey.store.as_ref().filter(|store| {
+        let kept = survey.store.as_ref().filter(|_| !survey.is_discredited).filter(|store| {
             !self.is_far_behind(&donor) || donor.description.unapplied_bytes < store.bytes
         });
         let whole = survey.genesis_is_whole && kept.is_some_and(|store| store.lacking.is_empty());
@@ -117,31 +117,21 @@ impl Site {
         Ok(mends.is_none().then_some(genesis))
     }
 
-    /// Sets aside a lost alarm file, and with it the store unless a scan shows that to be sound.
-    pub(super) fn replace_alarm(&self, alarm: &LostAlarm, ledger: Ledger) -> Result<()> {
-        let file = alarm.path.display();
+    /// Sets aside a lost alarm file, if a scan shows the state to be sound. Returns whether it does.
+    pub(super) fn replace_alarm(&self, alarm: &LostAlarm, ledger: &Ledger) -> Result<bool> {
+        let file = alarm.0.display();
         tracing::error!("{file} is damaged; checking the state that it may have warned of");
         match scan(ledger.store(), ledger.head().header.state_root) {
-            Ok(_) => {}
+            Ok(_) => Ok(alarm.set_aside(&self.disk).map(|()| true)?),
             Err(forewarn_audit::Error::Store(error)) => {
                 self.discard_damaged(&error);
-                return Err(error.into());
+                Err(error.into())
             }
-            // A halt can leave every store like this, and a fault that passes must not cost them all.
-            Err(error) if let Some(failure) = &alarm.failure => bail!(
-                "cannot read {file} ({failure}), and {error}. If that lasts, empty this node's data"
-            ),
             Err(error) => {
-                let (path, cause) =
-                    (self.folders.store.join(folder::MANIFEST), "its state is wrong");
-                // Closing may save a manifest.
-                drop(ledger);
-                let damage = forewarn_store::Error::Damaged { path: path.into(), offset: 0, cause };
-                ensure!(self.discard_damaged(&damage), error);
-                self.disk.sync_dir(&self.folders.store)?;
+                tracing::error!("its state is wrong, and will be replaced from a peer: {error}");
+                Ok(false)
             }
         }
-        Ok(alarm.set_aside(&self.disk)?)
     }
 
     /// Scans the whole candidate against the state root of the block that it claims to hold.
