@@ -16,7 +16,7 @@ The tolerated faults always leave so many. One peer would not do, since an empti
 Now that state is derived from the peers' last words, is not saved, and does not keep a node from answering. That also removed two timers. `doubt_from_a_passing_fault_ends_as_the_nodes_restart_one_at_a_time` failed before.
 
 And a node whose scan contradicted the root gave up its store's manifest, and then, on finding a donor, its parts. After a wrong old value every state does, so a majority deleted their stores for copies that could never pass.
-The store now stays until a copy has passed, which needs room for both. `stores_that_a_wrong_root_discredits_are_kept_when_records_of_the_halt_are_lost` failed before.
+The store now stays until a copy has passed, which needs room for both. `stores_that_a_wrong_root_discredits_are_kept_when_records_of_the_halt_are_lost` now has donors. The old program fails it already at the alarm's words, so the deletion itself was seen only by the tester's script, which passes with the manual's new steps.
 
 **The same mistake elsewhere.** Damage to `data/retired` on every node brought a wrong program back. A node that cannot read it now uses none until a peer has said which are retired, or a majority that none is.
 The first version lacked that second half, taking the file to exist only if some were. A restore always writes one, so the tester of this fix turned a node's programs off for good with one bit.
