@@ -5,12 +5,15 @@ Status: fixed
 
 **Cause.** web3.js sends `eth_getLogs` up to `latest`, and a moment later `eth_subscribe`. Each chose its own newest block, and blocks come every few milliseconds.
 
-**Fix.** A socket remembers where its recent queries ended. A subscription for the same addresses and topics, within 5 s, begins just after that (`rpc/src/methods/seams.rs`).
+**Fix.** A socket remembers where its recent queries ended. A subscription for the same addresses and topics begins just after that (`rpc/src/methods/seams.rs`).
 
 **That was half of it.** The repeats were gone, but 5 to 11 of 40 still lost events. web3.js learns a subscription's id a moment after it reads the reply, and drops the notifications that came in the same read.
 A pause before the first would only have made that rarer. So the node sends a ping after the reply, and such a feed waits for its pong.
 
-**Tests.** `a_subscription_goes_on_from_the_query_of_its_logs_just_before_it` failed before. "a listener from an earlier block hears each event once, though payments are made as it begins", in `web3js.test.mjs`, fails with only the first half.
-The tester's script lost and repeated nothing in 80 starts, directly and through HAProxy.
+**What the fix broke.** At first any subscription within 5 s was joined. The tester of the fix listened, fetched past events, heard a payment, stopped and listened again, and heard that payment twice, with all three libraries.
+web3.js differs from that in sending both calls before it reads anything. So a ping now follows the query's reply too, and a subscription that comes after its pong is not joined.
 
-**Cost.** Such a subscription may give events from up to 5 s before it was asked for, and its first comes one round trip later. A client that answers no ping waits 2 s for it. One that stalls for longer than these times is as it was.
+**Tests.** `a_subscription_goes_on_from_a_query_of_its_logs_whose_answer_is_unread`, and "a listener from an earlier block hears each event once, though payments are made as it begins" in `web3js.test.mjs`.
+The second fails with either the join or the wait for the pong left out. The first tester's script lost and repeated nothing in 80 starts, directly and through HAProxy, and the second tester's, which failed on the first fix, exits 0.
+
+**Cost.** One ping for each such query on a socket, and a joined subscription's first event comes one round trip later. A client that answers no ping is joined for 5 s, and waits 2 s. One that stalls for longer than these times is as it was.

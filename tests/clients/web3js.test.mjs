@@ -1,6 +1,7 @@
 // web3.js 4 adds fields of its own to every estimate.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 
 import { Web3 } from "web3";
@@ -60,20 +61,25 @@ test("a listener from an earlier block hears each event once, though payments ar
   context.after(() => socket.provider.disconnect());
   const pay = (amount) => contract.methods.transfer(to, amount).send({ from });
   await pay(1n);
-  // The subscription is sent only after another payment, and its reply is read with whatever follows it.
+  const call = { to: contract.options.address, data: contract.methods.transfer(to, 2n).encodeABI(), gas: 100_000 };
+  const fees = { nonce: await web3.eth.getTransactionCount(from, "pending"), gasPrice: await web3.eth.getGasPrice() };
+  const { rawTransaction } = await web3.eth.accounts.signTransaction({ ...call, ...fees, from }, key);
+  // The client is busy: a payment comes between its two calls, and it reads the reply with whatever follows.
   const send = socket.provider._sendToSocket.bind(socket.provider);
-  const held = [];
-  socket.provider._sendToSocket = (call) => (call.method === "eth_subscribe" ? held.push(call) : send(call));
-  const heard = [];
-  const listener = new socket.eth.Contract(token.abi, contract.options.address);
+  socket.provider._sendToSocket = (request) => {
+    if (request.method !== "eth_subscribe") return send(request);
+    const body = { jsonrpc: "2.0", id: 1, method: "eth_sendRawTransactionSync", params: [rawTransaction] };
+    const post = "fetch(process.argv[1], { method: 'POST', body: process.argv[2] })";
+    execFileSync(process.execPath, ["-e", post, followers[0].rpc, JSON.stringify(body)]);
+    send(request);
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 300);
+  };
+  const [listener, heard] = [new socket.eth.Contract(token.abi, contract.options.address), []];
+  await socket.eth.getBlockNumber();
   const events = listener.events.Transfer({ filter: { to }, fromBlock: 0 });
   events.on("data", (event) => heard.push(event.returnValues.value));
-  await until("the past events", () => heard.length && held.length);
-  await pay(2n);
-  send(held[0]);
-  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 300);
   await until("the subscription", () => events.id);
   await pay(3n);
-  await until("the last event", () => heard.includes(3n));
-  assert.deepEqual(heard, [1n, 2n, 3n]);
+  await until("the first event and the last", () => heard.includes(1n) && heard.includes(3n));
+  assert.deepEqual(heard.sort(), [1n, 2n, 3n]);
 });

@@ -43,7 +43,7 @@ pub(super) struct Portion {
 pub(super) async fn get(request: &Request<'_>, filter: Filter) -> Result<Json> {
     let is_to_newest = filter.blocks.bounds().is_some_and(|it| *it.end() == u64::MAX);
     let seam = match request.origin {
-        Origin::Socket(_, subscriber) if is_to_newest => Some(subscriber.seams().note(&filter)),
+        Origin::Socket(_, subscriber) if is_to_newest => Some(subscriber.note_query(&filter)),
         _ => None,
     };
     let (from, to) = range(request, filter.blocks).await?.into_inner();

@@ -1,10 +1,12 @@
-//! Joins a subscription to the query of the same logs that came just before it on its socket.
+//! Joins a subscription to a query of the same logs whose answer its client had not yet read.
 //!
 //! That is how web3.js begins a listener with a `fromBlock`. Blocks come between the two calls, and
-//! would be in neither answer, or in both.
+//! would be in neither answer, or in both. A numbered ping follows the query's reply, and its pong
+//! shows that the client has read that far.
 
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -13,7 +15,11 @@ use tokio::sync::oneshot;
 use crate::args::Filter;
 use crate::limits::SUBSCRIPTIONS_MAX;
 
+/// For a client that answers no pings.
 const JOINED_WITHIN: Duration = Duration::from_secs(5);
+
+/// The number of the ping that follows a reply, once that is sent.
+pub(super) type Ping = Arc<OnceLock<u64>>;
 
 /// One socket's last queries that reach to the newest block.
 #[derive(Default)]
@@ -22,29 +28,36 @@ pub(super) struct Seams(Mutex<VecDeque<Query>>);
 struct Query {
     wants: u64,
     came: Instant,
+    ping: Ping,
     last_block: oneshot::Receiver<u64>,
 }
 
 impl Seams {
     /// The query must send its last block, once it knows that.
-    pub fn note(&self, filter: &Filter) -> oneshot::Sender<u64> {
+    pub fn note(&self, filter: &Filter, ping: Ping) -> oneshot::Sender<u64> {
         let ((sender, last_block), mut queries) = (oneshot::channel(), self.0.lock());
         if queries.len() == SUBSCRIPTIONS_MAX {
             queries.pop_front();
         }
-        queries.push_back(Query { wants: wants(filter), came: Instant::now(), last_block });
+        queries.push_back(Query { wants: wants(filter), came: Instant::now(), ping, last_block });
         sender
     }
 
-    /// The last block of the newest such query that no subscription has gone on from yet.
-    pub async fn join(&self, filter: &Filter) -> Option<u64> {
-        self.take(wants(filter))?.last_block.await.ok()
+    /// The last block of the newest such query that no subscription has gone on from yet, unless its
+    /// ping is among those `answered`.
+    pub async fn join(&self, filter: &Filter, answered: u64) -> Option<u64> {
+        let query = self.take(wants(filter))?;
+        let is_read = query.ping.get().is_some_and(|ping| *ping <= answered);
+        if is_read || query.came.elapsed() > JOINED_WITHIN {
+            return None;
+        }
+        query.last_block.await.ok()
     }
 
     fn take(&self, wants: u64) -> Option<Query> {
         let mut queries = self.0.lock();
         let at = queries.iter().rposition(|it| it.wants == wants)?;
-        queries.remove(at).filter(|it| it.came.elapsed() < JOINED_WITHIN)
+        queries.remove(at)
     }
 }
 

@@ -7,21 +7,21 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use alloy_primitives::{B256, U128};
 use forewarn_block::{Block, LogRef};
 use forewarn_ledger::Ledger;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::cursors::Topic;
 use super::filters::{self, new_id};
 use super::logs;
-use super::seams::Seams;
+use super::seams::{Ping, Seams};
 use super::sleepers::Sleepers;
 use crate::Backend;
 use crate::api::Api;
@@ -94,7 +94,7 @@ pub(crate) struct Subscriptions {
     outbox: mpsc::Sender<Notice>,
     active: Mutex<HashMap<U128, DropGuard>>,
     seams: Seams,
-    /// The numbers of the last ping that a feed waits for, and of the last that was answered.
+    /// The numbers of the last ping that was sent, and of the last that was answered.
     pings: watch::Sender<(u64, u64)>,
 }
 
@@ -117,15 +117,22 @@ impl Subscriptions {
 pub(crate) struct Subscriber {
     subscriptions: Arc<Subscriptions>,
     new: Mutex<Vec<(Feed, CancellationToken)>>,
+    /// The last ping that the client had answered when it sent the message.
+    answered: u64,
+    /// If one must follow the reply.
+    ping: OnceLock<Ping>,
 }
 
 impl Subscriber {
+    /// As the message is read, and before any later frame.
     pub fn new(subscriptions: Arc<Subscriptions>) -> Self {
-        Self { subscriptions, new: Mutex::default() }
+        let answered = subscriptions.pings.borrow().1;
+        Self { subscriptions, new: Mutex::default(), answered, ping: OnceLock::new() }
     }
 
-    pub(super) fn seams(&self) -> &Seams {
-        &self.subscriptions.seams
+    /// See [`Seams::note`].
+    pub(super) fn note_query(&self, filter: &Filter) -> oneshot::Sender<u64> {
+        self.subscriptions.seams.note(filter, self.ping.get_or_init(Ping::default).clone())
     }
 
     /// Starts the subscriptions that the message made. Returns the number of a ping that must follow its reply.
@@ -134,9 +141,9 @@ impl Subscriber {
     /// query, and may leave no gap, waits until the client has read that far.
     pub fn start_feeds(self, api: &Arc<Api>) -> Option<u64> {
         let (new, pings) = (self.new.into_inner(), &self.subscriptions.pings);
-        let ping = new.iter().any(|(feed, _)| feed.is_joined).then(|| {
+        let ping = self.ping.get().map(|ping| {
             pings.send_modify(|(sent, _)| *sent += 1);
-            pings.borrow().0
+            *ping.get_or_init(|| pings.borrow().0)
         });
         for (feed, ended) in new {
             let (api_of_feed, mut pings) = (api.clone(), pings.subscribe());
@@ -180,9 +187,14 @@ pub(super) async fn subscribe(request: &Request<'_>, params: &Params<'_>) -> Res
         }
     };
     let joined = match &topic {
-        Topic::Logs(filter) => subscriber.seams().join(filter).await,
+        Topic::Logs(filter) => {
+            subscriber.subscriptions.seams.join(filter, subscriber.answered).await
+        }
         _ => None,
     };
+    if joined.is_some() {
+        subscriber.ping.get_or_init(Ping::default);
+    }
     // A block whose receipts this node has given is not new, though it may not be applied yet.
     let after = joined.unwrap_or_else(|| ledger.head_number().max(request.api.backend.answered()));
     let mut active = subscriber.subscriptions.active.lock();
@@ -199,7 +211,6 @@ pub(super) async fn subscribe(request: &Request<'_>, params: &Params<'_>) -> Res
         id,
         topic,
         next: after + 1,
-        is_joined: joined.is_some(),
         heads,
         sleepers,
         outbox: subscriber.subscriptions.outbox.clone(),
@@ -218,8 +229,6 @@ struct Feed {
     id: U128,
     topic: Topic,
     next: u64,
-    /// It goes on from a query.
-    is_joined: bool,
     heads: watch::Receiver<u64>,
     sleepers: Arc<Sleepers>,
     outbox: mpsc::Sender<Notice>,

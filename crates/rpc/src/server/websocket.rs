@@ -129,8 +129,14 @@ impl Server {
                         reads.add(share);
                         let is_late = ending.is_some();
                         awaited += usize::from(!is_late);
-                        let answer =
-                            self.answer(body, hold, arrived, is_late, seat, &subscriptions);
+                        let answer = self.answer(
+                            body,
+                            hold,
+                            arrived,
+                            is_late,
+                            seat,
+                            Subscriber::new(subscriptions.clone()),
+                        );
                         requests.push(answer.map(move |answer| (answer, share, is_late)));
                     }
                     Ok(Incoming::Ping(data)) => frames::send_control(outbox, Control::Pong, data),
@@ -190,9 +196,8 @@ impl Server {
         arrived: std::time::Instant,
         is_late: bool,
         seat: &Seat,
-        subscriptions: &Arc<Subscriptions>,
+        subscriber: Subscriber,
     ) -> (Reply, Subscriber) {
-        let subscriber = Subscriber::new(subscriptions.clone());
         let mut request = Request::new(&self.api, Origin::Socket(seat, &subscriber), hold, arrived);
         if is_late {
             request.turn_away();

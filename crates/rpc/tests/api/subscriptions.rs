@@ -5,7 +5,7 @@ use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
 use futures::SinkExt;
 use futures::future::join_all;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
@@ -140,28 +140,36 @@ async fn subscriptions_and_filters_keep_to_their_blocks_and_give_whole_transacti
     assert_eq!(node.ask("eth_getFilterChanges", json!([ids[1]])).await, json!(transactions));
 }
 
-/// As web3.js begins a listener that has a `fromBlock`.
-#[tokio::test]
-async fn a_subscription_goes_on_from_the_query_of_its_logs_just_before_it() {
+/// The blocks that a subscription hears of, if a payment comes after a query and one after itself.
+async fn heard_after_a_query(
+    has_read_its_answer: bool,
+    topics: fn(&Wallet) -> Value,
+) -> Vec<Value> {
     let cluster = Cluster::start(1).await;
     let (mut client, mut wallet) = (Client::connect(&cluster.nodes[0]).await, Wallet::new(0));
-    let topics = [wallet.address.into_word()];
-    client.ask("eth_getLogs", json!([{"fromBlock": "0x0", "topics": topics}])).await;
-    let between = cluster.commit([wallet.register(0, 1)]);
-    // Only the first that wants the same logs does.
-    let other = client.ask("eth_subscribe", json!(["logs", {}])).await;
-    let joined = client.ask("eth_subscribe", json!(["logs", {"topics": topics}])).await;
-    let heard = client.next().await["params"].take();
-    assert_eq!(
-        (&heard["subscription"], &heard["result"]["blockHash"]),
-        (&joined, &json!(between.hash))
-    );
-    let second = client.ask("eth_subscribe", json!(["logs", {"topics": topics}])).await;
-    let next = cluster.commit([wallet.register(0, 2)]);
-    let mut ids = vec![other, joined, second];
-    while !ids.is_empty() {
-        let heard = client.next().await["params"].take();
-        assert_eq!(heard["result"]["blockHash"], json!(next.hash));
-        ids.retain(|id| *id != heard["subscription"]);
+    // This reads the reply, and not yet the ping after it.
+    client.ask("eth_getLogs", json!([{"fromBlock": "0x0", "topics": own(&wallet)}])).await;
+    if has_read_its_answer {
+        client.ask("eth_blockNumber", json!([])).await;
     }
+    cluster.commit([wallet.register(0, 1)]);
+    client.ask("eth_subscribe", json!(["logs", {"topics": topics(&wallet)}])).await;
+    cluster.commit([wallet.register(0, 2)]);
+    let mut heard = Vec::new();
+    while heard.last() != Some(&json!("0x2")) {
+        heard.push(client.next().await["params"]["result"]["blockNumber"].take());
+    }
+    heard
+}
+
+fn own(wallet: &Wallet) -> Value {
+    json!([wallet.address.into_word()])
+}
+
+/// As web3.js begins a listener that has a `fromBlock`.
+#[tokio::test]
+async fn a_subscription_goes_on_from_a_query_of_its_logs_whose_answer_is_unread() {
+    assert_eq!(heard_after_a_query(false, own).await, ["0x1", "0x2"]);
+    assert_eq!(heard_after_a_query(false, |_| json!([])).await, ["0x2"]);
+    assert_eq!(heard_after_a_query(true, own).await, ["0x2"]);
 }
