@@ -20,7 +20,7 @@ The store now stays until a copy has passed, which needs room for both. `stores_
 
 **The same mistake elsewhere.** Damage to `data/retired` on every node brought a wrong program back. A node that cannot read it now uses none until a peer has said which are retired, or a majority that none is.
 The first version lacked that second half, taking the file to exist only if some were. A restore always writes one, so the tester of this fix turned a node's programs off for good with one bit.
-`a_damaged_record_of_retired_programs_is_replaced_once_a_majority_knows_of_none` failed before that was mended.
+`a_damaged_record_of_retired_programs_is_replaced_once_a_majority_knows_of_none` failed before that was mended. Until it knows, the node gives no backup, which would record that none is retired.
 Losing `data/audited` everywhere moves the audit's beginning to the head, as an upgrade does, and the blocks before it are not taken for sound.
 
 **Tests.** In `operator/halts.rs`, `a_halt_outlasts_damage_to_every_nodes_record_of_it` and two about failed reads fail on the old program. Another holds a minority to stopping nothing.

@@ -514,7 +514,7 @@ fn the_check_of_a_retired_program_does_not_believe_old_values() {
     let mut other = Replicas::new();
     other.commit(MISTAKES[3].1);
     other.await_program_alarm(0, &["is retired"]);
-    let exported = other.auditors[0].read().as_ref().unwrap().retirements();
+    let exported = other.auditors[0].read().as_ref().unwrap().retirements().unwrap();
     replicas.stop(0);
     inherit_retirements(&exported, &replicas.chains[0].data_dir(), 3).unwrap();
     replicas.start(0);

@@ -169,7 +169,9 @@ impl Node {
             Request::AcknowledgePrograms => {
                 return Ok(json!(replica()?.auditor.acknowledge_programs()));
             }
-            Request::BackupNotes => return Ok(json!(replica()?.backup_notes(&self.config))),
+            Request::BackupNotes => {
+                return replica()?.backup_notes(&self.config).map(|it| json!(it)).map_err(for_good);
+            }
             Request::MoveLeader { to } => {
                 replica()?.replication.transfer_leadership(*to).map(Value::from)
             }

@@ -41,13 +41,17 @@ impl Cluster for Links {
 }
 
 impl Replica {
-    pub fn backup_notes(&self, config: &NodeConfig) -> BackupNotes {
+    pub fn backup_notes(&self, config: &NodeConfig) -> anyhow::Result<BackupNotes> {
         let wrong_block = match self.auditor.alarm() {
             Some(Alarm::Halted(difference)) => Some(difference.block),
             _ => None,
         };
         let settings = NodeConfig { faults: Faults::default(), ..config.clone() }.to_string();
-        BackupNotes { settings, retirements: self.auditor.retirements(), wrong_block }
+        let retirements = self.auditor.retirements().context(
+            "its data/retired is damaged, and no peer has said which programs are retired. If every \
+             node has lost that file, delete it and restart the node",
+        )?;
+        Ok(BackupNotes { settings, retirements, wrong_block })
     }
 }
 

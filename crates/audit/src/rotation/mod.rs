@@ -266,9 +266,9 @@ impl Auditor {
         Some(alarm)
     }
 
-    /// What a backup must keep, for [`inherit_retirements`].
-    pub fn retirements(&self) -> Vec<u8> {
-        self.recall.export()
+    /// What a backup must keep, for [`inherit_retirements`]. `None` while this node does not know.
+    pub fn retirements(&self) -> Option<Vec<u8>> {
+        (!self.recall.is_unsure()).then(|| self.recall.export())
     }
 }
 

@@ -217,3 +217,13 @@ fn doubt_from_a_passing_fault_ends_as_the_nodes_restart_one_at_a_time() {
     devnet.start_node(0);
     pay_through_all(&devnet, &mut wallet);
 }
+
+#[test]
+fn no_backup_says_that_no_program_is_retired_on_the_word_of_nodes_that_have_forgotten() {
+    let mut devnet = Devnet::start(5, &[]);
+    devnet.stop();
+    (0..5).for_each(|id| fs::write(devnet.node_dir(id).join("data/retired"), "noise").unwrap());
+    devnet.open(&[]);
+    let said = fails(&mut backup(&devnet, &[]));
+    assert!(said.contains("its data/retired is damaged"), "{said}");
+}
