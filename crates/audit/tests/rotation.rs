@@ -231,6 +231,26 @@ fn where_the_audit_began_is_saved_with_its_first_turn() {
     assert!(path.metadata().unwrap().modified().unwrap() < began + Duration::from_millis(9_900));
 }
 
+/// After a crash the ledger opens at the store's last flush, before the head that the file names.
+#[test]
+fn a_first_turn_after_a_crash_does_not_replace_an_earlier_beginning() {
+    let path = |replicas: &Replicas, id: usize| replicas.chains[id].data_dir().join("audited");
+    let mut before = Replicas::new();
+    before.commit(SOUND);
+    let read = |replicas: &Replicas, id| std::fs::read(path(replicas, id)).unwrap_or_default();
+    await_that("block 1 is saved", || read(&before, 2).get(9) == Some(&1));
+
+    let mut after = Replicas::new();
+    (0..NODES).for_each(|id| after.stop(id));
+    let old = read(&before, 2);
+    std::fs::write(path(&after, 3), &old).unwrap();
+    after.start(3);
+    (0..2).for_each(|_| after.commit(SOUND));
+    await_that("it is saved again", || read(&after, 3) != old);
+    // After the magic, and the head's number and hash.
+    assert_eq!(read(&after, 3)[9 + 1 + 32], 0, "the audit no longer begins at the genesis");
+}
+
 /// A restore leaves a file that lists no program.
 #[test]
 fn a_damaged_record_of_retired_programs_is_replaced_once_a_majority_knows_of_none() {

@@ -204,6 +204,11 @@ impl Clerk {
 
     /// If the disk fails, the next call tries again.
     pub fn save(&mut self) {
+        self.prove();
+        // The file may be all that knows of earlier turns that are left.
+        if self.unproven.is_some() {
+            return;
+        }
         let head = self.ledger.head();
         let coverage = self.turns.rota.lock().coverage().and_then(|it| it.up_to(head.number()));
         let Some(coverage) = coverage.filter(|it| Some(it) != self.saved.as_ref()) else { return };
