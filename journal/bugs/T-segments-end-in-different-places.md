@@ -7,3 +7,6 @@ Status: fixed
 Other tests of `rejoin/` count a follower's segments, or pick one by its place, as soon as a majority has the last payment.
 
 **Fix.** That test cuts every log again, entry by entry, and checks that the files match. `Cluster::start` waits for all five nodes after every fifth of its 150 payments.
+
+**Likewise,** `a_fault_that_passes_does_not_cost_the_only_copies_of_blocks` failed if a segment began among its last three payments, which depends on how many idle seconds have made an empty block.
+The new file's name then shows that its node has the best log, so the node stops waiting, and keeps the file among its remains, as `last_copies.rs` tests. The test's last segment now takes 1 MiB.

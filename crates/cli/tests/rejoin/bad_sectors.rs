@@ -357,7 +357,10 @@ fn a_node_with_a_full_disk_and_a_bad_sector_does_not_hold_up_a_cold_start() {
 
 #[test]
 fn a_fault_that_passes_does_not_cost_the_only_copies_of_blocks() {
-    let (mut cluster, mut faults) = with_faults(Cluster::start(|_, _| {}));
+    let cluster = Cluster::start(|_, _| {});
+    // A file that began among the last payments would show the best log, whose node does not wait.
+    (0..5).for_each(|id| configure(&cluster.devnet, id, |it| it.segment = ByteSize::mib(1)));
+    let (mut cluster, mut faults) = with_faults(cluster);
     succeeds(&mut cluster.devnet.command(&["move-leader", "--to", "0"]));
     [3, 4].into_iter().for_each(|id| cluster.devnet.end_node(id, Signal::TERM));
     cluster.pay(3);
