@@ -129,6 +129,8 @@ The testers were models, and their scripts are not in this repository. [What the
 | L | [Damage to `data/alarm` on every node lifts a halt](bugs/L-damage-lifts-a-halt.md) | Fixed |
 | L | [The next run took over a write whose sync had failed](bugs/L-failed-sync-is-taken-over.md) | Fixed |
 | L | [A former leader audited its own wrong block](bugs/L-former-leader-audits-itself.md) | Fixed |
+| L | [A lost node's audit counted for blocks that it never saw](bugs/L-lost-node-vouches-for-other-blocks.md) | Fixed |
+| L | [A crash in the audit's first seconds hid a wrong block, which then had no cure](bugs/L-missed-block-has-no-cure.md) | Fixed |
 | L | [A new archive folder never got the old one's files](bugs/L-new-archive-stays-empty.md) | Fixed |
 | L | [From an old roster, `resume --lost` skipped the guard against a fork](bugs/L-old-roster-skips-the-fork-guard.md) | Fixed |
 | L | [A read fault that passed cost the only sound copies of receipted blocks](bugs/L-passing-fault-blanks-the-only-copies.md) | Fixed |
@@ -231,6 +233,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H | [A leader that no follower could hand a payment to stayed in office](bugs/H-leader-that-gets-no-payments.md) | Fixed |
 | H | [After many elections, one flipped bit kept a node down for minutes](bugs/H-many-terms-keep-a-node-down.md) | Fixed |
 | H | [Before Osaka, a quick MODEXP was refused under traffic](bugs/H-modexp-refused-under-traffic.md) | Fixed |
+| H | [A newcomer with a full disk blocked every change of members](bugs/H-newcomer-that-cannot-store.md) | Fixed |
 | H | [After a second copy by root, a node could not replace its store](bugs/H-roots-second-copy-blocks-a-repair.md) | Fixed |
 | H | [No election ended while it needed the vote of a slow disk](bugs/H-slow-votes-come-too-late.md) | Fixed |
 | H | [Archived files that came back were never read again](bugs/H-stand-in-hides-an-untagged-file.md) | Fixed |
@@ -268,6 +271,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | P | [A refused permission passed for a full disk](bugs/P-permission-passes-for-a-full-disk.md) | Fixed |
 | P | [HAProxy crashed when `-sf` replaced it, with the shipped file](bugs/P-reload-crashes-the-balancer.md) | Fixed |
 | P | [A newcomer with data that was removed while down was never told](bugs/P-removed-newcomer-is-never-told.md) | Fixed |
+| P | [`replace-node` refuses a dead founder of a cluster that grew to an even size](bugs/P-replace-after-growth.md) | Open |
 | P | [A replacement on its predecessor's host blocked every other addition](bugs/P-replacement-blocks-other-changes.md) | Fixed |
 | P | [`restart` from an old roster left newer members out, and exited 0](bugs/P-restart-leaves-new-members-out.md) | Fixed |
 | P | [An id that the roster had retired stayed a member that no command could see](bugs/P-retired-id-is-a-member.md) | Fixed |
@@ -284,8 +288,11 @@ The testers were models, and their scripts are not in this repository. [What the
 | T4 | [The planted stale fill and the planted uncommitted refusal were not run](bugs/T4-planted-bugs-left-out.md) | Fixed |
 | T5 | [The HTTP bank and the uncapped flood had left their scenarios](bugs/T5-scenarios-eased.md) | Partly fixed |
 | T6 | [Measured misses left the manual with no new run](bugs/T6-misses-dropped.md) | Fixed |
-| T | [The client tests of late repeats raced a follower](bugs/T-late-repeats-race-a-follower.md) | Fixed |
+| T | [A test took a copy that catches up for one that replaces a file](bugs/T-late-node-copies-to-catch-up.md) | Fixed |
+| T | [The client tests of late repeats raced a follower](bugs/T-late-repeats-race-a-follower.md) | Partly fixed |
 | T | [A test refused a node threads before it had its link to the leader](bugs/T-limit-comes-before-a-link.md) | Fixed |
+| T | [After an election, a client test hung two nodes' disks](bugs/T-one-flag-hangs-two-disks.md) | Fixed |
+| T | [The test of half-sent messages raced its own request for the last room](bugs/T-probe-takes-the-last-room.md) | Fixed |
 | T | [Tests took every node's segments to end in the same places](bugs/T-segments-end-in-different-places.md) | Fixed |
 | T | [The test of a slow copy in place had to win a race](bugs/T-slow-copy-test-raced.md) | Fixed |
 | T | [Tests that fixes had made weaker](bugs/T-tests-eased-by-fixes.md) | Fixed |
