@@ -1,5 +1,5 @@
 # H: a leader that no follower could hand a payment to stayed in office
-Status: fixed
+Status: partly fixed
 
 **Found by** the core tester. Packets of over 1,400 bytes to the leader were lost, as with a wrong MTU. No follower gave a receipt for as long as that lasted, and no node had an alarm. Nothing was lost.
 
@@ -14,5 +14,12 @@ Status: fixed
 | Ask only whether a majority is linked | Members that are down would count against the leader |
 
 **Tests.** `a_leader_that_payments_cannot_reach_hands_over` in `crates/cli/tests/vitals.rs`, which gets no receipt in 90 s without the fix, and three of the rule in `crates/node/src/vitals/tests/links.rs`. The tester's script exits 0, with and without jumbo frames.
+
+**What the tester of the fix found.** Both need a probe with large packets between the nodes, which was not tried.
+
+- **Clients used only half of the followers.** The other links were idle and held, so the leader stayed, with no alarm. Now any jammed link raises the alarm, but the leader still stays. A lower threshold would let a minority's own faults move it. Expected to fail: `a_leader_is_unfit_if_every_link_that_carries_payments_is_jammed`.
+- **Large packets reached no node.** This is the fix's own doing. The successor's first block has its own clients' payments and cannot commit, so elections go on until the network is mended. Before, the leader stayed and took small payments that were sent to it, though no follower gave a receipt. The fix stays, since it ends an outage that one node's fault causes. Expected to fail: `a_leader_stays_if_large_packets_reach_no_node`.
+
+A node that is unfit in this way also no longer counts as able, so it is not named heir. That has no test of its own.
 
 **Cost.** Payments stand still for about 17 s first. A node that meets the fault again within 10 minutes raises the alarm, but leads on until those are over. Nothing is added to a payment's path.

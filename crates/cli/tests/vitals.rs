@@ -6,12 +6,13 @@ mod read_faults;
 
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use alloy_primitives::{Address, U256};
-use harness::{Devnet, Signal, Wallet, eventually};
+use alloy_primitives::{Address, U256, hex};
+use harness::{Devnet, PATIENCE, Signal, Wallet, eventually};
 use read_faults::ReadFaults;
 use rustix::process::kill_process;
+use serde_json::json;
 
 const PAUSE: &str = r#"forewarn_vital_seconds{vital="pause"}"#;
 const HANDOVERS: &str = r#"forewarn_unfit_handovers_total{vital="pause"}"#;
@@ -147,12 +148,21 @@ fn two_of_three_starved_followers_fail_their_health_check_until_they_are_fed() {
     });
 }
 
-#[test]
-fn a_leader_that_payments_cannot_reach_hands_over() {
+fn start_with_faults() -> (Devnet, ReadFaults) {
     let mut devnet = Devnet::start(5, &[]);
     devnet.stop();
     let faults = ReadFaults::new(&mut devnet);
     devnet.open(&[]);
+    (devnet, faults)
+}
+
+fn large_payment(wallet: &mut Wallet) -> Vec<u8> {
+    wallet.sign(Address::repeat_byte(7).into(), U256::ZERO, &[0; 10_000]).into()
+}
+
+#[test]
+fn a_leader_that_payments_cannot_reach_hands_over() {
+    let (devnet, faults) = start_with_faults();
     let mut wallets = [0, 1, 2, 3].map(Wallet::new);
     // On a busy machine an election may come first, and then its winner is tried.
     eventually("a leader hands over", || {
@@ -162,12 +172,34 @@ fn a_leader_that_payments_cannot_reach_hands_over() {
         thread::scope(|scope| {
             let followers = devnet.ids().into_iter().filter(|id| *id != leader);
             for (id, wallet) in followers.zip(&mut wallets) {
-                let raw = wallet.sign(Address::repeat_byte(7).into(), U256::ZERO, &[0; 10_000]);
-                let client = devnet.client(id);
+                let (client, raw) = (devnet.client(id), large_payment(wallet));
                 scope.spawn(move || client.send(&raw));
             }
         });
         let log = std::fs::read_to_string(devnet.node_dir(leader).join("node.log")).unwrap();
         log.contains("unfit to lead: payments cannot pass").then_some(())
     });
+}
+
+/// A successor could commit none of its own clients' large payments, and would be replaced in its turn.
+#[test]
+#[should_panic(expected = "known bug H-narrow-network")]
+fn a_leader_stays_if_large_packets_reach_no_node() {
+    let (devnet, faults) = start_with_faults();
+    let (leader, began) = (devnet.leader(), Instant::now());
+    let term = || devnet.client(leader).call("forewarn_status", json!([]))["term"].take();
+    let first = term();
+    faults.narrow(0);
+    while term() == first && began.elapsed() < PATIENCE {
+        thread::scope(|scope| {
+            for id in devnet.ids().into_iter().filter(|id| *id != leader) {
+                let raw = hex::encode_prefixed(large_payment(&mut Wallet::new(id.into())));
+                let client = devnet.client(id);
+                scope.spawn(move || {
+                    client.try_call("eth_sendRawTransactionSync", json!([raw, 1000]))
+                });
+            }
+        });
+    }
+    assert_eq!(term(), first, "known bug H-narrow-network");
 }

@@ -73,7 +73,7 @@ static int is_too_large(int fd, const struct iovec *from, size_t count) {
     size_t bytes = 0;
     while (count) bytes += from[--count].iov_len;
     if (bytes < 4000 || !rule("narrow", text) || getpeername(fd, &peer, &length)) return 0;
-    if (ntohs(peer.sin_port) != atoi(text)) return 0;
+    if (atoi(text) && ntohs(peer.sin_port) != atoi(text)) return 0;
     errno = ETIMEDOUT;
     return 1;
 }

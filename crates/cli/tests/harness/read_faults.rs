@@ -60,6 +60,7 @@ impl ReadFaults {
     }
 
     /// A message of over 8 KiB to this port ends its connection, as on a path that loses large packets.
+    /// Zero stands for every port.
     pub fn narrow(&self, port: u16) {
         symlink(port.to_string(), self.rules.join("narrow")).unwrap();
     }

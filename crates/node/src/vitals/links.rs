@@ -13,7 +13,7 @@ use forewarn_types::NodeId;
 const HOLDS: Duration = Duration::from_secs(5);
 /// It takes at least three resets, or a link that stays down.
 const JAMMED_MS: u64 = 15_000;
-/// From one finding to the next, so that a fault which comes with the office does not keep it moving.
+/// From one finding to the next, so that a fault which comes with the office brings few handovers.
 const REST_MS: u64 = 10 * 60_000;
 
 /// For how long each of the links with one member has been up.
@@ -27,7 +27,7 @@ pub(super) struct Ages {
 pub(super) struct Links {
     /// Since when the clock's link has held, and the other has not.
     failing: BTreeMap<NodeId, u64>,
-    /// Empty unless they are most of those that it hears.
+    /// Those for which that has lasted.
     pub jammed: Vec<NodeId>,
     /// Whether it should not lead.
     pub is_unfit: bool,
@@ -43,7 +43,7 @@ impl Links {
         self.jammed = jammed.map(|(peer, _)| *peer).collect();
         // One link alone does not show at which end the fault is.
         if self.jammed.len() < 2 || 2 * self.jammed.len() <= heard.len() {
-            (self.jammed, self.is_unfit) = (Vec::new(), false);
+            self.is_unfit = false;
         } else if now_ms >= self.rest_until_ms {
             (self.is_unfit, self.rest_until_ms) = (true, now_ms + REST_MS);
         }

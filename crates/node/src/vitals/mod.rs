@@ -123,7 +123,7 @@ impl Vitals {
         self.disk.fault()
     }
 
-    /// With whom it cannot exchange payments, if that is most of the others.
+    /// With whom it cannot exchange payments.
     pub fn alarm(&self) -> Option<String> {
         let jammed = &self.links.lock().jammed;
         (!jammed.is_empty()).then(|| {
@@ -241,9 +241,9 @@ impl Vitals {
         let is_unfit = links.is_unfit;
         drop(links);
         if is_unfit != was_unfit {
-            match self.alarm() {
+            match self.alarm().filter(|_| is_unfit) {
                 Some(alarm) => tracing::error!("unfit to lead: {alarm}"),
-                None => tracing::info!("payments can reach this node again"),
+                None => tracing::info!("payments can reach this node from enough others again"),
             }
             self.replication.set_linked(!is_unfit);
         }
@@ -273,6 +273,7 @@ impl Vitals {
             means: Means {
                 is_able: self.has_time.load(Relaxed)
                     && !self.is_leaving.load(Relaxed)
+                    && !self.links.lock().is_unfit
                     && !self.replication.is_stalled(),
                 has_room: self.has_room(),
             },
