@@ -58,6 +58,9 @@ The others' logs prove too little by themselves. A commit mark shows that a majo
 could then hold up a tolerated start with entries that never committed. A muster used to forget a stranger with each round of polls, and could have slipped in between two of these, or just after the copy. It now heeds one for 3 s.
 Such a node once hid what it had heard too: `a_majority_of_snapshots_waits_beside_nodes_that_must_copy_their_stores` failed before that was fixed.
 
+The tester of that fix lost 20 of 20 receipts beside a later member whose *log* was damaged, empty or failing. It had no commit mark to show, and no stand-in while it waited to mend. The poll now shows `remembered` too, and a stand-in
+starts, with no vote, at the first failure. `one_whose_log_does_not_open_shows_what_it_remembers` covers the poll. Only the tester's script covers the early start, since real nodes cannot be made certain to have heard a stranger.
+
 Having *every* member with a failing disk poll was tried first. It tells no founder anything, and with the added messages a story of slow elections took 31.6 s of its 30. Only later members do.
 
 **Snapshots of every volume, seconds apart, cannot start by themselves again.** 0.3.0 started from them. Say that three of five are taken at *t*, and the other two 10 s later, by when those have noted later syncs of the three.

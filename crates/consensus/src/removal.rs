@@ -87,7 +87,7 @@ impl Core {
     pub(crate) fn ask_without_standing(&mut self) {
         let has_joined = self.log.rosters().iter().any(|(_, members)| !members.contains(self.id));
         if !self.log.voters().contains(self.id) || has_joined && !self.is_healthy() {
-            let poll = StandIn::poll(self.log.id_at(self.known_commit())).body;
+            let poll = StandIn::poll(self.log.id_at(self.known_commit()), self.remembered).body;
             self.others().into_iter().for_each(|id| self.send(id, poll.clone()));
         }
     }

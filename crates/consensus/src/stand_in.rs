@@ -38,10 +38,10 @@ impl StandIn {
     pub const POLL_MS: u64 = 500;
 
     /// A removed node is given no copy, so this is how an emptied one learns why. It is also how old
-    /// disks that do not name this node hear of its log. Only what is `committed` is shown, since a node
+    /// disks that do not name this node hear of its log. Only what is committed is shown, since a node
     /// that cannot lead must hold up no muster that has all of that.
-    pub fn poll(committed: LogId) -> Message {
-        Message { term: 0, body: Body::Poll { last: committed } }
+    pub fn poll(committed: LogId, remembered: LogId) -> Message {
+        Message { term: 0, body: Body::Poll { last: committed.max(remembered) } }
     }
 
     /// Adds to a `reply` what its node has [witnessed](crate::Boot::witnessed). It may be the only one

@@ -63,7 +63,7 @@ struct OwnStore {
 impl Site {
     /// Blocks until the data is whole, however long its peers take to appear. It fails only on
     /// what no peer can put right. The process may end at any point meanwhile.
-    /// `stand_in` is called before the first copy, or long wait for the disk. `remembered` is an entry that
+    /// `stand_in` is called before the first copy, or wait for the disk or the log. `remembered` is an entry that
     /// the node once applied.
     pub fn open(
         self: &Arc<Self>,
@@ -74,16 +74,16 @@ impl Site {
         self.patiently(|| folder::remove_all(&self.offers()))?;
         self.remove_drafts();
         let mut voter = Voter::new(self, remembered, stand_in);
-        let survey = self.patiently_or(|| voter.show_stuck(), || self.survey())?;
+        let survey = self.patiently_or(|it| voter.note_failure(it), || self.survey())?;
         voter.applied = survey.applied();
         voter.fall_silent();
         let (mut writer, reader, remains) =
-            self.patiently_or(|| voter.show_stuck(), || self.open_log(survey.block()))?;
+            self.patiently_or(|it| voter.note_failure(it), || self.open_log(survey.block()))?;
         // Judged now, since a log that has been mended or copied would no longer show it.
         let reach = remains.claim().best().max(reader.shape().last());
         if reach < remembered || reach.index < survey.applied() {
             tracing::warn!("the log is older than what this node once applied");
-            self.patiently_or(|| voter.show_stuck(), || self.mark_emptied())?;
+            self.patiently_or(|it| voter.note_failure(it), || self.mark_emptied())?;
         }
         writer.set_segment_bytes(self.upkeep.segment.as_u64());
         let remains = Arc::new(RwLock::new(remains));
@@ -91,11 +91,10 @@ impl Site {
         self.peers.serve(move |_, call| serve_log(&served.0, &served.1, call));
         let mender = Mender::new(self, &reader, remains);
         while let Err(error) = mender.mend(&mut writer, survey.applied()) {
-            if is_out_of_room(&error) {
-                voter.show_stuck()
-            } else {
-                voter.fall_silent()
+            if !is_out_of_room(&error) {
+                voter.fall_silent();
             }
+            voter.note_failure(is_out_of_room(&error));
             self.wait_out(&error, &reader);
         }
         voter.fall_silent();
@@ -219,23 +218,24 @@ impl Site {
 
     /// Repeats `attempt` while the disk is full or failing.
     fn patiently<T>(&self, attempt: impl Fn() -> Result<T>) -> Result<T> {
-        self.patiently_or(|| (), attempt)
+        self.patiently_or(drop, attempt)
     }
 
-    /// The same, and calls `is_stuck` while the device has failed reads, or lacked room, for long.
+    /// The same, and tells `failed` each time whether the device has failed reads, or lacked room, for long.
     fn patiently_or<T>(
         &self,
-        mut is_stuck: impl FnMut(),
+        mut failed: impl FnMut(bool),
         attempt: impl Fn() -> Result<T>,
     ) -> Result<T> {
         let began = Instant::now();
         loop {
             match attempt() {
-                Err(error) if may_pass(&error) && began.elapsed() < PATIENCE => self.pause(&error),
+                Err(error) if may_pass(&error) && began.elapsed() < PATIENCE => {
+                    failed(false);
+                    self.pause(&error);
+                }
                 Err(error) if may_pass(&error) => {
-                    if is_out_of_room(&error) || io_kind(&error) == Some(failing()) {
-                        is_stuck();
-                    }
+                    failed(is_out_of_room(&error) || io_kind(&error) == Some(failing()));
                     match self.blank_bad_sectors(&error) {
                         Ok(()) => self.pause(&error),
                         Err(cause) => self.pause(&cause.context(format!("{error:#}"))),

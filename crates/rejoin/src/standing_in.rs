@@ -82,12 +82,25 @@ impl<'a> Voter<'a> {
             *showing = Some(Showing { stage, unnoted: self.unnoted() });
         }
         drop(showing);
+        self.begin();
+    }
+
+    /// A stand-in with no vote to give still tells old disks, which may not name this node, what it remembers.
+    fn begin(&mut self) {
         if let Some(start) = self.start.take() {
             start(self.log.clone());
         }
     }
 
-    pub fn show_stuck(&mut self) {
+    /// After each failed attempt to open or mend the log. It votes only if the disk `is_stuck`.
+    pub fn note_failure(&mut self, is_stuck: bool) {
+        if is_stuck {
+            self.show_stuck();
+        }
+        self.begin();
+    }
+
+    fn show_stuck(&mut self) {
         if let Some((term, claim)) = self.log.site.claim_in_place() {
             self.show(Stage::Stuck { term, claim });
         }

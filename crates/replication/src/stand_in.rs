@@ -32,7 +32,10 @@ impl StandIn {
         let dismissals = Mutex::new(Dismissals::default());
         let shown = Arc::new(shown);
         let own = shown.clone();
-        let poll = move || consensus::StandIn::poll(own().unwrap_or_default().committed).to_bytes();
+        let poll = move || {
+            consensus::StandIn::poll(own().unwrap_or_default().committed, voter.remembered)
+                .to_bytes()
+        };
         let greeting = poll.clone();
         peers.on(Channel::Control, move |from, incoming| {
             let Incoming::Message(bytes) = incoming else {

@@ -14,6 +14,18 @@ use forewarn_types::{LogId, Members};
 
 #[test]
 fn a_stand_in_shows_what_it_knows_to_be_committed_to_a_node_that_does_not_name_it() {
+    let shown = Shown { last: LogId { term: 4, index: 80 }, committed: KNOWN, ..Shown::default() };
+    polls_with_what_is_known(Some(shown), LogId { term: 3, index: 70 });
+}
+
+#[test]
+fn one_whose_log_does_not_open_shows_what_it_remembers() {
+    polls_with_what_is_known(None, KNOWN);
+}
+
+const KNOWN: LogId = LogId { term: 3, index: 77 };
+
+fn polls_with_what_is_known(shown: Option<Shown>, remembered: LogId) {
     let (authority, both) = (Authority::generate().unwrap(), support::members(2));
     let start = |id: u8, members| {
         let (listen, credentials) =
@@ -28,11 +40,10 @@ fn a_stand_in_shows_what_it_knows_to_be_committed_to_a_node_that_does_not_name_i
             let _ = sender.send(Message::from_bytes(&bytes));
         }
     });
-    let committed = LogId { term: 3, index: 77 };
-    let shown = Shown { last: LogId { term: 4, index: 80 }, committed, ..Shown::default() };
-    let _stand_in = StandIn::start(&later, &Options::default(), move || Some(shown), || ());
+    let options = Options { remembered, ..Options::default() };
+    let _stand_in = StandIn::start(&later, &options, move || shown, || ());
     for _ in 0..3 {
         let poll = heard.recv_timeout(Duration::from_secs(30)).unwrap();
-        assert_eq!(poll, Ok(consensus::StandIn::poll(committed)));
+        assert_eq!(poll, Ok(consensus::StandIn::poll(KNOWN, LogId::default())));
     }
 }

@@ -109,8 +109,10 @@ impl World {
                 self.boot(id);
             }
             (&Input::Poll(due), Some(stand_in)) if due == *stand_in => {
-                let poll =
-                    StandIn::poll(self.nodes[usize::from(id)].disk.durable.shown().committed);
+                let poll = StandIn::poll(
+                    self.nodes[usize::from(id)].disk.durable.shown().committed,
+                    due.remembered,
+                );
                 self.ids().filter(|to| *to != id).for_each(|to| self.send(id, to, &poll));
                 self.schedule(now_ms + StandIn::POLL_MS, id, Input::Poll(due));
             }
