@@ -11,9 +11,11 @@ Status: partly fixed
 A pause before the first would only have made that rarer. So the node sends a ping after the reply, and such a feed waits for its pong.
 
 **What the fix broke.** At first any subscription within 5 s was joined. The tester of the fix listened, fetched past events, heard a payment, stopped and listened again, and heard that payment twice, with all three libraries.
-web3.js differs from that in sending both calls before it reads anything. So a ping now follows the query's reply too, and a subscription that comes after its pong is not joined.
+web3.js differs from that in sending both calls before it reads anything. So a ping answers the query too, and a subscription that comes after its pong is not joined.
+That ping first followed the query's reply. The next tester restarted a listener during a slow query, and 7 of 60 heard a payment again. It now goes out as the query comes in, before any later block's event.
+Forgetting a socket's queries when a subscription ends was the other candidate. It would bring the gap back for a program that replaces one listener with another.
 
-**Tests.** `a_subscription_goes_on_from_a_query_of_its_logs_whose_answer_is_unread`, and "a listener from an earlier block hears each event once, though payments are made as it begins" in `web3js.test.mjs`.
+**Tests.** `a_subscription_goes_on_from_a_query_of_its_logs_if_nothing_was_read_between`, and "a listener from an earlier block hears each event once, though payments are made as it begins" in `web3js.test.mjs`.
 The second fails with either the join or the wait for the pong left out. The first tester's script lost and repeated nothing in 80 starts, directly and through HAProxy, and the second tester's, which failed on the first fix, exits 0.
 
 **What is left.** `eth.subscribe("logs", { fromBlock })` has the other order: it subscribes, and then queries up to `latest`. Events between the two are heard twice, in 13 of 14 starts under load, as in 0.3.0. Both answers are right, and the node can drop the logs of neither.

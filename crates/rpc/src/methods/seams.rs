@@ -1,12 +1,11 @@
-//! Joins a subscription to a query of the same logs whose answer its client had not yet read.
+//! Joins a subscription to a query of the same logs, if its client read nothing between the two.
 //!
 //! That is how web3.js begins a listener with a `fromBlock`. Blocks come between the two calls, and
-//! would be in neither answer, or in both. A numbered ping follows the query's reply, and its pong
-//! shows that the client has read that far.
+//! would be in neither answer, or in both. A numbered ping goes out as the query comes in, and
+//! its pong shows that the client has read since.
 
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -18,9 +17,6 @@ use crate::limits::SUBSCRIPTIONS_MAX;
 /// For a client that answers no pings.
 const JOINED_WITHIN: Duration = Duration::from_secs(5);
 
-/// The number of the ping that follows a reply, once that is sent.
-pub(super) type Ping = Arc<OnceLock<u64>>;
-
 /// One socket's last queries that reach to the newest block.
 #[derive(Default)]
 pub(super) struct Seams(Mutex<VecDeque<Query>>);
@@ -28,13 +24,13 @@ pub(super) struct Seams(Mutex<VecDeque<Query>>);
 struct Query {
     wants: u64,
     came: Instant,
-    ping: Ping,
+    ping: u64,
     last_block: oneshot::Receiver<u64>,
 }
 
 impl Seams {
     /// The query must send its last block, once it knows that.
-    pub fn note(&self, filter: &Filter, ping: Ping) -> oneshot::Sender<u64> {
+    pub fn note(&self, filter: &Filter, ping: u64) -> oneshot::Sender<u64> {
         let ((sender, last_block), mut queries) = (oneshot::channel(), self.0.lock());
         if queries.len() == SUBSCRIPTIONS_MAX {
             queries.pop_front();
@@ -47,8 +43,7 @@ impl Seams {
     /// ping is among those `answered`.
     pub async fn join(&self, filter: &Filter, answered: u64) -> Option<u64> {
         let query = self.take(wants(filter))?;
-        let is_read = query.ping.get().is_some_and(|ping| *ping <= answered);
-        if is_read || query.came.elapsed() > JOINED_WITHIN {
+        if query.ping <= answered || query.came.elapsed() > JOINED_WITHIN {
             return None;
         }
         query.last_block.await.ok()

@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::{B256, U128};
@@ -21,7 +21,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::cursors::Topic;
 use super::filters::{self, new_id};
 use super::logs;
-use super::seams::{Ping, Seams};
+use super::seams::Seams;
 use super::sleepers::Sleepers;
 use crate::Backend;
 use crate::api::Api;
@@ -94,7 +94,7 @@ pub(crate) struct Subscriptions {
     outbox: mpsc::Sender<Notice>,
     active: Mutex<HashMap<U128, DropGuard>>,
     seams: Seams,
-    /// The numbers of the last ping that was sent, and of the last that was answered.
+    /// The numbers of the last ping that was asked for, and of the last that was answered.
     pings: watch::Sender<(u64, u64)>,
 }
 
@@ -108,6 +108,16 @@ impl Subscriptions {
         }
     }
 
+    fn ask_for_ping(&self) -> u64 {
+        self.pings.send_modify(|(asked, _)| *asked += 1);
+        self.last_ping()
+    }
+
+    /// The socket sends each new number, after the replies that it has by then.
+    pub fn last_ping(&self) -> u64 {
+        self.pings.borrow().0
+    }
+
     pub fn note_pong(&self, number: u64) {
         self.pings.send_modify(|(_, answered)| *answered = number);
     }
@@ -119,34 +129,28 @@ pub(crate) struct Subscriber {
     new: Mutex<Vec<(Feed, CancellationToken)>>,
     /// The last ping that the client had answered when it sent the message.
     answered: u64,
-    /// If one must follow the reply.
-    ping: OnceLock<Ping>,
 }
 
 impl Subscriber {
     /// As the message is read, and before any later frame.
     pub fn new(subscriptions: Arc<Subscriptions>) -> Self {
         let answered = subscriptions.pings.borrow().1;
-        Self { subscriptions, new: Mutex::default(), answered, ping: OnceLock::new() }
+        Self { subscriptions, new: Mutex::default(), answered }
     }
 
     /// See [`Seams::note`].
     pub(super) fn note_query(&self, filter: &Filter) -> oneshot::Sender<u64> {
-        self.subscriptions.seams.note(filter, self.ping.get_or_init(Ping::default).clone())
+        self.subscriptions.seams.note(filter, self.subscriptions.ask_for_ping())
     }
 
-    /// Starts the subscriptions that the message made. Returns the number of a ping that must follow its reply.
+    /// Starts the subscriptions that the message made.
     ///
     /// web3.js drops a notification that it reads together with the reply. So a feed that goes on from a
     /// query, and may leave no gap, waits until the client has read that far.
-    pub fn start_feeds(self, api: &Arc<Api>) -> Option<u64> {
-        let (new, pings) = (self.new.into_inner(), &self.subscriptions.pings);
-        let ping = self.ping.get().map(|ping| {
-            pings.send_modify(|(sent, _)| *sent += 1);
-            *ping.get_or_init(|| pings.borrow().0)
-        });
-        for (feed, ended) in new {
-            let (api_of_feed, mut pings) = (api.clone(), pings.subscribe());
+    pub fn start_feeds(self, api: &Arc<Api>) {
+        for (feed, ended) in self.new.into_inner() {
+            let ping = feed.is_joined.then(|| self.subscriptions.ask_for_ping());
+            let (api_of_feed, mut pings) = (api.clone(), self.subscriptions.pings.subscribe());
             api.feeds.spawn(ended.run_until_cancelled_owned(async move {
                 if let Some(ping) = ping {
                     let _ = timeout(PONG_PATIENCE, pings.wait_for(|it| it.1 >= ping)).await;
@@ -154,7 +158,6 @@ impl Subscriber {
                 feed.run(api_of_feed).await
             }));
         }
-        ping
     }
 }
 
@@ -192,9 +195,6 @@ pub(super) async fn subscribe(request: &Request<'_>, params: &Params<'_>) -> Res
         }
         _ => None,
     };
-    if joined.is_some() {
-        subscriber.ping.get_or_init(Ping::default);
-    }
     // A block whose receipts this node has given is not new, though it may not be applied yet.
     let after = joined.unwrap_or_else(|| ledger.head_number().max(request.api.backend.answered()));
     let mut active = subscriber.subscriptions.active.lock();
@@ -211,6 +211,7 @@ pub(super) async fn subscribe(request: &Request<'_>, params: &Params<'_>) -> Res
         id,
         topic,
         next: after + 1,
+        is_joined: joined.is_some(),
         heads,
         sleepers,
         outbox: subscriber.subscriptions.outbox.clone(),
@@ -229,6 +230,8 @@ struct Feed {
     id: U128,
     topic: Topic,
     next: u64,
+    /// It goes on from a query.
+    is_joined: bool,
     heads: watch::Receiver<u64>,
     sleepers: Arc<Sleepers>,
     outbox: mpsc::Sender<Notice>,

@@ -101,6 +101,7 @@ impl Server {
         let mut evicted = pin!(self.progress.eviction().cancelled_owned());
         // The requests that came before the ending. The socket is read for as long as they last.
         let (mut awaited, mut has_read_all) = (0, false);
+        let mut pinged = 0;
         poll_fn(|context| {
             if ending.is_none() && closing.as_mut().poll(context).is_ready() {
                 ending = Some(Ok((CloseCode::Away, "the node is stopping".into())));
@@ -166,14 +167,12 @@ impl Server {
                 }
                 frames::send_reply(outbox, reply);
                 // Only now, so that no notification overtakes the reply that gives its id.
-                if let Some(number) = subscriber.start_feeds(&self.api) {
-                    frames::send_control(
-                        outbox,
-                        Control::Ping,
-                        number.to_be_bytes().to_vec().into(),
-                    );
-                }
+                subscriber.start_feeds(&self.api);
             });
+            if pinged < subscriptions.last_ping() {
+                pinged = subscriptions.last_ping();
+                frames::send_control(outbox, Control::Ping, pinged.to_be_bytes().to_vec().into());
+            }
             while pings.poll_tick(context).is_ready() {
                 frames::send_control(outbox, Control::Ping, Bytes::new());
             }

@@ -6,10 +6,11 @@ use forewarn_rpc::Limits;
 use futures::SinkExt;
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio_tungstenite::MaybeTlsStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
-use crate::cluster::{Cluster, assert_error, hex, quantity};
+use crate::cluster::{Cluster, assert_error, call, eventually, hex, quantity};
 use crate::websocket::Client;
 
 #[tokio::test]
@@ -141,19 +142,27 @@ async fn subscriptions_and_filters_keep_to_their_blocks_and_give_whole_transacti
 }
 
 /// The blocks that a subscription hears of, if a payment comes after a query and one after itself.
-async fn heard_after_a_query(
-    has_read_its_answer: bool,
-    topics: fn(&Wallet) -> Value,
-) -> Vec<Value> {
+async fn heard_after_a_query(reads_between: bool, topics: fn(&Wallet) -> Value) -> Vec<Value> {
     let cluster = Cluster::start(1).await;
     let (mut client, mut wallet) = (Client::connect(&cluster.nodes[0]).await, Wallet::new(0));
-    // This reads the reply, and not yet the ping after it.
-    client.ask("eth_getLogs", json!([{"fromBlock": "0x0", "topics": own(&wallet)}])).await;
-    if has_read_its_answer {
+    let query = call(1, "eth_getLogs", json!([{"fromBlock": "0x0", "topics": own(&wallet)}]));
+    client.0.send(Message::text(query.to_string())).await.unwrap();
+    // The query has been answered once a reply is there to be read.
+    let MaybeTlsStream::Plain(socket) = client.0.get_ref() else { unreachable!() };
+    eventually(async || {
+        let mut waiting = [0; 256];
+        let count = socket.peek(&mut waiting).await.unwrap();
+        waiting[..count].windows(6).any(|it| it == b"result")
+    })
+    .await;
+    if reads_between {
+        client.next().await;
         client.ask("eth_blockNumber", json!([])).await;
     }
     cluster.commit([wallet.register(0, 1)]);
-    client.ask("eth_subscribe", json!(["logs", {"topics": topics(&wallet)}])).await;
+    let subscribe = call(2, "eth_subscribe", json!(["logs", {"topics": topics(&wallet)}]));
+    client.0.send(Message::text(subscribe.to_string())).await.unwrap();
+    while client.next().await["id"] != 2 {}
     cluster.commit([wallet.register(0, 2)]);
     let mut heard = Vec::new();
     while heard.last() != Some(&json!("0x2")) {
@@ -168,7 +177,7 @@ fn own(wallet: &Wallet) -> Value {
 
 /// As web3.js begins a listener that has a `fromBlock`.
 #[tokio::test]
-async fn a_subscription_goes_on_from_a_query_of_its_logs_whose_answer_is_unread() {
+async fn a_subscription_goes_on_from_a_query_of_its_logs_if_nothing_was_read_between() {
     assert_eq!(heard_after_a_query(false, own).await, ["0x1", "0x2"]);
     assert_eq!(heard_after_a_query(false, |_| json!([])).await, ["0x2"]);
     assert_eq!(heard_after_a_query(true, own).await, ["0x2"]);
