@@ -161,7 +161,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | W | [`eth_fillTransaction` gave too little gas to a contract that reads the gas price](bugs/W-fill-estimates-at-no-price.md) | Partly fixed |
 | W | [After a forced start, a filter skipped the new blocks with no error](bugs/W-filter-skips-blocks-after-a-forced-start.md) | Fixed |
 | W | [`cast` was told "did not take the transaction; try another" of a payment that was made](bugs/W-library-repeats-a-payment.md) | Fixed |
-| W | [A web3.js listener with a `fromBlock` lost or repeated events as it began](bugs/W-listener-from-a-block-leaves-a-gap.md) | Fixed |
+| W | [A web3.js listener with a `fromBlock` lost or repeated events as it began](bugs/W-listener-from-a-block-leaves-a-gap.md) | Partly fixed |
 | W | [A node that was cut off during a forced start answered from the given-up blocks as if it were current](bugs/W-lost-node-passes-for-current.md) | Fixed |
 | W | [Two nodes, or two spellings, gave equal payments equal bytes](bugs/W-nodes-fill-in-equal-bytes.md) | Fixed |
 | W | [A node that returned on an old copy of its folder made its filters repeat changes](bugs/W-old-folder-repeats-changes.md) | Fixed |
@@ -230,7 +230,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H | [An archive that hung under the archiver passed for the node's own disk](bugs/H-hung-archive-passes-for-the-disk.md) | Fixed |
 | H | [An emptied node that started on a full or read-only volume was later refused its own data](bugs/H-keys-are-never-noted.md) | Fixed |
 | H | [A leader that cannot read its archive leaves a returning follower behind](bugs/H-leader-cannot-read-its-archive.md) | Fixed |
-| H | [A leader that no follower could hand a payment to stayed in office](bugs/H-leader-that-gets-no-payments.md) | Fixed |
+| H | [A leader that no follower could hand a payment to stayed in office](bugs/H-leader-that-gets-no-payments.md) | Partly fixed |
 | H | [After many elections, one flipped bit kept a node down for minutes](bugs/H-many-terms-keep-a-node-down.md) | Fixed |
 | H | [Before Osaka, a quick MODEXP was refused under traffic](bugs/H-modexp-refused-under-traffic.md) | Fixed |
 | H | [A newcomer with a full disk blocked every change of members](bugs/H-newcomer-that-cannot-store.md) | Fixed |
