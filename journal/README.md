@@ -293,6 +293,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | T | [A test refused a node threads before it had its link to the leader](bugs/T-limit-comes-before-a-link.md) | Fixed |
 | T | [After an election, a client test hung two nodes' disks](bugs/T-one-flag-hangs-two-disks.md) | Fixed |
 | T | [The test of half-sent messages raced its own request for the last room](bugs/T-probe-takes-the-last-room.md) | Fixed |
+| T | [A test took a follower's receipt for a sign that its log had the block](bugs/T-receipt-before-the-followers-log.md) | Fixed |
 | T | [Tests took every node's segments to end in the same places](bugs/T-segments-end-in-different-places.md) | Fixed |
 | T | [The test of a slow copy in place had to win a race](bugs/T-slow-copy-test-raced.md) | Fixed |
 | T | [Tests that fixes had made weaker](bugs/T-tests-eased-by-fixes.md) | Fixed |

@@ -62,6 +62,8 @@ fn every_usual_tool_deploys_a_cluster_and_loses_nothing_when_it_is_run_again() {
         (0..5).for_each(|id| nodes.start_node(id));
         await_payments(&nodes, 3);
         pay(&nodes, &mut wallet, 1);
+        // A follower may give a receipt before its own log has the block.
+        await_payments(&nodes, 4);
         nodes.end_node(0, Signal::TERM);
         let said = succeeds(&mut nodes.node_command(0, &["verify"]));
         assert!(said.contains("4 transactions"), "{said}");

@@ -1,0 +1,10 @@
+# T: a test took a follower's receipt for a sign that its log had the block
+Status: fixed
+
+**Found by** a full CI on a machine with a load of 240. `every_usual_tool_deploys_a_cluster_and_loses_nothing_when_it_is_run_again` stopped a follower just after its fourth receipt, and `verify` found three payments there.
+
+**Cause.** The test was wrong. A receipt says that a majority has the block, and the follower that gives it need not be among them.
+
+**Fix.** The test now waits until every node has the fourth payment. It still requires all four in that node's log.
+
+**Cost.** None.
