@@ -1,5 +1,5 @@
 # Damage to `data/alarm` on every node lifted a halt
-Status: fixed
+Status: partly fixed
 
 **Found by** the last tester. A cluster was halted for a wrong block, and stopped, and one bit of that file was flipped on each node. It then took payments and served the wrong balance, with no alarm.
 That is past the tolerated faults, where a cluster may stop but may not answer wrongly.
@@ -15,8 +15,11 @@ The tolerated faults always leave so many. One peer would not do, since an empti
 **What the tester of this fix broke.** At first an outnumbered node became unsure itself, durably. After a passing fault on a majority, each node that restarted was outnumbered again at once, and only `clear-halt` helped.
 Now that state is derived from the peers' last words, is not saved, and does not keep a node from answering. That also removed two timers. `doubt_from_a_passing_fault_ends_as_the_nodes_restart_one_at_a_time` failed before.
 
+The next tester broke that in turn: with three of five unsure and one of them stopped, an emptied node that restarted took the silent one for sure, and led. A node that knows of any unsure peer now has the alarm until a majority
+has *said* that it is sure, which the tolerated faults allow. `an_empty_node_that_restarts_does_not_take_a_silent_member_for_sure` failed before.
+
 And a node whose scan contradicted the root gave up its store's manifest, and then, on finding a donor, its parts. After a wrong old value every state does, so a majority deleted their stores for copies that could never pass.
-The store now stays until a copy has passed, which needs room for both. `stores_that_a_wrong_root_discredits_are_kept_when_records_of_the_halt_are_lost` now has donors. The old program fails it already at the alarm's words, so the deletion itself was seen only by the tester's script, which passes with the manual's new steps.
+The store now stays until a copy has passed, which [needs room for both](H-no-room-beside-a-wrong-store.md). `stores_that_a_wrong_root_discredits_are_kept_when_records_of_the_halt_are_lost` now has donors. The old program fails it already at the alarm's words, so the deletion itself was seen only by the tester's script, which passes with the manual's new steps.
 
 **The same mistake elsewhere.** Damage to `data/retired` on every node brought a wrong program back. A node that cannot read it now uses none until a peer has said which are retired, or a majority that none is.
 The first version lacked that second half, taking the file to exist only if some were. A restore always writes one, so the tester of this fix turned a node's programs off for good with one bit.
@@ -28,4 +31,5 @@ Losing `data/audited` everywhere moves the audit's beginning to the head, as an 
 
 **Cost.** Two kinds of message, and one file. Damaged files on half the members or more now need `clear-halt`, even if there was no halt.
 
-**Not covered.** A file that is *deleted* on every node looks like a cluster that never had a finding.
+**What remains.** If every record is lost and a *majority* of the nodes are emptied, those vouch for each other. The first version, in which an outnumbered node gave no answer, did better, and kept a cluster stopped after a passing fault.
+`doubt_outlasts_the_emptying_of_a_majority` is expected to fail. On real nodes the audit then found the block again, in two runs of two, but one payment came first in one of them. And a file that is *deleted* on every node looks like a cluster that never had a finding.

@@ -82,7 +82,7 @@ pub(super) struct Record {
     pub damage: Option<Difference>,
     /// `halt` may lack something that this node once knew.
     pub is_unsure: bool,
-    /// So many peers are unsure that the rest are no majority. It is not saved.
+    /// A peer is unsure, and no majority has said that it is sure. It is not saved.
     pub is_outnumbered: bool,
 }
 

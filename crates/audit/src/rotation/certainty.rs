@@ -2,7 +2,7 @@
 //!
 //! One that has lost its alarm file cannot, until a majority that are sure have told it what they
 //! know. One peer's word would not do: it may have an empty disk, or have been down during the halt.
-//! For the same reason no node takes transactions while those that are sure cannot be a majority.
+//! For the same reason no node that knows of such a peer takes transactions until a majority has said so.
 
 use std::collections::BTreeMap;
 
@@ -21,8 +21,14 @@ impl Certainty {
         is_majority(members, |id| self.0.get(id) == Some(&true))
     }
 
-    pub fn is_outnumbered(&self, members: &[NodeId]) -> bool {
-        !members.is_empty() && !is_majority(members, |id| self.0.get(id) != Some(&false))
+    /// A silent member may be unsure too.
+    pub fn is_outnumbered(&self, own: NodeId, members: &[NodeId]) -> bool {
+        members.iter().any(|id| self.0.get(id) == Some(&false))
+            && !is_majority(members, |id| *id == own || self.0.get(id) == Some(&true))
+    }
+
+    pub fn note_clearing(&mut self) {
+        self.0.values_mut().for_each(|is_sure| *is_sure = true);
     }
 }
 

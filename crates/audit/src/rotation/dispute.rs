@@ -117,7 +117,7 @@ impl Dispute {
             Event::Tick => (ask, announce) = (true, self.record.halt.cause().is_some()),
         }
         self.record.is_unsure &= !self.certainty.is_vouched_for(members);
-        self.record.is_outnumbered = self.certainty.is_outnumbered(members);
+        self.record.is_outnumbered = self.certainty.is_outnumbered(self.id, members);
         let Record { halt, is_unsure, .. } = &self.record;
         let halted = halt.cause().is_some();
         self.open.take_if(|open| halted || open.question.block <= halt.accepted_through);
@@ -178,7 +178,8 @@ impl Dispute {
 
     /// An operator has accepted the chain. A peer that misses that will ask again.
     fn forget_doubts(&mut self) {
-        (self.record.is_unsure, self.certainty) = (false, Certainty::default());
+        self.record.is_unsure = false;
+        self.certainty.note_clearing();
     }
 
     fn tell_certainty(&self, to: NodeId, cleared: bool) -> Output {
@@ -249,10 +250,67 @@ fn a_node_has_the_alarm_just_while_too_many_are_unsure_and_still_answers_them() 
         assert!(is_sure || matches!(&told[..], [Output::Send { message, .. }] if *message == sure));
         dispute.record().alarm().is_some()
     };
+    assert!((1..5).all(|id| !hear(id, true)));
     assert!((1..5).all(|id| !hear(id, false) && !hear(id, true)));
     assert!(![3, 9, 4].into_iter().any(|id| hear(id, false)));
     assert!(hear(1, false) && !hear(3, true) && hear(2, false));
 
     dispute.handle(Event::Clear { head: 7 }, &members, &[]);
     assert_eq!((dispute.record().alarm(), dispute.record().doubted_through()), (None, 7));
+}
+
+/// Five nodes that pass their messages on at once. Three have lost their records, and two are empty.
+#[cfg(test)]
+struct Forgetful([Option<Dispute>; 5]);
+
+#[cfg(test)]
+impl Forgetful {
+    fn new() -> Self {
+        let mut all = Self(Default::default());
+        (0..5).rev().for_each(|id| all.start(id, id >= 2));
+        all
+    }
+
+    fn start(&mut self, id: NodeId, is_unsure: bool) {
+        self.0[usize::from(id)] = Some(Dispute::new(id, Record { is_unsure, ..Record::default() }));
+        let peers = (0..5).filter(|it| *it != id && self.0[usize::from(*it)].is_some());
+        let links = peers.flat_map(|it| [(id, Event::Linked(it)), (it, Event::Linked(id))]);
+        let mut events = std::collections::VecDeque::from_iter(links);
+        while let Some((from, event)) = events.pop_front() {
+            let Some(node) = &mut self.0[usize::from(from)] else { continue };
+            for output in node.handle(event, &[0, 1, 2, 3, 4], &[]) {
+                let Output::Send { to, message } = output else { continue };
+                events.push_back((to, Event::Message { from, message }));
+            }
+        }
+    }
+
+    fn all_have_alarms(&self) -> bool {
+        self.0.iter().flatten().all(|node| node.record().alarm().is_some())
+    }
+}
+
+#[test]
+fn an_empty_node_that_restarts_does_not_take_a_silent_member_for_sure() {
+    let mut nodes = Forgetful::new();
+    nodes.0[4] = None;
+    nodes.start(0, false);
+    assert!(nodes.all_have_alarms());
+}
+
+#[test]
+#[should_panic(expected = "known bug L-halt")]
+fn doubt_outlasts_the_emptying_of_a_majority() {
+    let mut nodes = Forgetful::new();
+    assert!(nodes.all_have_alarms());
+    nodes.start(4, false);
+    assert!(nodes.all_have_alarms(), "known bug L-halt: empty nodes vouch for each other");
+}
+
+#[test]
+fn one_node_that_is_unsure_and_one_that_is_down_stop_no_other() {
+    let mut nodes = Forgetful(Default::default());
+    (0..3).for_each(|id| nodes.start(id, false));
+    nodes.start(3, true);
+    assert!(nodes.0.iter().flatten().all(|node| node.record().alarm().is_none()));
 }

@@ -139,6 +139,43 @@ fn a_damaged_alarm_file_costs_the_store_only_if_that_is_wrong() {
     }
 }
 
+/// The wrong store is several times as large as a sound one, and the volume is otherwise full.
+#[test]
+#[should_panic(expected = "known bug H-room")]
+fn a_wrong_store_makes_room_for_its_replacement() {
+    let mut cluster = Cluster::start(|_, _| {});
+    let id = cluster.stop_follower();
+    configure(&cluster.devnet, id, |upkeep| upkeep.segment = ByteSize::mib(64));
+    let dir = cluster.data(id).join("store");
+    let store = Store::open(&dir, Disk::cached().unwrap(), Default::default()).unwrap();
+    let slot = |it: u64| Key::Slot(PAYEE, U256::from(it).into());
+    let wrong = |it| Write { key: slot(it), old: Value::Absent, new: Value::slot(U256::MAX) };
+    store.apply(store.position(), &Vec::from_iter((0..100_000).map(wrong)), &[]).unwrap();
+    store.flush().unwrap();
+    drop(store);
+    fs::write(cluster.data(id).join("alarm"), b"FWALARMS\x01 and then noise").unwrap();
+
+    let [draft, script, volume] =
+        ["draft", "full", "volume"].map(|it| cluster.devnet.scratch().join(it));
+    let text = format!(
+        "#!/bin/sh\nexec unshare --map-root-user --mount sh -ec \
+         'mount -t tmpfs -o size=128m none \"$1\"; cp -r \"$2/.\" \"$1\"; \
+         cat /dev/zero > \"$1/filling\" || true; exec \"$0\" node --dir \"$1\"' {:?} {volume:?} {:?}\n",
+        harness::program(),
+        cluster.devnet.node_dir(id),
+    );
+    fs::create_dir(&volume).and_then(|()| fs::write(&draft, text)).unwrap();
+    succeeds(std::process::Command::new("install").args([&draft, &script]));
+    cluster.devnet.start_node_as(id, &script, &[]);
+    let serves = eventually("it serves, or lacks room for a copy", || {
+        let status = cluster.devnet.client(id).try_call("forewarn_status", json!([])).ok()?;
+        let lacks_room = |it: &str| it.contains("contradicts its root") && it.contains("No space");
+        let serves = status["role"] == "follower";
+        (serves || status["alarm"].as_str().is_some_and(lacks_room)).then_some(serves)
+    });
+    assert!(serves, "known bug H-room: it keeps its wrong store");
+}
+
 #[test]
 fn a_bad_sector_in_the_alarm_file_does_not_keep_a_node_down() {
     let mut cluster = Cluster::start(|_, _| {});
