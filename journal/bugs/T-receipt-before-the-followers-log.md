@@ -8,3 +8,6 @@ Status: fixed
 **Fix.** The test now waits until every node has the fourth payment. It still requires all four in that node's log.
 
 **Cost.** None.
+
+**Likewise,** `first_folders_that_are_copied_again_over_every_node_change_nothing` counts the payments in the log of a node that it has just killed. With that node's syncs slowed by 600 ms, it failed three times of three.
+It now waits for that node before the last kill. So does the test of dropped history, before it expects a follower to have dropped some.

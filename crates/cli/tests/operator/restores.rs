@@ -170,6 +170,11 @@ fn first_folders_that_are_copied_again_over_every_node_change_nothing() {
             if round == 0 {
                 succeeds(&mut new.command(&["restart", "1", "--timeout", "60s"]));
             }
+            if round == 2 {
+                // Its log is checked below, and need not be among those that gave the last receipt.
+                let read = || new.client(2).try_call("eth_getBalance", json!([PAYEE, "pending"]));
+                assert_eq!(eventually("it is current", || read().ok()), json!(U256::from(18)));
+            }
             (0..5).for_each(|id| new.end_node(id, Signal::KILL));
             // A power cut may leave empty whatever the copy wrote.
             for dir in ["data", "data/log", "data/store"].map(|it| new.node_dir(0).join(it)) {

@@ -31,6 +31,9 @@ fn a_rejoin_and_a_backup_keep_the_history_that_their_donor_has_dropped() {
     let (client, mut wallet) = (devnet.client(devnet.leader()), Wallet::new(0));
     let pay = |_| client.send(&wallet.pay(PAYEE, 1))["blockNumber"].take();
     let blocks: Vec<_> = (0..WINDOW + 1500).map(pay).collect();
+    // It may lag, and then still have that state.
+    let read = || devnet.client(1).try_call("eth_getBalance", json!([PAYEE, "pending"]));
+    eventually("it is current", || read().ok());
     assert!(devnet.client(1).try_call("eth_getBalance", json!([PAYEE, U64::from(5)])).is_err());
     let backup = devnet.scratch().join("backup");
     succeeds(devnet.command(&["backup", "--node", "1"]).arg("--to").arg(&backup));
