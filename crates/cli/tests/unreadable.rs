@@ -75,7 +75,9 @@ fn a_leader_whose_reads_of_the_log_hang_gives_up_the_lead() {
     let (mut nodes, id, faults) = start();
     let behind = nodes.ids().into_iter().find(|other| *other != id).unwrap();
     nodes.end_node(behind, Signal::TERM);
-    nodes.client(id).send(&Wallet::new(0).pay(Address::repeat_byte(0x77), 1));
+    let receipt = nodes.client(id).send(&Wallet::new(0).pay(Address::repeat_byte(0x77), 1));
+    // A receipt may come before the node's own log has the block. A read of that block's state cannot.
+    nodes.client(id).balance(Address::ZERO, &receipt["blockNumber"]);
     // It then has that payment only on its disk.
     nodes.end_node(id, Signal::TERM);
     nodes.start_node(id);
