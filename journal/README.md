@@ -126,7 +126,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | L19 | [A wrong block is receipted, and mostly never noticed](bugs/L19-wrong-block-goes-unnoticed.md) | Partly fixed |
 | L | [After a failed read, `backup` deleted the earlier backup's sound files](bugs/L-backup-deletes-sound-parts.md) | Fixed |
 | L | [A backup took blocks that the cluster had given up](bugs/L-backup-takes-given-up-blocks.md) | Fixed |
-| L | [Damage to `data/alarm` on every node lifts a halt](bugs/L-damage-lifts-a-halt.md) | Fixed |
+| L | [Damage to `data/alarm` on every node lifts a halt](bugs/L-damage-lifts-a-halt.md) | Partly fixed |
 | L | [The next run took over a write whose sync had failed](bugs/L-failed-sync-is-taken-over.md) | Fixed |
 | L | [A former leader audited its own wrong block](bugs/L-former-leader-audits-itself.md) | Fixed |
 | L | [A lost node's audit counted for blocks that it never saw](bugs/L-lost-node-vouches-for-other-blocks.md) | Fixed |
@@ -234,6 +234,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H | [After many elections, one flipped bit kept a node down for minutes](bugs/H-many-terms-keep-a-node-down.md) | Fixed |
 | H | [Before Osaka, a quick MODEXP was refused under traffic](bugs/H-modexp-refused-under-traffic.md) | Fixed |
 | H | [A newcomer with a full disk blocked every change of members](bugs/H-newcomer-that-cannot-store.md) | Fixed |
+| H | [A node with a wrong store and a damaged alarm file needs room for two stores](bugs/H-no-room-beside-a-wrong-store.md) | Open |
 | H | [After a second copy by root, a node could not replace its store](bugs/H-roots-second-copy-blocks-a-repair.md) | Fixed |
 | H | [No election ended while it needed the vote of a slow disk](bugs/H-slow-votes-come-too-late.md) | Fixed |
 | H | [Archived files that came back were never read again](bugs/H-stand-in-hides-an-untagged-file.md) | Fixed |

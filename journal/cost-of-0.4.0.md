@@ -85,3 +85,15 @@ So ca87d3c was timed against 4e7115f, which has the last fixes on a payment's pa
 | A follower's | 136, 132, 137, 138 | 138, 128, 139, 138 |
 
 Latency follows the host, and those fixes cost nothing that this can show.
+
+## A flag for retired programs, and numbered pings
+
+Two later fixes touch a payment's path: the look-up of a program reads a flag for a lost `data/retired`, and a WebSocket notes the last pong with each message. So 06475a8 was timed against ef80dc2, with the same load, alternately.
+The host was busy in six of the eight runs, so the latencies say little. CPU did not change.
+
+| | 06475a8 | ef80dc2 |
+|---|---|---|
+| p99, ms | 479, 1,609, 971, 2,169 | 109, 1,480, 1,023, 51 |
+| Cores that other work took | 2.8, 5.7, 4.8, 5.8 | 0.7, 3.7, 4.8, 0.0 |
+| The leader's CPU for a payment, µs | 179, 195, 181, 180 | 178, 178, 183, 179 |
+| The host's CPU for a run, s | 494, 496, 490, 491 | 487, 489, 499, 515 |

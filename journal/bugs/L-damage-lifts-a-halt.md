@@ -29,7 +29,7 @@ Losing `data/audited` everywhere moves the audit's beginning to the head, as an 
 **Tests.** In `operator/halts.rs`, `a_halt_outlasts_damage_to_every_nodes_record_of_it` and two about failed reads fail on the old program. Another holds a minority to stopping nothing.
 `a_program_stays_retired_although_every_nodes_record_of_it_is_damaged` failed before too. The tester's script exits 0 with failed reads, with flipped bits, and with neither.
 
-**Cost.** Two kinds of message, and one file. Damaged files on half the members or more now need `clear-halt`, even if there was no halt.
+**Cost.** Two kinds of message, and one file. [The flag on a payment's path](../cost-of-0.4.0.md#a-flag-for-retired-programs-and-numbered-pings) takes no CPU that a run shows. Damaged files on half the members or more now need `clear-halt`, even if there was no halt.
 
 **What remains.** If every record is lost and a *majority* of the nodes are emptied, those vouch for each other. The first version, in which an outnumbered node gave no answer, did better, and kept a cluster stopped after a passing fault.
 `doubt_outlasts_the_emptying_of_a_majority` is expected to fail. On real nodes the audit then found the block again, in two runs of two, but one payment came first in one of them. And a file that is *deleted* on every node looks like a cluster that never had a finding.
