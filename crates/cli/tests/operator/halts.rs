@@ -32,8 +32,10 @@ fn a_halted_cluster_starts_again_beside_a_node_that_was_emptied_for_it() {
     let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     invent(&mut devnet, 2, &[PAYEE]);
     succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
-    devnet.client(2).send(&wallet.pay(PAYEE, 1));
+    let wrong = block_of(&devnet.client(2).send(&wallet.pay(PAYEE, 1)));
     (0..5).for_each(|id| drop(eventually("it halts", || alarm(&devnet, id))));
+    // One that has heard of the halt, but lags, would give a copy of the sound state before it.
+    (0..5).for_each(|id| await_block(&devnet, id, wrong));
     devnet.end_node(2, Signal::TERM);
     std::fs::remove_dir_all(devnet.node_dir(2).join("data")).unwrap();
     devnet.start_node(2);
