@@ -10,3 +10,5 @@ Other tests of `rejoin/` count a follower's segments, or pick one by its place, 
 
 **Likewise,** `a_fault_that_passes_does_not_cost_the_only_copies_of_blocks` failed if a segment began among its last three payments, which depends on how many idle seconds have made an empty block.
 The new file's name then shows that its node has the best log, so the node stops waiting, and keeps the file among its remains, as `last_copies.rs` tests. The test's last segment now takes 1 MiB.
+
+**And** `release_held` used up its 5,000 payments in three tests, when one follower's syncs took 150 ms. It now waits for every running node after each ten, and pauses for 20 ms.

@@ -282,6 +282,9 @@ pub fn release_held(cluster: &mut Cluster, last: usize) {
         };
         while !is_released(cluster) {
             cluster.pay(10);
+            // Payments must outrun neither a follower nor the archiver, which looks once a second.
+            cluster.await_payments();
+            std::thread::sleep(std::time::Duration::from_millis(20));
             assert!(cluster.paid < 5000, "held files are never released");
         }
     }

@@ -101,7 +101,7 @@ impl Cluster {
     }
 
     fn await_payments(&self) {
-        let all_have_them = || (0..5).all(|id| self.shows_every_payment(id));
+        let all_have_them = || self.devnet.ids().into_iter().all(|id| self.shows_every_payment(id));
         eventually("all have every payment", || all_have_them().then_some(()));
     }
 
