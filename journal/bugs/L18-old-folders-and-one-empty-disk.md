@@ -61,6 +61,9 @@ Such a node once hid what it had heard too: `a_majority_of_snapshots_waits_besid
 The tester of that fix lost 20 of 20 receipts beside a later member whose *log* was damaged, empty or failing. It had no commit mark to show, and no stand-in while it waited to mend. The poll now shows `remembered` too, and a stand-in
 starts, with no vote, at the first failure. `one_whose_log_does_not_open_shows_what_it_remembers` covers the poll. Only the tester's script covers the early start, since real nodes cannot be made certain to have heard a stranger.
 
+The next tester made that disk *hang*, so that no attempt ever failed, and lost 20 of 20 again. **That is open.** Starting the stand-in before any work on the disk should close it, but changes every start, and there was no time to test that.
+An expected failure for it timed out before its assertion, for a cause that was not found, and was left out.
+
 Having *every* member with a failing disk poll was tried first. It tells no founder anything, and with the added messages a story of slow elections took 31.6 s of its 30. Only later members do.
 
 **Snapshots of every volume, seconds apart, cannot start by themselves again.** 0.3.0 started from them. Say that three of five are taken at *t*, and the other two 10 s later, by when those have noted later syncs of the three.
