@@ -10,18 +10,24 @@ use crate::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
 pub type NodeId = u8;
 
 /// Names one entry for ever. Ordered as Raft compares logs: by term, then index.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)] //
+#[derive(minicbor::Encode, minicbor::Decode)]
 pub struct LogId {
+    #[n(0)]
     pub term: u64,
     /// The first entry has index 1.
+    #[n(1)]
     pub index: u64,
 }
 
 /// How far a node has applied the log. The default is the genesis.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)] //
+#[derive(Serialize, Deserialize, minicbor::Encode, minicbor::Decode)]
 pub struct Position {
+    #[n(0)]
     pub index: u64,
     /// The last block at or before `index`.
+    #[n(1)]
     pub block: u64,
 }
 

@@ -12,8 +12,10 @@ mod prefetch;
 mod refusal;
 mod sip;
 mod state;
+pub mod tagged;
 mod threads;
 mod transaction;
+mod version;
 pub mod wire;
 mod witness;
 mod witnesses;
@@ -33,6 +35,7 @@ pub use sip::{SipHashes, sip_hash};
 pub use state::{Account, Key, Value, Write};
 pub use threads::start_thread;
 pub use transaction::{Outcome, Senders, TRANSACTION_BYTES_MAX, TRANSACTION_GAS_MAX, Transaction};
+pub use version::{Version, Versions};
 pub use witness::{Bucket, Family, Testimony, Token, WITNESS_BYTES_MAX, Witness};
 pub use witnesses::Witnesses;
 

@@ -16,6 +16,11 @@ use bytes::Bytes;
 #[error("malformed data: {0}")]
 pub struct DecodeError(pub &'static str);
 
+impl DecodeError {
+    /// Behind a good checksum this is not damage, and nothing may be cut or mended for it.
+    pub const TOO_NEW: Self = Self("it is of a kind that only a later version of Forewarn knows");
+}
+
 /// A type with one binary encoding.
 pub trait Wire: Sized {
     fn encode(&self, out: &mut Vec<u8>);
@@ -105,6 +110,11 @@ impl<'a> Reader<'a> {
 
     pub fn remaining(&self) -> usize {
         self.rest.len()
+    }
+
+    /// What is left, which stays unread.
+    pub fn rest(&self) -> &'a [u8] {
+        self.rest
     }
 
     pub fn finish(self) -> Result<(), DecodeError> {

@@ -1,0 +1,49 @@
+//! The cluster's version: one number for all that nodes send each other and store.
+//!
+//! A program supports a range. It accepts anything in that range at any time, but sends and stores
+//! only what the cluster's version has. So every member can go back to an earlier program until an
+//! operator raises that version.
+
+use std::fmt;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+pub type Version = u32;
+
+/// The versions at which a program can take part in a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode, Serialize, Deserialize)]
+pub struct Versions {
+    #[n(0)]
+    pub oldest: Version,
+    #[n(1)]
+    pub newest: Version,
+}
+
+impl Versions {
+    /// That of a cluster whose log names none. The numbers before it were those of peer protocols,
+    /// between which a cluster had to stop.
+    pub const FIRST: Version = 5;
+    /// This program's.
+    pub const SUPPORTED: Self =
+        Self { oldest: 5, newest: 5 + cfg!(feature = "next-version") as Version };
+
+    pub fn contains(self, version: Version) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
+
+    /// Those that both have.
+    pub fn shared_with(self, other: Self) -> Option<Self> {
+        let (oldest, newest) = (self.oldest.max(other.oldest), self.newest.min(other.newest));
+        (oldest <= newest).then_some(Self { oldest, newest })
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self { oldest, newest } if oldest == newest => write!(out, "version {newest}"),
+            Self { oldest, newest } => write!(out, "versions {oldest} to {newest}"),
+        }
+    }
+}
