@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
-use crate::{Disk, Priority, ReadFile};
+use crate::{Disk, Inner, Priority, ReadFile};
 
 /// In each folder: of needed reads, and again of the rest. One that is left out is noted when it next fails.
 const NOTED_MAX: usize = 64;
@@ -93,14 +93,16 @@ impl Disk {
             fails
         })
     }
+}
 
+impl Inner {
     /// A file behind a link is another volume's, and even closing it may hang.
     #[cold]
     pub(crate) fn note_failure(&self, error: &io::Error, priority: Priority) {
         let is_own = |read: &&FailedRead| !read.is_past_the_end() && read.file.watch().is_some();
         let Some(read) = FailedRead::of(error).filter(is_own) else { return };
         let mut read = FailedRead { is_needed: priority < Priority::Background, ..read.clone() };
-        let mut noted = self.0.failed_reads.lock();
+        let mut noted = self.failed_reads.lock();
         if let Some(same) = noted.iter().find(|it| it.file.is(&read.file)) {
             read.file = same.file.clone();
         }

@@ -1,24 +1,19 @@
 //! Open files. Every error names its file.
 
-use std::fs::{File, Metadata};
 use std::io;
-use std::num::NonZero;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::fault::naming;
 use crate::hung::Watch;
 use crate::ring::Request;
-use crate::{Disk, Priority};
+use crate::volume::{Access, Handle, Stat, Volume};
+use crate::{Disk, Fault, Priority};
 
 /// Direct reads need their offset, length and buffer aligned to the device's block.
 const ALIGNMENT: usize = 4096;
-
-pub(crate) fn naming(path: &Path) -> impl Fn(io::Error) -> io::Error {
-    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
-}
 
 pub(crate) type Done = Box<dyn FnOnce(io::Result<&[u8]>) + Send>;
 
@@ -31,7 +26,10 @@ pub struct ReadFile(Arc<Opened>);
 
 #[derive(Debug)]
 struct Opened {
-    file: File,
+    file: Box<dyn Handle>,
+    /// For the fast paths. A simulated file has none, and its disk takes none of those.
+    descriptor: RawFd,
+    volume: Arc<dyn Volume>,
     path: PathBuf,
     direct: bool,
     /// Whether the file system can tell that a read would wait. Overlays and tmpfs may not.
@@ -41,23 +39,24 @@ struct Opened {
 }
 
 impl ReadFile {
-    pub(crate) fn open(path: &Path, direct: bool, watch: &Arc<Watch>) -> io::Result<Self> {
-        let watch = watch.covers(path).then(|| watch.clone());
-        let flags = if direct { libc::O_DIRECT } else { 0 };
-        let file = match File::options().read(true).custom_flags(flags).open(path) {
-            // A file system without direct reads has no device to read directly.
-            Err(error) if error.raw_os_error() == Some(libc::EINVAL) => File::open(path),
-            opened => opened,
+    pub(crate) fn open(disk: &Disk, path: &Path) -> io::Result<Self> {
+        let (volume, direct) = (disk.1.clone(), disk.0.direct_reads);
+        let is_own = disk.0.watch.covers(path) && !volume.is_link(path);
+        let watch = is_own.then(|| disk.0.watch.clone());
+        let file = volume.open(path, if direct { Access::ReadDirect } else { Access::Read })?;
+        let (mut descriptor, mut can_refuse) = (-1, false);
+        if let Some(file) = file.real() {
+            // Keeping the access time costs every read a look at the inode. Only the file's owner may
+            // turn that off, so failure is ignored.
+            let _ = rustix::fs::fcntl_getfl(file)
+                .and_then(|it| rustix::fs::fcntl_setfl(file, it | rustix::fs::OFlags::NOATIME));
+            descriptor = file.as_raw_fd();
+            can_refuse = !direct
+                && !read_without_waiting(descriptor, 0, &mut [0])
+                    .is_err_and(|error| error.raw_os_error() == Some(libc::EOPNOTSUPP));
         }
-        .map_err(naming(path))?;
-        // Keeping the access time costs every read a look at the inode. Only the file's owner may
-        // turn that off, so failure is ignored.
-        let _ = rustix::fs::fcntl_getfl(&file)
-            .and_then(|flags| rustix::fs::fcntl_setfl(&file, flags | rustix::fs::OFlags::NOATIME));
-        let can_refuse = !direct
-            && !read_without_waiting(&file, 0, &mut [0])
-                .is_err_and(|error| error.raw_os_error() == Some(libc::EOPNOTSUPP));
-        Ok(Self(Arc::new(Opened { file, path: path.into(), direct, can_refuse, watch })))
+        let path = path.into();
+        Ok(Self(Arc::new(Opened { file, descriptor, volume, path, direct, can_refuse, watch })))
     }
 
     pub fn path(&self) -> &Path {
@@ -66,15 +65,19 @@ impl ReadFile {
 
     /// The file's length now.
     pub fn size(&self) -> io::Result<u64> {
-        Ok(self.0.file.metadata().map_err(naming(self.path()))?.len())
+        Ok(self.stat()?.bytes)
+    }
+
+    pub fn stat(&self) -> io::Result<Stat> {
+        self.0.file.stat().map_err(naming(self.path()))
     }
 
     /// False once its path leads to another file, or to none.
     pub fn is_in_place(&self) -> io::Result<bool> {
-        let id = |file: Metadata| (file.dev(), file.ino());
-        match self.path().metadata() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-            found => Ok(id(found.map_err(naming(self.path()))?) == id(self.0.file.metadata()?)),
+        let volume = &self.0.volume;
+        match volume.check_in_place().and_then(|()| volume.stat(self.path())) {
+            Err(it) if matches!(Fault::of(&it), Some(Fault::Foreign | Fault::Missing)) => Ok(false),
+            found => Ok(found?.map(|it| it.id) == Some(self.stat()?.id)),
         }
     }
 
@@ -94,14 +97,15 @@ impl ReadFile {
     }
 
     pub(crate) fn descriptor(&self) -> RawFd {
-        self.0.file.as_raw_fd()
+        self.0.descriptor
     }
 
     /// Fills `bytes` if the page cache can. Otherwise [`Self::read_exact`] gives the bytes, or
     /// the reason.
     pub(crate) fn read_cached(&self, offset: u64, bytes: &mut [u8]) -> bool {
         if self.0.can_refuse {
-            read_without_waiting(&self.0.file, offset, bytes).is_ok_and(|got| got == bytes.len())
+            read_without_waiting(self.0.descriptor, offset, bytes)
+                .is_ok_and(|got| got == bytes.len())
         } else {
             self.0.file.read_exact_at(bytes, offset).is_ok()
         }
@@ -126,11 +130,11 @@ impl ReadFile {
     }
 }
 
-fn read_without_waiting(file: &File, offset: u64, bytes: &mut [u8]) -> io::Result<usize> {
+fn read_without_waiting(file: RawFd, offset: u64, bytes: &mut [u8]) -> io::Result<usize> {
     let vector = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
     let offset = i64::try_from(offset).map_err(io::Error::other)?;
     // SAFETY: the one vector describes `bytes`, which is borrowed mutably for the call.
-    let got = unsafe { libc::preadv2(file.as_raw_fd(), &vector, 1, offset, libc::RWF_NOWAIT) };
+    let got = unsafe { libc::preadv2(file, &vector, 1, offset, libc::RWF_NOWAIT) };
     usize::try_from(got).map_err(|_| io::Error::last_os_error())
 }
 
@@ -170,7 +174,7 @@ impl AlignedSpan {
 /// write in large pieces.
 pub struct WriteFile {
     disk: Disk,
-    file: File,
+    file: Box<dyn Handle>,
     path: PathBuf,
     priority: Priority,
     /// Where [`io::Write`] continues.
@@ -178,10 +182,14 @@ pub struct WriteFile {
 }
 
 impl WriteFile {
-    pub(crate) fn open(disk: Disk, path: &Path, priority: Priority, new: bool) -> io::Result<Self> {
-        let opened = File::options().write(true).create(new).truncate(new).open(path);
-        let file = opened.map_err(naming(path))?;
-        let cursor = file.metadata().map_err(naming(path))?.len();
+    pub(crate) fn open(
+        disk: Disk,
+        path: &Path,
+        priority: Priority,
+        access: Access,
+    ) -> io::Result<Self> {
+        let file = disk.volume().open(path, access)?;
+        let cursor = file.stat().map_err(naming(path))?.bytes;
         Ok(Self { disk, file, path: path.into(), priority, cursor })
     }
 
@@ -199,20 +207,20 @@ impl WriteFile {
     pub fn sync(&self) -> io::Result<()> {
         #[cfg(feature = "power-cuts")]
         crate::power::syncing(&self.path)?;
-        self.pay(0, File::sync_data)
+        self.pay(0, |file| file.sync())
     }
 
     /// Where reads are direct, moves what was written from the page cache to the device. Such a read
     /// would otherwise block until its page had been written out. It makes nothing durable.
     pub fn write_back(&self) -> io::Result<()> {
-        if !self.disk.0.direct_reads {
+        let Some(file) = self.file.real().filter(|_| self.disk.0.direct_reads) else {
             return Ok(());
-        }
+        };
         let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
             | libc::SYNC_FILE_RANGE_WRITE
             | libc::SYNC_FILE_RANGE_WAIT_AFTER;
         // SAFETY: the call takes no memory, and the descriptor is open.
-        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } != 0 {
+        if unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } != 0 {
             return Err(naming(&self.path)(io::Error::last_os_error()));
         }
         self.uncache_before(i64::MAX as u64);
@@ -221,14 +229,15 @@ impl WriteFile {
 
     /// Lets the kernel reuse the pages of synced writes, which is cheaper than finding fresh ones.
     pub fn uncache_before(&self, offset: u64) {
-        if let Some(length) = NonZero::new(offset) {
-            // It is only advice.
-            let _ = rustix::fs::fadvise(&self.file, 0, Some(length), rustix::fs::Advice::DontNeed);
-        }
+        self.file.uncache_before(offset);
     }
 
-    fn pay(&self, bytes: usize, work: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
-        self.disk.pay(self.priority, bytes, || work(&self.file)).map_err(naming(&self.path))
+    fn pay(
+        &self,
+        bytes: usize,
+        work: impl FnOnce(&dyn Handle) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.disk.pay(self.priority, bytes, || work(&*self.file)).map_err(naming(&self.path))
     }
 }
 

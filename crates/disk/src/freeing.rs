@@ -4,7 +4,7 @@
 //! told of each, so does the log's fsync. Here the last to close it is a thread that first cuts it
 //! down in steps.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -13,6 +13,8 @@ use std::time::Duration;
 use std::{io, thread};
 
 use parking_lot::Mutex;
+
+use crate::volume::{Access, Volume};
 
 const STEP_BYTES: u64 = 4 << 20;
 const STEP_PAUSE: Duration = Duration::from_millis(4);
@@ -30,10 +32,18 @@ struct Queue {
 }
 
 impl Freeing {
-    pub fn after(&self, path: &Path, unlink: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let found = fs::symlink_metadata(path);
-        let frees_much = found.is_ok_and(|found| found.nlink() == 1 && found.len() > STEP_BYTES);
-        let file = frees_much.then(|| File::options().write(true).open(path).ok()).flatten();
+    pub fn after(
+        &self,
+        volume: &dyn Volume,
+        path: &Path,
+        unlink: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let open = || {
+            volume.stat_link(path).ok()?.filter(|found| found.bytes > STEP_BYTES)?;
+            let file = volume.open(path, Access::Write).ok()?.real()?.try_clone().ok()?;
+            (file.metadata().ok()?.nlink() == 1).then_some(file)
+        };
+        let file = open();
         unlink()?;
         let mut queue = self.0.lock();
         if queue.files.len() < FILES_MAX
@@ -96,7 +106,7 @@ mod tests {
         let length = || file.metadata().unwrap().len();
         cut(&file).unwrap();
         let reader = File::open(&path).unwrap();
-        fs::remove_file(&path).unwrap();
+        std::fs::remove_file(&path).unwrap();
         assert!(cut(&file).is_err());
         assert_eq!(length(), 3 * STEP_BYTES + 1);
         drop(reader);

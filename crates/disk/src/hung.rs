@@ -22,9 +22,9 @@ pub(crate) struct Watch {
 }
 
 impl Watch {
-    /// Whether the file at `path` is on this device.
+    /// Whether the file at `path` is on this device, unless it is a link.
     pub fn covers(&self, path: &Path) -> bool {
-        self.left_out.get().is_none_or(|dir| !path.starts_with(dir)) && !path.is_symlink()
+        self.left_out.get().is_none_or(|dir| !path.starts_with(dir))
     }
 
     pub fn time<T>(&self, read: impl FnOnce() -> T) -> T {

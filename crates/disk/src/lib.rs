@@ -1,6 +1,8 @@
-//! A node's disk. All of a node's I/O goes through one [`Disk`], and pays its [`DiskModel`].
+//! A node's disk. Reads, writes and syncs go through one [`Disk`], and pay its [`DiskModel`]. Names
+//! and folders go through its [`Volume`], and a [`Fault`] says what an error of either means.
 //!
-//! Files, writes and fsyncs are always real. Under a model, reads go through the page cache, and
+//! Outside the simulation, files, writes and fsyncs are always real.
+//! Under a model, reads go through the page cache, and
 //! no operation ends before the modelled device would have finished it. The real work overlaps
 //! the modelled wait, so an operation takes the longer of the two and never their sum. With
 //! [`DiskModel::None`], reads bypass the page cache and nothing is added.
@@ -12,6 +14,7 @@ mod aio;
 mod capacity;
 mod direct;
 mod failed;
+mod fault;
 mod file;
 mod freeing;
 mod hung;
@@ -22,8 +25,10 @@ pub mod power;
 mod queues;
 mod ring;
 mod schedule;
+#[cfg(feature = "simulated")]
+pub mod simulated;
+mod volume;
 
-use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -35,6 +40,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::direct::Direct;
 pub use crate::failed::FailedRead;
+pub use crate::fault::Fault;
 use crate::file::Read;
 pub use crate::file::{ReadFile, WriteFile};
 use crate::freeing::Freeing;
@@ -44,6 +50,8 @@ use crate::modelled::Modelled;
 pub use crate::queues::Priority;
 pub use crate::ring::Ring;
 pub use crate::schedule::Limits;
+use crate::volume::Real;
+pub use crate::volume::{Access, FileId, Handle, Kind, Stat, Volume};
 
 /// A transfer counts as one operation for each piece of this size.
 pub const OPERATION_BYTES_MAX: usize = 256 << 10;
@@ -74,7 +82,7 @@ impl DiskModel {
 
 /// Its threads finish the reads in flight and exit when the last clone is dropped.
 #[derive(Clone)]
-pub struct Disk(Arc<Inner>);
+pub struct Disk(Arc<Inner>, Arc<dyn Volume>);
 
 struct Inner {
     model: DiskModel,
@@ -89,6 +97,8 @@ struct Inner {
 enum Device {
     Modelled(Modelled),
     Direct(Direct),
+    /// Every read is made at once, on its caller's thread.
+    Inline,
 }
 
 impl Device {
@@ -96,6 +106,12 @@ impl Device {
         match self {
             Self::Modelled(device) => device.read(read, priority),
             Self::Direct(device) => device.read(read, priority),
+            Self::Inline => match read.file.read_exact(read.offset, read.length) {
+                Ok(bytes) => (read.tag)(Ok(&bytes)),
+                Err(it) => {
+                    (read.tag)(Err(FailedRead::wrap(&read.file, read.offset, read.length, it)))
+                }
+            },
         }
     }
 }
@@ -111,15 +127,24 @@ impl Disk {
         Self::start(DiskModel::None, false)
     }
 
+    /// The same with no thread, for a few small files. [`Self::read`] blocks.
+    pub fn plain() -> Self {
+        Self::on(Arc::new(Real::UNPINNED), Device::Inline, DiskModel::None, false)
+    }
+
     fn start(model: DiskModel, direct_reads: bool) -> io::Result<Self> {
         let device = match model.limits() {
             Some(limits) => Device::Modelled(Modelled::start(limits)?),
             None => Device::Direct(Direct::start()?),
         };
+        Ok(Self::on(Arc::new(Real::UNPINNED), device, model, direct_reads))
+    }
+
+    fn on(volume: Arc<dyn Volume>, device: Device, model: DiskModel, direct_reads: bool) -> Self {
         let operations = Priority::ALL.map(
             |priority| counter!("forewarn_disk_operations_total", "priority" => priority.name()),
         );
-        Ok(Self(Arc::new(Inner {
+        let inner = Inner {
             model,
             direct_reads,
             device,
@@ -127,7 +152,19 @@ impl Disk {
             failed_reads: Mutex::default(),
             watch: Arc::default(),
             operations,
-        })))
+        };
+        Self(Arc::new(inner), volume)
+    }
+
+    pub fn volume(&self) -> &dyn Volume {
+        &*self.1
+    }
+
+    /// The same disk, on which every path under `dir` goes by the folder that is there now, whatever is
+    /// later mounted over it or moved to its place. Otherwise a node that had read one folder would write
+    /// into another. [`Volume::check_in_place`] tells when that has happened.
+    pub fn pinned(&self, dir: &Path) -> io::Result<Self> {
+        Ok(Self(self.0.clone(), self.1.pinned(dir)?))
     }
 
     pub fn model(&self) -> DiskModel {
@@ -135,7 +172,7 @@ impl Disk {
     }
 
     pub fn open(&self, path: impl AsRef<Path>) -> io::Result<ReadFile> {
-        ReadFile::open(path.as_ref(), self.0.direct_reads, &self.0.watch)
+        ReadFile::open(self, path.as_ref())
     }
 
     /// Says that `dir` is on another volume, as a file behind a link is: what fails or hangs there is
@@ -166,7 +203,7 @@ impl Disk {
             if let Err(error) = &bytes
                 && let Some(disk) = disk.upgrade()
             {
-                Self(disk).note_failure(error, priority);
+                disk.note_failure(error, priority);
             }
             done(bytes);
         };
@@ -189,12 +226,17 @@ impl Disk {
     ) -> io::Result<Vec<u8>> {
         let read = self.pay(priority, length, || file.read_exact(offset, length));
         read.map_err(|cause| FailedRead::wrap(file, offset, length, cause))
-            .inspect_err(|error| self.note_failure(error, priority))
+            .inspect_err(|error| self.0.note_failure(error, priority))
     }
 
     /// Creates a file, or empties the one that is there.
     pub fn create(&self, path: impl AsRef<Path>, priority: Priority) -> io::Result<WriteFile> {
-        WriteFile::open(self.clone(), path.as_ref(), priority, true)
+        WriteFile::open(self.clone(), path.as_ref(), priority, Access::Create)
+    }
+
+    /// Creates a file, or opens the one that is there and keeps its bytes.
+    pub fn overwrite(&self, path: impl AsRef<Path>, priority: Priority) -> io::Result<WriteFile> {
+        WriteFile::open(self.clone(), path.as_ref(), priority, Access::Overwrite)
     }
 
     /// Opens a file that exists. [`io::Write`] continues from its end.
@@ -203,7 +245,7 @@ impl Disk {
         path: impl AsRef<Path>,
         priority: Priority,
     ) -> io::Result<WriteFile> {
-        WriteFile::open(self.clone(), path.as_ref(), priority, false)
+        WriteFile::open(self.clone(), path.as_ref(), priority, Access::Write)
     }
 
     /// Replaces a small file, atomically and durably. One writer at a time for each path.
@@ -213,7 +255,7 @@ impl Disk {
         let file = self.create(&draft, Priority::Log)?;
         file.write_all_at(bytes, 0)?;
         file.sync()?;
-        fs::rename(&draft, path).map_err(file::naming(path))?;
+        self.volume().rename(&draft, path)?;
         let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
         self.sync_dir(parent.unwrap_or(Path::new(".")))
     }
@@ -222,7 +264,7 @@ impl Disk {
     /// slowly, once its readers have gone, so that neither they nor the log's fsync wait for that.
     /// Unless `unlink` also syncs the folder, a crash may bring the file back cut short.
     pub fn discard(&self, path: &Path, unlink: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        self.0.freeing.after(path, unlink)
+        self.0.freeing.after(self.volume(), path, unlink)
     }
 
     /// Makes the names in the folder `path` durable.
@@ -230,7 +272,7 @@ impl Disk {
         let path = path.as_ref();
         #[cfg(feature = "power-cuts")]
         power::syncing(path)?;
-        self.pay(Priority::Log, 0, || File::open(path)?.sync_all()).map_err(file::naming(path))
+        self.pay(Priority::Log, 0, || self.volume().sync_dir(path))
     }
 
     /// The share of the device's capacity used over the last 100 ms or so, from 0 to 1.
@@ -238,6 +280,7 @@ impl Disk {
         match &self.0.device {
             Device::Modelled(device) => device.load(),
             Device::Direct(device) => device.load(),
+            Device::Inline => 0.0,
         }
     }
 
@@ -255,7 +298,7 @@ impl Disk {
         self.count(priority, bytes);
         match &self.0.device {
             Device::Modelled(device) => device.pay(priority, bytes, work),
-            Device::Direct(_) => work(),
+            Device::Direct(_) | Device::Inline => work(),
         }
     }
 

@@ -100,6 +100,7 @@ impl Ring {
         let device = &self.disk.0.device;
         let lane = self.lane.get_or_insert_with(|| match device {
             Device::Modelled(device) => Lane::Modelled(device.lane()),
+            Device::Inline => Lane::Borrowed,
             Device::Direct(device) => {
                 device.lane().map_or(Lane::Borrowed, |it| Lane::Direct(it.into()))
             }
@@ -132,7 +133,7 @@ impl Ring {
         let mut done = |tag, bytes: io::Result<&[u8]>| {
             self.unfinished -= 1;
             if let Err(error) = &bytes {
-                self.disk.note_failure(error, Priority::Needed);
+                self.disk.0.note_failure(error, Priority::Needed);
             }
             done(tag, bytes);
         };

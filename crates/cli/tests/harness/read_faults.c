@@ -53,10 +53,24 @@ ssize_t preadv2(int fd, const struct iovec *to, int count, off_t at, int flags) 
     return fails(fd, at, to->iov_len) ? -1 : REAL(preadv2)(fd, to, count, at, flags);
 }
 
+// The path of `name` in the open folder `dir`.
+static const char *whole(int dir, const char *name, char path[static 8192]) {
+    char link[40];
+    sprintf(link, "/proc/self/fd/%d", dir);
+    ssize_t length = name[0] == '/' ? -1 : readlink(link, path, 4095);
+    if (length < 0) return name;
+    snprintf(path + length, 4096, "/%s", name);
+    return path;
+}
+
+int mkdirat(int dir, const char *name, mode_t mode) {
+    char text[4096], path[8192];
+    while (rule("hang-mkdir", text) && strstr(whole(dir, name, path), text)) usleep(20000);
+    return REAL(mkdirat)(dir, name, mode);
+}
+
 int mkdir(const char *path, mode_t mode) {
-    char text[4096];
-    while (rule("hang-mkdir", text) && strstr(path, text)) usleep(20000);
-    return REAL(mkdir)(path, mode);
+    return mkdirat(AT_FDCWD, path, mode);
 }
 
 static int is_mute(void) {
@@ -91,15 +105,28 @@ int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*work)(v
     return REAL(pthread_create)(thread, how, work, input);
 }
 
-int open64(const char *path, int flags, ...) {
-    char text[4096];
-    va_list rest;
-    va_start(rest, flags);
+static int open_unless_refused(int dir, const char *name, int flags, va_list rest) {
+    char text[4096], path[8192];
     mode_t mode = va_arg(rest, mode_t);
-    va_end(rest);
     int refusal = rule("read-only", text) ? EROFS : rule("forbidden", text) ? EACCES : 0;
-    if ((flags & O_ACCMODE) == O_RDONLY || !refusal || !strstr(path, text))
-        return REAL(open64)(path, flags, mode);
+    if ((flags & O_ACCMODE) == O_RDONLY || !refusal || !strstr(whole(dir, name, path), text))
+        return REAL(openat64)(dir, name, flags, mode);
     errno = refusal;
     return -1;
+}
+
+int openat64(int dir, const char *name, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    int opened = open_unless_refused(dir, name, flags, rest);
+    va_end(rest);
+    return opened;
+}
+
+int open64(const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    int opened = open_unless_refused(AT_FDCWD, path, flags, rest);
+    va_end(rest);
+    return opened;
 }
