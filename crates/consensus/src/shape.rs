@@ -1,21 +1,34 @@
-//! What consensus knows of a log: where each term starts, and where the members change.
+//! What consensus knows of a log: where each term starts, where the members change, and where blocks
+//! were withdrawn. It covers the whole history, even of a log that holds only what follows a base.
 
-use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
+use std::ops::Range;
+
+use forewarn_types::{Entry, LogId, Member, Members, NodeId, Payload};
 
 use crate::Force;
 
 static NO_MEMBERS: Members = Members(Vec::new());
 
 /// Grows with elections and membership changes, not with entries. The default is an empty log.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, minicbor::Encode, minicbor::Decode)]
 pub struct LogShape {
+    #[n(0)]
+    pub last_index: u64,
     /// The first entry of each term, ascending.
+    #[n(1)]
     pub term_starts: Vec<LogId>,
     /// Every `Members` entry with its index, ascending.
+    #[n(2)]
     pub members: Vec<(u64, Members)>,
     /// Every `Bar` entry with its index, ascending.
+    #[n(3)]
     pub bars: Vec<(u64, NodeId)>,
-    pub last_index: u64,
+    /// Every `Replicas` entry with its index, ascending.
+    #[n(4)]
+    pub replicas: Vec<(u64, Members)>,
+    /// The index of every `Withdraw` entry, ascending, and the last block that it kept.
+    #[n(5)]
+    pub withdrawals: Vec<(u64, u64)>,
 }
 
 impl LogShape {
@@ -28,7 +41,9 @@ impl LogShape {
         match &entry.payload {
             Payload::Members(members) => self.members.push((entry.id.index, members.clone())),
             Payload::Bar(id) => self.bars.push((entry.id.index, *id)),
-            Payload::Blank | Payload::Block { .. } => {}
+            Payload::Replicas(replicas) => self.replicas.push((entry.id.index, replicas.clone())),
+            Payload::Withdraw { kept } => self.withdrawals.push((entry.id.index, *kept)),
+            Payload::Blank | Payload::Block { .. } | Payload::Command(_) => {}
         }
         self.last_index = entry.id.index;
     }
@@ -37,6 +52,8 @@ impl LogShape {
         self.term_starts.retain(|start| start.index <= index);
         self.members.retain(|(at, _)| *at <= index);
         self.bars.retain(|(at, _)| *at <= index);
+        self.replicas.retain(|(at, _)| *at <= index);
+        self.withdrawals.retain(|(at, _)| *at <= index);
         self.last_index = self.last_index.min(index);
     }
 
@@ -47,6 +64,31 @@ impl LogShape {
     /// The newest members, committed or not, as Raft requires.
     pub fn voters(&self) -> &Members {
         self.members.last().map_or(&NO_MEMBERS, |(_, members)| members)
+    }
+
+    /// The newest replicas, committed or not. None is a voter.
+    pub fn replicas(&self) -> Members {
+        let Some((listed_at, replicas)) = self.replica_lists().last() else {
+            return Members::default();
+        };
+        let later = self.members.iter().filter(|(at, _)| at > listed_at);
+        let voters = later.map(|(_, voters)| voters).chain([self.voters()]);
+        let stays = |it: &&Member| !voters.clone().any(|voters| voters.contains(it.id));
+        Members(replicas.0.iter().filter(stays).cloned().collect())
+    }
+
+    /// The lists of replicas since the cluster was made.
+    fn replica_lists(&self) -> &[(u64, Members)] {
+        let made_at = self.founding().index;
+        &self.replicas[self.replicas.partition_point(|(at, _)| *at < made_at)..]
+    }
+
+    /// The indexes between two withdrawals, at which the chain's block `number` is if the log has it.
+    /// Blocks are consecutive there. An entry elsewhere with that number was withdrawn.
+    pub fn span_of_block(&self, number: u64) -> Range<u64> {
+        let cut = self.withdrawals.iter().rposition(|(_, kept)| *kept < number);
+        let (before, after) = self.withdrawals.split_at(cut.map_or(0, |nth| nth + 1));
+        before.last().map_or(0, |(at, _)| *at)..after.first().map_or(u64::MAX, |(at, _)| *at)
     }
 
     /// The lists of members since the cluster was made, each with the index of its entry.
@@ -74,9 +116,10 @@ impl LogShape {
         self.bars.iter().copied().filter(move |(at, _)| *at > made_at)
     }
 
-    /// The ids that this cluster has given to a member or has barred, some more than once.
+    /// The ids that this cluster has given to a node or has barred, some more than once.
     pub(crate) fn used_ids(&self) -> impl Iterator<Item = NodeId> {
-        let named = self.rosters().iter().flat_map(|(_, members)| members.ids());
+        let lists = self.rosters().iter().chain(self.replica_lists());
+        let named = lists.flat_map(|(_, members)| members.ids());
         named.chain(self.barred().map(|(_, id)| id))
     }
 

@@ -17,6 +17,7 @@ use parking_lot::{Mutex, RwLock};
 
 pub use self::far::Far;
 use self::sealed::Sealed;
+use crate::base::Base;
 use crate::format::Table;
 use crate::segment::{self, Segment, Walk, damaged};
 use crate::{Error, Result, mark};
@@ -161,8 +162,13 @@ impl Shared {
 }
 
 impl Catalog {
+    /// Where the log stood before the first entry that it holds.
+    pub fn base(&self) -> Position {
+        self.sealed.first().copied().unwrap_or(self.open.after)
+    }
+
     /// The bounds of the last sealed segment whose `after` is `reached`; `None` if the open
-    /// segment's is.
+    /// segment's is. The base must be.
     pub fn sealed_span(&self, reached: impl Fn(&Position) -> bool) -> Option<(Position, Position)> {
         if reached(&self.open.after) {
             return None;
@@ -184,7 +190,9 @@ impl Catalog {
 
     fn find_with(dir: &Path, disk: &Disk, is_damage: fn(&Error) -> bool) -> Result<Found> {
         let (mark, mut segments) = (mark::read(dir), segment::list(dir)?);
-        let (mut at, mut shape) = (0, LogShape::default());
+        let (mut at, Base { after: base, mut shape }) = (0, Base::read(dir)?);
+        segments.retain(|after| after.index > base.index);
+        segments.insert(0, base);
         let is_bad = |error: &Error| matches!(error, Error::Damaged { .. }) || is_damage(error);
         let follows = |next, shape: &LogShape| {
             let walk = Walk::new(disk, dir, next, Priority::Needed);
@@ -218,6 +226,7 @@ impl Catalog {
                 while let Some(entry) = walk.step()? {
                     shape.push(&entry);
                 }
+                walk.check_kinds()?;
                 let end = walk.segment.end();
                 Ok(match next {
                     Some(&next) if next != end => Some("the segment ends early"),

@@ -5,8 +5,10 @@ use std::fs;
 use std::path::Path;
 
 use forewarn_disk::Disk;
-use forewarn_types::Position;
+use forewarn_types::wire::Reader;
+use forewarn_types::{Position, tagged};
 
+use crate::base::Base;
 use crate::format::{self, HEADER_BYTES, Link, SEGMENT_MAGIC};
 use crate::{Log, segment};
 
@@ -15,6 +17,7 @@ use crate::{Log, segment};
 pub fn decode(bytes: &[u8], dir: &Path, disk: &Disk) {
     let trailer = [bytes.len() as u32, crc32fast::hash(bytes)].map(u32::to_le_bytes);
     let _ = format::decode_footer(&[bytes, trailer.as_flattened()].concat());
+    let _ = tagged::read::<Base>(&mut Reader::new(bytes));
     let _ = format::decode_number(format::TERM_MAGIC, bytes);
 
     // Each record is a length, a place and a body. What is left over goes in as it is.

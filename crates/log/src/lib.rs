@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! log/0000000000000001-0000000000000001.log   a segment, named for its first entry and block
+//! log/base                                    where the log begins, if not at entry 1; see `base.rs`
 //! log/term                                    the highest term seen; absent until there is one
 //! log/committed                               a recent committed entry; see `mark.rs`
 //! log/garbled                                 see [`Log::garbled_mark`]
@@ -17,6 +18,7 @@
 
 #![forbid(unsafe_code)]
 
+mod base;
 mod catalog;
 mod cut;
 mod format;
@@ -53,6 +55,10 @@ pub enum Error {
     Damaged { path: PathBuf, index: u64, cause: &'static str },
     #[error("{} is a log of version {version}, which this build cannot read", path.display())]
     Version { path: PathBuf, version: u8 },
+    #[error("{} was written by a later version of Forewarn, and this one cannot read it", .0.display())]
+    TooNew(PathBuf),
+    #[error("this log holds only what follows entry {} and block {}", .0.index, .0.block)]
+    BeforeBase(Position),
     #[error("the log has no block {0}")]
     NoBlock(u64),
     #[error("{entry:?}, or its block's number, does not continue a log that ends at {end:?}")]

@@ -68,6 +68,11 @@ impl LogReader {
         *self.shared.judge.write() = Some(Arc::new(judge));
     }
 
+    /// Where the log stood before the first entry that it holds. The default, unless it has a base.
+    pub fn base(&self) -> Position {
+        self.shared.catalog.read().base()
+    }
+
     /// The last entry, and the last block.
     pub fn end(&self) -> Position {
         self.shared.catalog.read().open.end()
@@ -100,8 +105,8 @@ impl LogReader {
         open + sizes.iter().sum::<u64>() * count as u64 / sizes.len().max(1) as u64
     }
 
-    /// The encoded block `number`. Block 0 is not in the log. It is not judged, since the caller
-    /// decodes it anyway: see [`Self::reject_block`].
+    /// The encoded block `number`, never one that was withdrawn. Block 0 is not in the log. It is not judged,
+    /// since the caller decodes it anyway: see [`Self::reject_block`].
     pub fn block(&self, number: u64) -> Result<Bytes> {
         Ok(self.find_block(number)?.1)
     }
@@ -115,9 +120,10 @@ impl LogReader {
         if number == 0 {
             return Err(Error::NoBlock(number));
         }
+        let span = self.shared.catalog.read().shape.span_of_block(number);
         let entries = self.read(
-            |after| after.block < number,
-            |after, table| table.record_of_block((number - after.block - 1) as usize),
+            |after| after.index < span.start || after.index < span.end && after.block < number,
+            |after, table| table.record_of_block(after.block, number),
             1,
             false,
         )?;
@@ -207,6 +213,11 @@ impl LogReader {
                 .map(|record| Extent::new(after, table, file, is_sealed, record, bytes_max))
         };
         let catalog = self.shared.catalog.read();
+        if let base = catalog.base()
+            && !reached(&base)
+        {
+            return (base, Err(Error::BeforeBase(base)));
+        }
         let Some(span @ (after, _)) = catalog.sealed_span(reached) else {
             let open = &catalog.open;
             return (open.after, Ok(locate(open.after, &open.table, Some(&open.file), false)));

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use forewarn_consensus::LogShape;
 use forewarn_disk::{Disk, Priority, ReadFile};
+use forewarn_types::wire::DecodeError;
 use forewarn_types::{Entry, LogId, Payload, Position};
 
 use crate::format::{self, HEADER_BYTES, Header, SEGMENT_MAGIC, TRAILER_BYTES, Table};
@@ -77,8 +78,9 @@ pub fn list(dir: &Path) -> Result<Vec<Position>> {
 pub fn advance(position: Position, entry: &Entry) -> Option<Position> {
     let block = match entry.payload {
         Payload::Block { number, .. } if number == position.block + 1 => number,
-        Payload::Block { .. } => return None,
-        Payload::Blank | Payload::Members(_) | Payload::Bar(_) => position.block,
+        Payload::Withdraw { kept } if kept <= position.block => kept,
+        Payload::Block { .. } | Payload::Withdraw { .. } => return None,
+        _ => position.block,
     };
     (entry.id.index == position.index + 1).then_some(Position { index: entry.id.index, block })
 }
@@ -125,13 +127,16 @@ impl Segment {
         let Some(trailer) = last(TRAILER_BYTES as u64)? else { return Ok(None) };
         let Some(footer) = last(format::footer_bytes(&trailer))? else { return Ok(None) };
         let start = size - footer.len() as u64;
-        Ok(format::decode_footer(&footer).ok().filter(|(table, _)| table.end() == start))
+        match format::decode_footer(&footer) {
+            Err(DecodeError::TOO_NEW) => Err(Error::TooNew(file.path().into())),
+            decoded => Ok(decoded.ok().filter(|(table, _)| table.end() == start)),
+        }
     }
 
     pub fn end(&self) -> Position {
         Position {
             index: self.after.index + self.table.records() as u64,
-            block: self.after.block + self.table.blocks() as u64,
+            block: self.table.last_block(self.after.block),
         }
     }
 }
@@ -200,6 +205,19 @@ impl<'a> Walk<'a> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Fails if a record from here on holds a kind of entry that only a later version knows. It looks no
+    /// further than the headers lead, since a client can shape a block's bytes like such a record.
+    pub fn check_kinds(&mut self) -> Result<()> {
+        let mut offset = self.segment.table.end();
+        while let Some((record, _)) = self.framed(offset)? {
+            if format::is_too_new(&record, offset) {
+                return Err(Error::TooNew(self.segment.file.path().into()));
+            }
+            offset += record.len() as u64;
+        }
+        Ok(())
     }
 
     /// False if the segment, of which nothing has been walked yet, may have followed another entry
@@ -294,12 +312,17 @@ impl<'a> Walk<'a> {
     }
 
     fn record(&mut self, offset: u64) -> Result<Option<(Entry, Header)>> {
+        let parse = |(record, header)| Some((format::parse_record(&record, offset)?, header));
+        Ok(self.framed(offset)?.and_then(parse))
+    }
+
+    /// The record at `offset`, if its header is sound and the file has all of it.
+    fn framed(&mut self, offset: u64) -> Result<Option<(Bytes, Header)>> {
         let header = self.bytes(offset, HEADER_BYTES)?;
         let Some(header) = header.and_then(|bytes| Header::parse(&bytes, offset)) else {
             return Ok(None);
         };
-        let record = self.bytes(offset, HEADER_BYTES + header.body_bytes)?;
-        Ok(record.and_then(|record| format::parse_record(&record, offset)).zip(Some(header)))
+        Ok(self.bytes(offset, HEADER_BYTES + header.body_bytes)?.zip(Some(header)))
     }
 
     /// `None` past the end of the file.

@@ -28,7 +28,7 @@ struct Bounds {
 impl LogReader {
     /// Checks every byte of the log.
     pub fn verify(&self) -> Result<()> {
-        let mut next = 1;
+        let mut next = self.base().index + 1;
         while next <= self.end().index {
             next = self.verify_segment(next, |_| {})? + 1;
         }
@@ -123,7 +123,7 @@ impl LogReader {
 
     fn bounds(&self, index: u64) -> Bounds {
         let catalog = self.shared.catalog.read();
-        match catalog.sealed_span(|after| after.index < index.max(1)) {
+        match catalog.sealed_span(|after| after.index < index || *after == catalog.base()) {
             Some((after, end)) => Bounds { after, end, sealed: true },
             None => Bounds { after: catalog.open.after, end: catalog.open.end(), sealed: false },
         }

@@ -5,8 +5,10 @@ use alloy_primitives::B256;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::tagged;
 use crate::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
 
+/// Only the entries [`Payload::Members`] and [`Payload::Bar`] store one as a byte.
 pub type NodeId = u8;
 
 /// Names one entry for ever. Ordered as Raft compares logs: by term, then index.
@@ -26,7 +28,7 @@ pub struct LogId {
 pub struct Position {
     #[n(0)]
     pub index: u64,
-    /// The last block at or before `index`.
+    /// The chain's last block as of `index`. Only a [`Payload::Withdraw`] lowers it.
     #[n(1)]
     pub block: u64,
 }
@@ -41,31 +43,43 @@ pub struct Entry {
 pub enum Payload {
     /// Opens a term, or proves to a recovering node that the leader is current.
     Blank,
+    /// The voters from here on.
     Members(Members),
+    /// The nodes that follow the log from here on, and never vote. One that later becomes a voter
+    /// leaves this list by that.
+    Replicas(Members),
     /// Removes a node that never became a member, so that its id and its keys are used up.
     Bar(NodeId),
     /// An encoded block, opaque to the log and to consensus.
-    Block {
-        number: u64,
-        bytes: Bytes,
-    },
+    Block { number: u64, bytes: Bytes },
+    /// Takes the blocks after `kept` out of the chain, so the next has the number `kept + 1`. Their
+    /// entries stay in the log. No node may have applied one of them.
+    Withdraw { kept: u64 },
+    /// A change to what the cluster agrees on, opaque to the log and to consensus.
+    Command(Bytes),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)] //
+#[derive(Serialize, Deserialize, minicbor::Encode, minicbor::Decode)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
+    #[n(0)]
     pub id: NodeId,
     /// `host:port` of the node's peer listener.
+    #[n(1)]
     pub address: String,
     /// For a node that was added, the digest of the one certificate that holds this id. A founder has
     /// none, and nor has a node that was added before 0.4.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cbor(n(2), default, with = "tagged::optional_bytes")]
     pub key: Option<B256>,
 }
 
-/// The cluster's voters.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Members(pub Vec<Member>);
+/// A list of nodes: the cluster's voters, unless something else is said.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)] //
+#[derive(Serialize, Deserialize, minicbor::Encode, minicbor::Decode)]
+#[cbor(transparent)]
+pub struct Members(#[n(0)] pub Vec<Member>);
 
 /// What a log says of who holds each id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,8 +96,8 @@ impl Entry {
     pub fn weight_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 64;
         match &self.payload {
-            Payload::Block { bytes, .. } => OVERHEAD_BYTES + bytes.len(),
-            Payload::Blank | Payload::Members(_) | Payload::Bar(_) => OVERHEAD_BYTES,
+            Payload::Block { bytes, .. } | Payload::Command(bytes) => OVERHEAD_BYTES + bytes.len(),
+            _ => OVERHEAD_BYTES,
         }
     }
 }
@@ -187,6 +201,8 @@ impl Wire for Members {
     }
 }
 
+/// An entry has one encoding for ever, since a record is mended in place from a peer's entry. So a
+/// kind never gains a field: a later version adds a kind.
 impl Wire for Entry {
     fn encode(&self, out: &mut Vec<u8>) {
         self.id.encode(out);
@@ -202,6 +218,18 @@ impl Wire for Entry {
                 put_bytes(out, bytes);
             }
             Payload::Bar(id) => out.extend([3, *id]),
+            Payload::Command(bytes) => {
+                out.push(4);
+                put_bytes(out, bytes);
+            }
+            Payload::Replicas(replicas) => {
+                out.push(5);
+                tagged::put(out, replicas);
+            }
+            Payload::Withdraw { kept } => {
+                out.push(6);
+                put_varint(out, *kept);
+            }
         }
     }
 
@@ -212,7 +240,10 @@ impl Wire for Entry {
             1 => Payload::Members(reader.read()?),
             2 => Payload::Block { number: reader.varint()?, bytes: reader.shared_bytes()? },
             3 => Payload::Bar(reader.byte()?),
-            _ => return Err(DecodeError("unknown kind of entry")),
+            4 => Payload::Command(reader.shared_bytes()?),
+            5 => Payload::Replicas(tagged::read(reader)?),
+            6 => Payload::Withdraw { kept: reader.varint()? },
+            _ => return Err(DecodeError::TOO_NEW),
         };
         Ok(Self { id, payload })
     }

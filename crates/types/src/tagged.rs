@@ -64,6 +64,28 @@ pub fn read<T: for<'b> Decode<'b, ()>>(reader: &mut Reader) -> Result<T, DecodeE
     }
 }
 
+/// A small file: `magic`, whose last byte is the format's version, the value, and a CRC-32 of both.
+pub fn seal(magic: &[u8; 8], value: &impl Encode<()>) -> Vec<u8> {
+    let mut out = magic.to_vec();
+    put(&mut out, value);
+    out.extend(crc32fast::hash(&out).to_le_bytes());
+    out
+}
+
+/// Any error but [`DecodeError::TOO_NEW`] is damage.
+pub fn unseal<T: for<'b> Decode<'b, ()>>(magic: &[u8; 8], file: &[u8]) -> Result<T, DecodeError> {
+    let (body, checksum) = file.split_last_chunk().ok_or(DecodeError("cut short"))?;
+    if crc32fast::hash(body).to_le_bytes() != *checksum {
+        return Err(DecodeError("wrong checksum"));
+    }
+    let mut reader = Reader::new(body);
+    match reader.array()? {
+        found if found == *magic => read(&mut reader).and_then(|it| reader.finish().map(|()| it)),
+        found if found[..7] == magic[..7] && found > *magic => Err(DecodeError::TOO_NEW),
+        _ => Err(DecodeError("the magic is wrong")),
+    }
+}
+
 /// For a field that is a string of bytes, such as `Bytes`, `Vec<u8>`, `B256` or `Address`.
 pub mod bytes {
     use super::*;
@@ -116,7 +138,25 @@ pub mod bytes {
     }
 }
 
-/// The same as a type, for use inside a list, a map or an `Option`.
+/// The same for an `Option` of one.
+pub mod optional_bytes {
+    use super::bytes::ByteString;
+    use super::*;
+
+    pub fn encode<C, W: Write>(
+        value: &Option<impl ByteString + Clone>,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        value.clone().map(Raw).encode(encoder, context)
+    }
+
+    pub fn decode<C, T: ByteString>(decoder: &mut Decoder, _: &mut C) -> Result<Option<T>, Error> {
+        Ok(decoder.decode::<Option<Raw<T>>>()?.map(|raw| raw.0))
+    }
+}
+
+/// The same as a type, for use inside a list or a map.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Raw<T>(pub T);
 
@@ -167,5 +207,18 @@ mod tests {
         assert_eq!(Old::from_bytes(&New::Tell.to_bytes()), Err(DecodeError::TOO_NEW));
         assert_eq!(New::from_bytes(&longer.to_bytes().slice(..9)), Err(DecodeError("cut short")));
         assert_eq!(New::from_bytes(&longer.to_bytes()), Ok(longer));
+    }
+
+    #[test]
+    fn a_later_file_is_too_new_and_a_damaged_one_never_is() {
+        let (magic, later) = (b"FWTEST\0\x01", b"FWTEST\0\x02");
+        let file = seal(magic, &Old::Ask(7));
+        assert_eq!(unseal(magic, &file), Ok(Old::Ask(7)));
+        assert_eq!(unseal::<Old>(magic, &seal(later, &Old::Ask(7))), Err(DecodeError::TOO_NEW));
+        for bit in 0..8 * file.len() {
+            let mut flipped = file.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(unseal::<Old>(magic, &flipped), Err(DecodeError("wrong checksum")));
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The log through its public interface, on real files.
 
 mod archive;
+mod kinds;
 mod signs;
 mod strangers;
 
