@@ -264,6 +264,8 @@ impl Disk {
     /// slowly, once its readers have gone, so that neither they nor the log's fsync wait for that.
     /// Unless `unlink` also syncs the folder, a crash may bring the file back cut short.
     pub fn discard(&self, path: &Path, unlink: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        // `unlink` may go by the path alone.
+        self.volume().check_in_place()?;
         self.0.freeing.after(self.volume(), path, unlink)
     }
 

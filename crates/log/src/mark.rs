@@ -10,9 +10,9 @@
 //! mark only claims less.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use forewarn_disk::{Access, Handle};
 use forewarn_types::LogId;
 
 use crate::{Log, LogReader, Result};
@@ -40,11 +40,16 @@ impl LogReader {
     pub fn set_commit_mark(&self, index: u64) -> Result<()> {
         let id = self.shared.catalog.read().shape.id_at(index);
         if self.commit_mark() < Some(id) {
-            let path = self.shared.dir.join(MARK_FILE);
-            let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
-            file.write_all_at(&encode(id), 0)?;
+            self.write_commit_mark(id)?;
         }
         Ok(())
+    }
+
+    fn write_commit_mark(&self, id: LogId) -> Result<Box<dyn Handle>> {
+        let path = self.shared.dir.join(MARK_FILE);
+        let file = self.shared.disk.volume().open(&path, Access::Overwrite)?;
+        file.write_all_at(&encode(id), 0)?;
+        Ok(file)
     }
 
     /// Durably makes the file [`Log::garbled_mark`].
@@ -52,9 +57,11 @@ impl LogReader {
         Ok(self.shared.disk.replace(Log::garbled_mark(&self.shared.dir), b"")?)
     }
 
-    /// Makes the mark survive a power cut.
+    /// Makes the mark survive a power cut. It is written again first, since a sync that failed has left its
+    /// page clean, and another would pass without storing it.
     pub fn sync_commit_mark(&self) -> Result<()> {
-        Ok(fs::File::open(self.shared.dir.join(MARK_FILE))?.sync_data()?)
+        let unread = || std::io::Error::other("the commit mark cannot be read");
+        Ok(self.write_commit_mark(self.commit_mark().ok_or_else(unread)?)?.sync()?)
     }
 }
 

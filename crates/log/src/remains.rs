@@ -69,6 +69,7 @@ pub fn set_aside(
         !folder.exists()
             || is_in(folder, first) && all().all(|it| is_in(folder, it) || is_free(folder, it))
     });
+    disk.volume().check_in_place()?;
     fs::create_dir_all(&kept)?;
     for after in all().filter(|it| !is_in(&kept, *it)) {
         fs::hard_link(segment::path(dir, after), segment::path(&kept, after))?;
@@ -77,7 +78,7 @@ pub fn set_aside(
         disk.sync_dir(folder)?;
     }
     for &after in beyond.iter().rev() {
-        fs::remove_file(segment::path(dir, after))?;
+        disk.volume().remove_file(&segment::path(dir, after))?;
         disk.sync_dir(dir)?;
     }
     Ok(disk.replace(segment::path(dir, first), SEGMENT_MAGIC)?)
@@ -188,6 +189,7 @@ impl Remains {
             let kept = self.move_aside(&[REMAINS_DIR])?;
             tracing::warn!("the log's old end stays in {}", kept.display());
         }
+        self.log.shared.disk.volume().check_in_place()?;
         self.ends.clear();
         unless_absent(fs::remove_dir_all(self.log.shared.dir.join(REMAINS_DIR)))
     }
@@ -208,6 +210,7 @@ impl Remains {
     fn move_aside(&self, names: &[&str]) -> Result<PathBuf> {
         let dir = &self.log.shared.dir;
         let kept = numbered(dir, "given-up", |path| !path.exists());
+        self.log.shared.disk.volume().check_in_place()?;
         fs::create_dir(&kept)?;
         for name in names {
             unless_absent(fs::rename(dir.join(name), kept.join(name)))?;

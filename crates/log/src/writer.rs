@@ -5,17 +5,16 @@
 
 mod tail;
 
-use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use forewarn_disk::{Priority, WriteFile};
+use forewarn_disk::{Fault, Kind, Priority, WriteFile};
 use forewarn_types::{Entry, Position};
 
 use crate::catalog::Shared;
 use crate::format::{self, Link, SEGMENT_MAGIC, Table};
 use crate::segment::{self, Segment};
-use crate::{Error, Result, TERM_FILE, unless_absent};
+use crate::{Error, Result, TERM_FILE};
 
 /// Bounds a segment's table when blocks are tiny.
 const SEGMENT_ENTRIES_MAX: usize = 1 << 16;
@@ -189,12 +188,18 @@ impl LogWriter {
             (format::encode_footer(table, &catalog.shape), table.end(), catalog.open.end())
         };
         let (draft, path) = (segment::draft_path(dir, after), segment::path(dir, after));
+        // A rename that was said to fail may have left one with no entries.
+        let found = disk.volume().stat(&path)?;
+        if found.is_some_and(|it| it.kind == Kind::File && it.bytes > SEGMENT_MAGIC.len() as u64) {
+            let cause = format!("{} is in the way, and this log did not make it", path.display());
+            return Err(Fault::Foreign.error(cause).into());
+        }
         let next = disk.create(&draft, Priority::Log)?;
         next.write_all_at(SEGMENT_MAGIC, 0)?;
         next.sync()?;
         disk.sync_dir(dir)?;
         extend(&mut file, &footer, offset)?;
-        fs::rename(&draft, &path)?;
+        disk.volume().rename(&draft, &path)?;
         self.dropped.push(after);
         disk.sync_dir(dir)?;
         let next = Segment { after, file: disk.open(&path)?, table: Table::default() };
@@ -217,7 +222,7 @@ impl LogWriter {
         let Shared { dir, disk, catalog, .. } = &*self.shared;
         // Newest first, so that a crash on the way leaves no gap.
         while let Some(&after) = self.dropped.last() {
-            unless_absent(fs::remove_file(segment::path(dir, after)))?;
+            disk.volume().remove_file(&segment::path(dir, after))?;
             disk.sync_dir(dir)?;
             self.dropped.pop();
         }
@@ -232,7 +237,7 @@ impl LogWriter {
         file.set_len(table_end)?;
         file.sync()?;
         // A draft that cannot be removed is not one that a seal made.
-        let _ = fs::remove_file(segment::draft_path(dir, end));
+        let _ = disk.volume().remove_file(&segment::draft_path(dir, end));
         disk.sync_dir(dir)?;
         Ok(file)
     }

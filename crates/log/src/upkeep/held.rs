@@ -10,7 +10,7 @@ use std::{fs, io};
 use forewarn_types::Position;
 
 use crate::segment::{self, Segment};
-use crate::{Error, LogReader, Result, unless_absent};
+use crate::{Error, LogReader, Result};
 
 const HELD_DIR: &str = "held";
 
@@ -20,7 +20,7 @@ impl LogReader {
         let (dir, disk) = (&self.shared.dir, &self.shared.disk);
         let held = dir.join(HELD_DIR);
         fs::create_dir_all(&held)?;
-        unless_absent(fs::remove_file(segment::path(&held, after)))?;
+        disk.volume().remove_file(&segment::path(&held, after))?;
         fs::hard_link(segment::path(dir, after), segment::path(&held, after))?;
         disk.sync_dir(&held)?;
         Ok(disk.sync_dir(dir)?)

@@ -142,3 +142,49 @@ fn a_record_tells_a_copy_of_the_destroyed_entry_before_it_from_a_rival() {
         assert_eq!(traces.unwrap().unwrap().matches, Some(term == 2));
     }
 }
+
+fn contents(dir: &Path) -> std::collections::BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+fn blank(index: u64) -> [Entry; 1] {
+    [Entry { id: LogId { term: 9, index }, payload: Payload::Blank }]
+}
+
+#[test]
+fn a_log_that_takes_the_place_of_an_open_one_is_left_as_it_is() {
+    let (mut own, mut late, aside) =
+        (Subject::filled(), Subject::filled(), TempDir::new().unwrap());
+    (0..3).for_each(|_| late.append(9, &[SEGMENT_BYTES as usize]));
+    own.append(9, &[SEGMENT_BYTES as usize]);
+    own.disk = own.disk.pinned(own.dir.path()).unwrap();
+    own.reopen();
+    let dir = own.dir.path();
+    fs::rename(dir, aside.path()).unwrap();
+    fs::rename(late.dir.path(), dir).unwrap();
+    let before = contents(dir);
+
+    own.writer.append(&blank(own.reader.end().index + 1)).unwrap();
+    own.writer.set_term(10).unwrap();
+    own.reader.set_commit_mark(2).unwrap();
+    // It may refuse, or cut its own files.
+    let _ = own.writer.truncate_after(2);
+    assert!(contents(dir) == before, "the other log was changed");
+}
+
+#[test]
+fn a_seal_does_not_replace_a_file_that_has_appeared_under_the_next_name() {
+    let (mut own, mut other) = (Subject::new(), Subject::new());
+    (0..2).for_each(|_| other.append(9, &[SEGMENT_BYTES as usize]));
+    own.append(9, &[SEGMENT_BYTES as usize]);
+    let theirs = other.segments().pop().unwrap();
+    let path = own.dir.path().join(theirs.file_name().unwrap());
+    fs::copy(&theirs, &path).unwrap();
+
+    let error = own.writer.append(&blank(3)).unwrap_err().to_string();
+    assert!(error.contains("is in the way"), "{error}");
+    assert_eq!(fs::read(&path).unwrap(), fs::read(theirs).unwrap());
+    fs::remove_file(path).unwrap();
+    own.writer.append(&blank(3)).unwrap();
+}
