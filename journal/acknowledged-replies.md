@@ -8,8 +8,8 @@ Now the node asks the kernel how much of its output is unacknowledged (`SIOCOUTQ
 | The other end | The changes |
 |---|---|
 | Acknowledges the reply | Are given up |
-| Resets the connection without having closed it, within 0.5 s of a reply that has wholly left the node (`SIOCOUTQNSD`) | Are given up. A balancer that has its reply may do so before its delayed acknowledgement |
-| The same, later | The filter ends |
+| Is a proxy, [by its request's headers](bugs/W17-aborted-poll-loses-its-changes.md), and resets the connection without having closed it, within 0.5 s of a reply that has wholly left the node (`SIOCOUTQNSD`) | Are given up. A balancer that has its reply may do so before its delayed acknowledgement |
+| The same, later or from any other peer | The filter ends |
 | Had closed its side before the write, acknowledges, and sends no reset for 1 s | Are given up. The wait is for a TCP proxy, which acknowledges for a client that has gone |
 | Has closed, and resets the connection; or the reply never wholly leaves the node | Come with the next poll |
 | Has closed and resets it, but later bytes were written too; or it acknowledges nothing for 30 s | The filter ends, since either answer might be wrong |

@@ -19,3 +19,12 @@ With `retryCount: 0`, as the manual advises, it gets an error.
 
 **Cost.** A batch's changes had 30 MiB, and nothing in a request names viem. So ethers' listeners, which share a batch, now fall behind at 3,000 events a second in all, unless `batchMaxCount` is 1.
 They lose nothing, where viem did, so the fix stays. `the_listeners_of_one_ethers_provider_keep_up_with_three_megabytes_a_second` is expected to fail. A poll beside over 8.5 MiB of other results must be sent again without them.
+
+## ethers has its room back
+"Nothing in a request names viem" was a wrong guess. viem calls `fetch`, which adds `accept`, `user-agent` or `sec-fetch-mode`. ethers under Node uses `http.request`, and adds only `accept-encoding: gzip`.
+A request with that value and none of those headers now has 29.5 MiB for its polls, each of which still has at most 8.
+
+Giving the room to every request with no `user-agent` was rejected. A wrong guess of ethers loses changes, and a wrong guess of viem only slows them, so the node asks for a sign of ethers.
+`cf-worker` counts as `fetch` too, since Cloudflare's Workers are remembered to add none of the other three. That was not run.
+
+The test above now passes, with ethers' headers, and `a_batch_that_may_be_viems_has_no_more_room_than_one_poll` is beside it. ethers in a browser keeps 8 MiB.

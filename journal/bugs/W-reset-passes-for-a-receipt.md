@@ -12,6 +12,6 @@ every such balancer with no fault. That client has had no answer to its poll, af
 Holding back the reply's last byte until the rest is acknowledged only moves the same doubt to that byte. Whatever is sent last, a reset may stand for it or against it.
 
 **Tests** in `crates/rpc/tests/api`, seen to fail first: `deliveries::a_poll_takes_nothing_if_its_client_is_killed_…` and `deliveries::a_filter_ends_if_a_reset_comes_long_after_…`.
-Expected to fail: `deliveries::a_poll_loses_nothing_if_its_client_aborts_while_the_reply_is_on_its_way`.
+Where there is no proxy, that is since [an error](W17-aborted-poll-loses-its-changes.md).
 
 **Cost.** One system call when a connection dies under a poll.

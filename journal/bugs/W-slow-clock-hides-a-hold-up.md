@@ -1,5 +1,5 @@
 # W: through HAProxy, equal payments both succeeded at a node whose clock was behind
-Status: partly fixed
+Status: fixed
 
 **Found by** the third clients tester. One follower's clock was 5 s behind, and the balancer could not reach it for 1.8 s. Each call that was held up was a second success: 7 of 40 wallets in each round.
 
@@ -18,7 +18,7 @@ Test, which had been expected to fail: `balancer::a_balancer_whose_clock_is_ahea
 **A fix that was undone.** One tester found that minute of `undated` answers long, and it was cut to 4 s. The next then got two successes again, from a request that was held up while the clock was put right.
 `undated` is at least true, so [the minute is back](P-clock-set-back.md). `a_request_that_is_held_up_while_its_balancers_clock_is_put_right_keeps_its_age` failed with 4 s.
 
-**What is left.** Another balancer, which stamps no checks, may show a node no prompt stamp to compare with. Test, expected to fail: `balancer::a_balancer_that_stamps_no_checks_hides_no_hold_up`.
+Another balancer, which stamps no checks, showed a node no prompt stamp to compare with. That is [W15](W15-stamps-with-no-health-check.md).
 
 | Rejected by reasoning | Why |
 |---|---|

@@ -38,6 +38,13 @@ fn write_call_with(headers: &str, nodes: &Devnet, id: u8, raw: &[u8]) -> TcpStre
     stream
 }
 
+fn check_health(headers: &str, nodes: &Devnet, id: u8) {
+    let mut stream = connect(nodes, id);
+    write!(stream, "GET /health HTTP/1.1\r\nHost: x\r\nConnection: close\r\n{headers}\r\n")
+        .unwrap();
+    read_answer(stream);
+}
+
 fn read_answer(mut stream: TcpStream) -> Value {
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
@@ -162,6 +169,7 @@ fn a_repeat_that_a_balancer_had_before_a_restart_does_not_succeed_after_it() {
     assert_eq!(nodes.client(id).send_unrefused(&raw), receipt);
 
     for header in ["Forewarn-Try: again\r\n".into(), format!("Forewarn-Time: {sent_ms}\r\n")] {
+        check_health(&header, &nodes, id);
         let answer = read_answer(write_call_with(&header, &nodes, id, &raw));
         // A balancer's time counts for 30 s at most.
         let age_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() - sent_ms;
@@ -186,6 +194,8 @@ fn a_node_with_a_wrong_clock_dates_a_repeat_from_when_it_came_to_the_balancer() 
                 (wallet.pay(Address::repeat_byte(0x77), 1), Instant::now(), dated());
             nodes.client(id).send_unrefused(&raw);
             std::thread::sleep(WINDOW + Duration::from_millis(500));
+            // It is held up as well, so in the first round only the members' clocks show the delay.
+            check_health(&header, &nodes, id);
             let answer = read_answer(write_call_with(&header, &nodes, id, &raw));
             (began.elapsed() < Duration::from_secs(25)).then_some((raw, answer))
         });
@@ -194,6 +204,7 @@ fn a_node_with_a_wrong_clock_dates_a_repeat_from_when_it_came_to_the_balancer() 
         // One that came late gets the original answer, unless the node was held up just then.
         let (receipt, began) = (nodes.client(leader).send_unrefused(&raw), Instant::now());
         eventually("a late repeat succeeds", || {
+            check_health(&dated(), &nodes, id);
             let answer = read_answer(write_call_with(&dated(), &nodes, id, &raw));
             (answer["result"] == receipt).then_some(())
         });

@@ -57,9 +57,10 @@ pub(crate) const WATCH_TERMS: usize = 32;
 /// How long a filter that nobody polls is kept.
 pub(crate) const FILTER_LIFETIME: Duration = Duration::from_secs(300);
 /// viem drops a reply of over 10 MiB, and polls again with no error. So a poll fills its request's results
-/// up to the first figure. It gives at least one change, unless that passes the second: it then takes none.
+/// up to the first figure. It gives at least one change, unless that overruns it by more than the second:
+/// it then takes none.
 pub(crate) const POLL_BYTES_MAX: usize = 8 << 20;
-pub(crate) const POLL_REPLY_BYTES_MAX: usize = POLL_BYTES_MAX + (512 << 10);
+pub(crate) const POLL_OVERRUN_BYTES: usize = 512 << 10;
 /// Slots in one `eth_getStorageValues`, as in geth.
 pub(crate) const STORAGE_VALUES_MAX: usize = 1_024;
 

@@ -30,7 +30,7 @@ use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::{
     CALL_BYTES, INLINE_BODY_BYTES_MAX, INLINE_READ_BYTES_MAX, INLINE_READS_MAX, PENDING_WAIT,
-    POLL_BYTES_MAX, POLL_REPLY_BYTES_MAX, REPLY_BYTES_MAX, SHORT_ANSWER_BYTES, SMALL_BYTES_MAX,
+    POLL_BYTES_MAX, POLL_OVERRUN_BYTES, REPLY_BYTES_MAX, SHORT_ANSWER_BYTES, SMALL_BYTES_MAX,
 };
 use crate::methods::{self, Subscriber};
 use crate::protocol::{Body, Call};
@@ -55,6 +55,8 @@ pub(crate) struct Request<'a> {
     pub origin: Origin<'a>,
     pub arrived: Arrival,
     pub attempt: Attempt,
+    /// Whether its client is known to read a reply of any size. Otherwise it may be viem.
+    pub reads_any_size: bool,
     /// If it has several calls.
     pub batch: Option<Batch>,
     /// Or why the request is not served.
@@ -89,6 +91,7 @@ impl<'a> Request<'a> {
             origin,
             arrived: Arrival { earliest: arrived, is_relayed: false },
             attempt: Attempt::default(),
+            reads_any_size: false,
             batch: None,
             ledger: api.backend.ledger().ok_or(RECOVERING),
             head: OnceCell::new(),
@@ -196,7 +199,7 @@ impl<'a> Request<'a> {
     }
 
     async fn answer_batch(&mut self, calls: &[Call<'_>]) -> ReplyWriter {
-        self.sharing = Sharing::of(calls);
+        self.sharing = Sharing::of(calls, self.poll_room());
         let answers = join_all(calls.iter().map(|call| {
             let sharing = self.sharing.as_ref().filter(|_| !call.pays());
             self.answer(call).inspect(move |_| sharing.iter().for_each(|it| it.note(None)))
@@ -236,6 +239,11 @@ impl<'a> Request<'a> {
         self.count(result.len(), result.0.capacity(), claim).map(|()| result)
     }
 
+    /// How far polls may fill the reply. Changes are lost with a reply that the client drops.
+    fn poll_room(&self) -> usize {
+        if self.reads_any_size { REPLY_BYTES_MAX - POLL_OVERRUN_BYTES } else { POLL_BYTES_MAX }
+    }
+
     /// Cuts a poll's `changes` down to its share of a batch's reply, if need be with a new `search` for so
     /// many bytes. Fails if a client might drop the reply even so.
     pub async fn admit_changes<T, F: Future<Output = Result<(Json, T)>>>(
@@ -246,7 +254,7 @@ impl<'a> Request<'a> {
         let results = || self.held.lock().results;
         if let Some(sharing) = &self.sharing {
             let wanted = changes.0.len();
-            let kept = (wanted <= POLL_BYTES_MAX / sharing.polls).then_some(changes);
+            let kept = (wanted <= self.poll_room() / sharing.polls).then_some(changes);
             let _room = self.reserve(kept.as_ref().map_or(0, |it| it.0.0.capacity()))?;
             sharing.note(Some(wanted));
             let share = sharing.share(results).await;
@@ -255,7 +263,7 @@ impl<'a> Request<'a> {
                 None => search(share).await?,
             };
         }
-        if results() > 0 && results() + changes.0.len() > POLL_REPLY_BYTES_MAX {
+        if results() > 0 && results() + changes.0.len() > self.poll_room() + POLL_OVERRUN_BYTES {
             return Err(Error::limit(
                 "the batch's reply has no room for these changes; poll again",
             ));

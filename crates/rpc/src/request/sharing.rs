@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 
 use tokio::sync::watch;
 
-use crate::limits::{POLL_BYTES_MAX, SHORT_ANSWER_BYTES};
+use crate::limits::SHORT_ANSWER_BYTES;
 use crate::protocol::Call;
 
 /// Left for each payment, which a poll does not wait for. It holds a receipt with several logs.
@@ -28,12 +28,12 @@ struct Tally {
 
 impl Sharing {
     /// `None` if there is no poll.
-    pub fn of(calls: &[Call]) -> Option<Box<Self>> {
+    pub fn of(calls: &[Call], room: usize) -> Option<Box<Self>> {
         let polls = calls.iter().filter(|call| call.polls()).count();
         (polls > 0).then(|| {
             let awaited = calls.iter().filter(|call| !call.pays()).count();
             let tally = watch::Sender::new(Tally { awaited, wanted: Vec::new() });
-            let room = POLL_BYTES_MAX.saturating_sub((calls.len() - awaited) * RECEIPT_BYTES);
+            let room = room.saturating_sub((calls.len() - awaited) * RECEIPT_BYTES);
             Box::new(Self { polls, room, tally, share: OnceLock::new() })
         })
     }

@@ -1,7 +1,8 @@
 //! How long a load balancer has had a request, by its own clock alone.
 //!
 //! It stamps each request as it comes, and each health check as it sends it. So a stamp that lags more than
-//! its recent ones has been held up by the difference, however wrong that clock is.
+//! its recent ones has been held up by the difference, however wrong that clock is. Only a health check is
+//! sure to be prompt. Without one, every stamp may have been held up by as much as the clock is ahead.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -15,7 +16,7 @@ use crate::attempt::{SEARCH_MAX, Stamp};
 /// A stamp counts for one to two of these, so that a clock which is set back is believed again.
 /// With less, a request that was stamped before such a step could still come, and pass for prompt.
 const PERIOD_MS: u64 = SEARCH_MAX.as_millis() as u64;
-/// Further ones are judged only by the members' clocks.
+/// The health checks of further ones are not noted.
 const BALANCERS_MAX: usize = 1024;
 
 /// By address, so that no other sender's stamps cast doubt on a balancer's requests.
@@ -24,27 +25,45 @@ pub(super) struct Clocks(Mutex<HashMap<Option<IpAddr>, Clock>>);
 
 struct Clock {
     since_ms: u64,
+    /// When it last stamped a health check.
+    checked_ms: u64,
     /// The most that its stamps were ahead of the steady clock, in this period and in the last.
     leads_ms: [i128; 2],
 }
 
+impl Clock {
+    fn is_known(&self, now_ms: u64) -> bool {
+        now_ms < self.checked_ms + 2 * PERIOD_MS
+    }
+}
+
+/// What a stamp is on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stamped {
+    Check,
+    Request,
+}
+
 impl Clocks {
     /// Takes a stamp that has just been read.
-    pub fn note(&self, balancer: Option<IpAddr>, time_ms: u64) -> Stamp {
-        let (now, age) = (Instant::now(), self.age(balancer, time_ms, Moment::now().steady_ms));
+    pub fn note(&self, balancer: Option<IpAddr>, on: Stamped, time_ms: u64) -> Stamp {
+        let (now, age) = (Instant::now(), self.age(balancer, on, time_ms, Moment::now().steady_ms));
         Stamp { time_ms, made: now.checked_sub(age).unwrap_or(now) }
     }
 
-    fn age(&self, balancer: Option<IpAddr>, time_ms: u64, now_ms: u64) -> Duration {
+    fn age(&self, balancer: Option<IpAddr>, on: Stamped, time_ms: u64, now_ms: u64) -> Duration {
         let (mut clocks, lead_ms) = (self.0.lock(), i128::from(time_ms) - i128::from(now_ms));
-        if clocks.len() >= BALANCERS_MAX && !clocks.contains_key(&balancer) {
-            clocks.retain(|_, clock| now_ms < clock.since_ms + 2 * PERIOD_MS);
-            if clocks.len() >= BALANCERS_MAX {
-                return Duration::ZERO;
+        if on == Stamped::Check {
+            if clocks.len() >= BALANCERS_MAX && !clocks.contains_key(&balancer) {
+                clocks.retain(|_, clock| clock.is_known(now_ms));
+            }
+            if clocks.len() < BALANCERS_MAX || clocks.contains_key(&balancer) {
+                let new = Clock { since_ms: now_ms, checked_ms: now_ms, leads_ms: [lead_ms; 2] };
+                clocks.entry(balancer).or_insert(new).checked_ms = now_ms;
             }
         }
-        let new = Clock { since_ms: now_ms, leads_ms: [lead_ms; 2] };
-        let Clock { since_ms, leads_ms: [this, last] } = clocks.entry(balancer).or_insert(new);
+        let known = clocks.get_mut(&balancer).filter(|clock| clock.is_known(now_ms));
+        let Some(Clock { since_ms, leads_ms: [this, last], .. }) = known else { return SEARCH_MAX };
         // The last period's stay after any silence, since a pause makes every stamp late.
         if now_ms >= *since_ms + PERIOD_MS {
             (*since_ms, *last, *this) = (now_ms, *this, lead_ms);
@@ -54,12 +73,17 @@ impl Clocks {
     }
 }
 
+#[cfg(test)]
+impl Clocks {
+    fn age_ms(&self, host: u32, on: Stamped, time_ms: u64, now_ms: u64) -> u128 {
+        self.age(Some(IpAddr::V4(host.into())), on, time_ms, now_ms).as_millis()
+    }
+}
+
 #[test]
 fn a_stamp_is_as_old_as_the_recent_ones_of_its_balancer_show() {
     let clocks = Clocks::default();
-    let age = |host: u32, time_ms, now_ms| {
-        clocks.age(Some(IpAddr::V4(host.into())), time_ms, now_ms).as_millis()
-    };
+    let age = |host, time_ms, now_ms| clocks.age_ms(host, Stamped::Check, time_ms, now_ms);
     assert_eq!([age(1, 9_000, 0), age(2, u64::MAX, 0), age(1, 9_500, 3_500)], [0, 0, 3_000]);
     // A pause.
     assert_eq!(age(1, 104_000, 100_000), 5_000);
@@ -69,14 +93,25 @@ fn a_stamp_is_as_old_as_the_recent_ones_of_its_balancer_show() {
 
     (3..5_000).for_each(|host| _ = age(host, 0, 160_000));
     assert_eq!(clocks.0.lock().len(), BALANCERS_MAX);
+    assert_eq!(clocks.age_ms(4_999, Stamped::Request, 0, 160_000), 30_000);
     assert_eq!(age(1, 160_000, 161_000), 1_000);
     assert_eq!([age(0, 0, 220_000), age(0, 0, 222_000)], [0, 2_000]);
 }
 
 #[test]
+fn a_requests_stamp_counts_only_while_its_balancer_stamps_health_checks() {
+    let clocks = Clocks::default();
+    let age = |host, time_ms, now_ms| clocks.age_ms(host, Stamped::Request, time_ms, now_ms);
+    assert_eq!([age(1, 0, 0), age(1, 1_000, 1_000)], [30_000; 2]);
+    clocks.age_ms(1, Stamped::Check, 2_000, 2_000);
+    assert_eq!([age(1, 2_500, 3_000), age(2, 3_000, 3_000)], [500, 30_000]);
+    assert_eq!([age(1, 61_000, 61_000), age(1, 62_000, 62_000)], [0, 30_000]);
+}
+
+#[test]
 fn a_request_that_is_held_up_while_its_balancers_clock_is_put_right_keeps_its_age() {
     let clocks = Clocks::default();
-    let age = |time_ms, now_ms| clocks.age(None, time_ms, now_ms).as_millis();
+    let age = |time_ms, now_ms| clocks.age_ms(1, Stamped::Check, time_ms, now_ms);
     assert_eq!(age(25_000, 0), 0);
     // Only health checks get through.
     (1..25).for_each(|second| _ = age(second * 1000, second * 1000));
@@ -87,7 +122,7 @@ fn a_request_that_is_held_up_while_its_balancers_clock_is_put_right_keeps_its_ag
 #[should_panic(expected = "known bug P-clock-set-back")]
 fn a_balancer_whose_clock_was_set_back_is_believed_once_it_has_passed_its_old_stamps() {
     let clocks = Clocks::default();
-    let age = |time_ms, now_ms| clocks.age(None, time_ms, now_ms).as_millis();
+    let age = |time_ms, now_ms| clocks.age_ms(1, Stamped::Check, time_ms, now_ms);
     assert_eq!(age(20_000, 0), 0);
     (1..55).for_each(|second| _ = age(second * 1000, second * 1000));
     // No request from before the step has so late a stamp, or can still be on its way.

@@ -94,7 +94,8 @@ impl Server {
             let Some(head) = next.await? else { return Ok(Ending::Quiet) };
             // Not by its end, which the client may have had no room to send.
             let arrived = input.arrived();
-            let stamp = head.time_ms.map(|time_ms| self.clocks.note(input.from, time_ms));
+            let stamp =
+                head.time_ms.map(|ms| self.clocks.note(input.from, head.target.stamped(), ms));
             let body = self.body(&head, input, turns, seat).await?;
             let Head { target, manner, .. } = head;
             match (target, body) {
@@ -117,7 +118,7 @@ impl Server {
                     return Ok(Ending::Upgrade);
                 }
                 (target, Ok((body, hold))) => {
-                    let is_call = matches!(target, Target::Post(..));
+                    let is_call = matches!(target, Target::Post { .. });
                     let share = if is_call { Share::of(&body) } else { Share::read(&body) };
                     let kept = target.bytes();
                     turns.push(

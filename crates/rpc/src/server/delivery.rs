@@ -95,12 +95,14 @@ pub(super) struct Deliveries {
     watch: Option<Watch>,
 }
 
-struct Delivery {
+pub(super) struct Delivery {
     /// Its end's place in the output.
-    end: u64,
+    pub end: u64,
     /// The peer had closed its side before this was written.
-    is_doubted: bool,
-    awaiting: Vec<oneshot::Sender<Fate>>,
+    pub is_doubted: bool,
+    /// It answers a request that says that it comes through a proxy.
+    pub is_proxied: bool,
+    pub awaiting: Vec<oneshot::Sender<Fate>>,
 }
 
 struct Watch {
@@ -111,8 +113,8 @@ struct Watch {
 }
 
 impl Deliveries {
-    pub fn add(&mut self, end: u64, is_doubted: bool, awaiting: Vec<oneshot::Sender<Fate>>) {
-        self.awaited.push_back(Delivery { end, is_doubted, awaiting });
+    pub fn add(&mut self, delivery: Delivery) {
+        self.awaited.push_back(delivery);
     }
 
     /// The output has ended after `written` bytes, so the rest are lost.
@@ -162,8 +164,8 @@ impl Delivery {
                     return Poll::Ready(Fate::Lost);
                 }
                 // Balancers abort a connection once they have its reply, before they acknowledge it.
-                false if is_aborted && silence < ACK_DELAY_MAX => break,
-                // Either the reply or its acknowledgement was lost on the way.
+                false if is_aborted && self.is_proxied && silence < ACK_DELAY_MAX => break,
+                // A client may have aborted before the reply came, or after it.
                 false if is_aborted => return Poll::Ready(Fate::Unknown),
                 false if self.end == written => return Poll::Ready(Fate::Lost),
                 // It may have read this reply, before later bytes drew the reset.

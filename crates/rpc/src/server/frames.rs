@@ -211,7 +211,8 @@ pub(super) fn send_reply(outbox: &mut Outbox, mut reply: Reply) {
             kind = Data::Continue;
         }
     }
-    outbox.tell_fate(awaiting);
+    // A proxy resets a WebSocket because its client has gone, and not because it has a reply.
+    outbox.tell_fate(awaiting, false);
 }
 
 pub(super) fn send_messages(outbox: &mut Outbox, messages: Vec<Json>, hold: Hold) {

@@ -12,15 +12,23 @@ use httparse::Status::{Complete, Partial};
 use tokio::io::AsyncBufReadExt;
 use tokio::time::timeout;
 
+use super::clocks::Stamped;
 use super::intake::Intake;
 use super::socket::{BUFFER_BYTES_MAX, Input};
 use crate::attempt::Attempt;
 use crate::error::Error;
 use crate::limits::STALL_TIMEOUT;
 
+pub(super) const HEALTH: &str = "/health";
 /// A query, since an older node ignores that, and would answer another path with 404.
 pub(super) const DRAIN: &str = "/health?drain";
 const HEADERS_MAX: usize = 100;
+/// Any of these shows that a request comes through a proxy.
+const PROXY_HEADERS: [&str; 5] =
+    ["forewarn-request", "forwarded", "via", "x-forwarded-for", "x-real-ip"];
+/// viem calls `fetch`, which adds one of these wherever it runs. ethers under Node sends none, and asks
+/// for gzip alone.
+const FETCH_HEADERS: [&str; 4] = ["accept", "user-agent", "sec-fetch-mode", "cf-worker"];
 /// A body is read to its end if it has no more than this many times the limit.
 pub(super) const OVERRUN_MAX: usize = 4;
 
@@ -43,14 +51,20 @@ pub(super) struct Manner {
     pub keep_alive: bool,
     /// HTTP/1.0 closes unless told otherwise.
     pub is_old: bool,
+    pub is_proxied: bool,
 }
 
 impl Manner {
-    pub const LAST: Self = Self { body_wanted: true, keep_alive: false, is_old: false };
+    pub const LAST: Self =
+        Self { body_wanted: true, keep_alive: false, is_old: false, is_proxied: false };
 }
 
 pub(super) enum Target {
-    Post(Attempt),
+    Post {
+        attempt: Attempt,
+        /// Whether its client is known to read a reply of any size.
+        reads_any_size: bool,
+    },
     /// A `POST` whose body is compressed.
     Encoded,
     Get(String),
@@ -62,6 +76,13 @@ pub(super) enum Target {
 }
 
 impl Target {
+    pub fn stamped(&self) -> Stamped {
+        match self {
+            Self::Get(path) if [HEALTH, DRAIN].contains(&path.as_str()) => Stamped::Check,
+            _ => Stamped::Request,
+        }
+    }
+
     /// The text that it keeps.
     pub fn bytes(&self) -> usize {
         match self {
@@ -168,6 +189,7 @@ impl Head {
             let mut words = values(name).flat_map(|list| list.split(|&byte| byte == b','));
             words.any(|it| it.trim_ascii().eq_ignore_ascii_case(word.as_bytes()))
         };
+        let has_any = |names: &[_]| names.iter().any(|&name| values(name).next().is_some());
         let is_old = request.version == Some(0);
         let mut hosts = values("host");
         if !hosts.next().map_or(is_old, is_host) || hosts.next().is_some() {
@@ -193,10 +215,13 @@ impl Head {
             .map_err(|_| Broken::malformed("the request's target is no URI"))?;
         let target = match request.method.unwrap_or_default() {
             "POST" if values("content-encoding").any(is_encoding) => Target::Encoded,
-            "POST" => Target::Post(Attempt::of(
-                values("forewarn-request").next(),
-                values("forewarn-try").next(),
-            )),
+            "POST" => Target::Post {
+                attempt: Attempt::of(
+                    values("forewarn-request").next(),
+                    values("forewarn-try").next(),
+                ),
+                reads_any_size: values("accept-encoding").eq([b"gzip"]) && !has_any(&FETCH_HEADERS),
+            },
             "GET" if let Some(key) = text("sec-websocket-key") => Target::WebSocket(match () {
                 _ if is_old
                     || !lists("connection", "upgrade")
@@ -217,7 +242,7 @@ impl Head {
             "OPTIONS" => match text("access-control-request-headers") {
                 // No browser asks so. It is how HAProxy checks a server, on `/` unless told otherwise.
                 None if values("access-control-request-method").next().is_none() => {
-                    Target::Get("/health".into())
+                    Target::Get(HEALTH.into())
                 }
                 asked => Target::Preflight(asked),
             },
@@ -233,6 +258,7 @@ impl Head {
                 keep_alive: !lists("connection", "close")
                     && (!is_old || lists("connection", "keep-alive")),
                 is_old,
+                is_proxied: has_any(&PROXY_HEADERS),
             },
         })
     }

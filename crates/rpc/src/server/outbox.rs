@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::oneshot;
 
-use super::delivery::{Deliveries, Peer};
+use super::delivery::{Deliveries, Delivery, Peer};
 use super::socket::Output;
 use crate::reply::Fate;
 
@@ -69,10 +69,11 @@ impl<'a> Outbox<'a> {
         self.output.peer().is_some_and(Peer::has_closed)
     }
 
-    /// Tells `awaiting` what becomes of all that has been pushed.
-    pub fn tell_fate(&mut self, awaiting: Vec<oneshot::Sender<Fate>>) {
+    /// Tells `awaiting` what becomes of all that has been pushed. `is_proxied` if that answers a proxy's request.
+    pub fn tell_fate(&mut self, awaiting: Vec<oneshot::Sender<Fate>>, is_proxied: bool) {
         if self.failure.is_none() && !awaiting.is_empty() {
-            self.deliveries.add(self.written + self.bytes as u64, self.peer_has_closed(), awaiting);
+            let (end, is_doubted) = (self.written + self.bytes as u64, self.peer_has_closed());
+            self.deliveries.add(Delivery { end, is_doubted, is_proxied, awaiting });
         }
     }
 

@@ -19,6 +19,7 @@ pub(super) struct Response {
     /// Whole lines.
     pub headers: String,
     pub body_wanted: bool,
+    pub is_proxied: bool,
 }
 
 impl Response {
@@ -27,7 +28,7 @@ impl Response {
     }
 
     pub fn empty(status: StatusCode) -> Self {
-        Self { status, content: None, headers: String::new(), body_wanted: true }
+        Self { status, content: None, headers: String::new(), body_wanted: true, is_proxied: false }
     }
 
     pub fn refusal(status: StatusCode, error: Error) -> Self {
@@ -41,7 +42,7 @@ impl Response {
 
     /// `hold` counts its head, until that has been written.
     pub fn send(self, outbox: &mut Outbox, hold: Option<Hold>) {
-        let Self { status, content, headers, body_wanted } = self;
+        let Self { status, content, headers, body_wanted, is_proxied } = self;
         let mut head = Vec::with_capacity(192 + headers.len());
         let mut put = |parts: &[&str]| parts.iter().for_each(|it| head.extend(it.as_bytes()));
         let reason = status.canonical_reason().unwrap_or_default();
@@ -62,7 +63,7 @@ impl Response {
         if let Some((_, mut body)) = content.filter(|_| body_wanted) {
             let awaiting = std::mem::take(&mut body.awaiting);
             body.into_parts().for_each(|part| outbox.push(part));
-            outbox.tell_fate(awaiting);
+            outbox.tell_fate(awaiting, is_proxied);
         }
     }
 }

@@ -8,7 +8,7 @@ use metrics::gauge;
 use serde_json::json;
 
 use super::Server;
-use super::http::{DRAIN, Target};
+use super::http::{DRAIN, HEALTH, Target};
 use super::response::{JSON, Response};
 use crate::attempt::Stamp;
 use crate::budget::{Claim, Hold};
@@ -33,10 +33,11 @@ impl Server {
         seat: &Seat,
     ) -> Response {
         match target {
-            Target::Post(attempt) => {
+            Target::Post { attempt, reads_any_size } => {
                 let mut request = Request::new(&self.api, Origin::Http(seat), hold, arrived);
                 (request.attempt, request.arrived) =
                     (attempt, attempt.began(arrived, stamp, &*self.api.backend));
+                request.reads_any_size = reads_any_size;
                 let reply = request.reply(&body).await;
                 let status = match reply.is_for_another {
                     true => StatusCode::SERVICE_UNAVAILABLE,
@@ -78,7 +79,7 @@ impl Server {
                 let text = counted(prometheus::render(), hold, Claim::Request);
                 text.map_or_else(busy, |text| ok("text/plain; version=0.0.4", text))
             }
-            "/health" | DRAIN => {
+            HEALTH | DRAIN => {
                 let status = self.api.status();
                 let problem = self.problem(&status);
                 let code = match problem {

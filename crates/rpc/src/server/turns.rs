@@ -152,14 +152,14 @@ impl<'a, 'o> Turns<'a, 'o> {
 
     fn answer(&mut self, mut response: Response, manner: Option<Manner>, hold: Option<Hold>) {
         self.answered_at = Instant::now();
-        if let Some(Manner { body_wanted, keep_alive, is_old }) = manner {
+        if let Some(Manner { body_wanted, keep_alive, is_old, is_proxied }) = manner {
             let is_stopping = self.queue.is_empty() && self.server.stopping.load(Relaxed);
             self.is_over = !keep_alive || is_stopping;
             if self.is_over || is_old {
                 let fate = if self.is_over { "close" } else { "keep-alive" };
                 response = response.with("connection", fate);
             }
-            response.body_wanted = body_wanted;
+            (response.body_wanted, response.is_proxied) = (body_wanted, is_proxied);
         }
         response.send(self.outbox, hold);
     }

@@ -68,6 +68,8 @@ async fn a_payment_is_dated_from_when_it_came_to_the_balancer() {
         ("first", 3_600_000, 29_000..100_000),
     ] {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+        let check = node.http.get(node.url("/health"));
+        check.header("forewarn-time", now_ms - lag_ms).send().await.unwrap();
         let post = node.http.post(node.url("/")).json(&send).header("forewarn-try", attempt);
         post.header("forewarn-time", now_ms - lag_ms).send().await.unwrap();
         let age = (Instant::now() - cluster.script().last_arrival.unwrap()).as_millis();
@@ -108,9 +110,8 @@ async fn a_balancer_whose_clock_is_ahead_hides_no_hold_up() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug W-clock")]
 async fn a_balancer_that_stamps_no_checks_hides_no_hold_up() {
-    assert!(hold_ups_show(false).await, "known bug W-clock: it passes for late");
+    assert!(hold_ups_show(false).await, "it passes for late");
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use forewarn_ledger::testing::Wallet;
 use futures::SinkExt;
+use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -13,7 +14,7 @@ use tokio::sync::Barrier;
 use tokio::time::sleep;
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::cluster::{Cluster, assert_error, call, eventually, hex};
+use crate::cluster::{Cluster, Node, assert_error, call, eventually, hex};
 use crate::logs::values;
 use crate::polls::{CHANGES, poll};
 use crate::websocket::Client;
@@ -67,13 +68,6 @@ async fn a_poll_on_a_websocket_whose_client_only_sends_no_more_gets_its_changes_
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug P-half-closed")]
-async fn a_filter_goes_on_after_a_poll_on_a_websocket_whose_client_only_sends_no_more() {
-    let answers = poll_after_half_closed_polls().await;
-    assert_eq!(answers, [Ok(json!([])), Ok(json!([]))], "known bug P-half-closed");
-}
-
-#[tokio::test]
 async fn a_poll_that_is_read_on_a_closing_websocket_is_not_given_again() {
     let cluster = Cluster::start(2).await;
     let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
@@ -114,24 +108,42 @@ async fn a_poll_takes_nothing_if_its_client_has_gone_after_sending_more() {
     assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), [1]);
 }
 
+/// Polls with one more header, reads the changes, and resets the connection in place of an acknowledgement.
+async fn poll_and_reset(node: &Node, id: &Value, header: &str) {
+    let mut stream = TcpStream::connect(node.address).await.unwrap();
+    stream.set_quickack(false).unwrap();
+    stream.set_zero_linger().unwrap();
+    let request = post(&call(1, CHANGES, id.clone())).replace("host", &format!("{header}\r\nhost"));
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut reply = Vec::new();
+    while !reply.ends_with(b"}]}") {
+        assert_ne!(stream.read_buf(&mut reply).await.unwrap(), 0);
+    }
+}
+
 #[tokio::test]
-async fn a_poll_that_is_read_is_not_given_again_though_a_reset_comes_in_place_of_its_acknowledgement()
- {
+async fn a_poll_that_a_proxy_has_read_is_settled_by_a_reset_in_place_of_its_acknowledgement() {
     let cluster = Cluster::start(1).await;
     let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
     let id = json!([node.ask("eth_newFilter", json!([{}])).await]);
-    for value in 0..5 {
+    let names = ["Forewarn-Request", "Forwarded", "Via", "X-Forwarded-For", "X-Real-IP"];
+    for (value, name) in (0..).zip(names) {
         cluster.commit([wallet.register(0, value)]);
-        let mut stream = TcpStream::connect(node.address).await.unwrap();
-        stream.set_quickack(false).unwrap();
-        stream.set_zero_linger().unwrap();
-        stream.write_all(post(&call(1, CHANGES, id.clone())).as_bytes()).await.unwrap();
-        let mut reply = Vec::new();
-        while !reply.ends_with(b"}]}") {
-            assert_ne!(stream.read_buf(&mut reply).await.unwrap(), 0);
-        }
-        drop(stream);
-        assert_eq!(poll(node, &id).await, Ok(json!([])));
+        poll_and_reset(node, &id, &format!("{name}: a")).await;
+        assert_eq!(poll(node, &id).await, Ok(json!([])), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_poll_that_a_client_has_read_is_not_given_again_after_a_reset() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let id = json!([node.ask("eth_newFilter", json!([{}])).await]);
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    poll_and_reset(node, &id, "accept: */*").await;
+    match poll(node, &id).await {
+        Ok(changes) => assert_eq!(changes, json!([])),
+        Err(error) => assert_error(&error, -32000, "filter not found"),
     }
 }
 
@@ -194,16 +206,22 @@ async fn a_filter_ends_if_a_reset_comes_long_after_its_unacknowledged_changes() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug W-reset")]
 async fn a_poll_loses_nothing_if_its_client_aborts_while_the_reply_is_on_its_way() {
     // A round that a busy machine holds up does not show it.
+    let mut polls = Vec::new();
     for _ in 0..10 {
         let cluster = Cluster::start(2).await;
         let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
         cluster.commit([Wallet::new(0).register(0, 1)]);
         poll_and_reset_unheard(&cluster, &id, Duration::ZERO).await;
-        if let Ok(changes) = poll(&cluster.nodes[0], &id).await {
-            assert_eq!(values(&changes), [1], "known bug W-reset");
+        // The node meets the reset before the next round's start holds it up.
+        sleep(Duration::from_millis(20)).await;
+        polls.push(async move { poll(&cluster.nodes[0], &id).await });
+    }
+    for answer in join_all(polls).await {
+        match answer {
+            Ok(changes) => assert_eq!(values(&changes), [1]),
+            Err(error) => assert_error(&error, -32000, "filter not found"),
         }
     }
 }

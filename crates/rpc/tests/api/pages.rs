@@ -3,6 +3,8 @@
 use alloy_primitives::U256;
 use forewarn_ledger::testing::Wallet;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::cluster::{Cluster, assert_error, call, hex};
 use crate::polls::{CHANGES, poll};
@@ -125,17 +127,35 @@ async fn a_poll_leaves_room_for_the_receipts_of_its_batch() {
     assert!(replies.to_string().len() < 10 << 20, "the reply is too large");
 }
 
-/// ethers polls all its listeners in one batch every 4 s, and reads a reply of any size.
-#[tokio::test]
-#[should_panic(expected = "known bug W-batch")]
-async fn the_listeners_of_one_ethers_provider_keep_up_with_three_megabytes_a_second() {
+/// How many of their 8 changes, of 256 KiB each, six filters get in one batch that has these headers.
+async fn counts_in_a_batch_with(headers: &str) -> [usize; 6] {
     let (cluster, mut calls) = (Cluster::start(1).await, Vec::new());
     let node = &cluster.nodes[0];
     for at in 0..6 {
         calls.push(call(at, CHANGES, json!([node.ask("eth_newFilter", json!([{}])).await])));
     }
     log_much(&cluster, &mut Wallet::new(0), 8);
-    let replies = node.exchange(json!(calls)).await;
-    let counts = [0, 1, 2, 3, 4, 5].map(|at| replies[at]["result"].as_array().unwrap().len());
-    assert_eq!(counts, [8; 6], "known bug W-batch");
+    let (body, mut reply) = (json!(calls).to_string(), String::new());
+    let head = format!("POST / HTTP/1.1\r\nhost: n\r\nconnection: close\r\n{headers}");
+    let mut stream = TcpStream::connect(node.address).await.unwrap();
+    let request = format!("{head}content-length: {}\r\n\r\n{body}", body.len());
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.read_to_string(&mut reply).await.unwrap();
+    let replies: Value = serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).unwrap();
+    std::array::from_fn(|at| replies[at]["result"].as_array().unwrap().len())
+}
+
+/// ethers polls all its listeners in one batch every 4 s, and reads a reply of any size.
+#[tokio::test]
+async fn the_listeners_of_one_ethers_provider_keep_up_with_three_megabytes_a_second() {
+    assert_eq!(counts_in_a_batch_with("accept-encoding: gzip\r\n").await, [8; 6]);
+}
+
+#[tokio::test]
+async fn a_batch_that_may_be_viems_has_no_more_room_than_one_poll() {
+    assert_eq!(counts_in_a_batch_with("").await, [5; 6]);
+    for name in ["accept", "user-agent", "sec-fetch-mode", "cf-worker"] {
+        let headers = format!("accept-encoding: gzip\r\n{name}: a\r\n");
+        assert_eq!(counts_in_a_batch_with(&headers).await, [5; 6], "{name}");
+    }
 }
