@@ -218,7 +218,9 @@ impl Node {
     }
 
     fn try_successor(&self) -> anyhow::Result<()> {
-        successor::try_out(&self.program, self.folder.dir(), &self.config, &self.authority)?;
+        let Self { program, folder, config, authority, peers, .. } = self;
+        let version = peers.own_profile().versions.oldest;
+        successor::try_out(program, folder.dir(), config, authority, version)?;
         successor::check_bytes(&self.program, *self.vouched_program.lock())
     }
 }

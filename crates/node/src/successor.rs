@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_config::{Listen, NodeConfig, NodeFolder};
-use forewarn_peers::{Credentials, PROTOCOL_VERSION, bind, listen_addresses};
-use forewarn_types::NodeId;
+use forewarn_peers::{Credentials, bind, listen_addresses};
+use forewarn_types::{NodeId, Version, Versions};
 use serde::{Deserialize, Serialize};
 
 /// The running program, even if its file has since been replaced or deleted.
@@ -30,7 +30,8 @@ const OUTPUT_BYTES_MAX: u64 = 4096;
 /// must go on reading it.
 #[derive(Serialize, Deserialize)]
 struct Predecessor {
-    protocol: u8,
+    /// The cluster's version. Up to 0.4.0, that of the peer protocol.
+    protocol: Version,
     /// The ports that it holds, and will free.
     ports: Vec<u16>,
     #[serde(default)]
@@ -51,18 +52,18 @@ fn addresses(Listen { rpc, peers, admin }: &Listen) -> [&str; 3] {
 }
 
 /// Fails unless `program` says that it could take over from this process, which runs with `config`
-/// in the cluster of that `authority`.
+/// in the cluster of that `authority`, at that `version`.
 pub(crate) fn try_out(
     program: &Path,
     dir: &Path,
     config: &NodeConfig,
     authority: &str,
+    version: Version,
 ) -> Result<()> {
     let NodeConfig { id, listen, .. } = config;
     let place = Place { id: *id, authority: authority.into(), listen_peers: listen.peers.clone() };
     let ports = addresses(listen).into_iter().filter_map(|it| it.rsplit_once(':')?.1.parse().ok());
-    let predecessor =
-        Predecessor { protocol: PROTOCOL_VERSION, ports: ports.collect(), place: Some(place) };
+    let predecessor = Predecessor { protocol: version, ports: ports.collect(), place: Some(place) };
     let trial = || {
         ensure!(is_whole(program)?, "the file is cut short");
         let (output, input) = std::io::pipe()?;
@@ -117,10 +118,14 @@ pub fn digest(program: &Path) -> std::io::Result<[u8; 32]> {
 /// The successor's side of the trial.
 pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
     let Predecessor { protocol, ports, place } = serde_json::from_str(predecessor)?;
+    let supported = Versions::SUPPORTED;
     ensure!(
-        protocol == PROTOCOL_VERSION,
-        "it speaks version {PROTOCOL_VERSION} of the peer protocol, and the cluster {protocol}; \
-         stop every node, and then start them all with it"
+        protocol >= Versions::FIRST,
+        "it has another peer protocol; stop every node, and then start them all with it"
+    );
+    ensure!(
+        supported.contains(protocol),
+        "it supports {supported}, and the cluster is at version {protocol}"
     );
     let folder = NodeFolder::new(dir);
     let config = folder.load_config()?;
@@ -197,9 +202,11 @@ mod tests {
 
     #[test]
     fn a_successor_of_another_peer_protocol_declines() {
-        let predecessor =
-            Predecessor { protocol: PROTOCOL_VERSION + 1, ports: Vec::new(), place: None };
-        let error = check(Path::new("unread"), &serde_json::to_string(&predecessor).unwrap());
-        assert!(error.unwrap_err().to_string().contains("stop every node"));
+        let (old, later) = (Versions::FIRST - 1, Versions::SUPPORTED.newest + 1);
+        for (protocol, words) in [(old, "stop every node"), (later, "the cluster is at version")] {
+            let predecessor = Predecessor { protocol, ports: Vec::new(), place: None };
+            let error = check(Path::new("unread"), &serde_json::to_string(&predecessor).unwrap());
+            assert!(error.unwrap_err().to_string().contains(words));
+        }
     }
 }

@@ -1,13 +1,13 @@
 //! How two nodes meet: mutual TLS, then a hello from the dialler and an answer.
 //!
 //! ```text
-//! hello    "FWPR", version, node id, purpose (a channel, or 255 for a call), genesis identity,
-//!          the dialler's own address (text; empty if it is no member)
+//! hello    "FWPR", 5, and `Hello` with tagged fields
 //! answer   0 (accepted), 1 (not listening for that yet), or 2 and the reason for refusing (text)
 //! ```
 //!
-//! The version covers every message that the links carry. A new kind that a node can do without needs
-//! no new version, since an older node drops it with a warning.
+//! Every later release begins in this way, so any two can say why they do not belong together. Two nodes
+//! talk if their ranges of versions overlap. The link has no version of its own: each node accepts all that
+//! it supports, and sends what the cluster's version has.
 
 use std::io::{self, ErrorKind};
 use std::net::{TcpStream, ToSocketAddrs};
@@ -15,34 +15,52 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use forewarn_types::NodeId;
 use forewarn_types::wire::{DecodeError, Reader, Wire};
+use forewarn_types::{NodeId, NodeRole, Versions, tagged};
+use parking_lot::Mutex;
 use rustls::{AlertDescription, CertificateError, ClientConfig, ServerConfig};
 
 use crate::connection::{Connection, Socket};
 use crate::credentials::node_name;
 use crate::{Channel, Credentials, SILENCE_MAX};
 
-const MAGIC: [u8; 4] = *b"FWPR";
-pub const VERSION: u8 = 4;
-const CALL: u8 = 255;
+/// Up to 0.4.0, the last byte was lower.
+const MAGIC: [u8; 5] = *b"FWPR\x05";
 const HELLO_BYTES_MAX: usize = 1024;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// This node, as its peers see it.
 pub(crate) struct Identity {
     pub id: NodeId,
+    pub profile: Mutex<Profile>,
     genesis: B256,
     client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
 }
 
-#[derive(Debug, PartialEq)]
+/// What a node says of itself when it dials.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Profile {
+    /// Those that its program supports, from the cluster's version on as far as it knows that.
+    #[n(0)]
+    pub versions: Versions,
+    #[n(1)]
+    pub role: NodeRole,
+}
+
+#[derive(Debug, PartialEq, minicbor::Encode, minicbor::Decode)]
 pub(crate) struct Hello {
+    #[n(0)]
+    pub profile: Profile,
+    #[n(1)]
     pub from: NodeId,
-    /// `None` for a call.
-    pub channel: Option<Channel>,
+    /// The channel's number, or `None` for a call.
+    #[n(2)]
+    channel: Option<u8>,
+    #[cbor(n(3), with = "tagged::bytes")]
     genesis: B256,
+    /// The dialler's own. Empty if it is no member.
+    #[n(4)]
     pub address: String,
 }
 
@@ -56,7 +74,8 @@ pub(crate) enum Answer {
 impl Identity {
     pub fn new(id: NodeId, genesis: B256, credentials: &Credentials) -> io::Result<Self> {
         let (client, server) = credentials.tls(&node_name(id))?;
-        Ok(Self { id, genesis, client: client.into(), server: server.into() })
+        let profile = Profile { versions: Versions::SUPPORTED, role: NodeRole::Voter }.into();
+        Ok(Self { id, profile, genesis, client: client.into(), server: server.into() })
     }
 
     /// Fails with [`ErrorKind::PermissionDenied`] when the two nodes do not belong together, or
@@ -74,7 +93,9 @@ impl Identity {
         let mut connection =
             Connection::open(tls.into(), connect(address)?, SILENCE_MAX).map_err(explain)?;
         admit(&connection).map_err(refused)?;
-        let hello = Hello { from: self.id, channel, genesis: self.genesis, address: own_address };
+        let (profile, channel) = (*self.profile.lock(), channel.map(|it| it as u8));
+        let hello =
+            Hello { profile, from: self.id, channel, genesis: self.genesis, address: own_address };
         connection.send(&[hello.to_bytes()])?;
         match receive(&mut connection).map_err(explain)? {
             Answer::Accepted => Ok(connection),
@@ -85,6 +106,7 @@ impl Identity {
 
     /// A dialler's hello, or the reason for refusing it. The caller sends the [`Answer`].
     pub fn hear_hello(&self, connection: &mut Connection) -> io::Result<Result<Hello, String>> {
+        let versions = self.profile.lock().versions;
         Ok(match receive::<Hello>(connection) {
             Err(error) if error.kind() == ErrorKind::InvalidData => Err(error.to_string()),
             Err(error) => return Err(error),
@@ -94,6 +116,10 @@ impl Identity {
             Ok(hello) if hello.genesis != self.genesis => Err(format!(
                 "another genesis: node {} has {}, and node {} has {}",
                 hello.from, hello.genesis, self.id, self.genesis
+            )),
+            Ok(hello) if hello.profile.versions.shared_with(versions).is_none() => Err(format!(
+                "no common cluster version: node {} runs at {}, and node {} at {versions}",
+                hello.from, hello.profile.versions, self.id
             )),
             Ok(hello) => Ok(hello),
         })
@@ -136,24 +162,27 @@ pub(crate) fn explain(error: io::Error) -> io::Error {
     }
 }
 
+impl Hello {
+    /// `None` for a call.
+    pub fn channel(&self) -> Option<Channel> {
+        Channel::ALL.get(usize::from(self.channel?)).copied()
+    }
+}
+
 impl Wire for Hello {
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&MAGIC);
-        out.extend([VERSION, self.from, self.channel.map_or(CALL, |channel| channel as u8)]);
-        out.extend_from_slice(self.genesis.as_slice());
-        self.address.encode(out);
+        tagged::put(out, self);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        if reader.array()? != MAGIC || reader.byte()? != VERSION {
+        if reader.array()? != MAGIC {
             return Err(DecodeError("the nodes speak different versions of the peer protocol"));
         }
-        let from = reader.byte()?;
-        let channel = match reader.byte()? {
-            CALL => None,
-            tag => Some(*Channel::ALL.get(usize::from(tag)).ok_or(DecodeError("unknown channel"))?),
-        };
-        Ok(Self { from, channel, genesis: reader.array()?.into(), address: reader.read()? })
+        match tagged::read::<Self>(reader)? {
+            hello if hello.channel.is_some() == hello.channel().is_some() => Ok(hello),
+            _ => Err(DecodeError("unknown channel")),
+        }
     }
 }
 
@@ -187,7 +216,7 @@ pub fn fuzz_handshake(bytes: &[u8]) {
             assert_eq!(T::from_bytes(&decoded.to_bytes()), Ok(decoded));
         }
     }
-    check::<Hello>([&MAGIC[..], &[VERSION], bytes].concat());
+    check::<Hello>([&MAGIC[..], bytes].concat());
     check::<Answer>(bytes.into());
 }
 
@@ -202,8 +231,9 @@ mod tests {
         fn a_hello_round_trips_and_survives_damage(
             from: u8, channel in 0..=Channel::ALL.len(), address: String, at: usize, byte: u8,
         ) {
-            let channel = Channel::ALL.get(channel).copied();
-            let hello = Hello { from, channel, genesis: B256::repeat_byte(from), address };
+            let channel = Channel::ALL.get(channel).map(|it| *it as u8);
+            let profile = Profile { versions: Versions::SUPPORTED, role: NodeRole::Replica };
+            let hello = Hello { profile, from, channel, genesis: B256::repeat_byte(from), address };
             let mut bytes = hello.to_bytes().to_vec();
             prop_assert_eq!(Hello::from_bytes(&bytes.clone().into()), Ok(hello));
             let at = at % bytes.len();

@@ -37,7 +37,7 @@ pub use credentials::{Authority, Credentials};
 use forewarn_types::{Members, Niceness, NodeId, Register};
 use gate::Gate;
 use handshake::Identity;
-pub use handshake::VERSION as PROTOCOL_VERSION;
+pub use handshake::Profile;
 #[cfg(feature = "fuzzing")]
 pub use handshake::fuzz_handshake;
 use link::Link;
@@ -104,6 +104,8 @@ struct Registry {
     members: Members,
     /// Where each node that has dialled this one last said that it listens.
     advertised: BTreeMap<NodeId, String>,
+    /// What else each last said of itself.
+    profiles: BTreeMap<NodeId, Profile>,
     gate: Gate,
     handlers: BTreeMap<Channel, Handler>,
     server: Option<Server>,
@@ -157,6 +159,20 @@ impl Peers {
     /// The certificate of the cluster's authority, which no other cluster has.
     pub fn authority(&self) -> &str {
         &self.0.authority
+    }
+
+    /// What `peer` said of itself when it last dialled this node.
+    pub fn profile(&self, peer: NodeId) -> Option<Profile> {
+        self.0.registry.read().profiles.get(&peer).copied()
+    }
+
+    pub fn own_profile(&self) -> Profile {
+        *self.0.identity.profile.lock()
+    }
+
+    /// Holds for new links and calls. A node with none of its versions is refused.
+    pub fn set_profile(&self, profile: Profile) {
+        *self.0.identity.profile.lock() = profile;
     }
 
     /// Opens `channel`, once: until then it has no links, so nothing arrives unheard. `handler`

@@ -23,9 +23,10 @@ pub(crate) fn accept_until_stopped(shared: &Arc<Shared>) {
 fn serve(shared: &Arc<Shared>, mut connection: Connection) -> io::Result<()> {
     let admitted = shared.identity.hear_hello(&mut connection)?.and_then(|hello| {
         let mut registry = shared.registry.write();
-        registry.gate.admit(hello.from, hello.channel, &connection)?;
+        registry.gate.admit(hello.from, hello.channel(), &connection)?;
         // Even if this node is not ready: to become so, it may need a copy from the dialler.
         registry.advertised.insert(hello.from, hello.address.clone());
+        registry.profiles.insert(hello.from, hello.profile);
         Ok(hello)
     });
     let hello = match admitted {
@@ -36,7 +37,7 @@ fn serve(shared: &Arc<Shared>, mut connection: Connection) -> io::Result<()> {
         }
     };
     let accept = [Answer::Accepted.to_bytes()];
-    if let Some(channel) = hello.channel {
+    if let Some(channel) = hello.channel() {
         let link = shared.registry.write().link(shared, hello.from, channel);
         if let Some(link) = link {
             connection.send(&accept)?;

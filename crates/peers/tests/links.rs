@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use bytes::Bytes;
-use forewarn_peers::{Authority, Channel, Credentials, Incoming, Options, Peers};
-use forewarn_types::{Members, NodeId};
+use forewarn_peers::{Authority, Channel, Credentials, Incoming, Options, Peers, Profile};
+use forewarn_types::{Members, NodeId, NodeRole, Versions};
 use support::members;
 
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -249,4 +249,23 @@ fn a_host_name_is_resolved() {
     members.0[1].address = format!("localhost:{port}");
     let _b = Node::start(options(1, &members, &authority));
     Node::start(options(0, &members, &authority)).await_link(1);
+}
+
+#[test]
+fn nodes_link_only_while_their_versions_overlap() {
+    let (members, authority) = (members(2), Authority::generate().unwrap());
+    let a = Node::start(options(0, &members, &authority));
+    let newest = Versions::SUPPORTED.newest;
+    let from = |oldest| Profile {
+        versions: Versions { oldest, newest: newest + 1 },
+        role: NodeRole::Replica,
+    };
+    a.peers.set_profile(from(newest + 1));
+    let b = Node::start(options(1, &members, &authority));
+    a.await_problem(1, "no common cluster version");
+    b.await_problem(0, &format!("node 0 at version {}", newest + 1));
+
+    a.peers.set_profile(from(newest));
+    b.await_link(0);
+    assert_eq!(b.peers.profile(0), Some(from(newest)));
 }

@@ -75,6 +75,17 @@ pub struct Member {
     pub key: Option<B256>,
 }
 
+/// Which of the log's two lists a node is on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)] //
+#[derive(Serialize, Deserialize, minicbor::Encode, minicbor::Decode)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeRole {
+    #[n(0)]
+    Voter,
+    #[n(1)]
+    Replica,
+}
+
 /// A list of nodes: the cluster's voters, unless something else is said.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)] //
 #[derive(Serialize, Deserialize, minicbor::Encode, minicbor::Decode)]
