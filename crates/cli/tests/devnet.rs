@@ -89,7 +89,7 @@ fn a_start_waits_for_a_run_that_is_still_stopping() {
     .unwrap();
     devnet.client(0).role();
     devnet.kill_supervisor();
-    let lock = devnet.node_dir(0).join("lock");
+    let lock = devnet.node_dir(0).join("lock/lock");
     eventually("it is stopping", || fs::read_to_string(&lock).unwrap().find("stopping"));
     fs::remove_file(devnet.dir().join("cluster.json")).unwrap();
     std::thread::spawn(move || {

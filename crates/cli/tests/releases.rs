@@ -2,6 +2,7 @@
 //!
 //! `releases/VERSION.tar.gz` is a stopped cluster, a backup of it, and the answers that it gave. Some
 //! nodes have an archive, but up to 0.3.0 that is in a second sample, `VERSION-archive.tar.gz`.
+//! `0.4.0.tar.gz` is from shortly before that release, and `0.4.0-archive.tar.gz` from the release itself.
 //! None is ever changed or removed. Each release adds its own:
 //!
 //! ```sh
@@ -10,6 +11,7 @@
 
 mod harness;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
@@ -17,7 +19,9 @@ use std::process::Command;
 
 use alloy_primitives::{Address, B256, TxKind, U64, U256, hex, keccak256};
 use forewarn_ledger::testing::SPEC;
-use harness::{Client, Devnet, Signal, Wallet, eventually, forewarn, succeeds, write_genesis};
+use harness::{
+    Client, Devnet, Signal, Wallet, eventually, fails, forewarn, succeeds, write_genesis,
+};
 use serde_json::{Value, json};
 
 const PAYEE: Address = Address::repeat_byte(0x77);
@@ -56,7 +60,7 @@ fn contract() -> Address {
 fn for_each_sample(check: impl Fn(Devnet, &[Value])) {
     let samples = fs::read_dir(samples_dir()).unwrap().map(|file| file.unwrap().path());
     let samples: Vec<_> = samples.collect();
-    for release in ["0.1.0", "0.2.0", "0.3.0"] {
+    for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0"] {
         for name in [format!("{release}.tar.gz"), format!("{release}-archive.tar.gz")] {
             assert!(samples.iter().any(|sample| sample.ends_with(&name)), "{name}");
         }
@@ -156,6 +160,38 @@ fn check_going_on(cluster: &mut Devnet, answers: &[Value]) {
     }
 }
 
+/// Takes the first step that any release up to 0.4.0 takes in a node's folder or a backup.
+fn is_open_to_old_releases(dir: &Path) -> bool {
+    fs::File::options().write(true).create(true).truncate(false).open(dir.join("lock")).is_ok()
+}
+
+/// If `FOREWARN_OLD_PROGRAM` names such a release, it is run too.
+fn check_old_releases_refuse(dir: &Path) {
+    assert!(!is_open_to_old_releases(dir), "{}", dir.display());
+    let Some(program) = std::env::var_os("FOREWARN_OLD_PROGRAM") else { return };
+    let (before, scratch) = (contents(dir), tempfile::tempdir().unwrap());
+    let own: &[_] = match dir.join("forewarn.toml").exists() {
+        true => &["node", "--dir"],
+        false => {
+            &["restore", "--lose-later-blocks", "--hosts", "a,b,c,d", "--dir", "new", "--from"]
+        }
+    };
+    for args in [own, &["verify", "--dir"], &["replay", "--dir"]] {
+        let error = fails(Command::new(&program).current_dir(&scratch).args(args).arg(dir));
+        assert!(error.contains("lock: Is a directory"), "{error}");
+    }
+    assert!(contents(dir) == before);
+}
+
+fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
+    let read = |path: PathBuf| match path.is_dir() {
+        true => contents(&path),
+        false => [(path.clone(), fs::read(path).unwrap())].into(),
+    };
+    paths.flat_map(read).collect()
+}
+
 fn word(number: u64) -> B256 {
     U256::from(number).into()
 }
@@ -171,6 +207,7 @@ fn every_releases_node_folders_open_whole_and_go_on() {
         for id in MEMBERS {
             succeeds(&mut cluster.node_command(id, &["verify"]));
         }
+        assert!(is_open_to_old_releases(&cluster.node_dir(1)), "a check is no upgrade");
         MEMBERS.into_iter().for_each(|id| cluster.start_node(id));
         for id in MEMBERS {
             cluster.wait_until_serving(id);
@@ -181,6 +218,8 @@ fn every_releases_node_folders_open_whole_and_go_on() {
         // The operator's old keys still work, and the old backup can be brought up to date.
         succeeds(cluster.command(&["backup"]).arg("--to").arg(cluster.scratch().join("backup")));
         check_going_on(&mut cluster, answers);
+        MEMBERS.into_iter().for_each(|id| check_old_releases_refuse(&cluster.node_dir(id)));
+        check_old_releases_refuse(&cluster.scratch().join("backup"));
     });
 }
 
@@ -193,6 +232,8 @@ fn every_releases_backup_is_restored_and_goes_on() {
         let mut restore = new.command(&["restore", "--hosts", &hosts.join(",")]);
         restore.args(["--cache", "64MiB", "--worker-threads", "2", "--lose-later-blocks"]);
         succeeds(restore.arg("--from").arg(&backup));
+        assert!(is_open_to_old_releases(&backup), "a restore is no upgrade of its backup");
+        check_old_releases_refuse(&new.node_dir(0));
         (0..5).for_each(|id| new.start_node(id));
         check_going_on(&mut new, answers);
     });

@@ -1,10 +1,11 @@
-//! Where a node keeps things, and the lock that keeps a second process out.
+//! Where a node keeps things.
 //!
 //! ```text
 //! forewarn.toml     the configuration
 //! keys/             the node's certificate and key; keys/for-testing allows fault switches
 //! keys/removed      the node has been removed, and never votes again
-//! lock              held with flock by the process that has the folder open
+//! lock/             keeps a second process out, and every release up to 0.4.0; see `lock.rs`
+//! version           keeps out a program that is too old for the cluster; see `version.rs`
 //! remembered        a recent entry that the node has applied, which shows if data/ goes back
 //! settled           a block that the node has known of for 2 s, and its hash
 //! archive-mount     the archive's folder, once that has been seen to be a mount point
@@ -13,31 +14,15 @@
 //! ```
 
 use std::collections::HashSet;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
-use crate::{ConfigError, NodeConfig};
-
-/// For any holder of a lock: one that was just killed or signalled has not said so yet.
-const HOLDER_WAIT: Duration = Duration::from_secs(1);
-/// For a holder that is stopping. It is well over what draining clients and handing over can take.
-const LEAVER_WAIT: Duration = Duration::from_secs(30);
-const LEAVING_NOTE: &str = "stopping";
+use crate::{ConfigError, FolderLock, NodeConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NodeFolder(PathBuf);
-
-/// The folder is this process's until this is dropped or the process ends, however it ends.
-#[derive(Debug)]
-#[must_use = "dropping the lock lets another process in"]
-pub struct FolderLock {
-    file: File,
-    /// Locked too, since a copy of the folder may replace the file.
-    _dir: Option<File>,
-}
 
 impl NodeFolder {
     /// A check's folders in `data/`, for the store and the genesis. They hold links, and so share its volume.
@@ -72,8 +57,12 @@ impl NodeFolder {
     }
 
     /// Reads the configuration and takes the lock: the first step of anything that uses `data/`.
+    /// Every migration comes after this, since no program that would misread its result gets in then.
     pub fn open(&self) -> Result<(NodeConfig, FolderLock), ConfigError> {
-        Ok((self.load_config()?, FolderLock::take_to_run(&self.0)?))
+        // Before the settings, of which a later version may have more.
+        self.check_version()?;
+        let (config, lock) = (self.load_config()?, FolderLock::take_to_run(&self.0)?);
+        Ok((config, lock.shut_out_old_releases(&self.0)?))
     }
 
     /// Removes what an interrupted check has left, whose links would keep old files' room. For the
@@ -154,86 +143,6 @@ impl NodeFolder {
     }
 }
 
-impl FolderLock {
-    /// Locks any existing folder, and notes this process's id in it for the next one's error.
-    /// Waits for a holder that is stopping, so that a start may follow a stop at once.
-    pub fn take(dir: &Path) -> Result<Self, ConfigError> {
-        let path = dir.join("lock");
-        let flags = rustix::fs::OFlags::NOFOLLOW.bits().cast_signed();
-        let file = File::options()
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .custom_flags(flags)
-            .open(&path);
-        Self::hold(dir, file.map_err(failed(&path))?)
-    }
-
-    /// The same for a node, which waits with an alarm for a volume that has turned read-only.
-    fn take_to_run(dir: &Path) -> Result<Self, ConfigError> {
-        match Self::take(dir) {
-            Err(ConfigError::Io { path, error })
-                if error.kind() == io::ErrorKind::ReadOnlyFilesystem =>
-            {
-                match File::open(&path).map(|file| Self::hold(dir, file)) {
-                    Ok(held @ (Ok(_) | Err(ConfigError::InUse { .. }))) => held,
-                    _ => Err(ConfigError::Io { path, error }),
-                }
-            }
-            taken => taken,
-        }
-    }
-
-    fn hold(dir: &Path, mut file: File) -> Result<Self, ConfigError> {
-        // A file that root made would keep the folder's owner out. Nobody else may give one away.
-        let _ = dir.metadata().and_then(|it| fchown(&file, Some(it.uid()), Some(it.gid())));
-        Self::wait(dir, || file.try_lock())?;
-        let _dir = File::open(dir).ok();
-        Self::wait(dir, || match _dir.as_ref().map(File::try_lock) {
-            Some(held @ Err(TryLockError::WouldBlock)) => held,
-            // Not every file system can lock a folder.
-            _ => Ok(()),
-        })?;
-        // The note is a courtesy: a full disk must not keep a node from starting.
-        let _ = file.set_len(0).and_then(|()| writeln!(file, "{}", std::process::id()));
-        Ok(Self { file, _dir })
-    }
-
-    /// The same for a process that leaves the folder as it is, and so need not be able to write there.
-    pub fn take_to_read(dir: &Path) -> Result<Self, ConfigError> {
-        match Self::take(dir) {
-            Err(ConfigError::Io { path, error }) if is_unwritable(&error) => {
-                let file = File::open(&path).or_else(|_| File::open(dir)).map_err(failed(dir))?;
-                Self::wait(dir, || file.try_lock_shared()).map(|()| Self { file, _dir: None })
-            }
-            taken => taken,
-        }
-    }
-
-    fn wait(dir: &Path, lock: impl Fn() -> Result<(), TryLockError>) -> Result<(), ConfigError> {
-        let (path, started) = (dir.join("lock"), Instant::now());
-        while let Err(error) = lock() {
-            if let TryLockError::Error(error) = error {
-                return Err(failed(&path)(error));
-            }
-            let notes = fs::read_to_string(&path).unwrap_or_default();
-            let leaving = notes.lines().any(|line| line == LEAVING_NOTE);
-            if started.elapsed() > if leaving { LEAVER_WAIT } else { HOLDER_WAIT } {
-                let pid = notes.lines().next().and_then(|line| line.parse::<u32>().ok());
-                let holder = pid.map(|pid| format!(" (pid {pid})")).unwrap_or_default();
-                return Err(ConfigError::InUse { dir: dir.into(), holder });
-            }
-            std::thread::sleep(Duration::from_millis(10));
-        }
-        Ok(())
-    }
-
-    /// Tells the next process that the folder will soon be free.
-    pub fn note_stopping(&self) {
-        let _ = writeln!(&self.file, "{LEAVING_NOTE}");
-    }
-}
-
 /// Whether `error` says that a folder is full or read-only, and not that anything is wrong with it.
 pub fn is_unwritable(error: &io::Error) -> bool {
     use io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
@@ -241,12 +150,12 @@ pub fn is_unwritable(error: &io::Error) -> bool {
 }
 
 /// Replaces a file atomically and durably, making its folder if need be.
-pub fn replace_file(path: &Path, text: &str) -> Result<(), ConfigError> {
+pub fn replace_file(path: &Path, text: &(impl AsRef<[u8]> + ?Sized)) -> Result<(), ConfigError> {
     let write = || {
         make_folder(parent(path))?;
         let draft = path.with_added_extension("new");
         let mut file = File::create(&draft)?;
-        file.write_all(text.as_bytes())?;
+        file.write_all(text.as_ref())?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
         File::open(parent(path))?.sync_all()

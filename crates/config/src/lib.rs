@@ -5,10 +5,12 @@
 mod check;
 mod folder;
 mod limits;
+mod lock;
 mod operator;
 mod packing;
 mod render;
 mod settings;
+mod version;
 
 use std::io;
 use std::path::PathBuf;
@@ -16,8 +18,10 @@ use std::path::PathBuf;
 pub use bytesize::ByteSize;
 use check::{check_address, check_members};
 pub use check::{parse_cache, parse_share, parse_witness_share};
-pub use folder::{FolderLock, NodeFolder, is_unwritable, make_folder, replace_file};
+pub use folder::{NodeFolder, is_unwritable, make_folder, replace_file};
+use forewarn_types::{Version, Versions};
 pub use limits::Limits;
+pub use lock::FolderLock;
 pub use operator::{Host, OperatorFolder, Roster};
 pub use packing::KeysNote;
 pub use settings::{Cluster, Faults, Listen, LogFormat, Logging, NodeConfig, Upkeep};
@@ -36,6 +40,13 @@ pub enum ConfigError {
         .dir.display()
     )]
     Leftovers { dir: PathBuf, leftovers: String },
+    #[error(
+        "{} is of a cluster at version {version}, and this program supports {}. Nothing was \
+         changed: use a release of Forewarn that supports version {version}",
+        .dir.display(),
+        Versions::SUPPORTED
+    )]
+    Version { dir: PathBuf, version: Version },
     #[error("{}: {error}", .path.display())]
     Io { path: PathBuf, error: io::Error },
     #[error("{}, {mistake}", .path.display())]

@@ -82,8 +82,7 @@ impl NodeFolder {
             let moved = make_folder(&packed).and_then(|()| fs::rename(&path, packed.join(name)));
             moved.map_err(failed(&path))?;
         }
-        // A check has left it, with its own process id.
-        remove(&self.dir().join("lock"))?;
+        crate::lock::reset(self.dir())?;
         self.mark(&self.label()?)
     }
 

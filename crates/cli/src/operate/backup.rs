@@ -146,7 +146,7 @@ impl Cluster {
         })
     }
 
-    /// Locks the folder, which must be new or this cluster's backup.
+    /// Locks the folder, which must be new or this cluster's backup. Every migration comes after this.
     fn claim_folder(&self, BackupArgs { to, .. }: &BackupArgs) -> Result<FolderLock> {
         let (dir, own) = (to.display(), self.authority.certificate());
         make_folder(to).with_context(|| format!("cannot make {dir}"))?;
@@ -163,7 +163,7 @@ impl Cluster {
             }
             Err(_) => replace_file(&to.join(CLUSTER_FILE), own)?,
         }
-        Ok(lock)
+        Ok(lock.shut_out_old_releases(to)?)
     }
 
     /// One attempt to bring the backup up to `head`. Returns its last block.

@@ -60,7 +60,9 @@ fn a_check_leaves_its_lock_to_the_folders_owner() {
     let owner = if geteuid().is_root() { NOBODY } else { geteuid().as_raw() };
     std::os::unix::fs::chown(cluster.node_dir(0), Some(owner), None).unwrap();
     succeeds(&mut cluster.node_command(0, &["verify"]));
-    assert_eq!(cluster.node_dir(0).join("lock").metadata().unwrap().uid(), owner);
+    for lock in ["lock", "lock/lock"] {
+        assert_eq!(cluster.node_dir(0).join(lock).metadata().unwrap().uid(), owner);
+    }
 }
 
 #[test]
@@ -184,7 +186,7 @@ fn first_folders_that_are_copied_again_over_every_node_change_nothing() {
         }
         let said = succeeds(&mut new.node_command(2, &["verify"]));
         assert!(said.contains("18 transactions"), "{said}");
-        assert!(!first(0).join("lock").exists());
+        assert!(!first(0).join("lock/lock").exists());
     }
 }
 
