@@ -52,7 +52,7 @@ pub enum Access {
     Create,
 }
 
-/// An open file, or a folder that is open to be synced. [`ReadFile`](crate::ReadFile) and
+/// An open file. [`ReadFile`](crate::ReadFile) and
 /// [`WriteFile`](crate::WriteFile) wrap one, and add its path to its errors.
 pub trait Handle: fmt::Debug + Send + Sync {
     fn stat(&self) -> io::Result<Stat>;
@@ -80,6 +80,8 @@ pub trait Volume: fmt::Debug + Send + Sync {
     /// The same, but of a link itself. So it never touches the volume that the link leads to.
     fn stat_link(&self, path: &Path) -> io::Result<Option<Stat>>;
     fn read_link(&self, path: &Path) -> io::Result<PathBuf>;
+    /// The absolute path with no link in it. Pins do not count.
+    fn canonicalize(&self, path: &Path) -> io::Result<PathBuf>;
     fn create_dir(&self, dir: &Path) -> io::Result<()>;
     fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn symlink(&self, target: &Path, link: &Path) -> io::Result<()>;

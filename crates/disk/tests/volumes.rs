@@ -60,7 +60,8 @@ fn transcript(disk: &Disk, dir: &Path, seed: u64) -> Vec<String> {
         let kinds = [volume.stat(&link), volume.stat_link(&link), volume.stat_link(&folder)];
         let kinds = kinds.map(|it| it.unwrap().map(|it| it.kind));
         let seen = (volume.list(&folder).ok(), volume.read(&other).ok(), volume.read(&link).ok());
-        format!("{kind} {:?} {kinds:?} {seen:?}", said.map_err(|it| it.kind()))
+        let target = volume.canonicalize(&link).ok();
+        format!("{kind} {:?} {kinds:?} {seen:?} {target:?}", said.map_err(|it| it.kind()))
     };
     (0..300).map(|_| call()).collect()
 }

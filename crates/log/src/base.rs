@@ -7,7 +7,6 @@
 //! Only this file says that entries are absent on purpose. Without a sound one they count as lost, and
 //! with one, any segment before it is ignored. So it is written before anything is left out.
 
-use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -32,9 +31,9 @@ pub struct Base {
 }
 
 impl Base {
-    pub fn read(dir: &Path) -> Result<Self> {
+    pub fn read(disk: &Disk, dir: &Path) -> Result<Self> {
         let path = dir.join(FILE);
-        match fs::read(&path) {
+        match disk.volume().read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
             bytes => match tagged::unseal::<Self>(MAGIC, &bytes?) {
                 Ok(base) if base.shape.last_index == base.after.index => Ok(base),
@@ -50,7 +49,7 @@ impl Log {
     /// `dir` must hold no log.
     pub fn create_after(dir: &Path, disk: &Disk, shape: LogShape, block: u64) -> Result<()> {
         let after = Position { index: shape.last_index, block };
-        fs::create_dir_all(dir)?;
+        disk.volume().create_dir_all(dir)?;
         disk.replace(dir.join(FILE), &tagged::seal(MAGIC, &Base { after, shape }))?;
         disk.replace(segment::path(dir, after), SEGMENT_MAGIC)?;
         Ok(disk.sync_dir(dir.join(".."))?)

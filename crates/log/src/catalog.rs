@@ -189,8 +189,8 @@ impl Catalog {
     }
 
     fn find_with(dir: &Path, disk: &Disk, is_damage: fn(&Error) -> bool) -> Result<Found> {
-        let (mark, mut segments) = (mark::read(dir), segment::list(dir)?);
-        let (mut at, Base { after: base, mut shape }) = (0, Base::read(dir)?);
+        let (mark, mut segments) = (mark::read(disk, dir), segment::list(disk, dir)?);
+        let (mut at, Base { after: base, mut shape }) = (0, Base::read(disk, dir)?);
         segments.retain(|after| after.index > base.index);
         segments.insert(0, base);
         let is_bad = |error: &Error| matches!(error, Error::Damaged { .. }) || is_damage(error);
@@ -241,8 +241,9 @@ impl Catalog {
                     None => {
                         // A footer that no draft goes with was followed by a segment, which is lost.
                         let rest =
-                            walk.count_from(walk.segment.table.end(), mark::is_readable(dir));
-                        is_garbled = rest? != Some(0) && !segment::draft_path(dir, end).exists();
+                            walk.count_from(walk.segment.table.end(), mark::is_readable(disk, dir));
+                        is_garbled = rest? != Some(0)
+                            && !disk.volume().exists(&segment::draft_path(dir, end))?;
                         None
                     }
                 })

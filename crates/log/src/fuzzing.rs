@@ -1,10 +1,9 @@
 //! Gives arbitrary bytes to every decoder here, for a property test and for `fuzz/`. They get past
 //! the checksums, which random bytes never would.
 
-use std::fs;
 use std::path::Path;
 
-use forewarn_disk::Disk;
+use forewarn_disk::{Disk, Priority};
 use forewarn_types::wire::Reader;
 use forewarn_types::{Position, tagged};
 
@@ -32,14 +31,14 @@ pub fn decode(bytes: &[u8], dir: &Path, disk: &Disk) {
         rest = after;
     }
     let path = segment::path(dir, Position::default());
-    fs::write(&path, [&file, rest].concat()).unwrap();
+    disk.create(&path, Priority::Log).unwrap().write_all_at(&[&file, rest].concat(), 0).unwrap();
     if let Ok(log) = Log::read_only(dir, disk.clone()) {
         for index in 1..=log.end().index {
             assert_eq!(log.entries(index, 1).unwrap()[0].id.index, index);
         }
         (1..=log.end().block).for_each(|number| drop(log.block(number).unwrap()));
     }
-    fs::remove_file(path).unwrap();
+    disk.volume().remove_file(&path).unwrap();
 }
 
 #[cfg(test)]

@@ -31,13 +31,12 @@ mod segment;
 mod upkeep;
 mod writer;
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 pub use catalog::Far;
 use catalog::{Catalog, Found, Shared};
-use forewarn_disk::Disk;
+use forewarn_disk::{Disk, Fault};
 use forewarn_types::{Entry, LogId, Members, Payload, Position};
 pub use reader::LogReader;
 pub use remains::{BadSectors, Remains};
@@ -67,19 +66,30 @@ pub enum Error {
     Io(#[from] io::Error),
 }
 
+impl Error {
+    /// `None` if nothing is wrong with the stored data, but with the request or the set-up.
+    pub fn fault(&self) -> Option<Fault> {
+        match self {
+            Self::Missing(_) => Some(Fault::Missing),
+            Self::Damaged { .. } => Some(Fault::Corrupt),
+            Self::Version { .. } | Self::TooNew(_) => Some(Fault::TooNew),
+            Self::Io(error) => Fault::of(error),
+            Self::BeforeBase(_) | Self::NoBlock(_) | Self::OutOfOrder { .. } => None,
+        }
+    }
+}
+
 pub struct Log;
 
 impl Log {
     /// Starts a new cluster's log. Its one entry, in term 0, names the first members.
     pub fn create(dir: &Path, members: &Members) -> Result<()> {
-        let id = LogId { term: 0, index: 1 };
-        let entry = Entry { id, payload: Payload::Members(members.clone()) };
-        Self::create_with(dir, Some(&entry))
+        Self::create_on(dir, &Disk::plain(), Some(members))
     }
 
     /// Starts a log with no entries, to be filled from a peer's.
     pub fn create_empty(dir: &Path) -> Result<()> {
-        Self::create_with(dir, None)
+        Self::create_on(dir, &Disk::plain(), None)
     }
 
     pub fn open(dir: &Path, disk: Disk) -> Result<(LogWriter, LogReader)> {
@@ -107,11 +117,12 @@ impl Log {
             tracing::warn!("the log's end is unreadable, and may have held entries that committed");
             disk.replace(Self::garbled_mark(dir), b"")?;
         }
-        if let Err(damage @ Error::Damaged { .. }) = read_number(dir, TERM_FILE) {
+        if let Err(damage @ Error::Damaged { .. }) = read_number(&disk, dir, TERM_FILE) {
             tracing::error!("{damage}; the node does without it");
-            fs::remove_file(dir.join(TERM_FILE.0))?;
+            disk.volume().remove_file(&dir.join(TERM_FILE.0))?;
         }
-        Self::start(dir, disk, found, read_number(dir, TERM_FILE)?)
+        let term = read_number(&disk, dir, TERM_FILE)?;
+        Self::start(dir, disk, found, term)
     }
 
     /// A file that [`Self::salvage`] makes, before anything is cut or mended, if the log may have
@@ -142,10 +153,10 @@ impl Log {
         disk: &Disk,
         find: fn(&Path, &Disk) -> Result<Found>,
     ) -> Result<Found> {
-        let mark = mark::read(dir);
+        let mark = mark::read(disk, dir);
         let mut found = find(dir, disk)?;
         let last = found.catalog.shape.last();
-        if dir.join(remains::REMAINS_DIR).exists() || mark > Some(last) {
+        if disk.volume().exists(&dir.join(remains::REMAINS_DIR))? || mark > Some(last) {
             let cause = "entries are missing, which the node fetches when it runs";
             found.damage.get_or_insert(segment::damaged(dir, last.index + 1, cause));
         }
@@ -156,28 +167,28 @@ impl Log {
         let mut found = Self::find_sound(dir, disk, Catalog::find)?;
         match found.damage.take() {
             Some(damage) => Err(damage),
-            None => read_number(dir, TERM_FILE).map(|term| (found, term)),
+            None => read_number(disk, dir, TERM_FILE).map(|term| (found, term)),
         }
     }
 
-    fn create_with(dir: &Path, entry: Option<&Entry>) -> Result<()> {
+    /// [`Self::create`] or [`Self::create_empty`], on the volume of `disk`.
+    pub fn create_on(dir: &Path, disk: &Disk, members: Option<&Members>) -> Result<()> {
         let mut bytes = format::SEGMENT_MAGIC.to_vec();
-        if let Some(entry) = entry {
-            format::put_record(
-                &mut bytes,
-                entry,
-                format::Link::new(0, 0, entry.id),
-                format::SEGMENT_MAGIC.len() as u64,
-            );
+        if let Some(members) = members {
+            let (id, offset) = (LogId { term: 0, index: 1 }, bytes.len() as u64);
+            let entry = Entry { id, payload: Payload::Members(members.clone()) };
+            format::put_record(&mut bytes, &entry, format::Link::new(0, 0, id), offset);
         }
-        fs::create_dir_all(dir)?;
-        let mut file = File::create_new(segment::path(dir, Position::default()))?;
-        file.write_all(&bytes)?;
-        file.sync_all()?;
-        for folder in [dir, &dir.join("..")] {
-            File::open(folder)?.sync_all()?;
+        let path = segment::path(dir, Position::default());
+        disk.volume().create_dir_all(dir)?;
+        let disk = disk.pinned(dir)?;
+        if disk.volume().stat_link(&path)?.is_some() {
+            let cause = format!("{} exists", path.display());
+            return Err(io::Error::new(ErrorKind::AlreadyExists, cause).into());
         }
-        Ok(())
+        // First, since whoever finds the file will not sync this.
+        disk.sync_dir(dir.join(".."))?;
+        Ok(disk.replace(path, &bytes)?)
     }
 
     fn start(dir: &Path, disk: Disk, found: Found, term: u64) -> Result<(LogWriter, LogReader)> {
@@ -187,17 +198,10 @@ impl Log {
     }
 }
 
-fn unless_absent(result: io::Result<()>) -> Result<()> {
-    match result {
-        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
-        _ => Ok(()),
-    }
-}
-
 /// 0 if the file is absent.
-fn read_number(dir: &Path, (name, magic): (&str, &[u8; 8])) -> Result<u64> {
+fn read_number(disk: &Disk, dir: &Path, (name, magic): (&str, &[u8; 8])) -> Result<u64> {
     let path = dir.join(name);
-    match fs::read(&path) {
+    match disk.volume().read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
         bytes => format::decode_number(magic, &bytes?)
             .ok_or_else(|| segment::damaged(&path, 0, "the file is unsound")),

@@ -9,10 +9,9 @@
 //! lost its later blocks raises the alarm instead of overwriting them. A stale, torn or missing
 //! mark only claims less.
 
-use std::fs;
 use std::path::Path;
 
-use forewarn_disk::{Access, Handle};
+use forewarn_disk::{Access, Disk, Handle};
 use forewarn_types::LogId;
 
 use crate::{Log, LogReader, Result};
@@ -23,17 +22,22 @@ const MAGIC: [u8; 8] = *b"FWCOMMT\x01";
 impl Log {
     /// Whether the log in `dir` has ever seen an entry commit, as far as its mark shows.
     pub fn has_commit_mark(dir: &Path) -> bool {
-        read(dir).is_some()
+        read(&Disk::plain(), dir).is_some()
     }
 
     pub fn has_damaged_mark(dir: &Path) -> bool {
-        !is_readable(dir)
+        !is_readable(&Disk::plain(), dir)
+    }
+
+    /// The mark of a log that is not open.
+    pub fn commit_mark(dir: &Path, disk: &Disk) -> Option<LogId> {
+        read(disk, dir)
     }
 }
 
 impl LogReader {
     pub fn commit_mark(&self) -> Option<LogId> {
-        read(&self.shared.dir)
+        read(&self.shared.disk, &self.shared.dir)
     }
 
     /// `index` must be committed, and durable here. The mark never moves back.
@@ -65,13 +69,13 @@ impl LogReader {
     }
 }
 
-pub fn read(dir: &Path) -> Option<LogId> {
-    decode(&fs::read(dir.join(MARK_FILE)).ok()?)
+pub fn read(disk: &Disk, dir: &Path) -> Option<LogId> {
+    decode(&disk.volume().read(&dir.join(MARK_FILE)).ok()?)
 }
 
 /// False if there is a mark, and it is damaged or the device fails its read.
-pub fn is_readable(dir: &Path) -> bool {
-    match fs::read(dir.join(MARK_FILE)) {
+pub fn is_readable(disk: &Disk, dir: &Path) -> bool {
+    match disk.volume().read(&dir.join(MARK_FILE)) {
         Ok(bytes) => bytes.is_empty() || decode(&bytes).is_some(),
         Err(error) => error.kind() == std::io::ErrorKind::NotFound,
     }

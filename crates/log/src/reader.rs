@@ -1,13 +1,12 @@
 //! Look-ups by index and by block number. Each takes one disk read, and two more the first time
 //! that it enters a sealed segment.
 
-use std::fs;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use forewarn_consensus::LogShape;
-use forewarn_disk::{Priority, ReadFile};
+use forewarn_disk::{Kind, Priority, ReadFile};
 use forewarn_types::{Entry, Payload, Position};
 
 use crate::catalog::Shared;
@@ -99,9 +98,10 @@ impl LogReader {
         let open = if catalog.open.after.index < index { 0 } else { catalog.open.table.end() };
         drop(catalog);
         // Not through links, since the archive may hang.
-        let file = |&after| fs::symlink_metadata(path(&self.shared.dir, after)).ok();
-        let files = sample.iter().filter_map(file).filter(|file| file.is_file());
-        let sizes = Vec::from_iter(files.map(|file| file.len()));
+        let file =
+            |&after| self.shared.disk.volume().stat_link(&path(&self.shared.dir, after)).ok()?;
+        let files = sample.iter().filter_map(file).filter(|file| file.kind == Kind::File);
+        let sizes = Vec::from_iter(files.map(|file| file.bytes));
         open + sizes.iter().sum::<u64>() * count as u64 / sizes.len().max(1) as u64
     }
 

@@ -10,9 +10,7 @@
 mod traces;
 mod unread;
 
-use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -24,7 +22,7 @@ pub use self::unread::BadSectors;
 use crate::catalog::{Catalog, Shared};
 use crate::format::{self, SEGMENT_MAGIC};
 use crate::segment::{self, Record, Walk};
-use crate::{Disk, Error, Log, LogReader, Result, mark, unless_absent};
+use crate::{Disk, Error, Log, LogReader, Result, mark};
 
 pub const REMAINS_DIR: &str = "remains";
 
@@ -59,20 +57,22 @@ pub fn set_aside(
 ) -> Result<()> {
     let LogId { term, index } = shape.id_at(first.index);
     // An attempt that failed, as on a full disk, left a folder that serves again.
-    let is_in = |folder: &Path, after| {
-        let [own, kept] = [dir, folder].map(|it| segment::path(it, after).symlink_metadata().ok());
-        own.zip(kept).is_some_and(|(own, kept)| own.ino() == kept.ino())
+    let volume = disk.volume();
+    let ids_in = |folder: &Path| -> io::Result<Vec<_>> {
+        let stat = |&after| volume.stat_link(&segment::path(folder, after));
+        [&first].into_iter().chain(beyond).map(|it| Ok(stat(it)?.map(|it| it.id))).collect()
     };
-    let is_free = |folder: &Path, after| segment::path(folder, after).symlink_metadata().is_err();
-    let all = || [&first].into_iter().chain(beyond).copied();
+    let own = ids_in(dir)?;
     let kept = numbered(&dir.join(REMAINS_DIR), &format!("{term}-{index}"), |folder| {
-        !folder.exists()
-            || is_in(folder, first) && all().all(|it| is_in(folder, it) || is_free(folder, it))
-    });
-    disk.volume().check_in_place()?;
-    fs::create_dir_all(&kept)?;
-    for after in all().filter(|it| !is_in(&kept, *it)) {
-        fs::hard_link(segment::path(dir, after), segment::path(&kept, after))?;
+        let held = ids_in(folder)?;
+        let agrees = held.iter().zip(&own).all(|(held, own)| held.is_none() || held == own);
+        Ok(!volume.exists(folder)? || held[0].is_some() && agrees)
+    })?;
+    volume.create_dir_all(&kept)?;
+    for (&after, held) in [&first].into_iter().chain(beyond).zip(ids_in(&kept)?) {
+        if held.is_none() {
+            volume.hard_link(&segment::path(dir, after), &segment::path(&kept, after))?;
+        }
     }
     for folder in [&kept, &dir.join(REMAINS_DIR), dir] {
         disk.sync_dir(folder)?;
@@ -87,7 +87,7 @@ pub fn set_aside(
 /// Whether the log in `dir`, which now ends with `last`, may have held entries that neither its
 /// remains nor its commit mark name.
 pub fn may_hide_entries(dir: &Path, disk: &Disk, last: LogId) -> Result<bool> {
-    let (ends, mark) = (End::all(dir, disk)?, mark::read(dir).unwrap_or_default());
+    let (ends, mark) = (End::all(dir, disk)?, mark::read(disk, dir).unwrap_or_default());
     let hides = |end: &End| end.reach.is_none_or(|it| it > end.last().index.max(mark.index));
     // What cut the log short of its mark may have taken more.
     let shows_mark = |end: &End| end.last() >= mark || end.reach == Some(mark.index);
@@ -189,9 +189,8 @@ impl Remains {
             let kept = self.move_aside(&[REMAINS_DIR])?;
             tracing::warn!("the log's old end stays in {}", kept.display());
         }
-        self.log.shared.disk.volume().check_in_place()?;
         self.ends.clear();
-        unless_absent(fs::remove_dir_all(self.log.shared.dir.join(REMAINS_DIR)))
+        Ok(self.log.shared.disk.volume().remove_dir_all(&self.log.shared.dir.join(REMAINS_DIR))?)
     }
 
     /// Drops their claim, and returns the folder that they are kept in from now on. The commit mark
@@ -208,12 +207,13 @@ impl Remains {
     }
 
     fn move_aside(&self, names: &[&str]) -> Result<PathBuf> {
-        let dir = &self.log.shared.dir;
-        let kept = numbered(dir, "given-up", |path| !path.exists());
-        self.log.shared.disk.volume().check_in_place()?;
-        fs::create_dir(&kept)?;
+        let (dir, volume) = (&self.log.shared.dir, self.log.shared.disk.volume());
+        let kept = numbered(dir, "given-up", |path| Ok(!volume.exists(path)?))?;
+        volume.create_dir(&kept)?;
         for name in names {
-            unless_absent(fs::rename(dir.join(name), kept.join(name)))?;
+            if volume.exists(&dir.join(name))? {
+                volume.rename(&dir.join(name), &kept.join(name))?;
+            }
         }
         Ok(kept)
     }
@@ -226,9 +226,9 @@ impl End {
 
     /// The same, with zeros for the bad sectors of each file that `is_read_around`.
     fn all_with(dir: &Path, disk: &Disk, is_read_around: fn(&Path) -> bool) -> Result<Vec<Self>> {
-        let folders = match fs::read_dir(dir.join(REMAINS_DIR)) {
+        let folders = match disk.volume().list(&dir.join(REMAINS_DIR)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            folders => folders?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?,
+            names => names?.iter().map(|name| dir.join(REMAINS_DIR).join(name)).collect(),
         };
         folders
             .iter()
@@ -248,7 +248,7 @@ impl End {
         let (Some(Some(term)), Some(Some(index))) = (numbers.next(), numbers.next()) else {
             return Ok(None);
         };
-        let files = match segment::list(folder) {
+        let files = match segment::list(disk, folder) {
             Err(Error::Missing(_)) => return Ok(None),
             files => files?,
         };
@@ -265,7 +265,8 @@ impl End {
             let last = records.last();
             let first = (SEGMENT_MAGIC.len() as u64, after.index);
             let (offset, before) = last.map_or(first, |it| (it.end(), it.id.index));
-            reach = walk.count_from(offset, mark::is_readable(dir))?.map(|count| before + count);
+            reach =
+                walk.count_from(offset, mark::is_readable(disk, dir))?.map(|count| before + count);
             let bad_sectors = walk.bad_sectors.filter(|it| !it.is_empty());
             unread = bad_sectors.map(|it| (walk.segment.file.clone(), it));
             segments.push((after.index, walk.segment.file, records));
@@ -315,6 +316,11 @@ fn read(disk: &Disk, file: &ReadFile, offset: u64, length: usize) -> Result<Byte
     }))
 }
 
-fn numbered(dir: &Path, stem: &str, fits: impl Fn(&Path) -> bool) -> PathBuf {
-    (1u64..).map(|n| dir.join(format!("{stem}-{n}"))).find(|path| fits(path)).expect("endless")
+fn numbered(
+    dir: &Path,
+    stem: &str,
+    fits: impl Fn(&Path) -> io::Result<bool>,
+) -> io::Result<PathBuf> {
+    let mut paths = (1u64..).map(|n| dir.join(format!("{stem}-{n}")));
+    paths.find_map(|path| fits(&path).map(|it| it.then_some(path)).transpose()).expect("endless")
 }

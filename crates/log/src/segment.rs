@@ -1,6 +1,5 @@
 //! One segment's file: its name, its footer, and a walk through it that needs no table.
 
-use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
@@ -56,15 +55,12 @@ pub fn draft_path(dir: &Path, after: Position) -> PathBuf {
 }
 
 /// The `after` of each segment in `dir`, ascending. The first is listed even if its file is gone.
-pub fn list(dir: &Path) -> Result<Vec<Position>> {
-    let names = fs::read_dir(dir).map_err(|error| match error.kind() {
+pub fn list(disk: &Disk, dir: &Path) -> Result<Vec<Position>> {
+    let names = disk.volume().list(dir).map_err(|error| match error.kind() {
         ErrorKind::NotFound => Error::Missing(dir.into()),
         _ => error.into(),
     })?;
-    let mut segments = Vec::new();
-    for name in names {
-        segments.extend(name?.file_name().to_str().and_then(parse_name));
-    }
+    let mut segments = Vec::from_iter(names.iter().filter_map(|it| parse_name(it.to_str()?)));
     if segments.is_empty() {
         return Err(Error::Missing(dir.into()));
     }

@@ -8,13 +8,14 @@ mod tail;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use forewarn_consensus::LogWrite;
 use forewarn_disk::{Fault, Kind, Priority, WriteFile};
 use forewarn_types::{Entry, Position};
 
 use crate::catalog::Shared;
 use crate::format::{self, Link, SEGMENT_MAGIC, Table};
 use crate::segment::{self, Segment};
-use crate::{Error, Result, TERM_FILE};
+use crate::{Error, LogReader, Result, TERM_FILE};
 
 /// Bounds a segment's table when blocks are tiny.
 const SEGMENT_ENTRIES_MAX: usize = 1 << 16;
@@ -76,6 +77,20 @@ impl LogWriter {
             .replace(self.shared.dir.join(name), &format::encode_number(magic, term))?;
         self.term = term;
         Ok(())
+    }
+
+    /// Carries out a write that consensus has asked for.
+    pub fn apply(&mut self, write: &LogWrite) -> Result<()> {
+        let reader = || LogReader::new(self.shared.clone());
+        match write {
+            LogWrite::Term(term) => self.set_term(*term),
+            LogWrite::Copied => reader().mark_garbled(),
+            LogWrite::TruncateAfter(index) => {
+                reader().keep_if_forced_out(*index, self.term)?;
+                self.truncate_after(*index)
+            }
+            LogWrite::Append(entries) => self.append(entries),
+        }
     }
 
     /// Adds all of `entries` or none, with one write and one sync. Their indexes, and their blocks'

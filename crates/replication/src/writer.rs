@@ -96,15 +96,7 @@ impl Driver {
             let result = MutexGuard::unlocked(&mut state, || {
                 self.stalled_at_ms.fetch_min(self.now_ms() + HUNG_MS, Relaxed);
                 let started = Instant::now();
-                match &group.write {
-                    LogWrite::Term(term) => log.set_term(*term),
-                    LogWrite::Copied => self.log.mark_garbled(),
-                    LogWrite::TruncateAfter(index) => (self.log)
-                        .keep_if_forced_out(*index, log.term())
-                        .and_then(|()| log.truncate_after(*index)),
-                    LogWrite::Append(entries) => log.append(entries),
-                }
-                .inspect(|()| durations.record(started.elapsed()))
+                log.apply(&group.write).inspect(|()| durations.record(started.elapsed()))
             });
             match result {
                 Ok(()) => {

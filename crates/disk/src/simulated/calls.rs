@@ -1,7 +1,7 @@
 //! The calls that a process makes of a simulated volume. They fail with the kernel's own codes.
 
 use std::ffi::OsString;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, io};
 
@@ -173,6 +173,21 @@ impl Volume for View {
             Body::Link(target) => Ok(target.clone()),
             _ => Err(Errno::INVAL.into()),
         })
+    }
+
+    fn canonicalize(&self, path: &Path) -> io::Result<PathBuf> {
+        let (view, mut whole) = (self.0.view(), PathBuf::from("/"));
+        view.call(path, |state| view.find(state, path))?;
+        for part in path.components() {
+            if part == Component::ParentDir {
+                whole.pop();
+            } else if let Ok(target) = view.read_link(&whole.join(part)) {
+                whole = view.canonicalize(&whole.join(target))?;
+            } else {
+                whole.push(part);
+            }
+        }
+        Ok(whole)
     }
 
     fn create_dir(&self, dir: &Path) -> io::Result<()> {

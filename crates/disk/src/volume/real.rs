@@ -98,6 +98,10 @@ impl Volume for Real {
         Ok(OsStr::from_bytes(target.as_bytes()).into())
     }
 
+    fn canonicalize(&self, path: &Path) -> io::Result<PathBuf> {
+        path.canonicalize().map_err(naming(path))
+    }
+
     fn create_dir(&self, dir: &Path) -> io::Result<()> {
         self.at(dir, |folder, rest| {
             let name = CString::new(rest.as_os_str().as_bytes())?;

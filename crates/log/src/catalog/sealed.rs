@@ -112,7 +112,7 @@ impl Shared {
     }
 
     pub fn is_archived(&self, after: Position) -> bool {
-        segment::path(&self.dir, after).is_symlink()
+        self.disk.volume().is_link(&segment::path(&self.dir, after))
     }
 
     /// Does `work` on the segment that starts at `after`, with a deadline if that is in the archive.

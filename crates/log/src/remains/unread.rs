@@ -3,9 +3,7 @@
 //! it is bad.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use forewarn_consensus::Claim;
@@ -80,10 +78,10 @@ impl Log {
         let name = file.file_name().and_then(|name| name.to_str());
         let Some(after) = name.and_then(segment::parse_name) else { return Ok(()) };
         // No log has term 0 past its first entry, so the name vouches for nothing before the file.
-        let folder = format!("0-{}{TAG}{}", after.index, file.metadata()?.ino());
+        let folder = format!("0-{}{TAG}{}", after.index, disk.open(file)?.stat()?.id.inode);
         let kept = dir.join(REMAINS_DIR).join(folder);
-        fs::create_dir_all(&kept)?;
-        match fs::hard_link(file, segment::path(&kept, after)) {
+        disk.volume().create_dir_all(&kept)?;
+        match disk.volume().hard_link(file, &segment::path(&kept, after)) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             linked => linked?,
         }
@@ -103,13 +101,13 @@ impl Log {
         let ends = End::all_with(dir, disk, |_| true)?;
         let mut last = ends.iter().flat_map(End::ids).max().unwrap_or_default();
         let mut hides = ends.iter().any(|end| end.unread.is_some() && end.reach.is_none());
-        let segments = match segment::list(dir) {
+        let segments = match segment::list(disk, dir) {
             Err(Error::Missing(_)) => Vec::new(),
             segments => segments?,
         };
         // The last may be empty.
         for &after in segments.iter().rev().take(2) {
-            if !segment::path(dir, after).is_symlink() {
+            if !disk.volume().is_link(&segment::path(dir, after)) {
                 let mut walk = Walk::new(disk, dir, after, Priority::Needed)?;
                 walk.bad_sectors = Some(BadSectors::default());
                 let record = walk.sound_records()?.pop();
@@ -120,8 +118,8 @@ impl Log {
                     .is_some_and(|bad| bad.0.range(end - end % SECTOR_BYTES..).next().is_some());
             }
         }
-        let is_absent = mark::is_readable(dir);
-        let committed = match mark::read(dir) {
+        let is_absent = mark::is_readable(disk, dir);
+        let committed = match mark::read(disk, dir) {
             Some(mark) => mark,
             None if hides || is_absent && last.index > 0 => {
                 return Err(io::Error::other("the log has no sound commit mark").into());
@@ -129,7 +127,7 @@ impl Log {
             None => LogId::default(),
         };
         let claim = Claim { last, committed };
-        Ok((read_number(dir, TERM_FILE).unwrap_or(0).max(claim.best().term), claim))
+        Ok((read_number(disk, dir, TERM_FILE).unwrap_or(0).max(claim.best().term), claim))
     }
 }
 

@@ -2,9 +2,7 @@
 //! names. So there each name begins with a *tag*, and a cluster writes and removes only its own.
 
 use std::ffi::OsString;
-use std::fs;
 use std::io;
-use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -88,10 +86,8 @@ impl LogReader {
     pub fn is_lost(&self, index: u64) -> Result<bool> {
         let after = self.bounds(index).after;
         self.shared.reach(after, self.priority, move |shared, _| {
-            match fs::metadata(segment::path(&shared.dir, after)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
-                file => Ok(file?.len() == 0),
-            }
+            let file = shared.disk.volume().stat(&segment::path(&shared.dir, after))?;
+            Ok(file.is_none_or(|file| file.bytes == 0))
         })
     }
 
@@ -140,9 +136,10 @@ impl LogReader {
     ) -> Result<()> {
         let Shared { dir, disk, .. } = &*self.shared;
         let (path, draft) = (segment::path(dir, after), archive.join(format!("{tag}.tmp")));
-        let target = archive.canonicalize()?.join(Self::archived_name(tag, &path));
+        let volume = disk.volume();
+        let target = volume.canonicalize(archive)?.join(Self::archived_name(tag, &path));
         // The file that is there may have the only sound copy of what is damaged here.
-        if target.try_exists()?
+        if volume.exists(&target)?
             && let Err(error) = self.verify_segment(after.index + 1, |_| pace(0))
         {
             self.repair_from(after.index + 1, &target).map_err(|_| error)?;
@@ -158,14 +155,14 @@ impl LogReader {
             pace(length);
         }
         self.keep_if_unmatched(&target)?;
-        fs::rename(&draft, &target)?;
+        volume.rename(&draft, &target)?;
         // The folder may be new too.
         disk.sync_dir(archive)?;
         disk.sync_dir(archive.join(".."))?;
         let link = dir.join("link.tmp");
-        let _ = fs::remove_file(&link);
-        symlink(&target, &link)?;
-        disk.discard(&path, || fs::rename(&link, &path).and_then(|()| disk.sync_dir(dir)))?;
+        let _ = volume.remove_file(&link);
+        volume.symlink(&target, &link)?;
+        disk.discard(&path, || volume.rename(&link, &path).and_then(|()| disk.sync_dir(dir)))?;
         // An open handle would keep the old file's space.
         self.shared.forget(after);
         Ok(())
@@ -173,12 +170,12 @@ impl LogReader {
 
     /// Gives the `file` that an earlier log left another name, unless this log has all its entries.
     pub(super) fn keep_if_unmatched(&self, file: &Path) -> Result<()> {
-        if file.try_exists()?
+        if self.shared.disk.volume().exists(file)?
             && let Some(last) = self.last_in(file)?
             && !self.shared.catalog.read().shape.contains(last)
         {
             let kept = format!("{}{KEPT}{}-{}", file.display(), last.term, last.index);
-            fs::rename(file, kept)?;
+            self.shared.disk.volume().rename(file, kept.as_ref())?;
         }
         Ok(())
     }
@@ -211,8 +208,8 @@ impl LogReader {
             }
             true
         };
-        for file in fs::read_dir(archive)? {
-            let (path, name) = file.map(|file| (file.path(), file.file_name()))?;
+        for name in shared.disk.volume().list(archive)? {
+            let path = archive.join(&name);
             let name = name.to_str().and_then(|name| name.strip_prefix(tag)?.strip_prefix('-'));
             let kept = name.and_then(|name| Some(name.split_once(KEPT)?.0));
             let Some(after) = kept.or(name).and_then(segment::parse_name) else { continue };
@@ -225,7 +222,7 @@ impl LogReader {
                 && self.shape().contains(last)
                 && is_sound(after.index + 1, last.index)
             {
-                fs::remove_file(&path)?;
+                shared.disk.volume().remove_file(&path)?;
                 tracing::info!("removed {}, whose entries the log has again", path.display());
             }
         }

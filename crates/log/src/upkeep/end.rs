@@ -5,15 +5,15 @@
 //! log/end.new/*.log   the new files
 //! ```
 
+use std::io;
 use std::sync::atomic::Ordering::Relaxed;
-use std::{fs, io};
 
 use forewarn_types::Entry;
 
 use crate::catalog::{Catalog, Shared};
 use crate::format::{SEGMENT_MAGIC, Table};
 use crate::segment::{self, Segment};
-use crate::{Error, LogReader, LogWriter, Result, unless_absent};
+use crate::{Error, LogReader, LogWriter, Result};
 
 const DRAFTS_DIR: &str = "end.new";
 const READ_BYTES: usize = 4 << 20;
@@ -30,7 +30,7 @@ impl LogReader {
     ) -> Result<(), E> {
         let (mut writer, new) = self.draft_end()?;
         writer.set_segment_bytes(segment_bytes);
-        let mut cuts = segment::list(&self.shared.dir)?;
+        let mut cuts = segment::list(&self.shared.disk, &self.shared.dir)?;
         cuts.retain(|after| *after > new.end());
         let marked = self.commit_mark().unwrap_or_default().index;
         let last = last.max(marked).max(self.end().index);
@@ -61,8 +61,8 @@ impl LogReader {
         let (drafts, after, mut shape) =
             (dir.join(DRAFTS_DIR), catalog.read().open.after, self.shape());
         shape.truncate_after(after.index);
-        unless_absent(fs::remove_dir_all(&drafts))?;
-        fs::create_dir(&drafts)?;
+        disk.volume().remove_dir_all(&drafts)?;
+        disk.volume().create_dir(&drafts)?;
         disk.replace(segment::path(&drafts, after), SEGMENT_MAGIC)?;
         let file = segment::open_file(disk, &drafts, after)?;
         let open = Segment { after, file, table: Table::default() };
@@ -78,9 +78,9 @@ impl LogReader {
         // Newest first, so that a crash on the way leaves no gap.
         for &first in segments.iter().rev() {
             let after = new.bounds(first).after;
-            fs::rename(segment::path(drafts, after), segment::path(dir, after))?;
+            disk.volume().rename(&segment::path(drafts, after), &segment::path(dir, after))?;
             disk.sync_dir(dir)?;
         }
-        Ok(fs::remove_dir_all(drafts)?)
+        Ok(disk.volume().remove_dir_all(drafts)?)
     }
 }

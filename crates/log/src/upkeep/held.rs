@@ -5,7 +5,7 @@
 //! log/held/*.log   under the segments' own names
 //! ```
 
-use std::{fs, io};
+use std::io;
 
 use forewarn_types::Position;
 
@@ -19,9 +19,9 @@ impl LogReader {
     pub fn hold(&self, after: Position) -> Result<()> {
         let (dir, disk) = (&self.shared.dir, &self.shared.disk);
         let held = dir.join(HELD_DIR);
-        fs::create_dir_all(&held)?;
+        disk.volume().create_dir_all(&held)?;
         disk.volume().remove_file(&segment::path(&held, after))?;
-        fs::hard_link(segment::path(dir, after), segment::path(&held, after))?;
+        disk.volume().hard_link(&segment::path(dir, after), &segment::path(&held, after))?;
         disk.sync_dir(&held)?;
         Ok(disk.sync_dir(dir)?)
     }
@@ -31,7 +31,8 @@ impl LogReader {
         let (held, sealed) =
             (self.shared.dir.join(HELD_DIR), self.shared.catalog.read().sealed.clone());
         let archived = &sealed[..sealed.partition_point(|&after| self.shared.is_archived(after))];
-        let after = *archived.iter().rfind(|&&after| !segment::path(&held, after).exists())?;
+        let is_held = |after| self.shared.disk.volume().exists(&segment::path(&held, after));
+        let after = *archived.iter().rfind(|&&after| !is_held(after).unwrap_or(false))?;
         Some((after, self.bounds(after.index + 1).end))
     }
 
@@ -40,12 +41,14 @@ impl LogReader {
         let (dir, disk) = (&self.shared.dir, &self.shared.disk);
         let (held, bounds) = (dir.join(HELD_DIR), self.bounds(after.index + 1));
         let drafts = held.join("new");
-        fs::create_dir_all(&drafts)?;
+        disk.volume().create_dir_all(&drafts)?;
         let unread = |_| Err(io::Error::other("the archive does not give what a start would need"));
         let written = self.write_anew(&bounds, &drafts, unread).and_then(|()| {
-            Ok(fs::rename(segment::path(&drafts, after), segment::path(&held, after))?)
+            Ok(disk
+                .volume()
+                .rename(&segment::path(&drafts, after), &segment::path(&held, after))?)
         });
-        let _ = fs::remove_dir_all(&drafts);
+        let _ = disk.volume().remove_dir_all(&drafts);
         written?;
         disk.sync_dir(&held)?;
         Ok(disk.sync_dir(dir)?)
@@ -56,18 +59,18 @@ impl LogReader {
         &self,
         may_go: impl Fn(Position) -> Result<bool, E>,
     ) -> Result<(), E> {
-        let held = self.shared.dir.join(HELD_DIR);
-        let segments = match segment::list(&held) {
+        let (held, disk) = (self.shared.dir.join(HELD_DIR), &self.shared.disk);
+        let segments = match segment::list(disk, &held) {
             Err(Error::Missing(_)) => Vec::new(),
             segments => segments?,
         };
         for after in segments {
             let path = segment::path(&held, after);
-            if path.exists() {
+            if disk.volume().exists(&path).map_err(Error::from)? {
                 if !may_go(self.bounds(after.index + 1).end)? {
                     break;
                 }
-                self.shared.disk.discard(&path, || fs::remove_file(&path)).map_err(Error::from)?;
+                disk.discard(&path, || disk.volume().remove_file(&path)).map_err(Error::from)?;
             }
         }
         Ok(())

@@ -8,7 +8,7 @@
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use forewarn_disk::FailedRead;
 use forewarn_types::Entry;
@@ -92,7 +92,7 @@ impl LogReader {
         }
         let is_far = !target.starts_with(dir);
         let replace = || {
-            shared.timing(is_far, || fs::create_dir_all(&drafts))?;
+            shared.timing(is_far, || disk.volume().create_dir_all(&drafts))?;
             self.write_anew(&bounds, &drafts, fetch)?;
             // What is archived is committed, and a rename that hangs there must not hold the writer's lock.
             let now = (!shared.is_archived(after)).then(|| truncations.lock());
@@ -102,7 +102,8 @@ impl LogReader {
             if is_far {
                 shared.timing(is_far, || self.keep_if_unmatched(target))?;
             }
-            shared.timing(is_far, || fs::rename(segment::path(&drafts, after), target))?;
+            shared
+                .timing(is_far, || disk.volume().rename(&segment::path(&drafts, after), target))?;
             drop(now);
             shared.forget(after);
             shared.timing(is_far, || disk.sync_dir(drafts.join("..")))?;
@@ -110,7 +111,7 @@ impl LogReader {
             Result::Ok(disk.sync_dir(dir)?)
         };
         let replaced: Result<()> = replace();
-        let _ = shared.timing(is_far, || fs::remove_dir_all(&drafts));
+        let _ = shared.timing(is_far, || disk.volume().remove_dir_all(&drafts));
         shared.rebuilding.lock().remove(&after);
         replaced?;
         shared.forget(after);

@@ -53,7 +53,7 @@ impl LogReader {
             shared.timing(!may_be_cut, change)
         };
         let path = segment::path(dir, after);
-        if sealed && !path.try_exists()? {
+        if sealed && !disk.volume().exists(&path)? {
             unless_truncated(&mut || disk.create(&path, self.priority).map(drop))?;
         }
         let mut file = disk.open_for_write(&path, self.priority)?;

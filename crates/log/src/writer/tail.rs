@@ -54,6 +54,7 @@ pub fn make_durable(
 }
 
 #[cfg(test)]
+#[expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "it plays the device")]
 mod tests {
     use std::fs;
     use std::os::unix::fs::FileExt;

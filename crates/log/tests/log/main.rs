@@ -1,5 +1,11 @@
 //! The log through its public interface, on real files.
 
+#![expect(
+    clippy::disallowed_methods,
+    clippy::disallowed_types,
+    reason = "the tests damage real files"
+)]
+
 mod archive;
 mod kinds;
 mod signs;
