@@ -17,6 +17,8 @@ pub enum Error {
     Io(Arc<io::Error>),
     #[error("{} is damaged at offset {offset}: {cause}", path.display())]
     Damaged { path: Arc<Path>, offset: u64, cause: &'static str },
+    #[error("{} was written by a later version of Forewarn, and this one cannot read it", .0.display())]
+    TooNew(PathBuf),
     #[error("the store in {} is already open", .0.display())]
     Locked(PathBuf),
     #[error("{:?} is given two values: {:?} and {:?}", .0.key, .0.values[0], .0.values[1])]

@@ -13,6 +13,7 @@
 //! state at the position that the manifest names; the caller applies the block log from there.
 //! Every page read is checked, and a damaged one is an error, never a value.
 
+mod annex;
 mod buffer;
 mod checkpoint;
 mod compaction;

@@ -3,21 +3,23 @@
 //!
 //! ```text
 //! manifest   "FWSTOR" | version u16 | salt, 16 bytes | log index | block | keys kept from |
-//!            list of entry runs | list of postings runs | CRC-32 of all before, u32
+//!            list of entry runs | list of postings runs | annex | CRC-32 of all before, u32
 //! run        id | first block | last block | list of parts
 //! part       id | first prefix | last prefix | filtered keys | data bytes | index offset | bytes
 //! ```
 //!
-//! Numbers without a width are varints.
+//! Numbers without a width are varints. Version 1 has no annex, and is still written where that is empty,
+//! as in a genesis.
 
 use std::collections::HashSet;
 use std::ffi::OsString;
 use std::path::Path;
 use std::{fs, io};
 
+use bytes::Bytes;
 use forewarn_disk::Disk;
 use forewarn_types::Position;
-use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
+use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
 
 use crate::run::{Run, Summary, Tables};
 use crate::table::NAMES;
@@ -25,6 +27,7 @@ use crate::{Error, Result, Salt};
 
 pub const FILE_NAME: &str = "manifest";
 pub const MAGIC: &[u8] = b"FWSTOR\x01\0";
+const MAGIC_WITH_ANNEX: &[u8] = b"FWSTOR\x02\0";
 
 #[derive(Default)]
 pub struct Manifest {
@@ -32,13 +35,17 @@ pub struct Manifest {
     pub position: Position,
     pub keys_kept_from: u64,
     pub tables: Tables<Summary>,
+    pub annex: Bytes,
 }
 
 impl Manifest {
     pub fn read(dir: &Path) -> Result<Self> {
         let path = dir.join(FILE_NAME);
         let bytes = fs::read(&path).map_err(Error::io(&path))?;
-        Self::decode(&bytes).map_err(Error::damaged(&path, 0))
+        match Self::decode(&bytes) {
+            Err(DecodeError::TOO_NEW) => Err(Error::TooNew(path)),
+            decoded => decoded.map_err(Error::damaged(&path, 0)),
+        }
     }
 
     /// Makes the folder for a new store.
@@ -89,9 +96,13 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut out = [MAGIC, &self.salt.0].concat();
+        let has_annex = !self.annex.is_empty();
+        let mut out = [if has_annex { MAGIC_WITH_ANNEX } else { MAGIC }, &self.salt.0].concat();
         put_varints(&mut out, [self.position.index, self.position.block, self.keys_kept_from]);
         self.tables.iter().for_each(|runs| runs.encode(&mut out));
+        if has_annex {
+            put_bytes(&mut out, &self.annex);
+        }
         out.extend(crc32fast::hash(&out).to_le_bytes());
         out
     }
@@ -101,13 +112,19 @@ impl Manifest {
         if crc32fast::hash(body) != u32::from_le_bytes(*stored) {
             return Err(DecodeError("the manifest's checksum is wrong"));
         }
-        let mut reader =
-            Reader::new(body.strip_prefix(MAGIC).ok_or(DecodeError("unknown format"))?);
+        let mut reader = Reader::new(body);
+        let has_annex = match reader.take(MAGIC.len())? {
+            MAGIC => false,
+            MAGIC_WITH_ANNEX => true,
+            magic if magic.starts_with(b"FWSTOR") => return Err(DecodeError::TOO_NEW),
+            _ => return Err(DecodeError("unknown format")),
+        };
         let manifest = Self {
             salt: Salt(reader.array()?),
             position: Position { index: reader.varint()?, block: reader.varint()? },
             keys_kept_from: reader.varint()?,
             tables: [reader.read()?, reader.read()?],
+            annex: if has_annex { reader.shared_bytes()? } else { Bytes::new() },
         };
         reader.finish().map(|()| manifest)
     }

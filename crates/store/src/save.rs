@@ -95,6 +95,7 @@ impl Shared {
             position: version.flushed,
             keys_kept_from: self.keys_kept_from(),
             tables: version.tables.each_ref().map(|runs| runs.iter().map(summarise).collect()),
+            annex: self.annexes.lock().at(version.flushed.index).1.clone(),
         };
         // Until the rename is durable, a crash could leave either manifest.
         unsaved.named.extend(manifest.part_ids());

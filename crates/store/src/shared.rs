@@ -17,6 +17,7 @@ use forewarn_types::wire::DecodeError;
 use metrics::gauge;
 use parking_lot::{Condvar, Mutex, RwLock};
 
+use crate::annex::Annexes;
 use crate::buffer::Buffer;
 use crate::crowding::Crowding;
 use crate::entries::Entries;
@@ -91,6 +92,7 @@ pub struct Shared {
     pub saved: Mutex<Saved>,
     /// Held while the runs change, and never during a sync. Taken after `saved`.
     pub unsaved: Mutex<Unsaved>,
+    pub annexes: Mutex<Annexes>,
     /// A flushed buffer. Reusing it saves the applier a page fault for every 50 writes.
     pub spare: Mutex<Option<Arc<Buffer>>>,
     pub progress: Mutex<Progress>,

@@ -10,6 +10,7 @@ use forewarn_disk::{Disk, DiskModel};
 use forewarn_types::{Key, Position, Write};
 use parking_lot::Mutex;
 
+use crate::annex::Annexes;
 use crate::buffer::{Batch, Buffer};
 use crate::entries::Entries;
 use crate::filter::Directory;
@@ -87,6 +88,7 @@ impl Store {
             closed: Default::default(),
             keys_wanted_from: Default::default(),
             keys_whole_from: manifest.keys_kept_from.into(),
+            annexes: Annexes::new(manifest.annex.clone()).into(),
             unsaved: Unsaved::new(&manifest).into(),
             saved: Saved::new(manifest).into(),
             working_bytes: Default::default(),

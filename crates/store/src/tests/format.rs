@@ -39,7 +39,13 @@ fn the_format_is_unchanged() {
     let tables = [entries.finish(), postings.finish()].map(|part| {
         vec![Run { id: 3, blocks: 0..=1999, parts: vec![part.unwrap().unwrap().summary] }]
     });
-    let manifest = Manifest { salt: SALT, position: at(1999), keys_kept_from: 5, tables };
+    let manifest = Manifest {
+        salt: SALT,
+        position: at(1999),
+        keys_kept_from: 5,
+        tables,
+        ..Manifest::default()
+    };
     manifest.write(&disk, dir.path()).unwrap();
 
     let digest = |name: String| {

@@ -1,5 +1,6 @@
 //! Tests of the whole store, against a model.
 
+mod annex;
 mod bounds;
 mod crowding;
 mod damage;
