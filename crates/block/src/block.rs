@@ -7,7 +7,8 @@ use forewarn_types::{BlockEnv, ChainSpec, Key, Value, Write};
 
 use crate::contents::Contents;
 use crate::frame::Frame;
-use crate::{Included, Lattice, gateways, header};
+use crate::gateways::Parties;
+use crate::{Included, Lattice, Shares, gateways, header};
 
 /// What the transactions before one in its block add up to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,13 +26,16 @@ pub struct Block {
     pub transactions: Vec<Included>,
     /// For each transaction, the run of the gateway whose copy was applied. Empty if that is not known.
     pub gateways: Vec<u64>,
+    /// Only a block that has these has a [`Trail`](crate::Trail). Any other is checked whole.
+    pub shares: Option<Shares>,
     /// The block's net changes, in ascending order of key.
     pub writes: Vec<Write>,
     /// The lattice after this block. Only some blocks carry it.
     pub lattice: Option<Box<Lattice>>,
     /// The size of its encoding.
     pub encoded_bytes: usize,
-    /// It only marks the time.
+    pub(crate) trail: Box<[u8]>,
+    /// If it is empty, it only marks the time.
     is_idle: bool,
     preceding: Vec<Preceding>,
     memory_bytes: usize,
@@ -42,11 +46,12 @@ impl Block {
     /// the hash is the chain's is for its child to say.
     pub fn decode(spec: &ChainSpec, bytes: &[u8]) -> Result<Self, DecodeError> {
         let frame = Frame::parse(bytes)?;
-        let contents = Contents::decode(&frame.unpack()?)?;
+        let contents = Contents::decode(&frame.unpack()?, frame.has_shares)?;
         let header = header::build(spec, &contents, frame.digest(), &frame.link);
-        let gateways = gateways::decode(frame.gateways, contents.transactions.len())?;
+        let parties =
+            gateways::decode(frame.gateways, contents.transactions.len(), frame.has_shares)?;
         let block =
-            Self::assemble(header, contents, gateways, frame.is_idle, frame.lattice, bytes.len());
+            Self::assemble(header, contents, parties, frame.is_idle, frame.lattice, bytes.len());
         if !block.hash.starts_with(&frame.hash_prefix) {
             return Err(DecodeError("a block does not match its hash"));
         }
@@ -69,12 +74,12 @@ impl Block {
     pub(crate) fn assemble(
         header: Header,
         contents: Contents,
-        gateways: Vec<u64>,
+        Parties { gateways, shares }: Parties,
         is_idle: bool,
         lattice: Option<Box<Lattice>>,
         encoded_bytes: usize,
     ) -> Self {
-        let Contents { timestamp_ms, transactions, writes, held_bytes, .. } = contents;
+        let Contents { timestamp_ms, transactions, writes, trail, held_bytes, .. } = contents;
         let mut total = Preceding::default();
         let preceding = transactions.iter().map(|Included { outcome, .. }| {
             let before = total;
@@ -95,6 +100,8 @@ impl Block {
             + lattice.as_ref().map_or(0, |_| Lattice::BYTES)
             + transactions.capacity() * (size_of::<Included>() + size_of::<Preceding>())
             + size_of_val(&*gateways)
+            + shares.as_ref().map_or(0, |shares| shares.checkers.len())
+            + trail.len()
             + writes.capacity() * size_of::<Write>()
             + code_bytes.sum::<usize>();
         Self {
@@ -103,7 +110,9 @@ impl Block {
             timestamp_ms,
             transactions,
             gateways,
+            shares,
             writes,
+            trail,
             lattice,
             encoded_bytes,
             is_idle,

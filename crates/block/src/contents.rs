@@ -5,6 +5,7 @@
 //!           32 transactions root, 32 receipts root, 256 logs bloom
 //!           list of transactions
 //!           list of writes (see `writes`)
+//!           from version 4 of the frame, up to the end: the trail (see `trail`)
 //! transaction
 //!           bytes raw, address sender, flag success, varint gas used, list of logs
 //! log       address, byte count of topics, the topics, bytes data
@@ -35,6 +36,7 @@ pub(crate) struct Contents {
     pub roots: Roots,
     pub transactions: Vec<Included>,
     pub writes: Vec<Write>,
+    pub trail: Box<[u8]>,
     /// What the raw transactions and the logs keep alive.
     pub held_bytes: usize,
 }
@@ -66,7 +68,7 @@ impl Contents {
         writes::encode(out, &mut addresses, writes);
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+    pub fn decode(bytes: &[u8], has_trail: bool) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
         let env = BlockEnv { number: reader.varint()?, timestamp: reader.varint()? };
         let timestamp_ms = reader.varint()?;
@@ -88,8 +90,9 @@ impl Contents {
         let (mut transactions, held_bytes) = gatherer.finish();
         forewarn_keccak::hash_each(transactions.iter_mut().map(|it| (&it.raw[..], &mut it.hash)));
         let writes = writes::decode(&mut reader, &mut addresses)?;
+        let trail = reader.take(if has_trail { reader.remaining() } else { 0 })?.into();
         reader.finish()?;
-        Ok(Self { env, timestamp_ms, roots, transactions, writes, held_bytes })
+        Ok(Self { env, timestamp_ms, roots, transactions, writes, trail, held_bytes })
     }
 }
 

@@ -2,10 +2,10 @@
 //! second, which depends on the parent, is appended in order.
 //!
 //! ```text
-//! magic "FB", version 1; 2 for an idle block; 3 for one that names gateways
+//! magic "FB", version 1; 2 for an idle block; 3 for one that names gateways; 4 with shares too
 //! varint    size of the contents            -+ the BLAKE3 digest of all this,
 //! bytes     the contents, as one zstd frame  | from the magic on, is the
-//! bytes     in version 3: the gateways      -+ header's extraData
+//! bytes     from version 3: the gateways    -+ header's extraData
 //! 32        parent hash
 //! 32        state root
 //! 8         the start of the block's own hash, so that the newest block is checked too
@@ -13,7 +13,8 @@
 //! ```
 //!
 //! In version 1, an empty block that carries the lattice is a correction. An idle chain's empty
-//! blocks must carry it now and then too, so they have a version of their own.
+//! blocks must carry it now and then too, so they have a version of their own. In version 4 every
+//! empty block is idle. Version 3 is only read.
 
 use std::cell::RefCell;
 
@@ -23,6 +24,7 @@ use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::compress_bound;
 
+use crate::gateways::Parties;
 use crate::scratch::Scratch;
 use crate::{Lattice, gateways};
 
@@ -30,6 +32,7 @@ const MAGIC: [u8; 2] = *b"FB";
 const VERSION: u8 = 1;
 const VERSION_IDLE: u8 = 2;
 const VERSION_GATEWAYS: u8 = 3;
+const VERSION_SHARES: u8 = 4;
 const HASH_PREFIX_BYTES: usize = 8;
 const TRAILER_BYTES: usize = 2 * size_of::<B256>() + HASH_PREFIX_BYTES;
 /// A block ends with the transaction that takes it past 1 MiB, and 2^24 gas buys 2 MiB of logs. A
@@ -60,22 +63,22 @@ pub(crate) struct Packed {
 
 impl Packed {
     /// `plain` is the encoded contents.
-    pub fn new(plain: &[u8], gateways: &[u64], is_idle: bool) -> Self {
+    pub fn new(plain: &[u8], parties: &Parties, is_idle: bool) -> Self {
         const PREAMBLE_BYTES_MAX: usize = 24;
         let mut packed = Scratch::empty();
         assert!(plain.len() <= CONTENTS_BYTES_MAX, "no node could decode this block");
         packed.reserve(compress_bound(plain.len()));
         let compress = |zstd: &mut Compressor| zstd.compress_to_buffer(plain, &mut *packed);
         COMPRESSOR.with_borrow_mut(compress).expect("zstd compresses anything");
-        let gateways = gateways::encode(gateways);
-        let size = PREAMBLE_BYTES_MAX + packed.len() + gateways.len() + TRAILER_BYTES;
-        let mut bytes = Vec::with_capacity(size);
+        let gateways = parties.shares.as_ref().map(|it| gateways::encode(&parties.gateways, it));
+        let size = packed.len() + gateways.as_ref().map_or(0, Vec::len);
+        let mut bytes = Vec::with_capacity(PREAMBLE_BYTES_MAX + size + TRAILER_BYTES);
         bytes.extend_from_slice(&MAGIC);
-        let busy = if gateways.is_empty() { VERSION } else { VERSION_GATEWAYS };
-        bytes.push(if is_idle { VERSION_IDLE } else { busy });
+        let bare = if is_idle { VERSION_IDLE } else { VERSION };
+        bytes.push(if gateways.is_some() { VERSION_SHARES } else { bare });
         put_varint(&mut bytes, plain.len() as u64);
         put_bytes(&mut bytes, &packed);
-        if !gateways.is_empty() {
+        if let Some(gateways) = gateways {
             put_bytes(&mut bytes, &gateways);
         }
         Self { digest: digest(&bytes), is_idle, bytes }
@@ -99,7 +102,9 @@ impl Packed {
 
 pub(crate) struct Frame<'a> {
     digested: &'a [u8],
+    /// If the block is empty, it only marks the time.
     pub is_idle: bool,
+    pub has_shares: bool,
     pub plain_bytes: usize,
     packed: &'a [u8],
     /// Empty before version 3.
@@ -116,11 +121,11 @@ impl<'a> Frame<'a> {
             return Err(DecodeError("not a block"));
         }
         let version = reader.byte()?;
-        if !(VERSION..=VERSION_GATEWAYS).contains(&version) {
+        if !(VERSION..=VERSION_SHARES).contains(&version) {
             return Err(DecodeError("a block of an unknown version"));
         }
         let (plain_bytes, packed) = (reader.varint()?, reader.bytes()?);
-        let gateways = if version == VERSION_GATEWAYS { reader.bytes()? } else { &[] };
+        let gateways = if version >= VERSION_GATEWAYS { reader.bytes()? } else { &[] };
         if plain_bytes > CONTENTS_BYTES_MAX as u64 {
             return Err(DecodeError("a block claims more contents than a block may have"));
         }
@@ -131,7 +136,8 @@ impl<'a> Frame<'a> {
         reader.finish()?;
         Ok(Self {
             digested,
-            is_idle: version == VERSION_IDLE,
+            is_idle: matches!(version, VERSION_IDLE | VERSION_SHARES),
+            has_shares: version == VERSION_SHARES,
             plain_bytes: plain_bytes as usize,
             packed,
             gateways,

@@ -1,41 +1,63 @@
-//! Whose copy of each transaction a block holds. A gateway's run is named by a random number.
+//! Whose copy of each transaction a block holds, and who is to check it. A gateway's run is named by
+//! a random number.
 //!
 //! ```text
-//! varint      how many different runs
+//! varint      how many runs
 //! 8 each      their numbers, little-endian
 //! varint each for each transaction, the place of its run among those
+//! from version 4 of the frame:
+//! byte, byte  the block's maker, and the checker of its roots
+//! byte each   for each run, its checker. A run with several is listed once for each
 //! ```
 
 use forewarn_types::wire::{DecodeError, Reader, put_varint};
 
-/// Empty if there are none.
-pub(crate) fn encode(gateways: &[u64]) -> Vec<u8> {
+use crate::Shares;
+
+/// See [`Block::gateways`](crate::Block::gateways) and [`Block::shares`](crate::Block::shares).
+#[derive(Default)]
+pub(crate) struct Parties {
+    pub gateways: Vec<u64>,
+    pub shares: Option<Shares>,
+}
+
+pub(crate) fn encode(gateways: &[u64], shares: &Shares) -> Vec<u8> {
     let (mut runs, mut places) = (Vec::new(), Vec::with_capacity(gateways.len()));
-    for gateway in gateways {
-        let place = runs.iter().position(|run| run == gateway).unwrap_or(runs.len());
-        runs.extend((place == runs.len()).then_some(*gateway));
+    for named in gateways.iter().zip(&shares.checkers) {
+        let place = runs.iter().position(|run| *run == named).unwrap_or(runs.len());
+        runs.extend((place == runs.len()).then_some(named));
         put_varint(&mut places, place as u64);
     }
     let mut bytes = Vec::new();
-    if !runs.is_empty() {
-        put_varint(&mut bytes, runs.len() as u64);
-        bytes.extend(runs.iter().flat_map(|run| run.to_le_bytes()).chain(places));
-    }
+    put_varint(&mut bytes, runs.len() as u64);
+    bytes.extend(runs.iter().flat_map(|(run, _)| run.to_le_bytes()).chain(places));
+    bytes.extend([shares.maker, shares.roots]);
+    bytes.extend(runs.iter().map(|(_, checker)| **checker));
     bytes
 }
 
-pub(crate) fn decode(bytes: &[u8], transactions: usize) -> Result<Vec<u64>, DecodeError> {
-    if bytes.is_empty() {
-        return Ok(Vec::new());
+pub(crate) fn decode(
+    bytes: &[u8],
+    transactions: usize,
+    has_shares: bool,
+) -> Result<Parties, DecodeError> {
+    if bytes.is_empty() && !has_shares {
+        return Ok(Parties::default());
     }
     let mut reader = Reader::new(bytes);
     let runs = (0..reader.count()?).map(|_| reader.array().map(u64::from_le_bytes));
     let runs = runs.collect::<Result<Vec<_>, _>>()?;
-    let mut gateways = Vec::with_capacity(transactions);
+    let mut places = Vec::with_capacity(transactions);
     for _ in 0..transactions {
-        let run = usize::try_from(reader.varint()?).ok().and_then(|place| runs.get(place));
-        gateways.push(*run.ok_or(DecodeError("a transaction names no gateway of its block"))?);
+        let place = usize::try_from(reader.varint()?).ok().filter(|place| *place < runs.len());
+        places.push(place.ok_or(DecodeError("a transaction names no gateway of its block"))?);
+    }
+    let mut shares = None;
+    if has_shares {
+        let ([maker, roots], checkers) = (reader.array()?, reader.take(runs.len())?);
+        let checkers = places.iter().map(|place| checkers[*place]).collect();
+        shares = Some(Shares { maker, roots, checkers });
     }
     reader.finish()?;
-    Ok(gateways)
+    Ok(Parties { gateways: places.into_iter().map(|place| runs[place]).collect(), shares })
 }

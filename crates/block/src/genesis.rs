@@ -57,10 +57,11 @@ impl Genesis {
             roots: Roots::compute(&[]),
             transactions: Vec::new(),
             writes: Vec::new(),
+            trail: Box::default(),
             held_bytes: 0,
         };
         let lattice = Some(Box::new(self.lattice.clone()));
-        Block::assemble(header, contents, Vec::new(), false, lattice, self.to_bytes().len())
+        Block::assemble(header, contents, Default::default(), false, lattice, self.to_bytes().len())
     }
 
     pub fn tip(&self) -> Tip {

@@ -4,6 +4,7 @@
 //! order onto its [`Tip`]. Everyone else calls [`Block::decode`]. Nothing here does I/O.
 
 mod block;
+mod changes;
 mod contents;
 mod frame;
 mod gateways;
@@ -16,14 +17,19 @@ mod order;
 mod roots;
 mod scratch;
 mod seal;
+mod shares;
 mod stretch;
+mod trail;
 mod trie;
 mod writes;
 
 pub use block::{Block, Preceding};
+pub use changes::Changes;
 pub use genesis::{Genesis, GenesisHeader};
 pub use hands::{Alone, Hands};
 pub use included::{Included, LogRef, Logs, Unsealed};
 pub use lattice::Lattice;
 pub use roots::Roots;
 pub use seal::{Body, Tip, seal_correction};
+pub use shares::Shares;
+pub use trail::Trail;

@@ -4,8 +4,9 @@
 use alloy_primitives::map::AddressMap;
 use forewarn_types::{Key, Write};
 
-/// Sorts `writes`, and drops those that change nothing.
-pub(crate) fn sort_changes(writes: &mut Vec<Write>) {
+/// Sorts `writes`, with those that change nothing last, in no order. Returns where each was, and
+/// how many do change something.
+pub(crate) fn sort_changes(writes: &mut [Write]) -> (Vec<u32>, usize) {
     let index = |rank: &u128| *rank as u32 as usize;
     let mut ranks = ranks(writes);
     ranks.sort_unstable();
@@ -24,7 +25,8 @@ pub(crate) fn sort_changes(writes: &mut Vec<Write>) {
         }
         sources[at] = at;
     }
-    writes.truncate(ranks.partition_point(|rank| (rank >> 96) as u32 != UNCHANGED));
+    let changed = ranks.partition_point(|rank| (rank >> 96) as u32 != UNCHANGED);
+    (ranks.iter().map(|rank| *rank as u32).collect(), changed)
 }
 
 const ACCOUNTS: u32 = 0;
@@ -96,7 +98,8 @@ mod tests {
             let mut plain = ours.clone();
             plain.retain(|write| write.old != write.new);
             plain.sort_by_key(|write| write.key);
-            sort_changes(&mut ours);
+            let (_, changed) = sort_changes(&mut ours);
+            ours.truncate(changed);
             prop_assert_eq!(ours, plain);
         }
     }

@@ -9,10 +9,13 @@ use forewarn_types::{BlockEnv, ChainSpec, Write};
 
 use crate::contents::Contents;
 use crate::frame::{Link, Packed};
+use crate::gateways::Parties;
 use crate::included::Gatherer;
 use crate::order::sort_changes;
 use crate::scratch::Scratch;
-use crate::{Alone, Block, Hands, Included, Lattice, Roots, Unsealed, header};
+use crate::{
+    Alone, Block, Changes, Hands, Included, Lattice, Roots, Shares, Unsealed, header, trail,
+};
 
 /// Followers keep no lattice, so a new leader rebuilds it from the last block that carried one. A
 /// block carries it once this many writes, or blocks, have passed: about 8 ms of hashing.
@@ -22,46 +25,63 @@ const LATTICE_GAP_BLOCKS: u64 = 128;
 /// A block but for its place in the chain.
 pub struct Body {
     contents: Contents,
-    gateways: Vec<u64>,
+    parties: Parties,
     packed: Packed,
     change: Box<Lattice>,
 }
 
+#[derive(Default)]
+struct Parts {
+    transactions: Vec<Unsealed>,
+    /// The write set, in order.
+    writes: Vec<Write>,
+    trail: Box<[u8]>,
+    parties: Parties,
+    /// If the block is empty, it is no correction.
+    is_idle: bool,
+}
+
 impl Body {
-    /// `writes` holds each key at most once, in any order. Those that change nothing are dropped.
+    /// A block with no gateways, shares or trail. `writes` holds each key at most once, in any order.
+    /// Those that change nothing are dropped.
     pub fn new(
         env: BlockEnv,
         timestamp_ms: u64,
         transactions: Vec<Unsealed>,
-        writes: Vec<Write>,
-    ) -> Self {
-        Self::forwarded(env, timestamp_ms, transactions, Vec::new(), writes, &Alone)
-    }
-
-    /// The same, with [`Block::gateways`].
-    pub fn forwarded(
-        env: BlockEnv,
-        timestamp_ms: u64,
-        transactions: Vec<Unsealed>,
-        gateways: Vec<u64>,
-        writes: Vec<Write>,
-        hands: &impl Hands,
-    ) -> Self {
-        assert!(gateways.is_empty() || gateways.len() == transactions.len());
-        let is_idle = transactions.is_empty() && writes.is_empty();
-        Self::build(env, timestamp_ms, transactions, gateways, writes, is_idle, hands)
-    }
-
-    fn build(
-        env: BlockEnv,
-        timestamp_ms: u64,
-        transactions: Vec<Unsealed>,
-        gateways: Vec<u64>,
         mut writes: Vec<Write>,
-        is_idle: bool,
+    ) -> Self {
+        let is_idle = transactions.is_empty() && writes.is_empty();
+        let (_, changed) = sort_changes(&mut writes);
+        writes.truncate(changed);
+        Self::build(
+            env,
+            timestamp_ms,
+            Parts { transactions, writes, is_idle, ..Parts::default() },
+            &Alone,
+        )
+    }
+
+    /// A block as a leader makes it, which can be checked in shares.
+    pub fn shared(
+        env: BlockEnv,
+        timestamp_ms: u64,
+        transactions: Vec<Unsealed>,
+        gateways: Vec<u64>,
+        shares: Shares,
+        mut changes: Changes,
         hands: &impl Hands,
     ) -> Self {
-        sort_changes(&mut writes);
+        assert!(gateways.len() == transactions.len() && gateways.len() == shares.checkers.len());
+        let (places, changed) = sort_changes(&mut changes.writes);
+        let trail = trail::encode(&changes, &places, changed);
+        let (mut writes, parties) = (changes.writes, Parties { gateways, shares: Some(shares) });
+        writes.truncate(changed);
+        let parts = Parts { transactions, writes, trail, parties, is_idle: true };
+        Self::build(env, timestamp_ms, parts, hands)
+    }
+
+    fn build(env: BlockEnv, timestamp_ms: u64, parts: Parts, hands: &impl Hands) -> Self {
+        let Parts { transactions, writes, trail, parties, is_idle } = parts;
         let hash_writes = || {
             let mut change = Box::<Lattice>::default();
             change.apply(&writes);
@@ -69,12 +89,13 @@ impl Body {
         };
         let pack = || {
             let (transactions, held_bytes) = Gatherer::of(&transactions).finish();
-            let (roots, plain) = encode(env, timestamp_ms, &transactions, &writes, hands);
-            (transactions, held_bytes, roots, Packed::new(&plain, &gateways, is_idle))
+            let (roots, plain) = encode(env, timestamp_ms, &transactions, &writes, &trail, hands);
+            (transactions, held_bytes, roots, Packed::new(&plain, &parties, is_idle))
         };
         let (change, (transactions, held_bytes, roots, packed)) = hands.both(hash_writes, pack);
-        let contents = Contents { env, timestamp_ms, roots, transactions, writes, held_bytes };
-        Self { contents, gateways, packed, change }
+        let contents =
+            Contents { env, timestamp_ms, roots, transactions, writes, trail, held_bytes };
+        Self { contents, parties, packed, change }
     }
 
     pub fn number(&self) -> u64 {
@@ -88,6 +109,7 @@ fn encode(
     timestamp_ms: u64,
     transactions: &[Included],
     writes: &[Write],
+    trail: &[u8],
     hands: &impl Hands,
 ) -> (Roots, Scratch) {
     let mut plain = Scratch::empty();
@@ -96,6 +118,7 @@ fn encode(
         || {
             plain.extend(Contents::encode_head(env, timestamp_ms, &Roots::default()));
             Contents::encode_rest(&mut plain, transactions, writes);
+            plain.extend_from_slice(trail);
             Roots::of_transactions(transactions)
         },
     );
@@ -141,7 +164,7 @@ impl Tip {
     /// Makes `body` the next block, and returns it with its encoding.
     pub fn seal(&mut self, body: Body) -> (Arc<Block>, Bytes) {
         assert_eq!(body.number(), self.header.number + 1, "bodies are sealed in order");
-        let Body { contents, gateways, packed, change } = body;
+        let Body { contents, parties, packed, change } = body;
         self.lattice.merge(&change);
         self.gap_writes += contents.writes.len();
         self.gap_blocks += 1;
@@ -157,7 +180,7 @@ impl Tip {
         let block = Block::assemble(
             self.header.clone(),
             contents,
-            gateways,
+            parties,
             packed.is_idle,
             carried,
             encoded_bytes,
@@ -172,14 +195,5 @@ impl Tip {
 pub fn seal_correction(spec: &ChainSpec, parent: &Block, lattice: Lattice) -> Bytes {
     let env = BlockEnv { number: parent.number() + 1, ..parent.env() };
     let mut tip = Tip { gap_blocks: LATTICE_GAP_BLOCKS, ..Tip::after(spec, parent, lattice) };
-    tip.seal(Body::build(
-        env,
-        parent.timestamp_ms,
-        Vec::new(),
-        Vec::new(),
-        Vec::new(),
-        false,
-        &Alone,
-    ))
-    .1
+    tip.seal(Body::build(env, parent.timestamp_ms, Parts::default(), &Alone)).1
 }

@@ -68,7 +68,7 @@ pub(crate) fn decode(
     }
 }
 
-fn fits(key: &Key, value: &Value) -> bool {
+pub(crate) fn fits(key: &Key, value: &Value) -> bool {
     matches!(
         (key, value),
         (_, Value::Absent)
@@ -131,7 +131,7 @@ fn read_key(
     Ok(())
 }
 
-fn put_old(out: &mut Vec<u8>, old: &Value, new: &Value) -> u8 {
+pub(crate) fn put_old(out: &mut Vec<u8>, old: &Value, new: &Value) -> u8 {
     match (old, new) {
         (Value::Absent, _) => OLD_ABSENT,
         (Value::Slot(old), Value::Slot(new)) => put_difference(out, *old, *new),
@@ -153,7 +153,7 @@ fn put_difference(out: &mut Vec<u8>, old: U256, new: U256) -> u8 {
 }
 
 #[inline]
-fn read_old(
+pub(crate) fn read_old(
     reader: &mut Reader,
     form: u8,
     new: &Value,

@@ -5,7 +5,9 @@ use alloy_consensus::{Receipt, ReceiptEnvelope, TxReceipt, TxType};
 use alloy_primitives::{Address, B256, Bloom, KECCAK256_EMPTY, Log, U256, hex, keccak256};
 use alloy_trie::root::ordered_trie_root_encoded;
 use bytes::Bytes;
-use forewarn_block::{Alone, Block, Body, Genesis, GenesisHeader, Included, Lattice, Unsealed};
+use forewarn_block::{
+    Alone, Block, Body, Changes, Genesis, GenesisHeader, Included, Lattice, Shares, Trail, Unsealed,
+};
 use forewarn_types::wire::{Reader, Wire, put_bytes, put_varint};
 use forewarn_types::{Account, BlockEnv, ChainSpec, Fork, Key, Outcome, Value, Write};
 use proptest::collection::vec;
@@ -35,7 +37,12 @@ fn body(number: u64, transactions: Vec<Unsealed>, writes: Vec<Write>) -> Body {
 fn an_idle_chain_carries_its_lattice_without_correcting_it() {
     let (mut tip, mut carried) = (genesis().tip(), 0);
     for number in 1..=300 {
-        let (sealed, bytes) = tip.seal(body(number, Vec::new(), Vec::new()));
+        let idle = if number < 200 {
+            body(number, Vec::new(), Vec::new())
+        } else {
+            shared_body(number, &[])
+        };
+        let (sealed, bytes) = tip.seal(idle);
         let block = Block::decode(&SPEC, &bytes).unwrap();
         assert_eq!(
             (block.hash, block.correction(), sealed.correction()),
@@ -95,6 +102,39 @@ fn writes() -> impl Strategy<Value = Vec<Write>> {
     })
 }
 
+/// Transactions with their writes, which go back and forth among a few values of each key.
+fn steps() -> impl Strategy<Value = Vec<(Unsealed, Vec<Write>)>> {
+    (writes(), vec((included(), vec(0..6u8, 30)), 0..40)).prop_map(|(mut keys, steps)| {
+        keys.sort_by_key(|it| it.key);
+        let mut held = Vec::from_iter(keys.iter().map(|it| it.old.clone()));
+        let write = |((Write { key, old, new }, held), choice): ((&Write, &mut Value), u8)| {
+            let new = match (choice, &*held) {
+                (0, _) => old.clone(),
+                (1, _) => new.clone(),
+                (2, Value::Slot(word)) => Value::slot(word.wrapping_add(U256::ONE)),
+                (2, _) => Value::Absent,
+                _ => return None,
+            };
+            (new != *held).then(|| Write {
+                key: *key,
+                old: std::mem::replace(held, new.clone()),
+                new,
+            })
+        };
+        let steps = steps.into_iter().map(|(included, choices)| {
+            (included, keys.iter().zip(&mut held).zip(choices).filter_map(write).collect())
+        });
+        steps.collect()
+    })
+}
+
+fn shared_body(number: u64, steps: &[(Unsealed, Vec<Write>)]) -> Body {
+    let (transactions, writes): (_, Vec<_>) = steps.iter().cloned().unzip();
+    let (env, gateways) = (BlockEnv { number, timestamp: 10 }, vec![77; steps.len()]);
+    let shares = Shares { maker: 0, roots: 1, checkers: vec![2; steps.len()] };
+    Body::shared(env, 10_500, transactions, gateways, shares, Changes::of(writes), &Alone)
+}
+
 /// Changes the contents under the compression, where a change to the frame would rarely reach.
 fn with_contents(encoded: &[u8], change: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     let mut reader = Reader::new(&encoded[3..]);
@@ -124,11 +164,21 @@ proptest! {
     }
 
     #[test]
-    fn so_do_its_gateways(copies in vec((included(), prop_oneof![0..3u64, any::<u64>()]), 1..300)) {
-        let (transactions, gateways): (_, Vec<_>) = copies.into_iter().unzip();
-        let env = BlockEnv { number: 1, timestamp: 10 };
-        let (_, bytes) = genesis().tip().seal(Body::forwarded(env, 0, transactions, gateways.clone(), vec![], &Alone));
-        prop_assert_eq!(Block::decode(&SPEC, &bytes).unwrap().gateways, gateways);
+    fn so_do_its_gateways_and_shares(copies in vec((included(), prop_oneof![0..3u64, any::<u64>()], 0..3u8), 0..300)) {
+        let (transactions, gateways, checkers): (_, Vec<_>, _) = copies.into_iter().collect();
+        let (env, shares) = (BlockEnv { number: 1, timestamp: 10 }, Shares { maker: 9, roots: 8, checkers });
+        let body = Body::shared(env, 0, transactions, gateways.clone(), shares.clone(), Changes::default(), &Alone);
+        let block = Block::decode(&SPEC, &genesis().tip().seal(body).1).unwrap();
+        prop_assert_eq!((block.gateways, block.shares), (gateways, Some(shares)));
+    }
+
+    #[test]
+    fn its_trail_gives_each_transactions_writes_back(steps in steps()) {
+        let block = Block::decode(&SPEC, &genesis().tip().seal(shared_body(1, &steps)).1).unwrap();
+        let trail = Trail::unfold(&block).unwrap();
+        for (index, (_, writes)) in steps.iter().enumerate() {
+            prop_assert_eq!(&trail.writes_of(&block, index), writes);
+        }
     }
 
     #[test]
@@ -193,7 +243,7 @@ fn values_that_swap_keys_change_the_lattice() {
 }
 
 /// One of each form that the encoding has.
-fn sample_body(number: u64, gateways: &[u64]) -> Body {
+fn sample_body(number: u64, has_shares: bool) -> Body {
     let (sender, contract) = (Address::repeat_byte(1), Address::repeat_byte(2));
     let topics = vec![B256::repeat_byte(9), sender.into_word(), B256::with_last_byte(4)];
     let logs = vec![Log::new_unchecked(contract, topics, b"data".into())];
@@ -213,25 +263,21 @@ fn sample_body(number: u64, gateways: &[u64]) -> Body {
         slot(4, 1001, 1000),
         Write { key: Key::Code(keccak256([0])), old: Value::Absent, new: Value::code([0].into()) },
     ];
-    let transactions = vec![Unsealed { hash: keccak256(&raw), raw, sender, outcome }];
-    Body::forwarded(
-        BlockEnv { number, timestamp: 10 },
-        10_500,
-        transactions,
-        gateways.into(),
-        writes,
-        &Alone,
-    )
+    let first = Unsealed { hash: keccak256(&raw), raw, sender, outcome };
+    if !has_shares {
+        return body(number, vec![first], writes);
+    }
+    shared_body(number, &[(first.clone(), writes), (first, vec![slot(1, 5, 0), slot(3, 1001, 7)])])
 }
 
 #[test]
 fn every_altered_or_missing_byte_is_refused() {
-    [&[][..], &[77]].into_iter().for_each(assert_every_change_is_refused);
+    [false, true].into_iter().for_each(assert_every_change_is_refused);
 }
 
-fn assert_every_change_is_refused(gateways: &[u64]) {
+fn assert_every_change_is_refused(has_shares: bool) {
     let mut tip = genesis().tip();
-    let mut blocks = (1..).map(|number| tip.seal(sample_body(number, gateways)));
+    let mut blocks = (1..).map(|number| tip.seal(sample_body(number, has_shares)));
     let (_, bytes) = blocks.find(|(block, _)| block.lattice.is_some()).unwrap();
     for at in 0..bytes.len() {
         for bit in 0..8 {
@@ -265,13 +311,36 @@ fn headers_have_their_forks_shape() {
     assert!(header(Fork::Prague).requests_hash.is_some());
 }
 
+fn stored(text: &str) -> Block {
+    Block::decode(&SPEC, &hex::decode(text.replace('\n', "")).unwrap()).unwrap()
+}
+
+#[test]
+fn a_stored_block_with_gateways_keeps_its_hash() {
+    let block = stored(include_str!("golden/block-v3.hex"));
+    assert_eq!((block.gateways, block.shares), (vec![77], None));
+    assert_eq!(
+        block.hash.to_string(),
+        "0xdd3afe6b425f1247fe9bc43891ccfd0350a69945f6c37092c7fd8a08433b5c85"
+    );
+}
+
+#[test]
+fn a_stored_block_with_shares_keeps_them_and_its_trail() {
+    let claims = |block: &Block| {
+        let trail = Trail::unfold(block).unwrap();
+        (block.shares.clone(), [0, 1].map(|index| trail.writes_of(block, index)))
+    };
+    let (fresh, _) = genesis().tip().seal(sample_body(1, true));
+    assert_eq!(claims(&stored(include_str!("golden/block-v4.hex"))), claims(&fresh));
+}
+
 /// A failure here means that existing chains can no longer be read. The compressor may change, so
 /// the file is decoded, not compared with a fresh encoding.
 #[test]
 fn the_stored_formats_are_unchanged() {
-    let stored = hex::decode(include_str!("golden/block-v1.hex").replace('\n', "")).unwrap();
-    let stored = Block::decode(&SPEC, &stored).unwrap();
-    let (fresh, _) = genesis().tip().seal(sample_body(1, &[]));
+    let stored = stored(include_str!("golden/block-v1.hex"));
+    let (fresh, _) = genesis().tip().seal(sample_body(1, false));
     assert_eq!((&stored.transactions, &stored.writes), (&fresh.transactions, &fresh.writes));
     assert_eq!(stored.header.state_root, fresh.header.state_root);
     assert_eq!(stored.header.parent_hash, genesis().block().hash);

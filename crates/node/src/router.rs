@@ -117,6 +117,14 @@ impl Cluster for Term {
         self.router.peers.members().ids().collect()
     }
 
+    fn id(&self) -> NodeId {
+        self.router.peers.id()
+    }
+
+    fn checkers(&self) -> Vec<NodeId> {
+        self.members().into_iter().filter(|id| *id != self.id()).collect()
+    }
+
     fn propose(&self, number: u64, block: Bytes) {
         // If it is refused, the applier is about to hear that the term is over.
         self.replication.propose(self.term, number, block);

@@ -171,10 +171,10 @@ impl Host for Wiring<'_> {
     fn lead(&mut self, term: u64) -> Result<(), Infallible> {
         let (members, now_ms) = (self.world.ids().collect(), self.world.now_ms);
         let conditions = (self.world.setup.load, self.world.setup.wiring_bug);
-        let process = self.process();
+        let (id, process) = (self.id, self.process());
         process.station.leader_found();
         let node = (&*process.station, &process.replica);
-        process.leading = Some(Box::new(Term::new(term, members, now_ms, node, conditions)));
+        process.leading = Some(Box::new(Term::new(term, (id, members), now_ms, node, conditions)));
         self.world.schedule(now_ms, self.id, Input::Turn { term });
         Ok(())
     }

@@ -45,7 +45,10 @@ pub trait Cluster: Send + Sync + 'static {
     fn time_ms(&self) -> Option<u64>;
     /// Whether the audit has stopped the chain.
     fn is_halted(&self) -> bool;
+    fn id(&self) -> NodeId;
     fn members(&self) -> Vec<NodeId>;
+    /// The followers that can check more than their own transactions.
+    fn checkers(&self) -> Vec<NodeId>;
     /// Appends a block to the replicated log, unless this term is over.
     fn propose(&self, number: u64, block: Bytes);
     /// Calls `done` once an entry appended after this call has committed in this term.

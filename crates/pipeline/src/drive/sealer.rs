@@ -113,10 +113,11 @@ pub(super) fn start(
                 let transactions = cut.transactions.len();
                 // Only the first has help. If the others have work, there are no cores to spare.
                 let is_helped = rank == 0 && transactions >= HELPED_TRANSACTIONS_MIN;
+                let (maker, followers) = (chain.cluster.id(), chain.cluster.checkers());
                 chain.extend(if is_helped {
-                    cut.into_body(&*helpers)
+                    cut.into_body(maker, &followers, &*helpers)
                 } else {
-                    cut.into_body(&Alone)
+                    cut.into_body(maker, &followers, &Alone)
                 });
                 sealing.add(cut_at.elapsed(), transactions);
                 free(spent);

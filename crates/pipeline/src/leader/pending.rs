@@ -8,10 +8,11 @@ use std::collections::VecDeque;
 use std::mem::{replace, take};
 
 use alloy_consensus::Transaction as _;
-use forewarn_block::{Body, Hands, Unsealed};
-use forewarn_types::{BlockEnv, Key, Transaction, Value, Write};
+use forewarn_block::{Body, Changes, Hands, Shares, Unsealed};
+use forewarn_types::{BlockEnv, Key, NodeId, Transaction, Value, Write};
 
 use super::Options;
+use super::job::Label;
 use super::written::Ring;
 
 /// A block ends once it has passed this size, by a rough count.
@@ -24,20 +25,17 @@ pub struct Cut {
     pub timestamp_ms: u64,
     pub transactions: Vec<Unsealed>,
     pub gateways: Vec<u64>,
-    pub writes: Vec<Write>,
+    /// The node that forwarded each.
+    pub origins: Vec<NodeId>,
+    pub changes: Changes,
 }
 
 impl Cut {
-    /// All of sealing that needs no parent.
-    pub fn into_body(self, hands: &impl Hands) -> Body {
-        Body::forwarded(
-            self.env,
-            self.timestamp_ms,
-            self.transactions,
-            self.gateways,
-            self.writes,
-            hands,
-        )
+    /// All of sealing that needs no parent. See [`Shares::deal`] for `maker` and `followers`.
+    pub fn into_body(self, maker: NodeId, followers: &[NodeId], hands: &impl Hands) -> Body {
+        let Self { env, timestamp_ms, transactions, gateways, origins, changes } = self;
+        let shares = Shares::deal(env.number, maker, origins, followers);
+        Body::shared(env, timestamp_ms, transactions, gateways, shares, changes, hands)
     }
 }
 
@@ -64,7 +62,8 @@ pub(super) struct Pending {
     timestamp_ms: u64,
     transactions: Vec<Unsealed>,
     gateways: Vec<u64>,
-    writes: Vec<Write>,
+    origins: Vec<NodeId>,
+    changes: Changes,
     entries: usize,
     gas_used: u64,
     bytes: usize,
@@ -85,7 +84,8 @@ impl Pending {
             timestamp_ms: head_timestamp_ms,
             transactions: Vec::new(),
             gateways: Vec::new(),
-            writes: Vec::new(),
+            origins: Vec::new(),
+            changes: Changes::default(),
             entries: 0,
             gas_used: 0,
             bytes: 0,
@@ -133,23 +133,27 @@ impl Pending {
         BlockEnv { number: self.number, timestamp: self.timestamp_ms / 1000 }
     }
 
-    pub fn push(&mut self, included: Unsealed, gateway: u64, writes: Vec<Write>) {
+    pub fn push(&mut self, included: Unsealed, label: &Label, writes: Vec<Write>) {
         let logs = included.outcome.logs.iter().map(|log| 128 + log.data.data.len());
         self.bytes += included.raw.len() + logs.sum::<usize>();
         self.gas_used += included.outcome.gas_used;
+        let index = self.transactions.len() as u32;
         self.transactions.push(included);
-        self.gateways.push(gateway);
+        self.gateways.push(label.gateway);
+        self.origins.push(label.source.node);
         for write in writes {
             let (entry, is_new) = self.ring.entry(&write.key, self.entries);
             self.entries += usize::from(is_new);
             entry.value = write.new.clone();
             match entry.write {
-                Some(index) => self.writes[index as usize].new = write.new,
+                Some(place) => {
+                    self.bytes += 16;
+                    self.changes.overwrite(index, place, write.new);
+                }
                 None => {
                     self.bytes +=
                         64 + if let Value::Code(code) = &write.new { code.len() } else { 0 };
-                    entry.write = Some(self.writes.len() as u32);
-                    self.writes.push(write);
+                    entry.write = Some(self.changes.add(index, write));
                 }
             }
         }
@@ -168,13 +172,14 @@ impl Pending {
     /// Ends the open block, even an empty one. Also returns its rough size.
     pub fn cut(&mut self, unix_ms: u64) -> (Cut, usize) {
         let env = self.env(unix_ms);
-        let (writes, transactions) = (self.writes.len(), self.transactions.len());
+        let transactions = self.transactions.len();
         let cut = Cut {
             env,
             timestamp_ms: self.timestamp_ms,
             transactions: replace(&mut self.transactions, Vec::with_capacity(transactions * 5 / 4)),
             gateways: replace(&mut self.gateways, Vec::with_capacity(transactions * 5 / 4)),
-            writes: replace(&mut self.writes, Vec::with_capacity(writes * 5 / 4)),
+            origins: replace(&mut self.origins, Vec::with_capacity(transactions * 5 / 4)),
+            changes: self.changes.take(),
         };
         self.remembered.back_mut().expect("the last block stays").entries = take(&mut self.entries);
         self.remembered.push_back(Remembered::default());

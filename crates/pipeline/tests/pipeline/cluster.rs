@@ -358,7 +358,9 @@ impl Cluster {
 
     fn commit(&mut self, cut: Cut) {
         let (state, mut changed) = (&mut self.plain, BTreeMap::new());
-        assert!(cut.writes.iter().all(|write| state.get(&write.key) == Ok(write.old.clone())));
+        assert!(
+            cut.changes.writes().iter().all(|write| state.get(&write.key) == Ok(write.old.clone()))
+        );
         for included in &cut.transactions {
             let ids = self.ids.get(&included.hash);
             let is_awaited =
@@ -377,7 +379,7 @@ impl Cluster {
         }
         // A key that is changed back within the block is no part of its write set.
         changed.retain(|_, (old, new)| old != new);
-        let (block, _) = self.tip.seal(cut.into_body(&forewarn_block::Alone));
+        let (block, _) = self.tip.seal(cut.into_body(LEADER, &[1], &forewarn_block::Alone));
         let places = block.transactions.iter().enumerate();
         self.committed.extend(places.map(|(at, it)| (it.hash, (block.clone(), at))));
         let writes = block.writes.iter().map(|it| (it.key, (it.old.clone(), it.new.clone())));

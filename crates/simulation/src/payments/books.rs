@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256};
-use forewarn_block::Block;
+use forewarn_block::{Block, Trail};
 use forewarn_evm::{Checks, Machine};
 use forewarn_ledger::testing::SPEC;
 use forewarn_pipeline::Committed;
@@ -158,7 +158,8 @@ impl Books {
         let linked = block.header.parent_hash == self.replay.head().hash;
         require(linked, Promise::Replayable, || differs("the parent"))?;
         let mut net = BTreeMap::<Key, Write>::new();
-        for included in &block.transactions {
+        let trail = Trail::unfold(&block).ok();
+        for (index, included) in block.transactions.iter().enumerate() {
             require(self.applied.insert(included.hash), Promise::AtMostOnce, || {
                 format!("block {} applies {} again", block.number(), included.hash)
             })?;
@@ -171,6 +172,8 @@ impl Books {
             let executed = executed.ok().filter(|it| it.outcome == included.to_unsealed().outcome);
             require(executed.is_some(), Promise::Replayable, || differs("an outcome"))?;
             let writes = executed.map(|it| it.writes).unwrap_or_default();
+            let is_told = trail.as_ref().is_some_and(|it| it.writes_of(&block, index) == writes);
+            require(is_told, Promise::Replayable, || differs("the trail"))?;
             self.replay.state.apply(&writes);
             for write in writes {
                 if let Key::Account(address) = write.key {

@@ -44,6 +44,7 @@ pub struct Turn {
 struct Desk {
     bug: Option<WiringBug>,
     load: Load,
+    id: NodeId,
     members: Vec<NodeId>,
     state: State<Simulated>,
     tip: Tip,
@@ -59,7 +60,7 @@ struct Desk {
 impl Term {
     pub fn new(
         term: u64,
-        members: Vec<NodeId>,
+        (id, members): (NodeId, Vec<NodeId>),
         now_ms: u64,
         (station, replica): (&Station, &Replica),
         (load, bug): (Load, Option<WiringBug>),
@@ -79,6 +80,7 @@ impl Term {
         let desk = Desk {
             bug,
             load,
+            id,
             members,
             state: state.clone(),
             tip: replica.tip(),
@@ -242,7 +244,9 @@ impl Host for Machinery<'_> {
     }
 
     fn seal(&mut self, cut: Cut, _: Vec<Box<Job>>) {
-        let (block, bytes) = self.desk.tip.seal(cut.into_body(&Alone));
+        let Desk { id, members, tip, .. } = self.desk;
+        let followers = Vec::from_iter(members.iter().copied().filter(|it| it != id));
+        let (block, bytes) = tip.seal(cut.into_body(*id, &followers, &Alone));
         self.desk.sealed.insert(block.number(), block.clone());
         self.desk.turn.blocks.push((block.number(), bytes));
     }
